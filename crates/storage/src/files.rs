@@ -303,7 +303,7 @@ impl Files {
         drop(idle);
     }
 
-    fn forget_descriptor(&self, id: FileId) {
+    pub(crate) fn forget_descriptor(&self, id: FileId) {
         self.forgotten_descriptors.fetch_add(1, Ordering::SeqCst);
         // Closing the last descriptor of a removed file frees its blocks, which is too slow to do under the lock.
         let descriptor = self.open.lock().remove(&id);
@@ -312,6 +312,9 @@ impl Files {
 
     pub(crate) fn note(&self, id: FileId, found: Condition) {
         let before = self.present.lock().get_mut(&id).map(|(_, condition)| std::mem::replace(condition, found));
+        if found == Condition::Damaged && before != Some(found) {
+            self.undo_log.doubt_links_to(id);
+        }
         if found == Condition::Damaged && before.is_some_and(|before| before != found) {
             self.doubts.fetch_add(1, Ordering::SeqCst);
             tracing::warn!(file = %id, "a file is damaged, and will be fetched from another copy");

@@ -55,6 +55,8 @@ impl Retirement {
 
     fn write(&self, log: &UndoLog, retention: &Retention, files: &Files) -> Result<()> {
         let mut writer = ChunkWriter::new(&log.folder, log.new_id(self.after, self.horizon))?;
+        // One of these may be repaired just after it has been linked.
+        let damaged_before = files.damaged();
         let mut left_out = BTreeMap::new();
         for (storage, entry) in &self.entries {
             let mut push = |until, undo: &dyn Fn() -> Result<Undo>| {
@@ -85,6 +87,7 @@ impl Retirement {
         let purged = left_out.into_iter().filter(|(_, own)| *own > floor).collect();
         let complete_for = Retention { floor, snapshots: retention.snapshots.clone(), purged };
         log.replace(&[], Some(writer.finish(complete_for, files.disk())?));
+        damaged_before.into_iter().chain(files.damaged()).for_each(|file| log.doubt_links_to(file));
         Ok(())
     }
 }

@@ -15,7 +15,7 @@ use model::{CommitNumber, Result, SqlError, SqlState};
 
 use crate::undo::chunk::{DraftFolder, Frame, INDEX};
 use crate::undo::{Chunk, ChunkId, UndoLog, first_gap};
-use crate::{Draft, FileRecord, Store, files};
+use crate::{Draft, FileId, FileRecord, Store, files};
 
 impl UndoLog {
     /// The chunks that another copy may take.
@@ -36,6 +36,11 @@ impl UndoLog {
 
     pub fn partial_chunks(&self) -> Vec<Arc<Chunk>> {
         self.chunks().iter().filter(|chunk| chunk.is_partial() && !chunk.is_damaged()).cloned().collect()
+    }
+
+    /// Has the chunks that link to a damaged file checked, since its repair replaces only the manifest's link.
+    pub(crate) fn doubt_links_to(&self, file: FileId) {
+        self.chunks().iter().filter(|chunk| chunk.path_of(file).exists()).for_each(|chunk| chunk.note_partial());
     }
 
     /// Says whether the other copies have been asked in vain for all that this one lacks.
@@ -166,6 +171,7 @@ impl Store {
         // Without this, a power cut could leave the name on a file that lacks its bytes.
         self.files().disk().flush(&File::open(draft.path())?)?;
         fs::rename(draft.path(), chunk.path_of(file.id))?;
+        self.files().forget_descriptor(file.id);
         chunk.damaged_files.lock().remove(&file.id);
         Ok(())
     }

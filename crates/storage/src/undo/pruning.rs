@@ -216,7 +216,10 @@ impl UndoLog {
         let purged = purged.into_iter().filter(|(_, own)| *own > floor).collect();
         let merged = writer.finish(Retention { floor, snapshots, purged }, disk)?;
         *merged.checked_for.lock() = Some(fingerprint(retention, &merged));
-        self.replace(chunks, Some(merged));
+        self.replace(chunks, Some(merged.clone()));
+        if chunks.iter().any(|chunk| chunk.is_partial()) {
+            merged.note_partial();
+        }
         Ok(())
     }
 }

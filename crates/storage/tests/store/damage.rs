@@ -5,7 +5,7 @@ use std::os::unix::fs::{FileExt, symlink};
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::path::Path;
 
-use ledgerline_storage::{FileCounts, Store, last_scrub};
+use ledgerline_storage::{Condition, FileCounts, Store, last_scrub};
 use model::CommitNumber;
 use protocol::{ClusterLayout, ClusterState, HistoryOrder, LiveStorages};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -176,21 +176,44 @@ async fn a_log_that_is_moved_into_place_under_a_running_copy_is_not_replaced() {
     assert_eq!(folder.restart_after(|_| {}).store.applied(), CommitNumber(1));
 }
 
+fn retire_through(store: &Store, horizon: CommitNumber) {
+    let mut heartbeat =
+        ClusterState::new(ClusterLayout::regular(3, 1, 3)).heartbeat(IDENTITY.segment, Default::default(), None, None);
+    heartbeat.horizon = horizon;
+    heartbeat.live_storages = Some(LiveStorages { sweep: 1, storages: vec![TABLE], ..LiveStorages::default() });
+    heartbeat.history = Some(HistoryOrder { sweep: 1, floor: CommitNumber(0) });
+    store.follow_horizon(&heartbeat, true);
+    store.tidy().unwrap();
+}
+
+#[test]
+fn a_file_that_is_found_damaged_just_before_or_after_it_is_retired_is_repaired_in_history() {
+    for is_found_first in [true, false] {
+        let (folder, _) = with_files(2);
+        let store = &folder.store;
+        let file = store.files_that_are(Condition::Unverified).remove(0);
+        let compaction = folder.autocommit(|it| compact(it, 1_000_000));
+        flip_a_bit(&folder.dir.path().join(format!("files/{}", file.id)), 100);
+        assert!(!is_found_first || !store.files().verify(&file));
+        retire_through(store, compaction);
+        assert!(is_found_first || !store.files().verify(&file));
+
+        assert!(store.lacks_history(), "found first: {is_found_first}");
+        let lacking = store.complete_chunk(&store.files().undo_log().partial_chunks()[0]).unwrap();
+        assert!(lacking.iter().map(|it| it.id).eq([file.id]));
+    }
+}
+
 #[test]
 fn history_whose_index_is_fetched_again_is_not_whole_until_its_damaged_files_are_too() {
     let (folder, _) = with_files(2);
     let store = &folder.store;
     let log = store.files().undo_log();
-    let mut heartbeat =
-        ClusterState::new(ClusterLayout::regular(3, 1, 3)).heartbeat(IDENTITY.segment, Default::default(), None, None);
     let retired = folder.data_files().remove(0);
     let sound = fs::read(&retired).unwrap();
-    heartbeat.horizon = folder.autocommit(|it| compact(it, 1_000_000));
+    let compaction = folder.autocommit(|it| compact(it, 1_000_000));
     flip_a_bit(&retired, 100);
-    heartbeat.live_storages = Some(LiveStorages { sweep: 1, storages: vec![TABLE], ..LiveStorages::default() });
-    heartbeat.history = Some(HistoryOrder { sweep: 1, floor: CommitNumber(0) });
-    store.follow_horizon(&heartbeat, true);
-    store.tidy().unwrap();
+    retire_through(store, compaction);
     let [chunk] = log.offered()[..] else { panic!("the compacted files were not kept") };
     let index = log.read_index(chunk, 0, 1 << 20).unwrap();
     let chunk_folder = fs::read_dir(folder.dir.path().join("history"))
