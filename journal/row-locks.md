@@ -22,7 +22,7 @@ A row's name is its key's hash, and not its position, which changes with every c
 - **Compaction may not wait for writers of rows.** If it queued for the table behind one long transaction, every writer would queue behind it. It now excludes only commits in flight, and deletes follow their rows as they did under REPEATABLE READ.
 - **Escalation must not cost a lone writer a second run.** So a large statement runs to its end, patches and all, and is kept if the table's lock is free and nobody changed a row meanwhile.
 - **Two escalations would deadlock on different rows**, which neither PostgreSQL nor table locks do. One goes on unlocked and commits alone.
-- **A statement locks in the order of hashes**, and a transaction in its own. So a waiting statement gives up its own rows if that ends a deadlock.
+- **A statement locks in the order of hashes**, and a transaction in its own. So a waiting statement gave up its own rows if that ended a deadlock. That could starve it, so it now [gets them together](row-sets.md).
 
 ## The results
 
@@ -50,3 +50,9 @@ Reading the keys back on another thread is the likely cost, and hashing them as 
 - ON CONFLICT locked only the rows that it changed. PostgreSQL's isolation specs then differed in 8 permutations: DO UPDATE ... WHERE went by a version that was being replaced. The session now hashes the proposed keys, and none of them differs.
 - 64 keyed inserters were only 2.4 times as fast as one, on an unoptimised build, and nine in ten were "planning". Statistics that include uncommitted rows are not cached, and the key's check was the table's only reader.
   So each check gathered them under the table's mutex. After a small write they are now gathered without it, and cached.
+
+## Where a lone writer's loss is
+
+Three clusters took turns at single UPDATEs on one busy machine, 600 each. The statement's median was 5.12 ms on 7e1e6aaf, 5.59 on da112d48, and 5.64 there with `ledgerline.row_locks = off`. COMMIT took 10.3 to 10.4 on all.
+So **the guess that row locks cause the loss was wrong**. A profile shows it spread thinly over parsing, planning, admission, decoding and the scan, with no function above 0.6%.
+Rows are now named on the worker that changed them, which saves two wake-ups. That gain was not measured.
