@@ -55,3 +55,15 @@ So query threads now take a `nice` of 10 on a coordinator's host that has more p
 With three such hosts on two cores of one busy machine, a write took 233 ms in place of 349, and 116 reads ended in place of 126.
 
 The question for the 48 machines is then the same again, with both changes.
+
+## With both
+
+| df6a4050, on 48 other machines | r5 | r0 | r1 | r2 | r3 | r4 |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: |
+| Seconds without a commit | 3.8 | 5.9 | 4.3 | 4.7 | 4.6 | 4.4 |
+| until two whole copies | 35 | 40 | 43 | 44 | 38 | 37 |
+
+No promise was broken, and the 2,100 answers were right. It is one run, and the priority was not tried without the window. In all this took 68 core-hours.
+
+**The costs.** A segment has one copy for about 40 s, where it was at most 29. Against the window alone, a short query's median wait fell from 1.7 to 0.8 s, but the longest heavy one rose from 89 to 111 s.
+After r2 returned, its roles took 80 s to come home, which is not explained. A rebuild's rate on a large idle machine has not been measured again.
