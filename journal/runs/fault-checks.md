@@ -6,9 +6,67 @@
 
 A seed repeats a run only at that run's commit, since each new fault changes the deal.
 
+### 4cbdbc3d
+
+This is the candidate for release 0.3.0. An independent review ran incremental, optimised builds of it and of three earlier commits. Each run had one cluster and a new seed, and none was repeated.
+The candidate's runs were confined to eight cores, which the soak shared with one other run at a time, on a machine at a load of up to 150.
+**On the candidate nothing was lost, doubled or wrong, and no process passed its cap, but three runs failed (1 to 3). One file of history was lost at e0413840, and that is mended.**
+
+*Racers* are 15 writers of six hot rows. In *retiring beside a lost host*, one host is killed and emptied before `retire`, and a third as it returns. Neither is in the repository.
+
+| Commit | `faults` | Seed | Faults | Worst seconds without reads, and commits | Outcome |
+| --- | --- | ---: | ---: | ---: | --- |
+| 4cbdbc3d | `--soak 60` | 745600 | 112 | 14.1, 12.5 | **failed** (1) |
+| | `--undo --only 'damaged\|empty\|lose_disk'` | 664131 | 13 | 2.0, 3.2 | passed |
+| | `--features --cold-scans` | 511556 | 11 | 12.7, 7.4 | passed |
+| | `--growth` | 762396 | 6 | 2.3, 2.9 | **failed** (2) |
+| | `--archive` | 882335 | 9 | 3.1, 3.7 | passed |
+| | `--racks --features --only 'lose_rack\|stay_down'` | 696498 | 6 | 3.1, 7.7 | passed |
+| | `--features --only 'die_in_a_move'` | 717808 | 3 | 3.6, 4.9 | passed |
+| | `--follower` | 195901 | 6 | 3.0, 3.4 | passed |
+| | `--policies` | 142328 | 7 | 1.9, 3.5 | passed |
+| | `--audit` | 216684 | 7 | 2.0, 4.0 | passed |
+| | `--paged --grid-width 3` | 423072 | 7 | 3.8, 3.6 | passed |
+| | `--features`, with racers, and only kills, pauses, cuts and moves | 891946 | 7 | 1.9, 3.7 | passed |
+| | `--archive`, retiring beside a lost host | 428653 | 5 | 1.9, 2.7 | passed |
+| | `--undo` | 832496 | 9 | 1.9, 2.4 | passed |
+| | No option | 906958 | 9 | 20.8, 20.8 | passed |
+| aa06b611 | `--growth` | 420636 | 5 | 1.8, 3.0 | passed |
+| | `--undo --only 'damaged\|empty\|lose_disk'` | 170710 | 15 | 2.8, 3.1 | passed |
+| | `--features --cold-scans`, with racers, and only kills, pauses, cuts and moves | 844705 | 8 | 3.1, 3.0 | passed |
+| aca1b99d | `--features --cold-scans` | 210613 | 9 | 2.1, 3.2 | **failed** (6) |
+| | `--audit` | 123527 | 7 | 0.6, 1.3 | passed |
+| e0413840 | `--archive`, retiring beside a lost host | 891668 | 5 | 0.7, 2.3 | passed |
+| | `--features --cold-scans`, with racers, and only kills, pauses, cuts and moves | 927540 | 8 | 2.7, 3.0 | **failed** (5) |
+| | `--growth` | 794420 | 7 | 2.1, 3.2 | passed |
+| | `--racks --features --only 'lose_rack\|stay_down\|in_backfill\|lose_disk'` | 440961 | 8 | 2.4, 7.8 | passed |
+| | `--features --only 'die_in_a_move'` | 397972 | 7 | 4.7, 5.9 | passed |
+| | `--undo --only 'damaged\|empty\|lose_disk'` | 516713 | 9 | 1.8, 3.1 | **failed** (4) |
+
+| Other runs | Commits | Outcome |
+| --- | --- | --- |
+| `--stalls`, one scenario at a time | 4cbdbc3d | 12 passed, and **one failed** (3) |
+| `mixed_builds.py` from 7e1e6aaf | 4cbdbc3d, aca1b99d | passed |
+| `power_cuts.py --cuts 8 --seed 891583`; `failing_bucket.py`; `caps.py --generated 20 --clients 10 --seed 375855` | 4cbdbc3d | passed |
+| 15 writers of overlapping ranges for a minute, with advisory and table locks, savepoints and timeouts | e0413840, aa06b611 | The sums were exact, and no statement that succeeded took over 1.1 s. |
+
+`--close` and `--segments-per-host 9` were not run, for lack of time.
+
+1. **The soak's processor time crept**, from 45 s to 58 for the same queries, where 56 is allowed (P54). It was 37 to 45 until minute 10, 82 at minute 12, and 52 to 65 from minute 18 on, with no trend, and through restarts.
+   One step would fit the machine's other work. But a new cluster on the same cores took 44 s just afterwards, so that is not shown, and this is open.
+   Memory, descriptors, threads, files and disk did not creep, and none of 164,000 queries, 944 posts and 248 loads was wrong or failed. Eight posts and audits took 104 to 120 s, which is about as long as coordinators were kept frozen.
+2. **Two transactions whose cursors call `setval` for hundreds of rows passed 40 s** (P42), though each had made its own sequence. This is the sixth failure of [da112d48](#da112d48) again, and is open.
+3. **A former leader kept 11 MiB**, where 8 are allowed (P54). `a_former_leader_gives_back_its_memory`, with seed 302560, went from 22 MiB to 33. The cause is unknown. `scripts/test` runs this scenario too.
+4. **[History kept a link to a damaged file](../bugs/history-keeps-a-link-to-a-damaged-file.md)** while `healthy` was true (P6, P71, P85). 5ec8912e mends that.
+5. **A fault of the check.** A procedure drew transaction number zero, so its committed rows had the amount that marks undone ones. The numbers now begin at one.
+6. **A fault of the check.** It timed an idle exporter while its importer waited for a frozen coordinator, and cut it off. The exporter's read and its COMMIT are now timed apart, which a second review found as strict.
+
+Two other fault tests had changed. `racks::a_retirement_ends_although_the_new_home_of_a_copy_has_died` is stricter, since it allows no drain.
+The soak no longer counts the logbook as creep, which no right program could have passed. So it would miss a leak within the logbook, and no longer hides one elsewhere.
+
 ### da112d48
 
-This is release 0.3.0, but for two small fixes: of a statement whose primary is deposed (48951198), and of a range join's ties (d78cce04). An independent review ran release builds of it and of three earlier commits, at a load of 50 to 400.
+This was the first candidate for release 0.3.0, but for two small fixes: of a statement whose primary is deposed (48951198), and of a range join's ties (d78cce04). An independent review ran release builds of it and of three earlier commits, at a load of 50 to 400.
 Each run had one cluster and a new seed, and none was repeated. **No row of a live table was lost, doubled or wrong, and no process passed its cap. One file of history was lost, at feba0023, and that is mended.**
 
 *All clients* means those of `--features`, `--undo`, `--policies` and `--audit` at once, with an archive that is then restored. That combination is not in the repository. *Racers* are 15 writers of six hot rows, where `--features` has three.
