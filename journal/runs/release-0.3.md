@@ -2,7 +2,81 @@
 
 Taken with `bench/benchmarks/compare.py`, apart from the tuning, on fresh VMs of 32 AMD EPYC threads that ran nothing else. Each part had a VM of its own,
 on which each build was made by `cargo build --release`. [docs/performance.md](../../docs/performance.md) has the commands and the ratios.
-Runs are in the order in which they ran, and none is left out. Times are in seconds, and a run's are rounded down.
+The first two parts are of the release's code, and the rest of earlier builds. Each part's runs are in the order in which they ended, and none is left out. Times are in seconds, and a run's are rounded down.
+
+## From disk: 4cbdbc3d, seed 195, draw 9195
+
+`scattered` had 100 million events and `wide_aside` 2 million rows, with `--ratio 5`. DuckDB had six clients; no other number was tried. A shorter run has the first decks of the longer one's deal.
+In each round `scattered` ran alone on the disk of 2,000 IOPS. To save time the other three comparisons then ran at once, each on its own throttled disk, Ledgerline first.
+By its bytes and requests, each of those runs used at least 85% of its disk's limit.
+
+| Round | Workload | Disk | System | Decks | Queries an hour | Run | Not right | MB a query | KB a request | Short p95 | Writer p95 | Load |
+| ---: | --- | --- | --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| 1 | scattered | 2,000 IOPS | 4cbdbc3d | 18 | 52,311 | 123 | 0 | 26.3 | 194 | .585 | 2.916 | 16.5 |
+| 1 | scattered | 2,000 IOPS | DuckDB | 4 | 29,334 | 48 | 2 | 50.9 | 246 | .701 | | |
+| 1 | wide_aside | 150 MB/s | 4cbdbc3d | 2 | 8,128 | 73 | 0 | 66.6 | 31 | 32.193 | 7.468 | 27.0 |
+| 1 | wide_aside | 2,000 IOPS | 4cbdbc3d | 2 | 7,125 | 83 | 0 | 144.9 | 143 | 54.986 | 10.682 | 25.6 |
+| 1 | scattered | 150 MB/s | 4cbdbc3d | 9 | 27,654 | 117 | 0 | 19.2 | 94 | 1.018 | 7.792 | 15.3 |
+| 1 | scattered | 150 MB/s | DuckDB | 2 | 13,968 | 51 | 0 | 38.1 | 263 | 2.096 | | |
+| 1 | wide_aside | 2,000 IOPS | DuckDB | 2 | 7,151 | 75 | 17 | 188.3 | 218 | 2.380 | | |
+| 1 | wide_aside | 150 MB/s | DuckDB | 1 | 2,593 | 104 | 8 | 187.6 | 230 | 8.760 | | |
+| 2 | scattered | 2,000 IOPS | 4cbdbc3d | 18 | 54,159 | 119 | 0 | 25.9 | 197 | .579 | 3.125 | 11.1 |
+| 2 | scattered | 2,000 IOPS | DuckDB | 4 | 31,587 | 45 | 1 | 53.0 | 248 | .605 | | |
+| 2 | wide_aside | 150 MB/s | 4cbdbc3d | 2 | 8,510 | 70 | 0 | 63.4 | 31 | 25.217 | 9.501 | 19.2 |
+| 2 | wide_aside | 2,000 IOPS | 4cbdbc3d | 2 | 7,047 | 84 | 0 | 133.9 | 130 | 50.095 | 9.507 | 21.9 |
+| 2 | scattered | 150 MB/s | 4cbdbc3d | 9 | 27,978 | 115 | 0 | 19.2 | 94 | .798 | 8.705 | 13.9 |
+| 2 | scattered | 150 MB/s | DuckDB | 2 | 13,723 | 52 | 0 | 38.7 | 263 | 2.908 | | |
+| 2 | wide_aside | 2,000 IOPS | DuckDB | 2 | 7,121 | 76 | 15 | 198.6 | 222 | 2.704 | | |
+| 2 | wide_aside | 150 MB/s | DuckDB | 1 | 2,614 | 107 | 5 | 193.3 | 226 | 7.900 | | |
+| 3 | scattered | 2,000 IOPS | 4cbdbc3d | 18 | 50,352 | 128 | 0 | 28.0 | 197 | .511 | 3.084 | 11.2 |
+| 3 | scattered | 2,000 IOPS | DuckDB | 4 | 35,307 | 40 | 0 | 47.9 | 252 | .699 | | |
+| 3 | wide_aside | 150 MB/s | 4cbdbc3d | 2 | 8,650 | 69 | 0 | 62.5 | 32 | 30.036 | 12.524 | 22.8 |
+| 3 | wide_aside | 2,000 IOPS | 4cbdbc3d | 2 | 6,936 | 86 | 0 | 134.4 | 128 | 46.800 | 9.509 | 25.2 |
+| 3 | scattered | 150 MB/s | 4cbdbc3d | 9 | 26,484 | 122 | 0 | 20.3 | 93 | .852 | 6.298 | 14.3 |
+| 3 | scattered | 150 MB/s | DuckDB | 2 | 14,191 | 50 | 0 | 37.4 | 263 | 2.330 | | |
+| 3 | wide_aside | 2,000 IOPS | DuckDB | 2 | 6,645 | 79 | 20 | 182.5 | 224 | 2.398 | | |
+| 3 | wide_aside | 150 MB/s | DuckDB | 1 | 2,474 | 113 | 5 | 200.9 | 228 | 7.480 | | |
+
+No run of Ledgerline had a retry, a statement run again, a change of role or a process over its cap. Those of DuckDB's errors that were printed were all for lack of memory, and its rates count only the queries that it answered.
+The VM's processors waited for the host's for 295 s during the first two runs, 37 s in the rest of that round, and 13 s in the other two rounds together. DuckDB's first run is its slowest, perhaps for that reason.
+
+| | Median over DuckDB's median | Over its best run | Goal of 2 | Short p95 no worse than DuckDB's | Writer's p95 under 2 s |
+| --- | ---: | ---: | --- | --- | --- |
+| scattered, 2,000 IOPS | 1.66 | 1.48 | missed | met | missed |
+| scattered, 150 MB/s | 1.98 | 1.95 | missed | met | missed |
+| wide_aside, 2,000 IOPS | 0.99 | 0.99 | missed | missed | missed |
+| wide_aside, 150 MB/s | 3.28 | 3.26 | met | missed | missed |
+
+On `wide_aside` at 150 MB/s the short queries' p95 is 25 to 32 s, where [an earlier run](../weighing-reads.md) on another seed had 13. The cause was not sought.
+There was no time for `--ratio 10`, 400 million events, Hyper or the earlier builds.
+
+## In memory: 4cbdbc3d, seed 196, draw 9196
+
+`kestrel` had 100 million events, `wide_aside` 1 million rows, and the others 20 million. Each system had 40 clients. Ledgerline also had 260 idle sessions, and DuckDB had 64 GiB.
+The runs were cut far below two minutes to fit the time. It still ran out during the last run below, before the second round of `wide_aside` and the whole third round.
+
+| Round | Workload | System | Decks | Queries an hour | Run | Short p95 | Writer p95 | Load |
+| ---: | --- | --- | ---: | ---: | ---: | ---: | ---: | ---: |
+| 1 | kestrel | 4cbdbc3d | 20 | 324,410 | 22 | .027 | .287 | 5.3 |
+| 1 | kestrel | 7e1e6aaf | 20 | 353,912 | 20 | .026 | .230 | 4.6 |
+| 1 | kestrel | DuckDB | 8 | 113,624 | 25 | .385 | | |
+| 1 | marts_aside | 4cbdbc3d | 2 | 68,106 | 10 | .726 | .141 | 8.7 |
+| 1 | marts_aside | DuckDB | 2 | 53,191 | 13 | 2.032 | | |
+| 1 | reconciliation_aside | 4cbdbc3d | 4 | 171,845 | 8 | .142 | .231 | 4.8 |
+| 1 | reconciliation_aside | DuckDB | 4 | 103,456 | 13 | .894 | | |
+| 1 | wide_aside | 4cbdbc3d | 4 | 396,087 | 3 | .205 | .253 | 8.6 |
+| 1 | wide_aside | DuckDB | 4 | 129,879 | 9 | .912 | | |
+| 2 | kestrel | 4cbdbc3d | 20 | 335,977 | 21 | .026 | .196 | 5.0 |
+| 2 | kestrel | 7e1e6aaf | 20 | 356,668 | 20 | .026 | .208 | 4.7 |
+| 2 | kestrel | DuckDB | 8 | 121,602 | 23 | .380 | | |
+| 2 | marts_aside | 4cbdbc3d | 2 | 68,292 | 10 | .638 | .136 | 8.5 |
+| 2 | marts_aside | DuckDB | 2 | 57,431 | 12 | 1.803 | | |
+| 2 | reconciliation_aside | 4cbdbc3d | 4 | 177,536 | 8 | .114 | .229 | 4.7 |
+| 2 | reconciliation_aside | DuckDB | 4 | stopped | 13 | | | |
+
+No run that ended had a wrong or failed answer or a retry. No process passed its cap or restarted. The VM's processors waited 6 s in all for the host's.
+By rounds, the close is 0.92 and 0.94 of 7e1e6aaf's, and 2.86 and 2.76 times DuckDB's. [Runs of 12 decks](../equal-runs-of-the-close.md) at bc1185b7, on another seed, had given 1.00. The cause of the difference was not sought.
+The goal of 3 by the geometric mean, with no workload under 2, is missed: these four give 2.05, from 2.81, 1.23, 1.66 and 3.05. Hyper, f58a84e and the other workloads were not run.
 
 ## In memory: feba0023, seed 193, draw 9193
 
