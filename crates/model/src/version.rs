@@ -32,6 +32,8 @@ impl FormatVersion {
     pub const V3: FormatVersion = FormatVersion(3);
     /// Release 0.3.
     pub const V4: FormatVersion = FormatVersion(4);
+    /// Not yet released.
+    pub const V5: FormatVersion = FormatVersion(5);
     /// A made-up successor to the newest real version, with which upgrades are tested.
     #[cfg(feature = "next-format")]
     pub const NEXT: FormatVersion = FormatVersion(NEWEST.0 + 1);
@@ -47,7 +49,7 @@ const OLDEST: FormatVersion = FormatVersion::FIRST;
 /// The oldest version at which this build runs a cluster.
 pub const OLDEST_SERVED: FormatVersion = FormatVersion::V3;
 /// The version of whatever no release has.
-pub const NEWEST: FormatVersion = FormatVersion::V4;
+pub const NEWEST: FormatVersion = FormatVersion::V5;
 /// The forms of this version and earlier ones are frozen, and have golden bytes.
 pub const LAST_RELEASED: FormatVersion = FormatVersion::V4;
 
