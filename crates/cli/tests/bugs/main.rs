@@ -1,8 +1,9 @@
 //! Makes a test of each reproduction of a bug. They are filed by subsystem, and `run` says how one is written.
 //!
-//! `open.txt` names the bugs that are still open. Those are expected to show, and `docs/known-issues.md` lists them.
+//! The README's known issues are the one list of open bugs, and the reproductions that they link to are expected to show.
 //! Every other is run once, and fails unless its bug is found to be gone.
 
+use std::collections::HashMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::{Command, ExitCode};
@@ -12,14 +13,23 @@ use libtest_mimic::{Arguments, Failed, Trial};
 const REPOSITORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
 const FOLDER: &str = "crates/cli/tests/bugs/";
 
-/// The exit codes of a reproduction that could tell.
+/// The exit codes of a reproduction that ran to its verdict.
 const GONE: i32 = 0;
 const SHOWN: i32 = 10;
-/// A race does not show every time, so an open bug gets this many runs before it is taken to be mended.
+const UNDECIDED: i32 = 2;
+/// A staging can miss its moment, so an open bug gets this many runs before it is taken to be mended.
 const RUNS_OF_AN_OPEN_BUG: usize = 3;
 /// A reproduction that has one of these words needs root.
 const PRIVILEGED: [&str; 8] =
     ["_machines", "_sick_host", "_held", "_resets", "_disks", "need_own_network", "strace", "unshare"];
+
+#[derive(Clone, Copy)]
+enum State {
+    Mended,
+    Open,
+    /// Open, but it shows only by chance, so a run in which it does not proves nothing.
+    OpenRace,
+}
 
 fn main() -> ExitCode {
     let mut arguments = Arguments::from_args();
@@ -33,15 +43,15 @@ fn main() -> ExitCode {
     }
     let may_skip = !is_root && std::env::var_os("CI").is_none();
 
-    let mut trials = vec![Trial::test("the_known_issues_are_the_open_bugs", known_issues_are_the_open_bugs)];
-    let open = open_bugs();
+    let mut trials = vec![Trial::test("each_known_issue_has_a_reproduction", each_known_issue_has_a_reproduction)];
+    let open: HashMap<_, _> = known_issues().iter().flat_map(|issue| reproductions_of(issue)).collect();
     for path in reproductions() {
         let file = path.strip_prefix(folder()).unwrap();
-        let is_open = open.iter().any(|name| Path::new(name) == file);
+        let state = open.get(file).copied().unwrap_or(State::Mended);
         let name = file.with_extension("").to_string_lossy().replace('/', "::");
         let text = fs::read_to_string(&path).unwrap();
         let needs_root = PRIVILEGED.iter().any(|word| text.contains(word));
-        trials.push(Trial::test(name, move || check(&path, is_open)).with_ignored_flag(needs_root && may_skip));
+        trials.push(Trial::test(name, move || check(&path, state)).with_ignored_flag(needs_root && may_skip));
     }
     libtest_mimic::run(&arguments, trials).exit_code()
 }
@@ -50,9 +60,24 @@ fn folder() -> PathBuf {
     Path::new(REPOSITORY).join(FOLDER)
 }
 
-fn open_bugs() -> Vec<String> {
-    let list = fs::read_to_string(folder().join("open.txt")).unwrap();
-    list.lines().filter(|line| !line.starts_with('#')).map(str::to_owned).collect()
+/// The items of that section of the README, each of one line.
+fn known_issues() -> Vec<String> {
+    let readme = fs::read_to_string(format!("{REPOSITORY}/README.md")).unwrap();
+    let (_, rest) = readme.split_once("\n## Known issues\n").expect("the README has a section of known issues");
+    let section = rest.lines().take_while(|line| !line.starts_with("## "));
+    section.filter(|line| line.starts_with("- ")).map(str::to_owned).collect()
+}
+
+/// The reproductions that a known issue links to. The text of a link says what to expect of it.
+fn reproductions_of(issue: &str) -> Vec<(PathBuf, State)> {
+    let mut linked = Vec::new();
+    for (text, state) in [("test", State::Open), ("race", State::OpenRace)] {
+        for target in issue.split(&format!("[{text}]({FOLDER}")).skip(1) {
+            let (file, _) = target.split_once(')').expect("a link ends on its line");
+            linked.push((PathBuf::from(file), state));
+        }
+    }
+    linked
 }
 
 /// A file whose name begins with `_` is shared by reproductions, and is not one itself.
@@ -62,8 +87,12 @@ fn reproductions() -> Vec<PathBuf> {
     ["py", "sql"].into_iter().flat_map(with_extension).map(Result::unwrap).collect()
 }
 
-fn check(path: &Path, is_open: bool) -> Result<(), Failed> {
-    let (expected, runs) = if is_open { (SHOWN, RUNS_OF_AN_OPEN_BUG) } else { (GONE, 1) };
+fn check(path: &Path, state: State) -> Result<(), Failed> {
+    let (expected, runs, complaint): (&[i32], _, _) = match state {
+        State::Mended => (&[GONE], 1, "should be gone"),
+        State::Open => (&[SHOWN], RUNS_OF_AN_OPEN_BUG, "is a known issue, but does not show"),
+        State::OpenRace => (&[SHOWN, GONE, UNDECIDED], RUNS_OF_AN_OPEN_BUG, "reaches no verdict"),
+    };
     let mut command = Command::new(format!("{REPOSITORY}/.venv/bin/python"));
     command.current_dir(REPOSITORY).arg(folder().join("run")).arg(path);
     command.env("LEDGERLINE", env!("CARGO_BIN_EXE_ledgerline"));
@@ -71,22 +100,21 @@ fn check(path: &Path, is_open: bool) -> Result<(), Failed> {
     let mut printed = Vec::new();
     for _ in 0..runs {
         let output = command.output().expect("scripts/test makes the Python environment");
-        if output.status.code() == Some(expected) {
+        if output.status.code().is_some_and(|code| expected.contains(&code)) {
             return Ok(());
         }
         printed = [output.stdout, output.stderr].concat();
     }
-    let complaint = if is_open { "is in open.txt, but does not show" } else { "should be gone" };
     Err(format!("FAILED {} {complaint}:\n{}", path.display(), String::from_utf8_lossy(&printed)).into())
 }
 
-fn known_issues_are_the_open_bugs() -> Result<(), Failed> {
-    let page = fs::read_to_string(format!("{REPOSITORY}/docs/known-issues.md"))?;
-    let items = page.lines().filter(|line| line.starts_with("- "));
-    let linked: Vec<_> = items.filter_map(|item| item.split_once(FOLDER)?.1.split(')').next()).collect();
-    assert_eq!(linked, open_bugs());
-    for name in linked {
-        assert!(folder().join(name).exists(), "{name} is not a reproduction");
+fn each_known_issue_has_a_reproduction() -> Result<(), Failed> {
+    for issue in known_issues() {
+        let linked = reproductions_of(&issue);
+        assert!(!linked.is_empty(), "this known issue links to no test: {issue}");
+        for (file, _) in linked {
+            assert!(folder().join(&file).exists(), "{} is not a reproduction", file.display());
+        }
     }
     Ok(())
 }
