@@ -57,7 +57,7 @@ mod work_meter;
 pub use attempt::Finished;
 pub use copy_values::CopyValues;
 pub use dispatcher::Dispatcher;
-pub use on_demand::changes_state;
+pub use on_demand::{changes_state, may_be_of_row};
 pub use outlet::Resumption;
 pub use pending_checks::{PendingChecks, UnconfirmedForeignKey, UnconfirmedKeys};
 pub use preemption::{Task, preemptible};

@@ -59,7 +59,7 @@ pub(crate) enum Next {
 }
 
 /// Whether a row may have caused an error, rather than the cluster.
-pub(crate) fn may_be_of_row(error: &SqlError) -> bool {
+pub fn may_be_of_row(error: &SqlError) -> bool {
     !is_of_cluster(error)
 }
 

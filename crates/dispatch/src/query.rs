@@ -203,6 +203,7 @@ impl Dispatch {
         if let Some(replay) = replay.as_mut().filter(|_| is_gathered) {
             replay.gather().await?;
         }
+        let mut must_retry = options.force_retries && is_repeatable && !matches!(delivery, Delivery::Stream(_));
         let mut give_up_at = None;
         let mut long_attempts = 0;
         let mut pause = FIRST_PAUSE;
@@ -222,6 +223,11 @@ impl Dispatch {
                 Box::pin(replay.feed(|data| self.attempt(options, delivery, Some(data), hindsight, latest))).await
             };
             let error = match attempt.await {
+                Ok(_) if std::mem::take(&mut must_retry) && replay.as_ref().is_none_or(Replay::is_complete) => {
+                    self.record.retry(&"ledgerline.force_retries is on");
+                    latest = None;
+                    continue;
+                }
                 Err(error) if matches!(error.retry, Retry::AfterInterruption | Retry::WithoutCheckpoints) => error,
                 Err(error) if error.retry == Retry::WithMoreMemory && hindsight.refusals < MAX_REFUSALS => error,
                 outcome => return outcome,

@@ -58,6 +58,8 @@ pub struct Options {
     pub force_probes: bool,
     /// Runs a query once for its [`Feedback`] before it is run for its rows.
     pub force_replanning: bool,
+    /// Throws away the first attempt of every write that may be run again.
+    pub force_retries: bool,
     /// It must be `None` if the query is volatile, or cannot be run again after a failure.
     pub checkpointing: Option<Checkpointing>,
 }

@@ -72,6 +72,17 @@ impl Notices {
         });
     }
 
+    pub fn count(&self) -> usize {
+        self.kept.lock().notices.len()
+    }
+
+    /// Forgets all but the first `count`. The others are accounted for until [`Self::take`].
+    pub fn truncate(&self, count: usize) {
+        let mut kept = self.kept.lock();
+        kept.is_full &= kept.notices.len() <= count;
+        kept.notices.truncate(count);
+    }
+
     /// While silent, it drops what it is given. Returns whether it was. [`Self::take`] ends a silence that was abandoned.
     pub fn set_silent(&self, is_silent: bool) -> bool {
         std::mem::replace(&mut self.kept.lock().is_silent, is_silent)

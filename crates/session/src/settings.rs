@@ -141,6 +141,7 @@ const DEFINITIONS: &[Definition] = &[
     setting("ledgerline.force_probes", "off", Kind::Bool),
     setting("ledgerline.force_replanning", "off", Kind::Bool),
     setting("ledgerline.force_resumption", "off", Kind::Bool),
+    setting("ledgerline.force_retries", "off", Kind::Bool),
     setting("ledgerline.batch_inserts", "on", Kind::Bool),
     setting("ledgerline.row_locks", "on", Kind::Bool),
     setting("ledgerline.force_spill", "off", Kind::Bool),
@@ -410,6 +411,7 @@ impl Settings {
             host_size: self.text("ledgerline.grid_host_size").parse().ok().filter(|size| *size > 0),
             force_probes: self.is_on("ledgerline.force_probes"),
             force_replanning: self.is_on("ledgerline.force_replanning"),
+            force_retries: self.is_on("ledgerline.force_retries"),
             checkpointing: Some(planner::Checkpointing {
                 round_millis: self.text("ledgerline.round_milliseconds").parse().expect("it was checked when set"),
                 is_forced: self.is_on("ledgerline.force_checkpoints"),

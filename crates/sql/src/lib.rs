@@ -75,6 +75,7 @@ mod type_name;
 mod validation;
 mod variables;
 mod write;
+mod write_steps;
 
 pub use assertion::Assertion;
 pub use binder::Parameters;
@@ -100,3 +101,4 @@ pub use stored::{Printer, Reader};
 pub use syntax::{parse, parse_for_client, parse_name, parse_type, without_passwords};
 pub use type_name::ROW_ARRAY_OFFSET;
 pub use variables::{Content, DeclaredType, Letters, NameConflict, Variable, Variables};
+pub use write_steps::steps_of_write;

@@ -114,6 +114,11 @@ async fn so_it_does_with_every_result_interrupted_and_resumed() {
 }
 
 #[tokio::test]
+async fn so_it_does_with_every_first_attempt_thrown_away() {
+    run_scripts(3, 1, "-c ledgerline.force_retries=on").await;
+}
+
+#[tokio::test]
 async fn so_it_does_with_every_aggregate_checkpointed_and_interrupted() {
     let options = "-c ledgerline.force_checkpoints=on -c ledgerline.file_rows=50 -c ledgerline.grid_width=2";
     run_scripts(3, 1, options).await;

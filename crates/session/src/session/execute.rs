@@ -157,9 +157,7 @@ impl Session {
         }
         let mut locking = self.locking_by_rows();
         let (statement, view) = loop {
-            let portal_view = self.portal_view.clone().map(Box::new);
-            let portal_names = self.portal_names.clone();
-            let earlier_notices = self.notices.len();
+            let before = self.before_attempt();
             let (mut statement, mut view) = self.resolve_locking(parsed, parameters, &mut locking).await?;
             if let Statement::Execute { name, arguments } = statement {
                 let prepared = self.prepared(&name)?;
@@ -181,9 +179,7 @@ impl Session {
                 }
                 resolved => break resolved,
             }
-            self.portal_view = portal_view.map(|view| *view);
-            self.portal_names = portal_names;
-            self.notices.truncate(earlier_notices);
+            self.forget_attempt(before);
         };
         if let Some((query, view)) = statement.query().zip(view.as_ref()).filter(|_| locking.may_select_changed_rows) {
             Box::pin(self.check_selected_rows(query, view)).await?;
@@ -230,6 +226,7 @@ impl Session {
             self.routines.check_allows(&statement)?;
             return Ok((statement, None));
         }
+        locking.has_write_in_with = parsed.has_write_in_with();
         let work_at_bind = self.portal_view.as_ref().map(|view| view.work.clone());
         let mut view = self.view_for(parsed).await?;
         let mut provisions = Provisions::default();

@@ -14,11 +14,10 @@ use dispatch::{Delivery, Dispatch, Finished, ReadView, Rows, fields};
 use model::{HostId, Result, SqlError, SqlState};
 use parking_lot::Mutex;
 use plan::logical::Query;
-use plan::physical::Operator;
 use plan::{Export, bucket_and_key};
 
 use super::Session;
-use crate::written::Written;
+use super::rejects::run_within_limits;
 
 /// How long a statement that has been interrupted still waits to learn whether its files were published.
 const PUBLISHING_GRACE: Duration = Duration::from_secs(15);
@@ -36,44 +35,25 @@ impl Session {
         Ok(self.run_query(dispatch, &Delivery::Keep).await?.take_rows(fields))
     }
 
-    /// Runs a query to its end. Of what it wrote, only the logs of the external tables that it read are recorded.
+    /// Runs a query that writes nothing but the logs of the external tables that it reads, and records those.
     pub(super) async fn run_query(&mut self, dispatch: Dispatch, delivery: &Delivery<'_>) -> Result<Finished> {
-        let finished = dispatch.run(delivery, None).await?;
+        assert!(dispatch.view.row_naming.is_none(), "a write is recorded before it has locked its rows");
+        let finished = run_within_limits(&dispatch, delivery).await?;
         // The view shares the transaction's work, which would otherwise be copied in order to change it.
         drop(dispatch);
-        self.settle_external_rejects(&finished)?;
+        self.record_external_rejects(&finished);
         Ok(finished)
-    }
-
-    /// Holds the rows that all the segments left out of each external table against its limit.
-    pub(super) fn settle_external_rejects(&mut self, finished: &Finished) -> Result<()> {
-        let mut limited = Vec::new();
-        finished.planned.plan.root.visit(&mut |node| {
-            if let Operator::ParseCopy(copy) | Operator::ReadParquet { copy, .. } = &node.operator {
-                limited.extend(copy.rejects.clone().map(|policy| (node.id, policy)));
-            }
-        });
-        for (node, policy) in limited {
-            let mut read = Written::default();
-            read.add(finished, 0);
-            let reported = finished.reports.iter().flat_map(|(_, report)| &report.metrics);
-            let metrics = reported.filter(|metrics| metrics.node == node);
-            read.rows = metrics.clone().map(|metrics| metrics.rows).sum();
-            read.rejected = metrics.map(|metrics| metrics.rejected).sum();
-            self.settle_rejects(&policy, &read)?;
-        }
-        Ok(())
     }
 
     /// Runs a statement in which every segment writes files of its own. The caller publishes them.
     pub(super) async fn export_from_segments(
         &mut self,
-        dispatch: Dispatch,
+        dispatch: &Dispatch,
         export: Export,
     ) -> Result<(Finished, Drafts)> {
         let mut drafts = Drafts::begin(export, &dispatch.view).await?;
         let without_rows = drafts.exporter(&dispatch.context, &self.memory);
-        let finished = self.run_query(dispatch, &Delivery::Keep).await?;
+        let finished = run_within_limits(dispatch, &Delivery::Keep).await?;
         drafts.names = finished.reports.iter().flat_map(|(_, report)| report.exported.clone()).collect();
         if drafts.names.is_empty() {
             // Whoever reads the folder learns the columns from it.

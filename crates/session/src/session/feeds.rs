@@ -48,6 +48,7 @@ impl Session {
         let savepoint = self.open_transaction().savepoints.len() - 1;
         let statement = prepared.statement.as_ref().expect("a feed has a statement").as_feed(portals.len());
         let parameters: Vec<_> = portals.iter().flat_map(|portal| portal.parameters.iter().cloned()).collect();
+        let before = self.before_attempt();
         let outcome = match self.execute(&statement, &parameters, &mut NoClient).await {
             Ok(outcome) => self.tags_of(outcome, portals.len()).await,
             Err(error) => Err(error),
@@ -56,6 +57,7 @@ impl Session {
         let has_timed_out = is_cancelled && self.guard.has_timed_out();
         if has_timed_out || outcome.as_ref().is_err_and(|error| !is_of_session(error)) {
             self.roll_back_to(savepoint);
+            self.forget_attempt(before);
         }
         self.open_transaction().release(savepoint);
         match outcome {

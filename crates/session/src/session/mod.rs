@@ -6,6 +6,7 @@
 //! | `definitions` | makes sure that an old snapshot's catalog still holds for a write |
 //! | `environment` | answers the binder's questions |
 //! | `statements` | does what each kind of statement says |
+//! | `attempts`, `row_locks` | run a write, lock its rows, and decide whether it must run again |
 //! | `routines` | runs functions and procedures, whose statements go through the same steps |
 //! | `frames` | runs a function, a REFRESH or a check as the right role, with the right settings |
 //! | `portals` | holds the protocol's portals, and keeps cursors from going on past rows that were lost |
@@ -20,6 +21,7 @@
 //! | `commit` | ends the transaction |
 
 mod advisory_calls;
+mod attempts;
 mod audit;
 mod commit;
 mod control;
@@ -42,6 +44,7 @@ mod loaded_rows;
 mod on_demand;
 mod portals;
 mod recording;
+mod rejects;
 mod reorganize;
 mod reshape;
 mod resource_groups;

@@ -13,7 +13,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use dispatch::{Delivery, ReadView};
+use dispatch::{Delivery, Finished, ReadView};
 use executor::RowNaming;
 use leader::{Grant, LockState, Wait};
 use model::version::{self, FormatVersion};
@@ -39,8 +39,10 @@ pub(super) struct Locking {
     /// Those of this attempt's locks that are enough only with locks on the rows.
     shared: Vec<(ObjectId, LockMode)>,
     failed_attempts: u32,
+    was_forced_to_retry: bool,
     /// Whether it has FOR UPDATE and an old snapshot.
     pub may_select_changed_rows: bool,
+    pub has_write_in_with: bool,
 }
 
 impl Locking {
@@ -50,6 +52,11 @@ impl Locking {
 
     pub fn is_repeated(&self) -> bool {
         self.failed_attempts > 0
+    }
+
+    /// For `ledgerline.force_retries`. Returns whether the attempt is to be thrown away.
+    pub fn give_up_first_attempt(&mut self) -> bool {
+        self.is_tentative() && !std::mem::replace(&mut self.was_forced_to_retry, true)
     }
 
     /// Turns to whole tables if the statement cannot be run twice. Returns whether it has just done so.
@@ -206,8 +213,9 @@ impl Session {
         // The segments cannot tell that a row which was only read has been changed without its lock.
         let guards: Vec<_> = tables.iter().map(|table| (Lockable::UnlockedRows(table.root), LockMode::Share)).collect();
         self.lock_all(&guards, Wait::InTurn).await?;
-        let mut found =
-            self.search(search, view.clone(), RowNaming { tables, is_tentative: true, only_names: true }).await?;
+        let naming = RowNaming { tables, is_tentative: true, only_names: true };
+        let mut found = Written::default();
+        found.add(&self.search(search, view.clone(), naming).await?, 0);
         self.lock_rows(&mut found, &view.snapshot, locking).await
     }
 
@@ -219,13 +227,19 @@ impl Session {
             .map(drop)
     }
 
-    async fn search(&mut self, search: Query, view: ReadView, naming: RowNaming) -> Result<Written> {
+    pub(super) async fn search(&mut self, search: Query, view: ReadView, naming: RowNaming) -> Result<Finished> {
         let bound_memory = self.bound_memory.clone();
         let dispatch = self.dispatch(search, ReadView { row_naming: Some(Arc::new(naming)), ..view });
         self.bound_memory = bound_memory;
-        let mut found = Written::default();
-        found.add(&dispatch.run(&Delivery::Keep, None).await?, 0);
-        Ok(found)
+        dispatch.run(&Delivery::Keep, None).await
+    }
+
+    /// Whether no other transaction has rows of a tentative statement's tables locked, or has changed any since `snapshot`.
+    pub(super) async fn is_only_writer(&mut self, snapshot: &leader::Snapshot, locking: &Locking) -> Result<bool> {
+        let held = self.open_transaction().locks();
+        let grant = self.lock_all(&escalated(&locking.shared), Wait::Never).await?;
+        self.open_transaction().writer().await?.release_locks_since(&held);
+        Ok(matches!(grant, Grant::Granted { changed_at, .. } if changed_at <= snapshot.commit()))
     }
 
     /// Locks the new keys of a statement that is not tentative, if they are few. They are checked afterwards.

@@ -2,17 +2,16 @@
 
 use std::sync::Arc;
 
-use dispatch::{
-    Delivery, Dispatch, Field, Fields, Finished, QueryOrigin, QueryRecord, ReadView, Rows, SequenceUser, fields,
-};
+use dispatch::{Dispatch, Field, Fields, Finished, QueryOrigin, QueryRecord, ReadView, Rows, SequenceUser, fields};
 use model::catalog::{CatalogChange, Distribution, Table};
 use model::{QueryId, Result, Rule, Rules, SqlError, SqlState, Type};
 use monitor::CopyKind;
 use plan::RowOrder;
 use plan::logical::Query;
-use plan::{CopyOptions, CopyOrigin, RejectPolicy};
+use plan::{CopyOptions, CopyOrigin};
 use sql::{Fetch, Isolation, Statement, Target, Write, WriteVerb};
 
+use super::attempts::Counted;
 use super::foreign_keys::{Agenda, transition_storages};
 use super::row_locks::Locking;
 use super::{Session, explain};
@@ -279,7 +278,6 @@ impl Session {
             view.later = Some(view.leader.snapshot().await?);
         }
         view.row_naming = self.row_naming(&targets, &view, locking);
-        let tentative_at = locking.is_tentative().then(|| view.snapshot.clone());
         let before = targets.iter().any(|target| !target.orphans.is_empty()).then(|| view.clone());
         let may_see_keys = targets.iter().all(|target| view.may_read(self.current_role(), target.table.id));
         let mut dispatch = self.dispatch(query, view);
@@ -287,33 +285,15 @@ impl Session {
         let is_checked = may_miss_conflicts || before.is_some() || targets.iter().any(Target::has_checks);
         dispatch.view.is_mirrored |= self.settings.mirrors_statements() && is_checked;
         let fields = fields(&dispatch.query);
-        let (mut finished, drafts) = match dispatch.query.root.export().cloned() {
-            Some(export) => {
-                let (finished, drafts) = Box::pin(self.export_from_segments(dispatch, export)).await?;
-                (finished, Some(drafts))
-            }
-            None if may_see_keys => (self.run_query(dispatch, &Delivery::Keep).await?, None),
-            None => (self.run_query(dispatch, &Delivery::Keep).await.map_err(without_partition_key)?, None),
-        };
+        let attempt = Box::pin(self.attempt_write(dispatch, &targets, returning, locking)).await;
+        let attempt = if may_see_keys { attempt } else { attempt.map_err(without_partition_key) };
+        let Some(Counted { mut finished, written, drafts }) = attempt? else { return Ok(None) };
+        self.record_external_rejects(&finished);
         let tag = if let WriteVerb::Refresh = verb { Tag::Plain } else { Tag::Counted }(verb_name(&verb));
-        let (outcome, count) = if returning {
-            let count = finished.spool.rows_pushed();
-            (Outcome::Rows(finished.take_rows(fields), tag), count)
-        } else {
-            let count = finished.take_row_count().await?;
-            (Outcome::Done(tag.spell(count)), count)
+        let outcome = match returning {
+            true => Outcome::Rows(finished.take_rows(fields), tag),
+            false => Outcome::Done(tag.spell(written.rows)),
         };
-        let mut written = Written::default();
-        written.add(&finished, count);
-        if tentative_at.is_some() && !written.has_unnamed_rows {
-            let add = |target| crate::row_naming::add_unchanged_rows(target, &mut written, &self.context);
-            self.memory.guarded(|| targets.iter().try_for_each(add))?;
-        }
-        match tentative_at {
-            Some(snapshot) if !Box::pin(self.lock_rows(&mut written, &snapshot, locking)).await? => return Ok(None),
-            Some(_) => {}
-            None => Box::pin(self.lock_new_keys(&mut written)).await?,
-        }
         for target in &targets {
             let (inserted, deleted) = finished.rows_changed_in(&target.table.name.name);
             let copies = if target.table.distribution == Distribution::Replicated { target.table.segments } else { 1 };
@@ -375,7 +355,8 @@ impl Session {
         };
         drop(dispatch);
         if let Some(policy) = &copy.rejects {
-            self.settle_rejects(policy, &written)?;
+            super::rejects::check_limit(policy, &written)?;
+            self.record_rejects(policy, &written);
         }
         Box::pin(self.lock_new_keys(&mut written)).await?;
         self.open_transaction().record_write(&written, table.storages().collect(), written.rows);
@@ -387,20 +368,6 @@ impl Session {
         }
         Box::pin(self.enforce_foreign_keys(agenda)).await?;
         Ok(written)
-    }
-
-    /// Only here is it known how many rows all the segments together left out of a load.
-    pub(super) fn settle_rejects(&mut self, policy: &RejectPolicy, load: &Written) -> Result<()> {
-        let rejected = load.rejected;
-        policy.limit.check(rejected, Some(load.rows)).map_err(|reached| reached.detail(load.reject_summary()))?;
-        if rejected > 0 {
-            let message = format!("found {rejected} data formatting errors, rejected related input data");
-            self.notices.push(SqlError::new(SqlState::SUCCESSFUL_COMPLETION, message));
-            if let Some(log) = &policy.log {
-                self.open_transaction().record_write(load, vec![log.storage], rejected);
-            }
-        }
-        Ok(())
     }
 }
 
