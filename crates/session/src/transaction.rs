@@ -16,6 +16,7 @@ use model::{LockMode, Lockable, ObjectId, PastReads, Result, SqlError, SqlState,
 use sql::{Isolation, Parsed, TransactionMode};
 
 use crate::conflict_locks::ConflictLocks;
+use crate::session::ClientStatements;
 use crate::settings::Settings;
 use crate::written::Written;
 
@@ -41,6 +42,7 @@ pub(crate) struct Transaction {
     pub is_explicit: bool,
     /// Whether a query string has taken a lock or opened a cursor, for which it must not commit before its end.
     pub must_last: bool,
+    pub client_statements: ClientStatements,
     pub has_failed: bool,
     pub isolation: Isolation,
     pub read_only: bool,
@@ -98,6 +100,7 @@ impl Transaction {
             database: None,
             is_explicit: false,
             must_last: false,
+            client_statements: ClientStatements::default(),
             has_failed: false,
             isolation: Isolation::ReadCommitted,
             read_only: false,

@@ -16,8 +16,10 @@ impl Session {
     pub async fn sync(&mut self) -> Result<()> {
         self.script_has_several = false;
         self.adopt_assignments().await?;
-        if self.transaction.as_ref().is_some_and(|transaction| !transaction.is_explicit) {
+        if let Some(transaction) = self.transaction.as_ref().filter(|transaction| !transaction.is_explicit) {
+            let clustered = transaction.client_statements.tables_to_sort();
             self.commit().await?;
+            self.sort(&clustered).await?;
         }
         if self.transaction.is_none() {
             // Some portals, such as one of an empty query, have begun no transaction with which they could end.

@@ -102,7 +102,7 @@ impl Session {
             }
             Statement::Discard(Discard::Temp) => Box::pin(self.discard_temp()).await.and(done("DISCARD TEMP")),
             Statement::Discard(Discard::All) => {
-                self.refuse_in_block("DISCARD ALL")?;
+                self.check_may_commit("DISCARD ALL")?;
                 self.settings.reset_all();
                 self.settings.set_identity(self.settings.login().clone(), false);
                 self.deallocate_all();
@@ -331,18 +331,6 @@ impl Session {
         }
         self.open_transaction().must_last = true;
         Ok(())
-    }
-
-    /// For a statement that runs transactions of its own. They would wait for ever for a lock that this one holds,
-    /// as it can without BEGIN if a write came earlier in the query string.
-    pub(super) fn refuse_in_block(&mut self, verb: &str) -> Result<()> {
-        let message = format!("{verb} cannot run inside a transaction block");
-        let is_in_block = self.is_in_block() || self.open_transaction().must_last;
-        if !is_in_block && !self.open_transaction().has_locked_or_written() {
-            Ok(())
-        } else {
-            Err(SqlError::new(SqlState::ACTIVE_SQL_TRANSACTION, message))
-        }
     }
 }
 

@@ -129,7 +129,9 @@ impl Session {
         self.adopt_assignments().await?;
         self.arm_next();
         self.handle.activity().copy = None;
-        let outcome = match parsed.as_session_statement() {
+        let session_statement = parsed.as_session_statement();
+        let discards_all = matches!(session_statement, Some(Statement::Discard(sql::Discard::All)));
+        let outcome = match session_statement {
             Some(Statement::Commit) => self.commit_block().await,
             // A cancel that came late for the last statement must not leave the client in its transaction.
             Some(Statement::Rollback) => self.execute_unguarded(parsed, parameters, client).await,
@@ -139,6 +141,9 @@ impl Session {
                 None => self.guard().run(self.execute_unguarded(parsed, parameters, client)).await,
             },
         };
+        if let Some(open) = self.transaction.as_mut().filter(|_| !discards_all) {
+            open.client_statements.ended += 1;
+        }
         self.bound_memory = None;
         self.portal_view = None;
         outcome

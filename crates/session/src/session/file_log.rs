@@ -67,14 +67,7 @@ impl Session {
         log: &str,
         client: &mut impl CopySource,
     ) -> Result<Outcome> {
-        let has_work = self
-            .transaction
-            .as_ref()
-            .is_some_and(|open| open.is_explicit || open.has_locked_or_written() || !open.work.catalog.is_empty());
-        if has_work || self.script_has_several {
-            let message = "COPY with FILE_LOG cannot run inside a transaction block";
-            return Err(SqlError::new(SqlState::ACTIVE_SQL_TRANSACTION, message));
-        }
+        self.check_may_commit("COPY with FILE_LOG")?;
         let (rounds, mut log) = self.guard().run(self.plan_rounds(copy, log, client)).await?;
         log.has_storages = self.guard().run(self.add_storages_column(&log, client)).await?;
         self.commit().await?;

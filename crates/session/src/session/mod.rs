@@ -18,6 +18,7 @@
 //! | `databases` | waits for the sessions of a database that is to be dropped or renamed |
 //! | `tids` | gives the client `ctid`s that it can hold |
 //! | `recording`, `audit` | write the history and the audit |
+//! | `own_commits` | decides whether a statement may commit apart from its transaction |
 //! | `commit` | ends the transaction |
 
 mod advisory_calls;
@@ -42,6 +43,7 @@ mod history;
 mod keys;
 mod loaded_rows;
 mod on_demand;
+mod own_commits;
 mod portals;
 mod recording;
 mod rejects;
@@ -69,6 +71,7 @@ use monitor::{Guard, Handle, TransactionStatus as Status};
 use sql::Parsed;
 
 pub use self::feeds::Fed;
+pub(crate) use self::own_commits::ClientStatements;
 pub use self::portals::{Portal, PortalStart, Progress};
 use self::routines::Routines;
 pub use self::statements::{Outcome, Tag};

@@ -13,7 +13,7 @@ use futures::future::BoxFuture;
 use memory::{Account, Reservation};
 use model::catalog::{Catalog, CatalogChange, Relation, Routine, Table, Volatility, changed_meanwhile};
 use model::{Batch, CommitNumber, Notice, ObjectId, Result, RoleId, SqlError, SqlState, Type, Value};
-use monitor::{Guard, TransactionStatus as Status};
+use monitor::Guard;
 use plan::CopyOptions;
 use plan::logical::{Logical, Query};
 use plpgsql::{Evaluator, Host, Notices, ON_DEMAND, ON_OPEN, Postponed, Reply, Runtime};
@@ -54,7 +54,7 @@ pub(super) struct Scope {
     stands_for_many: bool,
     /// The tables that its callers are about to write. PostgreSQL would show it their first rows.
     half_written: Vec<ObjectId>,
-    may_end_transaction: bool,
+    pub may_end_transaction: bool,
     loops_over_writes: usize,
     /// How many portals are being begun by a FETCH, each within the last.
     pub portals: usize,
@@ -180,11 +180,7 @@ impl Session {
         let _bound = self.bound_memory.take();
         let Invocation { callee, arguments, output_arguments, .. } = *invocation;
         let arguments = self.guard().run(self.arguments(arguments, &view)).await?;
-        let may_end_transaction = match self.routines.is_running() {
-            true => self.routines.scope.may_end_transaction,
-            false => self.status() == Status::Idle && !self.script_has_several,
-        };
-        let scope = Scope { may_end_transaction, ..self.routines.scope.clone() };
+        let scope = Scope { may_end_transaction: self.may_procedure_commit(), ..self.routines.scope.clone() };
         check_owner(&callee, &view)?;
         let catalog = view.catalog.clone();
         let as_of = view.as_of_commit();

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use dispatch::{Dispatch, Field, Fields, Finished, QueryOrigin, QueryRecord, ReadView, Rows, SequenceUser, fields};
-use model::catalog::{CatalogChange, Distribution, Table};
+use model::catalog::{CatalogChange, Distribution};
 use model::{QueryId, Result, Rule, Rules, SqlError, SqlState, Type};
 use monitor::CopyKind;
 use plan::RowOrder;
@@ -189,14 +189,8 @@ impl Session {
                 }
                 done("ANALYZE")
             }
-            Statement::Vacuum(tables) => {
-                self.refuse_in_block("VACUUM")?;
-                for table in tables {
-                    view.leader.compact(&table, self.advisory.holder(), self.settings.timeout("lock_timeout")).await?;
-                }
-                done("VACUUM")
-            }
-            Statement::Cluster { tables, changes } => self.cluster(&tables, changes, view).await,
+            Statement::Vacuum(tables) => self.vacuum(&tables, &view).await,
+            Statement::Cluster { tables, changes } => self.cluster(tables, changes, &view),
             Statement::Lock => self.require_block_or_script("LOCK TABLE").and(done("LOCK TABLE")),
             Statement::Declare { cursor, query, hold } => self.declare(cursor, query, hold, view).await,
             other => self.run_on_session(other).await,
@@ -214,26 +208,6 @@ impl Session {
             false => self.start_query(query, view).await?,
         };
         Ok(Outcome::Rows(rows, Tag::Counted("SELECT")))
-    }
-
-    /// Sorting takes many transactions of its own, which must see the order and must not wait for this one's locks. So
-    /// it comes after this one's commit, and in a transaction that does more it is left to the background.
-    async fn cluster(&mut self, tables: &[Arc<Table>], changes: Vec<CatalogChange>, view: ReadView) -> Result<Outcome> {
-        let is_in_block = self.is_in_block() || self.open_transaction().must_last;
-        let is_alone = !is_in_block && !self.open_transaction().has_written();
-        if !changes.is_empty() {
-            self.change_catalog(&view, changes)?;
-        }
-        if is_alone {
-            let leader = view.leader.clone();
-            // Its snapshot would keep every replaced file on the disk.
-            drop(view);
-            self.commit().await?;
-            for table in tables {
-                leader.cluster(table, self.advisory.holder(), self.settings.timeout("lock_timeout")).await?;
-            }
-        }
-        done("CLUSTER")
     }
 
     pub(super) fn change_catalog(&mut self, view: &ReadView, changes: Vec<CatalogChange>) -> Result<()> {
