@@ -120,7 +120,7 @@ impl Conversation {
     /// Tells the client of an error, unless that ends the session.
     async fn report(&mut self, outcome: Result<()>, ends_exchange: bool) -> Result<()> {
         let error = match outcome {
-            Err(error) if !self.session.is_ended_by(&error) => self.session.account_for_exports(error),
+            Err(error) if !self.session.is_ended_by(&error) => self.session.account_for_kept_work(error),
             outcome => return outcome,
         };
         self.session.end_recording(Err(&error));

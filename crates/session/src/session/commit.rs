@@ -16,11 +16,13 @@ impl Session {
     pub async fn sync(&mut self) -> Result<()> {
         self.script_has_several = false;
         self.adopt_assignments().await?;
+        let mut clustered = Vec::new();
         if let Some(transaction) = self.transaction.as_ref().filter(|transaction| !transaction.is_explicit) {
-            let clustered = transaction.client_statements.tables_to_sort();
+            clustered = transaction.client_statements.tables_to_sort();
             self.commit().await?;
-            self.sort(&clustered).await?;
         }
+        self.has_kept_part = false;
+        self.sort(&clustered).await?;
         if self.transaction.is_none() {
             // Some portals, such as one of an empty query, have begun no transaction with which they could end.
             self.portals.clear();
@@ -31,6 +33,7 @@ impl Session {
 
     /// Rolls back after a failed statement, or marks the transaction block as failed if there is one.
     pub fn fail(&mut self) {
+        self.has_kept_part = false;
         self.script_has_several = false;
         self.assignments = Assignments::default();
         self.portal_view = None;
@@ -103,7 +106,8 @@ impl Session {
         });
         let settings_before = transaction.settings_before.take();
         // A transaction that has only exported has made its commit already, and has only locks to free.
-        let is_committed = self.has_published && !transaction.has_written();
+        let has_written = transaction.has_written();
+        let is_committed = self.has_published && !has_written;
         let written: Vec<_> = transaction.work.statements.keys().copied().collect();
         let outcome = self
             .audited(Box::pin(transaction.commit()))
@@ -114,6 +118,7 @@ impl Session {
         }
         self.end_transaction(outcome.is_ok(), settings_before);
         if outcome.is_ok() {
+            self.has_kept_part |= has_written;
             self.leader.wait_out_backlog(&written).await;
         }
         outcome

@@ -50,6 +50,7 @@ pub(super) fn transaction_has_failed() -> SqlError {
 impl Session {
     pub async fn parse(&mut self, sql: &str) -> Result<Script> {
         self.arm();
+        self.has_kept_part &= self.transaction.is_some();
         let text = monitor::shown_text(sql);
         self.handle.activity().begin_statement(text);
         let script =
@@ -386,6 +387,7 @@ impl Session {
         if self.transaction.is_none() {
             // A procedure's transactions are all one statement to its client.
             self.has_published &= self.routines.is_running();
+            self.has_kept_part &= self.routines.is_running() || self.script_has_several;
             let leader = self.leader.clone();
             self.transaction = Some(Transaction::begin(
                 leader,

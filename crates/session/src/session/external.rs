@@ -98,6 +98,7 @@ impl Session {
         self.guard.defer_interruptions(!self.routines.is_running());
         outcome?;
         self.has_published = true;
+        self.has_kept_part = true;
         self.guard.check().map_err(failed_after_export)
     }
 
@@ -110,8 +111,8 @@ impl Session {
         self.open_transaction().begun_writer().map_or(Ok(()), leader::Transaction::check_is_open)
     }
 
-    /// The error as the client must hear it. To run the transaction again would double the files that it has published.
-    pub fn account_for_exports(&self, error: SqlError) -> SqlError {
+    /// To run the transaction again would double the files that it has published.
+    pub(super) fn account_for_exports(&self, error: SqlError) -> SqlError {
         let says_rolled_back = error.state.as_str().starts_with("40")
             || matches!(error.state, SqlState::CANNOT_CONNECT_NOW | SqlState::DISK_FULL);
         match error {

@@ -141,6 +141,8 @@ pub struct Session {
     server_address: Option<SocketAddr>,
     /// Whether an export has published files in the transaction that is open, or whose end the client has yet to hear of.
     has_published: bool,
+    /// Whether the CALL, DO or query string that is running has kept some work, whatever becomes of its open transaction.
+    has_kept_part: bool,
     /// Rises as each transaction ends.
     transactions_ended: u64,
     savepoints_made: u64,
@@ -246,6 +248,7 @@ impl Session {
             shown_tids: parking_lot::Mutex::default(),
             server_address: None,
             has_published: false,
+            has_kept_part: false,
             transactions_ended: 0,
             savepoints_made: 0,
             temp_schema_state: TempSchema::Absent,

@@ -1,4 +1,4 @@
-//! Decides whether a statement may commit anything apart from its transaction.
+//! Decides whether a statement may commit anything apart from its transaction, and what an error then says.
 //!
 //! | Statement | Commits | When it may not |
 //! |---|---|---|
@@ -51,6 +51,21 @@ impl Session {
     /// As in PostgreSQL, a procedure's COMMIT may take the earlier statements of a pipeline with it.
     pub(super) fn may_procedure_commit(&self) -> bool {
         if self.routines.is_running() { self.routines.scope.may_end_transaction } else { self.commits_next() }
+    }
+
+    /// The error as the client must hear it. One that invites a retry must mean that nothing was kept.
+    pub fn account_for_kept_work(&self, error: SqlError) -> SqlError {
+        let error = self.account_for_exports(error);
+        let invites_retry = matches!(error.state, SqlState::SERIALIZATION_FAILURE | SqlState::CANNOT_CONNECT_NOW);
+        if !self.has_kept_part || !invites_retry || self.routines.runtime.was_raised(&error) {
+            return error;
+        }
+        SqlError::new(
+            SqlState::TRANSACTION_RESOLUTION_UNKNOWN,
+            "the request failed after it had committed some of its work",
+        )
+        .detail(format!("It failed with: {error}."))
+        .hint("What it committed stays. Find out how far it came before you run it again.")
     }
 
     pub(super) async fn vacuum(&mut self, tables: &[Arc<Table>], view: &ReadView) -> Result<Outcome> {
