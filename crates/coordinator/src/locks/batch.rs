@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use model::{CommitNumber, LockMode, Lockable, Result, TxnId};
 
+use super::rows::is_mark;
 use super::{LockManager, is_row};
 
 #[derive(Clone, Debug)]
@@ -78,7 +79,9 @@ impl LockManager {
     fn reserve_rows(&self, txn: TxnId, batch: &LockBatch) -> bool {
         let rows = || batch.locks.iter().map(|(object, _)| *object).filter(is_row);
         let mut table = self.table.lock();
-        let has_room = table.rows.has_room(txn, rows());
+        // A single mark may be all that stands for rows which were too many.
+        let is_one_mark = matches!(batch.locks[..], [(_, mode)] if is_mark(mode));
+        let has_room = is_one_mark || table.rows.has_room(txn, rows());
         if has_room {
             rows().for_each(|row| table.rows.add(txn, row, batch.number));
         }
@@ -104,7 +107,8 @@ impl LockManager {
             let mut last = table.commits.changed_at(object, mode);
             if let Lockable::Row { table: root, .. } = object {
                 let without_lock = table.commits.changed_at(Lockable::UnlockedRows(root), mode);
-                last = table.rows.changed_at(txn, object, last).max(without_lock);
+                // Others go on committing under a mark while it is held.
+                last = if is_mark(mode) { last } else { table.rows.changed_at(txn, object, last) }.max(without_lock);
             } else {
                 moved_at = moved_at.max(table.commits.moved_at(object, mode));
             }
@@ -117,7 +121,11 @@ impl LockManager {
     pub fn note_commit(&self, txn: TxnId, commit: CommitNumber, is_compaction: bool) {
         let held = self.held_by(txn);
         let table = &mut *self.table.lock();
-        for (object, mode) in held.iter().chain(table.rows.of(txn).map(|row| (row, LockMode::Exclusive))) {
+        let with_modes = |row| {
+            let modes = table.locks.get(&row).and_then(|lock| lock.holders.get(&txn));
+            modes.into_iter().flatten().map(move |mode| (row, *mode))
+        };
+        for (object, mode) in held.iter().chain(table.rows.of(txn).flat_map(with_modes)) {
             table.commits.note(object, mode, commit, is_compaction);
         }
     }

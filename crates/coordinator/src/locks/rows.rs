@@ -1,5 +1,8 @@
 //! Which rows each transaction has locked, and which commit last changed each row and table.
 //!
+//! A row is locked exclusively. The same kind of name in `Append` or `Share` mode is a *mark*, which stands for something
+//! that a transaction did, such as removing a key. Any number may hold one in the same mode, and the two modes conflict.
+//!
 //! Invariant: both take bounded memory. A transaction is refused more row locks than fit, and a change that has been
 //! forgotten is reported as later than it was, never as earlier.
 
@@ -82,6 +85,8 @@ impl LockedRows {
 #[derive(Default)]
 pub(super) struct RecentCommits {
     rows: Latest<u64>,
+    /// Apart from the rows, which would soon crowd them out.
+    marks: Latest<(u64, LockMode)>,
     tables: Latest<(Lockable, LockMode)>,
     /// Compactions, which change no row.
     moves: Latest<(Lockable, LockMode)>,
@@ -91,6 +96,7 @@ impl RecentCommits {
     pub fn note(&mut self, object: Lockable, mode: LockMode, commit: CommitNumber, is_compaction: bool) {
         match object {
             _ if is_compaction => self.moves.note((object, mode), commit),
+            Lockable::Row { table, hash } if is_mark(mode) => self.marks.note((row_key(table, hash), mode), commit),
             Lockable::Row { table, hash } => self.rows.note(row_key(table, hash), commit),
             Lockable::Object(_) if MODIFYING.contains(&mode) => self.tables.note((object, mode), commit),
             Lockable::UnlockedRows(_) => self.tables.note((object, mode), commit),
@@ -101,6 +107,10 @@ impl RecentCommits {
     /// The last commit under a lock that conflicts with this one.
     pub fn changed_at(&self, object: Lockable, mode: LockMode) -> CommitNumber {
         match object {
+            Lockable::Row { table, hash } if is_mark(mode) => {
+                let other = if mode == LockMode::Share { LockMode::Append } else { LockMode::Share };
+                self.marks.get(&(row_key(table, hash), other))
+            }
             Lockable::Row { table, hash } => self.rows.get(&row_key(table, hash)),
             Lockable::UnlockedRows(_) => self.tables.get(&(object, LockMode::Append)),
             _ => self.tables.in_conflict(object, mode),
@@ -110,6 +120,10 @@ impl RecentCommits {
     pub fn moved_at(&self, object: Lockable, mode: LockMode) -> CommitNumber {
         self.moves.in_conflict(object, mode)
     }
+}
+
+pub(super) fn is_mark(mode: LockMode) -> bool {
+    matches!(mode, LockMode::Append | LockMode::Share)
 }
 
 fn row_key(table: model::ObjectId, hash: u64) -> u64 {

@@ -239,6 +239,19 @@ async fn the_next_holder_of_a_row_is_told_who_changed_it_and_no_other_is() {
 }
 
 #[tokio::test]
+async fn the_holder_of_a_mark_is_told_only_of_commits_under_its_other_mode() {
+    let locks = LockManager::default();
+    let mark = |number, mode| batch(number, [(row(1).0, mode)]);
+    takes(&locks, 1, mark(1, LockMode::Append)).await;
+    takes(&locks, 2, mark(1, LockMode::Append)).await;
+    assert!(!locks.try_acquire(txn(2), row(1).0, LockMode::Share));
+    locks.note_commit(txn(1), CommitNumber(5), false);
+    locks.release_all(txn(1));
+    assert_eq!(takes(&locks, 2, mark(2, LockMode::Append)).await, 0);
+    assert_eq!(takes(&locks, 2, mark(3, LockMode::Share)).await, 5);
+}
+
+#[tokio::test]
 async fn a_savepoint_keeps_the_rows_of_earlier_batches_only() {
     let locks = LockManager::default();
     takes(&locks, 1, batch(1, [row(1)])).await;
