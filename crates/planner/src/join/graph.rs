@@ -23,7 +23,7 @@ use crate::estimate::{ColumnProfile, Profile};
 use crate::feedback::{HotValues, ResultId};
 use crate::locus::{Locus, Sites, Term};
 use crate::path::{Choices, Path};
-use crate::place::Planner;
+use crate::place::{Planner, needs_one_copy};
 use crate::scalar::{ColumnSet, columns_of, equal_means_same, widened_column};
 
 /// A class of n members has n² equalities. Those that would make it larger stay on their own.
@@ -150,6 +150,14 @@ impl Graph {
         if conditions.iter().any(|(condition, _)| condition.is_volatile()) {
             let left = &mut graph.relations[0].paths;
             *left = left.drain(..).map(|path| planner.pin(path)).collect();
+            // Nor may each copy of a replicated table test it while it finds its own rows to change.
+            let would_differ = |path: &Path| {
+                !path.resident_row_ids.is_empty() && conditions.iter().any(|(it, _)| needs_one_copy(it, path))
+            };
+            for Relation { paths, .. } in &mut graph.relations[1..] {
+                *paths =
+                    paths.drain(..).map(|path| if would_differ(&path) { planner.pin(path) } else { path }).collect();
+            }
         }
         graph.add_conditions(planner, conditions);
         graph.add_columns(outputs, wanted);
