@@ -1,6 +1,6 @@
 //! What a transaction has yet to check about keys. It is part of its work, so a rollback to a savepoint restores it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use model::catalog::Timing;
 use model::{CommitNumber, ObjectId};
@@ -12,6 +12,8 @@ pub struct PendingChecks {
     pub keys: BTreeMap<ObjectId, UnconfirmedKeys>,
     /// The same for foreign keys, each by its table's id and its own.
     pub foreign_keys: BTreeMap<(ObjectId, ObjectId), UnconfirmedForeignKey>,
+    /// It has changed rows there without locking their keys. Deleting its own versions of those locks none either.
+    pub tables_with_unnamed_rows: BTreeSet<ObjectId>,
     /// What SET CONSTRAINTS ALL last said.
     defers_all: Option<bool>,
     /// What SET CONSTRAINTS has said since of single constraints.
@@ -44,6 +46,8 @@ pub struct UnconfirmedForeignKey {
     pub may_leave_rows: bool,
     /// The oldest snapshot at which it was checked without its lock.
     pub checked_at: Option<CommitNumber>,
+    /// Up to this commit, no other transaction has raced with it for a key that another row has taken over.
+    pub unrivalled_at: Option<CommitNumber>,
     /// Some of the changes have not been checked at all.
     pub was_deferred: bool,
 }
@@ -59,6 +63,7 @@ impl UnconfirmedForeignKey {
         self.removed_keys = both(self.removed_keys, later.removed_keys);
         self.may_leave_rows |= later.may_leave_rows;
         self.checked_at = self.checked_at.or(later.checked_at);
+        self.unrivalled_at = self.unrivalled_at.or(later.unrivalled_at);
         self.was_deferred |= later.was_deferred;
     }
 }

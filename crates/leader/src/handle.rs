@@ -75,6 +75,11 @@ impl Snapshot {
         }
     }
 
+    /// The term in which it was taken.
+    pub fn term(&self) -> Term {
+        self.term
+    }
+
     /// The term in which it was taken, and how many rows the commits of that term had changed in these storages.
     pub fn rows_changed(&self, storages: &[StorageId]) -> (Term, u64) {
         (self.term, storages.iter().map(|storage| self.row_counts.of(*storage)).sum())

@@ -1,17 +1,29 @@
 //! Chooses the keys by which a statement's rows are named, and so locked.
 //!
+//! A MERGE that inserts also locks the values by which it found no row. Those names meet only among MERGEs that go by
+//! the same columns, or that all go by keys. So it [marks](add_merge_marks) how it goes, and waits for all that go otherwise.
+//!
 //! Invariant: every statement gives a deleted row the same names, and at least one. They depend only on the table's
 //! definition, which cannot change while anybody has locked its rows.
 
+use dispatch::Finished;
 use executor::{LockKey, NamedTable};
 use model::catalog::{Index, Table, Timing};
-use model::{ColumnNumber, ObjectId, Result};
-use sql::{ProposedKeys, Target};
+use model::{ColumnNumber, LockMode, Lockable, ObjectId, Result};
+use sql::{IfMet, MatchedBy, ProposedKeys, Target};
 
 use crate::written::Written;
 
 /// In a table without a key, rows are told apart by their distribution key and so many of their first columns.
 const NAMING_COLUMNS: usize = 16;
+/// The names of a table's marks. That of a column is its number.
+const BY_KEY_MARK: u64 = 1 << 16;
+const FREED_KEYS_MARK: u64 = BY_KEY_MARK + 1;
+
+/// The mark of those who may have freed keys of a table without locking them.
+pub(crate) fn unnamed_freed_keys(table: ObjectId) -> Lockable {
+    Lockable::Row { table, hash: FREED_KEYS_MARK }
+}
 
 /// Whether the new values of a key are locked. Those of a deferrable one may repeat until COMMIT, and so wait for nobody.
 pub(crate) fn is_locked_by_value(key: &Index) -> bool {
@@ -23,10 +35,13 @@ pub(crate) fn of_old_rows(table: &Table, root: &Table) -> NamedTable {
     NamedTable { old: keys_of_rows(root), ..unnamed(table, root.id) }
 }
 
+fn unique_keys(table: &Table) -> Vec<LockKey> {
+    table.enforced_keys().filter(|key| is_locked_by_value(key)).map(|key| by_key(table, key)).collect()
+}
+
 /// It must be given the whole table, since a partition may forbid NULLs where that does not.
 fn keys_of_rows(table: &Table) -> Vec<LockKey> {
-    let mut old: Vec<_> =
-        table.enforced_keys().filter(|key| is_locked_by_value(key)).map(|key| by_key(table, key)).collect();
+    let mut old = unique_keys(table);
     let names_every_row = |key: &LockKey| !key.skips_nulls || key.columns.iter().all(|column| column.not_null);
     if !old.iter().any(names_every_row) {
         let first = table.columns.iter().map(|column| column.number).take(NAMING_COLUMNS);
@@ -38,32 +53,82 @@ fn keys_of_rows(table: &Table) -> Vec<LockKey> {
     old
 }
 
-/// Names the new values of a target's keys. If the statement is tentative, it also names all else that another statement
-/// could change its outcome by: the rows that it deletes, and the values that ON CONFLICT or MERGE did not find.
-pub(crate) fn of_target(target: &Target, root: &Table, is_tentative: bool) -> NamedTable {
+/// Names the values of a target's keys that are stored or deleted. If the statement is tentative, it also names all else
+/// that another could change its outcome by: every row that it deletes, and the values that ON CONFLICT or MERGE looked for.
+pub(crate) fn of_target(target: &Target, root: &Table, is_tentative: bool) -> Vec<NamedTable> {
     let table = &*target.table;
     let is_named = |key: &&Index| {
         is_locked_by_value(key)
             && (target.keys.contains(&key.id) || is_tentative && target.conflict_keys.contains(&key.id))
     };
     let mut new: Vec<_> = table.keys().filter(is_named).map(|key| by_key(table, key)).collect();
-    new.extend(target.matched_by.as_ref().filter(|_| is_tentative).map(|numbers| by_columns(table, numbers, true)));
-    let old = if is_tentative && target.deletes { keys_of_rows(root) } else { Vec::new() };
-    NamedTable { old, new, ..unnamed(table, target.root) }
+    if let Some(MatchedBy::Columns(numbers)) = target.matched_by.as_ref().filter(|_| is_tentative) {
+        new.push(by_columns(table, numbers, true));
+    }
+    let old = match target.deletes {
+        true if is_tentative => keys_of_rows(root),
+        true => unique_keys(root),
+        false => Vec::new(),
+    };
+    let mut named = vec![NamedTable { old, new, ..unnamed(table, target.root) }];
+    if let Some(recorded) = target.recorded_keys.as_ref().filter(|_| is_tentative) {
+        let arbiters = table.keys().filter(|key| target.conflict_keys.contains(&key.id));
+        named.push(NamedTable {
+            new: arbiters.map(|key| by_key(table, key)).collect(),
+            ..unnamed(recorded, recorded.id)
+        });
+    }
+    named
 }
 
-/// Adds the names of the rows that ON CONFLICT has met and left alone.
+pub(crate) fn proposed_names(target: &Target, keys: &ProposedKeys, context: &expr::Context) -> Result<Vec<u64>> {
+    let Some(key) = target.table.keys().find(|it| it.id == keys.key) else { return Ok(Vec::new()) };
+    let key = by_key(&target.table, key);
+    let name = |row: usize| key.name_of(keys.columns.iter().map(|values| values[row].clone()), context).transpose();
+    (0..keys.columns.first().map_or(0, Vec::len)).filter_map(name).collect()
+}
+
+/// Adds the names of the rows that ON CONFLICT has met and left alone, and the marks of those who may have changed them
+/// without naming them.
 pub(crate) fn add_unchanged_rows(target: &Target, written: &mut Written, context: &expr::Context) -> Result<()> {
-    for ProposedKeys { key, columns, stay_locked } in &target.proposed {
-        let Some(key) = target.table.keys().find(|it| it.id == *key) else { continue };
-        let key = by_key(&target.table, key);
-        for row in 0..columns.first().map_or(0, Vec::len) {
-            let name = key.name_of(columns.iter().map(|values| values[row].clone()), context)?;
-            let unchanged = name.map(|name| (target.root, name)).filter(|name| !written.row_names.contains(name));
-            if *stay_locked { &mut written.row_names } else { &mut written.met_rows }.extend(unchanged);
+    let table = target.root;
+    let mut proposed = Vec::new();
+    if let Some(recorded) = &target.recorded_keys {
+        let names = written.row_names.extract_if(.., |(table, _)| *table == recorded.id);
+        proposed.extend(names.map(|(_, name)| (name, IfMet::Skips)));
+    }
+    for keys in target.proposed.iter().filter(|keys| keys.if_met != IfMet::Updates) {
+        proposed.extend(proposed_names(target, keys, context)?.into_iter().map(|name| (name, keys.if_met)));
+    }
+    proposed.retain(|(name, _)| !written.row_names.contains(&(table, *name)));
+    for (hash, if_met) in proposed {
+        if if_met == IfMet::Skips {
+            written.met_rows.insert(unnamed_freed_keys(table), LockMode::Share);
+            written.met_rows.insert(Lockable::Row { table, hash }, LockMode::Exclusive);
+        } else {
+            written.met_rows.insert(Lockable::UnlockedRows(table), LockMode::Share);
+            written.row_names.insert((table, hash));
         }
     }
     Ok(())
+}
+
+/// A MERGE that has inserted takes each column's mark in one mode if it goes by that column, and otherwise in the other.
+pub(crate) fn add_merge_marks(targets: &[Target], finished: &Finished, written: &mut Written) {
+    for target in targets {
+        let Some(matched_by) = &target.matched_by else { continue };
+        // An update counts as both.
+        let (inserted, deleted) = finished.rows_changed_in(&target.table.name.name);
+        if inserted == 0 || inserted == deleted && !target.frees_keys {
+            continue;
+        }
+        let goes_by = |number| matches!(matched_by, MatchedBy::Columns(numbers) if numbers.contains(&number));
+        let columns = target.table.columns.iter().map(|column| (u64::from(column.number.0), goes_by(column.number)));
+        for (hash, is_used) in columns.chain([(BY_KEY_MARK, *matched_by == MatchedBy::Key)]) {
+            let mode = if is_used { LockMode::Share } else { LockMode::Append };
+            written.marks.insert(Lockable::Row { table: target.root, hash }, mode);
+        }
+    }
 }
 
 fn unnamed(table: &Table, root: ObjectId) -> NamedTable {
@@ -76,7 +141,7 @@ fn by_key(table: &Table, key: &Index) -> LockKey {
     by_columns(table, &key.columns, !key.nulls_are_equal())
 }
 
-fn by_columns(table: &Table, numbers: &[ColumnNumber], skips_nulls: bool) -> LockKey {
+pub(crate) fn by_columns(table: &Table, numbers: &[ColumnNumber], skips_nulls: bool) -> LockKey {
     let column = |number: &ColumnNumber| table.columns.iter().find(|column| column.number == *number).cloned();
     LockKey { columns: numbers.iter().filter_map(column).collect(), skips_nulls }
 }

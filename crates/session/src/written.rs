@@ -1,9 +1,9 @@
 //! What one SQL statement wrote. A load does so under several statement numbers, one for each of its rounds.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use dispatch::Finished;
-use model::{ObjectId, SegmentId, Site, StatementNumber, StorageId};
+use model::{LockMode, Lockable, ObjectId, SegmentId, Site, StatementNumber, StorageId};
 
 #[derive(Default)]
 pub(crate) struct Written {
@@ -16,8 +16,10 @@ pub(crate) struct Written {
     pub rejected: u64,
     /// The names that the segments were asked to give its rows, each with its table.
     pub row_names: BTreeSet<(ObjectId, u64)>,
-    /// The names of the rows for which DO NOTHING did nothing. It waits for their locks, but need not keep them.
-    pub met_rows: BTreeSet<(ObjectId, u64)>,
+    /// The marks to be taken together with those.
+    pub marks: BTreeMap<Lockable, LockMode>,
+    /// The locks of the rows that ON CONFLICT left alone. It waits for them, but need not keep them.
+    pub met_rows: BTreeMap<Lockable, LockMode>,
     /// Whether the segments were not asked, or there were too many.
     pub has_unnamed_rows: bool,
     /// Whether the transaction has locked all that there was to name.

@@ -8,21 +8,16 @@
 
 use std::sync::Arc;
 
-use expr::{Column, CompareOp, Expr};
+use expr::{Column, Expr};
 use model::catalog::Table;
 use model::{ColumnNumber, Result};
 use plan::logical::Logical;
 
 use crate::binder::Binder;
+use crate::foreign_keys::key_has_changed;
 use crate::orphans::{Orphans, Referrers, all_equal, pick, refusal};
 use crate::refusal::refuse_rows;
-use crate::scalar::not;
 use crate::scope::columns_of;
-
-pub(crate) fn differ(old: &[Column], new: &[Column]) -> Result<Expr> {
-    let same = |(old, new): (&Column, &Column)| expr::compare(CompareOp::NotDistinct, (*old).into(), (*new).into());
-    Ok(not(Expr::all(old.iter().zip(new).map(same).collect::<Result<Vec<_>>>()?)))
-}
 
 impl Binder<'_> {
     /// Takes a write that outputs the `old` rows of a table, and the `new` ones if it is an UPDATE.
@@ -51,7 +46,7 @@ impl Binder<'_> {
             let mark;
             (plan, mark) = self.mark_matches(plan, children, refers);
             let mut acts = vec![mark.into()];
-            acts.extend(new_keys.map(|new_keys| differ(&keys, &new_keys)).transpose()?);
+            acts.extend(new_keys.map(|new_keys| key_has_changed(&keys, &new_keys)).transpose()?);
             let refusal = refusal(child, foreign, event, action);
             plan = refuse_rows(plan, Expr::all(acts), &refusal)?;
             if let Some(parent) = catalog.get(foreign.table).and_then(|it| catalog.table_of(it)) {
@@ -124,7 +119,7 @@ impl Binder<'_> {
             if old_keys == keys {
                 return Ok(insert);
             }
-            is_reused.push(differ(&old_keys, &keys)?);
+            is_reused.push(key_has_changed(&old_keys, &keys)?);
         }
         for (other, numbers) in [(parent, &foreign.referenced), (child, &foreign.columns)] {
             let (others, values) = self.read_columns(other, numbers);

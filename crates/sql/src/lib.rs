@@ -94,8 +94,8 @@ pub use prepared_literals::read_literals;
 pub use program_builder::{Label, ProgramBuilder};
 pub use routine::{callee_of, column_types, is_borrowed, refuse_row_type};
 pub use statement::{
-    Discard, ExplainStyle, Fetch, Isolation, KeyChanges, KeyEvent, ProposedKeys, Reference, Reorganize, Reshape,
-    Statement, TableClone, Target, TransactionMode, Validation, Write, WriteVerb,
+    Discard, ExplainStyle, Fetch, IfMet, Isolation, KeyChanges, KeyEvent, MatchedBy, ProposedKeys, Reference,
+    Reorganize, Reshape, Statement, TableClone, Target, TransactionMode, Validation, Write, WriteVerb,
 };
 pub use stored::{Printer, Reader};
 pub use syntax::{parse, parse_for_client, parse_name, parse_type, without_passwords};

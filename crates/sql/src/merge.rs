@@ -5,10 +5,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use expr::{Column, CompareOp, Expr};
-use model::catalog::{PolicyCommand, Table, Timing};
-use model::{ColumnNumber, Result, SqlError, SqlState};
+use itertools::Itertools;
+use model::catalog::{Distribution, PolicyCommand, Table, Timing};
+use model::{ColumnNumber, Result, SqlError, SqlState, Type};
 use plan::logical::Logical;
 
+use crate::MatchedBy;
 use crate::binder::Binder;
 use crate::branches::{Branch, Split, action_number, first_of};
 use crate::refusal::after_checks;
@@ -23,6 +25,8 @@ struct Joined<'a> {
     table: &'a Arc<Table>,
     clauses: &'a [ast::When],
     address: RowAddress,
+    /// Set if the join is made in one copy of a [replicated table](crate::replicated_rows): the values that name its row.
+    identity: Option<Vec<Column>>,
     /// The target, and then the source's FROM items.
     sources: Vec<Source>,
     /// NULL for a row of the target alone. It is there if some clause is about those.
@@ -34,17 +38,37 @@ fn affected_twice() -> SqlError {
         .hint("Ensure that not more than one source row matches any one target row.")
 }
 
+/// Whether an operand of a comparison stands for a column, and is equal in two rows only if the column is.
+fn identifies(operand: &Expr, column: Column) -> bool {
+    match operand {
+        _ if operand.as_column() == Some(column) || *operand == expr::key_of(column.into()) => true,
+        Expr::Cast { input, to, .. } if !expr::needs_key(input.ty()) => {
+            let from = input.ty();
+            (expr::is_lossless_cast(from, *to) || (from, *to) == (Type::Date, Type::Timestamp))
+                && identifies(input, column)
+        }
+        _ => false,
+    }
+}
+
 /// The columns in which a condition allows one value only, given a row of the source.
 fn fixed_columns(table: &Table, target: &Source, on: &Expr) -> Vec<ColumnNumber> {
     let own: Vec<_> = target.fields.iter().chain(&target.hidden).map(|field| field.column.id).collect();
     let is_given = |value: &Expr| !value.is_volatile() && own.iter().all(|id| !value.columns().contains(id));
     let conjuncts = on.clone().into_conjuncts();
     let is_fixed = |column: &Column| {
-        let fixes = |one: &Expr, other: &Expr| one.as_column() == Some(*column) && is_given(other);
+        let fixes = |one: &Expr, other: &Expr| identifies(one, *column) && is_given(other);
         conjuncts.iter().any(|it| matches!(it, Expr::Compare(CompareOp::Eq, a, b) if fixes(a, b) || fixes(b, a)))
     };
     let row = columns_of(&target.fields);
-    table.columns.iter().zip(&row).filter(|(_, column)| is_fixed(column)).map(|(stored, _)| stored.number).collect()
+    table
+        .columns
+        .iter()
+        .zip(&row)
+        .filter(|(_, column)| is_fixed(column))
+        .map(|(stored, _)| stored.number)
+        .sorted()
+        .collect()
 }
 
 fn includes_a_key(table: &Table, columns: &[ColumnNumber]) -> bool {
@@ -53,11 +77,6 @@ fn includes_a_key(table: &Table, columns: &[ColumnNumber]) -> bool {
 }
 
 impl Joined<'_> {
-    fn found(&self, plan: Logical, branch: &Branch) -> Found {
-        let address = self.address.in_branch(branch);
-        Found { plan, table: self.table.clone(), address, if_repeated: Some(affected_twice()) }
-    }
-
     /// The clauses of one kind, with their numbers.
     fn clauses<'c, T>(&'c self, pick: impl Fn(&'c MergeAction) -> Option<T>) -> (Vec<usize>, Vec<T>) {
         self.clauses.iter().enumerate().filter_map(|(number, when)| Some((number, pick(&when.action)?))).unzip()
@@ -69,17 +88,23 @@ impl Binder<'_> {
     pub fn merge(&mut self, table: &Arc<Table>, alias: Option<&ast::Alias>, merge: &ast::Merge) -> Result<Logical> {
         let ast::Merge { source, on, clauses } = merge;
         let source = self.cross_join_items(None, std::slice::from_ref(source))?;
-        let (scan, target, address) = self.scan_to_change(table, alias)?;
+        let (mut scan, target, address) = self.scan_to_change(table, alias)?;
         crate::scope::check_distinct_names(std::slice::from_ref(&target), &self.level().sources)?;
         self.level().sources.insert(0, target);
         let on = self.condition(Clause::On, on)?;
         let inserts = clauses.iter().any(|when| matches!(when.action, MergeAction::Insert(..)));
         let keeps_target = clauses.iter().any(|when| when.rows == MergeRows::OnlyInTarget);
         let fixed = fixed_columns(table, &self.level().sources[0], &on);
-        self.writes.is_one_row =
-            source.has_at_most_one_row() && !keeps_target && !self.has_deferred(&on) && includes_a_key(table, &fixed);
+        let is_by_key = includes_a_key(table, &fixed);
+        self.writes.is_one_row = source.has_at_most_one_row() && !keeps_target && !self.has_deferred(&on) && is_by_key;
         if inserts {
-            self.target_of(table).matched_by = Some(fixed);
+            self.target_of(table).matched_by = Some(if is_by_key { MatchedBy::Key } else { MatchedBy::Columns(fixed) });
+        }
+        let mut identity = None;
+        if table.distribution == Distribution::Replicated && self.any_operand(&on, Expr::is_volatile) {
+            let (numbered, values) = self.identified(scan, Vec::new())?;
+            scan = numbered;
+            identity = Some(values.iter().filter_map(Expr::as_column).collect());
         }
         let preserved = match (inserts, keeps_target) {
             (false, false) => Preserved::Neither,
@@ -87,11 +112,11 @@ impl Binder<'_> {
             (false, true) => Preserved::Right,
             (true, true) => Preserved::Both,
         };
-        let source_marker = keeps_target.then(|| self.columns.add("in source", model::Type::Bool));
+        let source_marker = keeps_target.then(|| self.columns.add("in source", Type::Bool));
         let source = source.extend(source_marker.map(|marker| (marker, Expr::TRUE)).into_iter().collect());
         let rows = self.plan_join(source, scan, preserved, on)?;
 
-        let joined = Joined { table, clauses, address, sources: self.level().sources.clone(), source_marker };
+        let joined = Joined { table, clauses, address, identity, sources: self.level().sources.clone(), source_marker };
         let action = self.choose_clause(&joined)?;
         self.require_select_if_target_is_read(table);
         let mut split = self.split(rows, action)?;
@@ -139,12 +164,23 @@ impl Binder<'_> {
         Ok(Expr::Case { branches, otherwise: Box::new(self.guard_branches(first_of(matched))) })
     }
 
+    fn found_in_branch(&mut self, joined: &Joined, plan: Logical, branch: &Branch) -> Result<Found> {
+        let (plan, address) = match &joined.identity {
+            Some(identity) => {
+                self.find_in_each_copy(plan, joined.table, branch.columns(identity).into_iter().map_into().collect())?
+            }
+            None => (plan, joined.address.in_branch(branch)),
+        };
+        Ok(Found { plan, table: joined.table.clone(), address, if_repeated: Some(affected_twice()) })
+    }
+
     fn merge_deletes(&mut self, joined: &Joined, split: &mut Split) -> Result<()> {
         let (numbers, _) = joined.clauses(|action| (*action == MergeAction::Delete).then_some(()));
         if !numbers.is_empty() {
             let (plan, branch) = self.branch(split, &numbers);
             let old = branch.columns(&columns_of(&joined.sources[0].fields));
-            let deleted = self.delete_rows(joined.found(plan, &branch));
+            let found = self.found_in_branch(joined, plan, &branch)?;
+            let deleted = self.delete_rows(found);
             split.add(self.track_removed_keys(deleted, joined.table, &old, None)?, Vec::new());
         }
         Ok(())
@@ -175,7 +211,8 @@ impl Binder<'_> {
                 branch.by_action(self, numbers.iter().copied().zip(assigned.iter_mut().map(value)).collect())
             });
         }
-        split.add(self.replace_rows(joined.found(plan, &branch), joined.table, old, values)?.0, Vec::new());
+        let found = self.found_in_branch(joined, plan, &branch)?;
+        split.add(self.replace_rows(found, joined.table, old, values)?.0, Vec::new());
         Ok(())
     }
 

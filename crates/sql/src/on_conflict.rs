@@ -19,7 +19,7 @@ use model::{LockMode, Result, Since, SqlError, SqlState, Type};
 use plan::WindowFunction;
 use plan::logical::{Check, JoinKind, Logical, Recent};
 
-use crate::ProposedKeys;
+use crate::IfMet;
 use crate::assertion::{can_conflict, conflict, of_key};
 use crate::binder::Binder;
 use crate::branches::{action_number, first_of};
@@ -110,17 +110,14 @@ impl Binder<'_> {
             self.require_on_columns(table.id, Privileges::SELECT, &first.columns);
             self.writes.reads_target = true;
         }
-        if !matches!(clause.update, Some((_, None))) {
-            let stay_locked = clause.update.is_some();
-            for key in &arbiters {
-                match self.proposed_values(&rows.plan, &of_key(table, key, &rows.values)) {
-                    Some(columns) => {
-                        self.target_of(table).proposed.push(ProposedKeys { key: key.id, columns, stay_locked });
-                    }
-                    None if stay_locked => self.lock(table.id, LockMode::Modify),
-                    None => {}
-                }
-            }
+        let if_met = match &clause.update {
+            None => IfMet::Skips,
+            Some((_, Some(_))) => IfMet::MayUpdate,
+            Some((_, None)) => IfMet::Updates,
+        };
+        let are_keys_known = self.note_proposed_keys(table, &rows, &arbiters, if_met);
+        if !are_keys_known && if_met == IfMet::MayUpdate {
+            self.lock(table.id, LockMode::Modify);
         }
         // As in PostgreSQL, even a row that will not be inserted must pass the table's policies and other constraints.
         let commands = self.with_select(Some(PolicyCommand::Insert));
@@ -129,6 +126,9 @@ impl Binder<'_> {
         checks.extend(self.partition_checks(table, &rows.values)?);
         let passes = after_checks(checks, Expr::TRUE)?;
         rows.plan = self.attach(rows.plan, [&passes])?.filter(passes);
+        if !are_keys_known && if_met == IfMet::Skips {
+            rows = self.record_proposed_keys(table, rows);
+        }
         self.target_of(table).arbiters = arbiters.iter().map(|key| key.id).collect();
         self.target_of(table).conflict_keys.extend(arbiters.iter().map(|key| key.id));
         if self.environment.has_fixed_snapshot() {

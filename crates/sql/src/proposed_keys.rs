@@ -1,16 +1,64 @@
-//! Finds the keys that INSERT ... VALUES ... ON CONFLICT proposes.
+//! Finds the keys that ON CONFLICT proposes.
 //!
 //! The segments name only the rows that a statement changes. But whether ON CONFLICT leaves a row alone depends on that
-//! row too, so the session must be able to wait for whoever is changing it.
+//! row too, so the session must be able to wait for whoever is changing it. It names the keys itself if they are constants.
+//! Otherwise DO NOTHING stores them in a [scratch storage](StorageId::scratch), only to have them named.
+
+use std::sync::Arc;
 
 use expr::{Column, Expr};
+use model::catalog::{Distribution, Index, Table};
+use model::version::{self, FormatVersion};
+use model::{ColumnNumber, StorageId};
 use plan::logical::Logical;
 
+use crate::assertion::of_key;
 use crate::binder::Binder;
+use crate::relation::empty_table;
+use crate::write::NewRows;
+use crate::{IfMet, ProposedKeys};
 
 impl Binder<'_> {
+    /// Returns whether the values of all these keys are known.
+    pub fn note_proposed_keys(&mut self, table: &Arc<Table>, rows: &NewRows, keys: &[&Index], if_met: IfMet) -> bool {
+        let mut are_all_known = true;
+        for key in keys {
+            match self.proposed_values(&rows.plan, &of_key(table, key, &rows.values)) {
+                Some(columns) => self.target_of(table).proposed.push(ProposedKeys { key: key.id, columns, if_met }),
+                None => are_all_known = false,
+            }
+        }
+        are_all_known
+    }
+
+    pub fn record_proposed_keys(&mut self, table: &Arc<Table>, rows: NewRows) -> NewRows {
+        let can_be_locked = version::allows(FormatVersion::V4) && !table.name.is_temporary();
+        let Some(first) = table.keys().next().filter(|_| can_be_locked) else { return rows };
+        let target = self.target_of(table);
+        let name = table.name.sibling(&format!("keys proposed for {}", table.name.name));
+        let mut recorded = empty_table(first.id, name, StorageId::scratch(target.root));
+        let is_of_key = |number: &ColumnNumber| table.keys().any(|key| key.columns.contains(number));
+        let row = table.columns.iter().cloned().zip(rows.values.iter().copied());
+        let values;
+        (recorded.columns, values) = row.filter(|(column, _)| is_of_key(&column.number)).unzip();
+        recorded.segments = table.segments;
+        if matches!(&table.distribution, Distribution::Hashed(keys) if keys.iter().all(is_of_key)) {
+            recorded.distribution = table.distribution.clone();
+        }
+        let plan = Logical::Insert {
+            input: Box::new(rows.plan),
+            table: target.recorded_keys.insert(Arc::new(recorded)).clone(),
+            values,
+            checks: Vec::new(),
+            replaces: None,
+            export: None,
+            relocation: None,
+        };
+        NewRows { plan, ..rows }
+    }
+
     /// The values that a plan has in some columns, if they are known without running it.
-    pub fn proposed_values(&mut self, plan: &Logical, columns: &[Column]) -> Option<Vec<Vec<Expr>>> {
+    fn proposed_values(&mut self, plan: &Logical, columns: &[Column]) -> Option<Vec<Vec<Expr>>> {
         let mut values: Vec<_> =
             columns.iter().map(|column| values_of(plan, &(*column).into())).collect::<Option<_>>()?;
         values.iter_mut().flatten().try_for_each(|value| self.prepared_literals.read(value)).ok()?;

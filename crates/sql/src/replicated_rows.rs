@@ -1,4 +1,4 @@
-//! Has all copies of a replicated table change the same rows, when a volatile subquery or `ctid` chooses them.
+//! Has all copies of a replicated table change the same rows, when a volatile subquery, a volatile ON or `ctid` chooses them.
 //!
 //! A row id means nothing in another copy, so each copy usually runs the whole search by itself. A volatile one would then
 //! choose other rows in each. So that search runs once, and each copy finds the chosen rows again by their values.
@@ -33,13 +33,21 @@ impl Binder<'_> {
         if !is_by_tid && !has_correlated_call(&search) {
             return Ok((search, address));
         }
-        let (own_rows, _, own_address) = self.scan_to_change(table, None)?;
-        let by_row_id =
-            |address: RowAddress| SortKey { expr: address.row_id.into(), descending: false, nulls_first: false };
-        let (own_rows, own_identity) = self.identified(own_rows, vec![by_row_id(own_address)])?;
         // Rows that are alike differ in `ctid`, so the copy that is searched must change the very rows that it chose.
         let order = Vec::from_iter(is_by_tid.then(|| by_row_id(address)));
         let identity = self.identify_searched_rows(&mut search, order)?;
+        self.find_in_each_copy(search, table, identity)
+    }
+
+    /// Joins each copy's rows to those that a search has chosen and [identified](Self::identified), and returns their address.
+    pub fn find_in_each_copy(
+        &mut self,
+        search: Logical,
+        table: &Arc<Table>,
+        identity: Vec<Expr>,
+    ) -> Result<(Logical, RowAddress)> {
+        let (own_rows, _, own_address) = self.scan_to_change(table, None)?;
+        let (own_rows, own_identity) = self.identified(own_rows, vec![by_row_id(own_address)])?;
         let same = |(own, chosen)| expr::compare(CompareOp::NotDistinct, own, chosen);
         let condition = Expr::all(own_identity.into_iter().zip(identity).map(same).collect::<Result<_>>()?);
         Ok((own_rows.join(JoinKind::Inner, search, condition), own_address))
@@ -60,7 +68,7 @@ impl Binder<'_> {
     }
 
     /// Adds columns whose values together tell a scan's rows apart, and returns them.
-    fn identified(&mut self, scan: Logical, order: Vec<SortKey>) -> Result<(Logical, Vec<Expr>)> {
+    pub fn identified(&mut self, scan: Logical, order: Vec<SortKey>) -> Result<(Logical, Vec<Expr>)> {
         let Logical::Scan(Scan { columns, .. }) = &scan else { unreachable!("a target is a table") };
         let mut keys = Vec::new();
         for (column, _) in columns.iter().filter(|(_, source)| matches!(source, ScanColumn::Stored(_))) {
@@ -71,6 +79,10 @@ impl Binder<'_> {
         identity.push(number);
         Ok((rows, identity))
     }
+}
+
+fn by_row_id(address: RowAddress) -> SortKey {
+    SortKey { expr: address.row_id.into(), descending: false, nulls_first: false }
 }
 
 fn target_tid(search: &Logical) -> Option<Column> {
@@ -88,7 +100,7 @@ fn has_correlated_call(search: &Logical) -> bool {
 }
 
 /// Values that are equal for two rows only if the column is the same in both. `1.0` is not the same as `1.00`.
-fn exact_keys(column: Column) -> Result<Vec<Expr>> {
+pub(crate) fn exact_keys(column: Column) -> Result<Vec<Expr>> {
     let has_spellings = matches!(
         column.ty.element().unwrap_or(column.ty),
         Type::Numeric | Type::Float4 | Type::Float8 | Type::Interval | Type::Json | Type::Jsonb

@@ -187,16 +187,20 @@ pub struct Target {
     pub root: ObjectId,
     /// The statement may delete or update its rows.
     pub deletes: bool,
+    /// It may delete rows, or change the values of a key.
+    pub frees_keys: bool,
     /// The enforced keys that the new rows may break.
     pub keys: Vec<ObjectId>,
     /// Those of them that ON CONFLICT keeps by itself, if it has the latest snapshot. It holds the table's key lock.
     pub arbiters: Vec<ObjectId>,
     /// The keys that ON CONFLICT goes by, hints included.
     pub conflict_keys: Vec<ObjectId>,
-    /// Those of their values that are known, if ON CONFLICT may leave a row alone.
+    /// Those of their values that are known before the statement runs.
     pub proposed: Vec<ProposedKeys>,
-    /// For a MERGE that may insert, the columns that its ON equates with the source.
-    pub matched_by: Option<Vec<model::ColumnNumber>>,
+    /// The scratch table in which DO NOTHING stores its keys, if some are not.
+    pub recorded_keys: Option<Arc<Table>>,
+    /// Set for a MERGE that may insert.
+    pub matched_by: Option<MatchedBy>,
     /// The enforced foreign keys in which the new rows may have new values.
     pub references: Vec<Reference>,
     /// The enforced foreign keys to keys that the statement may delete or change.
@@ -214,8 +218,25 @@ pub struct ProposedKeys {
     pub key: ObjectId,
     /// For each of the key's columns, a constant for each row.
     pub columns: Vec<Vec<expr::Expr>>,
-    /// Whether a row that is left alone stays locked, as it does under DO UPDATE and not under DO NOTHING.
-    pub stay_locked: bool,
+    pub if_met: IfMet,
+}
+
+/// What ON CONFLICT does with a row that has a proposed key.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum IfMet {
+    Skips,
+    /// It locks the row even if its WHERE does not hold.
+    MayUpdate,
+    Updates,
+}
+
+/// What a row must be equal in, to one that a MERGE inserts, for its ON to have matched that row.
+#[derive(Clone, Debug, PartialEq)]
+pub enum MatchedBy {
+    /// Some unique key, whose values every writer locks.
+    Key,
+    /// In the order of their numbers, which is the same in a table and its partitions. There may be none.
+    Columns(Vec<model::ColumnNumber>),
 }
 
 impl Target {

@@ -1,7 +1,7 @@
 //! Foreign keys among sessions that run at the same time, and what PostgreSQL has no counterpart for.
 
 use testbed::dumps::run;
-use testbed::{Cluster, Reply, Wire, sqlstate};
+use testbed::{Cluster, Reply, Session, Wire, sqlstate};
 
 use crate::LEDGERLINE;
 use crate::keys::{assert_fails, commit_once_awaited, two_sessions};
@@ -218,4 +218,110 @@ async fn keys_that_are_larger_than_memory_are_checked_and_cascade_within_the_cap
     }
     assert_eq!(session.value("SELECT count(*), max(n) FROM child").await, "10|10");
     cluster.status().await.assert_within_memory_caps();
+}
+
+/// Bob is shipper 2, and has no parcel yet.
+async fn create_shippers(session: &Session, options: &str, shape: &str) {
+    let tables = format!(
+        "DROP TABLE IF EXISTS parcel, shipper;
+        CREATE TABLE shipper (id int PRIMARY KEY, name text) {shape};
+        CREATE TABLE parcel (id bigint REFERENCES shipper {options}, label text) {shape};
+        INSERT INTO shipper VALUES (1, 'ann'), (2, 'bob'), (3, 'cy'), (7, 'gus'), (8, 'hal')"
+    );
+    session.run(&tables).await;
+}
+
+const ADD_FOR_BOB: &str = "INSERT INTO parcel SELECT id, 'new' FROM shipper WHERE name = 'bob'";
+const RENUMBER: &str = "UPDATE shipper SET id = id - 1 WHERE id < 4";
+const REMOVE_BOB: &str = "DELETE FROM shipper WHERE id = 2";
+const ADD_DAN: &str = "INSERT INTO shipper VALUES (2, 'dan')";
+
+#[tokio::test]
+async fn a_new_reference_never_passes_to_a_row_that_takes_over_its_key() {
+    let (_cluster, loser, winner) = two_sessions().await;
+    let replace = &*format!("{REMOVE_BOB}; {ADD_DAN}");
+    let old_snapshot = "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; SELECT 1";
+    // What the loser does first, the winner's commits, and what the loser does before its COMMIT.
+    let races: [(&str, &[&str], &str); 10] = [
+        (RENUMBER, &[ADD_FOR_BOB], ""),
+        (replace, &[ADD_FOR_BOB], "UPDATE parcel SET label = 'own'"),
+        (RENUMBER, &[ADD_FOR_BOB], "UPDATE shipper SET id = 5 WHERE id = 2"),
+        (REMOVE_BOB, &[ADD_FOR_BOB], ADD_DAN),
+        (old_snapshot, &[ADD_FOR_BOB], RENUMBER),
+        (ADD_FOR_BOB, &[RENUMBER], ""),
+        (ADD_FOR_BOB, &[REMOVE_BOB, ADD_DAN], ""),
+        (ADD_FOR_BOB, &[replace], "UPDATE shipper SET name = 'own'"),
+        (ADD_FOR_BOB, &[REMOVE_BOB], ADD_DAN),
+        (old_snapshot, &[RENUMBER], ADD_FOR_BOB),
+    ];
+    let parted = "PARTITION BY RANGE (id) (START (0) END (2), DEFAULT PARTITION rest)";
+    for (action, timing, shape) in [
+        ("CASCADE", "", parted),
+        ("SET NULL", "INITIALLY DEFERRED", ""),
+        ("SET DEFAULT", "", "DISTRIBUTED REPLICATED"),
+        ("RESTRICT", "", "DISTRIBUTED RANDOMLY"),
+        ("NO ACTION", "", ""),
+        ("NO ACTION", "INITIALLY DEFERRED", parted),
+    ] {
+        for (first, commits, last) in races {
+            create_shippers(&winner, &format!("ON DELETE {action} ON UPDATE {action} {timing}"), shape).await;
+            loser.run(&format!("BEGIN; {first}")).await;
+            for sql in commits {
+                winner.run(sql).await;
+            }
+            let outcome = loser.try_rows(&format!("{last}; COMMIT")).await;
+            let state = outcome.as_ref().err().and_then(sqlstate);
+            assert!(
+                matches!(state, Some("40001" | "23503")),
+                "{action} {timing}: {first}, {commits:?}, {last}: {outcome:?}"
+            );
+            loser.run("ROLLBACK").await;
+        }
+    }
+
+    // These are too many keys for the leader to note one by one.
+    create_shippers(&winner, "ON UPDATE CASCADE", "").await;
+    winner.run("INSERT INTO shipper SELECT generate_series(10, 12000)").await;
+    loser.run(&format!("BEGIN; {ADD_FOR_BOB}")).await;
+    winner.run("UPDATE shipper SET id = id - 1").await;
+    assert_fails(&loser, "COMMIT", "40001").await;
+}
+
+#[tokio::test]
+async fn a_takeover_of_another_key_fails_nobody_though_rows_are_updated_and_compacted() {
+    let (_cluster, open, other) = two_sessions().await;
+    create_shippers(&other, "INITIALLY DEFERRED", "").await;
+    open.run(&format!("BEGIN; {ADD_FOR_BOB}")).await;
+    other
+        .run("UPDATE shipper SET id = id - 1 WHERE id > 6; UPDATE shipper SET id = 2, name = 'bob' WHERE id = 2")
+        .await;
+    other
+        .run(&format!("BEGIN; SAVEPOINT s; {RENUMBER}; ROLLBACK TO s; DELETE FROM shipper WHERE id = 1; COMMIT"))
+        .await;
+    other.run("VACUUM shipper").await;
+    open.run("COMMIT").await;
+
+    // NO ACTION lets a key that is stored again keep the referrers that it had.
+    open.run(&format!("BEGIN; {REMOVE_BOB}")).await;
+    for last in [ADD_DAN, "COMMIT"] {
+        other.run("INSERT INTO parcel VALUES (3, 'other'); UPDATE parcel SET label = 'changed'").await;
+        other.run("VACUUM parcel").await;
+        open.run(last).await;
+    }
+
+    // Each has seen the other's commit by the time it comes to the key.
+    create_shippers(&other, "ON UPDATE CASCADE", "").await;
+    open.run("BEGIN; INSERT INTO parcel VALUES (7, 'first')").await;
+    other.run(RENUMBER).await;
+    open.run(&format!("{ADD_FOR_BOB}; COMMIT; BEGIN; DELETE FROM shipper WHERE id = 8")).await;
+    other.run(ADD_FOR_BOB).await;
+    open.run(&format!("{RENUMBER}; COMMIT")).await;
+    assert_eq!(other.rows("SELECT name FROM parcel JOIN shipper USING (id) ORDER BY 1").await, ["bob", "bob", "gus"]);
+
+    // Keys that are only deleted pass to nobody, however many they are.
+    other.run("INSERT INTO shipper SELECT generate_series(10, 12000)").await;
+    open.run(&format!("BEGIN; {ADD_FOR_BOB}")).await;
+    other.run("DELETE FROM shipper WHERE id >= 10").await;
+    other.run("VACUUM shipper").await;
+    open.run("COMMIT").await;
 }

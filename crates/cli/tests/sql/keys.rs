@@ -104,6 +104,16 @@ async fn repeatable_read_checks_its_keys_against_rows_that_it_cannot_see() {
         assert_fails(&old, &format!("INSERT INTO t VALUES ({id}, 1) {clause}"), state).await;
         old.run("ROLLBACK").await;
     }
+    // An upsert that sets its key can also repeat one by itself.
+    old.run(begin).await;
+    other.run("INSERT INTO t VALUES (202, 0)").await;
+    for (id, new_id, state) in [(202, "excluded.id", "40001"), (1, "2", "23505")] {
+        let upsert =
+            format!("SAVEPOINT s; INSERT INTO t VALUES ({id}, 1) ON CONFLICT (id) DO UPDATE SET id = {new_id}");
+        assert_fails(&old, &upsert, state).await;
+        old.run("ROLLBACK TO s").await;
+    }
+    old.run("ROLLBACK").await;
     // The rows that it deletes have been moved since its snapshot.
     old.run(begin).await;
     other.run("DELETE FROM t WHERE id > 20").await;

@@ -255,3 +255,101 @@ async fn racers_lose_no_update(cluster: &Cluster, session: &Session) {
         format!("12|{added}")
     );
 }
+
+/// Runs a statement that must wait until `open` commits. It fails at once if the statement does not wait.
+async fn after_commit_of(open: &Session, waiter: &Session, sql: &str) -> Vec<String> {
+    let mut rows = std::pin::pin!(waiter.rows(sql));
+    tokio::select! {
+        _ = &mut rows => panic!("it did not wait: {sql}"),
+        () = once_awaited(open, "SELECT") => {}
+    }
+    tokio::join!(rows, open.run("COMMIT")).0
+}
+
+#[tokio::test]
+async fn merges_of_equal_values_meet_however_they_are_spelt() {
+    let (_cluster, first, second) = two_sessions().await;
+    first.run("CREATE TABLE m (a int, b text, c date, d jsonb, k int UNIQUE, l int UNIQUE)").await;
+    let merge = |on: &str, n: u32| {
+        format!(
+            "MERGE INTO m USING (SELECT {n}, 'x{n}', date '2024-01-01', '[{n}]'::jsonb) s (a, b, c, d) ON {on} \
+             WHEN NOT MATCHED THEN INSERT VALUES (s.a, s.b, s.c, s.d)"
+        )
+    };
+    let conditions = [
+        "m.a = s.a",
+        "s.a::numeric = m.a",
+        "m.a = s.a::real",
+        "m.b = s.b COLLATE \"C\"",
+        "m.b = s.b AND m.a = s.a",
+        "m.a = s.a AND m.c = s.c::timestamptz",
+        "m.d = s.d",
+        "lower(m.b) = s.b",
+        "m.a IS NOT DISTINCT FROM s.a",
+    ];
+    for (one, other) in conditions.iter().flat_map(|it| [(it, &conditions[0]), (&conditions[4], it)]) {
+        first.run("DELETE FROM m").await;
+        first.run(&format!("BEGIN; {}", merge(one, 1))).await;
+        after_commit_of(&first, &second, &merge(other, 1)).await;
+        assert_eq!(first.value("SELECT count(*) FROM m").await, "1", "{one}, and then {other}");
+    }
+
+    // Other values do not wait, if both go by the same columns or both by keys.
+    let by_key = |key: &str, n: u32| {
+        format!("MERGE INTO m USING (SELECT {n}) s (n) ON {key} = n WHEN NOT MATCHED THEN INSERT (k, l) VALUES (n, n)")
+    };
+    for (one, other) in [
+        (merge("m.a = s.a AND m.c = s.c", 2), merge("m.c = s.c::timestamp AND m.a = s.a::bigint", 3)),
+        (merge("m.d = s.d", 4), merge("m.d = s.d", 5)),
+        (by_key("k", 6), by_key("l", 7)),
+    ] {
+        first.run(&format!("BEGIN; {one}")).await;
+        second.run(&other).await;
+        first.run("COMMIT").await;
+    }
+    first.run("BEGIN; INSERT INTO m (k, l) VALUES (8, 8)").await;
+    after_commit_of(&first, &second, &format!("UPDATE m SET a = 0; {}", by_key("l", 8))).await;
+    assert_eq!(first.value("SELECT count(*) FROM m").await, "8");
+}
+
+#[tokio::test]
+async fn on_conflict_waits_for_whoever_frees_or_takes_its_key_however_either_comes_to_it() {
+    let (_cluster, first, second) = two_sessions().await;
+    let objects = "
+        CREATE TABLE job (id int PRIMARY KEY, n int); CREATE SEQUENCE s;
+        CREATE FUNCTION one() RETURNS int LANGUAGE plpgsql STABLE AS 'BEGIN RETURN 1; END';
+        CREATE FUNCTION counted() RETURNS int LANGUAGE plpgsql AS 'BEGIN PERFORM nextval(''s''); RETURN 1; END'";
+    first.run(objects).await;
+    let refill = "DELETE FROM job; INSERT INTO job VALUES (1, 0)";
+    let insert = |rows| format!("INSERT INTO job {rows} ON CONFLICT DO NOTHING RETURNING id");
+    for rows in [
+        "VALUES ((SELECT min(id) FROM t), 1)",
+        "VALUES (1 + floor(random()), 1)",
+        "VALUES (one(), 1)",
+        "VALUES (1, counted())",
+        "VALUES ((SELECT min(id) FROM t), one())",
+        "VALUES (1, length(set_config('a.b', 'c', true)))",
+        "SELECT id, 1 FROM t WHERE id < 2",
+    ] {
+        first.run(refill).await;
+        first.run("BEGIN; DELETE FROM job WHERE id = 1; INSERT INTO job VALUES (2, 0)").await;
+        assert_eq!(after_commit_of(&first, &second, &insert(rows)).await, ["1"], "{rows}");
+    }
+    assert_eq!(first.value("SELECT nextval('s')").await, "2", "a call is made once");
+
+    for change in [
+        "DELETE FROM job",
+        "UPDATE job SET id = -id",
+        "UPDATE job SET n = 1; DELETE FROM job WHERE id = 1",
+        "DELETE FROM job WHERE id = 1; INSERT INTO job SELECT generate_series(6001, 12000)",
+    ] {
+        first.run(&format!("{refill}; INSERT INTO job SELECT generate_series(2, 6000)")).await;
+        first.run(&format!("BEGIN; {change}")).await;
+        assert_eq!(second.rows(&insert("VALUES (0, 1)")).await, ["0"]);
+        assert_eq!(after_commit_of(&first, &second, &insert("VALUES (1, 1)")).await, ["1"], "{change}");
+    }
+
+    first.run("BEGIN; INSERT INTO job VALUES (-1, 5)").await;
+    let upsert = "INSERT INTO job VALUES (-one(), 0) ON CONFLICT (id) DO UPDATE SET n = job.n + one() RETURNING n";
+    assert_eq!(after_commit_of(&first, &second, upsert).await, ["6"]);
+}

@@ -92,7 +92,10 @@ impl Session {
         let mut written = Written::default();
         written.add(&finished, count);
         let counts = match tentative_at {
-            Some(snapshot) => Box::pin(self.lock_rows_met(targets, &mut written, &snapshot, locking)).await?,
+            Some(snapshot) => {
+                crate::row_naming::add_merge_marks(targets, &finished, &mut written);
+                Box::pin(self.lock_rows_met(targets, &mut written, &snapshot, locking)).await?
+            }
             None => Box::pin(self.lock_new_keys(&mut written)).await.map(|()| true)?,
         };
         Ok(counts.then_some(Counted { finished, written, drafts }))

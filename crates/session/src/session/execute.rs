@@ -239,6 +239,7 @@ impl Session {
         let mut called: Option<Called> = None;
         // Those that were held when the view was taken.
         let mut locked: Option<HashSet<_>> = None;
+        let mut awaited_keys = Default::default();
         loop {
             self.routines.scope.check_logs_are_the_same(&view.catalog)?;
             self.portal_names = portal_names;
@@ -316,6 +317,11 @@ impl Session {
                 if called.take().is_some() || bound_in != view.catalog {
                     continue;
                 }
+            }
+            if Box::pin(self.await_proposed_keys(&bound.statement, &view, locking, &mut awaited_keys)).await? {
+                view = self.view_for(parsed).await?;
+                called = called.filter(|called| called.is_final).map(|called| Called { view: view.clone(), ..called });
+                continue;
             }
             if let Some(call) = bound.call.take() {
                 let settings = self.settings.clone();

@@ -6,19 +6,22 @@
 //!
 //! The last check is made under the foreign key's *lock*. Those who only add references share it. One who removes keys
 //! holds it alone. So of two transactions that would together leave an orphan, the second to commit sees the first.
+//! It also does if another row has [taken over](super::takeovers) the key.
 //!
 //! Invariant: a transaction that commits new references or removes referenced keys has checked them against every earlier
 //! commit that could break them, and has held the foreign key's lock since the snapshot of that check.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
-use dispatch::{ReadView, UnconfirmedForeignKey};
+use dispatch::{ReadView, UnconfirmedForeignKey, Work};
 use model::catalog::{ReferentialAction, Table, changed_meanwhile};
 use model::{LockMode, ObjectId, Result, Since, SqlError, SqlState, StatementNumber, StorageId};
 use plan::logical::{Logical, Query, Recent};
 use sql::{KeyChanges, KeyEvent, Reference, Reshape, Statement, Target};
 
 use super::Session;
+use super::takeovers::ReadAt;
 use crate::written::Written;
 
 /// Keys that refer to each other ON UPDATE CASCADE could trade their values for ever. Deletes always come to an end.
@@ -31,8 +34,11 @@ type ReferenceId = (ObjectId, ObjectId);
 type Checks = BTreeMap<ReferenceId, UnconfirmedForeignKey>;
 
 /// What a statement and its actions have left to do.
-#[derive(Default)]
 pub(super) struct Agenda {
+    read_at: ReadAt,
+    /// The transaction's work before the statement, if that has foreign keys to check.
+    earlier_work: Option<Arc<Work>>,
+    changed_tables: BTreeSet<ObjectId>,
     /// As in PostgreSQL, older foreign keys act first. Deletes come before updates, which may take over their keys.
     actions: BTreeMap<(StatementNumber, KeyEvent, ObjectId), KeyChanges>,
     checks: Checks,
@@ -41,10 +47,22 @@ pub(super) struct Agenda {
 }
 
 impl Agenda {
+    pub fn new(view: &ReadView) -> Self {
+        Self {
+            read_at: ReadAt::of(&view.snapshot),
+            earlier_work: (!view.work.pending_checks.foreign_keys.is_empty()).then(|| view.work.clone()),
+            changed_tables: BTreeSet::new(),
+            actions: BTreeMap::new(),
+            checks: Checks::new(),
+            resets: Vec::new(),
+        }
+    }
+
     /// Notes that a statement has changed about so many rows of a table.
     pub fn add(&mut self, target: &Target, written: &Written, estimated_rows: u64) {
         let Some(first) = written.first_statement() else { return };
         let rows = Some(Recent { since: Since::Statement(first), estimated_rows });
+        self.changed_tables.insert(target.root);
         for reference in &target.references {
             let due = UnconfirmedForeignKey { new_rows: rows, ..Default::default() };
             self.checks.entry(reference.id()).or_default().add(due);
@@ -64,11 +82,16 @@ impl Agenda {
     }
 }
 
+/// The leader remembers the commits under the modes that modify. Sessions of earlier releases add references under
+/// `Append`, which only `ShareRow` keeps out.
+fn lock_of(foreign: ObjectId, removes_keys: bool) -> Vec<(ObjectId, LockMode)> {
+    let modes: &[_] = if removes_keys { &[LockMode::ShareRow, LockMode::Modify] } else { &[LockMode::ModifyRows] };
+    modes.iter().map(|mode| (foreign, *mode)).collect()
+}
+
 /// The locks under which these checks are final.
 pub(super) fn locks(checks: &Checks) -> Vec<(ObjectId, LockMode)> {
-    let mode =
-        |due: &UnconfirmedForeignKey| if due.removed_keys.is_some() { LockMode::ShareRow } else { LockMode::Append };
-    checks.iter().map(|((_, foreign), due)| (*foreign, mode(due))).collect()
+    checks.iter().flat_map(|((_, foreign), due)| lock_of(*foreign, due.removed_keys.is_some())).collect()
 }
 
 /// The storages of the transition tables that a write fills.
@@ -103,6 +126,7 @@ impl Session {
     /// Call once a statement's writes are part of its transaction.
     pub(super) async fn enforce_foreign_keys(&mut self, mut agenda: Agenda) -> Result<()> {
         let mut update_rounds = BTreeMap::<ReferenceId, u32>::new();
+        let mut first_actions = BTreeMap::new();
         while let Some((_, changes)) = agenda.actions.pop_first() {
             let rounds = update_rounds.entry(changes.reference).or_default();
             *rounds += u32::from(changes.event == KeyEvent::Update);
@@ -110,7 +134,18 @@ impl Session {
                 let message = format!("an update has cascaded through one foreign key {MAX_UPDATE_ROUNDS} times");
                 return Err(SqlError::new(SqlState::STATEMENT_TOO_COMPLEX, message));
             }
+            let is_beside =
+                |it: &KeyChanges| it.reference.0 == changes.reference.0 && it.reference != changes.reference;
+            let beside: Vec<_> = first_actions.values().copied().filter(is_beside).collect();
+            let before = (!beside.is_empty()).then(|| self.open_transaction().work.clone());
             self.act(changes, &mut agenda).await?;
+            if let Some(before) = before {
+                self.check_actions_before(&beside, agenda.read_at, before).await?;
+            }
+            first_actions.entry((changes.reference, changes.event)).or_insert(changes);
+        }
+        if let Some(work) = agenda.earlier_work.take() {
+            self.check_takeovers_before(&agenda.changed_tables, &work).await?;
         }
         if agenda.checks.is_empty() {
             return Ok(());
@@ -134,6 +169,8 @@ impl Session {
                 self.check_foreign_key(&reference, due, &view).await?;
                 due.checked_at = (!has_locks && !reference.child.name.is_temporary()).then(|| view.snapshot.commit());
             }
+            self.check_takeovers(&reference, &due, agenda.read_at, &view).await?;
+            due.unrivalled_at = Some(view.snapshot.commit());
             self.pending_checks().foreign_keys.entry(id).or_default().add(due);
         }
         Ok(())
@@ -171,7 +208,7 @@ impl Session {
         if self.commits_next() {
             self.wait_for_lock(child.id, if self.locks_rows() { LockMode::ModifyRows } else { LockMode::Modify })
                 .await?;
-            self.lock_foreign_keys_early(vec![(foreign.id, LockMode::ShareRow)]).await?;
+            self.lock_foreign_keys_early(lock_of(foreign.id, true)).await?;
         }
         let frame = self.enter_restricted(owner, &catalog).await?;
         // Leaving the frame restores every setting.
@@ -198,7 +235,7 @@ impl Session {
         }
     }
 
-    async fn check_foreign_key(
+    pub(super) async fn check_foreign_key(
         &mut self,
         reference: &Reference,
         due: UnconfirmedForeignKey,
@@ -244,12 +281,21 @@ impl Session {
     /// Makes the last check of some foreign keys. The caller took their locks before `view`, and keeps them.
     pub(super) async fn confirm_foreign_keys(&mut self, checks: &Checks, view: &ReadView) -> Result<()> {
         let has_lost_locks = self.open_transaction().conflict_locks.has_given_up_foreign_keys;
+        let mut marked = Vec::new();
         for (&id, &due) in checks {
             let is_stale = due.checked_at.is_some_and(|checked_at| checked_at < view.snapshot.commit());
-            if (due.was_deferred || is_stale || has_lost_locks)
-                && let Some(reference) = Reference::find(&view.catalog, id)
-            {
-                self.check_foreign_key(&reference, due, view).await?;
+            if let Some(reference) = Reference::find(&view.catalog, id) {
+                if due.was_deferred || is_stale || has_lost_locks {
+                    self.check_foreign_key(&reference, due, view).await?;
+                }
+                self.check_takeovers(&reference, &due, ReadAt::last_check(&due, view), view).await?;
+                if let Some(changes) = due.removed_keys.filter(|_| !reference.child.name.is_temporary()) {
+                    let removal = (reference.key()?.id, changes.since);
+                    if !marked.contains(&removal) {
+                        marked.push(removal);
+                        Box::pin(self.mark_removed_keys(&reference, changes, view)).await?;
+                    }
+                }
             }
             self.pending_checks().foreign_keys.remove(&id);
             self.open_transaction().conflict_locks.kept.insert(id.1);
@@ -260,6 +306,7 @@ impl Session {
     /// A transition table cannot be read once its columns have other types, so their foreign keys are confirmed first.
     pub(super) async fn confirm_foreign_keys_before(&mut self, reshape: &Reshape, view: &ReadView) -> Result<()> {
         let new = &reshape.table;
+        self.check_takeovers_before(&BTreeSet::from([new.id]), &view.work).await?;
         let is_retyped = |old: &Table, numbers: &[_]| {
             let mut columns = old.columns.iter().filter(|column| numbers.contains(&column.number));
             view.catalog.root_table(old.id).is_some_and(|root| root.id == new.id)

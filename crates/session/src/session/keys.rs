@@ -16,6 +16,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dispatch::{Delivery, Fields, PendingChecks, ReadView, UnconfirmedKeys};
+use itertools::Itertools;
 use leader::{Grant, Wait};
 use model::catalog::{CatalogChange, Distribution, Index, Table, Timing};
 use model::{LockMode, ObjectId, Result, Rule, SegmentId, Since, SqlError, SqlState, StatementNumber};
@@ -89,11 +90,8 @@ impl Session {
             Arc::make_mut(work).pending_checks.keys.entry(root).or_default().has_deleted_since = true;
         }
         let first = written.first_statement();
-        let conflict_keys: Vec<_> = table.keys().filter(|key| target.conflict_keys.contains(&key.id)).collect();
-        if let Some(lock) = conflict_keys.first().map(|key| table.key_lock().unwrap_or(key.id)) {
-            let covers_hints = conflict_keys.iter().any(|key| !table.enforces(key));
-            self.open_transaction().conflict_locks.note(root, lock, covers_hints, rows);
-        }
+        self.note_conflict_lock(target, rows);
+        self.mark_unnamed_freed_keys(target, written).await?;
         let (Some(first), Some(key_lock)) = (first, table.key_lock().filter(|_| !keys.is_empty())) else {
             return Ok(false);
         };
@@ -118,7 +116,10 @@ impl Session {
         let only_segment = only_segment.filter(|_| table.distribution != Distribution::Replicated);
         let new_rows = Recent { since: Since::Statement(first), estimated_rows: rows };
         let mut has_deferred = false;
-        for key in table.enforced_keys().filter(|key| keys.contains(&key.id)) {
+        // A row that ON CONFLICT could not see may be repeated in other keys too, and they must not report it first.
+        let is_conflict_key = |key: &Index| target.conflict_keys.contains(&key.id);
+        for key in table.enforced_keys().filter(|key| keys.contains(&key.id)).sorted_by_key(|key| !is_conflict_key(key))
+        {
             let is_arbiter = arbiters.contains(&key.id);
             if view.work.pending_checks.is_deferred(key.id, key.timing()) {
                 has_deferred = true;
@@ -126,9 +127,15 @@ impl Session {
                 let whole = view.catalog.root_table(root).filter(|root| root.spans_partitions(key));
                 let on = only_segment.filter(|_| is_local(table, key));
                 let outcome = self.check_key(whole.unwrap_or(table), key, Some(new_rows), on, &view).await;
-                outcome.map_err(
-                    |error| if is_arbiter && had_fixed_snapshot { as_unseen_conflict(error) } else { error },
-                )?;
+                let is_repeated = outcome.as_ref().is_err_and(|error| error.state == SqlState::UNIQUE_VIOLATION);
+                if is_repeated && had_fixed_snapshot && is_conflict_key(key) {
+                    // If its own snapshot has both rows, the statement has broken the key by itself.
+                    let own_view = self.open_transaction().view().await?;
+                    self.check_key(whole.unwrap_or(table), key, Some(new_rows), on, &own_view).await?;
+                    outcome.map_err(as_unseen_conflict)?;
+                } else {
+                    outcome?;
+                }
             }
         }
         drop(view);
@@ -141,6 +148,16 @@ impl Session {
             unconfirmed.was_deferred |= has_deferred;
         }
         Ok(self.checks_incrementally())
+    }
+
+    /// Returns the key lock that ON CONFLICT has taken for this target, if any.
+    pub(super) fn note_conflict_lock(&mut self, target: &Target, rows: u64) -> Option<ObjectId> {
+        let table = &target.table;
+        let conflict_keys: Vec<_> = table.keys().filter(|key| target.conflict_keys.contains(&key.id)).collect();
+        let lock = table.key_lock().unwrap_or(conflict_keys.first()?.id);
+        let covers_hints = conflict_keys.iter().any(|key| !table.enforces(key));
+        self.open_transaction().conflict_locks.note(target.root, lock, covers_hints, rows);
+        Some(lock)
     }
 
     /// Rows that pass to another table, as a partition's do when it is detached, would escape the check at COMMIT.

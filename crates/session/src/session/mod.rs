@@ -45,6 +45,7 @@ mod loaded_rows;
 mod on_demand;
 mod own_commits;
 mod portals;
+mod proposed_keys;
 mod recording;
 mod rejects;
 mod reorganize;
@@ -56,6 +57,7 @@ mod row_locks;
 mod sequences;
 mod setting_calls;
 mod statements;
+mod takeovers;
 mod tids;
 
 use std::collections::HashMap;

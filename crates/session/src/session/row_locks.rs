@@ -10,7 +10,6 @@
 //! Invariant: an attempt counts only if no transaction has changed its rows between its snapshot and its locks, or else
 //! the segments will fail its commit.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use dispatch::{Delivery, Finished, ReadView};
@@ -99,8 +98,11 @@ fn escalated<T: From<ObjectId>>(locks: &[(ObjectId, LockMode)]) -> Vec<(T, LockM
     locks.iter().map(|&(object, mode)| (object.into(), mode.escalated())).collect()
 }
 
-fn row_locks(names: &BTreeSet<(ObjectId, u64)>) -> Vec<(Lockable, LockMode)> {
-    names.iter().map(|&(table, hash)| (Lockable::Row { table, hash }, LockMode::Exclusive)).collect()
+fn take_row_locks(written: &mut Written) -> Vec<(Lockable, LockMode)> {
+    let mut locks = std::mem::take(&mut written.marks);
+    let names = std::mem::take(&mut written.row_names);
+    locks.extend(names.into_iter().map(|(table, hash)| (Lockable::Row { table, hash }, LockMode::Exclusive)));
+    locks.into_iter().collect()
 }
 
 fn search_of(query: &Query) -> Result<Query> {
@@ -137,7 +139,10 @@ impl Session {
         let (_, last_commit) = self.lock_all_at(&all, Wait::InTurn).await?;
         let transaction = self.open_transaction();
         let is_whole = |mode| matches!(mode, LockMode::Modify | LockMode::Exclusive);
-        if locks.iter().any(|&(object, mode)| mode == LockMode::ModifyRows && !transaction.holds(object, is_whole)) {
+        let shares_one =
+            locks.iter().any(|&(object, mode)| mode == LockMode::ModifyRows && !transaction.holds(object, is_whole));
+        // The table's lock does not keep out an INSERT of a key that a MERGE has found missing.
+        if shares_one || merges_new_rows(&bound.statement) {
             locking.shared.extend(locks.iter().filter(|(_, mode)| mode.needs_row_locks()));
         }
         Ok(last_commit == view.snapshot.commit())
@@ -182,15 +187,14 @@ impl Session {
         let transaction = self.open_transaction();
         let has_keys_to_lock = |target: &Target| {
             let lacks_all = |lock| !transaction.holds(lock, |mode| mode == LockMode::Modify);
-            !target.keys.is_empty()
-                && !target.table.name.is_temporary()
-                && target.table.key_lock().is_some_and(lacks_all)
+            let has_any = |lock| target.deletes || !target.keys.is_empty() && lacks_all(lock);
+            !target.table.name.is_temporary() && target.table.key_lock().is_some_and(has_any)
         };
         let named = targets.iter().filter(|target| is_tentative || locks_keys && has_keys_to_lock(target));
         let of_target = |target: &Target| {
             row_naming::of_target(target, view.catalog.root_table(target.root).unwrap_or(&target.table), is_tentative)
         };
-        let tables: Vec<_> = named.map(of_target).collect();
+        let tables: Vec<_> = named.flat_map(of_target).collect();
         // At a fixed snapshot, running again would not mend a conflict, so the segments are to report it at once.
         let is_tentative = is_tentative && !transaction.has_fixed_snapshot();
         (!tables.is_empty()).then(|| Arc::new(RowNaming { tables, is_tentative, only_names: false }))
@@ -242,7 +246,7 @@ impl Session {
         Ok(matches!(grant, Grant::Granted { changed_at, .. } if changed_at <= snapshot.commit()))
     }
 
-    /// Locks the new keys of a statement that is not tentative, if they are few. They are checked afterwards.
+    /// Locks the keys that a statement which is not tentative has stored or deleted, if they are few. They are checked afterwards.
     pub(super) async fn lock_new_keys(&mut self, written: &mut Written) -> Result<()> {
         self.lock_named_rows(written, Wait::InTurn).await.map(drop)
     }
@@ -266,7 +270,7 @@ impl Session {
         let mut grant = self.lock_named_rows(written, wait).await?;
         if counts(grant) && !written.met_rows.is_empty() {
             let kept = self.open_transaction().locks();
-            grant = self.lock_rows_of_query(&row_locks(&written.met_rows), wait).await?;
+            grant = self.lock_rows_of_query(&Vec::from_iter(std::mem::take(&mut written.met_rows)), wait).await?;
             if counts(grant) {
                 self.open_transaction().writer().await?.release_locks_since(&kept);
             }
@@ -297,7 +301,7 @@ impl Session {
     }
 
     async fn lock_named_rows(&mut self, written: &mut Written, wait: Wait) -> Result<Grant> {
-        let rows = row_locks(&std::mem::take(&mut written.row_names));
+        let rows = take_row_locks(written);
         let grant = match written.has_unnamed_rows {
             true => Grant::TooMany,
             false if rows.is_empty() => Grant::Granted { changed_at: Default::default(), moved_at: Default::default() },

@@ -230,7 +230,7 @@ impl Session {
         view: ReadView,
         locking: &mut Locking,
     ) -> Result<Option<(Outcome, Finished)>> {
-        let mut agenda = Agenda::default();
+        let mut agenda = Agenda::new(&view);
         let outcome = self.store(write, view, &mut agenda, locking).await?;
         Box::pin(self.enforce_foreign_keys(agenda)).await?;
         Ok(outcome)
@@ -304,6 +304,7 @@ impl Session {
         };
         self.change_catalog(&view, changes)?;
         let transitions = transition_storages(&query);
+        let mut agenda = Agenda::new(&view);
         let row_naming = self.row_naming(&targets, &view, &Locking::default());
         let mut dispatch = self.dispatch(query, ReadView { row_naming, ..view });
         let gathered_bytes = self.settings.load_round_bytes() * u64::from(table.segments);
@@ -335,7 +336,6 @@ impl Session {
         Box::pin(self.lock_new_keys(&mut written)).await?;
         self.open_transaction().record_write(&written, table.storages().collect(), written.rows);
         self.record_transitions(&transitions, &written, written.rows);
-        let mut agenda = Agenda::default();
         for target in &targets {
             Box::pin(self.check_keys(target, &written, written.rows)).await?;
             agenda.add(target, &written, written.rows);

@@ -14,14 +14,19 @@ use crate::orphans::{all_equal, pick};
 use crate::scalar::{is_null, not};
 
 /// A plan, and its columns that hold a value of the foreign key.
-type Keys = (Logical, Vec<Column>);
+pub(super) type Keys = (Logical, Vec<Column>);
 
-fn read(table: &Arc<Table>, numbers: &[ColumnNumber], among: Option<Recent>, columns: &mut Columns) -> Result<Keys> {
+pub(super) fn read(
+    table: &Arc<Table>,
+    numbers: &[ColumnNumber],
+    among: Option<Recent>,
+    columns: &mut Columns,
+) -> Result<Keys> {
     let (plan, row) = scan(table, &table.columns, among, None, columns)?;
     Ok((plan, pick(table, &row, numbers)))
 }
 
-fn join(kind: JoinKind, (left, values): Keys, (right, others): Keys) -> Result<Keys> {
+pub(super) fn join(kind: JoinKind, (left, values): Keys, (right, others): Keys) -> Result<Keys> {
     Ok((left.join(kind, right, all_equal(&values, &others)?), values))
 }
 

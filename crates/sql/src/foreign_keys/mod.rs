@@ -6,16 +6,18 @@
 
 mod actions;
 mod checks;
+mod takeovers;
 mod transition;
 
 use std::sync::Arc;
 
 use expr::Column;
-use model::catalog::{Catalog, ForeignKey, ReferentialAction, Table, TableColumn, changed_meanwhile};
+use model::catalog::{Catalog, ForeignKey, Index, ReferentialAction, Table, TableColumn, changed_meanwhile};
 use model::{ColumnNumber, LockMode, ObjectId, Result};
 use plan::logical::Logical;
 
-use self::transition::Transition;
+pub(crate) use self::transition::key_has_changed;
+use self::transition::{Transition, are_distinct};
 use crate::binder::Binder;
 use crate::orphans::pick;
 use crate::{KeyChanges, KeyEvent, Reference};
@@ -55,17 +57,22 @@ impl Reference {
         }
     }
 
+    /// The referenced key.
+    pub fn key(&self) -> Result<&Index> {
+        self.parent.key_for(&self.foreign).ok_or_else(changed_meanwhile)
+    }
+
     /// The changes to the referenced key. All the foreign keys that rely on that key share them.
     fn key_transition(&self) -> Result<Transition> {
-        let key = self.parent.key_for(&self.foreign).ok_or_else(changed_meanwhile)?;
-        Ok(Transition::new(key.id, &key.name, &self.parent, &key.columns))
+        let key = self.key()?;
+        Ok(Transition::new(key.id, &key.name, &self.parent, &key.columns, key_has_changed))
     }
 
     /// The changes to its own columns. They are kept only while it is NOT VALID, when a row that an UPDATE stores again
     /// may have referred to nothing all along.
     fn own_transition(&self) -> Option<Transition> {
         let ForeignKey { id, name, columns, is_unvalidated, .. } = &self.foreign;
-        is_unvalidated.then(|| Transition::new(*id, name, &self.child, columns))
+        is_unvalidated.then(|| Transition::new(*id, name, &self.child, columns, are_distinct))
     }
 }
 
@@ -102,12 +109,13 @@ impl Binder<'_> {
         old: &[Column],
         new: Option<&[Column]>,
     ) -> Result<Logical> {
+        let is_kept = |key: &[ColumnNumber]| new.is_some_and(|new| pick(table, old, key) == pick(table, new, key));
+        self.target_of(table).frees_keys |= new.is_none() || table.enforced_keys().any(|key| !is_kept(&key.columns));
         let mut plan = self.refuse_referential_actions(plan, table, old, new)?;
         let event = if new.is_some() { KeyEvent::Update } else { KeyEvent::Delete };
         let mut recorded = Vec::new();
         for reference in Reference::all_to(&self.catalog, table.id)? {
-            let key = &reference.foreign.referenced;
-            if new.is_some_and(|new| pick(table, old, key) == pick(table, new, key)) {
+            if is_kept(&reference.foreign.referenced) {
                 continue;
             }
             self.relied_on.push(reference.foreign.id);

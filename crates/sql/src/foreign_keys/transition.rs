@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use expr::{Column, Expr};
+use expr::{Column, CompareOp, Expr};
 use itertools::Itertools;
 use model::catalog::{Distribution, Table, TableColumn};
 use model::{ColumnNumber, ObjectId, Result, StorageId, Type, Value};
@@ -14,16 +14,35 @@ use plan::logical::{Logical, Recent};
 
 use super::{KeyEvent, stored_columns};
 use crate::assertion::scan;
-use crate::foreign_key_hints::differ;
 use crate::orphans::pick;
 use crate::relation::empty_table;
+use crate::replicated_rows::exact_keys;
 use crate::scalar::not;
+
+/// Says whether an UPDATE has changed some columns, given their old values and their new ones.
+type ChangeTest = fn(&[Column], &[Column]) -> Result<Expr>;
+
+fn any_distinct(pairs: impl IntoIterator<Item = (Expr, Expr)>) -> Result<Expr> {
+    let same = pairs.into_iter().map(|(old, new)| expr::compare(CompareOp::NotDistinct, old, new));
+    Ok(not(Expr::all(same.collect::<Result<Vec<_>>>()?)))
+}
+
+pub(super) fn are_distinct(old: &[Column], new: &[Column]) -> Result<Expr> {
+    any_distinct(old.iter().zip(new).map(|(old, new)| ((*old).into(), (*new).into())))
+}
+
+/// As in PostgreSQL, a referenced key has changed even if its new value is equal, as `1.10` is to `1.1`.
+pub(crate) fn key_has_changed(old: &[Column], new: &[Column]) -> Result<Expr> {
+    let exact = |key: &[Column]| key.iter().copied().map(exact_keys).flatten_ok().collect::<Result<Vec<_>>>();
+    any_distinct(exact(old)?.into_iter().zip(exact(new)?))
+}
 
 pub(super) struct Transition {
     /// Its columns are the old values, the new values, and whether the change was an UPDATE. If not, the two are the same.
     table: Arc<Table>,
     /// The columns of the changed table.
     tracked: Vec<ColumnNumber>,
+    has_changed: ChangeTest,
 }
 
 /// Some rows of a transition table.
@@ -35,7 +54,7 @@ pub(super) struct Changes {
 
 impl Transition {
     /// `id` and `name` are those of the constraint over the columns.
-    pub fn new(id: ObjectId, name: &str, changed: &Table, tracked: &[ColumnNumber]) -> Self {
+    pub fn new(id: ObjectId, name: &str, changed: &Table, tracked: &[ColumnNumber], has_changed: ChangeTest) -> Self {
         let name = changed.name.sibling(&format!("changes to {name}"));
         let mut table = empty_table(id, name, StorageId::scratch(id));
         table.segments = changed.segments;
@@ -65,7 +84,7 @@ impl Transition {
         {
             table.distribution = Distribution::Hashed(keys);
         }
-        Self { table: Arc::new(table), tracked: tracked.to_vec() }
+        Self { table: Arc::new(table), tracked: tracked.to_vec(), has_changed }
     }
 
     pub fn id(&self) -> ObjectId {
@@ -115,8 +134,8 @@ impl Transition {
         let is_update = Expr::from(row[2 * width]);
         let is_wanted = match event {
             Some(KeyEvent::Delete) => not(is_update),
-            Some(KeyEvent::Update) => differ(&old, &new)?,
-            None => not(Expr::all(vec![is_update, not(differ(&old, &new)?)])),
+            Some(KeyEvent::Update) => (self.has_changed)(&old, &new)?,
+            None => not(Expr::all(vec![is_update, not((self.has_changed)(&old, &new)?)])),
         };
         Ok(Changes { plan: plan.filter(is_wanted), old, new })
     }

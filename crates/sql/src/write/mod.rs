@@ -257,6 +257,7 @@ impl Binder<'_> {
                 arbiters: Vec::new(),
                 conflict_keys: Vec::new(),
                 proposed: Vec::new(),
+                recorded_keys: None,
                 matched_by: None,
                 references: Vec::new(),
                 referrers: Vec::new(),
@@ -264,6 +265,7 @@ impl Binder<'_> {
                 orphans: Vec::new(),
                 is_one_row: false,
                 deletes: false,
+                frees_keys: false,
             });
             self.writes.targets.len() - 1
         });
