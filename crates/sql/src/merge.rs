@@ -101,7 +101,8 @@ impl Binder<'_> {
             self.target_of(table).matched_by = Some(if is_by_key { MatchedBy::Key } else { MatchedBy::Columns(fixed) });
         }
         let mut identity = None;
-        if table.distribution == Distribution::Replicated && self.any_operand(&on, Expr::is_volatile) {
+        let is_volatile = on.is_volatile() || self.waits_for(&on, Expr::is_volatile);
+        if table.distribution == Distribution::Replicated && is_volatile {
             let (numbered, values) = self.identified(scan, Vec::new())?;
             scan = numbered;
             identity = Some(values.iter().filter_map(Expr::as_column).collect());
