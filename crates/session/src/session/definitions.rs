@@ -4,11 +4,12 @@
 //! locks or writes is therefore bound by the latest too, and fails with 40001 if it would mean something else there.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use dispatch::ReadView;
 use model::catalog::{Catalog, Relation, Routine, changed_meanwhile};
 use model::{LockMode, ObjectId, Result};
-use sql::{Bound, Parameters, Parsed};
+use sql::{Bound, Parameters, Parsed, Statement};
 
 use super::Session;
 use crate::provisions::Provisions;
@@ -29,7 +30,8 @@ impl Session {
         }
         let used = [&bound.relied_on[..], self.routines.running()].concat();
         let is_replaced_view = |id: &ObjectId| matches!(then.get(*id), Some(view @ Relation::View(_)) if now.get(*id).and_then(Relation::query) != view.query());
-        if bound.locks.iter().any(|lock| is_changed(*lock, then, now))
+        let defines = !only_uses_rows(&bound.statement);
+        if bound.locks.iter().any(|lock| is_changed(*lock, defines, then, now))
             || used.iter().any(is_replaced_view)
             || may_call_changed_routine(&used, &view.catalog, then, now)
         {
@@ -49,14 +51,41 @@ impl Session {
     }
 }
 
-fn is_changed((object, mode): (ObjectId, LockMode), then: &Catalog, now: &Catalog) -> bool {
+fn only_uses_rows(statement: &Statement) -> bool {
+    match statement {
+        Statement::Write(write) => write.changes.is_empty(),
+        Statement::Explain { statement, .. } => only_uses_rows(statement),
+        Statement::Lock => true,
+        other => other.query().is_some(),
+    }
+}
+
+/// An index that is no key only says which filters and which order new files should get. Each file records what it has.
+fn without_plain_indexes(relation: &Relation) -> Relation {
+    let mut relation = relation.clone();
+    match &mut relation {
+        Relation::Table(table) => {
+            let indexes = &mut Arc::make_mut(table).indexes;
+            indexes.retain(|index| index.key.is_some());
+            indexes.iter_mut().for_each(|key| key.is_clustered = false);
+        }
+        Relation::Partition(partition) => Arc::make_mut(partition).skipped_indexes = Arc::default(),
+        Relation::View(_) | Relation::Sequence(_) => {}
+    }
+    relation
+}
+
+/// A statement that `defines` may replace a whole relation, and so relies on all of it.
+fn is_changed((object, mode): (ObjectId, LockMode), defines: bool, then: &Catalog, now: &Catalog) -> bool {
     match then.get(object) {
         // TRUNCATE, DROP and ALTER must allow for a foreign key that has come to refer to the table.
         Some(relation) => {
             let referrers =
                 |catalog| Catalog::foreign_keys_to(catalog, object).map(|(_, it)| it).filter(|it| it.is_enforced);
             let may_alter = matches!(mode.escalated(), LockMode::Exclusive | LockMode::Modify);
-            now.get(object) != Some(relation) || may_alter && referrers(then).ne(referrers(now))
+            let is_same =
+                |new| new == relation || !defines && without_plain_indexes(new) == without_plain_indexes(relation);
+            !now.get(object).is_some_and(is_same) || may_alter && referrers(then).ne(referrers(now))
         }
         // A schema, or an object that this transaction has made.
         None => {
