@@ -27,6 +27,8 @@ pub struct Work {
     /// Accounts for `catalog`, with one reservation for each statement that added to it.
     pub memory: Vec<Arc<Reservation>>,
     pub pending_checks: PendingChecks,
+    /// The storages into which it has copied changes that its fixed snapshot does not have.
+    pub later_than_snapshot: BTreeSet<model::StorageId>,
 }
 
 impl Work {

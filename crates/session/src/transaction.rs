@@ -453,8 +453,7 @@ impl Transaction {
             None if self.work.catalog.is_empty() => return Ok(()),
             None => self.leader.begin().await?,
         };
-        let Work { statements, mut changed_rows, catalog, memory: _memory, pending_checks: _ } =
-            Arc::unwrap_or_clone(self.work);
+        let Work { statements, mut changed_rows, catalog, memory: _memory, .. } = Arc::unwrap_or_clone(self.work);
         changed_rows.retain(|storages, _| !storages.iter().any(|storage| storage.is_scratch()));
         changed_rows.iter().for_each(|(storages, rows)| writer.note_changed_rows(storages, *rows));
         let storages: BTreeSet<_> = changed_rows.into_keys().flatten().collect();

@@ -64,6 +64,7 @@ mod routine;
 mod routine_command;
 mod row_security;
 mod scalar;
+mod scan_of_rows;
 mod scope;
 mod sequence_functions;
 mod sequence_uses;
@@ -93,6 +94,7 @@ pub use past::moment_of;
 pub use prepared_literals::read_literals;
 pub use program_builder::{Label, ProgramBuilder};
 pub use routine::{callee_of, column_types, is_borrowed, refuse_row_type};
+pub use scan_of_rows::ScanOfRows;
 pub use statement::{
     Discard, ExplainStyle, Fetch, Isolation, KeyChanges, KeyEvent, ProposedKeys, Reference, Reorganize, Reshape,
     Statement, TableClone, Target, TransactionMode, Validation, Write, WriteVerb,

@@ -8,6 +8,7 @@ use plan::logical::{CopyIn, Query, Recent};
 use plan::{CopyOptions, Export};
 
 use crate::invocation::Invocation;
+use crate::scan_of_rows::ScanOfRows;
 use crate::{Assertion, Orphans, Parsed};
 
 #[derive(Clone, Debug)]
@@ -169,6 +170,7 @@ pub struct Write {
     /// Outputs the RETURNING list; without one, a single `Int8` that counts the rows.
     pub query: Query,
     pub returning: bool,
+    pub has_writes_in_with: bool,
     /// Every table that it writes to. There may be several, if it has writes inside WITH.
     pub targets: Vec<Target>,
 }
@@ -260,10 +262,12 @@ pub struct Reshape {
     /// As the changes leave it.
     pub table: Arc<Table>,
     /// Reads the old storage, inserts into the new and counts the rows.
-    pub copy: Option<Query>,
+    pub copy: Option<(Query, ScanOfRows)>,
+    /// Whether PostgreSQL rewrites the table too, and so also shows an old snapshot the latest rows.
+    pub is_rewritten_in_postgresql: bool,
     /// Whether the copy must spread the rows, even if they could stay where they are.
     pub reorganizes: bool,
-    pub assertions: Vec<Assertion>,
+    pub assertions: Vec<(Assertion, ScanOfRows)>,
     /// The checks that the rows are not known to pass. The copy evaluates none.
     pub validations: Vec<Validation>,
     /// The enforced keys that the rows are not known to keep.
@@ -283,6 +287,8 @@ pub struct Validation {
     /// The table by whose columns the check is written. `rows` has columns of the same names.
     pub(crate) checked: Arc<Table>,
     pub(crate) check: CheckConstraint,
+    /// Set if only these of the rows are looked at.
+    pub(crate) among: Option<plan::logical::Recent>,
 }
 
 #[derive(Clone, Debug)]

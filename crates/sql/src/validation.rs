@@ -8,7 +8,7 @@ use std::sync::Arc;
 use expr::Column;
 use model::catalog::{CheckConstraint, Table};
 use model::{ObjectId, Result, SqlError, SqlState};
-use plan::logical::{Logical, Query};
+use plan::logical::{Logical, Query, Recent, Scan};
 
 use crate::binder::Binder;
 use crate::column_names::column_position;
@@ -18,9 +18,9 @@ use crate::syntax::Command;
 use crate::{Assertion, Parsed, Statement, Validation};
 
 impl Validation {
-    /// A query that has a row if any breaks the check. It is to be bound and run as [`Validation::role`].
-    pub fn query(&self) -> Parsed {
-        Parsed::new(Command::Validate(Box::new(self.clone())))
+    /// A query that has a row if any breaks the check, or any `among` these. It is to be bound and run as [`Validation::role`].
+    pub fn query(&self, among: Option<Recent>) -> Parsed {
+        Parsed::new(Command::Validate(Box::new(Validation { among, ..self.clone() })))
     }
 
     /// Takes that query, once it is bound.
@@ -34,9 +34,10 @@ impl Validation {
 
 impl Binder<'_> {
     /// It is a plain filter, so zones may answer it.
-    pub fn violations(&mut self, Validation { role, rows, checked, check }: &Validation) -> Result<Statement> {
+    pub fn violations(&mut self, Validation { role, rows, checked, check, among }: &Validation) -> Result<Statement> {
         assert_eq!(self.user(), *role, "a check is bound as the role that answers for it");
-        let (plan, values) = self.scan_as(rows, checked)?;
+        let (scan, values) = self.scan_as(rows, checked)?;
+        let plan = Logical::Scan(Scan { recent: *among, ..scan });
         let violated = not(self.check_condition(checked, &check.condition, row_of(checked, &values))?);
         let root = self.filter(plan, violated)?;
         Ok(Statement::Query(Query { root, outputs: Vec::new(), columns: self.columns.clone() }))
@@ -56,14 +57,14 @@ impl Binder<'_> {
         let was_there = before.get(holder).is_some_and(|holder| holder.checks().iter().any(|old| old.id == check.id));
         let is_owners = was_there && before.owns(self.user(), holder);
         let role = before.access(holder).filter(|_| is_owners).map_or(self.user(), |access| access.owner);
-        Validation { role, rows: rows.clone(), checked: checked.clone(), check: check.clone() }
+        Validation { role, rows: rows.clone(), checked: checked.clone(), check: check.clone(), among: None }
     }
 
     /// Scans `source`, and returns its columns in the order in which `like` has those names.
-    pub fn scan_as(&mut self, source: &Arc<Table>, like: &Table) -> Result<(Logical, Vec<Column>)> {
+    pub fn scan_as(&mut self, source: &Arc<Table>, like: &Table) -> Result<(Scan, Vec<Column>)> {
         let (scan, row) = self.scan(source, None);
         let value =
             |column: &model::catalog::TableColumn| Ok(row.fields[column_position(source, &column.name)?].column);
-        Ok((Logical::Scan(scan), like.columns.iter().map(value).collect::<Result<_>>()?))
+        Ok((scan, like.columns.iter().map(value).collect::<Result<_>>()?))
     }
 }

@@ -1,6 +1,7 @@
 //! Tests of what clients get from a healthy cluster, most of them by comparison with a real PostgreSQL.
 
 mod as_written;
+mod attempts;
 mod catalogs;
 mod checkpoints;
 mod clients;
@@ -15,11 +16,13 @@ mod feeds;
 mod foreign_keys;
 mod greenplum;
 mod keys;
+mod later_rows;
 mod long_inserts;
 mod memory;
 mod narrow;
 mod nightly;
 mod outside;
+mod own_commits;
 mod partitions;
 mod probes;
 mod protocol;

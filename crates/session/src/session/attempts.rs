@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use dispatch::{CurrentValues, Delivery, Dispatch, Finished, ReadView, may_be_of_row};
 use executor::RowNaming;
-use model::Result;
+use model::{Result, SqlError, SqlState};
 use sql::Target;
 
 use super::Session;
@@ -62,6 +62,7 @@ impl Session {
         dispatch: Dispatch,
         targets: &[Target],
         returning: bool,
+        has_writes_in_with: bool,
         locking: &mut Locking,
     ) -> Result<Option<Counted>> {
         let outcome = match dispatch.query.root.export().cloned() {
@@ -72,15 +73,20 @@ impl Session {
             None => run_within_limits(&dispatch, &Delivery::Keep).await.map(|finished| (finished, None)),
         };
         // A second attempt takes new values from sequences, which a test would see.
-        let is_forced = dispatch.options.force_retries && !dispatch::changes_state(&dispatch.query.root);
+        let is_forced = dispatch.options.force_retries && !dispatch.query.root.is_volatile();
         if is_forced && locking.give_up_first_attempt() {
             return Ok(None);
         }
-        let reads_locked_rows =
-            returning || locking.has_write_in_with || targets.iter().any(|target| !target.conflict_keys.is_empty());
+        let is_upsert = targets.iter().any(|target| !target.conflict_keys.is_empty());
+        let may_follow_lock = |error: &SqlError| {
+            let may_have_matched_twice = error.state == SqlState::CARDINALITY_VIOLATION;
+            may_be_of_row(error) && (is_upsert || returning || has_writes_in_with || may_have_matched_twice)
+        };
         let (mut finished, drafts) = match outcome {
-            Err(error) if locking.is_tentative() && reads_locked_rows && may_be_of_row(&error) => {
-                let counts = !is_forced && Box::pin(self.is_only_writer(&dispatch.view.snapshot, locking)).await?
+            Err(error) if locking.is_tentative() && may_follow_lock(&error) => {
+                // An upsert must also wait for an open INSERT, which no lock on the table shows.
+                let may_skip_search = !is_upsert && !is_forced;
+                let counts = may_skip_search && Box::pin(self.is_only_writer(&dispatch.view.snapshot, locking)).await?
                     || Box::pin(self.lock_rows_of_failure(&dispatch, targets, locking)).await?;
                 return if counts { Err(error) } else { Ok(None) };
             }

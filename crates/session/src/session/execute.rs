@@ -232,7 +232,6 @@ impl Session {
             self.routines.check_allows(&statement)?;
             return Ok((statement, None));
         }
-        locking.has_write_in_with = parsed.has_write_in_with();
         let work_at_bind = self.portal_view.as_ref().map(|view| view.work.clone());
         let mut view = self.view_for(parsed).await?;
         let mut provisions = Provisions::default();
@@ -352,6 +351,7 @@ impl Session {
                 }
                 continue;
             }
+            super::later_rows::check_reads(&bound.statement, &view)?;
             provisions.add_moments_to(&mut view);
             Box::pin(self.continue_sequences(&bound.continued_sequences)).await?;
             if let Some(table) = &bound.frozen {

@@ -122,11 +122,9 @@ impl Session {
         view: &ReadView,
     ) -> Result<()> {
         self.routines.scope.callers_view = Some(view.clone());
-        let (Statement::Query(query), _) = Box::pin(self.resolve(&validation.query(), &[])).await? else {
+        let (Statement::Query(query), _) = Box::pin(self.resolve(&validation.query(among), &[])).await? else {
             return Err(SqlError::internal("a check was bound as another statement"));
         };
-        let mut assertion = validation.assertion(query);
-        super::reshape::restrict(&mut assertion.query, among);
-        self.assert(assertion, false, view).await
+        self.assert(validation.assertion(query), false, view).await
     }
 }

@@ -14,6 +14,7 @@
 //! | `keys`, `hints` | check keys once rows have been written |
 //! | `sequences` | keeps running queries on the transaction's own counters |
 //! | `reshape` | checks or rewrites the rows of a table that is altered |
+//! | `later_rows` | keeps an old snapshot from reading the later rows that a rewrite has copied |
 //! | `roles` | brings changes to roles up to date before they commit |
 //! | `databases` | waits for the sessions of a database that is to be dropped or renamed |
 //! | `tids` | gives the client `ctid`s that it can hold |
@@ -41,6 +42,7 @@ mod frames;
 mod hints;
 mod history;
 mod keys;
+mod later_rows;
 mod loaded_rows;
 mod on_demand;
 mod own_commits;

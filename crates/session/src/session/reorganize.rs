@@ -5,6 +5,7 @@ use model::Result;
 use sql::Reorganize;
 
 use super::Session;
+use super::later_rows::scans_of;
 use super::statements::Outcome;
 
 impl Session {
@@ -25,7 +26,10 @@ impl Session {
             self.validate(validation, None, &view).await?;
         }
         if let Some(write) = moves {
-            self.write(write, view).await?;
+            self.write(write.clone(), view).await?;
+            for scan in scans_of(&write.query) {
+                self.note_copy_of_latest(&scan, &write.query.columns, &write.table).await?;
+            }
         }
         for assertion in assertions {
             let view = self.open_transaction().latest_view().await?;

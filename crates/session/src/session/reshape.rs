@@ -8,7 +8,7 @@
 use dispatch::Delivery;
 use model::catalog::Index;
 use model::{CommitNumber, LockMode, Result, Since};
-use plan::logical::{Logical, Query, Recent};
+use plan::logical::Recent;
 use sql::Reshape;
 
 use super::Session;
@@ -17,20 +17,18 @@ use crate::written::Written;
 /// A guess at how many rows are added during the first pass.
 const LATE_ROWS: u64 = 10_000;
 
-pub(super) fn restrict(query: &mut Query, to: Option<Recent>) {
-    query.root.visit_mut(&mut |node| {
-        if let Logical::Scan(scan) = node {
-            scan.recent = to;
-        }
-    });
-}
-
 impl Session {
     /// Call once the statement's changes to the catalog are part of its transaction.
     pub(super) async fn reshape(&mut self, reshape: &Reshape) -> Result<()> {
         let first_pass = self.reshape_rows(reshape, None).await?;
         self.wait_for_lock(reshape.table.id, LockMode::Exclusive).await?;
         self.reshape_rows(reshape, Some(first_pass)).await?;
+        if let Some((copy, scan)) = &reshape.copy {
+            self.check_look_ups(copy, scan).await?;
+            if !reshape.is_rewritten_in_postgresql {
+                self.note_copy_of_latest(&scan.0, &copy.columns, &reshape.table).await?;
+            }
+        }
         for reference in &reshape.referrers {
             let view = self.open_transaction().latest_view().await?;
             self.validate_foreign_key(reference, None, &view).await?;
@@ -47,12 +45,12 @@ impl Session {
             return Ok(through);
         }
         let mut new_rows = after.map(|after| Recent { since: Since::Commit(after), estimated_rows: LATE_ROWS });
-        for mut assertion in assertions.iter().cloned() {
-            restrict(&mut assertion.query, new_rows);
+        for (mut assertion, scan) in assertions.iter().cloned() {
+            scan.restrict(&mut assertion.query, new_rows);
             self.assert(assertion, false, &view).await?;
         }
-        if let Some(mut copy) = copy.clone() {
-            restrict(&mut copy, new_rows);
+        if let Some((mut copy, scan)) = copy.clone() {
+            scan.restrict(&mut copy, new_rows);
             let mut dispatch = self.dispatch(copy, view);
             dispatch.view.is_mirrored = self.settings.mirrors_statements();
             dispatch.options.force_motions |= reorganizes;

@@ -42,7 +42,6 @@ pub(super) struct Locking {
     was_forced_to_retry: bool,
     /// Whether it has FOR UPDATE and an old snapshot.
     pub may_select_changed_rows: bool,
-    pub has_write_in_with: bool,
 }
 
 impl Locking {
@@ -234,7 +233,7 @@ impl Session {
         dispatch.run(&Delivery::Keep, None).await
     }
 
-    /// Whether no other transaction has rows of a tentative statement's tables locked, or has changed any since `snapshot`.
+    /// Whether no other transaction is updating or deleting rows of a tentative statement's tables, or has since `snapshot`.
     pub(super) async fn is_only_writer(&mut self, snapshot: &leader::Snapshot, locking: &Locking) -> Result<bool> {
         let held = self.open_transaction().locks();
         let grant = self.lock_all(&escalated(&locking.shared), Wait::Never).await?;

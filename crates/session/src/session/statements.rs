@@ -244,7 +244,7 @@ impl Session {
         agenda: &mut Agenda,
         locking: &mut Locking,
     ) -> Result<Option<(Outcome, Finished)>> {
-        let Write { verb, changes, query, returning, targets, .. } = write;
+        let Write { verb, changes, query, returning, has_writes_in_with, targets, .. } = write;
         let transitions = transition_storages(&query);
         self.change_catalog(&view, changes)?;
         let may_miss_conflicts = !view.is_fresh && targets.iter().any(|target| !target.conflict_keys.is_empty());
@@ -259,7 +259,7 @@ impl Session {
         let is_checked = may_miss_conflicts || before.is_some() || targets.iter().any(Target::has_checks);
         dispatch.view.is_mirrored |= self.settings.mirrors_statements() && is_checked;
         let fields = fields(&dispatch.query);
-        let attempt = Box::pin(self.attempt_write(dispatch, &targets, returning, locking)).await;
+        let attempt = Box::pin(self.attempt_write(dispatch, &targets, returning, has_writes_in_with, locking)).await;
         let attempt = if may_see_keys { attempt } else { attempt.map_err(without_partition_key) };
         let Some(Counted { mut finished, written, drafts }) = attempt? else { return Ok(None) };
         self.record_external_rejects(&finished);

@@ -125,7 +125,15 @@ impl Definer<'_> {
         let Some(table) = found else { return Ok(Some(Statement::Query(query))) };
         self.as_reject_log(&table)?;
         let Statement::Define { changes, .. } = self.truncate(&[(log, false)], false, false)? else { return Ok(None) };
-        let write = Write { verb: WriteVerb::Select, table, changes, query, returning: true, targets: Vec::new() };
+        let write = Write {
+            verb: WriteVerb::Select,
+            table,
+            changes,
+            query,
+            returning: true,
+            has_writes_in_with: false,
+            targets: Vec::new(),
+        };
         Ok(Some(Statement::Write(write)))
     }
 

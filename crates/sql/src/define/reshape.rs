@@ -16,7 +16,7 @@ use crate::scalar::is_null;
 use crate::scope::{Clause, Level};
 use crate::syntax::ast;
 use crate::write::assign;
-use crate::{Assertion, Reshape, Statement, Validation};
+use crate::{Assertion, Reshape, ScanOfRows, Statement, Validation};
 
 /// What a statement said about a table's rows that the new definition does not show.
 #[derive(Default)]
@@ -39,6 +39,34 @@ pub(super) fn is_stored_alike(old: &TableColumn, new: &TableColumn) -> bool {
     };
     let digits = |column: &TableColumn| crate::type_name::rounded_digits(column.second_digits).unwrap_or(u8::MAX);
     is_widened && digits(new) >= digits(old)
+}
+
+/// PostgreSQL has no distribution, and stores some types alike that differ here.
+fn is_rewritten_in_postgresql(old: &Table, new: &Table, rows: &RowChanges) -> bool {
+    rows.computed.iter().any(|(number, using)| {
+        let type_in = |table: &Table| table.columns.iter().find(|it| it.number == *number).map(|it| it.ty);
+        let may_be_stored_alike = match type_in(old).zip(type_in(new)) {
+            Some((from @ Type::Decimal { scale: old_scale, .. }, to @ Type::Decimal { scale, .. })) => {
+                scale == old_scale && expr::is_lossless_cast(from, to)
+            }
+            Some(
+                (Type::Decimal { .. }, Type::Numeric)
+                | (Type::Timestamp, Type::TimestampTz)
+                | (Type::TimestampTz, Type::Timestamp)
+                | (Type::Int4, Type::Oid)
+                | (Type::Oid, Type::Int4),
+            ) => true,
+            _ => false,
+        };
+        !may_be_stored_alike || using.is_some_and(|using| !is_cast_of_column(using))
+    })
+}
+
+fn is_cast_of_column(expr: &ast::Expr) -> bool {
+    match &expr.kind {
+        ast::ExprKind::Cast(input, _) => is_cast_of_column(input),
+        kind => matches!(kind, ast::ExprKind::Column(_)),
+    }
 }
 
 /// If nobody has said how a table is to be distributed, a new key may, unless an older key would lose by that.
@@ -116,6 +144,7 @@ impl Definer<'_> {
         Ok(Statement::Reshape(Reshape {
             tag,
             changes,
+            is_rewritten_in_postgresql: is_rewritten_in_postgresql(&old, &new, rows),
             table: new,
             copy,
             reorganizes: rows.reorganizes,
@@ -161,7 +190,7 @@ impl Definer<'_> {
         Ok(())
     }
 
-    fn rewritten_rows(&mut self, old: &Arc<Table>, new: &Table, rows: &RowChanges) -> Result<Query> {
+    fn rewritten_rows(&mut self, old: &Arc<Table>, new: &Table, rows: &RowChanges) -> Result<(Query, ScanOfRows)> {
         let (scan, source) = self.scan(old, None);
         let mut given = Vec::new();
         for column in &new.columns {
@@ -185,7 +214,7 @@ impl Definer<'_> {
             });
             given.push(value?);
         }
-        let mut plan = self.store_moved(Logical::Scan(scan), &Arc::new(new.clone()), given)?;
+        let mut plan = self.store_moved(Logical::Scan(scan.clone()), &Arc::new(new.clone()), given)?;
         // Only USING can turn a value into NULL.
         if let Logical::Insert { values, checks, .. } = &mut plan
             && rows.computed.values().any(Option::is_some)
@@ -193,11 +222,11 @@ impl Definer<'_> {
             checks.extend(self.partition_null_checks(new, values)?);
         }
         let count = self.count_rows(plan);
-        self.finish(count)
+        Ok((self.finish(count)?, ScanOfRows(scan)))
     }
 
     /// One for each NOT NULL that the rows are not known to pass. Each is a plain filter, so zones may answer it.
-    fn assertions(&self, old: &Table, new: &Arc<Table>) -> Result<Vec<Assertion>> {
+    fn assertions(&self, old: &Table, new: &Arc<Table>) -> Result<Vec<(Assertion, ScanOfRows)>> {
         let relation = &new.name.name;
         let mut assertions = Vec::new();
         for (position, column) in new.columns.iter().enumerate().filter(|(_, column)| column.not_null) {
@@ -205,15 +234,11 @@ impl Definer<'_> {
             if before.map_or(column.missing.is_null(), |before| !before.not_null) {
                 let mut binder = self.for_stored_text();
                 let (scan, row) = binder.scan(new, None);
-                let nulls = Logical::Scan(scan).filter(is_null(row.fields[position].column.into()));
+                let nulls = Logical::Scan(scan.clone()).filter(is_null(row.fields[position].column.into()));
                 let message = format!("column \"{}\" of relation \"{relation}\" contains null values", column.name);
-                assertions.push(Assertion::empty(
-                    nulls,
-                    binder.columns,
-                    SqlError::new(SqlState::NOT_NULL_VIOLATION, message)
-                        .table(&new.name.schema, relation)
-                        .column(&column.name),
-                ));
+                let error = SqlError::new(SqlState::NOT_NULL_VIOLATION, message);
+                let error = error.table(&new.name.schema, relation).column(&column.name);
+                assertions.push((Assertion::empty(nulls, binder.columns, error), ScanOfRows(scan)));
             }
         }
         Ok(assertions)

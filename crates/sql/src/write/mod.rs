@@ -239,7 +239,8 @@ impl Binder<'_> {
             .for_each(|target| target.is_one_row = self.writes.is_one_row && !self.writes.has_any_in_with);
         // No part of a statement sees the rows that another part writes.
         targets.iter_mut().filter(|_| self.writes.has_any_in_with).for_each(|target| target.arbiters.clear());
-        Ok(Write { verb, table, changes: Vec::new(), query, returning, targets })
+        let has_writes_in_with = self.writes.has_any_in_with;
+        Ok(Write { verb, table, changes: Vec::new(), query, returning, has_writes_in_with, targets })
     }
 
     /// Notes that the statement writes to a table. It may have only some of its partitions.

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use expr::{Column, Expr};
 use model::catalog::{Bounds, CheckConstraint, Table, changed_meanwhile};
 use model::{ColumnNumber, ObjectId, Result, SqlError, SqlState};
-use plan::logical::Query;
+use plan::logical::{Logical, Query};
 use plan::partitions::{is_in_partition, is_within, negated};
 
 use super::{Edit, Parent};
@@ -26,9 +26,9 @@ impl Definer<'_> {
         condition: impl FnOnce(&[Column]) -> Result<Expr>,
     ) -> Result<(Query, SqlError)> {
         let mut binder = self.for_stored_text();
-        let (plan, values) = binder.scan_as(source, root)?;
+        let (scan, values) = binder.scan_as(source, root)?;
         let condition = condition(&values)?;
-        let plan = binder.filter(plan, condition)?;
+        let plan = binder.filter(Logical::Scan(scan), condition)?;
         let count = binder.count_rows(plan);
         Ok((binder.finish(count)?, SqlError::new(SqlState::CHECK_VIOLATION, message)))
     }
@@ -97,11 +97,19 @@ impl Definer<'_> {
 
     pub(super) fn copy_rows(&self, source: &Arc<Table>, target: &Arc<Table>) -> Result<Write> {
         let mut binder = self.for_stored_text();
-        let (plan, values) = binder.scan_as(source, target)?;
-        let plan = binder.store_moved(plan, target, values.into_iter().map(Expr::from).collect())?;
+        let (scan, values) = binder.scan_as(source, target)?;
+        let plan = binder.store_moved(Logical::Scan(scan), target, values.into_iter().map(Expr::from).collect())?;
         let count = binder.count_rows(plan);
         let query = binder.finish(count)?;
         let (table, targets) = (target.clone(), binder.writes.targets);
-        Ok(Write { verb: WriteVerb::Insert, table, changes: Vec::new(), query, returning: false, targets })
+        Ok(Write {
+            verb: WriteVerb::Insert,
+            table,
+            changes: Vec::new(),
+            query,
+            returning: false,
+            has_writes_in_with: false,
+            targets,
+        })
     }
 }
