@@ -17,6 +17,9 @@ pub fn steps_of_write(write: &Query) -> impl Iterator<Item = Query> {
     std::iter::from_fn(move || {
         let (node, definitions) = steps.next()?;
         let mut step = node.clone();
+        if let Logical::Delete { if_repeated, .. } = &mut step {
+            *if_repeated = None;
+        }
         if let Some((scan, segment_id, row_id)) = rows_met_by(node) {
             let input = Box::new(step.filter(not(is_null(row_id.into()))));
             step = Logical::Delete { input, table: scan.table.clone(), segment_id, row_id, if_repeated: None };
