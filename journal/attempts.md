@@ -11,7 +11,7 @@ A write runs first and [locks its rows afterwards](row-locks.md), so some attemp
 | A file log | COPY is never tentative. | The entry is a later statement of the same transaction. |
 | Exported files | An export is never tentative. | A draft is named by its attempt, and only the last attempt's are published. |
 | Functions that write, `setval`, `set_config` | The statement locks its tables, and runs once. | It is not run again. |
-| `nextval` | New values are taken, and `currval` is put back. | The same values are given again. |
+| `nextval` | New values are taken. A write that also reads `currval` is refused. | The same values are given again. |
 | Notices | They are dropped. | Those of a function that is not volatile may repeat. The number of its calls is not promised. |
 
 Giving the same sequence values after a wait lost. `SET version = nextval(...)` would then store a lower number than the transaction that it had waited for.

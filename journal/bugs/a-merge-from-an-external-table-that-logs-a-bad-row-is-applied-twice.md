@@ -4,7 +4,7 @@
 
 **Cause.** The log's rows share a statement number with the rest of the attempt. Running the query recorded that number, before the row locks said whether the attempt counted.
 
-**Fix.** Running a query no longer touches the session. `attempt_write` runs and judges an attempt, and only what it returns can be recorded. A forgotten attempt also gives back its notices and its `currval`. [attempts.md](../attempts.md) has the survey of other effects.
+**Fix.** Running a query no longer touches the session. `attempt_write` runs and judges an attempt, and only what it returns can be recorded. A forgotten attempt also loses its notices. [attempts.md](../attempts.md) has the survey of other effects.
 
 **Test.** The reproduction, `attempts::`, and the scripts with every first attempt thrown away.
 

@@ -25,7 +25,7 @@ use crate::read_view::ReadView;
 const MAX_KEPT_RUNS: usize = 4096;
 
 /// What `currval` and `lastval` give in one session.
-#[derive(Clone, Default)]
+#[derive(Default)]
 pub struct CurrentValues {
     by_sequence: HashMap<ObjectId, i64>,
     latest: Option<ObjectId>,

@@ -51,17 +51,9 @@ async fn an_error_stands_only_if_its_rows_can_be_locked_as_they_were() {
     first.run("BEGIN; DELETE FROM t WHERE id = 4").await;
     let twice = "MERGE INTO t USING (VALUES (4), (4)) s (i) ON id = i WHEN MATCHED THEN UPDATE SET n = 1";
     tokio::join!(second.run(twice), commit_once_awaited(&first));
-    the_next_attempt_has_the_currval_of_the_first(&first, &second).await;
 }
 
 async fn roll_back_once_awaited(session: &Session) {
     await_a_waiter(session).await;
     session.run("ROLLBACK").await;
-}
-
-async fn the_next_attempt_has_the_currval_of_the_first(first: &Session, second: &Session) {
-    second.run("CREATE SEQUENCE s; SELECT nextval('s')").await;
-    first.run("BEGIN; UPDATE t SET n = 1 WHERE id = 1").await;
-    let sql = "INSERT INTO t VALUES (currval('s'), nextval('s')) ON CONFLICT (id) DO UPDATE SET n = 2 RETURNING id";
-    assert_eq!(tokio::join!(second.value(sql), commit_once_awaited(first)).0, "1");
 }

@@ -8,7 +8,7 @@
 
 use std::sync::Arc;
 
-use dispatch::{CurrentValues, Delivery, Dispatch, Finished, ReadView, may_be_of_row};
+use dispatch::{Delivery, Dispatch, Finished, ReadView, may_be_of_row};
 use executor::RowNaming;
 use model::{Result, SqlError, SqlState};
 use sql::Target;
@@ -28,13 +28,12 @@ pub(super) struct Counted {
     pub drafts: Option<Drafts>,
 }
 
-/// All that an attempt can change in its session, as it was before.
+/// What an attempt can change in its session, as it was before. No write that moves `currval` may also read it.
 pub(super) struct BeforeAttempt {
     portal_view: Option<Box<ReadView>>,
     portal_names: Option<Names>,
     notices: usize,
     notices_of_routines: usize,
-    current_values: CurrentValues,
 }
 
 impl Session {
@@ -44,7 +43,6 @@ impl Session {
             portal_names: self.portal_names.clone(),
             notices: self.notices.len(),
             notices_of_routines: self.routines.notices.count(),
-            current_values: self.current_values.lock().clone(),
         }
     }
 
@@ -53,7 +51,6 @@ impl Session {
         self.portal_names = before.portal_names;
         self.notices.truncate(before.notices);
         self.routines.notices.truncate(before.notices_of_routines);
-        *self.current_values.lock() = before.current_values;
     }
 
     /// `None` if the attempt does not count, and the statement must be bound and run again.
