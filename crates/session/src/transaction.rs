@@ -60,8 +60,6 @@ pub(crate) struct Transaction {
     /// Keeps what compaction replaces, so that the segments can follow the rows that it has deleted without a table's lock.
     /// If this is released, the transaction fails only if one of those rows has been moved.
     pin: Option<ReleasableSnapshot>,
-    /// Whether it may have patched a file that only `pin` keeps.
-    needs_pin: bool,
     /// Whether it has ever gone on without either lock. See [`Lockable::UnlockedRows`].
     pub has_unlocked_rows: bool,
     has_read: bool,
@@ -110,7 +108,6 @@ impl Transaction {
             premises: Vec::new(),
             snapshot: None,
             pin: None,
-            needs_pin: false,
             has_unlocked_rows: false,
             has_read: false,
             exports: Arc::default(),
@@ -203,12 +200,11 @@ impl Transaction {
     }
 
     /// Call for a statement at this snapshot whose rows compaction may move, or has moved.
-    pub(crate) fn pin(&mut self, snapshot: &Snapshot, may_have_patched: bool) {
-        let is_released = |pin: &ReleasableSnapshot| pin.pinned().is_none() && !self.needs_pin;
+    pub(crate) fn pin(&mut self, snapshot: &Snapshot) {
+        let is_released = |pin: &ReleasableSnapshot| pin.pinned().is_none();
         if !self.has_fixed_snapshot() && self.pin.as_ref().is_none_or(is_released) {
             self.pin = Some(snapshot.releasable());
         }
-        self.needs_pin |= may_have_patched;
     }
 
     pub(crate) fn has_unconfirmed_keys(&self) -> bool {
@@ -436,7 +432,7 @@ impl Transaction {
     pub(crate) async fn commit(mut self) -> Result<()> {
         // The segments find conflicts by what has happened since the snapshot, so they must remember that until the end.
         let pinned = self.snapshot.as_ref().or(self.pin.as_ref()).map(ReleasableSnapshot::snapshot);
-        if matches!(pinned, Some(None)) && self.has_written() && (self.has_fixed_snapshot() || self.needs_pin) {
+        if matches!(pinned, Some(None)) && self.has_written() && self.has_fixed_snapshot() {
             return Err(snapshot_released());
         }
         if !self.dropped_at_commit.is_empty() {

@@ -12,7 +12,7 @@ use crate::manifest::{Listing, Manifest};
 use crate::shelf::{BACKLOG_BYTES, Shelved};
 use crate::store::{State, Store};
 use crate::transaction::{Transaction, WorkUpdate, work_lost};
-use crate::{Condition, FileRecord, Recovered, WriteSet, WriteSetPart, conflicts};
+use crate::{Condition, FileRecord, Recovered, WriteSet, WriteSetPart, conflicts, fate};
 
 const FEW_FILES: usize = 64;
 
@@ -41,7 +41,7 @@ impl Store {
         drop(state);
         let mut tables = counted.writes(|storage| !storage.is_scratch(), &self.pages)?;
         for (storage, writes) in &mut tables {
-            conflicts::reconcile(&|file| self.entry(*storage, file), writes, conflicts::LATEST, &self.pages)?;
+            conflicts::reconcile(&|file| self.entry(*storage, file), writes, fate::LATEST, &self.pages)?;
         }
         let mut writes = WriteSet { txn, statements: statements.clone(), tables, label: None };
         self.check_room_to_log(model::codec::checked_size(&writes)? as u64)?;

@@ -12,7 +12,7 @@ use model::{ClusterId, CommitNumber, Epoch, SegmentId, StorageId, TxnId};
 use protocol::{Retention, WorkPosition};
 use roaring::RoaringBitmap;
 
-use crate::conflicts::Move;
+use crate::moves::Move;
 use crate::history::{FileChange, FileEvent, HeldBack};
 use crate::log::{Identity, Record};
 use crate::manifest::{Entry, Settled};

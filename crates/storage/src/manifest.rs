@@ -14,7 +14,7 @@ use std::sync::Arc;
 use columnar::{Deleted, RowSet, SettledDeletes, VisibleFile};
 use model::{CommitNumber, StorageId, TxnId};
 
-use crate::conflicts::Move;
+use crate::moves::Move;
 use crate::write_set::{Successor, TableWrites};
 use crate::{FileId, FileRecord, Files, WriteSet};
 

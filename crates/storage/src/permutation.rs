@@ -42,6 +42,20 @@ impl Permutation {
         }
         (positions.len() == ranks.len()).then_some(positions)
     }
+
+    /// The reverse of [`Permutation::positions_of`].
+    pub fn ranks_at(&self, positions: &RoaringTreemap) -> Option<RoaringTreemap> {
+        let pages = self.pages.as_deref()?;
+        let mut ranks = RoaringTreemap::new();
+        let mut positions = positions.iter().map(|position| position as usize).peekable();
+        while let Some(number) = positions.peek().map(|position| position / PAGE_ROWS) {
+            let of_page = pages[number].ranks.get().ok()?;
+            while let Some(position) = positions.next_if(|position| position / PAGE_ROWS == number) {
+                ranks.insert(of_page[position % PAGE_ROWS].into());
+            }
+        }
+        Some(ranks)
+    }
 }
 
 impl fmt::Debug for Permutation {

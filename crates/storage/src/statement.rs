@@ -16,11 +16,12 @@ use parking_lot::Mutex;
 use roaring::RoaringBitmap;
 
 use crate::compaction::Goal;
-use crate::conflicts::{self, Move};
+use crate::conflicts;
+use crate::fate::{self, LATEST, all_rows};
+use crate::moves::Move;
 use crate::manifest::{Listing, Manifest};
 use crate::past::PastFile;
 use crate::permutation::PermutationBuilder;
-use crate::superseded::{Superseded, all_rows};
 use crate::transaction::{Crowd, Transaction};
 use crate::write_set::{Successor, TableWrites};
 use crate::{Draft, FileId, FileRecord, Store};
@@ -152,10 +153,12 @@ impl Statement {
         let Listing { ids, files } = self.listing(storage)?;
         let txn = self.own()?.txn;
         let lookup = |file| self.store.entry(storage, file);
-        let mut superseded = Superseded::new(&lookup);
+        let read_at = Some(self.stamp.snapshot);
+        let since = fate::Since { lookup: &lookup, read_at, through: LATEST, pages: self.store.pages() };
+        let mut superseded = since.superseded();
         let mut narrowed = Vec::new();
         for (id, file) in ids.iter().zip(files.iter()).filter(|(id, _)| id.txn != txn) {
-            let rows = superseded.rows_of(*id, file.summary.rows)?;
+            let rows = superseded(*id, file.summary.rows)?;
             if rows.is_empty() {
                 continue;
             }

@@ -19,7 +19,7 @@ use protocol::{Reception, WorkPosition};
 use roaring::RoaringBitmap;
 
 use crate::FileRecord;
-use crate::conflicts::rows_at;
+use crate::moves::rows_at;
 use crate::footprint::Footprint;
 use crate::write_set::{MAX_WRITE_SET_BYTES, TableWrites};
 

@@ -10,7 +10,7 @@ use model::{CommitNumber, Result, SqlError, StorageId, TxnId};
 use protocol::{Label, WriteSetDigest};
 use roaring::RoaringBitmap;
 
-use crate::conflicts::Move;
+use crate::moves::Move;
 use crate::footprint::Footprint;
 use crate::{FileId, FileRecord, long_records};
 

@@ -156,7 +156,7 @@ impl Session {
                 let marks: Vec<_> = roots.map(|root| (Lockable::UnlockedRows(root), LockMode::Append)).collect();
                 self.lock_all(&marks, Wait::InTurn).await?;
                 self.open_transaction().has_unlocked_rows = true;
-                self.open_transaction().pin(&view.snapshot, false);
+                self.open_transaction().pin(&view.snapshot);
             }
             outcome => _ = outcome?,
         }
@@ -259,7 +259,7 @@ impl Session {
         }
         if counts(grant) {
             if has_written {
-                self.open_transaction().pin(snapshot, false);
+                self.open_transaction().pin(snapshot);
             }
             return Ok(true);
         }
@@ -268,11 +268,9 @@ impl Session {
         if grant == Grant::TooMany
             && let Grant::Granted { changed_at, moved_at } =
                 self.lock_all(&escalated(&locking.shared), Wait::Never).await?
-            && (changed_at <= snapshot.commit() || is_fixed)
+            // It may have patched a file, and nobody could follow a row of that if it had also been moved.
+            && (changed_at.max(moved_at) <= snapshot.commit() || is_fixed)
         {
-            if has_written && moved_at > snapshot.commit() {
-                self.open_transaction().pin(snapshot, true);
-            }
             return Ok(true);
         }
         // Otherwise it keeps the rows, which its next attempt is likely to need.
