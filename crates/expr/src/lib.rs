@@ -77,8 +77,8 @@ pub use time::{DATES, TIMESTAMPS, timestamp_to_date};
 pub use tree::{Column, ColumnId, CompareOp, Expr};
 pub use type_properties::{is_immutable_cast, is_lossless_cast, needs_key};
 pub use typing::{
-    Coercion, Scaled, array_type, bound, call, call_as, call_system_function, coerce, common_type, compare,
-    compare_any, empty_array, fits, fixed_scale, ignoring_subscripts, in_list, is_passable, items_of_in,
+    Coercion, ParameterInference, Scaled, array_type, bound, call, call_as, call_system_function, coerce, common_type,
+    compare, compare_any, empty_array, fits, fixed_scale, ignoring_subscripts, in_list, is_passable, items_of_in,
     keep_best_overloads, key_of, number_literal, operand_types, spell_casts_to_text, split_scales, unify,
 };
 pub use unnest::Unnester;

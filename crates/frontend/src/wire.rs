@@ -284,9 +284,11 @@ impl Outgoing {
             (b'n', &subject.constraint),
         ];
         let present = sometimes.into_iter().filter_map(|(code, text)| Some((code, text.as_deref()?)));
+        // It is by this name of PostgreSQL's routine that drivers know to prepare the statement again.
+        let routine = error.is_stale_statement().then_some((b'R', "RevalidateCachedQuery"));
         let encoding = self.encoding;
         self.send_with(kind, |body| {
-            for (code, text) in always.into_iter().chain(present) {
+            for (code, text) in always.into_iter().chain(present).chain(routine) {
                 body.push(code);
                 // A message may quote the client's input, which can be of any length and hold a NUL.
                 body.extend(encoding.encode_message(&text[..text.floor_char_boundary(4000)].replace('\0', " ")));

@@ -100,6 +100,7 @@ impl SqlState {
     pub const DUPLICATE_DATABASE: Self = Self(*b"42P04");
     pub const DUPLICATE_SCHEMA: Self = Self(*b"42P06");
     pub const DUPLICATE_TABLE: Self = Self(*b"42P07");
+    pub const AMBIGUOUS_PARAMETER: Self = Self(*b"42P08");
     pub const AMBIGUOUS_ALIAS: Self = Self(*b"42P09");
     pub const INVALID_COLUMN_REFERENCE: Self = Self(*b"42P10");
     pub const INVALID_FUNCTION_DEFINITION: Self = Self(*b"42P13");
@@ -173,6 +174,8 @@ pub struct Fields {
     pub subject: Option<Subject>,
     pub position: Position,
 }
+
+const STALE_STATEMENT: &str = "cached plan must not change result type";
 
 /// The objects that an error is about, by name, so that a program need not read its message.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -295,6 +298,15 @@ impl SqlError {
 
     pub fn unsupported(what: impl fmt::Display) -> Self {
         Self::new(SqlState::FEATURE_NOT_SUPPORTED, format!("{what} is not supported"))
+    }
+
+    /// A prepared statement's result is no longer as it was described.
+    pub fn stale_statement() -> Self {
+        Self::new(SqlState::FEATURE_NOT_SUPPORTED, STALE_STATEMENT)
+    }
+
+    pub fn is_stale_statement(&self) -> bool {
+        self.state == SqlState::FEATURE_NOT_SUPPORTED && self.message == STALE_STATEMENT
     }
 
     pub fn history_gone(reason: impl fmt::Display) -> Self {

@@ -5,7 +5,7 @@
 //!
 //! The `ledgerline.*` switches can make a query cost the others far more than it need, so only a superuser sets them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,6 +13,7 @@ use model::catalog::{Catalog, Role};
 use model::units::{KILOBYTES, MILLISECONDS};
 use model::version::{self, FormatVersion};
 use model::{Result, Rule, RuleSet, SqlError, SqlState};
+use parking_lot::Mutex;
 
 use crate::client_encoding::ClientEncoding;
 use crate::identity::Identity;
@@ -76,6 +77,8 @@ const fn reported(name: &'static str, default: &'static str, kind: Kind) -> Defi
 }
 
 pub(crate) const DAY_FIRST: &str = "ISO, DMY";
+/// A DateStyle that names only the style of output. It leaves the order of input as it is.
+const SAME_ORDER: &str = "ISO";
 
 const DEFINITIONS: &[Definition] = &[
     reported("application_name", "", Kind::Text),
@@ -202,6 +205,8 @@ pub(crate) struct Settings {
     session: BTreeMap<String, String>,
     /// SET LOCAL, until the transaction ends.
     local: BTreeMap<String, String>,
+    /// The names of users' own settings that were ever set. They then read as empty, so no rollback forgets one.
+    own_names: Arc<Mutex<BTreeSet<String>>>,
     /// The same three layers, of who the session is.
     login: Identity,
     identity: Identity,
@@ -226,6 +231,9 @@ impl Settings {
             let name = name.to_lowercase();
             check_allowed(&name, role.is_superuser)?;
             startup.insert(name.clone(), canonical(&name, value)?);
+        }
+        for (name, value) in &mut startup {
+            *value = Self::default().completed(name, std::mem::take(value));
         }
         // As in PostgreSQL, a role that has gone, or may no longer be taken, keeps nobody from logging in.
         let own = Identity::of(role);
@@ -253,11 +261,9 @@ impl Settings {
 
     pub(crate) fn set(&mut self, name: &str, value: Option<&str>, local: bool) -> Result<()> {
         let default = self.startup.get(name).map(String::as_str).or(definition(name).map(|d| d.default));
-        // The style of output alone leaves the order of input as it is.
-        let keeps_order = name == "datestyle" && value.is_some_and(|value| value.trim().eq_ignore_ascii_case("iso"));
-        let value = if keeps_order { Some(self.text(name)) } else { value };
-        let value = canonical(name, value.or(default).unwrap_or_default())?;
-        if (self.bytes() + value.len()).saturating_sub(self.get(name).map_or(0, str::len)) > MAX_BYTES {
+        let value = self.completed(name, canonical(name, value.or(default).unwrap_or_default())?);
+        let bytes = (self.bytes() + value.len()).saturating_sub(self.get(name).map_or(0, str::len));
+        if bytes > MAX_BYTES || !self.remember(name) {
             return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, "the session's settings are too long")
                 .hint(format!("Together they may take {} KiB.", MAX_BYTES >> 10)));
         }
@@ -266,10 +272,28 @@ impl Settings {
         Ok(())
     }
 
+    /// What a setting becomes if it is now given this canonical value.
+    fn completed(&self, name: &str, value: String) -> String {
+        if name == "datestyle" && value == SAME_ORDER { self.text(name).to_owned() } else { value }
+    }
+
+    /// Notes the name if it is a user's own. Returns false if there is no room for it.
+    fn remember(&self, name: &str) -> bool {
+        let mut names = self.own_names.lock();
+        if !is_users_own(name) || names.contains(name) {
+            return true;
+        }
+        let bytes: usize = names.iter().map(|name| size_of::<String>() + name.len()).sum();
+        bytes + name.len() <= MAX_BYTES && names.insert(name.to_owned())
+    }
+
     /// Puts a function's own settings in force, and with them its owner's rights if `owner` is given.
     pub(crate) fn override_with(&mut self, settings: &[(String, String)], owner: Option<&Role>) -> Overridden {
         let identity = owner.map(|owner| self.local_identity.replace(self.identity().acting_as(owner)));
-        let replace = |(name, value): &(String, String)| (name.clone(), self.local.insert(name.clone(), value.clone()));
+        let replace = |(name, value): &(String, String)| {
+            self.remember(name);
+            (name.clone(), self.local.insert(name.clone(), self.completed(name, value.clone())))
+        };
         Overridden { settings: settings.iter().map(replace).collect(), identity }
     }
 
@@ -316,7 +340,8 @@ impl Settings {
         }
         let set = [&self.local, &self.session, &self.startup].into_iter().find_map(|layer| layer.get(name));
         let set = self.identity().show(name).or(set.map(String::as_str));
-        set.or_else(|| Some(definition(name)?.default)).ok_or_else(|| unrecognized(name))
+        let value = set.or_else(|| Some(definition(name)?.default));
+        value.or_else(|| self.own_names.lock().contains(name).then_some("")).ok_or_else(|| unrecognized(name))
     }
 
     pub(crate) fn proper_name(name: &str) -> &str {
@@ -486,7 +511,7 @@ pub(crate) fn check_allowed(name: &str, is_superuser: bool) -> Result<()> {
 /// Checks a value, and spells it as SHOW will.
 pub(crate) fn canonical(name: &str, value: &str) -> Result<String> {
     let Some(definition) = definition(name) else {
-        let is_users_own = name.contains('.') && !name.starts_with("ledgerline.");
+        let is_users_own = is_users_own(name);
         if is_users_own && !name.split('.').all(is_identifier) {
             return Err(SqlError::new(
                 SqlState::INVALID_NAME,
@@ -523,7 +548,8 @@ pub(crate) fn canonical(name: &str, value: &str) -> Result<String> {
         Kind::Rules => Ok(value.parse::<RuleSet>()?.to_string()),
         Kind::DateStyle => match letters.replacen("iso", "", 1).as_str() {
             "" if letters.is_empty() => Err(unsupported()),
-            "" | "mdy" | "us" | "noneuro" | "noneuropean" => Ok(definition.default.to_owned()),
+            "" => Ok(SAME_ORDER.to_owned()),
+            "mdy" | "us" | "noneuro" | "noneuropean" => Ok(definition.default.to_owned()),
             "dmy" | "euro" | "european" => Ok(DAY_FIRST.to_owned()),
             _ => Err(unsupported()),
         },
@@ -543,6 +569,10 @@ pub(crate) fn canonical(name: &str, value: &str) -> Result<String> {
             _ => Err(invalid()),
         },
     }
+}
+
+fn is_users_own(name: &str) -> bool {
+    name.contains('.') && !name.starts_with("ledgerline.")
 }
 
 fn is_identifier(word: &str) -> bool {

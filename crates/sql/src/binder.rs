@@ -8,6 +8,7 @@ use expr::{Column, ColumnId, Expr};
 use model::catalog::{Catalog, PolicyCommand, Table, View};
 use model::{LockMode, ObjectId, Result, SqlError, SqlState, Type, Value};
 use plan::Columns;
+use plan::logical::CteId;
 
 use crate::ast::MAX_DEPTH;
 use crate::calls::Calls;
@@ -15,10 +16,10 @@ use crate::deferred::Deferred;
 use crate::earlier_writes::EarlierWrites;
 use crate::feed::Feed;
 use crate::letter_case::LetterCases;
-use crate::mentions::Mention;
 use crate::modifiers::Modifiers;
 use crate::node_id::NodeId;
 use crate::orphans::Referrers;
+use crate::parameters::{ParameterUses, Parameters};
 use crate::prepared_literals::PreparedLiterals;
 use crate::recorder::Recorder;
 use crate::relation::{Guarded, Usage};
@@ -31,13 +32,6 @@ use crate::{Environment, Target};
 const MAX_JOINS: usize = 5000;
 const MAX_COLUMNS: usize = 1_000_000;
 const MAX_COPIED_NODES: usize = 2_000_000;
-
-#[derive(Clone, Copy)]
-pub enum Parameters<'a> {
-    /// Only describing. Types that are `Unknown`, or beyond the end, are inferred; any still unknown become text.
-    Types(&'a [Type]),
-    Values(&'a [(Value, Type)]),
-}
 
 pub(crate) struct Binder<'a> {
     pub environment: &'a dyn Environment,
@@ -95,8 +89,8 @@ pub(crate) struct Binder<'a> {
     /// Set if the plan will be thrown away, as that of a view which is being defined is.
     pub is_only_checked: bool,
     pub prepared_literals: PreparedLiterals,
-    parameters: Parameters<'a>,
-    inferred_types: Vec<Type>,
+    pub parameters: Parameters<'a>,
+    pub parameter_uses: ParameterUses,
     pub locks: Vec<(ObjectId, LockMode)>,
     pub notices: Vec<SqlError>,
     depth: usize,
@@ -112,6 +106,9 @@ pub(crate) struct Writes {
     /// Set until the statement's first WITH, or the place where that would be, has been reached.
     pub are_allowed_in_with: bool,
     pub has_any_in_with: bool,
+    /// The WITH queries that write, and whether any of them has been read.
+    pub in_with: Vec<CteId>,
+    pub has_read_one_in_with: bool,
     pub earlier: EarlierWrites,
     pub referrers: Vec<Referrers>,
     /// For each update, the columns of its new rows and of its old.
@@ -165,7 +162,7 @@ impl<'a> Binder<'a> {
             is_only_checked: false,
             prepared_literals: PreparedLiterals::default(),
             parameters,
-            inferred_types: Vec::new(),
+            parameter_uses: ParameterUses::default(),
             locks: Vec::new(),
             locks_rows: false,
             past_reads: 0,
@@ -244,56 +241,6 @@ impl<'a> Binder<'a> {
         column
     }
 
-    pub fn is_describing(&self) -> bool {
-        matches!(self.parameters, Parameters::Types(_))
-    }
-
-    pub fn parameter(&mut self, number: i32) -> Result<Expr> {
-        let missing = || SqlError::new(SqlState::UNDEFINED_PARAMETER, format!("there is no parameter ${number}"));
-        let index = u16::try_from(number).ok().and_then(|number| number.checked_sub(1));
-        let index = usize::from(index.ok_or_else(missing)?);
-        let variables = self.calls.variables.clone();
-        match self.parameters {
-            _ if index < variables.numbered => self.variable(index, &[]),
-            _ if !self.calls.inlining.is_empty() => Err(missing()),
-            Parameters::Values(values) if let Some(feed) = &self.writes.feed => {
-                feed.parameter(index, values)?.ok_or_else(missing)
-            }
-            Parameters::Values(values) => {
-                self.mention(|| Mention::Parameter(index));
-                values.get(index).map(|(value, ty)| Expr::Literal(value.clone(), *ty)).ok_or_else(missing)
-            }
-            Parameters::Types(types) => {
-                self.inferred_types.resize(self.inferred_types.len().max(index + 1), Type::Unknown);
-                let given = types.get(index).copied().filter(|ty| *ty != Type::Unknown);
-                let inferred = Some(self.inferred_types[index]).filter(|ty| *ty != Type::Text);
-                Ok(Expr::Parameter(index as u16 + 1, given.or(inferred).unwrap_or(Type::Unknown)))
-            }
-        }
-    }
-
-    /// The types that parameters were given or took.
-    pub fn parameter_types(&self) -> Vec<Type> {
-        match self.parameters {
-            Parameters::Values(values) => values.iter().map(|(_, ty)| *ty).collect(),
-            Parameters::Types(given) => (0..given.len().max(self.inferred_types.len()))
-                .map(|n| given.get(n).into_iter().chain(self.inferred_types.get(n)).find(|ty| **ty != Type::Unknown))
-                .map(|ty| ty.copied().unwrap_or(Type::Text))
-                .collect(),
-        }
-    }
-
-    /// Notes the types that parameters took. Text is what one takes for want of a context, so any other type wins.
-    pub fn infer_from(&mut self, expr: &Expr) {
-        expr.visit(&mut |part| {
-            if let Expr::Parameter(number, ty) = part
-                && let inferred @ (Type::Unknown | Type::Text) = &mut self.inferred_types[usize::from(*number) - 1]
-            {
-                *inferred = ty.unconstrained();
-            }
-        });
-    }
-
     /// Whether the plan is meant to run, as far as is known yet.
     pub fn will_run(&self) -> bool {
         !self.is_describing() && !self.is_only_checked && self.denial.is_none()
@@ -310,7 +257,6 @@ impl<'a> Binder<'a> {
                 matches!(part, Expr::SystemFunctionCall { function, .. } if function.id == FunctionId::ROUTINE);
         });
         if expr.has_effect() || calls_routine && !self.will_run() {
-            self.infer_from(expr);
             return self.record_evaluation(expr).map(|()| None);
         }
         self.evaluate(expr)
@@ -328,7 +274,6 @@ impl<'a> Binder<'a> {
     }
 
     fn evaluate(&mut self, expr: &Expr) -> Result<Option<Value>> {
-        self.infer_from(expr);
         let mut varies = false;
         expr.visit(&mut |part| varies |= matches!(part, Expr::Column(_) | Expr::Parameter(..)));
         match expr {

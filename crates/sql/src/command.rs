@@ -3,7 +3,7 @@
 use std::fmt;
 use std::sync::Arc;
 
-use model::catalog::{ForeignKeyOptions, Identity, Key, ObjectClass, Privileges, Timing};
+use model::catalog::{ForeignKeyOptions, Identity, IndexMethod, Key, ObjectClass, Privileges, Timing};
 use model::{LockMode, ObjectId, Position, RoleId, SqlError, Type};
 
 use crate::database_command::DatabaseAction;
@@ -107,6 +107,7 @@ pub(crate) enum Command {
         table: Name,
         columns: Vec<String>,
         key: Option<Key>,
+        method: IndexMethod,
     },
     CreateSequence {
         name: Name,

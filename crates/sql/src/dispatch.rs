@@ -4,13 +4,13 @@ use std::sync::Arc;
 
 use model::catalog::{Sequence, Table};
 use model::{LockMode, ObjectId, Result, SqlError, SqlState, Type, Value};
-use plan::logical::Logical;
+use plan::logical::{Logical, Query};
 
 use crate::ast::MAX_DEPTH;
-use crate::binder::Parameters;
 use crate::column_names::column_positions;
 use crate::define::Definer;
 use crate::invocation::Invocation;
+use crate::parameters::Parameters;
 use crate::scope::Clause;
 use crate::syntax::{Command, Name, Parsed, too_complex};
 use crate::{Environment, Statement, Vacancy, Write, WriteVerb};
@@ -43,24 +43,60 @@ pub struct Bound {
     pub call: Option<Box<Invocation>>,
 }
 
+impl Bound {
+    /// Its own query, and those that compute what its call needs.
+    pub fn queries(&self) -> impl Iterator<Item = &Query> {
+        let procedure = if let Statement::Call(call) = &self.statement { Some(call) } else { None };
+        let calls = self.call.iter().chain(procedure);
+        let effects = calls.clone().flat_map(|call| &call.earlier_effect).map(|effect| &effect.query);
+        self.statement.query().into_iter().chain(calls.map(|call| &call.arguments)).chain(effects)
+    }
+}
+
 pub fn bind(parsed: &Parsed, environment: &dyn Environment, parameters: Parameters) -> Result<Bound> {
-    let bound = Definer::new(environment, parameters).bind(parsed)?;
-    match parameters {
-        // Each use of a parameter inferred its type alone. Now they must all agree.
-        Parameters::Types(given) if given != bound.parameter_types => {
-            Definer::new(environment, Parameters::Types(&bound.parameter_types)).bind(parsed)
+    let first = Attempt::new(parsed, Definer::new(environment, parameters));
+    let Parameters::Types(given) = parameters else { return first.bound };
+    let mut types = first.bound.as_ref().map(|bound| bound.parameter_types.clone()).ok();
+    if first.may_depend_on_order {
+        let mut definer = Definer::new(environment, parameters);
+        definer.parameter_uses.is_in_postgres_order = true;
+        // Where PostgreSQL's order gives types that do not fit, those of the first attempt stand.
+        types = Attempt::new(parsed, definer).bound.map(|bound| bound.parameter_types).ok().or(types);
+    }
+    match types {
+        // A use that came before the deciding one has had no type.
+        Some(types) if types != given => {
+            Attempt::new(parsed, Definer::new(environment, Parameters::Types(&types))).bound
         }
-        _ => Ok(bound),
+        _ => first.bound,
+    }
+}
+
+/// One binding of a statement.
+struct Attempt {
+    bound: Result<Bound>,
+    may_depend_on_order: bool,
+}
+
+impl Attempt {
+    fn new(parsed: &Parsed, mut definer: Definer) -> Self {
+        let _inference = expr::ParameterInference::begin();
+        let statement = definer.statement(parsed);
+        let may_depend_on_order = definer.parameter_uses.may_depend_on_order(statement.is_err());
+        Self { bound: definer.into_bound(parsed, statement), may_depend_on_order }
     }
 }
 
 impl Definer<'_> {
-    fn bind(mut self, parsed: &Parsed) -> Result<Bound> {
+    fn statement(&mut self, parsed: &Parsed) -> Result<Statement> {
         let command = parsed.command();
         self.begin_calls(parsed);
         self.writes.feed = parsed.feed_rows.map(crate::feed::Feed::new);
         self.prepared_literals.context = parsed.prepared_in.clone();
-        let statement = self.command(command).or_else(|error| self.stand_in_for(command).ok_or(error));
+        self.command(command).or_else(|error| self.stand_in_for(command).ok_or(error))
+    }
+
+    fn into_bound(self, parsed: &Parsed, statement: Result<Statement>) -> Result<Bound> {
         let Definer { mut binder, continued_sequences, dropped_at_commit, vacancy, .. } = self;
         let mut statement = statement.map_err(|error| binder.refuse_row_type(error))?;
         binder.check_volatile_reads(&statement)?;
@@ -70,9 +106,6 @@ impl Definer<'_> {
         if let Some(query) = statement.query_mut() {
             check_depth(&query.root, 0)?;
             binder.sequence_uses.check_order(query)?;
-            if binder.is_describing() {
-                query.root.visit(&mut |node| node.exprs().into_iter().for_each(|expr| binder.infer_from(expr)));
-            }
         }
         if let Statement::Query(query) | Statement::Write(Write { verb: WriteVerb::Select, query, .. }) = &mut statement
             && let Some(most_rows) = parsed.most_rows
@@ -188,8 +221,8 @@ impl Definer<'_> {
             Command::CloneTable(command) => self.clone_table(command)?,
             Command::Undrop(name) => self.undrop_table(name)?,
             Command::Partition(command) => self.partition_command(command)?,
-            Command::CreateIndex { name, if_not_exists, table, columns, key } => {
-                self.create_index(name.as_deref(), *if_not_exists, table, columns, *key)?
+            Command::CreateIndex { name, if_not_exists, table, columns, key, method } => {
+                self.create_index(name.as_deref(), *if_not_exists, table, columns, *key, *method)?
             }
             Command::CreateSequence { name, temporary, if_not_exists, clauses } => {
                 self.create_sequence(name, *temporary, *if_not_exists, clauses)?

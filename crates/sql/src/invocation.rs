@@ -42,6 +42,8 @@ pub struct Invocation {
     pub is_made_once: bool,
     /// Whether its notices are dropped, since no row may need the call and they could quote a hidden value.
     pub is_silent: bool,
+    /// Whether the statement has read a WITH query that writes, by the time that it makes the call.
+    pub follows_write: bool,
     /// For CALL, the position of the argument that stands for each output parameter.
     pub output_arguments: Vec<Option<usize>>,
     /// If this is set, the session runs it instead, and meets the call again in the next binding.

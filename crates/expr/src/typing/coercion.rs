@@ -64,7 +64,10 @@ pub fn coerce(expr: Expr, to: Type, coercion: Coercion) -> Result<Expr> {
     let input = match expr {
         // It may turn out to be a name, which only a cast can look up.
         Expr::Parameter(number, Type::Unknown) if matches!(to, Type::Reg(_)) => Expr::Parameter(number, Type::Text),
-        Expr::Parameter(number, Type::Unknown) => return Ok(Expr::Parameter(number, to)),
+        Expr::Parameter(number, Type::Unknown) => {
+            super::ParameterInference::note(number, to);
+            return Ok(Expr::Parameter(number, to));
+        }
         Expr::Literal(Value::Null, _) => return Ok(Expr::null(to)),
         _ if matches!(to.element(), Some(Type::Reg(registry)) if !matches!(registry, Registry::Type | Registry::Class)) =>
         {

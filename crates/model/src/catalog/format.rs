@@ -10,6 +10,7 @@ use crate::catalog::comments::{Part, Subject};
 use crate::catalog::databases::{Database, Namespace};
 use crate::catalog::definition::{Definition, RangeEntry, RangeIndex, Term};
 use crate::catalog::external::{External, ExternalRejects};
+use crate::catalog::index_method::IndexMethod;
 use crate::catalog::keys::{ForeignKey, ForeignKeyOptions, Key, KeyKind, ReferentialAction, Timing};
 use crate::catalog::named_partitions::{NamedPartition, Relations, Repartition};
 use crate::catalog::numbering::Newest;
@@ -145,7 +146,10 @@ crate::formats! {
         2 => columns: Vec<ColumnNumber>,
         3 => is_clustered: bool,
         4 => key: Option<Key>,
+        #[since(V5)] 5 => method: Option<IndexMethod>,
     }
+
+    enum IndexMethod { 0 => Btree, 1 => Hash, 2 => Gist, 3 => Gin, 4 => Spgist, 5 => Brin }
 
     struct Key {
         0 => kind: KeyKind,

@@ -13,6 +13,7 @@ mod definition;
 mod drift;
 mod external;
 mod format;
+mod index_method;
 mod keys;
 mod named_partitions;
 mod numbering;
@@ -41,6 +42,7 @@ pub use databases::{DATABASE, DATABASE_NAME, Database, TEMPLATE, TEMPLATE_NAME};
 pub use definition::{Definition, RangeEntry, RangeIndex, Term};
 pub use drift::{Drift, DroppedAccess};
 pub use external::{External, ExternalRejects};
+pub use index_method::IndexMethod;
 pub use keys::{Constraint, ForeignKey, ForeignKeyOptions, Key, KeyKind, ReferentialAction, Timing};
 pub use named_partitions::{NamedPartition, Repartition};
 pub use numbering::{LAST_ID, Numbering};
@@ -189,6 +191,8 @@ pub struct Index {
     /// Whether compaction keeps the table's rows in the order of these columns. At most one index of a table is.
     pub is_clustered: bool,
     pub key: Option<Key>,
+    /// Unset for the default.
+    pub method: Option<IndexMethod>,
 }
 
 #[derive(Clone, Debug, PartialEq)]

@@ -251,7 +251,7 @@ impl Session {
                 }
                 (bound, None) => bound?,
             };
-            self.routines.check_allows(&bound.statement)?;
+            self.routines.check_allows_bound(&bound)?;
             pg_settings::order_reads(&mut bound.statement)?;
             if bound.locks_rows {
                 if self.routines.scope.callers_view.is_some() {

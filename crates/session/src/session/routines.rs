@@ -52,8 +52,10 @@ pub(super) struct Scope {
     only_reads: bool,
     /// Set if one call stands for any number of them, so that nothing may vary in it.
     stands_for_many: bool,
-    /// The tables that its callers are about to write. PostgreSQL would show it their first rows.
+    /// The tables that its callers are about to write, outermost first. PostgreSQL shows a volatile function their first rows.
     half_written: Vec<ObjectId>,
+    /// How many of those a volatile function has been called since. Whatever that calls sees their rows too.
+    visibly_half_written: usize,
     may_end_transaction: bool,
     loops_over_writes: usize,
     /// How many portals are being begun by a FETCH, each within the last.
@@ -98,7 +100,7 @@ impl Routines {
 
     /// Fails if the routine that is running may not run this statement.
     pub fn check_allows(&self, statement: &Statement) -> Result<()> {
-        let Scope { only_reads, stands_for_many, half_written, is_restricted, .. } = &self.scope;
+        let Scope { only_reads, is_restricted, .. } = &self.scope;
         match statement {
             Statement::Begin { .. }
             | Statement::Commit
@@ -123,7 +125,19 @@ impl Routines {
         if *only_reads && !matches!(statement, Statement::Query(_) | Statement::Show(_)) {
             return Err(SqlError::unsupported("a statement other than SELECT in a function that is not volatile"));
         }
-        let Some(Query { root, .. }) = statement.query().filter(|_| self.is_running()) else { return Ok(()) };
+        Ok(())
+    }
+
+    /// The same for a statement that has been bound, with every query that is to be run for it.
+    pub fn check_allows_bound(&self, bound: &Bound) -> Result<()> {
+        self.check_allows(&bound.statement)?;
+        let mut queries = bound.queries().filter(|_| self.is_running());
+        queries.try_for_each(|query| self.check_query(&query.root, bound.has_volatile_reads))
+    }
+
+    fn check_query(&self, root: &Logical, has_volatile_reads: bool) -> Result<()> {
+        let Scope { stands_for_many, half_written, visibly_half_written, .. } = &self.scope;
+        let half_written = if has_volatile_reads { half_written } else { &half_written[..*visibly_half_written] };
         if *stands_for_many && any_node(root, &|node| node.exprs().into_iter().any(expr::Expr::is_volatile)) {
             return Err(SqlError::unsupported("a volatile expression in a function that is called for each row"));
         }
@@ -206,7 +220,7 @@ impl Session {
     /// Makes a call that `statement` needs the result of.
     pub(super) async fn call_function(
         &mut self,
-        Invocation { callee, arguments, is_made_once, is_silent, earlier_effect, .. }: Invocation,
+        Invocation { callee, arguments, is_made_once, is_silent, follows_write, earlier_effect, .. }: Invocation,
         statement: &Statement,
         view: &ReadView,
     ) -> Result<(CallResult, Option<Reservation>)> {
@@ -228,14 +242,17 @@ impl Session {
         scope.stands_for_many |= !is_made_once;
         scope.only_reads |= !is_volatile || !is_made_once;
         scope.callers_view = (!is_volatile).then(|| view.clone());
-        if let Some(write) = write_of(statement).filter(|write| is_volatile && write.shows_calls_its_rows())
-            && (!is_made_once || write.query.root.has_successive_parts())
+        if let Some(write) = write_of(statement).filter(|write| write.shows_calls_its_rows())
+            && (!is_made_once || follows_write || write.query.root.has_successive_parts())
         {
             scope.half_written.push(write.table.id);
             for target in &write.targets {
                 scope.half_written.push(target.root);
                 scope.half_written.extend(view.catalog.descendants(target.root));
             }
+        }
+        if is_volatile {
+            scope.visibly_half_written = scope.half_written.len();
         }
         let was_silent = is_silent.then(|| self.routines.notices.set_silent(true));
         let outcome = match self.arguments(arguments, view).await {

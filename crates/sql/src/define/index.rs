@@ -6,7 +6,8 @@
 
 use std::sync::Arc;
 
-use model::catalog::{Key, NamedPartition, Privileges, QualifiedName, Relation, Table};
+use model::catalog::{IndexMethod, Key, NamedPartition, Privileges, QualifiedName, Relation, Table};
+use model::version::{self, FormatVersion};
 use model::{Result, SqlError, SqlState};
 
 use super::derived_name;
@@ -24,6 +25,7 @@ impl Definer<'_> {
         table: &[String],
         columns: &[String],
         key: Option<Key>,
+        method: IndexMethod,
     ) -> Result<Statement> {
         let old = self.table(table)?;
         self.require_owner(old.id)?;
@@ -48,6 +50,8 @@ impl Definer<'_> {
         }
         let mut new = Table::clone(&old);
         self.add_index(&mut new, name, numbers, key)?;
+        let added = new.indexes.last_mut().expect("an index was just added");
+        added.method = (method != IndexMethod::default() && version::allows(FormatVersion::V5)).then_some(method);
         self.reshape("CREATE INDEX", old, new, &RowChanges::default(), &[])
     }
 

@@ -192,7 +192,7 @@ impl Definer<'_> {
         };
         let name = name.map_or_else(derived, str::to_owned);
         self.require_may_name(&table.name.sibling(&name))?;
-        table.indexes.push(Index { id: self.fresh_object(), name, columns, is_clustered: false, key });
+        table.indexes.push(Index { id: self.fresh_object(), name, columns, is_clustered: false, key, method: None });
         Ok(())
     }
 

@@ -36,7 +36,8 @@ use model::catalog::{
 };
 use model::{LockMode, ObjectId, Result, RoleId, SqlError, SqlState};
 
-use crate::binder::{Binder, Parameters, is_reserved};
+use crate::binder::{Binder, is_reserved};
+use crate::parameters::Parameters;
 use crate::query::Rows;
 use crate::syntax::RoleName;
 use crate::{Environment, Statement, Vacancy, Write, WriteVerb};

@@ -65,6 +65,7 @@ impl Binder<'_> {
             };
             let (plan, mut fields) = self.materialize(rows)?;
             let id = self.columns.add_cte();
+            self.writes.in_with.push(id);
             self.writes.earlier.define(id, &plan, &mut fields);
             rename_fields(&mut fields, alias, "WITH query").map_err(|error| error.at(*position))?;
             plan.visit(&mut |node| {
@@ -123,6 +124,7 @@ impl Binder<'_> {
     fn define_write(&mut self, rows: Rows) -> Result<(CteId, Logical, Vec<Field>)> {
         let (plan, mut fields) = self.materialize(rows)?;
         let id = self.columns.add_cte();
+        self.writes.in_with.push(id);
         self.writes.earlier.define(id, &plan, &mut fields);
         Ok((id, plan, fields))
     }
@@ -151,6 +153,7 @@ impl Binder<'_> {
                 SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, message)
             }
         })?;
+        self.writes.has_read_one_in_with |= self.writes.in_with.contains(&id);
         let (scan, fields) = self.scan_cte(id, name, defined);
         Ok(Some((scan, Source { name: vec![name.to_owned()], ..Source::anonymous(fields) })))
     }

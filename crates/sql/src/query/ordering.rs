@@ -457,7 +457,6 @@ impl Binder<'_> {
         if !count.has_effect() || !count.columns().is_empty() {
             return Ok(count);
         }
-        self.infer_from(&count);
         let value = self.columns.add("count", count.ty());
         let plan = Box::new(Logical::unit().project(vec![(value, count)]));
         self.count_join()?;

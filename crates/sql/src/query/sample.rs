@@ -42,8 +42,6 @@ impl Binder<'_> {
         // A user's function is not called for a plan that will not run, and NULL stands for its result.
         if self.will_run() || !self.calls.has_any {
             self.constant_if_valid(&fraction)?;
-        } else {
-            self.infer_from(&fraction);
         }
         let (plan, chance) = match &sample.seed {
             None => (plan, expr::call("random", Vec::new())?),

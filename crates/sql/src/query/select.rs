@@ -56,7 +56,8 @@ impl Binder<'_> {
                 binder.lock_rows_of(&plan, &named);
             }
             binder.level().aliases = Some((select.outputs.clone(), select.outputs.len()));
-            let mut conjuncts = binder.where_conjuncts(select.condition.as_ref())?;
+            let is_where_late = binder.parameter_uses.is_in_postgres_order;
+            let mut conjuncts = binder.where_conjuncts(select.condition.as_ref().filter(|_| !is_where_late))?;
             let lateral_tests = binder.take_lateral_tests(&mut conjuncts);
             let mut plan = binder.filter_items(plan, conjuncts)?;
 
@@ -71,6 +72,9 @@ impl Binder<'_> {
             binder.define_windows(&select.windows)?;
             let doubtful_values = binder.doubtful_values();
             let (outputs, modifiers) = binder.select_list(&select.outputs)?;
+            if is_where_late {
+                plan = binder.where_clause(plan, select.condition.as_ref())?;
+            }
             let constants = binder.constants_among(outputs.iter().map(|(_, output)| output), doubtful_values);
             let having = select.having.as_ref().map(|having| binder.condition(Clause::Having, having));
             let mut having = having.transpose()?;
@@ -284,7 +288,6 @@ impl Binder<'_> {
         let effects = self.calls.effects;
         let (bound, mentions) = self.with_mentions(|binder| binder.scalar(item))?;
         self.level().mentions.of_targets.insert(position, mentions);
-        self.infer_from(&bound);
         if self.has_deferred(&bound) || self.unshared_calls > unshared_calls || self.calls.effects > effects {
             self.level().outputs_with_subqueries.push((item.clone(), position));
         }

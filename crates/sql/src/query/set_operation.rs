@@ -34,6 +34,14 @@ impl Binder<'_> {
             let agree = |a: Type, b: Type| a == Type::Unknown || b == Type::Unknown || a.oid() == b.oid();
             is_merged &= types.iter().zip(&right.outputs).all(|(ty, (_, output))| agree(*ty, output.ty()));
             let is_retyped = resolve_pair(operator, &mut types, &mut right, written)? && arms.len() > 1;
+            // A parameter that an arm gives takes its type now, before a later arm can use it.
+            for arm in [&arms[0], &right] {
+                for ((_, output), ty) in arm.outputs.iter().zip(&types) {
+                    if let Expr::Parameter(_, Type::Unknown) = output {
+                        expr::coerce(output.clone(), *ty, Coercion::Implicit)?;
+                    }
+                }
+            }
             if operator == SetOperator::Union && !(all && distinct) && !is_retyped {
                 distinct = !all;
                 arms.push(right);

@@ -182,6 +182,10 @@ impl Binder<'_> {
         self.calls.has_result_of_rows |= call.arguments.iter().any(|argument| self.has_deferred(argument));
         self.calls.has_hidden_result |= !self.may_name(&call.callee.routine.name);
         if call.is_made_once {
+            // It may write, or change a setting, and so change what an earlier call would give now.
+            if call.callee.routine.volatility == Volatility::Volatile {
+                self.calls.answered.clear();
+            }
             return self.next_result(call);
         }
         let id = call.callee.routine.id;
@@ -223,7 +227,16 @@ impl Binder<'_> {
         let Call { callee, arguments, is_made_once, output_arguments } = call;
         let arguments = self.query_of(arguments)?;
         let is_silent = !is_made_once && self.may_have_hidden_value();
-        Ok(Invocation { callee, arguments, is_made_once, is_silent, output_arguments, earlier_effect: None })
+        let follows_write = self.writes.has_read_one_in_with;
+        Ok(Invocation {
+            callee,
+            arguments,
+            is_made_once,
+            is_silent,
+            follows_write,
+            output_arguments,
+            earlier_effect: None,
+        })
     }
 
     pub(super) fn query_of(&mut self, values: Vec<Expr>) -> Result<Query> {

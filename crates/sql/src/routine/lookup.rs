@@ -9,9 +9,10 @@ use model::{ColumnNumber, Registry, Result, SqlError, SqlState, Type, Value};
 
 use super::borrowed::is_borrowed;
 use crate::Environment;
-use crate::binder::{Binder, Parameters};
+use crate::binder::Binder;
 use crate::invocation::Callee;
 use crate::node_id::NodeId;
+use crate::parameters::Parameters;
 use crate::relation::no_such_relation;
 use crate::scalar::{no_such_function, round_time};
 use crate::syntax::{ast, syntax_error};
@@ -413,7 +414,6 @@ impl Binder<'_> {
                     None => self.default_of(&as_column(parameter, ty))?,
                 };
                 self.record_operand(&mut value)?;
-                self.infer_from(&value);
                 arguments.push(value);
             }
         }

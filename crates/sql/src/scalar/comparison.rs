@@ -116,7 +116,9 @@ impl Binder<'_> {
         if matches!(&operand.kind, ast::ExprKind::Star(_) | ast::ExprKind::Row(_)) {
             self.note_tested_row(&fields);
         }
-        let test = |field| resolve_unknown(field).map(|field| not_if(negated, is_null(field)));
+        // The test gives a parameter no type, so that `$1 IS NULL OR id = $1` works.
+        let typed = |field| if matches!(field, Expr::Parameter(..)) { Ok(field) } else { resolve_unknown(field) };
+        let test = |field| typed(field).map(|field| not_if(negated, is_null(field)));
         Ok(Expr::all(fields.into_iter().map(test).try_collect()?))
     }
 

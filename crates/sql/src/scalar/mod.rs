@@ -308,7 +308,7 @@ impl Binder<'_> {
             None => None,
         };
         let mut conditions = Vec::new();
-        let mut results = vec![otherwise.map_or(Ok(Expr::null(Type::Unknown)), |otherwise| self.scalar(otherwise))?];
+        let mut results = vec![Expr::null(Type::Unknown)];
         for (condition, result) in branches {
             conditions.push(match &operand {
                 Some(operand) => expr::compare(CompareOp::Eq, self.copy_of(operand)?, self.scalar(condition)?)
@@ -316,6 +316,9 @@ impl Binder<'_> {
                 None => self.boolean("CASE/WHEN", condition)?,
             });
             results.push(self.scalar(result)?);
+        }
+        if let Some(otherwise) = otherwise {
+            results[0] = self.scalar(otherwise)?;
         }
         let types: Vec<_> = results.iter().map(Expr::ty).collect();
         let written = otherwise.into_iter().chain(branches.iter().map(|(_, result)| result));

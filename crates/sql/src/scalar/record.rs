@@ -161,7 +161,6 @@ impl Binder<'_> {
             return Err(SqlError::internal("only a value is expanded"));
         };
         let record = self.access(root, &path[..path.len() - 1])?;
-        self.infer_from(&record);
         self.record_row_type(&path[path.len() - 1], &record);
         let fields = self.fields_of(&record)?;
         self.record_expansion(item, &fields);

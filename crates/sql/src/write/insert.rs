@@ -59,6 +59,10 @@ impl Binder<'_> {
             {
                 let mut positions =
                     self.inserted_positions(table, columns, values[0].len(), |n, error| query.blame_output(n, error))?;
+                self.type_assigned_parameters(
+                    Clause::Values,
+                    values[0].iter().zip(positions.iter().map(|it| table.columns[*it].ty)),
+                )?;
                 let mut early = match &values[..] {
                     [row]
                         if self.writes.feed.is_none()
@@ -152,6 +156,10 @@ impl Binder<'_> {
     ) -> Result<Vec<(usize, Expr)>> {
         let positions =
             self.inserted_positions(table, columns, values.len(), |n, error| values[n].blame_value(error))?;
+        self.type_assigned_parameters(
+            Clause::Values,
+            values.iter().zip(positions.iter().map(|it| table.columns[*it].ty)),
+        )?;
         let bind = |(position, value)| Ok((position, self.inserted_value(table, position, columns.overriding, value)?));
         positions.into_iter().zip(values).map(bind).collect()
     }

@@ -140,6 +140,9 @@ impl Binder<'_> {
                     ast::WriteAction::Update { assignments, search } => {
                         let found = binder.find_rows(&table, alias, search, PolicyCommand::Update)?;
                         let old = old.insert(columns_of(&binder.level().sources[0].fields));
+                        if let Some(items) = returning.as_ref().filter(|_| binder.parameter_uses.is_in_postgres_order) {
+                            binder.in_clause(Clause::Returning, |binder| binder.returning_list(items))?;
+                        }
                         binder.update(&table, found, old.clone(), assignments)?
                     }
                     ast::WriteAction::Delete(search) => {

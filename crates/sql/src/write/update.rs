@@ -156,6 +156,13 @@ impl Binder<'_> {
 
     /// The values of a SET list, by the positions of their columns. The table is the level's first source.
     pub fn assignments(&mut self, table: &Table, assignments: &[ast::Assignment]) -> Result<BTreeMap<usize, Expr>> {
+        self.type_assigned_parameters(
+            Clause::Set,
+            assignments.iter().filter_map(|assignment| match assignment {
+                ast::Assignment::Column(name, value) => Some((value, table.columns[name.position_in(table).ok()?].ty)),
+                ast::Assignment::Row(..) => None,
+            }),
+        )?;
         let mut assigned = BTreeMap::new();
         for assignment in assignments {
             for (position, value) in self.in_clause(Clause::Set, |binder| binder.assignment(table, assignment))? {

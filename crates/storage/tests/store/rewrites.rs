@@ -2,16 +2,21 @@
 
 use std::collections::BTreeSet;
 
-use model::{CommitNumber, SqlState};
+use model::{CommitNumber, Since, SqlState};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
-use crate::folder::{Folder, compact, delete, insert, many_rows, patch, sort};
+use crate::folder::{Folder, TABLE, compact, delete, insert, many_rows, patch, rows_of, sort};
 
 fn set_of(rows: Vec<i64>) -> BTreeSet<i64> {
     let set: BTreeSet<_> = rows.iter().copied().collect();
     assert_eq!(set.len(), rows.len(), "a row is there twice");
     set
+}
+
+fn superseded_since(folder: &Folder, snapshot: CommitNumber) -> BTreeSet<i64> {
+    let statement = folder.statement(snapshot, Some(&folder.begin().own)).unwrap();
+    set_of(rows_of(statement.files_since(TABLE, Since::Superseded).unwrap()).unwrap())
 }
 
 /// Rewrites and deletes begin at one time and commit at another, with anything in between.
@@ -70,6 +75,10 @@ fn no_row_is_lost_or_comes_back_through_any_history() {
                 }
             }
             assert_eq!(set_of(folder.rows()), rows, "seed {seed}, step {step}");
+            if let Some((txn, _)) = &deletion {
+                let changed = &set_of(folder.rows_at(txn.snapshot)) - &rows;
+                assert_eq!(superseded_since(&folder, txn.snapshot), changed, "seed {seed}, step {step}");
+            }
         }
     }
 }

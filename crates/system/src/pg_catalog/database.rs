@@ -1,5 +1,6 @@
 //! Databases, and the things of which Ledgerline has exactly one: an encoding, a way to sort text and to store a table.
 
+use model::catalog::IndexMethod;
 use model::{Registry, RoleId, SqlError, Type};
 
 use super::types::no_routine;
@@ -13,8 +14,6 @@ pub const C_COLLATION: u32 = 950;
 const UNICODE_COLLATION: u32 = 12_340;
 const ICU_COLLATION: u32 = 12_341;
 pub const TABLE_ACCESS_METHOD: u32 = 3435;
-/// PostgreSQL's id for its B-trees, which are its own default.
-pub const INDEX_ACCESS_METHOD: u32 = 403;
 const DEFAULT_TABLESPACE: u32 = 1663;
 const ENCODING: (i32, &str) = (6, "UTF8");
 /// All of PostgreSQL's encodings, in the order of their numbers.
@@ -80,8 +79,13 @@ const PG_COLLATION: System = relation!(pg_catalog.pg_collation(3456), |_|
     }
 );
 
+fn access_methods() -> impl Iterator<Item = (u32, &'static str, char)> {
+    let of_indexes = IndexMethod::ALL.map(|method| (method.oid(), method.name(), 'i'));
+    [(TABLE_ACCESS_METHOD, "columnar", 't')].into_iter().chain(of_indexes)
+}
+
 const PG_AM: System = relation!(pg_catalog.pg_am(2601), |_|
-    for &(id, name, kind) in [(TABLE_ACCESS_METHOD, "columnar", 't'), (INDEX_ACCESS_METHOD, "bloom", 'i')] => {
+    for &(id, name, kind) in access_methods() => {
         oid: Oid = id,
         amname: Name = name,
         amhandler: Reg(Registry::Proc) = no_routine(),

@@ -70,8 +70,9 @@ fn statement(table: &Relation, index: &Index, table_name: String) -> String {
     let unique = if index.key.is_some() { " UNIQUE" } else { "" };
     let nulls = if index.nulls_are_equal() { " NULLS NOT DISTINCT" } else { "" };
     let options = if super::constraints::is_hint(table, index) { " WITH (enforced='false')" } else { "" };
+    let method = index.method.unwrap_or_default().name();
     format!(
-        "CREATE{unique} INDEX {} ON {table_name} USING bloom ({columns}){nulls}{options}",
+        "CREATE{unique} INDEX {} ON {table_name} USING {method} ({columns}){nulls}{options}",
         quote_identifier(&index.name)
     )
 }

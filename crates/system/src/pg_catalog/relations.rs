@@ -7,7 +7,7 @@ use model::{ColumnNumber, ObjectId, Type, Value};
 
 use super::NO_OID;
 use super::constraints::PG_CONSTRAINT;
-use super::database::{INDEX_ACCESS_METHOD, TABLE_ACCESS_METHOD};
+use super::database::TABLE_ACCESS_METHOD;
 use super::partitions::{has_partitions, is_partitioned, partition_bound};
 use super::routines::PG_PROC;
 use super::types::Traits;
@@ -60,7 +60,7 @@ pub const PG_CLASS: System = relation!(pg_catalog.pg_class(1259), |snapshot|
         reloftype: Oid = NO_OID,
         relowner: Oid = snapshot.owner(relation.id()),
         relam: Oid = match relation {
-            _ if index.is_some() => INDEX_ACCESS_METHOD,
+            _ if let Some(index) = index => index.method.unwrap_or_default().oid(),
             _ if is_partitioned(snapshot, relation) => NO_OID,
             Relation::Table(_) | Relation::Partition(_) => TABLE_ACCESS_METHOD,
             _ => NO_OID,

@@ -33,6 +33,7 @@ public class Jdbc {
             copy(connection);
             timeout(connection);
             metadata(connection);
+            staleStatements(connection, rewriting);
         }
     }
 
@@ -80,6 +81,28 @@ public class Jdbc {
         var insert = connection.prepareStatement("INSERT INTO depot.parcel (id) VALUES (5000)", new String[] {"legs"});
         insert.executeUpdate();
         print("generated keys", insert.getGeneratedKeys());
+    }
+
+    /** The driver prepares a statement again by itself, once another session has changed its result's type. */
+    static void staleStatements(Connection reader, Connection other) throws SQLException {
+        other.createStatement().execute("CREATE TABLE depot.rate (price numeric(10,2)); INSERT INTO depot.rate VALUES (1.25)");
+        String[] changes = {
+            "ALTER TABLE depot.rate ALTER price TYPE numeric(12,4); UPDATE depot.rate SET price = 1.2345",
+            "ALTER TABLE depot.rate ADD lane text DEFAULT 'north'",
+            "DROP TABLE depot.rate",
+        };
+        for (String change : changes) {
+            for (String outputs : List.of("*", "sum(price)")) {
+                for (int execution = 0; execution < EXECUTIONS; execution++) {
+                    try (var select = reader.prepareStatement("SELECT " + outputs + " FROM depot.rate")) {
+                        ResultSet rows = select.executeQuery();
+                        rows.next();
+                        System.out.println(rows.getObject(1) + " of " + rows.getMetaData().getColumnCount());
+                    }
+                }
+            }
+            other.createStatement().execute(change);
+        }
     }
 
     static void fetchSize(Connection connection) throws SQLException {

@@ -17,6 +17,9 @@ FILES = {
         SELECT * FROM public.arrivals
         {% if is_incremental() %} WHERE night > (SELECT max(night) FROM {{ this }}) {% endif %}""",
     "models/by_status.sql": "{{ config(materialized='table') }} SELECT status, count(*) AS loads FROM {{ ref('loads') }} GROUP BY 1",
+    "models/by_night.sql": """
+        {{ config(materialized='materialized_view', indexes=[{'columns': ['night']}, {'columns': ['arrivals'], 'type': 'hash'}]) }}
+        SELECT night, count(*) AS arrivals FROM public.arrivals GROUP BY 1""",
     "models/schema.yml": """
 models:
   - name: loads
@@ -59,6 +62,7 @@ def main(dsn):
             assert result.success, result.exception or [it.message for it in result.result]
             for query in (
                 "SELECT * FROM marts.by_status ORDER BY 1",
+                "SELECT * FROM marts.by_night ORDER BY 1",
                 "SELECT count(*), count(DISTINCT id), sum(night) FROM marts.loads",
                 "SELECT count(*), count(dbt_valid_to) FROM marts.history",
             ):

@@ -20,7 +20,7 @@ SELECT id FROM parcel WHERE weight IN (300, 400.250, 1.001) ORDER BY id;
 SELECT id FROM parcel WHERE score = 0 ORDER BY id;
 SELECT id FROM parcel WHERE at = date '2025-03-01';
 SELECT b.id FROM parcel a JOIN parcel b USING (tracking) WHERE a.id = 77 ORDER BY 1;
-SELECT tablename, indexname, replace(replace(replace(indexdef, 'bloom', 'btree'), ' DESC', ''), current_schema || '.', '') FROM pg_indexes WHERE schemaname = current_schema ORDER BY indexname COLLATE "C";
+SELECT tablename, indexname, replace(replace(indexdef, ' DESC', ''), current_schema || '.', '') FROM pg_indexes WHERE schemaname = current_schema ORDER BY indexname COLLATE "C";
 SELECT indexrelid::regclass::text, relkind, relnatts, indnatts, indkey::text, indisunique, pg_get_indexdef(indexrelid, 1, true), pg_table_is_visible(indexrelid) FROM pg_index JOIN pg_class ON oid = indexrelid WHERE indrelid = 'parcel'::regclass ORDER BY indexrelid;
 SELECT relhasindex, hasindexes FROM pg_class, pg_tables WHERE oid = 'parcel'::regclass AND tablename = 'parcel' AND schemaname = current_schema;
 ALTER TABLE parcel DROP COLUMN weight;

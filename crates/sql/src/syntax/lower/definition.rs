@@ -391,5 +391,6 @@ pub(super) fn create_index(index: &raw::IndexStmt, is_hint: bool) -> Result<Comm
         table: relation_name(required(&index.relation)?),
         columns,
         key: index.unique.then_some(key),
+        method: index.access_method.parse().unwrap_or_default(),
     })
 }

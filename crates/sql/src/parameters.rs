@@ -1,0 +1,118 @@
+//! A statement's parameters, and the types of those that were given none.
+//!
+//! An untyped parameter takes its type from its first use, and later uses see that type. *First* is in the order in which
+//! PostgreSQL reads a statement's clauses, which is not quite the order in which plans are built here.
+
+use std::collections::HashMap;
+
+use expr::{Expr, ParameterInference};
+use model::{Result, SqlError, SqlState, Type, Value};
+
+use crate::binder::Binder;
+use crate::mentions::Mention;
+use crate::scope::Clause;
+use crate::syntax::ast;
+
+#[derive(Clone, Copy)]
+pub enum Parameters<'a> {
+    /// Only describing. Types that are `Unknown`, or beyond the end, are inferred; any still unknown become text.
+    Types(&'a [Type]),
+    Values(&'a [(Value, Type)]),
+}
+
+/// How a statement that is being described has used its parameters so far.
+#[derive(Default)]
+pub(crate) struct ParameterUses {
+    /// Set if the clauses are bound in PostgreSQL's order. Only the parameters' types are then of any use.
+    pub is_in_postgres_order: bool,
+    /// For each parameter, how often it was used without a given type.
+    untyped: Vec<u32>,
+}
+
+impl ParameterUses {
+    /// Whether another order of the clauses could give other types. A binding that failed may have missed some uses.
+    pub fn may_depend_on_order(&self, has_failed: bool) -> bool {
+        self.untyped.iter().any(|uses| uses + u32::from(has_failed) > 1)
+    }
+}
+
+impl Binder<'_> {
+    pub fn is_describing(&self) -> bool {
+        matches!(self.parameters, Parameters::Types(_))
+    }
+
+    pub fn parameter(&mut self, number: i32) -> Result<Expr> {
+        let missing = || SqlError::new(SqlState::UNDEFINED_PARAMETER, format!("there is no parameter ${number}"));
+        let index = index_of(number).ok_or_else(missing)?;
+        let variables = self.calls.variables.clone();
+        match self.parameters {
+            _ if index < variables.numbered => self.variable(index, &[]),
+            _ if !self.calls.inlining.is_empty() => Err(missing()),
+            Parameters::Values(values) if let Some(feed) = &self.writes.feed => {
+                feed.parameter(index, values)?.ok_or_else(missing)
+            }
+            Parameters::Values(values) => {
+                self.mention(|| Mention::Parameter(index));
+                values.get(index).map(|(value, ty)| Expr::Literal(value.clone(), *ty)).ok_or_else(missing)
+            }
+            Parameters::Types(given) => {
+                let uses = &mut self.parameter_uses.untyped;
+                uses.resize(uses.len().max(index + 1), 0);
+                uses[index] += u32::from(given_type(given, index).is_none());
+                Ok(Expr::Parameter(index as u16 + 1, known_type(given, index).unwrap_or(Type::Unknown)))
+            }
+        }
+    }
+
+    /// The types that parameters were given or took.
+    pub fn parameter_types(&self) -> Vec<Type> {
+        match self.parameters {
+            Parameters::Values(values) => values.iter().map(|(_, ty)| *ty).collect(),
+            Parameters::Types(given) => (0..given.len().max(self.parameter_uses.untyped.len()))
+                .map(|index| known_type(given, index).unwrap_or(Type::Text))
+                .collect(),
+        }
+    }
+
+    /// Call before binding one row of VALUES or one SET list. No use in it comes before another, so a parameter that has
+    /// no type yet cannot go to columns of two types. Two types that read every value alike do no harm.
+    pub fn type_assigned_parameters<'e>(
+        &mut self,
+        clause: Clause,
+        assigned: impl Iterator<Item = (&'e ast::Expr, Type)> + Clone,
+    ) -> Result<()> {
+        let Parameters::Types(given) = self.parameters else { return Ok(()) };
+        let mut first_types = HashMap::new();
+        for (value, ty) in assigned.clone() {
+            let ast::ExprKind::Parameter(number) = value.kind else { continue };
+            let is_untyped = |index| index >= self.calls.variables.numbered && known_type(given, index).is_none();
+            let ty = ty.unconstrained();
+            let first = *first_types.entry(number).or_insert(ty);
+            let are_alike = first == ty || first.is_string() && ty.is_string() || first.is_integer() && ty.is_integer();
+            if !are_alike && index_of(number).is_some_and(is_untyped) {
+                let message = format!("inconsistent types deduced for parameter ${number}");
+                let error = SqlError::new(SqlState::AMBIGUOUS_PARAMETER, message);
+                return Err(value.blame(error.detail(format!("{first} versus {ty}"))));
+            }
+        }
+        // PostgreSQL reads all the values before it converts any to its column's type.
+        if self.parameter_uses.is_in_postgres_order {
+            for (value, _) in assigned.filter(|(value, _)| value.kind != ast::ExprKind::Default) {
+                self.in_clause(clause, |binder| binder.scalar(value))?;
+            }
+        }
+        Ok(())
+    }
+}
+
+fn index_of(number: i32) -> Option<usize> {
+    u16::try_from(number).ok()?.checked_sub(1).map(usize::from)
+}
+
+fn given_type(given: &[Type], index: usize) -> Option<Type> {
+    given.get(index).copied().filter(|ty| *ty != Type::Unknown)
+}
+
+fn known_type(given: &[Type], index: usize) -> Option<Type> {
+    given_type(given, index).or_else(|| ParameterInference::type_of(u16::try_from(index + 1).ok()?))
+}
