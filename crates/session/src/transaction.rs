@@ -16,6 +16,7 @@ use model::{LockMode, Lockable, ObjectId, PastReads, Result, SqlError, SqlState,
 use sql::{Isolation, Parsed, TransactionMode};
 
 use crate::conflict_locks::ConflictLocks;
+use crate::session::ClientStatements;
 use crate::settings::Settings;
 use crate::written::Written;
 
@@ -41,6 +42,7 @@ pub(crate) struct Transaction {
     pub is_explicit: bool,
     /// Whether a query string has taken a lock or opened a cursor, for which it must not commit before its end.
     pub must_last: bool,
+    pub client_statements: ClientStatements,
     pub has_failed: bool,
     pub isolation: Isolation,
     pub read_only: bool,
@@ -96,6 +98,7 @@ impl Transaction {
             database: None,
             is_explicit: false,
             must_last: false,
+            client_statements: ClientStatements::default(),
             has_failed: false,
             isolation: Isolation::ReadCommitted,
             read_only: false,
@@ -446,8 +449,7 @@ impl Transaction {
             None if self.work.catalog.is_empty() => return Ok(()),
             None => self.leader.begin().await?,
         };
-        let Work { statements, mut changed_rows, catalog, memory: _memory, pending_checks: _ } =
-            Arc::unwrap_or_clone(self.work);
+        let Work { statements, mut changed_rows, catalog, memory: _memory, .. } = Arc::unwrap_or_clone(self.work);
         changed_rows.retain(|storages, _| !storages.iter().any(|storage| storage.is_scratch()));
         changed_rows.iter().for_each(|(storages, rows)| writer.note_changed_rows(storages, *rows));
         let storages: BTreeSet<_> = changed_rows.into_keys().flatten().collect();

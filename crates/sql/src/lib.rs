@@ -65,6 +65,7 @@ mod routine;
 mod routine_command;
 mod row_security;
 mod scalar;
+mod scan_of_rows;
 mod scope;
 mod sequence_functions;
 mod sequence_uses;
@@ -76,6 +77,7 @@ mod type_name;
 mod validation;
 mod variables;
 mod write;
+mod write_steps;
 
 pub use assertion::Assertion;
 pub use command::Parsed;
@@ -93,11 +95,13 @@ pub use past::moment_of;
 pub use prepared_literals::read_literals;
 pub use program_builder::{Label, ProgramBuilder};
 pub use routine::{callee_of, column_types, is_borrowed, refuse_row_type};
+pub use scan_of_rows::ScanOfRows;
 pub use statement::{
-    Discard, ExplainStyle, Fetch, Isolation, KeyChanges, KeyEvent, ProposedKeys, Reference, Reorganize, Reshape,
-    Statement, TableClone, Target, TransactionMode, Validation, Write, WriteVerb,
+    Discard, ExplainStyle, Fetch, IfMet, Isolation, KeyChanges, KeyEvent, MatchedBy, ProposedKeys, Reference,
+    Reorganize, Reshape, Statement, TableClone, Target, TransactionMode, Validation, Write, WriteVerb,
 };
 pub use stored::{Printer, Reader};
 pub use syntax::{parse, parse_for_client, parse_name, parse_type, without_passwords};
 pub use type_name::ROW_ARRAY_OFFSET;
 pub use variables::{Content, DeclaredType, Letters, NameConflict, Variable, Variables};
+pub use write_steps::steps_of_write;

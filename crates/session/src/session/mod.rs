@@ -6,6 +6,7 @@
 //! | `definitions` | makes sure that an old snapshot's catalog still holds for a write |
 //! | `environment` | answers the binder's questions |
 //! | `statements` | does what each kind of statement says |
+//! | `attempts`, `row_locks` | run a write, lock its rows, and decide whether it must run again |
 //! | `routines` | runs functions and procedures, whose statements go through the same steps |
 //! | `frames` | runs a function, a REFRESH or a check as the right role, with the right settings |
 //! | `portals` | holds the protocol's portals, and keeps cursors from going on past rows that were lost |
@@ -13,13 +14,16 @@
 //! | `keys`, `hints` | check keys once rows have been written |
 //! | `sequences` | keeps running queries on the transaction's own counters |
 //! | `reshape` | checks or rewrites the rows of a table that is altered |
+//! | `later_rows` | keeps an old snapshot from reading the later rows that a rewrite has copied |
 //! | `roles` | brings changes to roles up to date before they commit |
 //! | `databases` | waits for the sessions of a database that is to be dropped or renamed |
 //! | `tids` | gives the client `ctid`s that it can hold |
 //! | `recording`, `audit` | write the history and the audit |
+//! | `own_commits` | decides whether a statement may commit apart from its transaction |
 //! | `commit` | ends the transaction |
 
 mod advisory_calls;
+mod attempts;
 mod audit;
 mod commit;
 mod control;
@@ -38,10 +42,14 @@ mod frames;
 mod hints;
 mod history;
 mod keys;
+mod later_rows;
 mod loaded_rows;
 mod on_demand;
+mod own_commits;
 mod portals;
+mod proposed_keys;
 mod recording;
+mod rejects;
 mod reorganize;
 mod reshape;
 mod resource_groups;
@@ -51,6 +59,7 @@ mod row_locks;
 mod sequences;
 mod setting_calls;
 mod statements;
+mod takeovers;
 mod tids;
 
 use std::collections::HashMap;
@@ -66,6 +75,7 @@ use monitor::{Guard, Handle, TransactionStatus as Status};
 use sql::Parsed;
 
 pub use self::feeds::Fed;
+pub(crate) use self::own_commits::ClientStatements;
 pub use self::portals::{Portal, PortalStart, Progress};
 use self::routines::Routines;
 pub use self::statements::{Outcome, Tag};
@@ -135,6 +145,8 @@ pub struct Session {
     server_address: Option<SocketAddr>,
     /// Whether an export has published files in the transaction that is open, or whose end the client has yet to hear of.
     has_published: bool,
+    /// Whether the CALL, DO or query string that is running has kept some work, whatever becomes of its open transaction.
+    has_kept_part: bool,
     /// Rises as each transaction ends.
     transactions_ended: u64,
     savepoints_made: u64,
@@ -240,6 +252,7 @@ impl Session {
             shown_tids: parking_lot::Mutex::default(),
             server_address: None,
             has_published: false,
+            has_kept_part: false,
             transactions_ended: 0,
             savepoints_made: 0,
             temp_schema_state: TempSchema::Absent,
