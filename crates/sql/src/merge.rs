@@ -143,8 +143,17 @@ impl Binder<'_> {
                 MergeRows::OnlyInSource => (joined.sources[1..].to_vec(), &mut unmatched),
                 MergeRows::OnlyInTarget => (joined.sources[..1].to_vec(), &mut left_over),
             };
-            let bind = |condition| self.seeing(visible, |binder| binder.condition(Clause::When, condition));
+            let bind = |condition| self.seeing(visible.clone(), |binder| binder.condition(Clause::When, condition));
             let mut condition = condition.as_ref().map_or(Ok(Expr::TRUE), bind)?;
+            if self.parameter_uses.is_in_postgres_order {
+                self.seeing(visible, |binder| match action {
+                    MergeAction::Update(list) => binder.assignments(joined.table, list).map(drop),
+                    MergeAction::Insert(columns, values) => {
+                        binder.inserted_row(joined.table, columns, values).map(drop)
+                    }
+                    MergeAction::Delete | MergeAction::Nothing => Ok(()),
+                })?;
+            }
             let command = match action {
                 MergeAction::Update(_) => Some(PolicyCommand::Update),
                 MergeAction::Delete => Some(PolicyCommand::Delete),

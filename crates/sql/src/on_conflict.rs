@@ -272,6 +272,9 @@ impl Binder<'_> {
         self.set_feed_row(|| FeedRow::In(ordinals[0]));
         self.usage.columns.clear();
         self.writes.has_excluded = true;
+        if self.parameter_uses.is_in_postgres_order {
+            self.assignments(table, assignments)?;
+        }
         let condition = condition.map_or(Ok(Expr::TRUE), |condition| self.condition(Clause::Where, condition))?;
         self.require_select_if_target_is_read(table);
         // PostgreSQL tests the condition first, which lets it probe a hidden row.

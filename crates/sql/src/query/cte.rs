@@ -44,7 +44,9 @@ impl Binder<'_> {
             self.declare_cte(&cte.alias.name, Err(NotYet::DefinedLater));
         }
         let mut definitions = Vec::new();
-        let puts_unread_last = may_write && with.into_iter().flat_map(unread_upserts).next().is_some();
+        let puts_unread_last = may_write
+            && !self.parameter_uses.is_in_postgres_order
+            && with.into_iter().flat_map(unread_upserts).next().is_some();
         let mut last_writes = Vec::new();
         for cte @ ast::Cte { position, alias, query, materialized } in ctes {
             self.count_join()?;
@@ -65,7 +67,7 @@ impl Binder<'_> {
             };
             let (plan, mut fields) = self.materialize(rows)?;
             let id = self.columns.add_cte();
-            self.writes.in_with.push(id);
+            self.writes.in_with.extend(write.map(|_| id));
             self.writes.earlier.define(id, &plan, &mut fields);
             rename_fields(&mut fields, alias, "WITH query").map_err(|error| error.at(*position))?;
             plan.visit(&mut |node| {
@@ -124,7 +126,6 @@ impl Binder<'_> {
     fn define_write(&mut self, rows: Rows) -> Result<(CteId, Logical, Vec<Field>)> {
         let (plan, mut fields) = self.materialize(rows)?;
         let id = self.columns.add_cte();
-        self.writes.in_with.push(id);
         self.writes.earlier.define(id, &plan, &mut fields);
         Ok((id, plan, fields))
     }

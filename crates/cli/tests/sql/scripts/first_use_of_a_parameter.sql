@@ -31,6 +31,14 @@ PREPARE returning_before_set AS UPDATE stop SET day = $1 RETURNING id, at <= $1;
 EXECUTE returning_before_set ('2024-01-31 18:30');
 PREPARE values_before_conflict AS INSERT INTO stop (id, at) VALUES (2, $1) ON CONFLICT (id) DO UPDATE SET day = $1 RETURNING at;
 EXECUTE values_before_conflict ('2024-01-31 18:30');
+PREPARE set_before_where AS INSERT INTO stop VALUES (1) ON CONFLICT (id) DO UPDATE SET at = $1 WHERE stop.day <= $1 RETURNING at;
+EXECUTE set_before_where ('2024-01-31 18:30');
+PREPARE with_before_body AS WITH first AS (INSERT INTO stop (id, at) VALUES (4, $1) ON CONFLICT DO NOTHING) INSERT INTO stop (id, day) VALUES (5, $1);
+EXECUTE with_before_body ('2024-01-31 18:30');
+PREPARE clause_by_clause AS MERGE INTO stop USING (VALUES (5), (6)) new (id) ON stop.id = new.id
+    WHEN NOT MATCHED THEN INSERT (id, at) VALUES (new.id, $1) WHEN MATCHED AND day <= $1 THEN UPDATE SET day = $1;
+EXECUTE clause_by_clause ('2024-01-31 18:30');
+SELECT * FROM stop;
 PREPARE where_before_returning AS DELETE FROM stop WHERE at <= $1 RETURNING id, day <= $1;
 EXECUTE where_before_returning ('2024-01-31 18:30');
 
