@@ -10,10 +10,9 @@
 //! Invariant: an attempt counts only if no transaction has changed its rows between its snapshot and its locks, or else
 //! the segments will fail its commit.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use dispatch::{Delivery, ReadView};
+use dispatch::{Delivery, Finished, ReadView};
 use executor::RowNaming;
 use leader::{Grant, LockState, Wait};
 use model::version::{self, FormatVersion};
@@ -39,6 +38,7 @@ pub(super) struct Locking {
     /// Those of this attempt's locks that are enough only with locks on the rows.
     shared: Vec<(ObjectId, LockMode)>,
     failed_attempts: u32,
+    was_forced_to_retry: bool,
     /// Whether it has FOR UPDATE and an old snapshot.
     pub may_select_changed_rows: bool,
 }
@@ -50,6 +50,11 @@ impl Locking {
 
     pub fn is_repeated(&self) -> bool {
         self.failed_attempts > 0
+    }
+
+    /// For `ledgerline.force_retries`. Returns whether the attempt is to be thrown away.
+    pub fn give_up_first_attempt(&mut self) -> bool {
+        self.is_tentative() && !std::mem::replace(&mut self.was_forced_to_retry, true)
     }
 
     /// Turns to whole tables if the statement cannot be run twice. Returns whether it has just done so.
@@ -92,8 +97,11 @@ fn escalated<T: From<ObjectId>>(locks: &[(ObjectId, LockMode)]) -> Vec<(T, LockM
     locks.iter().map(|&(object, mode)| (object.into(), mode.escalated())).collect()
 }
 
-fn row_locks(names: &BTreeSet<(ObjectId, u64)>) -> Vec<(Lockable, LockMode)> {
-    names.iter().map(|&(table, hash)| (Lockable::Row { table, hash }, LockMode::Exclusive)).collect()
+fn take_row_locks(written: &mut Written) -> Vec<(Lockable, LockMode)> {
+    let mut locks = std::mem::take(&mut written.marks);
+    let names = std::mem::take(&mut written.row_names);
+    locks.extend(names.into_iter().map(|(table, hash)| (Lockable::Row { table, hash }, LockMode::Exclusive)));
+    locks.into_iter().collect()
 }
 
 fn search_of(query: &Query) -> Result<Query> {
@@ -130,7 +138,10 @@ impl Session {
         let (_, last_commit) = self.lock_all_at(&all, Wait::InTurn).await?;
         let transaction = self.open_transaction();
         let is_whole = |mode| matches!(mode, LockMode::Modify | LockMode::Exclusive);
-        if locks.iter().any(|&(object, mode)| mode == LockMode::ModifyRows && !transaction.holds(object, is_whole)) {
+        let shares_one =
+            locks.iter().any(|&(object, mode)| mode == LockMode::ModifyRows && !transaction.holds(object, is_whole));
+        // The table's lock does not keep out an INSERT of a key that a MERGE has found missing.
+        if shares_one || merges_new_rows(&bound.statement) {
             locking.shared.extend(locks.iter().filter(|(_, mode)| mode.needs_row_locks()));
         }
         Ok(last_commit == view.snapshot.commit())
@@ -156,7 +167,7 @@ impl Session {
                 let marks: Vec<_> = roots.map(|root| (Lockable::UnlockedRows(root), LockMode::Append)).collect();
                 self.lock_all(&marks, Wait::InTurn).await?;
                 self.open_transaction().has_unlocked_rows = true;
-                self.open_transaction().pin(&view.snapshot, false);
+                self.open_transaction().pin(&view.snapshot);
             }
             outcome => _ = outcome?,
         }
@@ -175,15 +186,14 @@ impl Session {
         let transaction = self.open_transaction();
         let has_keys_to_lock = |target: &Target| {
             let lacks_all = |lock| !transaction.holds(lock, |mode| mode == LockMode::Modify);
-            !target.keys.is_empty()
-                && !target.table.name.is_temporary()
-                && target.table.key_lock().is_some_and(lacks_all)
+            let has_any = |lock| target.deletes || !target.keys.is_empty() && lacks_all(lock);
+            !target.table.name.is_temporary() && target.table.key_lock().is_some_and(has_any)
         };
         let named = targets.iter().filter(|target| is_tentative || locks_keys && has_keys_to_lock(target));
         let of_target = |target: &Target| {
             row_naming::of_target(target, view.catalog.root_table(target.root).unwrap_or(&target.table), is_tentative)
         };
-        let tables: Vec<_> = named.map(of_target).collect();
+        let tables: Vec<_> = named.flat_map(of_target).collect();
         // At a fixed snapshot, running again would not mend a conflict, so the segments are to report it at once.
         let is_tentative = is_tentative && !transaction.has_fixed_snapshot();
         (!tables.is_empty()).then(|| Arc::new(RowNaming { tables, is_tentative, only_names: false }))
@@ -206,8 +216,9 @@ impl Session {
         // The segments cannot tell that a row which was only read has been changed without its lock.
         let guards: Vec<_> = tables.iter().map(|table| (Lockable::UnlockedRows(table.root), LockMode::Share)).collect();
         self.lock_all(&guards, Wait::InTurn).await?;
-        let mut found =
-            self.search(search, view.clone(), RowNaming { tables, is_tentative: true, only_names: true }).await?;
+        let naming = RowNaming { tables, is_tentative: true, only_names: true };
+        let mut found = Written::default();
+        found.add(&self.search(search, view.clone(), naming).await?, 0);
         self.lock_rows(&mut found, &view.snapshot, locking).await
     }
 
@@ -219,16 +230,22 @@ impl Session {
             .map(drop)
     }
 
-    async fn search(&mut self, search: Query, view: ReadView, naming: RowNaming) -> Result<Written> {
+    pub(super) async fn search(&mut self, search: Query, view: ReadView, naming: RowNaming) -> Result<Finished> {
         let bound_memory = self.bound_memory.clone();
         let dispatch = self.dispatch(search, ReadView { row_naming: Some(Arc::new(naming)), ..view });
         self.bound_memory = bound_memory;
-        let mut found = Written::default();
-        found.add(&dispatch.run(&Delivery::Keep, None).await?, 0);
-        Ok(found)
+        dispatch.run(&Delivery::Keep, None).await
     }
 
-    /// Locks the new keys of a statement that is not tentative, if they are few. They are checked afterwards.
+    /// Whether no other transaction is updating or deleting rows of a tentative statement's tables, or has since `snapshot`.
+    pub(super) async fn is_only_writer(&mut self, snapshot: &leader::Snapshot, locking: &Locking) -> Result<bool> {
+        let held = self.open_transaction().locks();
+        let grant = self.lock_all(&escalated(&locking.shared), Wait::Never).await?;
+        self.open_transaction().writer().await?.release_locks_since(&held);
+        Ok(matches!(grant, Grant::Granted { changed_at, .. } if changed_at <= snapshot.commit()))
+    }
+
+    /// Locks the keys that a statement which is not tentative has stored or deleted, if they are few. They are checked afterwards.
     pub(super) async fn lock_new_keys(&mut self, written: &mut Written) -> Result<()> {
         self.lock_named_rows(written, Wait::InTurn).await.map(drop)
     }
@@ -252,14 +269,14 @@ impl Session {
         let mut grant = self.lock_named_rows(written, wait).await?;
         if counts(grant) && !written.met_rows.is_empty() {
             let kept = self.open_transaction().locks();
-            grant = self.lock_rows_of_query(&row_locks(&written.met_rows), wait).await?;
+            grant = self.lock_rows_of_query(&Vec::from_iter(std::mem::take(&mut written.met_rows)), wait).await?;
             if counts(grant) {
                 self.open_transaction().writer().await?.release_locks_since(&kept);
             }
         }
         if counts(grant) {
             if has_written {
-                self.open_transaction().pin(snapshot, false);
+                self.open_transaction().pin(snapshot);
             }
             return Ok(true);
         }
@@ -268,11 +285,9 @@ impl Session {
         if grant == Grant::TooMany
             && let Grant::Granted { changed_at, moved_at } =
                 self.lock_all(&escalated(&locking.shared), Wait::Never).await?
-            && (changed_at <= snapshot.commit() || is_fixed)
+            // It may have patched a file, and nobody could follow a row of that if it had also been moved.
+            && (changed_at.max(moved_at) <= snapshot.commit() || is_fixed)
         {
-            if has_written && moved_at > snapshot.commit() {
-                self.open_transaction().pin(snapshot, true);
-            }
             return Ok(true);
         }
         // Otherwise it keeps the rows, which its next attempt is likely to need.
@@ -283,7 +298,7 @@ impl Session {
     }
 
     async fn lock_named_rows(&mut self, written: &mut Written, wait: Wait) -> Result<Grant> {
-        let rows = row_locks(&std::mem::take(&mut written.row_names));
+        let rows = take_row_locks(written);
         let grant = match written.has_unnamed_rows {
             true => Grant::TooMany,
             false if rows.is_empty() => Grant::Granted { changed_at: Default::default(), moved_at: Default::default() },

@@ -44,7 +44,9 @@ impl Binder<'_> {
             self.declare_cte(&cte.alias.name, Err(NotYet::DefinedLater));
         }
         let mut definitions = Vec::new();
-        let puts_unread_last = may_write && with.into_iter().flat_map(unread_upserts).next().is_some();
+        let puts_unread_last = may_write
+            && !self.parameter_uses.is_in_postgres_order
+            && with.into_iter().flat_map(unread_upserts).next().is_some();
         let mut last_writes = Vec::new();
         for cte @ ast::Cte { position, alias, query, materialized } in ctes {
             self.count_join()?;
@@ -65,6 +67,7 @@ impl Binder<'_> {
             };
             let (plan, mut fields) = self.materialize(rows)?;
             let id = self.columns.add_cte();
+            self.writes.in_with.extend(write.map(|_| id));
             self.writes.earlier.define(id, &plan, &mut fields);
             rename_fields(&mut fields, alias, "WITH query").map_err(|error| error.at(*position))?;
             plan.visit(&mut |node| {
@@ -151,6 +154,7 @@ impl Binder<'_> {
                 SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, message)
             }
         })?;
+        self.writes.has_read_one_in_with |= self.writes.in_with.contains(&id);
         let (scan, fields) = self.scan_cte(id, name, defined);
         Ok(Some((scan, Source { name: vec![name.to_owned()], ..Source::anonymous(fields) })))
     }
