@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use expr::{Aggregate, Column, CompareOp, Expr, SEGMENT_OF};
+use expr::{Aggregate, AggregateFunction, Column, CompareOp, Expr, SEGMENT_OF};
 use model::catalog::{Distribution, Table};
 use model::{ColumnNumber, Result, Type, Value};
 use plan::Columns;
@@ -10,6 +10,10 @@ use plan::logical::{Logical, Query, Recent, Relocation, Scan, ScanColumn, Series
 
 /// The unit in which [`Strays::Share`] is given.
 pub(super) const WHOLE_SHARE: u16 = 10_000;
+/// The segment whose copy of a replicated table is read. Every table has had a copy there since it was made.
+pub(super) const SOURCE: u16 = 0;
+/// How many independent sums of 16-bit hashes a checksum has.
+const CHECKSUM_PARTS: u16 = 2;
 
 #[derive(Clone, Copy)]
 pub(super) enum Strays {
@@ -58,14 +62,14 @@ pub(super) fn move_strays(table: &Arc<Table>, strays: Strays, rows: Recent, orde
 }
 
 /// Copies a replicated table, or some of its rows, to more segments. Outputs a number, which counts each row once for each.
-pub(super) fn replicate(table: &Arc<Table>, rows: Option<Recent>, to: u16) -> Query {
-    let mut scanned = Scanned::without_address(table, rows);
+pub(super) fn replicate(table: &Table, rows: Option<Recent>, to: u16) -> Result<Query> {
+    let mut scanned = Scanned::source_copy(table, rows)?;
     let column = scanned.columns.add("destination", Type::Int4);
     let (start, stop) = (integer(table.segments), integer(to - 1));
     let series = Series { column, start, stop, step: integer(1), elements: Vec::new() };
     scanned.plan = Logical::Series { input: Box::new(scanned.plan), series };
     let wider = Table { segments: to, ..as_separate_copies(table) };
-    scanned.insert(Arc::new(wider), Relocation { destination: Some(column), order: Vec::new() }).counted()
+    Ok(scanned.insert(Arc::new(wider), Relocation { destination: Some(column), order: Vec::new() }).counted())
 }
 
 /// Deletes the copies of a replicated table that are beyond the first `to` segments. Outputs their number of rows.
@@ -73,9 +77,26 @@ pub(super) fn drop_copies(table: &Table, to: u16) -> Result<Query> {
     Ok(Scanned::new(&Arc::new(as_separate_copies(table)), None).delete(Strays::Beyond(to))?.counted())
 }
 
-/// Outputs the number of a table's rows, or of some.
-pub(super) fn count(table: &Arc<Table>, rows: Option<Recent>) -> Query {
-    Scanned::without_address(table, rows).counted()
+/// Outputs the number of a replicated table's rows, or of some.
+pub(super) fn count(table: &Table, rows: Option<Recent>) -> Result<Query> {
+    Ok(Scanned::source_copy(table, rows)?.counted())
+}
+
+/// Outputs a row for the source, and for each new copy up to `to`, that has any: its segment, its number of rows, and a
+/// checksum of their values that does not depend on their order.
+pub(super) fn checksums(table: &Table, to: u16) -> Result<Query> {
+    let mut scanned = Scanned::with_segment_id(&Arc::new(Table { segments: to, ..as_separate_copies(table) }), None);
+    let is_source = scanned.segment_is(CompareOp::Eq, integer(SOURCE))?;
+    let is_new = scanned.segment_is(CompareOp::GtEq, integer(table.segments))?;
+    scanned.plan = scanned.plan.filter(Expr::Or(vec![is_source, is_new]));
+    let mut aggregates = vec![(scanned.columns.add("count", Type::Int8), Aggregate::count_rows())];
+    for seed in 0..CHECKSUM_PARTS {
+        let values = scanned.values.iter().copied().map(Expr::from);
+        let hash = expr::call(SEGMENT_OF, [integer(u16::MAX), integer(seed)].into_iter().chain(values).collect())?;
+        let sum = Aggregate::new(AggregateFunction::Sum, vec![hash], Type::Int8);
+        aggregates.push((scanned.columns.add("sum", Type::Int8), sum));
+    }
+    Ok(scanned.grouped_by_segment(aggregates))
 }
 
 fn as_separate_copies(table: &Table) -> Table {
@@ -92,25 +113,39 @@ fn segment_of(segments: u16, keys: impl IntoIterator<Item = Column>) -> Result<E
 
 impl Scanned {
     fn new(table: &Arc<Table>, recent: Option<Recent>) -> Scanned {
-        let mut scanned = Scanned::without_address(table, recent);
+        let mut scanned = Scanned::with_segment_id(table, recent);
         if let Logical::Scan(scan) = &mut scanned.plan {
-            scan.columns.extend([(scanned.segment_id, ScanColumn::SegmentId), (scanned.row_id, ScanColumn::RowId)]);
+            scan.columns.push((scanned.row_id, ScanColumn::RowId));
         }
         scanned
     }
 
-    fn without_address(table: &Arc<Table>, recent: Option<Recent>) -> Scanned {
+    /// Each copy of a replicated table has files of its own, so queries that name rows by their files must read the same one.
+    fn source_copy(table: &Table, recent: Option<Recent>) -> Result<Scanned> {
+        let mut scanned = Scanned::with_segment_id(&Arc::new(as_separate_copies(table)), recent);
+        let is_source = scanned.segment_is(CompareOp::Eq, integer(SOURCE))?;
+        scanned.plan = scanned.plan.filter(is_source);
+        Ok(scanned)
+    }
+
+    fn with_segment_id(table: &Arc<Table>, recent: Option<Recent>) -> Scanned {
         let mut columns = Columns::default();
         let values: Vec<_> = table.columns.iter().map(|column| columns.add(&column.name, column.ty)).collect();
-        let stored = values.iter().copied().zip(table.columns.iter().cloned().map(ScanColumn::Stored)).collect();
+        let segment_id = columns.add("gp_segment_id", Type::Int4);
+        let stored = values.iter().copied().zip(table.columns.iter().cloned().map(ScanColumn::Stored));
+        let read = stored.chain([(segment_id, ScanColumn::SegmentId)]).collect();
         Scanned {
             table: table.clone(),
-            plan: Logical::Scan(Scan { table: table.clone(), alias: table.name.name.clone(), columns: stored, recent }),
+            plan: Logical::Scan(Scan { table: table.clone(), alias: table.name.name.clone(), columns: read, recent }),
             values,
-            segment_id: columns.add("gp_segment_id", Type::Int4),
+            segment_id,
             row_id: columns.add("row_id", Type::Int8),
             columns,
         }
+    }
+
+    fn segment_is(&self, operator: CompareOp, other: Expr) -> Result<Expr> {
+        expr::compare(operator, self.segment_id.into(), other)
     }
 
     fn values_of(&self, numbers: &[ColumnNumber]) -> Vec<Column> {
@@ -119,7 +154,7 @@ impl Scanned {
     }
 
     fn is_stray(&self, strays: Strays) -> Result<Expr> {
-        let segment_is = |operator, other| expr::compare(operator, self.segment_id.into(), other);
+        let segment_is = |operator, other| self.segment_is(operator, other);
         match strays {
             Strays::Misplaced(to) => {
                 segment_is(CompareOp::NotEq, segment_of(to, self.values_of(self.table.distribution.keys()))?)

@@ -1,11 +1,14 @@
 //! Brings a replicated table onto more segments or fewer, in one transaction, since all of its copies must be alike.
+//!
+//! Invariant: a new copy is committed only if, with writers locked out, it has the source's count and checksum of rows.
 
 use std::sync::Arc;
 
 use model::catalog::{Table, changed_meanwhile};
-use model::{LockMode, Result, Since, SqlState};
+use model::{LockMode, Result, Since, SqlError, SqlState};
 use plan::logical::Recent;
 
+use super::step::Step;
 use super::{Mover, REST_FACTOR, queries};
 
 /// A guess at how many rows are added while the others are copied.
@@ -14,7 +17,7 @@ const LOCK_ATTEMPTS: u32 = 3;
 
 impl Mover<'_> {
     /// The rows are copied while writers go on, and those that they add meanwhile under a brief lock. That fails if one of
-    /// the others has changed. So a later attempt `keeps_updates_out` from the start.
+    /// the others has changed or been compacted. So a later attempt `keeps_updates_out` from the start.
     pub(super) async fn add_copies(&self, table: &Arc<Table>, to: u16, keeps_updates_out: bool) -> Result<()> {
         let mut step = self.begin(table)?;
         if keeps_updates_out {
@@ -22,7 +25,7 @@ impl Mover<'_> {
         }
         let view = step.view().await?;
         let late = Some(Recent { since: Since::Commit(view.snapshot.commit()), estimated_rows: LATE_ROWS });
-        let copied = step.write(queries::replicate(table, None, to), table, view).await?[0];
+        let copied = step.write(queries::replicate(table, None, to)?, table, view).await?[0];
 
         let mut locked = step.lock_table(LockMode::Exclusive, self.lock_timeout).await;
         // The copying is worth a few more tries, unless it keeps others waiting.
@@ -34,13 +37,15 @@ impl Mover<'_> {
         }
         locked?;
         let view = step.view().await?;
-        let all_rows = step.read(queries::count(table, None), view.clone()).await?[0][0];
-        let late_rows = step.read(queries::count(table, late), view.clone()).await?[0][0];
-        // Files never change, and never regain a row.
+        let all_rows = step.read(queries::count(table, None)?, view.clone()).await?[0][0];
+        let late_rows = step.read(queries::count(table, late)?, view.clone()).await?[0][0];
+        // A newer file may hold old rows, which an UPDATE or a compaction has put there. But files never change, and never
+        // regain a row. So if the old files still have as many as were copied, the newer ones have only new rows.
         if (all_rows - late_rows) * u64::from(to - table.segments) != copied {
             return Err(changed_meanwhile());
         }
-        step.write(queries::replicate(table, late, to), table, view).await?;
+        step.write(queries::replicate(table, late, to)?, table, view).await?;
+        verify_copies(&step, table, to).await?;
         step.commit_on(to, None).await
     }
 
@@ -51,4 +56,14 @@ impl Mover<'_> {
         step.write(queries::drop_copies(table, to)?, table, view).await?;
         step.commit_on(to, None).await
     }
+}
+
+async fn verify_copies(step: &Step<'_>, table: &Table, to: u16) -> Result<()> {
+    let checksums = step.read(queries::checksums(table, to)?, step.view().await?).await?;
+    let checksum_of = |segment: u16| checksums.iter().find_map(|row| row.strip_prefix(&[u64::from(segment)]));
+    let source = checksum_of(queries::SOURCE);
+    let Some(segment) = (table.segments..to).find(|segment| checksum_of(*segment) != source) else { return Ok(()) };
+    let problem = format!("the new copy of {} on segment {segment} differs from the old one", table.name.name);
+    tracing::error!("{problem}, and is discarded");
+    Err(SqlError::internal(problem))
 }
