@@ -56,7 +56,7 @@ The candidate's runs were confined to eight cores, which the soak shared with on
    One step would fit the machine's other work. But a new cluster on the same cores took 44 s just afterwards, so that is not shown, and this is open.
    Memory, descriptors, threads, files and disk did not creep, and none of 164,000 queries, 944 posts and 248 loads was wrong or failed. Eight posts and audits took 104 to 120 s, which is about as long as coordinators were kept frozen.
 2. **Two transactions whose cursors call `setval` for hundreds of rows passed 40 s** (P42), though each had made its own sequence. This is the sixth failure of [da112d48](#da112d48) again, and is open.
-3. **A former leader kept 11 MiB**, where 8 are allowed (P54). `a_former_leader_gives_back_its_memory`, with seed 302560, went from 22 MiB to 33. The cause is unknown. `scripts/test` runs this scenario too.
+3. **A former leader kept 11 MiB**, where 8 are allowed (P54). `a_former_leader_gives_back_its_memory`, with seed 302560, went from 22 MiB to 33. It was [mended later](../bugs/a-coordinator-that-keeps-the-lead-keeps-its-memory.md). `scripts/test` runs this scenario too.
 4. **[History kept a link to a damaged file](../bugs/history-keeps-a-link-to-a-damaged-file.md)** while `healthy` was true (P6, P71, P85). 5ec8912e mends that.
 5. **A fault of the check.** A procedure drew transaction number zero, so its committed rows had the amount that marks undone ones. The numbers now begin at one.
 6. **A fault of the check.** It timed an idle exporter while its importer waited for a frozen coordinator, and cut it off. The exporter's read and its COMMIT are now timed apart, which a second review found as strict.

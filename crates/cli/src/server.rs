@@ -2,6 +2,7 @@
 //!
 //! Each exits when it can go on no longer, and relies on its host to start it afresh.
 
+use std::cell::Cell;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -42,6 +43,10 @@ const SECONDS_TO_EXIT: u32 = 3;
 const SHRINK_AFTER: Duration = Duration::from_secs(5);
 const GATHERING_TIMEOUT: Duration = Duration::from_millis(200);
 const SQL_BACKLOG: u32 = 4096;
+/// Spare threads take blocking work in turn, so one such task a second keeps as many of them alive as this has seconds.
+const SPARE_THREAD_KEEP_ALIVE: Duration = Duration::from_secs(2);
+
+static SHRINKS_REQUESTED: AtomicUsize = AtomicUsize::new(0);
 
 /// The host process that started this one.
 #[derive(clap::Args)]
@@ -115,7 +120,10 @@ pub fn run_coordinator(parent: &Parent, id: CoordinatorId, is_first_of_generatio
     // Separate runtimes, so that no number of busy sessions can hold up a heartbeat, nor of visitors a session.
     let control = runtime(CONTROL_THREAD_NAME, CONTROL_THREADS).build()?;
     let threads = std::thread::available_parallelism()?.get().clamp(2, MAX_SESSION_THREADS);
-    let sessions = runtime(SESSION_THREAD_NAME, threads).max_blocking_threads(MAX_ABSENT_THREADS).build()?;
+    let sessions = runtime(SESSION_THREAD_NAME, threads)
+        .max_blocking_threads(MAX_ABSENT_THREADS)
+        .thread_keep_alive(SPARE_THREAD_KEEP_ALIVE)
+        .build()?;
     let visitors = runtime("console", 1).build()?;
     let page = config.console_address(id);
     let listener = visitors.block_on(listen_for_clients(&page)).with_context(|| format!("cannot listen on {page}"))?;
@@ -144,7 +152,7 @@ pub fn run_coordinator(parent: &Parent, id: CoordinatorId, is_first_of_generatio
                 .await??;
         let warehouse = session::Warehouse::new(coordinator.clone(), network, broker, config, motions, entry, &logbook);
         tokio::spawn(frontend::serve(listener, sql_port, warehouse));
-        tokio::spawn(shrink_after_leading(coordinator.clone()));
+        tokio::spawn(shrink_after_work(coordinator.clone()));
         tokio::select! {
             failure = coordinator.failure() => bail!("the coordinator cannot go on: {failure}"),
             failure = disk_failure => bail!("the coordinator cannot go on, since its disk fails: {failure}"),
@@ -193,26 +201,44 @@ async fn keep_watching_the_load_folder(folder: HostFolder, process: Process) {
     }
 }
 
-/// A former leader's threads would keep what they cached for its sessions, and so pin the pages around that too.
-async fn shrink_after_leading(coordinator: Arc<Coordinator>) {
+/// Threads keep the deepest stack that they have needed and the blocks that they have cached, which pin the pages around
+/// them too. So they give those back whenever the coordinator has come to rest, or has stopped leading.
+async fn shrink_after_work(coordinator: Arc<Coordinator>) {
     let mut has_led = false;
+    let mut was_at_rest = false;
     loop {
         tokio::time::sleep(SHRINK_CHECK_INTERVAL).await;
-        match coordinator.leadership() {
-            Leadership::Here(_) => has_led = true,
-            Leadership::Elsewhere(..) if std::mem::take(&mut has_led) => {
-                // The sessions that were forwarded to it are ending meanwhile.
-                tokio::time::sleep(SHRINK_AFTER).await;
-                on_every_thread(memory::flush_thread_cache).await;
-                memory::give_back_freed_pages();
-            }
-            _ => {}
+        let leadership = coordinator.leadership();
+        has_led |= matches!(leadership, Leadership::Here(_));
+        let is_deposed = matches!(leadership, Leadership::Elsewhere(..)) && std::mem::take(&mut has_led);
+        if is_deposed {
+            // The sessions that were forwarded to it are ending meanwhile.
+            tokio::time::sleep(SHRINK_AFTER).await;
         }
+        let is_at_rest = memory::time_at_rest() >= SHRINK_AFTER;
+        if is_deposed || (is_at_rest && !was_at_rest) {
+            SHRINKS_REQUESTED.fetch_add(1, Relaxed);
+            wake_every_thread().await;
+            // The other runtimes' threads are woken by their own timers.
+            tokio::time::sleep(SHRINK_CHECK_INTERVAL).await;
+            memory::give_back_freed_pages();
+        }
+        was_at_rest = is_at_rest;
     }
 }
 
-/// Of the caller's runtime. Each task keeps its thread until all have begun, so a thread that stays busy may be missed.
-async fn on_every_thread(work: fn()) {
+/// Each of a runtime's threads calls this before it sleeps, so one that is busy at the request is not missed.
+fn shrink_thread_if_requested() {
+    thread_local!(static SHRINKS_DONE: Cell<usize> = const { Cell::new(0) });
+    let requested = SHRINKS_REQUESTED.load(Relaxed);
+    if SHRINKS_DONE.replace(requested) != requested {
+        memory::trim_stack();
+        memory::flush_thread_cache();
+    }
+}
+
+/// Of the caller's runtime. Each task keeps its thread until all have begun, but does not wait long for a busy one.
+async fn wake_every_thread() {
     let threads = tokio::runtime::Handle::current().metrics().num_workers();
     let begun = Arc::new(AtomicUsize::new(0));
     let deadline = Instant::now() + GATHERING_TIMEOUT;
@@ -220,7 +246,6 @@ async fn on_every_thread(work: fn()) {
     for _ in 0..threads {
         let begun = begun.clone();
         tasks.spawn(async move {
-            work();
             begun.fetch_add(1, Relaxed);
             while begun.load(Relaxed) < threads && Instant::now() < deadline {
                 std::thread::sleep(Duration::from_millis(1));
@@ -242,6 +267,7 @@ async fn listen_for_clients(address: &str) -> Result<tokio::net::TcpListener> {
 fn runtime(name: &str, threads: usize) -> Builder {
     let mut builder = Builder::new_multi_thread();
     builder.enable_all().thread_name(name).worker_threads(threads).thread_stack_size(STACK_BYTES);
+    builder.on_thread_park(shrink_thread_if_requested);
     builder
 }
 

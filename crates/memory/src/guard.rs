@@ -25,7 +25,7 @@ use std::cell::Cell;
 use std::fs::File;
 use std::os::fd::AsRawFd;
 use std::ptr::null_mut;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Mutex, MutexGuard, Once, OnceLock, PoisonError};
 use std::time::Duration;
 
@@ -44,7 +44,7 @@ const WORTH_A_PURGE_BYTES: usize = 4 << 20;
 const MAX_GROWTH_BYTES: usize = 192 << 20;
 const IDLE_LOOK_EVERY: Duration = Duration::from_secs(1);
 /// A process is at rest after this many looks at which it had no query.
-const LOOKS_BEFORE_REST: u64 = 2;
+const LOOKS_BEFORE_REST: u32 = 2;
 /// While queries keep coming, the next large one would have to fault the same pages in again.
 const LOOKS_BETWEEN_BUSY_PURGES: u64 = 120;
 /// The caches of a pool of threads could hold this part of the cap if all were full. They are seldom half so.
@@ -89,6 +89,8 @@ static EXCESS: AtomicUsize = AtomicUsize::new(0);
 /// Whether a query has begun since the last look for idleness.
 pub(crate) static HAS_BEGUN_A_QUERY: AtomicBool = AtomicBool::new(false);
 pub(crate) static RUNNING_QUERIES: AtomicUsize = AtomicUsize::new(0);
+/// How many looks in a row have found no query.
+static QUIET_LOOKS: AtomicU32 = AtomicU32::new(0);
 
 thread_local! {
     /// Whether even a small block needs admission: a look found live data above `wait_above`, or a query is being stopped.
@@ -144,6 +146,11 @@ pub fn give_back_freed_pages() {
     if let Some(limits) = LIMITS.get() {
         limits.purge(&limits.take_turn());
     }
+}
+
+/// For how long the process has had no query, in whole seconds.
+pub fn time_at_rest() -> Duration {
+    IDLE_LOOK_EVERY * QUIET_LOOKS.load(Relaxed)
 }
 
 /// How far into its margin the process is. Zero almost always, and then as cheap as a load.
@@ -281,12 +288,12 @@ impl ResidentLimits {
 
     /// A process that no longer grows never looks, and would keep the pages of its busiest moment for ever.
     fn shrink_when_idle(&self) {
-        let mut quiet_looks = 0;
         for look in 1_u64.. {
             std::thread::sleep(IDLE_LOOK_EVERY);
             self.may_give_back_code.store(true, Relaxed);
             let is_busy = HAS_BEGUN_A_QUERY.swap(false, Relaxed) || RUNNING_QUERIES.load(Relaxed) > 0;
-            quiet_looks = if is_busy { 0 } else { quiet_looks + 1 };
+            let quiet_looks = if is_busy { 0 } else { QUIET_LOOKS.load(Relaxed) + 1 };
+            QUIET_LOOKS.store(quiet_looks, Relaxed);
             let is_at_rest = quiet_looks >= LOOKS_BEFORE_REST;
             let kept_for_reuse = if is_at_rest { 0 } else { heap::committed_bytes() / 2 };
             let is_due = is_at_rest || look % LOOKS_BETWEEN_BUSY_PURGES == 0;

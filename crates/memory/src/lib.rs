@@ -74,7 +74,7 @@ pub use disk_watch::{DiskWork, disk_stuck_for, disk_trouble, is_disk_busy, is_di
 pub use fair_queue::{FairQueue, Flow, ServiceClass};
 pub use folder_watch::{FolderWatch, watched_on_folder};
 pub use global::Global;
-pub use guard::{give_back_freed_pages, has_room_for, share_thread_caches};
+pub use guard::{give_back_freed_pages, has_room_for, share_thread_caches, time_at_rest};
 pub use heap::flush_thread_cache;
 pub use owners::charge_to_process;
 pub use page_cache::{FileRange, bytes_read_from_disk, hint_at_read, pages_reclaimed, read_exact_at};
