@@ -19,6 +19,7 @@ use coordinator::{ClusterStatus, DeclareLost, ExcuseHost, GetClusterStatus, Supp
 use futures::{StreamExt, stream};
 use interconnect::Network;
 use model::CoordinatorId;
+use model::config::Generations;
 
 use crate::folder::ClusterFolder;
 use crate::leader;
@@ -29,7 +30,7 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 const LEADER_TIMEOUT: Duration = Duration::from_secs(20);
 
 pub async fn declare_lost(dir: &Path, name: &str, old_hosts_too: bool) -> Result<()> {
-    let cluster = ClusterFolder::open(dir)?;
+    let cluster = ClusterFolder::open_as_running(dir)?;
     let config = &cluster.config;
     let lost = match config.coordinators_on(config.host_named(name)?).collect::<Vec<_>>()[..] {
         [] => return excuse_witness(&cluster, name).await,
@@ -53,6 +54,11 @@ pub async fn declare_lost(dir: &Path, name: &str, old_hosts_too: bool) -> Result
         tell(peer).await.with_context(unreachable)?.map_err(model::SqlError::from).with_context(unreachable)?;
     }
     println!("The coordinators no longer wait for {name}. A machine started under that name will take its place.");
+    if config.generations() != Generations::default() {
+        println!(
+            "If they lack commits from around a coordinator's move, they still wait for a host that has those, and their logs say so."
+        );
+    }
     Ok(())
 }
 

@@ -107,6 +107,21 @@ impl ClusterFolder {
         })
     }
 
+    /// Like [`ClusterFolder::open`], but goes by the layout of the hosts that are running, if any is. One that has
+    /// stopped may alone have learned of a move, which the others have then not made. It is not for a host's own process.
+    pub fn open_as_running(dir: &Path) -> Result<ClusterFolder> {
+        let cluster = ClusterFolder::open(dir)?;
+        let mut running = cluster.hosts.clone();
+        running.retain(|(_, folder)| folder.pid_of(Process::Host).is_some());
+        if running.is_empty() {
+            return Ok(cluster);
+        }
+        let ClusterFolder { config, layout, .. } =
+            ClusterFolder::with_hosts(dir, read_config(&dir.join(CONFIG_FILE))?, running);
+        let hosts = cluster.hosts.into_iter().filter(|(host, _)| usize::from(host.0) < config.hosts.len()).collect();
+        Ok(ClusterFolder { config, layout, hosts, secrets: cluster.secrets })
+    }
+
     pub fn with_every_host(dir: &Path, config: ClusterConfig) -> ClusterFolder {
         let folders = |config: &ClusterConfig| -> Vec<_> {
             config.host_ids().map(|host| (host, HostFolder(dir.join(&config.host(host).name)))).collect()

@@ -379,7 +379,7 @@ fn state_of(copy: &CopyStatus, is_ready: bool) -> State {
 }
 
 pub async fn print(dir: &Path, as_json: bool) -> Result<()> {
-    let cluster = ClusterFolder::open(dir)?;
+    let cluster = ClusterFolder::open_as_running(dir)?;
     let config = &cluster.config;
     let network = cluster.network()?;
     let mut status = Status::of(&cluster, &network).await;
