@@ -26,6 +26,6 @@ So where a coordinator has moved and no leader answers, `declare-lost` now refus
 
 **What is left.** Nothing can tell two of three coordinators that are cut off together from two that are dead. A declaration that is false of both can still split the cluster.
 One more case was read, and not staged. The third fails during a move, the leader and the old process commit, and the leader is truly lost before the new process has joined. A declaration then drops those commits, though the old folder has them.
-A declared join should wait if the predecessor's report is later than both logs.
+That was later [reproduced and mended](declare-lost-after-a-coordinators-move-destroys-acknowledged-commits.md).
 
 **Tests.** `layout/a-coordinator-that-joined-by-declare-lost-is-wiped-and-a-commit-is-lost.py` and `layout/a-declaration-that-is-false-of-two-hosts-loses-a-commit.py`.

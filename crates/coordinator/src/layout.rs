@@ -14,7 +14,7 @@ use model::call::{Call, TrafficClass};
 use model::config::ClusterConfig;
 use model::version::{self, FormatVersion};
 use model::{CoordinatorId, Result, SqlError, SqlState};
-use protocol::{Command, LayoutChange, Rejection, VersionedLayout};
+use protocol::{ClusterState, Command, LayoutChange, Rejection, VersionedLayout};
 use tokio::time::{Instant, sleep};
 
 use crate::{Coordinator, Leader};
@@ -38,19 +38,23 @@ pub fn serve(network: &Network, coordinator: &Arc<Coordinator>) {
     let asked = coordinator.clone();
     network.handle(move |GetLayout| {
         let coordinator = asked.clone();
-        async move { Ok(Some(coordinator.leader_here().await.versioned_layout())) }
+        async move {
+            Ok(Some(match coordinator.state_if_stalled_by_move() {
+                Some(state) => versioned_layout(&state),
+                None => versioned_layout(&coordinator.leader_here().await.applied().state),
+            }))
+        }
     });
 }
 
-impl Leader {
-    fn versioned_layout(&self) -> VersionedLayout {
-        let state = &self.applied().state;
-        VersionedLayout { version: state.layout_version(), layout: state.layout().clone() }
-    }
+fn versioned_layout(state: &ClusterState) -> VersionedLayout {
+    VersionedLayout { version: state.layout_version(), layout: state.layout().clone() }
+}
 
+impl Leader {
     /// The configuration with the hosts and coordinators that the log has now.
     pub fn config(&self) -> ClusterConfig {
-        self.versioned_layout().amend(&self.log.peers.config)
+        versioned_layout(&self.applied().state).amend(&self.log.peers.config)
     }
 
     /// Returns when the change is in the log, and the hosts have witnessed it. Copies and coordinators move afterwards.

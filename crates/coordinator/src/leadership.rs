@@ -114,6 +114,11 @@ impl Coordinator {
         self.log.get().map(|log| log.read(|state| state.commit()))
     }
 
+    /// The state of an elected coordinator that cannot serve until the hosts have acted on a move.
+    pub(crate) fn state_if_stalled_by_move(&self) -> Option<protocol::ClusterState> {
+        self.log.get().filter(|log| log.log.is_stalled_by_move()).map(|log| log.read(Clone::clone))
+    }
+
     pub fn id(&self) -> CoordinatorId {
         self.peers.me
     }
@@ -233,7 +238,9 @@ impl Coordinator {
         if log.applied.clone().wait_for(|applied| applied.term == term).await.is_err() {
             return;
         }
-        log.resume_move(term).await;
+        if !log.resume_move(term).await {
+            return;
+        }
         // New clients are turned away while there is no majority, so that they try the next address in their DSN.
         let announce = |leader: &Arc<Leader>, has_majority: bool| {
             self.leadership.send_replace(if has_majority {

@@ -82,7 +82,9 @@ pub use local_log::LocalLog;
 pub use locks::{Grant, HeldLocks, LockBatch, LockHolders, LockStatus, MAX_ROW_LOCKS};
 #[doc(hidden)]
 pub use raft::fuzzing;
-pub use raft::{Arrivals, Attestation, DeclareLost, IsCoordinatorStarved, Predecessors, last_scrub};
+pub use raft::{
+    Arrivals, Attestation, DeclareLost, IsCoordinatorStarved, Predecessors, last_scrub, serve_retired_logs,
+};
 pub use rebalance::{AllowWritePause, CheckCertificate, CheckMemory, Grow, Replan, SetThrottle};
 pub use routes::{ReadPreference, Route};
 pub use snapshot::{ABSENCE_GRACE, ReleasableSnapshot, Snapshot};

@@ -12,6 +12,7 @@
 //! | [`ReadBalancer`] | the leader | which reads go to mirrors |
 //! | [`Outage`] | the leader | whether a standby could serve more segments |
 //! | [`Witnesses`] | the leader | whether the log is current, and when an older one would be noticed |
+//! | [`Rejoin`] | a coordinator that starts | whether the logs that it can reach are enough after a move |
 //! | [`Replica`] | every copy of a segment | what to apply, refuse and acknowledge |
 //! | [`WorkPosition`], [`TenureHistory`] | every copy of a segment | how a mirror follows and takes over an open transaction |
 //!
@@ -33,6 +34,7 @@ mod outage;
 mod outcomes;
 mod probes;
 mod read_balancer;
+mod rejoin;
 mod replica;
 mod retention;
 mod state;
@@ -58,6 +60,7 @@ pub use outage::Outage;
 pub use outcomes::TxnStatus;
 pub use probes::{ProbePlan, ProbeTarget};
 pub use read_balancer::{MemberHosts, ReadBalancer};
+pub use rejoin::{LogStatus, Rejoin};
 pub use replica::{CommitStore, Preparation, Readiness, Replica};
 pub use retention::{HistoryOrder, Retention};
 pub use state::timeline::{DroppedObject, NamedSnapshot, Page, PageContents, Purge, Stretch, Timeline, TimelineChange};

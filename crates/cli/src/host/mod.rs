@@ -163,6 +163,8 @@ pub async fn run(options: Options) -> Result<()> {
     witness.with_context(|| format!("cannot read the witness file in {}", folder.0.display()))?;
     let address = config.host_process_address(host);
     let directory = Directory::new(Arc::new(config));
+    let coordinator_dirs = std::array::from_fn(|id| folder.dir_of(Process::Coordinator(CoordinatorId(id as u8))));
+    coordinator::serve_retired_logs(&network, host, directory.clone(), coordinator_dirs);
     let discovery = Discovery { network: network.clone(), directory, dir: folder.0.clone() };
     discovery.serve();
     network.listen(&address).await.with_context(|| format!("host {name} cannot listen on {address}"))?;

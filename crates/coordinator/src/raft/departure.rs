@@ -10,9 +10,13 @@
 //! - It holds for one term. A new leader that finds a move in its log, and no fence yet, does the same before it serves.
 //!   Hosts learn of a move only from a leader that serves, and the old process is given up only once they have.
 //! - To withhold a message is always safe in Raft. But it stops all commits if the standby that stays fails just then, and
-//!   an entry cannot be taken back. So after [`TIMEOUT`] the one that departs counts again.
+//!   an entry cannot be taken back. So after [`TIMEOUT`] the one that departs is sent the log as far as the move itself, and
+//!   no further. The move then commits, and what follows it waits for the new process.
+//! - A new leader that lacks the other that stays cannot begin its term, so it tells the hosts of the move without serving.
+//!   One that is itself to depart does the same, and hands over.
 //!
-//! Invariant: unless one that stays fails in the middle of a move, each commit is on both of them when the third is shut out.
+//! Invariant: the process that departs counts towards no acknowledged commit that follows its move in the log, which
+//! [`protocol::Rejoin`] relies on. Unless one that stays fails meanwhile, each earlier commit is on both that stay too.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -20,17 +24,19 @@ use std::time::Duration;
 
 use model::config::Generations;
 use model::{CoordinatorId, Term};
-use openraft::LogIdOptionExt;
+use openraft::rt::WatchReceiver;
+use openraft::{EntryPayload, LogIdOptionExt};
 use parking_lot::Mutex;
-use protocol::Command;
+use protocol::{Command, LayoutChange};
 use tokio::time::timeout;
 
-use super::{LogId, Outcome, ReplicatedLog};
+use super::{Entry, LogId, Outcome, ReplicatedLog};
 
 /// How long commits may wait for the two that stay, before a move is proposed.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long they may wait once the move is in the log. It is far longer than those two have just been seen to need.
 const TIMEOUT: Duration = Duration::from_secs(25);
+const LOG_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Copy)]
 struct Cutoff {
@@ -39,6 +45,8 @@ struct Cutoff {
     generation: u32,
     /// The index of the first entry that is withheld.
     index: u64,
+    /// Whether the leader has given up on serving before the new process has joined.
+    is_stalled: bool,
 }
 
 /// Where the log ends for the coordinator that is departing, if one is.
@@ -62,18 +70,39 @@ impl Departure {
         }
     }
 
+    fn amend(&self, term: Term, change: impl FnOnce(&mut Cutoff)) {
+        if let Some(cutoff) = self.0.lock().as_mut().filter(|cutoff| cutoff.term == term) {
+            change(cutoff);
+        }
+    }
+
     fn cancel(&self, term: Term) {
         self.0.lock().take_if(|cutoff| cutoff.term == term);
     }
 }
 
+fn is_move(entry: &Entry) -> bool {
+    let EntryPayload::Normal(proposal) = &entry.payload else { return false };
+    matches!(proposal.commands[..], [Command::ChangeLayout(LayoutChange::MoveCoordinator { .. })])
+}
+
 impl ReplicatedLog {
-    /// Stops counting this generation of `departing`, and returns whether the other two have then flushed the whole log.
-    /// If they have not, it counts again.
-    async fn leave_behind(&self, term: Term, departing: CoordinatorId, generation: u32) -> bool {
+    /// Stops counting this generation of `departing` towards any entry that is not in the log yet.
+    fn leave_behind(&self, term: Term, departing: CoordinatorId, generation: u32) {
         let index = self.store.image().last_log_id().next_index();
-        self.departure.begin(Cutoff { term, coordinator: departing, generation, index });
-        let is_flushed = matches!(timeout(CATCH_UP_TIMEOUT, self.propose(term, Vec::new())).await, Ok(Some(_)));
+        self.departure.begin(Cutoff { term, coordinator: departing, generation, index, is_stalled: false });
+    }
+
+    /// Whether the two that stay flush the whole log in time.
+    async fn catches_up(&self, term: Term) -> bool {
+        matches!(timeout(CATCH_UP_TIMEOUT, self.propose(term, Vec::new())).await, Ok(Some(_)))
+    }
+
+    /// The first half of a move. If it returns true, [`ReplicatedLog::propose_move`] must follow.
+    pub async fn prepare_move(&self, term: Term, departing: CoordinatorId) -> bool {
+        let generation = self.applied.borrow().state.layout().generations().of(departing);
+        self.leave_behind(term, departing, generation);
+        let is_flushed = self.catches_up(term).await;
         if !is_flushed {
             tracing::warn!("the coordinators that stay have not stored the log, so the one that moves counts again");
             self.departure.cancel(term);
@@ -81,33 +110,65 @@ impl ReplicatedLog {
         is_flushed
     }
 
-    /// The first half of a move. If it returns true, [`ReplicatedLog::propose_move`] must follow.
-    pub async fn prepare_move(&self, term: Term, departing: CoordinatorId) -> bool {
-        let generation = self.applied.borrow().state.layout().generations().of(departing);
-        self.leave_behind(term, departing, generation).await
-    }
-
     /// Like [`ReplicatedLog::propose`].
     pub async fn propose_move(&self, term: Term, command: Command) -> Option<Vec<Outcome>> {
+        let first_index = self.store.image().last_log_id().next_index();
         let mut proposal = pin!(self.propose(term, vec![command]));
-        let Ok(outcomes) = timeout(TIMEOUT, &mut proposal).await else {
-            tracing::warn!("a coordinator that stays has failed during a move, so the one that moves counts again");
-            self.departure.cancel(term);
-            return proposal.await;
+        let mut patience = TIMEOUT;
+        let outcomes = loop {
+            if let Ok(outcomes) = timeout(patience, &mut proposal).await {
+                break outcomes;
+            }
+            // Raft takes no entry while a majority's heartbeats are late, so the move may not be in the log yet.
+            patience = LOG_CHECK_INTERVAL;
+            let logged = self.store.image().entries.range(first_index..).find(|(_, it)| is_move(it)).map(|(at, _)| *at);
+            if let Some(index) = logged {
+                tracing::warn!(
+                    "a coordinator that stays has failed during a move, so the one that moves helps to commit it"
+                );
+                self.departure.amend(term, |cutoff| cutoff.index = index + 1);
+                break proposal.await;
+            }
         };
-        if !matches!(outcomes.as_deref(), Some([Ok(_)])) {
+        if matches!(outcomes.as_deref(), Some([Err(_)])) {
             self.departure.cancel(term);
         }
         outcomes
     }
 
-    /// For a new leader that has applied every earlier term's entries, and does not serve yet.
-    pub async fn resume_move(&self, term: Term) {
+    /// For a new leader that has applied every earlier term's entries, and does not serve yet. Returns whether it may.
+    pub async fn resume_move(&self, term: Term) -> bool {
+        let known = self.peers.generations();
+        let Some(departing) = self.unfenced_move() else { return true };
+        self.leave_behind(term, departing, known.of(departing));
+        let stays = departing != self.peers.me;
+        if !(stays && self.catches_up(term).await) {
+            tracing::warn!("this leader cannot serve in the middle of the move of coordinator {departing}");
+            self.departure.amend(term, |cutoff| cutoff.is_stalled = true);
+        }
+        if !stays && let Some(standby) = self.most_advanced_standby() {
+            self.hand_over_to(standby).await;
+        }
+        stays
+    }
+
+    /// The coordinator whose move has been applied, and whose old process this one has not shut out.
+    pub(super) fn unfenced_move(&self) -> Option<CoordinatorId> {
         let logged = self.applied.borrow().state.layout().generations();
         let known = self.peers.generations();
-        if let Some(departing) = self.peers.others().find(|peer| logged.of(*peer) > known.of(*peer)) {
-            self.leave_behind(term, departing, known.of(departing)).await;
-        }
+        self.peers.config.coordinator_ids().find(|id| logged.of(*id) > known.of(*id))
+    }
+
+    /// Whether this coordinator has been elected, and cannot serve until the hosts have learned of a move.
+    pub fn is_stalled_by_move(&self) -> bool {
+        let term = self.store.image().term();
+        let is_stalled = self.departure.0.lock().is_some_and(|cutoff| cutoff.term == term && cutoff.is_stalled);
+        is_stalled && self.unfenced_move().is_some()
+    }
+
+    fn most_advanced_standby(&self) -> Option<CoordinatorId> {
+        let matched = self.raft.metrics().borrow_watched().replication.clone()?;
+        self.peers.others().max_by_key(|peer| matched.get(peer).copied().flatten())
     }
 }
 
@@ -122,7 +183,7 @@ mod tests {
     const BEFORE: Generations = Generations([0, 2, 0]);
 
     fn cutoff(term: u64) -> Cutoff {
-        Cutoff { term: Term(term), coordinator: DEPARTING, generation: 2, index: 10 }
+        Cutoff { term: Term(term), coordinator: DEPARTING, generation: 2, index: 10, is_stalled: false }
     }
 
     fn through(index: u64) -> Option<LogId> {

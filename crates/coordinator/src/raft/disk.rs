@@ -78,6 +78,19 @@ impl Disk {
         Ok((Disk { queue }, image))
     }
 
+    /// Reads the log that a process has left in `dir`, if any. Fails with `ResourceBusy` while that process runs.
+    pub fn read_retired(dir: &Path, cluster: ClusterId) -> io::Result<Option<Image>> {
+        let path = dir.join(FILE);
+        if !path.try_exists()? {
+            return Ok(None);
+        }
+        match load_guarded(&path, cluster) {
+            Ok((_, image)) => Ok(Some(image)),
+            Err(redb::Error::DatabaseAlreadyOpen) => Err(io::ErrorKind::ResourceBusy.into()),
+            Err(error) => Err(io::Error::other(error)),
+        }
+    }
+
     pub fn was_damaged(dir: &Path) -> io::Result<bool> {
         Ok(!damaged_numbers(dir)?.is_empty())
     }

@@ -21,6 +21,7 @@ use super::lost::DeclareLost;
 use super::pieces::{CopyImage, CopyPiece, Piece};
 use super::predecessor::{InspectPredecessor, Retire};
 use super::rejoin::{Inspect, Memory};
+use super::retired_logs::InspectRetiredLogs;
 use super::store::{Image, StoredSnapshot};
 use super::{Entry, LogId, Proposal, SnapshotMeta, Types, Vote};
 
@@ -77,6 +78,7 @@ model::formats! {
 
     #[since(V4)] call Retire { 0 => config_digest: ConfigDigest, 1 => generation: u32 }
     #[since(V4)] call InspectPredecessor { 0 => coordinator: CoordinatorId, 1 => generation: u32, 2 => caller: Incarnation }
+    #[since(V5)] call InspectRetiredLogs { 0 => config_digest: ConfigDigest, 1 => generations: Generations }
 
     struct InspectReply {
         0 => vote: Option<VoteRecord>,

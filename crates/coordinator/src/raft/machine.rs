@@ -12,15 +12,16 @@ use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
 use model::Term;
 use model::catalog::DroppedAccess;
+use model::config::Generations;
 use openraft::alias::SnapshotOf;
 use openraft::storage::{EntryResponder, RaftStateMachine};
-use openraft::{EntryPayload, RaftSnapshotBuilder, Snapshot, StoredMembership, alias};
+use openraft::{EntryPayload, LogIdOptionExt, RaftSnapshotBuilder, Snapshot, StoredMembership, alias};
 use protocol::{ClusterState, Command, LayoutChange};
 use tokio::sync::watch;
 
 use super::disk::{decode, encode};
 use super::format::entry_size;
-use super::store::{Change, Store, StoredSnapshot};
+use super::store::{Change, Image, Store, StoredSnapshot};
 use super::{LogId, Outcome, Proposal, SnapshotMeta, Types};
 use crate::History;
 
@@ -37,6 +38,10 @@ pub struct Applied {
 }
 
 impl Applied {
+    fn starting_from((state, history): (ClusterState, History)) -> Applied {
+        Applied { term: Term(0), state, history, dropped_access: DroppedAccess::default(), log_bytes: 0 }
+    }
+
     fn apply(&mut self, Proposal { commands, by, at }: &Proposal) -> Vec<Outcome> {
         self.history.note_leader(*at, self.term, *by);
         let apply = |command: &Command| match *command {
@@ -80,10 +85,7 @@ pub struct Machine {
 
 impl Machine {
     pub fn new(store: Store) -> io::Result<(Machine, watch::Receiver<Arc<Applied>>)> {
-        let state = ClusterState::default();
-        let history = History::default();
-        let empty = Applied { term: Term(0), state, history, dropped_access: DroppedAccess::default(), log_bytes: 0 };
-        let (applied, subscription) = watch::channel(Arc::new(empty));
+        let (applied, subscription) = watch::channel(Arc::new(Applied::starting_from(Default::default())));
         let snapshot = store.image().snapshot.clone();
         let mut machine = Machine { store, meta: SnapshotMeta::default(), applied };
         snapshot.iter().try_for_each(|snapshot| machine.restore(snapshot))?;
@@ -112,6 +114,19 @@ impl Machine {
         self.meta = snapshot.meta.clone();
         Ok(())
     }
+}
+
+/// The generations that the coordinators will have if all of this log commits. A move may be rejected, so it is replayed.
+pub fn generations_in(image: &Image) -> io::Result<Generations> {
+    let snapshot = image.snapshot.as_ref().map(|snapshot| decode(&snapshot.state)).transpose()?;
+    let mut applied = Applied::starting_from(snapshot.unwrap_or_default());
+    for entry in image.entries.range(image.snapshot_log_id().next_index()..).map(|(_, entry)| entry) {
+        applied.term = term_of(entry.log_id);
+        if let EntryPayload::Normal(proposal) = &entry.payload {
+            applied.apply(proposal);
+        }
+    }
+    Ok(applied.state.layout().generations())
 }
 
 fn term_of(id: LogId) -> Term {

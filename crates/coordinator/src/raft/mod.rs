@@ -5,7 +5,8 @@
 //! `bounds` and `backlog` keep the log and its snapshots small enough to hold in memory, and `pieces` copies them. `scrub` reads the disk back.
 //! `election` decides when a standby stands. `lost` keeps an operator's word that a peer is gone.
 //! The members never change. A coordinator that moves keeps its id, and `fence` shuts out the process that it replaces.
-//! Before that, `departure` puts the whole log on the two that stay. `predecessor` lets the move finish if one of those dies.
+//! Before that, `departure` puts the whole log on the two that stay. `predecessor` lets the move finish if one of those dies,
+//! and `retired_logs` reads back the old process's folder if both fail.
 
 mod backlog;
 mod bounds;
@@ -21,6 +22,7 @@ mod machine;
 mod pieces;
 mod predecessor;
 mod rejoin;
+mod retired_logs;
 mod scrub;
 mod store;
 mod transport;
@@ -33,11 +35,12 @@ use std::sync::atomic::AtomicBool;
 use std::time::{Duration, SystemTime};
 use std::{fmt, io};
 
+use futures::{Stream, StreamExt};
 use interconnect::{CallError, Network};
 use model::call::Call;
 use model::config::ClusterConfig;
 use model::directory::Directory;
-use model::{CommitNumber, CoordinatorId, Term};
+use model::{CommitNumber, CoordinatorId, HostId, Term};
 use openraft::{EmptyNode, SnapshotPolicy, alias};
 use protocol::{Command, Rejection};
 use tokio::sync::{Notify, SemaphorePermit, SetOnce, watch};
@@ -55,6 +58,7 @@ use self::machine::Machine;
 use self::predecessor::FirstCallers;
 pub use self::predecessor::{Arrivals, Predecessors};
 pub use self::rejoin::Continuity;
+pub use self::retired_logs::serve_retired_logs;
 pub use self::scrub::last_scrub;
 use self::store::Store;
 
@@ -64,6 +68,7 @@ const ELECTION_TIMEOUT_MS: (u64, u64) = (1000, 1500);
 const ENTRIES_BETWEEN_SNAPSHOTS: u64 = 1000;
 const ENTRIES_KEPT_BEHIND_A_SNAPSHOT: u64 = 200;
 const REPROPOSE_INTERVAL: Duration = Duration::from_millis(20);
+const HOSTS_ASKED_AT_ONCE: usize = 64;
 
 openraft::declare_raft_types!(
     pub Types:
@@ -129,9 +134,27 @@ impl Peers {
     }
 
     pub async fn call<C: Call>(&self, peer: CoordinatorId, call: &C, timeout: Duration) -> Result<C::Reply, CallError> {
-        let address = self.directory.current().coordinator_address(peer);
-        let reply = tokio::time::timeout(timeout, self.network.call(&address, call)).await;
-        reply.unwrap_or_else(|_| Err(CallError::Lost(format!("coordinator {peer} did not answer"))))
+        self.call_at(&self.address_of(peer), call, timeout).await
+    }
+
+    fn address_of(&self, peer: CoordinatorId) -> String {
+        self.directory.current().coordinator_address(peer)
+    }
+
+    async fn call_at<C: Call>(&self, address: &str, call: &C, timeout: Duration) -> Result<C::Reply, CallError> {
+        let reply = tokio::time::timeout(timeout, self.network.call(address, call)).await;
+        reply.unwrap_or_else(|_| Err(CallError::Lost(format!("{address} did not answer"))))
+    }
+
+    /// Yields the answers of the host processes as they come, and nothing for one that is silent or refuses.
+    fn ask_every_host<C: Call>(&self, question: &C, timeout: Duration) -> impl Stream<Item = (HostId, C::Reply)> {
+        let config = self.directory.current();
+        let ask = |host| {
+            let address = config.host_process_address(host);
+            async move { Some((host, self.call_at(&address, question, timeout).await.ok()?)) }
+        };
+        let calls: Vec<_> = config.host_ids().map(ask).collect();
+        futures::stream::iter(calls).buffer_unordered(HOSTS_ASKED_AT_ONCE).filter_map(std::future::ready)
     }
 }
 
@@ -257,6 +280,8 @@ impl ReplicatedLog {
         let proposal = Proposal { commands, by: self.peers.me, at: SystemTime::now().max(SystemTime::UNIX_EPOCH) };
         while self.store.image().term() == term {
             match self.raft.client_write(proposal.clone()).await {
+                // A later leader may have committed it with the help of a process that has moved.
+                Ok(_) if self.store.image().term() != term && self.unfenced_move().is_some() => break,
                 Ok(response) => return Some(response.data),
                 Err(error) if error.fatal().is_some() => break,
                 // Within its term a leader loses no entry, so it declined this one: a majority's acknowledgements are late.

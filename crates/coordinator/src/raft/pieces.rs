@@ -5,10 +5,12 @@
 //! Invariant: all the pieces of one transfer are of one encoding. At most one is kept for each coordinator.
 
 use std::collections::HashMap;
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use interconnect::Network;
 use model::call::{Call, TrafficClass};
 use model::config::COORDINATORS;
 use model::{CoordinatorId, Result, SqlError};
@@ -56,15 +58,18 @@ impl Call for CopyPiece {
 struct Transfers(Mutex<HashMap<CoordinatorId, (u64, Bytes)>>);
 
 impl Transfers {
-    async fn answer(&self, store: &Store, CopyPiece { from, transfer, offset }: CopyPiece) -> Result<Piece> {
+    async fn answer(
+        &self,
+        read: impl FnOnce() -> io::Result<Image> + Send + 'static,
+        CopyPiece { from, transfer, offset }: CopyPiece,
+    ) -> Result<Piece> {
         if usize::from(from.0) >= COORDINATORS {
             return Err(SqlError::corrupted("the cluster has no such coordinator"));
         }
         if offset == 0 {
             self.0.lock().remove(&from);
-            let image = ImageReply::from(store.image_for_peer());
-            let encoded =
-                tokio::task::spawn_blocking(move || encode(&image)).await.map_err(std::io::Error::other)??;
+            let encoded = tokio::task::spawn_blocking(move || encode(&ImageReply::from(read()?)));
+            let encoded = encoded.await.map_err(io::Error::other)??;
             self.0.lock().insert(from, (transfer, encoded.into()));
         }
         let mut transfers = self.0.lock();
@@ -83,23 +88,29 @@ pub fn serve(peers: &Peers, store: &Store) {
     let copied = store.clone();
     peers.network.handle(move |CopyImage| std::future::ready(Ok(copied.image_for_peer().into())));
     let copied = store.clone();
+    serve_pieces(&peers.network, move || Ok(copied.image_for_peer()));
+}
+
+/// Sends whatever image `read` gives when a transfer begins. That may block.
+pub fn serve_pieces(network: &Network, read: impl Fn() -> io::Result<Image> + Clone + Send + Sync + 'static) {
     let transfers = Arc::new(Transfers::default());
-    peers.network.handle(move |request: CopyPiece| {
-        let store = copied.clone();
+    network.handle(move |request: CopyPiece| {
+        let read = read.clone();
         let transfers = transfers.clone();
-        async move { transfers.answer(&store, request).await }
+        async move { transfers.answer(read, request).await }
     });
 }
 
-pub async fn copy_image(peers: &Peers, peer: CoordinatorId, sends_pieces: bool) -> Result<Image> {
+/// `address` is a coordinator's, or that of a host which has a [retired log](super::retired_logs).
+pub async fn copy_image(peers: &Peers, address: &str, sends_pieces: bool) -> Result<Image> {
     if !sends_pieces {
-        return Ok(peers.call(peer, &CopyImage, CALL_TIMEOUT).await?.into());
+        return Ok(peers.call_at(address, &CopyImage, CALL_TIMEOUT).await?.into());
     }
     let transfer = rand::random();
     let mut encoded = Vec::new();
     loop {
         let request = CopyPiece { from: peers.me, transfer, offset: encoded.len() as u64 };
-        let Piece { bytes, is_last } = peers.call(peer, &request, CALL_TIMEOUT).await?;
+        let Piece { bytes, is_last } = peers.call_at(address, &request, CALL_TIMEOUT).await?;
         encoded.extend_from_slice(&bytes);
         if is_last {
             return Ok(decode::<ImageReply>(&encoded)?.into());

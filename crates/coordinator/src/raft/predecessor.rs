@@ -14,6 +14,7 @@
 //! Invariant: at most one process joins on a predecessor's word, and only if no other of its generation has joined before.
 
 use std::collections::HashMap;
+use std::pin::pin;
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -34,7 +35,6 @@ use super::store::Store;
 
 const RETIRE_TIMEOUT: Duration = Duration::from_secs(5);
 const HOST_TIMEOUT: Duration = Duration::from_secs(2);
-const HOSTS_ASKED_AT_ONCE: usize = 64;
 
 /// Tells a coordinator that has moved to take no further part in Raft.
 pub(super) struct Retire {
@@ -132,17 +132,13 @@ pub(super) fn serve(peers: &Arc<Peers>, store: &Store, continuity: &Continuity) 
 
 /// Asks every host, since the layout does not say where this coordinator was.
 pub(super) async fn inspect_predecessor(peers: &Peers, caller: Incarnation) -> Option<Memory> {
-    let config = peers.directory.current();
-    let question = &InspectPredecessor { coordinator: peers.me, generation: peers.generations().of(peers.me), caller };
-    let addresses: Vec<_> = config.host_ids().map(|host| config.host_process_address(host)).collect();
-    let ask = |address: String| async move { timeout(HOST_TIMEOUT, peers.network.call(&address, question)).await };
-    let mut answers = futures::stream::iter(addresses).map(ask).buffer_unordered(HOSTS_ASKED_AT_ONCE);
-    while let Some(answer) = answers.next().await {
-        if let Ok(Ok(Some(memory))) = answer {
+    let question = InspectPredecessor { coordinator: peers.me, generation: peers.generations().of(peers.me), caller };
+    let mut answers = pin!(peers.ask_every_host(&question, HOST_TIMEOUT));
+    loop {
+        if let (_, Some(memory)) = answers.next().await? {
             return Some(memory.into());
         }
     }
-    None
 }
 
 /// What a host process remembers of the coordinators that have moved away from it.

@@ -13,6 +13,9 @@
 //! is dead, until an operator declares that peer lost. [`super::lost`] says when that declaration counts.
 //! A coordinator that has just moved need not wait, since its [predecessor](super::predecessor) can answer instead.
 //!
+//! A move empties a disk on purpose. So [`Rejoin`] must also find the log sufficient, and may first have the
+//! [logs that moves left behind](super::retired_logs) consulted.
+//!
 //! A coordinator whose log was damaged or removed knows that it has forgotten, and says so. Two that have forgotten do
 //! not rejoin, since the third may lack a commit. Nor is a new cluster founded while any of them remembers an old one.
 //!
@@ -26,13 +29,15 @@ use std::time::Duration;
 use futures::future::join_all;
 use model::call::{Call, TrafficClass};
 use model::config::{ConfigDigest, Generations};
-use model::{CoordinatorId, SqlError, SqlState};
-use protocol::Incarnation;
+use model::{CoordinatorId, HostId, SqlError, SqlState};
+use protocol::{Incarnation, LogStatus, Rejoin};
 use tokio::time::Instant;
 
 use super::format::InspectReply;
+use super::machine::generations_in;
 use super::pieces::copy_image;
 use super::predecessor::{FirstCallers, inspect_predecessor};
+use super::retired_logs::inspect_retired_logs;
 use super::store::{Change, Image, Store};
 use super::{LogId, Peers, Vote};
 
@@ -40,6 +45,8 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(25);
 const LAPSED_RETRY_INTERVAL: Duration = Duration::from_millis(250);
 /// Every host is asked for a predecessor, so that is not done often.
 const PREDECESSOR_RETRY_INTERVAL: Duration = Duration::from_secs(2);
+/// Each attempt has every host asked, and whole logs read.
+const RETIRED_LOG_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 const INSPECT_TIMEOUT: Duration = Duration::from_secs(2);
 const FIRST_COMPLAINT_AFTER: Duration = Duration::from_secs(5);
 const COMPLAINT_INTERVAL: Duration = Duration::from_secs(10);
@@ -93,7 +100,7 @@ impl Memory {
     }
 }
 
-fn last_of(image: &Image) -> Option<LogId> {
+pub(super) fn last_of(image: &Image) -> Option<LogId> {
     // A crash in the middle of installing a snapshot leaves it ahead of the log.
     image.last_log_id().max(image.snapshot_log_id())
 }
@@ -101,7 +108,11 @@ fn last_of(image: &Image) -> Option<LogId> {
 /// Why a coordinator cannot rejoin yet.
 enum Obstacle {
     Silent(CoordinatorId),
-    LostLogs,
+    /// The old process of a coordinator that has moved still runs there.
+    StillRunning(HostId),
+    /// No log within reach has all that a coordinator committed before it moved.
+    ShortLogs,
+    Fatal(io::Error),
 }
 
 impl Call for Inspect {
@@ -154,7 +165,7 @@ pub async fn recover_memory(peers: &Peers, store: &Store, had_a_log: bool, conti
         if asks_predecessor {
             ask_predecessor_at = Instant::now() + PREDECESSOR_RETRY_INTERVAL;
         }
-        match try_to_recover(peers, store, had_a_log, incarnation, asks_predecessor).await {
+        let obstacle = match try_to_recover(peers, store, had_a_log, incarnation, asks_predecessor).await {
             Ok(Recovered { change, heard, predecessor }) => {
                 store.save(change).await?;
                 for (peer, _) in &heard {
@@ -166,23 +177,33 @@ pub async fn recover_memory(peers: &Peers, store: &Store, had_a_log: bool, conti
                 continuity.update(Some(memories.filter(|memory| memory.has_continuity).count() == 2));
                 return Ok(());
             }
-            Err(Obstacle::LostLogs) => {
-                return Err(io::Error::other(
-                    "too many coordinators have lost their logs to be sure of every commit; \
-                     see \"Damage\" in docs/operating.md",
-                ));
-            }
-            Err(Obstacle::Silent(silent)) if Instant::now() > complain_at => {
-                tracing::warn!(
+            Err(obstacle) => obstacle,
+        };
+        let (complaint, pause) = match obstacle {
+            Obstacle::Fatal(error) => return Err(error),
+            Obstacle::Silent(silent) => {
+                let complaint = format!(
                     "waiting for the coordinator on {}, which is down or has a different configuration; \
                      if it is gone for good, run `ledgerline declare-lost`",
                     peers.host_name_of(silent)
                 );
-                complain_at = Instant::now() + COMPLAINT_INTERVAL;
+                (complaint, RETRY_INTERVAL)
             }
-            Err(Obstacle::Silent(_)) => {}
+            Obstacle::StillRunning(host) => {
+                let name = peers.directory.current().host(host).name.clone();
+                (format!("waiting for {name} to stop a coordinator that has moved"), RETIRED_LOG_RETRY_INTERVAL)
+            }
+            Obstacle::ShortLogs => {
+                let complaint = "waiting for a log that has the last commits before a coordinator moved; \
+                                 start the host that it left, or the one that led then, with its disk";
+                (complaint.to_owned(), RETIRED_LOG_RETRY_INTERVAL)
+            }
+        };
+        if Instant::now() > complain_at {
+            tracing::warn!("{complaint}");
+            complain_at = Instant::now() + COMPLAINT_INTERVAL;
         }
-        tokio::time::sleep(RETRY_INTERVAL).await;
+        tokio::time::sleep(pause).await;
     }
 }
 
@@ -201,7 +222,8 @@ async fn try_to_recover(
     incarnation: Incarnation,
     asks_predecessor: bool,
 ) -> Result<Recovered, Obstacle> {
-    let generations = Some(peers.generations()).filter(|known| *known != Generations::default());
+    let known = peers.generations();
+    let generations = Some(known).filter(|known| *known != Generations::default());
     let inspect =
         Inspect { from: peers.me, config_digest: peers.config.digest(), generations, caller: Some(incarnation) };
     let inspect = &inspect;
@@ -228,35 +250,119 @@ async fn try_to_recover(
         tokio::time::sleep(LAPSED_RETRY_INTERVAL).await;
         return Err(Obstacle::Silent(lost));
     }
-    if excused.is_some() && peers.generations().of(peers.me) > 0 {
-        // The lost peer may return, and take a later process for the first. The old host must then not agree with it.
-        inspect_predecessor(peers, incarnation).await;
-    }
     let mine = Memory::of(&store.image(), had_a_log);
     if would_lose_commits(mine, &heard) {
-        return Err(Obstacle::LostLogs);
+        return Err(Obstacle::Fatal(io::Error::other(
+            "too many coordinators have lost their logs to be sure of every commit; see \"Damage\" in docs/operating.md",
+        )));
     }
-    let mut votes: Vec<_> = heard.iter().filter_map(|(_, memory)| memory.vote).collect();
-    votes.extend(predecessor.and_then(|memory| memory.vote));
-    let change = match heard.iter().max_by_key(|(_, memory)| memory.last).filter(|(_, memory)| memory.last > mine.last)
-    {
-        Some((peer, memory)) => {
-            let mut image = copy_image(peers, *peer, memory.sends_pieces).await.map_err(|error| {
-                tracing::warn!("cannot copy the log of coordinator {peer}: {error}");
-                Obstacle::Silent(*peer)
-            })?;
-            if last_of(&image) < mine.last {
-                // A new leader has just cut the peer's log short.
-                return Err(Obstacle::Silent(*peer));
-            }
-            tracing::info!("copying the log of coordinator {peer}, which is more recent than the one on this disk");
-            votes.extend(image.vote);
-            image.vote = Some(safe_vote(peers.me, mine.vote, &votes));
-            Change::Replace(Box::new(image))
+    let votes = heard.iter().map(|(_, memory)| memory).chain(&predecessor).filter_map(|memory| memory.vote).collect();
+    let mut findings = Findings { votes, last: mine.last, copy: None };
+    if let Some((peer, memory)) = most_recent(&heard).filter(|(_, memory)| memory.last > mine.last) {
+        let image = copy_image(peers, &peers.address_of(peer), memory.sends_pieces).await.map_err(|error| {
+            tracing::warn!("cannot copy the log of coordinator {peer}: {error}");
+            Obstacle::Silent(peer)
+        })?;
+        if last_of(&image) < mine.last {
+            // A new leader has just cut the peer's log short.
+            return Err(Obstacle::Silent(peer));
         }
-        None => Change::Vote(safe_vote(peers.me, mine.vote, &votes)),
+        findings.adopt(format!("of coordinator {peer}"), image);
+    }
+    let mut skipped_terms = 0;
+    if generations.is_some() {
+        let mut logs = [LogStatus::Silent; _];
+        for (id, memory) in heard.iter().chain([&(peers.me, mine)]) {
+            logs[usize::from(id.0)] = if memory.last.is_some() { LogStatus::Present } else { LogStatus::Empty };
+        }
+        if let Some(lost) = excused {
+            logs[usize::from(lost.0)] = LogStatus::DeclaredLost;
+        }
+        let rejoin = Rejoin { known, logs };
+        let logged = findings.account_for_moves(peers, store, rejoin, incarnation).await?;
+        if excused.is_some() {
+            let own = store.image().clone();
+            skipped_terms = rejoin.terms_to_skip(peers.me, replay(own).await?, logged);
+        }
+    }
+    let mut vote = safe_vote(peers.me, mine.vote, &findings.votes);
+    if skipped_terms > 0 {
+        vote = Vote::new(vote.leader_id.term + skipped_terms, peers.me);
+    }
+    let change = match findings.copy {
+        Some((source, image)) => {
+            tracing::info!("copying the log {source}, which is more recent than the one on this disk");
+            Change::Replace(Box::new(Image { vote: Some(vote), ..image }))
+        }
+        None => Change::Vote(vote),
     };
     Ok(Recovered { change, heard, predecessor })
+}
+
+/// What one attempt has learned from others so far.
+struct Findings {
+    votes: Vec<Vote>,
+    /// The end of the most recent log.
+    last: Option<LogId>,
+    /// That log and a description of its source, unless it is this coordinator's own.
+    copy: Option<(String, Image)>,
+}
+
+impl Findings {
+    fn adopt(&mut self, source: String, image: Image) {
+        self.votes.extend(image.vote);
+        self.last = last_of(&image);
+        self.copy = Some((source, image));
+    }
+
+    /// Adds what the old processes of coordinators that have moved may have promised. Fails if that is out of reach.
+    /// Returns the generations with which the most recent log ends.
+    async fn account_for_moves(
+        &mut self,
+        peers: &Peers,
+        store: &Store,
+        rejoin: Rejoin,
+        incarnation: Incarnation,
+    ) -> Result<Generations, Obstacle> {
+        let image = self.copy.as_ref().map_or_else(|| store.image().clone(), |(_, image)| image.clone());
+        let mut logged = replay(image).await?;
+        let mut report = None;
+        if rejoin.has_declaration() && rejoin.known.of(peers.me) > 0 {
+            // The lost peer may return, and take a later process for the first. The old host must then not agree with it.
+            report = inspect_predecessor(peers, incarnation).await;
+        }
+        let mut retired = Vec::new();
+        if rejoin.needs_retired_logs(logged) {
+            retired = inspect_retired_logs(peers, rejoin.known).await.map_err(Obstacle::StillRunning)?;
+        }
+        self.votes.extend(retired.iter().map(|(_, memory)| memory).chain(&report).filter_map(|memory| memory.vote));
+        if let Some((host, _)) = most_recent(&retired).filter(|(_, memory)| memory.last > self.last) {
+            let config = peers.directory.current();
+            let source = format!("that a coordinator left on {}", config.host(host).name);
+            let image = copy_image(peers, &config.host_process_address(host), true).await.map_err(|error| {
+                tracing::warn!("cannot copy the log {source}: {error}");
+                Obstacle::ShortLogs
+            })?;
+            let its_moves = replay(image.clone()).await?;
+            if rejoin.has_every_move(its_moves) {
+                logged = its_moves;
+                self.adopt(source, image);
+            }
+        }
+        // A host of an earlier build reports its log, but cannot send it. Otherwise the folder counts, since a report
+        // includes entries that were never flushed.
+        let is_behind_report = retired.is_empty() && report.is_some_and(|report| report.last > self.last);
+        if rejoin.may_join(logged) && !is_behind_report { Ok(logged) } else { Err(Obstacle::ShortLogs) }
+    }
+}
+
+async fn replay(image: Image) -> Result<Generations, Obstacle> {
+    let replayed = tokio::task::spawn_blocking(move || generations_in(&image)).await;
+    replayed.map_err(io::Error::other).flatten().map_err(Obstacle::Fatal)
+}
+
+fn most_recent<Source: Copy>(memories: &[(Source, Memory)]) -> Option<(Source, Memory)> {
+    memories.iter().max_by_key(|(_, memory)| memory.last).copied()
 }
 
 /// Returns the predecessor's memory, if that and the one peer that was heard hold all that this coordinator has promised.
@@ -272,7 +378,9 @@ async fn predecessor_beside(
 /// Whether the remaining peer holds the operator's declaration too, and not merely from its disk.
 async fn is_also_declared_lost_by(peers: &Peers, lost: CoordinatorId, heard: &[(CoordinatorId, Memory)]) -> bool {
     let [(remaining, memory)] = heard else { return false };
-    copy_image(peers, *remaining, memory.sends_pieces).await.is_ok_and(|image| image.lost == Some(lost))
+    copy_image(peers, &peers.address_of(*remaining), memory.sends_pieces)
+        .await
+        .is_ok_and(|image| image.lost == Some(lost))
 }
 
 /// Whether rejoining could put an empty or an incomplete log in the place of those that are known to be lost.

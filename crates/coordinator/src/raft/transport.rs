@@ -243,9 +243,13 @@ impl RaftNetworkV2<Types> for Link {
 
     async fn append_entries(
         &mut self,
-        request: AppendEntriesRequest<Types>,
+        mut request: AppendEntriesRequest<Types>,
         _: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
+        let allowed =
+            request.entries.partition_point(|it| self.check_departure(&request.vote, Some(it.log_id)).is_ok());
+        // If none is allowed the call must fail, or openraft would repeat it without a pause.
+        request.entries.truncate(allowed.max(1));
         // A call without entries counts too: a peer that restarts copies the leader's log for itself.
         self.check_departure(&request.vote, request.entries.last().map(|entry| entry.log_id).or(request.prev_log_id))?;
         let reply = self.call(Append::from(request), CALL_TIMEOUT).await?;

@@ -10,6 +10,7 @@
 //! `LEDGERLINE_FIRST_SEED` if that is set.
 
 mod checker;
+mod coordinator_moves;
 mod copy;
 mod dials;
 mod faults;
