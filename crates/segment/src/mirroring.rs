@@ -366,9 +366,7 @@ async fn flush_as_mirror(server: &Server, me: Member, writes: Arc<WriteSet>) -> 
 pub async fn follow_work(server: Arc<Server>, call: MirrorWork) -> Result<Mirrored> {
     check_segment(server.segment, call.segment)?;
     let MirrorWork { epoch, update, .. } = call;
-    // The base of a patch may be new too, as in a clone.
-    let files = update.files().flat_map(FileRecord::parts).collect();
-    if let ControlFlow::Break(answer) = fetch_as_mirror(&server, update.txn, epoch, files).await? {
+    if let ControlFlow::Break(answer) = fetch_as_mirror(&server, update.txn, epoch, update.files().collect()).await? {
         return Ok(answer);
     }
     let store = server.store.clone();

@@ -244,7 +244,7 @@ impl Transaction {
     /// TABLE, whose purpose is that the snapshot be taken after the wait.
     pub(crate) async fn view_for(&mut self, statement: &Parsed) -> Result<ReadView> {
         let view = self.view().await?;
-        if !statement.is_lock_table() {
+        if statement.fixes_snapshot() {
             self.has_read = true;
             if self.isolation != Isolation::ReadCommitted {
                 self.snapshot.get_or_insert_with(|| view.snapshot.releasable());

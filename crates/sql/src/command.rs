@@ -667,8 +667,9 @@ impl Parsed {
         matches!(self.command(), Command::CreateMaterializedView(_))
     }
 
-    pub fn is_lock_table(&self) -> bool {
-        matches!(self.command(), Command::Lock(..))
+    /// Whether it counts as a transaction's first query. PostgreSQL lets these prepare for one, as it does SET.
+    pub fn fixes_snapshot(&self) -> bool {
+        !matches!(self.command(), Command::Lock(..) | Command::SetConstraints { .. })
     }
 }
 

@@ -5,7 +5,7 @@
 //! Invariant: if it succeeds, it has done what the statements would have done one by one. Where one could have seen
 //! another's work otherwise than by its key, binding fails with 0A000, and the session runs them so.
 
-use expr::{Column, Expr};
+use expr::{Column, Expr, Meaning};
 use itertools::Itertools;
 use model::catalog::Table;
 use model::{Result, Type, Value};
@@ -88,16 +88,19 @@ impl Binder<'_> {
     pub fn check_feed(&self, table: &Table, plan: &Logical) -> Result<()> {
         let Some(feed) = &self.writes.feed else { return Ok(()) };
         let mut has_effect = false;
+        let mut reads_start = false;
         plan.visit(&mut |node| {
-            has_effect |=
-                node.exprs().into_iter().any(|it| it.has_effect() || it.sets_sequence() || it.reads_sequence());
+            for expr in node.exprs() {
+                has_effect |= expr.has_effect() || expr.sets_sequence() || expr.reads_sequence();
+                expr.visit(&mut |part| reads_start |= part.meaning() == Some(Meaning::StatementStart));
+            }
         });
         let root = |id| self.catalog.root_table(id).map_or(id, |root| root.id);
         let refers_to_itself =
             self.catalog.foreign_keys_to(root(table.id)).any(|(from, _)| root(from.id) == root(table.id));
         let reads = feed.has_subquery || self.calls.has_any || refers_to_itself;
         refuse(
-            has_effect || reads || table.external.is_some() || self.prepared_literals.has_any(),
+            has_effect || reads || reads_start || table.external.is_some() || self.prepared_literals.has_any(),
             "this statement as a feed",
         )
     }

@@ -300,6 +300,11 @@ impl Binder<'_> {
                     !is_kept && table.enforced_keys().any(|key| key.columns.contains(number))
                 };
                 refuse(self.writes.feed.is_some() && assigned.iter().any(changes_key), "changing a key in a feed")?;
+                // All of VALUES is computed before any SET, so sequences and the clock would not follow the statements.
+                refuse(
+                    self.writes.feed.is_some() && assigned.values().any(Expr::is_volatile),
+                    "a volatile SET in a feed",
+                )?;
                 if assigned.keys().any(|position| key.columns.contains(&table.columns[*position].number)) {
                     self.target_of(table).arbiters.clear();
                 }

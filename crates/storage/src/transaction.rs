@@ -102,9 +102,9 @@ impl Change {
 }
 
 impl WorkUpdate {
-    /// Its new files. The base of a patch is either an earlier one of those, or a committed file that any primary has.
+    /// Its new files, and the bases of those that are patches. A base may be new too, as in a clone.
     pub fn files(&self) -> impl Iterator<Item = &Arc<FileRecord>> {
-        self.changes.iter().flat_map(|(_, change)| change.files())
+        self.changes.iter().flat_map(|(_, change)| change.files()).flat_map(FileRecord::parts)
     }
 
     /// Drops changes from the end until it fits in a message. Returns false if none is left.

@@ -113,12 +113,14 @@ async fn each_statement_of_a_batch_has_postgresqls_result_or_error() {
 async fn a_batch_is_run_as_few_statements_unless_that_is_switched_off() {
     let cluster = Cluster::start(LEDGERLINE, 3, 1).await;
     let mut wire = Wire::connect(cluster.port(), "").await;
-    wire.query("CREATE TABLE t (id int PRIMARY KEY, n int, at timestamptz DEFAULT statement_timestamp())").await;
-    let upsert = "INSERT INTO t VALUES ($1, $2) ON CONFLICT (id) DO UPDATE SET n = $2";
-    for (switch, count, test) in [("on", 400, "< 100"), ("off", 10, "= 10")] {
+    wire.query("CREATE TABLE t (id int PRIMARY KEY, n int)").await;
+    for (switch, count, test) in [("on", 400, "BETWEEN 1 AND 99"), ("off", 10, "= 10")] {
+        let upsert =
+            &format!("INSERT INTO t AS batching_{switch} VALUES ($1, $2) ON CONFLICT (id) DO UPDATE SET n = $2");
         wire.query(&format!("TRUNCATE t; SET ledgerline.batch_inserts = {switch}")).await;
         exchange(&mut wire, &[batch(upsert, &rows(count, |n| [n, n]), true), vec![SYNC]].concat()).await;
-        let replies = wire.query(&format!("SELECT count(*) = {count} AND count(DISTINCT at) {test} FROM t")).await;
+        let statements = format!("(SELECT count(*) FROM gp_query_history WHERE query = '{upsert}')");
+        let replies = wire.query(&format!("SELECT count(*) = {count} AND {statements} {test} FROM t")).await;
         assert!(replies.contains(&Reply::Row(vec![Some(b"t".to_vec())])), "{switch}: {replies:?}");
     }
 }

@@ -40,7 +40,9 @@ RESPELT = {
     "SELECT listagg(DISTINCT amount, '|') WITHIN GROUP (ORDER BY amount) AS a, approx_percentile(id, 0.5) AS b FROM sale":
         "SELECT (SELECT listagg(amount, '|' ORDER BY amount) FROM (SELECT DISTINCT amount FROM sale)), median(id) FROM sale",
     # PostgreSQL accepts these, so they keep its meaning.
-    "SELECT id qualify FROM sale asof JOIN rate USING (shop) GROUP BY ALL id": "SELECT DISTINCT id FROM sale JOIN rate USING (shop)",
+    "SELECT id qualify FROM sale AS asof JOIN rate USING (shop) GROUP BY ALL id": "SELECT DISTINCT id FROM sale JOIN rate USING (shop)",
+    "SELECT id, rate FROM sale asof JOIN rate r ON asof.sold > r.sold": "SELECT id, rate FROM sale s JOIN rate r ON s.sold > r.sold",
+    "SELECT id FROM sale asof JOIN rate ON id = rate WHERE id > 2": "SELECT id FROM sale JOIN rate ON id = rate WHERE id > 2",
     "SELECT nvl('a'::text, true)": "SELECT 'own'",
 }
 REFUSED = {
@@ -50,6 +52,9 @@ REFUSED = {
     "SELECT TRY_CAST(day AS boolean) FROM sale": "42846",
     "SELECT TRY_CAST(1 / (id - 9) AS text) FROM sale": "22012",
     "SELECT 1 FROM sale s ASOF JOIN rate r ON s.shop = r.shop": "42601",
+    "SELECT 1 FROM sale ASOF JOIN rate USING (shop)": "42P09",
+    "SELECT 1 FROM sale ASOF LEFT JOIN rate ON (id >= rate)": "42P09",
+    "SELECT 1 FROM (TABLE sale) ASOF JOIN rate USING (shop, sold)": "42P09",
     "SELECT dateadd(fortnight, 1, day) FROM sale": "22023",
     "SELECT sum(amount IGNORE NULLS) OVER () FROM sale": "0A000",
     "MERGE INTO rate USING sale s ON rate = id WHEN NOT MATCHED BY SOURCE THEN UPDATE SET shop = s.shop": "42P01",

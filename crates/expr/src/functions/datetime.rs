@@ -115,7 +115,9 @@ pub const FUNCTIONS: &[Overload] = &[
     function("to_timestamp", &[Float8], TimestampTz, from_epoch),
     function("now transaction_timestamp current_timestamp", &[], TimestampTz, |r| ok(r.call.clock.transaction_start))
         .stable(),
-    function("statement_timestamp", &[], TimestampTz, |r| ok(r.call.clock.statement_start)).stable(),
+    function("statement_timestamp", &[], TimestampTz, |r| ok(r.call.clock.statement_start))
+        .stable()
+        .means(Meaning::StatementStart),
     function("clock_timestamp", &[], TimestampTz, |_| {
         ok(SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_micros() as i64)
     })

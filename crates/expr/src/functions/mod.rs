@@ -136,6 +136,8 @@ pub enum Meaning {
     OtherTruncation,
     /// Takes a unit and a time of day or an interval, and gives that field of it.
     DurationField,
+    /// Gives the time at which the statement began.
+    StatementStart,
     /// Adds two integers.
     IntegerSum,
     /// Subtracts its second integer from its first.

@@ -308,7 +308,8 @@ impl Session {
 
     async fn only_row(&mut self, query: Query, view: &ReadView) -> Result<Vec<Value>> {
         let fields = dispatch::fields(&query);
-        let mut rows = self.dispatch(query, view.clone()).run(&Delivery::Keep, None).await?.take_rows(fields);
+        let dispatch = self.dispatch(query, view.clone());
+        let mut rows = Box::pin(self.run_query(dispatch, &Delivery::Keep)).await?.take_rows(fields);
         Ok(rows.next(1).await?.ok_or_else(|| SqlError::internal("a call's arguments gave no row"))?.row(0))
     }
 

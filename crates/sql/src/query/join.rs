@@ -101,10 +101,10 @@ impl Binder<'_> {
             equal.push((left, right));
             let ty = expr::common_type("JOIN/USING", &[left.ty, right.ty])?;
             let op = if join.is_as_of && equal.len() == names.len() { CompareOp::GtEq } else { CompareOp::Eq };
-            equalities.push(expr::compare(op, left.into(), right.into())?);
+            equalities.push(self.letter_cases.compare(op, left.into(), right.into())?);
             let coerced = |column: Column| expr::coerce(column.into(), ty, Coercion::Implicit);
             let value = match join.preserved {
-                Preserved::Neither if left.ty != ty && right.ty == ty => right.into(),
+                Preserved::Neither if op == CompareOp::Eq && left.ty != ty && right.ty == ty => right.into(),
                 Preserved::Neither | Preserved::Left => coerced(left)?,
                 Preserved::Right => coerced(right)?,
                 Preserved::Both => Expr::Coalesce(vec![coerced(left)?, coerced(right)?]),

@@ -3,11 +3,12 @@
 //! Each construct is respelt in words that PostgreSQL's grammar takes, around a *marker*: a quoted name in parentheses,
 //! which [`super::lower`] recognises. `QUALIFY c` becomes `WINDOW "(qualify)" AS (PARTITION BY c)`, for example.
 //!
-//! Invariant: a translation is used only for a statement that PostgreSQL would refuse.
+//! Invariant: a translation is used only for a statement that PostgreSQL would refuse. One that reads both ways is refused.
 
 use std::ops::Range;
 
 use grammar::TokenKind;
+use model::{SqlError, SqlState};
 
 use super::text::Text;
 
@@ -49,6 +50,8 @@ pub(super) struct Translation {
     pub sql: String,
     /// Whether PostgreSQL would refuse the statement even if its grammar took it.
     pub is_certain: bool,
+    /// Whether it has a whole ASOF JOIN, and nothing shows that the word is meant as an alias.
+    pub may_mean_as_of: bool,
 }
 
 /// Tokens, and the text that takes their place. With no tokens, it goes before the one at that position.
@@ -58,11 +61,16 @@ type Edit = (Range<usize>, String);
 pub(super) fn translate(text: &Text) -> Option<Translation> {
     let mut edits = Vec::new();
     let mut is_certain = false;
+    let mut may_mean_as_of = false;
     for (at, token) in text.tokens.iter().enumerate().skip(1) {
         let found = match token.kind {
             TokenKind::Ident if text.has_words(at, "qualify") => qualify(text, at),
             TokenKind::Ident if text.has_words(at, "try_cast (") => try_cast(text, at),
-            TokenKind::Ident if text.has_words(at, "asof") => as_of_join(text, at, &mut is_certain),
+            TokenKind::Ident if text.has_words(at, "asof") => as_of_join(text, at).map(|(edits, condition)| {
+                is_certain |= hides_a_table_that_is_used(text, at);
+                may_mean_as_of |= may_have_inequality(text, condition) && !is_qualifier(text, "asof");
+                edits
+            }),
             TokenKind::Ident if text.has_words(at, "listagg ( distinct") => distinct_within_group(text, at),
             TokenKind::NullsP => null_treatment(text, at - 1),
             TokenKind::GroupP if text.has_words(at, "group by all") => group_by_all(text, at + 2),
@@ -85,7 +93,7 @@ pub(super) fn translate(text: &Text) -> Option<Translation> {
         sql += &format!(" {replacement} ");
         copied = if tokens.is_empty() { start } else { text.bytes(tokens).end };
     }
-    Some(Translation { sql: sql + &text.sql[copied..], is_certain })
+    Some(Translation { sql: sql + &text.sql[copied..], is_certain, may_mean_as_of })
 }
 
 /// The position after the last token of the clause that `start` is in.
@@ -154,32 +162,57 @@ fn exclude(text: &Text, at: usize) -> Option<Vec<Edit>> {
 }
 
 /// DuckDB's `ASOF [LEFT] JOIN` with ON or USING, and Snowflake's with MATCH_CONDITION, which is a left join.
-fn as_of_join(text: &Text, at: usize, is_certain: &mut bool) -> Option<Vec<Edit>> {
+/// Also returns the position of its condition's first word.
+fn as_of_join(text: &Text, at: usize) -> Option<(Vec<Edit>, usize)> {
     ["join", "inner join", "left join", "left outer join"].iter().find(|words| text.has_words(at + 1, words))?;
     let starts_condition = |at: &usize| ["on", "using (", "match_condition ("].iter().any(|it| text.has_words(*at, it));
     let condition = text.siblings(at + 1).find(starts_condition)?;
-    *is_certain |= hides_a_table_that_is_used(text, at);
     if text.has_words(condition, "on") {
-        return Some(vec![(at..at + 1, String::new()), (condition..condition + 1, format!("ON \"{AS_OF}\" AND"))]);
+        return Some((
+            vec![(at..at + 1, String::new()), (condition..condition + 1, format!("ON \"{AS_OF}\" AND"))],
+            condition,
+        ));
     }
     if text.has_words(condition, "using") {
-        return Some(vec![(at..at + 1, String::new()), (condition..condition + 2, format!("USING (\"{AS_OF}\","))]);
+        return Some((
+            vec![(at..at + 1, String::new()), (condition..condition + 2, format!("USING (\"{AS_OF}\","))],
+            condition,
+        ));
     }
     let end = after_parentheses(text, condition + 1)?;
     let kind = if text.has_words(at + 1, "join") && !text.has_words(at - 1, "left") { "LEFT" } else { "" };
     let mut edits = vec![(at..at + 1, kind.to_owned()), (condition..condition + 1, format!("ON \"{AS_OF}\" AND"))];
     edits.extend(text.has_words(end, "on").then(|| (end..end + 1, "AND".to_owned())));
-    Some(edits)
+    Some((edits, condition))
+}
+
+/// Whether the join's condition that begins here could be that of an ASOF JOIN.
+fn may_have_inequality(text: &Text, condition: usize) -> bool {
+    let ends_join = |at: &usize| ["join", "where", "group by", "qualify", ","].iter().any(|it| text.has_words(*at, it));
+    let end = text.siblings(condition).find(ends_join).unwrap_or(usize::MAX).min(clause_end(text, condition));
+    let is_inequality = |at| ["<", "<=", ">", ">=", "between"].iter().any(|it| text.has_words(at, it));
+    text.has_words(condition, "using") || (condition..end).any(is_inequality)
+}
+
+fn is_qualifier(text: &Text, name: &str) -> bool {
+    let has_name = |at: usize| text.between(at - 1..at).trim_matches('"').eq_ignore_ascii_case(name);
+    (1..text.tokens.len()).any(|at| text.tokens[at].is_period() && has_name(at))
+}
+
+pub(super) fn ambiguous_as_of() -> SqlError {
+    SqlError::new(SqlState::AMBIGUOUS_ALIAS, "ASOF could begin an ASOF JOIN, or be the alias of the table before it").hint(
+        "For the nearest match, give that table an alias: sale s ASOF JOIN rate. For a plain join, write sale AS asof JOIN rate.",
+    )
 }
 
 /// To PostgreSQL, the `asof` of `FROM sale ASOF JOIN rate ON sale.at >= rate.at` is an alias, and so `sale.at` an error.
 fn hides_a_table_that_is_used(text: &Text, asof: usize) -> bool {
     memory::checkpoint();
     let word = |at: usize| text.between(at..at + 1).trim_matches('"');
-    let is_qualifier = |at: &usize| text.tokens.get(at + 1).is_some_and(|next| next.is_period());
+    let precedes_period = |at: &usize| text.tokens.get(at + 1).is_some_and(|next| next.is_period());
     let uses = |name| (0..text.tokens.len()).filter(move |at| word(*at).eq_ignore_ascii_case(name));
-    let (qualifiers, others): (Vec<_>, Vec<_>) = uses(word(asof - 1)).partition(is_qualifier);
+    let (qualifiers, others): (Vec<_>, Vec<_>) = uses(word(asof - 1)).partition(precedes_period);
     let qualifies_column =
         |at: &usize| *at > asof && !["from", "join", ","].iter().any(|it| text.has_words(at - 1, it));
-    others.len() == 1 && qualifiers.iter().any(qualifies_column) && !uses("asof").any(|at| is_qualifier(&at))
+    others.len() == 1 && qualifiers.iter().any(qualifies_column) && !is_qualifier(text, "asof")
 }

@@ -61,7 +61,7 @@ fn parse_script(sql: &str, is_clients: bool) -> Result<Vec<Parsed>> {
         let mut statements = Vec::new();
         for text in text::statements(&sql, &tokens) {
             let summary = is_clients.then(|| summary::summarize(&text).into());
-            let mut parsed = Parsed::new(parse_statement(text)?);
+            let mut parsed = Parsed::new(parse_statement(text, false)?);
             parsed.summary = summary;
             statements.push(parsed);
         }
@@ -77,17 +77,24 @@ fn earlier_syntax_error(sql: &str) -> Option<SqlError> {
     (error.state == SqlState::SYNTAX_ERROR && !error.message.ends_with(" at end of input")).then_some(error)
 }
 
-fn parse_statement(text: Text) -> Result<Command> {
+/// Text that `is_stored` was printed from a definition, and so has only one meaning.
+fn parse_statement(text: Text, is_stored: bool) -> Result<Command> {
     let Some(translation) = dialect::translate(&text) else { return parse_as_written(text) };
+    let parse_translation = || {
+        let (sql, tokens) = grammar::scan(&translation.sql)?;
+        parse_as_written(Text { sql, tokens })
+    };
     match (!translation.is_certain).then(|| parse_as_written(text)) {
         Some(Err(error)) if error.state == SqlState::SYNTAX_ERROR => {}
+        Some(Ok(_)) if translation.may_mean_as_of && !is_stored && parse_translation().is_ok() => {
+            return Ok(Command::Refused(dialect::ambiguous_as_of()));
+        }
         Some(outcome) => return outcome,
         None => {}
     }
     // A view that had it could not be read by a coordinator of the last release.
     version::require(FormatVersion::V4, "the syntax of other dialects")?;
-    let (sql, tokens) = grammar::scan(&translation.sql)?;
-    parse_as_written(Text { sql, tokens })
+    parse_translation()
 }
 
 fn parse_as_written(mut text: Text) -> Result<Command> {
@@ -119,7 +126,7 @@ fn parse_with_grammar(mut text: Text) -> Result<Command> {
 /// Parses a stored view.
 pub(crate) fn parse_query(sql: &str) -> Result<Box<ast::Query>> {
     let (sql, tokens) = grammar::scan(sql)?;
-    match parse_statement(Text { sql, tokens })? {
+    match parse_statement(Text { sql, tokens }, true)? {
         Command::Query(query) => Ok(query),
         Command::Refused(error) => Err(error),
         _ => Err(syntax_error("a query was expected")),
