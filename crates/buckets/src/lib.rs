@@ -1,5 +1,7 @@
 //! Clients for S3 and its like. The endpoint, region and credentials come from the process's `AWS_` variables.
 
+mod proof;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -32,5 +34,5 @@ fn builder(bucket: &str) -> AmazonS3Builder {
     // It fails only if there is one already.
     let _ = rustls::crypto::ring::default_provider().install_default();
     let retries = RetryConfig { retry_timeout: RETRY_FOR, ..RetryConfig::default() };
-    AmazonS3Builder::from_env().with_bucket_name(bucket).with_retry(retries)
+    AmazonS3Builder::from_env().with_bucket_name(bucket).with_retry(retries).with_http_connector(proof::Connector)
 }
