@@ -175,8 +175,14 @@ impl SeenKeys {
         let (parent, folder_name) = split_name(folder);
         self.exports.add(folder, name);
         self.exports.add(parent, folder_name);
-        if TABLE_FORMATS.iter().any(|format| format.log_folder == folder_name && (format.is_log_entry)(name)) {
-            self.logs.insert(folder.to_owned());
+        // A key that lies deeper shows only that the folder is there, which is proof enough for some formats.
+        let above = url.rmatch_indices('/').map(|(end, _)| &url[..end]).take(key.matches('/').count());
+        for (folder, entry) in above.zip(std::iter::once(name).chain(std::iter::repeat(""))) {
+            let is_log =
+                |format: &TableFormat| format.log_folder == split_name(folder).1 && (format.is_log_entry)(entry);
+            if TABLE_FORMATS.iter().any(is_log) {
+                self.logs.insert(folder.to_owned());
+            }
         }
     }
 
