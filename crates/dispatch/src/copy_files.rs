@@ -108,7 +108,8 @@ impl Dispatch {
             && self.context.rules.is_enabled(Rule::PartitionPruning);
         let rewrite = || planner::rewritten(self.query.clone(), &self.context, options);
         let rewritten = may_skip_folders.then(|| self.run_planner(rewrite)).transpose()?;
-        for load in self.query.root.loads() {
+        let loads = self.query.root.loads();
+        for &load in &loads {
             let CopyOrigin::External { locations, is_parquet, .. } = &load.origin else { continue };
             if listed.iter().any(|other| is_same_table(load, other)) {
                 continue;
@@ -116,7 +117,8 @@ impl Dispatch {
             listed.push(load);
             let mut files = Vec::new();
             let mut matched = MatchedFiles::default();
-            let filter = rewritten.as_ref().and_then(|(query, _)| filter_for(load, query.root(), &self.context));
+            let filter =
+                rewritten.as_ref().and_then(|(query, _)| filter_for(load, &loads, query.root(), &self.context));
             if filter.as_ref().is_some_and(FolderFilter::may_skip) {
                 self.context.rules.record(Rule::PartitionPruning);
             }

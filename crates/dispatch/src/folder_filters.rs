@@ -1,5 +1,7 @@
 //! Finds the conditions by which the listing of an external table's files can pass over folders.
 
+use std::collections::BTreeSet;
+
 use copy::{FilteredReader, FolderFilter};
 use expr::{Context, Expr};
 use plan::CopyOrigin;
@@ -11,7 +13,9 @@ pub(crate) fn is_same_table(one: &CopyIn, other: &CopyIn) -> bool {
 }
 
 /// `plan` has had its conditions pushed down. `None` if it no longer reads this table.
-pub(crate) fn filter_for(table: &CopyIn, plan: &Logical, context: &Context) -> Option<FolderFilter> {
+///
+/// Tables that share a listing may have other columns. `all` are the loads of the query as it was written.
+pub(crate) fn filter_for(table: &CopyIn, all: &[&CopyIn], plan: &Logical, context: &Context) -> Option<FolderFilter> {
     let mut loads = Vec::new();
     find_loads(plan, None, &mut loads);
     loads.retain(|(load, _)| is_same_table(load, table));
@@ -21,11 +25,13 @@ pub(crate) fn filter_for(table: &CopyIn, plan: &Logical, context: &Context) -> O
         FilteredReader { columns: load.columns.clone(), conditions }
     };
     let is_parquet = matches!(table.origin, CopyOrigin::External { is_parquet: true, .. });
+    let columns = all.iter().filter(|load| is_same_table(load, table)).flat_map(|load| &load.columns);
+    let columns: BTreeSet<_> = columns.map(|(_, name)| name.clone()).collect();
     (!loads.is_empty()).then(|| FolderFilter {
         readers: loads.iter().map(reader).collect(),
         options: (!is_parquet).then(|| table.options.clone()),
         context: context.clone(),
-        columns: table.columns.iter().map(|(_, name)| name.clone()).collect(),
+        columns: columns.into_iter().collect(),
     })
 }
 
