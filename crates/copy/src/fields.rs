@@ -17,6 +17,18 @@ pub fn first_row(mut bytes: &[u8], options: &CopyOptions) -> Result<Vec<Vec<u8>>
     }
 }
 
+/// How many fields the first row has. `None` if they cannot be told apart.
+pub fn width(mut bytes: &[u8], options: &CopyOptions, scratch: &mut Vec<u8>) -> Option<usize> {
+    let mut width = 1;
+    loop {
+        scratch.clear();
+        let length = decode(bytes, options, scratch).ok()?;
+        let Some(rest) = bytes[length..].strip_prefix(&[options.delimiter]) else { return Some(width) };
+        bytes = rest;
+        width += 1;
+    }
+}
+
 /// Decodes the field at the start of the bytes, and returns how many it took.
 #[inline]
 pub fn decode(bytes: &[u8], options: &CopyOptions, decoded: &mut Vec<u8>) -> Result<usize> {

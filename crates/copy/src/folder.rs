@@ -23,6 +23,7 @@ use crate::table_formats::{MAX_LOG_ENTRIES, TableFormat, refuse_table_formats};
 /// The list is part of the plan, which every segment holds.
 pub(crate) const MAX_FILES: usize = 20_000;
 pub(crate) const MAX_DIRECTORIES: usize = 20_000;
+const FAULT_OF_FOLDER: &str = "The fault lies in the load folder, and not in the cluster's own disks.";
 
 #[derive(Clone)]
 pub struct LoadFolder {
@@ -64,7 +65,8 @@ impl LoadFolder {
         let (name, (_, root)) = (&version.name, self.root()?);
         let path = resolve(&root, name)?.filter(|path| path.is_file()).ok_or_else(|| changed(name))?;
         let file = File::open(path).map_err(|error| unreadable(name, error))?;
-        if !is_inside(&root, &fs::read_link(format!("/proc/self/fd/{}", file.as_raw_fd()))?) {
+        let real = fs::read_link(format!("/proc/self/fd/{}", file.as_raw_fd()));
+        if !is_inside(&root, &real.map_err(|error| unreadable(name, error))?) {
             return Err(outside(name));
         }
         Ok(file)
@@ -82,7 +84,7 @@ impl LoadFolder {
             // Otherwise a power cut could lose the folder, with files that were said to be written.
             match made.and_then(|()| File::open(&directory)?.sync_all()) {
                 Err(error) if error.kind() != io::ErrorKind::AlreadyExists => {
-                    return Err(SqlError::new(SqlState::IO_ERROR, format!("could not make \"{name}\": {error}")));
+                    return Err(folder_failure(format!("could not make \"{name}\": {error}")));
                 }
                 _ => directory = resolve(&root, &name)?.ok_or_else(|| outside(&name))?,
             }
@@ -174,7 +176,7 @@ impl Walk<'_> {
             let text = entry.to_string_lossy();
             self.exports.add(name, &text);
             if wanted(&text, is_hidden(&text, || directory.join(&entry).is_dir())) {
-                let not_text = || unreadable(name, io::Error::other("it holds a name that is not UTF-8"));
+                let not_text = || unreadable(name, io::Error::other(format!("the name \"{text}\" is not UTF-8")));
                 names.push(join(name, entry.to_str().ok_or_else(not_text)?));
             }
             if names.len() > MAX_FILES || self.directories > MAX_DIRECTORIES {
@@ -216,9 +218,27 @@ pub(crate) fn glob_of(step: &str) -> Result<glob::Pattern> {
     if step.contains("**") {
         return Err(SqlError::unsupported("** in a file pattern").hint("Name a directory to load all beneath it."));
     }
-    glob::Pattern::new(step).map_err(|error| {
+    glob::Pattern::new(&with_plain_classes(step)?).map_err(|error| {
         SqlError::new(SqlState::INVALID_PARAMETER_VALUE, format!("invalid file pattern: {}", error.msg))
     })
+}
+
+/// Spells each `[^...]` as `[!...]`. The library would take the caret for a member, and so each letter of `[:digit:]`.
+fn with_plain_classes(mut rest: &str) -> Result<String> {
+    let mut plain = String::new();
+    while let Some((before, class)) = rest.split_once('[') {
+        let negated = class.strip_prefix(['^', '!']);
+        let members = negated.unwrap_or(class);
+        // A bracket that comes first is a member.
+        let end = members.match_indices(']').find(|&(at, _)| at > 0).map_or(members.len(), |(at, _)| at + 1);
+        let (members, after) = members.split_at(end);
+        if members.contains("[:") && members.ends_with(":]") {
+            return Err(SqlError::unsupported("a named class in a file pattern").hint("Use a range, such as [0-9]."));
+        }
+        plain.extend([before, if negated.is_some() { "[!" } else { "[" }, members]);
+        rest = after;
+    }
+    Ok(plain + rest)
 }
 
 /// Where a name really leads, or `None` if there is nothing of that name.
@@ -281,12 +301,21 @@ pub(crate) fn changed(name: &str) -> SqlError {
 }
 
 pub(crate) fn unreadable(name: &str, error: io::Error) -> SqlError {
-    let state = match error.kind() {
-        io::ErrorKind::NotFound => SqlState::UNDEFINED_FILE,
-        io::ErrorKind::PermissionDenied => SqlState::INSUFFICIENT_PRIVILEGE,
-        _ => SqlState::IO_ERROR,
-    };
-    SqlError::new(state, format!("could not read \"{name}\": {error}"))
+    let message = format!("could not read \"{name}\": {error}");
+    match error.kind() {
+        io::ErrorKind::NotFound => SqlError::new(SqlState::UNDEFINED_FILE, message),
+        io::ErrorKind::PermissionDenied => SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message),
+        _ => folder_failure(message),
+    }
+}
+
+pub(crate) fn folder_failure(message: String) -> SqlError {
+    SqlError::new(SqlState::IO_ERROR, message).detail(FAULT_OF_FOLDER)
+}
+
+/// Whether the load folder is the cause of an error, and not one of the cluster's own disks.
+pub fn is_of_load_folder(error: &SqlError) -> bool {
+    error.detail.as_deref() == Some(FAULT_OF_FOLDER)
 }
 
 pub(crate) fn too_many_files() -> SqlError {

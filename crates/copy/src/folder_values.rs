@@ -5,13 +5,14 @@ use expr::{Context, ValueReader};
 use model::{Result, SqlError, SqlState, Type, Value};
 
 use crate::exact::read_exactly;
+use crate::names::is_same_name;
 
 const NULL_IN_A_FOLDERS_NAME: &str = "__HIVE_DEFAULT_PARTITION__";
 
 /// What follows `=` in each folder above a file that names this column, innermost first.
 pub fn folders_of<'a>(path: &'a str, column: &str) -> impl Iterator<Item = &'a str> {
     let folders = path.rsplit('/').skip(1).filter_map(|folder| folder.split_once('='));
-    let is_named = |name: &str| unescape(name.as_bytes(), b"%").eq_ignore_ascii_case(column.as_bytes());
+    let is_named = |name: &str| is_same_name(&String::from_utf8_lossy(&unescape(name.as_bytes(), b"%")), column);
     folders.filter_map(move |(name, value)| is_named(name).then_some(value))
 }
 

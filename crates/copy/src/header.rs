@@ -1,11 +1,12 @@
-//! What the first line of text or CSV says about the columns of the rest.
+//! What the header of text or CSV, or else the widths of its rows, say about its columns.
 
 use model::Result;
 use plan::{CopyFormat, CopyOptions};
 
 use crate::encoding::to_utf8;
 use crate::folder_values::spelling_in_path;
-use crate::{BYTE_ORDER_MARK, bad_format, fields};
+use crate::names::is_same_name;
+use crate::{bad_format, fields};
 
 /// Whether a file that begins with these bytes lacks the columns that the folders above it name.
 pub fn lacks_folders_columns(start: &[u8], path: &str, options: &CopyOptions) -> bool {
@@ -21,9 +22,52 @@ pub fn lacks_folders_columns(start: &[u8], path: &str, options: &CopyOptions) ->
     if options.fills_missing_fields && !options.header {
         return false;
     }
-    let is_in_path = |name: &String| in_path.iter().any(|column| column.eq_ignore_ascii_case(name));
+    let is_in_path = |name: &String| in_path.iter().any(|column| is_same_name(name, column));
     names_in(start, options)
         .is_ok_and(|first| first.len() == stored.len() && !(options.header && first.iter().any(is_in_path)))
+}
+
+/// Tells whether a file without a header lacks its folders' columns, where any one row may be bad. Each row has a vote.
+pub struct WidthVote {
+    /// The fields of a row that lacks those columns, and of one that has them.
+    widths: [usize; 2],
+    rows: [u64; 2],
+}
+
+impl WidthVote {
+    /// `None` if there is no choice, or the first line may make it.
+    pub fn new(path: &str, options: &CopyOptions) -> Option<Self> {
+        let all = options.column_names.len();
+        let stored = options.column_names.iter().filter(|name| spelling_in_path(path, name).is_none()).count();
+        let is_delimited = matches!(options.format, CopyFormat::Text | CopyFormat::Csv);
+        let rows_decide = options.may_reject_rows() && !options.header && !options.fills_missing_fields;
+        (stored < all && is_delimited && rows_decide).then_some(Self { widths: [stored, all], rows: [0; 2] })
+    }
+
+    pub fn count<'a>(&mut self, rows: impl Iterator<Item = &'a [u8]>, options: &CopyOptions) {
+        let mut scratch = Vec::new();
+        for width in rows.filter_map(|row| fields::width(row, options, &mut scratch)) {
+            if let Some(choice) = self.widths.iter().position(|&it| it == width) {
+                self.rows[choice] += 1;
+            }
+        }
+    }
+
+    pub fn lacks_folders_columns(&self) -> bool {
+        self.rows[0] > self.rows[1]
+    }
+
+    /// Fails unless most rows of the whole file agree with how it was read.
+    pub fn confirm(&self, was_taken_to_lack: bool) -> Result<()> {
+        let [lacking, having] = self.rows;
+        if lacking + having == 0 || lacking != having && self.lacks_folders_columns() == was_taken_to_lack {
+            return Ok(());
+        }
+        let [short, full] = self.widths;
+        Err(bad_format("cannot tell whether the file has the columns that its folders name")
+            .detail(format!("It has {lacking} rows of {short} fields, and {having} of {full}."))
+            .hint("Give it a header, or correct the rows that have the wrong number of fields."))
+    }
 }
 
 /// HEADER MATCH. The columns that the folders of `path` name are not expected.
@@ -50,7 +94,6 @@ pub fn check_names(header: &[u8], path: Option<&str>, options: &CopyOptions) -> 
 }
 
 fn names_in(start: &[u8], options: &CopyOptions) -> Result<Vec<String>> {
-    let start = start.strip_prefix(BYTE_ORDER_MARK.as_bytes()).unwrap_or(start);
     let decode = |name: &Vec<u8>| String::from_utf8_lossy(&to_utf8(name, options.encoding)).replace('\0', "\u{fffd}");
     Ok(fields::first_row(start, options)?.iter().map(decode).collect())
 }

@@ -7,17 +7,42 @@ use expr::json::{self, Kind, List, Node};
 use model::{Result, SqlError, SqlState, Type};
 
 use crate::bad_format;
+use crate::names::best_matches;
 
-/// Finds the column for a key: that of its very name, or else the one whose name is the key in lower case.
-pub(crate) struct Keys(HashMap<Vec<u8>, usize>);
+/// A file may use its values as keys, so only so many keys are remembered, and only short ones.
+const MAX_KNOWN_KEYS: usize = 2048;
+const MAX_KNOWN_KEY_BYTES: usize = 128;
+
+/// Finds the column for a key.
+pub(crate) struct Keys {
+    columns: Vec<String>,
+    known: HashMap<Vec<u8>, Option<usize>>,
+}
 
 impl Keys {
     pub fn new<'a>(columns: impl Iterator<Item = &'a String>) -> Self {
-        Self(columns.map(|name| name.as_bytes().to_vec()).zip(0..).collect())
+        let columns: Vec<_> = columns.cloned().collect();
+        Self { known: columns.iter().map(|name| name.as_bytes().to_vec()).zip((0..).map(Some)).collect(), columns }
+    }
+
+    fn column_of(&mut self, key: &[u8]) -> Result<Option<usize>> {
+        if let Some(&column) = self.known.get(key) {
+            return Ok(column);
+        }
+        let name = String::from_utf8_lossy(key);
+        let found = best_matches(&name, self.columns.iter());
+        if found.len() > 1 {
+            return Err(SqlError::new(SqlState::AMBIGUOUS_COLUMN, format!("key \"{name}\" names several columns")));
+        }
+        let column = found.first().copied();
+        if self.known.len() < self.columns.len() + MAX_KNOWN_KEYS && key.len() <= MAX_KNOWN_KEY_BYTES {
+            self.known.insert(key.to_vec(), column);
+        }
+        Ok(column)
     }
 
     /// Returns the value that the line has for each column. Of a key that comes twice, the last counts.
-    pub fn values_in<'a>(&self, line: &'a str) -> Result<Vec<Option<Node<'a>>>> {
+    pub fn values_in<'a>(&mut self, line: &'a str) -> Result<Vec<Option<Node<'a>>>> {
         const ONE_A_LINE: &str = "Each line must be one whole JSON object.";
         json::check(line).map_err(|error| error.hint(ONE_A_LINE))?;
         let object = Node::new(line.as_bytes());
@@ -26,13 +51,13 @@ impl Keys {
                 bad_format(format!("found a JSON {}, and not an object", object.kind().name())).hint(ONE_A_LINE)
             );
         }
-        let mut values = vec![None; self.0.len()];
+        let mut values = vec![None; self.columns.len()];
         for member in object.members() {
             let key = member.key()?;
-            if let Some(&column) = self.0.get(&*key) {
-                values[column] = Some(member.value());
-            } else if let Some(&column) = self.0.get(&key.to_ascii_lowercase()) {
-                values[column].get_or_insert(member.value());
+            match self.column_of(&key)? {
+                Some(column) if self.columns[column].as_bytes() == &*key => values[column] = Some(member.value()),
+                Some(column) => _ = values[column].get_or_insert(member.value()),
+                None => {}
             }
         }
         Ok(values)
@@ -42,6 +67,33 @@ impl Keys {
 /// Leaves out a byte order mark and the blanks at either end. `None` if nothing is left.
 pub(crate) fn content_of(line: &str) -> Option<&str> {
     Some(line.trim_start_matches(crate::BYTE_ORDER_MARK).trim_ascii()).filter(|content| !content.is_empty())
+}
+
+/// Whether a line has several whole objects that are no key's value, as an array or a stream without line feeds has.
+pub(crate) fn has_several_objects(line: &[u8]) -> bool {
+    let is_object = |bytes| json::check(&String::from_utf8_lossy(bytes)).is_ok();
+    let mut objects = 0;
+    let mut start = 0;
+    let mut depth = 0_usize;
+    let mut is_quoted = false;
+    let mut bytes = line.iter().enumerate();
+    while let Some((position, byte)) = bytes.next() {
+        match byte {
+            b'\\' if is_quoted => _ = bytes.next(),
+            b'"' => is_quoted = !is_quoted,
+            b'{' if !is_quoted => {
+                start = if depth == 0 { position } else { start };
+                depth += 1;
+            }
+            b'}' if !is_quoted && depth > 0 => {
+                depth -= 1;
+                objects += usize::from(depth == 0 && is_object(&line[start..=position]));
+            }
+            _ => {}
+        }
+    }
+    // After an object that was cut short the depth is lost, but the seams between the later ones still show.
+    objects > 1 || memchr::memmem::find_iter(line, b"}{\"").count() > 1
 }
 
 /// The text from which a column's type reads the value, or `None` for null.

@@ -23,6 +23,8 @@ mod header;
 mod json_lines;
 mod listed;
 mod marks;
+mod names;
+mod not_text;
 mod parquet;
 mod parser;
 mod partitions;
@@ -32,11 +34,12 @@ mod source;
 mod splitter;
 mod table_formats;
 mod writer;
+mod yields;
 
 pub use self::parquet::ParquetReader;
 pub use bucket::{is_of_bucket, list_bucket};
 pub use export::{Exporter, begin_export, publish_export, remove_drafts};
-pub use folder::{LoadFolder, no_load_folder, pattern_for};
+pub use folder::{LoadFolder, is_of_load_folder, no_load_folder, pattern_for};
 pub use folder_check::FolderCheck;
 pub use folder_filter::{FilteredReader, FolderFilter, list_filtered};
 pub use folder_threads::FolderThread;
@@ -47,6 +50,7 @@ pub use piece::{Piece, Rejection, fault_of_row, numbered_from};
 pub use sharing::{HostFiles, MatchedFiles, Sharing, divide_into_rounds, share_out, share_out_bucket};
 pub use splitter::{FileSplitter, PIECE_BYTES, Splitter};
 pub use writer::RowWriter;
+pub use yields::{FileYield, FileYields};
 
 use model::{SqlError, SqlState};
 

@@ -120,6 +120,9 @@ impl Parser {
                     (None, 1, error)
                 }
             };
+            if self.options.format == CopyFormat::Json && json_lines::has_several_objects(raw) {
+                return Err(error.detail("The line holds several objects, so it cannot be left out as one row."));
+            }
             if self.swallows_rows(Piece { bytes: raw, ..row }, is_ended)? {
                 return Err(error
                     .detail("The row takes in lines that are rows themselves, so it cannot be left out.")

@@ -16,8 +16,8 @@ use crate::bucket::Key;
 use crate::folder::{LoadFolder, changed, unreadable, version_of};
 use crate::folder_threads::close_later;
 
-const GZIP: &[u8] = b"\x1f\x8b";
-const ZSTD: &[u8] = b"\x28\xb5\x2f\xfd";
+pub(crate) const GZIP: &[u8] = b"\x1f\x8b";
+pub(crate) const ZSTD: &[u8] = b"\x28\xb5\x2f\xfd";
 /// 32 MiB. Only `zstd --long` and `--ultra` ask for more.
 const MAX_ZSTD_WINDOW_LOG: u32 = 25;
 const LOCAL_REQUEST_BYTES: usize = 64 << 10;
@@ -27,7 +27,6 @@ const BUCKET_REQUEST_BYTES: usize = 4 << 20;
 const MAX_READ_AHEAD_BYTES: u64 = 32 * REQUEST_BYTES;
 /// Less is read ahead of a reader that has not come far, since it may stop or jump.
 const READ_AHEAD_PER_BYTE_READ: u64 = 8;
-const MAX_SIGNATURE: u64 = 10;
 
 pub(crate) struct OpenFile {
     content: Content,
@@ -109,7 +108,8 @@ impl OpenFile {
     pub fn check_unchanged(&self) -> Result<()> {
         let Content::Local(file) = &self.content else { return Ok(()) };
         let name = &self.version.name;
-        if version_of(name.clone(), &file.metadata()?)? == self.version { Ok(()) } else { Err(changed(name)) }
+        let metadata = file.metadata().map_err(|error| unreadable(name, error))?;
+        if version_of(name.clone(), &metadata)? == self.version { Ok(()) } else { Err(changed(name)) }
     }
 
     fn onwards(self: &Arc<Self>, position: u64) -> Onwards {
@@ -119,7 +119,7 @@ impl OpenFile {
     /// Compression is told by the first bytes, which no text has.
     pub fn uncompressed(self: &Arc<Self>) -> io::Result<Box<dyn Read + Send>> {
         let mut stored = BufReader::with_capacity(self.request_bytes(), self.onwards(0));
-        let mut text: Box<dyn Read + Send> = match stored.fill_buf()? {
+        Ok(match stored.fill_buf()? {
             start if start.starts_with(GZIP) => Box::new(flate2::bufread::MultiGzDecoder::new(stored)),
             start if start.starts_with(ZSTD) || is_skippable_frame(start) => {
                 let mut decoder = zstd::Decoder::with_buffer(stored)?;
@@ -128,14 +128,7 @@ impl OpenFile {
             }
             start if is_cut_signature(start, &self.version.name) => return Err(io::ErrorKind::UnexpectedEof.into()),
             _ => Box::new(stored),
-        };
-        let mut start = Vec::new();
-        text.by_ref().take(MAX_SIGNATURE).read_to_end(&mut start)?;
-        if let Some(name) = unread_compression(&start) {
-            let refusal = SqlError::unsupported(format!("a file that is compressed by {name}"));
-            return Err(io::Error::other(refusal.hint("Decompress it, or compress it once, by gzip or zstd.")));
-        }
-        Ok(Box::new(io::Cursor::new(start).chain(text)))
+        })
     }
 
     /// The cause of an error in reading what [`Self::uncompressed`] gave.
@@ -144,24 +137,6 @@ impl OpenFile {
             let damaged = crate::bad_format(format!("could not decompress file: {error}"));
             self.check_unchanged().err().unwrap_or(damaged)
         })
-    }
-}
-
-/// Other compressions, by their first bytes. Taken for text, a whole file of rows would be a header or a few bad lines.
-fn unread_compression(start: &[u8]) -> Option<&'static str> {
-    match start {
-        [b'B', b'Z', b'h', b'1'..=b'9', block @ ..] if block.starts_with(b"1AY&SY") => Some("bzip2"),
-        _ if start.starts_with(b"\xfd7zXZ\0") => Some("xz"),
-        _ if start.starts_with(b"PK\x03\x04") => Some("zip"),
-        _ if start.starts_with(b"7z\xbc\xaf\x27\x1c") => Some("7z"),
-        _ if start.starts_with(b"\x04\x22\x4d\x18") => Some("LZ4"),
-        _ if start.starts_with(b"\xff\x06\0\0sNaPpY") => Some("Snappy"),
-        _ if start.starts_with(b"\x1f\x9d") => Some("compress"),
-        _ if start.starts_with(b"\x89LZO\0") => Some("lzop"),
-        _ if start.starts_with(b"\x5d\0\0") => Some("LZMA"),
-        _ if start.starts_with(GZIP) => Some("gzip and then again"),
-        _ if start.starts_with(ZSTD) => Some("zstd and then again"),
-        _ => None,
     }
 }
 

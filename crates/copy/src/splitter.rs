@@ -12,10 +12,12 @@ use memory::{Account, Reservation};
 use model::{Batch, Result, SqlError, SqlState};
 use plan::{CopyFormat, CopyOptions, LoadFile};
 
+use crate::header::WidthVote;
 use crate::json_lines::{self, Keys};
+use crate::not_text::check_is_text;
 use crate::piece::{Piece, numbered_from, place};
 use crate::source::OpenFile;
-use crate::{ABSENT, LoadFolder, SIGNATURE, bad_format, count_of, header};
+use crate::{ABSENT, BYTE_ORDER_MARK, LoadFolder, SIGNATURE, bad_format, count_of, header};
 
 /// A piece is about this large, provided that no more than this is pushed at a time.
 pub const PIECE_BYTES: usize = 256 << 10;
@@ -23,6 +25,8 @@ pub const PIECE_BYTES: usize = 256 << 10;
 const MIN_PIECE_ROWS: usize = 512;
 const WIDE_PIECE_BYTES: usize = 2 * PIECE_BYTES;
 const MAX_ROW_BYTES: usize = 8 << 20;
+/// Data that is one line, with the fields of so many rows, is taken for rows whose ends were not found.
+const MIN_ROWS_IN_ONE_LINE: usize = 8;
 
 /// Cuts a stream of COPY data at row boundaries. Each batch that it returns holds one [`Piece`].
 pub struct Splitter {
@@ -42,6 +46,9 @@ pub struct Splitter {
     uses_crlf: Option<bool>,
     /// Whether the file lacks the columns that its folders name. It is known once the first line is whole.
     uses_folders: Option<bool>,
+    vote: Option<WidthVote>,
+    /// `None` until the start of the data has been looked at.
+    had_byte_order_mark: Option<bool>,
 }
 
 /// How far something extends from the start of the bytes.
@@ -66,6 +73,8 @@ impl Splitter {
             has_ended: false,
             uses_crlf: None,
             uses_folders: None,
+            vote: None,
+            had_byte_order_mark: None,
         }
     }
 
@@ -103,7 +112,43 @@ impl Splitter {
     }
 
     pub fn finish(mut self) -> Result<Option<Batch>> {
-        if self.has_ended { Ok(None) } else { self.cut(true) }
+        let last = if self.has_ended { None } else { self.cut(true)? };
+        self.vote.zip(self.uses_folders).map_or(Ok(()), |(vote, uses_folders)| vote.confirm(uses_folders))?;
+        Ok(last)
+    }
+
+    /// All text passes here before it is cut, wherever it comes from. Returns whether a byte order mark was removed.
+    fn check_start(&mut self, is_final: bool) -> Result<bool> {
+        if self.options.format == CopyFormat::Binary {
+            return Ok(false);
+        }
+        let has_mark = self.pending.starts_with(BYTE_ORDER_MARK.as_bytes());
+        if has_mark {
+            self.pending.drain(..BYTE_ORDER_MARK.len());
+        }
+        // Where nothing can be passed over, a stream fails at its first bad byte, with PostgreSQL's error.
+        if self.file.is_some() || self.options.may_reject_rows() || self.options.header {
+            check_is_text(&self.pending, self.file.as_deref(), &self.options)?;
+        }
+        if is_final && (self.options.may_reject_rows() || self.options.header && self.file.is_some()) {
+            self.check_is_not_one_line()?;
+        }
+        Ok(has_mark)
+    }
+
+    /// Rows that something other than a line feed separates would be one bad row, or a header.
+    fn check_is_not_one_line(&self) -> Result<()> {
+        let columns = self.options.column_names.len();
+        if self.options.format == CopyFormat::Json || columns == 0 || self.pending.trim_ascii().contains(&b'\n') {
+            return Ok(());
+        }
+        match crate::fields::width(self.pending.trim_ascii(), &self.options, &mut Vec::new()) {
+            Some(width) if width > MIN_ROWS_IN_ONE_LINE * columns => {
+                Err(bad_format(format!("the COPY data is one line of {width} fields, for {columns} columns"))
+                    .hint("Each row must end with a line feed. Check the FORMAT too."))
+            }
+            _ => Ok(()),
+        }
     }
 
     fn after_end(&self, data: &[u8]) -> Result<()> {
@@ -119,7 +164,10 @@ impl Splitter {
     }
 
     fn cut(&mut self, is_final: bool) -> Result<Option<Batch>> {
-        if let (None, Some(file)) = (self.uses_folders, &self.file)
+        if self.had_byte_order_mark.is_none() {
+            self.had_byte_order_mark = Some(self.check_start(is_final)?);
+        }
+        if let (None, None, Some(file)) = (self.uses_folders, &self.vote, &self.file)
             && (is_final || !matches!(text_row(&self.pending, &self.options), Extent::Incomplete))
         {
             self.uses_folders = Some(header::lacks_folders_columns(&self.pending, file, &self.options));
@@ -158,6 +206,15 @@ impl Splitter {
             is_final || self.has_ended || self.options.format == CopyFormat::Binary || piece.ends_with(b"\n"),
             "every piece of text but the last must end at the end of a row"
         );
+        if self.had_byte_order_mark == Some(true) && self.options.encoding.is_some() && !piece.is_ascii() {
+            let message = "the COPY data begins with the byte order mark of UTF-8, but is read in another encoding";
+            return Err(bad_format(message).hint("Load it with ENCODING 'UTF8'."));
+        }
+        if let Some(vote) = &mut self.vote {
+            let rows = rows_of(Piece { file: None, first_line: self.line, bytes: &piece }, &self.options);
+            vote.count(rows.map(|(row, _)| row.bytes), &self.options);
+            self.uses_folders.get_or_insert(vote.lacks_folders_columns());
+        }
         self.check_line_ends(&piece)?;
         self.check_marker_end(marker_is_crlf)?;
         let first_line = self.line;
@@ -312,7 +369,9 @@ pub struct FileSplitter {
 
 impl FileSplitter {
     pub fn open(folder: &LoadFolder, file: &LoadFile, options: &CopyOptions, memory: &Account) -> Result<Self> {
-        let splitter = Splitter { file: Some(file.version.name.clone()), ..Splitter::new(options) };
+        let name = &file.version.name;
+        let splitter =
+            Splitter { file: Some(name.clone()), vote: WidthVote::new(name, options), ..Splitter::new(options) };
         let file = OpenFile::open(folder, file)?;
         let _request = memory.require(file.request_bytes())?;
         let text = file.uncompressed().map_err(|error| file.explain(error));
@@ -327,11 +386,13 @@ impl FileSplitter {
         if !is_json {
             return Ok(Some(if Piece::uses_folders(&first, 0) { columns } else { Vec::new() }));
         }
-        let keys = Keys::new(columns.iter());
+        let mut keys = Keys::new(columns.iter());
         let text = String::from_utf8_lossy(Piece::unpack(&first, 0).bytes);
-        let objects = || text.lines().filter_map(|line| keys.values_in(json_lines::content_of(line)?).ok());
-        let lacked = (0..columns.len()).filter(|&position| objects().any(|values| values[position].is_none()));
-        Ok(objects().next().map(|_| lacked.map(|position| columns[position].clone()).collect()))
+        let objects = text.lines().filter_map(|line| keys.values_in(json_lines::content_of(line)?).ok());
+        let in_all =
+            objects.reduce(|one, other| one.into_iter().zip(other).map(|(one, other)| one.and(other)).collect());
+        let if_lacked = |(column, value): (String, Option<_>)| value.is_none().then_some(column);
+        Ok(in_all.map(|values| columns.into_iter().zip(values).filter_map(if_lacked).collect()))
     }
 
     pub fn next_piece(&mut self) -> Result<Option<Batch>> {

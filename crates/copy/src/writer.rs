@@ -4,7 +4,7 @@ use expr::{Context, Format, ValueWriter};
 use model::{Batch, Result, Type};
 use plan::{CopyFormat, CopyOptions};
 
-use crate::{ABSENT, CONTROLS, SIGNATURE};
+use crate::{ABSENT, BYTE_ORDER_MARK, CONTROLS, SIGNATURE};
 
 pub struct RowWriter {
     options: CopyOptions,
@@ -70,8 +70,10 @@ impl RowWriter {
     fn protect(&self, line: &mut Vec<u8>, start: usize, always_quote: bool) {
         let CopyOptions { delimiter, quote, escape, ref null, .. } = self.options;
         let value = &line[start..];
+        // Any line may be the first of a file, where a reader would drop that character.
+        let is_like_mark = start == 0 && value.starts_with(BYTE_ORDER_MARK.as_bytes());
         if self.options.format == CopyFormat::Csv {
-            let is_ambiguous = value == null.as_bytes() || self.columns.len() == 1 && value == b"\\.";
+            let is_ambiguous = is_like_mark || value == null.as_bytes() || self.columns.len() == 1 && value == b"\\.";
             if always_quote || is_ambiguous || value.iter().any(|byte| [delimiter, quote, b'\n', b'\r'].contains(byte))
             {
                 let value = line.split_off(start);
@@ -82,8 +84,14 @@ impl RowWriter {
                 }
                 line.push(quote);
             }
-        } else if value.iter().any(|&byte| byte < b' ' || byte == b'\\' || byte == delimiter) {
-            for byte in line.split_off(start) {
+        } else if is_like_mark || value.iter().any(|&byte| byte < b' ' || byte == b'\\' || byte == delimiter) {
+            let value = line.split_off(start);
+            let mut value = &value[..];
+            if is_like_mark {
+                line.extend_from_slice(br"\357\273\277");
+                value = &value[BYTE_ORDER_MARK.len()..];
+            }
+            for &byte in value {
                 match CONTROLS.iter().find(|&&(control, _)| control == byte) {
                     Some(&(_, letter)) => line.extend([b'\\', letter]),
                     None if byte == b'\\' || byte == delimiter => line.extend([b'\\', byte]),

@@ -66,6 +66,11 @@ pub struct CopyOptions {
 }
 
 impl CopyOptions {
+    /// Only a load with a reject limit may mix line ends.
+    pub fn may_reject_rows(&self) -> bool {
+        self.may_mix_line_ends
+    }
+
     pub fn new(format: CopyFormat) -> Self {
         let (delimiter, null) = if format == CopyFormat::Csv { (b',', "") } else { (b'\t', "\\N") };
         Self {

@@ -215,6 +215,7 @@ fn as_lost_copy(segment: SegmentId, error: SqlError) -> SqlError {
     match error.state {
         // The bucket may soon be back.
         SqlState::IO_ERROR if copy::is_of_bucket(&error) => error.retry(model::Retry::AfterInterruption),
+        SqlState::IO_ERROR if copy::is_of_load_folder(&error) => error,
         SqlState::IO_ERROR => SqlError::interrupted(format!("a disk of segment {segment} failed: {}", error.message)),
         _ => error,
     }

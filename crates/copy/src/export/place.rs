@@ -10,6 +10,7 @@ use plan::bucket_and_key;
 
 use crate::LoadFolder;
 use crate::bucket::{Key, MARK_BYTES, MoveFailure, ObjectWriter, PART_BYTES};
+use crate::folder::folder_failure;
 use crate::listed::{is_hidden, steps_of};
 
 const BUFFER_BYTES: usize = 256 << 10;
@@ -192,7 +193,7 @@ impl Write for Sink {
 
 /// Whatever went wrong out there says nothing of the cluster's own disks.
 pub fn write_failure(error: io::Error) -> SqlError {
-    let other = |error| SqlError::new(SqlState::IO_ERROR, format!("could not write an exported file: {error}"));
+    let other = |error| folder_failure(format!("could not write an exported file: {error}"));
     error.downcast::<SqlError>().unwrap_or_else(other)
 }
 
@@ -201,5 +202,5 @@ fn flush_folder(path: &Path) -> Result<()> {
 }
 
 fn unwritable(path: &Path, error: io::Error) -> SqlError {
-    SqlError::new(SqlState::IO_ERROR, format!("could not write \"{}\": {error}", path.display()))
+    folder_failure(format!("could not write \"{}\": {error}", path.display()))
 }

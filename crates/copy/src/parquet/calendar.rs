@@ -16,7 +16,7 @@ const JULIAN_MARCH_OF_YEAR_0: i128 = -719_470;
 const FIRST_DAY_OF_1900: i128 = -25_567;
 const SECONDS_A_DAY: i128 = 86_400;
 
-/// The calendar of one column of a file.
+/// The calendar of one leaf of a file's schema.
 #[derive(Clone, Copy)]
 pub enum Calendar {
     Gregorian,

@@ -17,7 +17,7 @@ use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ParquetRecordBatchReader
 
 use super::footer::{Footer, Source, with_views};
 use super::pages::Pages;
-use super::{convert, nested, wide_deltas};
+use super::{convert, leaves, nested, wide_deltas};
 use crate::first_null;
 
 /// A file, as the rows of a table.
@@ -98,14 +98,17 @@ impl Decoder {
             let column = &mapping.columns[position];
             let mut fault = |row, error| _ = faults.entry(row).or_insert((position, error));
             let array = match &column.source {
-                Source::Stored(field, calendar) => {
+                Source::Stored(field, leaves) => {
                     let values = stored.column(self.fields.partition_point(|other| other < field));
                     self.check_nulls(values, column, mapping)?;
                     let declared = mapping.footer.metadata.schema().field(*field).data_type();
                     let values = wide_deltas::narrowed(values, declared)?;
-                    let convert =
-                        if nested::is_wanted(declared, column.ty) { nested::convert } else { convert::convert };
-                    convert(&values, column.ty, *calendar, &mapping.context, &mut fault)?
+                    if nested::is_wanted(declared, column.ty) {
+                        nested::convert(&values, column.ty, leaves, &mapping.context, &mut fault)?
+                    } else {
+                        let calendar = leaves::next(&mut leaves.iter())?.calendar;
+                        convert::convert(&values, column.ty, calendar, &mapping.context, &mut fault)?
+                    }
                 }
                 Source::Constant(value) => {
                     self.check_nulls(value, column, mapping)?;

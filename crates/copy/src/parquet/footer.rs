@@ -3,24 +3,25 @@
 use std::sync::Arc;
 
 use arrow::array::ArrayRef;
-use arrow::datatypes::Field;
 use expr::Context;
 use memory::Account;
 use model::{Result, SqlError, SqlState, Type, Value};
 use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions};
 use parquet::arrow::{ArrowBinaryType, ArrowStringType};
+use parquet::schema::types::TypePtr;
 
-use super::calendar::Calendar;
+use super::leaves::{self, Leaf};
 use super::pages::Pages;
 use super::{convert, nested, schema, spark};
 use crate::folder_values::value_in_path;
+use crate::names::best_matches;
 use crate::source::OpenFile;
 
 pub struct Footer {
     pub file: Arc<OpenFile>,
     pub metadata: ArrowReaderMetadata,
-    /// For each of the file's columns.
-    has_int96: Vec<bool>,
+    /// The file's columns as it declares them. In `metadata`, an INT96 is only bytes.
+    declared: Vec<TypePtr>,
     /// Holds the memory of `metadata`.
     _pages: Pages,
 }
@@ -28,7 +29,7 @@ pub struct Footer {
 /// Where a column's values come from.
 pub enum Source {
     /// The column at this position in the file.
-    Stored(usize, Calendar),
+    Stored(usize, Vec<Leaf>),
     /// One value for every row: that of a folder's name, or NULL.
     Constant(ArrayRef),
 }
@@ -51,22 +52,22 @@ impl Footer {
         };
         let load = |options| pages.decode(|| ArrowReaderMetadata::load(&pages, options));
         let mut metadata = load(options.clone())?;
-        let stored = metadata.parquet_schema().root_schema().get_fields();
-        let has_int96: Vec<_> = stored.iter().map(|field| spark::has_int96(field)).collect();
-        if has_int96.contains(&true) {
+        let declared = metadata.parquet_schema().root_schema().get_fields().to_vec();
+        if declared.iter().any(|field| spark::has_int96(field)) {
             metadata = load(options.with_parquet_schema(spark::with_int96_as_bytes(metadata.parquet_schema())))?;
         }
-        Ok(Self { file, metadata, has_int96, _pages: pages })
+        Ok(Self { file, metadata, declared, _pages: pages })
     }
 
     pub fn source(&self, name: &str, ty: Type, may_be_missing: bool, context: &Context) -> Result<Source> {
         let about_file = self.metadata.metadata().file_metadata();
         if let Some(field) = self.find_column(name)? {
+            let leaves = leaves::of(&self.declared[field], about_file)?;
             match self.metadata.schema().field(field).data_type() {
-                stored if nested::is_wanted(stored, ty) => nested::check(stored, self.has_int96[field], 0)?,
-                stored => convert::check(stored, ty, self.has_int96[field])?,
+                stored if nested::is_wanted(stored, ty) => nested::check(stored, &mut leaves.iter(), 0)?,
+                stored => convert::check(stored, ty, leaves.iter().any(|leaf| leaf.is_int96))?,
             }
-            return Ok(Source::Stored(field, Calendar::of(about_file, self.has_int96[field])));
+            return Ok(Source::Stored(field, leaves));
         }
         let writer = about_file.created_by().unwrap_or_default();
         match value_in_path(&self.file.version.name, writer, name, ty, context)? {
@@ -80,12 +81,7 @@ impl Footer {
     /// The position of the file's column of this name, or else of the only one whose name differs just in case.
     pub fn find_column(&self, name: &str) -> Result<Option<usize>> {
         let fields = self.metadata.schema().fields();
-        let matching =
-            |is_match: &dyn Fn(&Field) -> bool| (0..fields.len()).filter(|&i| is_match(&fields[i])).collect();
-        let mut found: Vec<_> = matching(&|field| field.name() == name);
-        if found.is_empty() {
-            found = matching(&|field| field.name().eq_ignore_ascii_case(name));
-        }
+        let mut found = best_matches(name, fields.iter().map(|field| field.name()));
         if found.len() > 1 {
             let message = format!("Parquet file has several columns \"{name}\"");
             return Err(SqlError::new(SqlState::AMBIGUOUS_COLUMN, message));

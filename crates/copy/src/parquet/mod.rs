@@ -5,6 +5,7 @@ mod convert;
 mod decoder;
 mod footer;
 mod group;
+mod leaves;
 mod nested;
 mod pages;
 mod scaled;

@@ -1,15 +1,16 @@
 //! Turns structs, maps and lists into JSON. Each value inside is first read as the type that fits it, and is then
 //! spelt as `to_json` would spell it.
 
+use std::slice::Iter;
+
 use arrow::array::{Array, ArrayRef, AsArray, StringArray};
 use arrow::datatypes::DataType;
 use expr::json::{List, strings};
 use expr::{Column, ColumnId, Context, Evaluator, Format};
 use model::{Batch, Result, SqlError, SqlState, Type};
 
-use super::calendar::Calendar;
 use super::convert::{self, Fault};
-use super::spark::INT96_BYTES;
+use super::leaves::{self, Leaf};
 
 const MAX_DEPTH: usize = 32;
 
@@ -27,20 +28,23 @@ pub fn is_wanted(from: &DataType, to: Type) -> bool {
 }
 
 /// Fails if some part of the type has no JSON. `depth` is the number of levels above it.
-pub fn check(from: &DataType, is_int96: bool, depth: usize) -> Result<()> {
+pub fn check(from: &DataType, leaves: &mut Iter<Leaf>, depth: usize) -> Result<()> {
     if depth > MAX_DEPTH {
         let message = format!("the file's column is nested more than {MAX_DEPTH} levels deep");
         return Err(SqlError::new(SqlState::STATEMENT_TOO_COMPLEX, message));
     }
     match from {
-        DataType::Struct(fields) => fields.iter().try_for_each(|field| check(field.data_type(), is_int96, depth + 1)),
-        DataType::List(inner) | DataType::Map(inner, _) => check(inner.data_type(), is_int96, depth + 1),
-        scalar => convert::check(scalar, natural_type(scalar), is_int96),
+        DataType::Struct(fields) => fields.iter().try_for_each(|field| check(field.data_type(), leaves, depth + 1)),
+        DataType::List(inner) | DataType::Map(inner, _) => check(inner.data_type(), leaves, depth + 1),
+        scalar => {
+            leaves::next(leaves).and_then(|leaf| convert::check(scalar, natural_type(scalar, leaf), leaf.is_int96))
+        }
     }
 }
 
-fn natural_type(scalar: &DataType) -> Type {
+fn natural_type(scalar: &DataType, leaf: Leaf) -> Type {
     match scalar {
+        _ if let Some(meant) = leaf.meant => meant,
         DataType::Boolean => Type::Bool,
         DataType::Float32 => Type::Float4,
         DataType::Float64 => Type::Float8,
@@ -48,7 +52,7 @@ fn natural_type(scalar: &DataType) -> Type {
         DataType::Date32 => Type::Date,
         DataType::Time32(_) | DataType::Time64(_) => Type::Time,
         DataType::Timestamp(_, None) => Type::Timestamp,
-        DataType::Timestamp(..) | DataType::FixedSizeBinary(INT96_BYTES) => Type::TimestampTz,
+        DataType::Timestamp(..) => Type::TimestampTz,
         DataType::BinaryView | DataType::FixedSizeBinary(_) => Type::Bytea,
         _ if scalar.is_integer() => Type::Int8,
         _ => Type::Text,
@@ -56,16 +60,10 @@ fn natural_type(scalar: &DataType) -> Type {
 }
 
 /// The types have passed [`check`].
-pub fn convert(
-    array: &ArrayRef,
-    to: Type,
-    calendar: Calendar,
-    context: &Context,
-    fault: &mut Fault,
-) -> Result<ArrayRef> {
+pub fn convert(array: &ArrayRef, to: Type, leaves: &[Leaf], context: &Context, fault: &mut Fault) -> Result<ArrayRef> {
     // What is stored must not depend on who loads it.
     let in_utc = Context { time_zone: "UTC".to_owned(), ..context.clone() };
-    let values = Values::new(array, calendar, &in_utc, fault)?;
+    let values = Values::new(array, &mut leaves.iter(), &in_utc, fault)?;
     let spell = |row| {
         let mut text = Vec::new();
         array.is_valid(row).then(|| values.write(row, &mut text).map(|()| text)).transpose()
@@ -75,15 +73,15 @@ pub fn convert(
 }
 
 impl Values {
-    fn new(array: &ArrayRef, calendar: Calendar, context: &Context, fault: &mut Fault) -> Result<Self> {
+    fn new(array: &ArrayRef, leaves: &mut Iter<Leaf>, context: &Context, fault: &mut Fault) -> Result<Self> {
         if let Some(structs) = array.as_struct_opt() {
             let fields = structs.column_names().into_iter().zip(structs.columns());
-            let fields = fields.map(|(name, field)| Ok((name.to_owned(), Self::new(field, calendar, context, fault)?)));
+            let fields = fields.map(|(name, field)| Ok((name.to_owned(), Self::new(field, leaves, context, fault)?)));
             return Ok(Self::Structs(array.clone(), fields.collect::<Result<_>>()?));
         }
         if let Some((starts, elements)) = convert::elements_of(array) {
             let mut in_row = |position, error| fault(convert::row_of_element(&starts, position), error);
-            let mut inner = |array: &ArrayRef| Self::new(array, calendar, context, &mut in_row);
+            let mut inner = |array: &ArrayRef| Self::new(array, leaves, context, &mut in_row);
             if array.as_map_opt().is_some() {
                 let entries = elements.as_struct();
                 let pairs = Box::new([inner(entries.column(0))?, inner(entries.column(1))?]);
@@ -92,8 +90,9 @@ impl Values {
             let elements = Box::new(inner(&elements)?);
             return Ok(Self::Lists(array.clone(), starts, elements));
         }
-        let column = Column { id: ColumnId(0), ty: natural_type(array.data_type()) };
-        let scalars = Batch::new(vec![convert::convert(array, column.ty, calendar, context, fault)?], array.len());
+        let leaf = leaves::next(leaves)?;
+        let column = Column { id: ColumnId(0), ty: natural_type(array.data_type(), leaf) };
+        let scalars = Batch::new(vec![convert::convert(array, column.ty, leaf.calendar, context, fault)?], array.len());
         let to_json = Evaluator::new(&expr::call("to_json", vec![column.into()])?, &[column.id], context)?;
         Ok(Self::Scalars(model::batch::flatten(&to_json.evaluate(&scalars)?)?.as_string().clone()))
     }
