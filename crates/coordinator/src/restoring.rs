@@ -344,7 +344,10 @@ impl Leader {
         let leader = self.clone();
         let archived = archived.within_named(&choice.database)?;
         let TableChoice { name, new_name, database } = choice.clone();
+        let moment = protocol::micros(source.moment);
         let define = move || {
+            let table = archived.restorable_table(&name)?.id;
+            let archived = archived.with_table_restored_alone(table, moment);
             let present = leader.applied().state.catalog().within_named(&database)?;
             let fresh_id = || leader.numbering.fresh_object(&present);
             let changes = archived.copy_table(

@@ -59,6 +59,7 @@ model::formats! {
         #[advisory(V4)] 47 => storages: Vec<StorageId>,
         #[since(V4)] 49 => row_names: Option<Vec<(ObjectId, u64)>>,
         #[advisory(V4)] 60 => work: Option<Duration>,
+        #[skippable(V5)] 63 => file_yields: Option<copy::FileYields>,
     }
 
     call RunJob { 0 => job: Job, 1 => stamp: SegmentStamp, 2 => onward: Vec<Recipient> }

@@ -82,6 +82,8 @@ pub struct JobReport {
     /// The names that [`Job::row_naming`] asked for, each with its table. `None` if there were too many.
     pub row_names: Option<Vec<(ObjectId, u64)>>,
     pub load: LoadCounters,
+    /// Set if it parsed any file of a COPY that has a reject limit.
+    pub file_yields: Option<copy::FileYields>,
     /// The drafts that it wrote for an export.
     pub exported: Vec<String>,
     /// The rules that fired while this site ran its share.

@@ -180,6 +180,10 @@ impl Load<'_> {
         let rows = finished.take_row_count().await?;
         written.add(&finished, rows);
         let Some(policy) = &self.copy.rejects else { return Ok(()) };
+        let parsed: u64 = finished.reports.iter().map(|(_, report)| report.load.rows).sum();
+        written.filtered += parsed.saturating_sub(rows);
+        let yields = finished.reports.iter().filter_map(|(_, report)| report.file_yields.as_ref());
+        yields.for_each(|yields| written.file_yields.merge(yields));
         policy.limit.check(written.rejected, None).map_err(|reached| reached.detail(written.reject_summary()))
     }
 

@@ -14,6 +14,9 @@ pub(crate) struct Written {
     pub rows: u64,
     /// The rows that a load left out.
     pub rejected: u64,
+    /// The good rows that a load's WHERE dropped.
+    pub filtered: u64,
+    pub file_yields: copy::FileYields,
     /// The names that the segments were asked to give its rows, each with its table.
     pub row_names: BTreeSet<(ObjectId, u64)>,
     /// The names of the rows for which DO NOTHING did nothing. It waits for their locks, but need not keep them.
@@ -47,7 +50,12 @@ impl Written {
         self.statements.iter().map(|(statement, _)| *statement).min()
     }
 
+    /// The rows that a load read and did not reject.
+    pub fn good_rows(&self) -> u64 {
+        self.rows + self.filtered
+    }
+
     pub fn reject_summary(&self) -> String {
-        format!("Rejected {} of {} rows.", self.rejected, self.rejected + self.rows)
+        format!("Rejected {} of {} rows.", self.rejected, self.rejected + self.good_rows())
     }
 }

@@ -60,6 +60,9 @@ pub fn parse(local: &SiteContext, node: &Node, copy: &CopyIn, mut input: Rows) -
                     Some(rejects) => parser.sift(piece, &mut |row| rejects.add(row))?,
                     None => parser.parse(piece)?,
                 };
+                if let Some((rejects, path)) = rejects.as_mut().zip(piece.file) {
+                    rejects.end_piece(path, parsed.rows());
+                }
                 if let Some((folders, path)) = folders.as_ref().zip(piece.file) {
                     folders.check(path, &parsed, |position| parser.lacks(position))?;
                 }
@@ -99,6 +102,9 @@ pub fn read_parquet(local: &SiteContext, node: &Node, files: &[LoadFile], copy: 
                     Some(rejects) => rejects.add(row),
                     None => Err(row.error),
                 })?;
+                if let Some((rejects, batch)) = rejects.as_mut().zip(batch.as_ref()) {
+                    rejects.end_piece(&path, batch.rows());
+                }
                 if let Some((folders, batch)) = folders.as_ref().zip(batch.as_ref()) {
                     folders.check(&path, batch, |position| reader.lacks(position))?;
                 }

@@ -6,11 +6,12 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use copy::Rejection;
+use copy::{FileYield, FileYields, Rejection};
 use model::{Batch, Result, Value};
+use parking_lot::Mutex;
 use plan::logical::CopyIn;
 use plan::physical::Node;
-use plan::{RejectLimit, RejectLog};
+use plan::{CopyOrigin, RejectLimit, RejectLog};
 
 use crate::operators::appender::Appender;
 use crate::operators::write::Target;
@@ -30,6 +31,9 @@ pub struct Rejects {
     log: Option<Appender>,
     table: String,
     began: i64,
+    /// `None` unless a COPY reads files.
+    yields: Option<Arc<Mutex<Option<FileYields>>>>,
+    has_rejected_in_piece: bool,
 }
 
 impl Rejects {
@@ -47,11 +51,14 @@ impl Rejects {
             log: policy.log.as_ref().map(open).transpose()?,
             table: copy.table_name.clone(),
             began: local.context.statement_start,
+            yields: matches!(copy.origin, CopyOrigin::Files { .. }).then(|| local.file_yields.clone()),
+            has_rejected_in_piece: false,
         }))
     }
 
     pub fn add(&mut self, Rejection { file, line, column, raw, rows, error }: Rejection) -> Result<()> {
         let message = &error.message[..error.message.floor_char_boundary(MESSAGE_BYTES)];
+        self.has_rejected_in_piece = true;
         self.total.fetch_add(rows, Relaxed);
         self.limit.check(self.meter.rejected.fetch_add(rows, Relaxed) + rows, None).map_err(|reached| {
             reached.detail(format!("Last error was: {message}")).context(error.context.clone().unwrap_or_default())
@@ -70,6 +77,14 @@ impl Rejects {
             text(raw.as_deref()),
         ];
         log.write(&Batch::from_rows(&RejectLog::COLUMNS.map(|(_, ty)| ty.layout()), &[row]))
+    }
+
+    /// Notes how many good rows a piece of text or a batch of Parquet gave.
+    pub fn end_piece(&mut self, file: &str, rows: usize) {
+        let has_rejected_piece = std::mem::take(&mut self.has_rejected_in_piece) && rows == 0;
+        if let Some(yields) = &self.yields {
+            yields.lock().get_or_insert_default().add(file, FileYield { rows: rows as u64, has_rejected_piece });
+        }
     }
 
     pub fn finish(self) -> Result<()> {

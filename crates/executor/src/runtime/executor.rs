@@ -188,6 +188,7 @@ impl Executor {
             rejected: Arc::default(),
             file_bytes: Arc::default(),
             exported: Arc::default(),
+            file_yields: Arc::default(),
             query,
         };
         let run =
@@ -222,8 +223,9 @@ impl Executor {
         }
         let load = run.load_counters(&plan, &metrics);
         let wrote = run.local.wrote.load(Relaxed);
+        let file_yields = run.local.file_yields.lock().take();
         let exported = std::mem::take(&mut *run.local.exported.lock());
         let work = Some(run.local.memory.service().work() + run.local.sleep.length());
-        Ok(JobReport { load, metrics, wrote, exported, fired, observations, work, ..JobReport::default() })
+        Ok(JobReport { load, file_yields, metrics, wrote, exported, fired, observations, work, ..JobReport::default() })
     }
 }

@@ -58,6 +58,7 @@ pub struct SiteContext {
     pub file_bytes: Arc<AtomicU64>,
     /// The drafts that an export has finished.
     pub exported: Arc<Mutex<Vec<String>>>,
+    pub file_yields: Arc<Mutex<Option<copy::FileYields>>>,
 }
 
 impl SiteContext {

@@ -378,7 +378,7 @@ crate::formats! {
         #[since(V4)] 5 => splits: Vec<Split>,
     }
 
-    struct Split { 0 => whole: StorageId, 1 => first: StorageId, 2 => rest: StorageId }
+    struct Split { 0 => whole: StorageId, 1 => first: StorageId, 2 => rest: StorageId, #[since(V5)] 3 => restored_to: Option<i64> }
 
     enum Strategy { 0 => Range, 1 => List }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use super::{Catalog, CatalogChange, DEFAULT_SCHEMA, Relation, Sequence, Spreading, TEMP_SCHEMA_PREFIX};
-use crate::{Result, RoleId, StorageId};
+use crate::{ObjectId, Result, RoleId, StorageId};
 
 /// More values than the largest load draws in a minute.
 const MAX_SEQUENCE_SKIP: u64 = 1 << 28;
@@ -100,5 +100,16 @@ impl Catalog {
             renumbered.relations.put(&relation);
         }
         renumbered
+    }
+
+    /// A [restored](Catalog::restored) catalog, of which only this table goes back to `moment`, and not its file logs.
+    #[must_use]
+    pub fn with_table_restored_alone(mut self, table: ObjectId, moment: i64) -> Catalog {
+        if let Some(mut table) = self.get(table).and_then(Relation::as_table).cloned() {
+            let partitions = &mut Arc::make_mut(&mut table).partitioning.partitions;
+            partitions.iter_mut().for_each(|partition| partition.name_as_restored_to(moment));
+            self.relations.put(&Relation::Table(table));
+        }
+        self
     }
 }

@@ -6,12 +6,12 @@
 //! Invariant: a file's rows and its entry in the log commit together, under a lock that keeps other loads from
 //! looking. So however often the load is run, and even twice at once, each file is loaded exactly once.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use itertools::Itertools;
-use model::catalog::{Catalog, Privileges, QualifiedName, Relation, Table};
+use model::catalog::{Catalog, Privileges, QualifiedName, Relation, TEMP_SCHEMA_PREFIX, Table};
 use model::config::ClusterConfig;
 use model::{Result, RoleId, SqlError, SqlState, Value};
 use plan::LoadFile;
@@ -20,10 +20,14 @@ use sql::{Parsed, Statement, Write};
 use super::Session;
 use super::environment::Environment;
 use super::file_aliases::{Aliases, logged_name};
-use super::loaded_rows::{STORAGES_COLUMN, TableContents, check_rows_remain, records_storages, storages_value};
+use super::loaded_rows::{
+    Doubt, STORAGES_COLUMN, TableContents, check_rows_remain, logged_table_name, records_storages, restores_of,
+    storages_value,
+};
 use super::statements::{Outcome, Tag};
 use crate::copy_in::{CopySource, FILE_ROUND_FACTOR, Input};
 use crate::provisions::Provisions;
+use crate::written::Written;
 
 const COLUMNS: &str = "host text, filename text, relname text, bytes bigint, modified_ns bigint, loaded_at timestamptz";
 /// In nanoseconds.
@@ -37,8 +41,18 @@ pub(super) struct Entry {
     pub bytes: i128,
     /// A bucket gives whole seconds, so an object has a digest of its ETag in place of the fraction.
     pub modified_ns: i128,
-    /// Whether the table is known to have lost rows that were loaded in this file's round.
-    pub has_lost_rows: bool,
+    pub doubt: Option<Doubt>,
+}
+
+/// How surely a log is that of a table. The surest comes last.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Claim {
+    /// An entry has a name that no table has now. This table may have had it, or may have a copy of its rows.
+    Orphan,
+    /// An entry has the table's name, but other storages.
+    Namesake,
+    /// An entry has the table's storages, or its name and none.
+    Holder,
 }
 
 /// The log of a load.
@@ -115,7 +129,7 @@ impl Session {
         let rounds = self.dispatch(write.query, view).rounds_of_files(round_bytes).await?;
         let name = if log.contains('.') {
             log.split('.').map(expr::quote_identifier).join(".")
-        } else if let Some(found) = self.find_file_log(log, &write.table.name, &catalog, &search_path, client).await? {
+        } else if let Some(found) = self.find_file_log(log, &write.table, &catalog, &search_path, client).await? {
             return Ok((rounds, found));
         } else {
             self.place_file_log(log, &write.table.name, &catalog, &search_path)
@@ -137,11 +151,13 @@ impl Session {
     async fn find_file_log(
         &mut self,
         name: &str,
-        table: &QualifiedName,
+        table: &Table,
         catalog: &Catalog,
         search_path: &[String],
         client: &mut impl CopySource,
     ) -> Result<Option<Log>> {
+        let contents = self.table_contents(table, catalog, client).await?;
+        let table = &table.name;
         let named_in = |schema: &String| catalog.find(&QualifiedName { schema: schema.clone(), name: name.to_owned() });
         let visible = std::iter::once(&self.temp_schema).chain(search_path).find_map(named_in);
         let usual: Vec<_> = search_path.iter().chain([&table.schema]).filter_map(named_in).collect();
@@ -155,10 +171,19 @@ impl Session {
             // Before a new log is made, even those that the loader may not read are asked.
             None => may_trust_file_log(log, table, catalog),
         });
+        let mut surest = None;
+        let mut chosen = None;
         for log in logs {
-            if !self.has_files_of(log, table, catalog, client).await? {
-                continue;
+            let claim = self.claim_of(log, &contents, catalog, client).await?;
+            if claim > surest {
+                surest = claim;
+                chosen = Some(log);
             }
+            if surest == Some(Claim::Holder) {
+                break;
+            }
+        }
+        if let Some(log) = chosen {
             // The visible log may have been emptied on purpose, and the other be only a copy of it.
             let is_doubtful =
                 visible.is_some_and(|it| it.id() != log.id()) && usual.iter().all(|it| it.id() != log.id());
@@ -166,8 +191,10 @@ impl Session {
             let is_visible = visible.is_some_and(|it| it.id() == log.id());
             let strangers = log.as_table().filter(|_| !is_visible && !is_owned_alike(log, loader, table, catalog));
             let runs_strangers_code = strangers.is_some_and(|log| may_run_code(log));
-            if is_doubtful || runs_strangers_code || !may_read_file_log(loader, log, catalog) {
-                let message = format!("this table's files are in another log of that name, {}", quoted(log.name()));
+            let is_unproven = surest == Some(Claim::Orphan) && !is_visible;
+            if is_doubtful || is_unproven || runs_strangers_code || !may_read_file_log(loader, log, catalog) {
+                let verb = if is_unproven { "may be" } else { "are" };
+                let message = format!("this table's files {verb} in another log of that name, {}", quoted(log.name()));
                 return Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
                     .hint("Name the log with its schema."));
             }
@@ -176,37 +203,57 @@ impl Session {
         Ok(visible.map(|log| Log::new(quoted(log.name()), Some(log))))
     }
 
-    async fn has_files_of(
+    async fn claim_of(
         &mut self,
         log: &Relation,
-        table: &QualifiedName,
+        table: &TableContents,
         catalog: &Catalog,
         client: &mut impl CopySource,
-    ) -> Result<bool> {
-        let Some(log) = as_file_log(log) else { return Ok(false) };
-        let condition = format!("relname = {}", literal(&format!("{}.{}", table.schema, table.name)));
-        Ok(self.has_row(log, &condition, catalog, client).await? == Some(true))
+    ) -> Result<Option<Claim>> {
+        let Some(log) = as_file_log(log) else { return Ok(None) };
+        let storages = if records_storages(log) { STORAGES_COLUMN.0 } else { "NULL" };
+        let query = format!("SELECT DISTINCT relname, {storages} FROM {}", quoted(&log.name));
+        let Some(Outcome::Rows(mut rows, _)) = self.ask_table(log, &query, catalog, client).await? else {
+            return Ok(None);
+        };
+        let exists = |name: &str| {
+            let at_dot = |(dot, _)| QualifiedName { schema: name[..dot].to_owned(), name: name[dot + 1..].to_owned() };
+            name.match_indices('.').map(at_dot).any(|name| catalog.find(&name).is_some())
+        };
+        let claim_of_row = |row: Vec<Value>| {
+            let name = text_of(&row[0])?;
+            match text_of(&row[1]).unwrap_or_default() {
+                "" if name == table.name => Some(Claim::Holder),
+                storages if table.has_rows_from(storages) => Some(Claim::Holder),
+                _ if name == table.name => Some(Claim::Namesake),
+                storages if table.is_empty && !storages.is_empty() => None,
+                _ => (!name.starts_with(TEMP_SCHEMA_PREFIX) && !exists(name)).then_some(Claim::Orphan),
+            }
+        };
+        let mut surest = None;
+        while let Some(batch) = rows.next(usize::MAX).await? {
+            surest = (0..batch.rows()).map(|row| claim_of_row(batch.row(row))).fold(surest, Ord::max);
+        }
+        Ok(surest)
     }
 
-    /// A table that the loader may not read is asked by the right of its owner. Gives `None` if neither may read it.
-    async fn has_row(
+    /// Runs a query of one table, by the right of its owner if the loader has none. Gives `None` if neither may read it.
+    async fn ask_table(
         &mut self,
-        table: &Arc<Table>,
-        condition: &str,
+        table: &Table,
+        query: &str,
         catalog: &Catalog,
         client: &mut impl CopySource,
-    ) -> Result<Option<bool>> {
+    ) -> Result<Option<Outcome>> {
         let owner = catalog.access(table.id).map(|access| access.owner);
         let mut roles = std::iter::once(self.current_role()).chain(owner);
         let Some(reader) = roles.find(|&role| may_read(role, table, catalog)) else { return Ok(None) };
         let other = catalog.roles().get(reader).filter(|_| reader != self.current_role());
-        let query = format!("SELECT 1 FROM {} WHERE {condition} LIMIT 1", quoted(&table.name));
         let pinned = catalog.get(table.id).and_then(Relation::as_table).into_iter().cloned().collect();
         let frame = self.enter_logs(pinned, other.map(AsRef::as_ref)).await?;
-        let outcome = self.run_sql(&query, client).await;
+        let outcome = self.run_sql(query, client).await;
         self.leave(frame);
-        let Outcome::Rows(mut rows, _) = outcome? else { return Ok(None) };
-        Ok(Some(rows.next(1).await?.is_some()))
+        outcome.map(Some)
     }
 
     /// Gives a log of release 0.2 the column of storages, if it is the loader's. Returns whether the log has it.
@@ -228,7 +275,7 @@ impl Session {
         if is_beside { quoted(&table.sibling(name)) } else { expr::quote_identifier(name) }
     }
 
-    /// Loads `files`, after which come `later_rounds`. Returns how many of the files it loaded, and how many rows.
+    /// Loads `files`, after which come `later_rounds`. Returns how many of the files it read, and how many rows.
     async fn load_round(
         &mut self,
         copy: &Parsed,
@@ -240,7 +287,10 @@ impl Session {
         // Resolving a statement takes its locks. Whatever the isolation level, the snapshot is taken after this wait.
         let lock = self.parse_own(&format!("LOCK TABLE {} IN EXCLUSIVE MODE", log.name)).await?;
         self.resolve(&lock.statements[0], &[]).await?;
-        let contents = self.table_contents(copy, client).await?;
+        let contents = {
+            let (write, view) = self.resolve_load(copy).await?;
+            self.table_contents(&write.table, &view.catalog, client).await?
+        };
         let (unloaded, entries) = self.unloaded_files(copy, log, files, &contents, client).await?;
         if unloaded.is_empty() {
             return Ok((0, 0));
@@ -252,24 +302,45 @@ impl Session {
 
         let (write, view) = self.resolve_load(copy).await?;
         let table = write.table.clone();
-        let written = self.load(write, view, Input::Files(unloaded), client).await?;
+        let written = self.load(write, view, Input::Files(unloaded.clone()), client).await?;
+        let mut loaded = Vec::new();
+        for (file, entry) in unloaded.iter().zip(&entries) {
+            if is_wholly_rejected(file, &unloaded, &written)? {
+                let message = format!("every row of file \"{}\" was rejected, so it is not logged", file.version.name);
+                let warning = SqlError::new(SqlState::WARNING, message);
+                self.notices.push(warning.hint("Each run reads it again, until it is corrected or removed."));
+            } else {
+                loaded.push(entry.as_values());
+            }
+        }
+        if loaded.is_empty() {
+            return Ok((entries.len(), written.rows));
+        }
         let mut columns = vec!["host", "filename", "relname", "bytes", "modified_ns", "loaded_at"];
         let mut values = vec!["*".to_owned(), "pg_catalog.now()".to_owned()];
         if log.has_storages {
             columns.push(STORAGES_COLUMN.0);
             values.push(storages_value(&table, &written));
         }
-        let rows = entries.iter().map(Entry::as_values).join(", ");
+        let rows = loaded.join(", ");
         let source = format!("SELECT {} FROM (VALUES {rows}) entry", values.join(", "));
         self.run_sql(&format!("INSERT INTO {} ({}) {source}", log.name, columns.join(", ")), client).await?;
         Ok((entries.len(), written.rows))
     }
 
-    /// Locks the load's table, and looks for a row in it. If the loader may not, that is done by the right of the owner.
-    async fn table_contents(&mut self, copy: &Parsed, client: &mut impl CopySource) -> Result<TableContents> {
-        let (Write { table, .. }, view) = self.resolve_load(copy).await?;
-        let has_rows = self.has_row(&table, "true", &view.catalog, client).await?;
-        Ok(TableContents::new(&table, has_rows == Some(false)))
+    /// Looks for a row in the load's table, which must be locked.
+    async fn table_contents(
+        &mut self,
+        table: &Table,
+        catalog: &Catalog,
+        client: &mut impl CopySource,
+    ) -> Result<TableContents> {
+        let query = format!("SELECT 1 FROM {} LIMIT 1", quoted(&table.name));
+        let is_empty = match self.ask_table(table, &query, catalog, client).await? {
+            Some(Outcome::Rows(mut rows, _)) => rows.next(1).await?.is_none(),
+            _ => false,
+        };
+        Ok(TableContents::new(table, is_empty))
     }
 
     /// Those of the files that the log lacks, and the entries that they will get.
@@ -284,7 +355,7 @@ impl Session {
         let logged = self.read_file_log(log, files, contents, client).await?;
         let (write, view) = self.resolve_load(copy).await?;
         let config = view.leader.config();
-        let table = format!("{}.{}", write.table.name.schema, write.table.name.name);
+        let table = logged_table_name(&write.table.name);
         let dispatch = self.dispatch(write.query, view);
         let mut aliases = Aliases::among(logged.values());
         let mut entries = Vec::new();
@@ -318,24 +389,30 @@ impl Session {
         let times = files.iter().map(|file| nanoseconds(file.version.modified)).unique().join(", ");
         let wanted = format!("filename IN ({names}) OR modified_ns IN ({times})");
         let storages = if log.has_storages { STORAGES_COLUMN.0 } else { "NULL" };
+        let restores = log.found.as_deref().map(restores_of).unwrap_or_default();
         let log = &log.name;
-        let query = format!("SELECT host, filename, relname, bytes, modified_ns, {storages} FROM {log} WHERE {wanted}");
+        let loaded_at = "(extract(epoch FROM loaded_at) * 1000000)::pg_catalog.int8";
+        let columns = format!("host, filename, relname, bytes, modified_ns, {storages}, {loaded_at}");
+        let query = format!("SELECT {columns} FROM {log} WHERE {wanted}");
         let Outcome::Rows(mut rows, _) = self.run_sql(&query, client).await? else {
             return Err(SqlError::internal("a query returned no result"));
         };
         let mut entries = HashMap::new();
+        let mut former_names = HashSet::new();
+        let mut without_storages = Vec::new();
         while let Some(batch) = rows.next(usize::MAX).await? {
             for row in 0..batch.rows() {
                 let Ok(
                     [
                         Value::Text(host),
                         Value::Text(name),
-                        Value::Text(table),
+                        Value::Text(mut table),
                         Value::Int(bytes),
                         Value::Int(modified_ns),
                         storages,
+                        loaded_at,
                     ],
-                ) = <[Value; 6]>::try_from(batch.row(row))
+                ) = <[Value; 7]>::try_from(batch.row(row))
                 else {
                     return Err(SqlError::new(
                         SqlState::WRONG_OBJECT_TYPE,
@@ -343,9 +420,23 @@ impl Session {
                     ));
                 };
                 let key = (host, name);
-                let storages = if let Value::Text(list) = &storages { Some(list.as_str()) } else { None };
-                let has_lost_rows = contents.has_lost_rows_of(bytes, storages);
-                entries.insert(key.clone(), Entry { key, table, bytes, modified_ns, has_lost_rows });
+                let storages = text_of(&storages);
+                let loaded_at = if let Value::Int(micros) = loaded_at { micros } else { 0 };
+                let doubt = contents.doubt(storages, loaded_at, &restores).filter(|_| bytes > 0);
+                match storages.unwrap_or_default() {
+                    _ if table == contents.name => {}
+                    "" => without_storages.push(key.clone()),
+                    list if contents.has_rows_from(list) => {
+                        former_names.insert(std::mem::replace(&mut table, contents.name.clone()));
+                    }
+                    _ => {}
+                }
+                entries.insert(key.clone(), Entry { key, table, bytes, modified_ns, doubt });
+            }
+        }
+        for key in without_storages {
+            if let Some(entry) = entries.get_mut(&key).filter(|entry| former_names.contains(&entry.table)) {
+                entry.table.clone_from(&contents.name);
             }
         }
         Ok(entries)
@@ -380,6 +471,29 @@ impl Session {
         let script = self.parse_own(sql).await?;
         Box::pin(self.execute_unguarded(&script.statements[0], &[], client)).await
     }
+}
+
+/// Whether one of a round's files had bad rows and no good one. If it had a good one, it must be logged or come twice.
+fn is_wholly_rejected(file: &LoadFile, round: &[LoadFile], written: &Written) -> Result<bool> {
+    if written.good_rows() == 0 {
+        return Ok(written.rejected > 0 && file.version.bytes > 0);
+    }
+    let name = &file.version.name;
+    let given = written.file_yields.of(name);
+    // A segment of release 0.3 does not say which files its rows came from.
+    if !given.has_rejected_piece || written.file_yields.rows() != written.good_rows() {
+        return Ok(false);
+    }
+    if given.rows > 0 && round.iter().filter(|other| other.version.name == *name).count() > 1 {
+        let message = format!("one of the hosts' files named \"{name}\" seems to have no good row");
+        return Err(SqlError::new(SqlState::BAD_COPY_FILE_FORMAT, message)
+            .hint("Correct or remove it, or give each host's files names of their own."));
+    }
+    Ok(given.rows == 0)
+}
+
+fn text_of(value: &Value) -> Option<&str> {
+    if let Value::Text(text) = value { Some(text) } else { None }
 }
 
 fn as_file_log(relation: &Relation) -> Option<&Arc<Table>> {
@@ -428,7 +542,7 @@ impl Entry {
             table: table.to_owned(),
             bytes: file.version.bytes.into(),
             modified_ns: nanoseconds(modified),
-            has_lost_rows: false,
+            doubt: None,
         }
     }
 

@@ -1,16 +1,19 @@
-//! Finds the entries of a file log that have outlived their rows.
+//! Tells which entries of a file log stand for a table's rows, and which have outlived theirs.
 //!
-//! An entry names the storages that its round wrote to. A rewrite of the table keeps those names (see
+//! An entry names the storages that its round wrote to. A rewrite, a new name or another schema keeps those names (see
 //! [`Partition::first_storage`]), and TRUNCATE, DROP, DETACH and EXCHANGE do not. A partition that was split keeps its
 //! name for as long as both halves keep theirs.
+//!
+//! Invariant: a file is skipped only if its entry and its rows have been through the same restores since it was loaded.
+//! A table that went back alone lacks files of its log, and a log that went back alone lacks files of its table.
 //!
 //! To skip such a file would lose its rows. To load it again would double them if they had been moved on first, as from a
 //! staging table. So the load fails, and the user says which is meant.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 use itertools::Itertools;
-use model::catalog::{Partition, Table};
+use model::catalog::{Partition, QualifiedName, Split, Table};
 use model::{Result, SqlError, SqlState};
 
 use super::file_log::{Entry, literal};
@@ -19,36 +22,85 @@ use crate::written::Written;
 /// The name and type of the log's column. Logs of release 0.2 lack it.
 pub(super) const STORAGES_COLUMN: (&str, &str) = ("storages", "text");
 
+/// The moments to which restores of single tables have taken some rows back, in microseconds since 1970.
+type Restores = BTreeSet<i64>;
+
+/// Why an entry does not show that the table has its file exactly once.
+#[derive(Clone, Copy)]
+pub(super) enum Doubt {
+    RowsAreGone,
+    RestoredApart,
+}
+
 /// Where a table may have rows now.
 pub(super) struct TableContents {
-    storages: HashSet<u64>,
+    /// As a log spells it.
+    pub name: String,
+    /// Those whose rows it has, each with the restores that they came through.
+    storages: HashMap<u64, Restores>,
+    /// Those of which it may have any row.
+    sources: HashSet<u64>,
+    restores: Restores,
     pub is_empty: bool,
 }
 
 impl TableContents {
     pub fn new(table: &Table, is_empty: bool) -> Self {
-        let partitions = &table.partitioning.partitions;
-        let splits = partitions.iter().flat_map(|partition| &partition.splits);
-        let made_by: HashMap<_, _> = splits.flat_map(|split| [(split.first, split), (split.rest, split)]).collect();
-        let mut storages = HashSet::new();
-        let mut found: Vec<_> = partitions.iter().map(Partition::first_storage).collect();
-        while let Some(storage) = found.pop() {
-            if storages.insert(storage.0)
-                && let Some(split) = made_by.get(&storage)
-                && [split.first, split.rest].iter().all(|half| storages.contains(&half.0))
+        let own = table.partitioning.partitions.iter().map(Partition::first_storage);
+        let made_by = splits_of(table).flat_map(|split| [(split.first, split), (split.rest, split)]);
+        let made_by: HashMap<_, _> = made_by.collect();
+        let mut storages = HashMap::new();
+        let mut found: Vec<_> = own.clone().map(|storage| (storage, Restores::new())).collect();
+        while let Some((storage, restores)) = found.pop() {
+            // A restored copy of a partition may have been attached beside the partition itself.
+            if storages.get(&storage.0).is_some_and(|known: &Restores| known.len() <= restores.len()) {
+                continue;
+            }
+            storages.insert(storage.0, restores);
+            if let Some(split) = made_by.get(&storage)
+                && let [Some(first), Some(rest)] = [split.first, split.rest].map(|half| storages.get(&half.0))
             {
-                found.push(split.whole);
+                found.push((split.whole, first.union(rest).copied().chain(split.restored_to).collect()));
             }
         }
-        Self { storages, is_empty }
+        let sources = own.chain(splits_of(table).map(|split| split.whole)).map(|storage| storage.0).collect();
+        Self { name: logged_table_name(&table.name), storages, sources, restores: restores_of(table), is_empty }
     }
 
-    /// Whether rows are known to be gone of a file of this size, whose entry has these `storages`.
-    pub fn has_lost_rows_of(&self, bytes: i128, storages: Option<&str>) -> bool {
-        let is_gone = |storage: &str| !storage.parse().is_ok_and(|id| self.storages.contains(&id));
-        let may_have_had_rows = bytes > 0 && storages != Some("");
-        may_have_had_rows && (self.is_empty || storages.is_some_and(|list| list.split(' ').any(is_gone)))
+    /// Whether rows that were loaded into these storages have come to this table, whatever it was called then.
+    pub fn has_rows_from(&self, storages: &str) -> bool {
+        storages.split(' ').any(|storage| storage.parse().is_ok_and(|id| self.sources.contains(&id)))
     }
+
+    /// Judges the entry of a file that is not empty. `log` are the restores that its log came through.
+    pub fn doubt(&self, storages: Option<&str>, loaded_at: i128, log: &Restores) -> Option<Doubt> {
+        let of_storage = |storage: &str| self.storages.get(&storage.parse().ok()?);
+        let restores: Option<Vec<_>> = match storages {
+            Some("") => return None,
+            Some(list) => list.split(' ').map(of_storage).collect(),
+            None => Some(vec![&self.restores]),
+        };
+        let Some(restores) = restores.filter(|_| !self.is_empty) else { return Some(Doubt::RowsAreGone) };
+        let is_since_load = |moment: &&i64| i128::from(**moment) >= loaded_at;
+        let is_in_step = |rows: &&Restores| {
+            // An entry that was made after a restore names the restored storage. One without storages has only its time.
+            let of_rows = rows.iter().filter(|moment| storages.is_some() || is_since_load(moment));
+            of_rows.eq(log.iter().filter(is_since_load))
+        };
+        (!restores.iter().all(is_in_step)).then_some(Doubt::RestoredApart)
+    }
+}
+
+fn splits_of(table: &Table) -> impl Iterator<Item = &Split> {
+    table.partitioning.partitions.iter().flat_map(|partition| &partition.splits)
+}
+
+pub(super) fn restores_of(table: &Table) -> Restores {
+    splits_of(table).filter_map(|split| split.restored_to).collect()
+}
+
+pub(super) fn logged_table_name(table: &QualifiedName) -> String {
+    format!("{}.{}", table.schema, table.name)
 }
 
 pub(super) fn records_storages(log: &Table) -> bool {
@@ -64,14 +116,20 @@ pub(super) fn storages_value(table: &Table, written: &Written) -> String {
 }
 
 pub(super) fn check_rows_remain(entry: &Entry, log: &str) -> Result<()> {
-    if !entry.has_lost_rows {
-        return Ok(());
-    }
-    let message = format!("{} no longer has all the rows that were loaded with file \"{}\"", entry.table, entry.key.1);
-    Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
-        .detail("The table or one of its partitions has since been emptied, removed or replaced.")
-        .hint(format!(
-            "To skip such files, set storages to '' in {log}. To load them again, delete their entries there, \
-             and any of their rows that the table still has."
-        )))
+    let Entry { table, key: (_, file), .. } = entry;
+    let (message, detail) = match entry.doubt {
+        None => return Ok(()),
+        Some(Doubt::RowsAreGone) => (
+            format!("{table} no longer has all the rows that were loaded with file \"{file}\""),
+            "The table or one of its partitions has since been emptied, removed or replaced.",
+        ),
+        Some(Doubt::RestoredApart) => (
+            format!("{table} and its log were not restored to the same moment after file \"{file}\" was loaded"),
+            "The one that went further back lacks the files that were loaded in between.",
+        ),
+    };
+    Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message).detail(detail).hint(format!(
+        "To skip such files, set storages to '' in {log}. To load them again, delete their entries there, \
+         and any of their rows that the table still has."
+    )))
 }

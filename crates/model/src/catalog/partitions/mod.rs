@@ -53,11 +53,15 @@ pub struct Partition {
 }
 
 /// Where SPLIT PARTITION put a partition's rows. Each is named by its [first storage](Partition::first_storage).
+///
+/// A restore of one table splits in time: `first` and `rest` are then one partition, with the rows that `whole` had by then.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Split {
     pub whole: StorageId,
     pub first: StorageId,
     pub rest: StorageId,
+    /// The moment that such a restore went back to, in microseconds since 1970.
+    pub restored_to: Option<i64>,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -91,7 +95,8 @@ impl Partition {
         Self { bounds, storage, rewritten_from: None, splits: Vec::new(), id: None, parent: None }
     }
 
-    /// Names the partition's contents. It changes when the partition is truncated, but not when it is rewritten.
+    /// Names the partition's contents. It changes when the partition is truncated or restored apart from its
+    /// cluster, but not when it is rewritten.
     pub fn first_storage(&self) -> StorageId {
         self.rewritten_from.unwrap_or(self.storage)
     }
@@ -107,6 +112,17 @@ impl Partition {
     pub fn rewritten_to(&self, storage: StorageId) -> Self {
         let rewritten_from = version::allows(FormatVersion::V4).then(|| self.first_storage());
         Self { storage, rewritten_from, ..self.clone() }
+    }
+
+    /// Gives a partition that was just rewritten from an archive a name of its own, since the old name also stands for
+    /// the rows that came after `moment`.
+    pub(super) fn name_as_restored_to(&mut self, moment: i64) {
+        match self.rewritten_from.take().filter(|_| version::allows(FormatVersion::V5)) {
+            Some(whole) => {
+                self.splits.push(Split { whole, first: self.storage, rest: self.storage, restored_to: Some(moment) });
+            }
+            None => self.splits.clear(),
+        }
     }
 }
 

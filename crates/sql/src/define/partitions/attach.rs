@@ -169,7 +169,9 @@ impl Definer<'_> {
         let storage =
             if incoming.must_be_copied { self.fresh_storage() } else { table.partitioning.partitions[0].storage };
         edit.change.removed.push(id);
-        edit.change.partitions.push(parent.leaf(id, bounds, storage));
+        let own = &table.partitioning.partitions[0];
+        let taken_in = if incoming.must_be_copied { own.rewritten_to(storage) } else { own.clone() };
+        edit.change.partitions.push(Partition { id: Some(id), parent: parent.branch, bounds, ..taken_in });
         let outgoing_rows = self.partition_as_table(id)?;
         self.take_in(&incoming, id, edit)?;
         self.check_referrers_after_loss(id, &outgoing_rows, edit)

@@ -283,7 +283,12 @@ impl Definer<'_> {
         if version::allows(FormatVersion::V4) {
             let whole = &old.partitioning.partitions[0];
             first.splits.clone_from(&whole.splits);
-            first.splits.push(Split { whole: whole.first_storage(), first: first.storage, rest: rest.storage });
+            first.splits.push(Split {
+                whole: whole.first_storage(),
+                first: first.storage,
+                rest: rest.storage,
+                restored_to: None,
+            });
         }
         edit.change.partitions.extend([first, rest]);
         self.apply_edit(edit)?;
