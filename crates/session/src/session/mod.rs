@@ -6,6 +6,7 @@
 //! | `definitions` | makes sure that an old snapshot's catalog still holds for a write |
 //! | `environment` | answers the binder's questions |
 //! | `statements` | does what each kind of statement says |
+//! | `attempts`, `row_locks` | run a write, lock its rows, and decide whether it must run again |
 //! | `routines` | runs functions and procedures, whose statements go through the same steps |
 //! | `frames` | runs a function, a REFRESH or a check as the right role, with the right settings |
 //! | `portals` | holds the protocol's portals, and keeps cursors from going on past rows that were lost |
@@ -17,9 +18,11 @@
 //! | `databases` | waits for the sessions of a database that is to be dropped or renamed |
 //! | `tids` | gives the client `ctid`s that it can hold |
 //! | `recording`, `audit` | write the history and the audit |
+//! | `own_commits` | decides whether a statement may commit apart from its transaction |
 //! | `commit` | ends the transaction |
 
 mod advisory_calls;
+mod attempts;
 mod audit;
 mod commit;
 mod control;
@@ -40,8 +43,10 @@ mod history;
 mod keys;
 mod loaded_rows;
 mod on_demand;
+mod own_commits;
 mod portals;
 mod recording;
+mod rejects;
 mod reorganize;
 mod reshape;
 mod resource_groups;
@@ -66,6 +71,7 @@ use monitor::{Guard, Handle, TransactionStatus as Status};
 use sql::Parsed;
 
 pub use self::feeds::Fed;
+pub(crate) use self::own_commits::ClientStatements;
 pub use self::portals::{Portal, PortalStart, Progress};
 use self::routines::Routines;
 pub use self::statements::{Outcome, Tag};
@@ -135,6 +141,8 @@ pub struct Session {
     server_address: Option<SocketAddr>,
     /// Whether an export has published files in the transaction that is open, or whose end the client has yet to hear of.
     has_published: bool,
+    /// Whether the CALL, DO or query string that is running has kept some work, whatever becomes of its open transaction.
+    has_kept_part: bool,
     /// Rises as each transaction ends.
     transactions_ended: u64,
     savepoints_made: u64,
@@ -240,6 +248,7 @@ impl Session {
             shown_tids: parking_lot::Mutex::default(),
             server_address: None,
             has_published: false,
+            has_kept_part: false,
             transactions_ended: 0,
             savepoints_made: 0,
             temp_schema_state: TempSchema::Absent,
