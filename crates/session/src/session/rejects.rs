@@ -20,7 +20,7 @@ pub(super) async fn run_within_limits(dispatch: &Dispatch, delivery: &Delivery<'
 
 /// Only the session knows how many rows all the segments together left out.
 pub(super) fn check_limit(policy: &RejectPolicy, load: &Written) -> Result<()> {
-    policy.limit.check(load.rejected, Some(load.rows)).map_err(|reached| reached.detail(load.reject_summary()))
+    policy.limit.check(load.rejected, Some(load.good_rows())).map_err(|reached| reached.detail(load.reject_summary()))
 }
 
 /// What a query took from each external table that has a reject limit.
