@@ -17,6 +17,9 @@ use crate::piece::{Piece, Rejection, fault_of_row, place};
 use crate::splitter::rows_of;
 use crate::{ABSENT, bad_format, count_of, fields, first_null, null_in};
 
+/// No table has more columns.
+const MAX_FIELDS_OF_ONE_ROW: usize = 1600;
+
 /// After an error in the binary format it holds part of a row, and must not be used again.
 pub struct Parser {
     table: String,
@@ -128,6 +131,7 @@ impl Parser {
                     .detail("The row takes in lines that are rows themselves, so it cannot be left out.")
                     .hint("Look for a stray quote or backslash, or for lines that end in a carriage return alone."));
             }
+            let rows = self.rows_by_width(raw).max(rows);
             let column = column.map(|column| &*self.columns[column].name);
             reject(Rejection { file: row.file, line: row.first_line, column, raw: Some(raw), rows, error })?;
         }
@@ -143,6 +147,14 @@ impl Parser {
                 Err(error) => Err(self.locate(Fault { error, ..fault }, piece)),
             },
         }
+    }
+
+    /// How many rows' worth of fields a bad row has, if they are too many for it to be one. Otherwise zero.
+    fn rows_by_width(&mut self, raw: &[u8]) -> u64 {
+        let is_delimited = self.options.format != CopyFormat::Json;
+        let width = is_delimited.then(|| fields::width(raw, &self.options, &mut self.decoded)).flatten();
+        let rows = width.filter(|width| *width > MAX_FIELDS_OF_ONE_ROW).unwrap_or(0) / self.columns.len().max(1);
+        rows as u64
     }
 
     /// Whether leaving out a bad row would lose other rows too, which a stray quote or the like has joined to it.

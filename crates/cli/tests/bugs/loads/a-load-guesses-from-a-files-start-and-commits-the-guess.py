@@ -43,6 +43,7 @@ CASES = [
     ("a", CSV.decode().encode("utf-16"), "CSV", "UTF-16"),
     ("a", CSV.replace(b"\n", b"\x1e"), f"CSV {LIMIT}", "one line"),
     ("a", CSV.replace(b"\n", b"|"), "CSV HEADER", "one line"),
+    ("a", b"depot,n\n" + b"a,1|" * 2000, "CSV HEADER SEGMENT REJECT LIMIT 100", "limit reached"),
     ("a", b"a,1\n\x00\x01\x02\x03\x04\x05\xff\nb,2\n", f"CSV {LIMIT}", [("a", 1), ("b", 2)]),
     ("a", b" ".join([OBJECT] * 3), f"(FORMAT json) {LIMIT}", "several objects"),
     ("a", b'{"dep' + OBJECT * 3, f"(FORMAT json) {LIMIT}", "several objects"),
@@ -101,6 +102,14 @@ with tempfile.TemporaryDirectory() as folder, rig.Cluster("--load-folder", folde
     expect("COPY nested (doc) FROM 'nested' (FORMAT parquet)", "COPY 1")
     expect("SELECT doc FROM nested", [({"seen": "2025-03-01T00:00:00+00:00", "parcel": str(parcel), "facts": {"kg": 7}},)])
     expect("COPY t FROM '[[:digit:]]' CSV", "0A000")
+
+    # The outermost folders have no rows, so the next ones decide whether folders may be passed over.
+    for lake, ends, wanted in [("own", b"a,3\n", "55000"), ("bare", b"a\n", [("b", 3)])]:
+        for number, content in enumerate([b"", b"", ends, b"b\n", ends, b""]):
+            save(f"{lake}/zone={number // 3}/n={number}/a", content)
+        db.execute(f"CREATE EXTERNAL TABLE {lake} (LIKE t) LOCATION ('{lake}') FORMAT 'csv'")
+        expect(f"SELECT * FROM {lake} WHERE n = 3", wanted)
+    expect("SELECT * FROM bare WHERE n = 9", [])
 
     # An entry without storages, as release 0.2 wrote it, cannot show that it is a moved table's.
     db.execute("UPDATE csv_files SET storages = NULL; CREATE SCHEMA live; ALTER TABLE t SET SCHEMA live; SET search_path = live")
