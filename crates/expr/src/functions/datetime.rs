@@ -117,7 +117,7 @@ pub const FUNCTIONS: &[Overload] = &[
         .stable(),
     function("statement_timestamp", &[], TimestampTz, |r| ok(r.call.clock.statement_start))
         .stable()
-        .means(Meaning::StatementStart),
+        .means(super::Meaning::StatementStart),
     function("clock_timestamp", &[], TimestampTz, |_| {
         ok(SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_micros() as i64)
     })
