@@ -272,6 +272,9 @@ impl Binder<'_> {
         self.set_feed_row(|| FeedRow::In(ordinals[0]));
         self.usage.columns.clear();
         self.writes.has_excluded = true;
+        if self.parameter_uses.is_in_postgres_order {
+            self.assignments(table, assignments)?;
+        }
         let condition = condition.map_or(Ok(Expr::TRUE), |condition| self.condition(Clause::Where, condition))?;
         self.require_select_if_target_is_read(table);
         // PostgreSQL tests the condition first, which lets it probe a hidden row.
@@ -297,6 +300,11 @@ impl Binder<'_> {
                     !is_kept && table.enforced_keys().any(|key| key.columns.contains(number))
                 };
                 refuse(self.writes.feed.is_some() && assigned.iter().any(changes_key), "changing a key in a feed")?;
+                // All of VALUES is computed before any SET, so sequences and the clock would not follow the statements.
+                refuse(
+                    self.writes.feed.is_some() && assigned.values().any(Expr::is_volatile),
+                    "a volatile SET in a feed",
+                )?;
                 if assigned.keys().any(|position| key.columns.contains(&table.columns[*position].number)) {
                     self.target_of(table).arbiters.clear();
                 }
