@@ -47,6 +47,7 @@ mod modifiers;
 mod node_id;
 mod on_conflict;
 mod orphans;
+mod parameters;
 mod partition_command;
 mod partitions;
 mod past;
@@ -79,7 +80,6 @@ mod write;
 mod write_steps;
 
 pub use assertion::Assertion;
-pub use binder::Parameters;
 pub use command::Parsed;
 pub use command::Summary;
 pub use database_command::Vacancy;
@@ -90,14 +90,15 @@ pub use for_update::search_for_locked_rows;
 pub use in_memory::InMemory;
 pub use invocation::{CallResult, Callee, Invocation};
 pub use orphans::Orphans;
+pub use parameters::Parameters;
 pub use past::moment_of;
 pub use prepared_literals::read_literals;
 pub use program_builder::{Label, ProgramBuilder};
 pub use routine::{callee_of, column_types, is_borrowed, refuse_row_type};
 pub use scan_of_rows::ScanOfRows;
 pub use statement::{
-    Discard, ExplainStyle, Fetch, Isolation, KeyChanges, KeyEvent, ProposedKeys, Reference, Reorganize, Reshape,
-    Statement, TableClone, Target, TransactionMode, Validation, Write, WriteVerb,
+    Discard, ExplainStyle, Fetch, IfMet, Isolation, KeyChanges, KeyEvent, MatchedBy, ProposedKeys, Reference,
+    Reorganize, Reshape, Statement, TableClone, Target, TransactionMode, Validation, Write, WriteVerb,
 };
 pub use stored::{Printer, Reader};
 pub use syntax::{parse, parse_for_client, parse_name, parse_type, without_passwords};
