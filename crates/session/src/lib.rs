@@ -21,6 +21,7 @@
 
 mod advisory;
 mod client_encoding;
+mod client_statements;
 mod conflict_locks;
 mod copy_in;
 mod identity;

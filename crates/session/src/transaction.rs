@@ -15,8 +15,8 @@ use model::version::{self, FormatVersion};
 use model::{LockMode, Lockable, ObjectId, PastReads, Result, SqlError, SqlState, TxnId};
 use sql::{Isolation, Parsed, TransactionMode};
 
+use crate::client_statements::ClientStatements;
 use crate::conflict_locks::ConflictLocks;
-use crate::session::ClientStatements;
 use crate::settings::Settings;
 use crate::written::Written;
 

@@ -75,7 +75,6 @@ use monitor::{Guard, Handle, TransactionStatus as Status};
 use sql::Parsed;
 
 pub use self::feeds::Fed;
-pub(crate) use self::own_commits::ClientStatements;
 pub use self::portals::{Portal, PortalStart, Progress};
 use self::routines::Routines;
 pub use self::statements::{Outcome, Tag};
