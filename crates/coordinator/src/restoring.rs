@@ -384,6 +384,7 @@ impl Leader {
         mut changes: Changes,
         replacement: Option<Catalog>,
     ) -> Result<CommitNumber> {
+        let replacement = replacement.map(|catalog| catalog.succeeding(self.applied().state.catalog()));
         let encoded = tokio::task::spawn_blocking(move || replacement.as_ref().map(codec::to_bytes).transpose());
         let encoded = encoded.await.map_err(interconnect::task_failed)?;
         let encoded = encoded.map_err(|error| error.into_sql_error("cannot encode the catalog"))?.unwrap_or_default();

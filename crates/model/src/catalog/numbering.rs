@@ -49,6 +49,16 @@ impl Newest {
     }
 }
 
+impl Catalog {
+    /// Makes it fit to replace `present` whole, whose ids a session or the audit may still name.
+    #[must_use]
+    pub fn succeeding(self, present: &Catalog) -> Catalog {
+        let object = self.newest.object.max(present.newest.object);
+        let role = self.newest.role.max(present.newest.role);
+        Catalog { newest: Newest { object, role }, ..self }
+    }
+}
+
 /// One leader's count. The catalogs that it is shown must be of its own term.
 #[derive(Default)]
 pub struct Numbering(Mutex<Option<Newest>>);
