@@ -489,6 +489,7 @@ pub(crate) enum GrantCommand {
         groups: Vec<String>,
         members: Vec<RoleName>,
         admin_option: bool,
+        grantor: Option<RoleName>,
     },
     ReassignOwned {
         from: Vec<RoleName>,

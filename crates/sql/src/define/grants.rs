@@ -68,12 +68,13 @@ impl Definer<'_> {
                 self.alter_default_privileges(creators, schemas, *class, &self.edit(grant)?)?;
                 "ALTER DEFAULT PRIVILEGES"
             }
-            GrantCommand::Membership { verb, groups, members, admin_option } => {
+            GrantCommand::Membership { verb, groups, members, admin_option, grantor } => {
+                let grantor = self.role(grantor.as_ref().unwrap_or(&RoleName::CurrentUser))?;
                 let members = self.roles(members)?;
                 for group in groups {
                     let group = self.catalog.roles().named(group)?.id;
                     members.iter().try_for_each(|&member| match verb {
-                        GrantVerb::Grant => self.add_member(group, member, *admin_option),
+                        GrantVerb::Grant => self.add_member(group, member, *admin_option, grantor),
                         GrantVerb::Revoke => self.remove_member(group, member, *admin_option),
                     })?;
                 }

@@ -48,14 +48,17 @@ impl Definer<'_> {
         self.require_superuser_if(role.is_superuser, "create superusers")?;
         self.require_superuser_if(role.bypasses_row_security, "create bypassrls users")?;
         self.change(CatalogChange::CreateRole(Arc::new(role)))?;
+        let grantor = self.user();
         for option in options {
             match option {
                 RoleOption::InRoles(groups) => {
-                    self.roles(groups)?.into_iter().try_for_each(|group| self.add_member(group, id, false))?;
+                    self.roles(groups)?.into_iter().try_for_each(|group| self.add_member(group, id, false, grantor))?;
                 }
                 RoleOption::Members(members) | RoleOption::Admins(members) => {
                     let is_admin = matches!(option, RoleOption::Admins(_));
-                    self.roles(members)?.into_iter().try_for_each(|member| self.add_member(id, member, is_admin))?;
+                    self.roles(members)?
+                        .into_iter()
+                        .try_for_each(|member| self.add_member(id, member, is_admin, grantor))?;
                 }
                 _ => {}
             }
@@ -135,9 +138,10 @@ impl Definer<'_> {
         self.change(CatalogChange::DropRole(role.id))
     }
 
-    pub(super) fn add_member(&mut self, group: RoleId, member: RoleId, is_admin: bool) -> Result<()> {
+    pub(super) fn add_member(&mut self, group: RoleId, member: RoleId, is_admin: bool, grantor: RoleId) -> Result<()> {
         memory::checkpoint();
         self.require_admin_of(group)?;
+        self.require_superuser_if(grantor != self.user(), "set grantor")?;
         let mut member = self.copy_of_role(member)?;
         if member.member_of.iter().any(|old| old.role == group && (old.is_admin || !is_admin)) {
             let group = self.catalog.roles().name_of(group);
@@ -146,7 +150,7 @@ impl Definer<'_> {
             return Ok(());
         }
         member.member_of.retain(|old| old.role != group);
-        member.member_of.push(RoleMembership { role: group, grantor: self.user(), is_admin });
+        member.member_of.push(RoleMembership { role: group, grantor, is_admin });
         self.replace_role(member)
     }
 

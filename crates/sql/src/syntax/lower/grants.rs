@@ -55,7 +55,6 @@ pub(super) fn by_default(statement: &raw::AlterDefaultPrivilegesStmt) -> Result<
 }
 
 pub(super) fn membership(statement: &raw::GrantRoleStmt) -> Result<GrantCommand> {
-    refuse(statement.grantor.is_some(), "GRANTED BY")?;
     // WITH ADMIN OPTION turns the option on, and REVOKE ADMIN OPTION FOR turns it off.
     let admin_option = match options(&statement.opt)?.as_slice() {
         [] => false,
@@ -67,6 +66,7 @@ pub(super) fn membership(statement: &raw::GrantRoleStmt) -> Result<GrantCommand>
         groups: statement.granted_roles.iter().map(granted_role).try_collect()?,
         members: role_names(&statement.grantee_roles)?,
         admin_option,
+        grantor: statement.grantor.as_ref().map(role_name).transpose()?,
     })
 }
 
