@@ -78,6 +78,8 @@ pub struct RestoreFiles {
     /// How many of the files earlier steps have taken.
     pub files_done: u32,
     pub stamp: SegmentStamp,
+    /// Whether to take what is left of a file that is damaged or missing in the archive.
+    pub accepts_damage: bool,
 }
 
 pub struct RestoredTable {
@@ -88,13 +90,15 @@ pub struct RestoredTable {
 }
 
 /// How far a segment has come with the files of one of the archive's.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Default)]
 pub struct FilesRestored {
     pub wrote: bool,
     pub files_done: u32,
     pub files: u32,
     pub bytes_done: u64,
     pub bytes: u64,
+    /// The staged storages that this step gave a damaged file.
+    pub damaged: Vec<StorageId>,
 }
 
 impl Call for RestoreFiles {
@@ -132,6 +136,8 @@ impl Call for FollowFiles {
 pub struct SetAsideFiles {
     pub after: CommitNumber,
     pub stamp: SegmentStamp,
+    /// Those that tables have or had. `None` is from an earlier build, and means all.
+    pub storages: Option<Vec<StorageId>>,
 }
 
 impl Call for SetAsideFiles {

@@ -3,6 +3,7 @@
 //! Invariant: a file is in the archive under its own name only if the bytes that were sent matched its checksum.
 
 use std::collections::HashMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -30,7 +31,7 @@ fn name_of(segment: SegmentId, file: FileId) -> String {
     format!("{}/{file}", folder_of(segment))
 }
 
-fn parts_of(length: u64) -> impl Iterator<Item = std::ops::Range<u64>> {
+fn parts_of(length: u64) -> impl Iterator<Item = Range<u64>> {
     (0..length).step_by(PART_BYTES as usize).map(move |start| start..length.min(start + PART_BYTES))
 }
 
@@ -131,25 +132,39 @@ impl Archive {
         if let Some(upload) = upload { upload.complete().await } else { Ok(()) }
     }
 
-    /// Like [`Archive::read_file`], but if the file was damaged before it was archived, it gives what there was.
-    pub fn read_file_or_remains<'a>(
-        &'a self,
-        segment: SegmentId,
-        file: &'a FileRecord,
-    ) -> BoxStream<'a, Result<Bytes>> {
-        let remains = move || name_of(segment, file.id) + DAMAGED_SUFFIX;
-        let choose = async move {
-            let (first, rest) = self.read_file(segment, file).into_future().await;
-            if matches!(first, Some(Err(_)))
-                && self.length_of(&name_of(segment, file.id)).await?.is_none()
-                && self.length_of(&remains()).await?.is_some()
-            {
-                tracing::warn!(file = %file.id, "a file was damaged before it was archived, and is restored as it was");
-                return Ok::<_, SqlError>(self.read_parts(remains(), file.length));
+    /// Whether the file was damaged before it was archived, so that the archive never had more of it.
+    pub async fn has_only_remains(&self, segment: SegmentId, file: FileId) -> Result<bool> {
+        let name = name_of(segment, file);
+        Ok(self.length_of(&name).await?.is_none() && self.length_of(&(name + DAMAGED_SUFFIX)).await?.is_some())
+    }
+
+    /// Reads a file, and fails if a restore of it would.
+    pub async fn check_restorable(&self, segment: SegmentId, file: &FileRecord) -> Result<()> {
+        match self.check_file(segment, file).await {
+            Err(_) if self.has_only_remains(segment, file.id).await? => Ok(()),
+            outcome => outcome,
+        }
+    }
+
+    pub(crate) async fn check_file(&self, segment: SegmentId, file: &FileRecord) -> Result<()> {
+        self.read_file(segment, file).map_ok(drop).try_collect().await
+    }
+
+    /// Reads whatever the archive has of a damaged file, in parts, with zeros for what it lacks.
+    pub async fn read_remains(&self, segment: SegmentId, file: &FileRecord) -> Result<BoxStream<'_, Result<Bytes>>> {
+        let suffix = if self.has_only_remains(segment, file.id).await? { DAMAGED_SUFFIX } else { "" };
+        let name = name_of(segment, file.id) + suffix;
+        let length = self.length_of(&name).await?.unwrap_or(0);
+        let read = move |(part, name): (Range<u64>, String)| async move {
+            let mut bytes = Vec::new();
+            if part.start < length {
+                let found = self.get(&name, Some(part.start..part.end.min(length))).await?;
+                bytes = found.ok_or_else(|| self.missing(&name))?.0.into();
             }
-            Ok(stream::iter(first).chain(rest).boxed())
+            bytes.resize((part.end - part.start) as usize, 0);
+            Ok(bytes.into())
         };
-        stream::once(choose).try_flatten().boxed()
+        Ok(stream::iter(parts_of(file.length).zip(std::iter::repeat(name))).then(read).boxed())
     }
 
     /// Reads a file in parts. If it is not the file that the record describes, an error comes in place of the last.

@@ -61,6 +61,7 @@ model::formats! {
         3 => tables: Vec<Arc<RestoredTable>>,
         4 => files_done: u32,
         5 => stamp: SegmentStamp,
+        #[skippable(V5)] 6 => accepts_damage: bool,
     }
 
     #[since(V4)] call FollowFiles {
@@ -74,7 +75,11 @@ model::formats! {
         7 => stamp: SegmentStamp,
     }
 
-    #[since(V4)] call SetAsideFiles { 0 => after: CommitNumber, 1 => stamp: SegmentStamp }
+    #[since(V4)] call SetAsideFiles {
+        0 => after: CommitNumber,
+        1 => stamp: SegmentStamp,
+        #[skippable(V5)] 2 => storages: Option<Vec<StorageId>>,
+    }
 
     struct RestoredTable { 0 => table: Table, 1 => storages: Vec<(StorageId, StorageId)> }
 
@@ -84,5 +89,6 @@ model::formats! {
         2 => files: u32,
         3 => bytes_done: u64,
         4 => bytes: u64,
+        #[skippable(V5)] 5 => damaged: Vec<StorageId>,
     }
 }

@@ -45,6 +45,13 @@ pub struct ArchivedFile {
     is_visible: bool,
 }
 
+impl ArchivedFile {
+    /// Its size, with that of its base.
+    pub fn bytes(&self) -> u64 {
+        self.record.parts().map(|part| part.length).sum()
+    }
+}
+
 impl Archive {
     /// Writes what a range of commits did to these files of a store, as the manifests of a record.
     pub(crate) async fn put_manifests(

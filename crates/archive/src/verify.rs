@@ -82,8 +82,7 @@ impl Archive {
         let mut verified = Verified::default();
         let files = verified.unless_damaged(self.data_files_in(manifest).await)?;
         for file in files.filter(|_| with_files).unwrap_or_default() {
-            let read = self.read_file(manifest.segment, &file).map_ok(drop).try_collect::<()>().await;
-            verified.unless_damaged(read)?;
+            verified.unless_damaged(self.check_file(manifest.segment, &file).await)?;
             verified.files += 1;
             verified.file_bytes += file.length;
         }

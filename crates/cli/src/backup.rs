@@ -228,7 +228,11 @@ pub async fn restore(options: RestoreOptions) -> Result<()> {
         database: options.database,
     });
     let mode = if options.follow { RestoreMode::Follow } else { RestoreMode::Plain };
-    drive_restore(&client, AdvanceRestore { location, table, at: options.at, run: rand::random(), mode }).await?;
+    drive_restore(
+        &client,
+        AdvanceRestore { location, table, at: options.at, run: rand::random(), mode, accepts_damage: false },
+    )
+    .await?;
     if options.follow {
         println!("The cluster goes on following the archive, and is read-only until `ledgerline promote`.");
     }
@@ -247,9 +251,15 @@ pub async fn drive_restore(client: &Client, request: AdvanceRestore) -> Result<(
     }
     while !report.is_finished {
         let RestoreReport { pass, passes, bytes_done, bytes, .. } = report;
+        let percent = (100 * bytes_done).checked_div(bytes).unwrap_or(100);
+        let progress = format!("{percent}%, {} of {}", HumanBytes(bytes_done), HumanBytes(bytes));
         if pass > 0 {
-            let percent = (100 * bytes_done).checked_div(bytes).unwrap_or(100);
-            println!("  Pass {pass} of {passes}: {percent}%, {} of {}", HumanBytes(bytes_done), HumanBytes(bytes));
+            println!("  Pass {pass} of {passes}: {progress}");
+        } else if bytes > 0 {
+            println!("  Checking files: {progress}");
+        }
+        for table in &report.damaged_tables {
+            eprintln!("warning: table {table} gets a damaged file, and a query that needs a bad block will fail");
         }
         for key in &report.foreign_keys_left_out {
             println!("  Foreign key \"{key}\" is left out. ALTER TABLE can add it again.");

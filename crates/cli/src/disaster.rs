@@ -26,6 +26,9 @@ pub struct RollbackOptions {
     /// Do it; without this, it only says what would be lost
     #[arg(long)]
     accept_loss: bool,
+    /// Take a data file that is damaged or missing in the archive as it is; queries that need its bad blocks will fail
+    #[arg(long)]
+    accept_damage: bool,
 }
 
 pub async fn promote(options: &PromoteOptions) -> Result<()> {
@@ -58,7 +61,14 @@ pub async fn rollback(options: &RollbackOptions) -> Result<()> {
         }
     }
     let location = plan.source.location;
-    let request = AdvanceRestore { location, table: None, at: None, run: rand::random(), mode: RestoreMode::Rollback };
+    let request = AdvanceRestore {
+        location,
+        table: None,
+        at: None,
+        run: rand::random(),
+        mode: RestoreMode::Rollback,
+        accepts_damage: options.accept_damage,
+    };
     drive_restore(&client, request).await?;
     println!("Any newer files are kept under `{}` in their primaries' folders.", segment::SET_ASIDE_FOLDER);
     Ok(())

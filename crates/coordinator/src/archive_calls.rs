@@ -42,6 +42,8 @@ pub struct AdvanceRestore {
     pub run: u64,
     pub table: Option<TableChoice>,
     pub mode: RestoreMode,
+    /// Whether to take a data file that is damaged or missing in the archive as it is.
+    pub accepts_damage: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -70,13 +72,15 @@ pub struct RollbackPlan {
 pub struct RestoreReport {
     pub source: RestoreSource,
     pub is_finished: bool,
-    /// Counted from 1. It is 0 if the call only began the restore.
+    /// Counted from 1. It is 0 if the call only began the restore, or prepared a rollback.
     pub pass: u16,
     pub passes: u16,
     pub bytes_done: u64,
     pub bytes: u64,
     /// Set by the step that creates a single table.
     pub foreign_keys_left_out: Vec<String>,
+    /// The tables that this step gave a damaged file.
+    pub damaged_tables: Vec<String>,
 }
 
 /// Gives up an unfinished restore, and returns whether there was one.

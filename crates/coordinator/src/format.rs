@@ -123,7 +123,7 @@ model::formats! {
     #[since(V4)] call StopArchive {}
     #[since(V4)] call Backup { 0 => is_full: bool }
     #[since(V4)] call PruneArchive { 0 => keep_from: Option<SystemTime> }
-    #[since(V4)] call AdvanceRestore { 0 => location: String, 1 => at: Option<SystemTime>, 2 => run: u64, 3 => table: Option<TableChoice>, 4 => mode: RestoreMode }
+    #[since(V4)] call AdvanceRestore { 0 => location: String, 1 => at: Option<SystemTime>, 2 => run: u64, 3 => table: Option<TableChoice>, 4 => mode: RestoreMode, #[skippable(V5)] 5 => accepts_damage: bool }
     enum RestoreMode { 0 => Plain, 1 => Follow, 2 => Rollback }
     #[since(V4)] call Unfence {}
     #[since(V4)] call Promote { 0 => accepts_loss: bool }
@@ -140,6 +140,7 @@ model::formats! {
         4 => bytes_done: u64,
         5 => bytes: u64,
         6 => foreign_keys_left_out: Vec<String>,
+        #[skippable(V5)] 7 => damaged_tables: Vec<String>,
     }
 
     struct DamagedTable { 0 => name: String, 1 => segment: SegmentId, 2 => host: HostId }

@@ -4,6 +4,7 @@
 //! archive has more segments than the cluster, each of the others gets a pass, in which its rows go to their new homes.
 //! A follower keeps files whole, so in each further pass each of its segments takes those of one more.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use archive::{Archive, FilesRestored, ManifestRef, RestoreFiles, RestoredTable, printed};
@@ -17,9 +18,12 @@ use roaring::RoaringBitmap;
 
 use crate::archive_calls::{AdvanceRestore, CancelRestore, PlanRollback, RestoreMode, RestoreReport};
 use crate::leader::ID_COUNTER_BITS;
+use crate::rollback::TrialRead;
 use crate::{Changes, Leader, Transaction};
 
 const CATALOG_PART_BYTES: usize = 512 << 10;
+const VERIFY: &str = "`ledgerline archive verify` lists all the damage.";
+const ACCEPT_DAMAGE: &str = "With --accept-damage, a data file is taken as it is, and only its own table suffers.";
 pub(crate) const THE_STATEMENT: StatementNumber = StatementNumber(0);
 
 /// What follows from a restore's source. Every leader works out the same.
@@ -31,6 +35,8 @@ pub(crate) struct RestorePlan {
     manifests: Vec<ManifestRef>,
     segments: u16,
     keeps_files_whole: bool,
+    /// For a rollback whose surviving segments have all their files.
+    pub(crate) trial: Option<TrialRead>,
 }
 
 impl RestorePlan {
@@ -59,7 +65,15 @@ impl RestorePlan {
             let chosen = choice.map(find);
             let is_chosen = |table: &Table| chosen.is_none_or(|id| id == Some(table.id));
             let tables = archived.tables().zip(catalog.tables()).filter(|(old, _)| is_chosen(old)).map(pair).collect();
-            Ok(RestorePlan { first_id, catalog, tables, manifests: snapshot.manifests, segments, keeps_files_whole })
+            Ok(RestorePlan {
+                first_id,
+                catalog,
+                tables,
+                manifests: snapshot.manifests,
+                segments,
+                keeps_files_whole,
+                trial: None,
+            })
         };
         tokio::task::spawn_blocking(plan).await.map_err(interconnect::task_failed)?
     }
@@ -69,8 +83,18 @@ impl RestorePlan {
         if self.keeps_files_whole { widest.div_ceil(self.segments) } else { 1 + widest - self.segments }
     }
 
+    pub(crate) fn manifests_of(&self, segment: SegmentId) -> Vec<ManifestRef> {
+        self.manifests.iter().copied().filter(|manifest| manifest.segment == segment).collect()
+    }
+
+    /// The names of the tables that have any of these staged storages.
+    fn tables_with(&self, storages: &BTreeSet<StorageId>) -> Vec<String> {
+        let tables = self.tables.iter().filter(|(_, it)| it.storages.iter().any(|(_, new)| storages.contains(new)));
+        tables.map(|(_, it)| format!("{}.{}", it.table.name.schema, it.table.name.name)).collect()
+    }
+
     /// The segment of the archive that a segment reads in a pass, and the tables that it takes from there.
-    fn share_of(&self, segment: SegmentId, pass: u16) -> (SegmentId, Vec<Arc<RestoredTable>>) {
+    pub(crate) fn share_of(&self, segment: SegmentId, pass: u16) -> (SegmentId, Vec<Arc<RestoredTable>>) {
         let from = if pass == 0 || self.keeps_files_whole {
             SegmentId(segment.0 + pass * self.segments)
         } else {
@@ -96,6 +120,7 @@ impl RestoreReport {
             bytes_done: 0,
             bytes: 0,
             foreign_keys_left_out: Vec::new(),
+            damaged_tables: Vec::new(),
         }
     }
 }
@@ -151,13 +176,19 @@ impl Leader {
             return self.report_following().await;
         }
         Archive::of(source.cluster, &source.location).await?;
-        match self.take_step(&archive, restore, &mut plan, call.run).await {
-            Err(error) if error.state == SqlState::DATA_CORRUPTED && mode != RestoreMode::Rollback => {
+        match self.take_step(&archive, restore, &mut plan, &call).await {
+            Err(error) if error.state == SqlState::DATA_CORRUPTED => {
                 // A folder that has been unmounted is not damaged, and the restore can go on when it is back.
                 Archive::of(source.cluster, &source.location).await?;
                 *plan = None;
+                if check_may_cancel(restore).is_err() {
+                    return Err(error.hint(format!("Put the object back, and run this again. {ACCEPT_DAMAGE}")));
+                }
                 self.abandon_restore(source).await?;
-                Err(error.hint("Nothing was restored. `ledgerline archive verify` lists all the damage."))
+                Err(error.hint(match mode {
+                    RestoreMode::Rollback => format!("Nothing was rolled back. {VERIFY} {ACCEPT_DAMAGE}"),
+                    _ => format!("Nothing was restored. {VERIFY}"),
+                }))
             }
             outcome => outcome,
         }
@@ -249,8 +280,9 @@ impl Leader {
         archive: &Archive,
         restore: &Restore,
         plan: &mut Option<RestorePlan>,
-        run: u64,
+        call: &AdvanceRestore,
     ) -> Result<RestoreReport> {
+        let run = call.run;
         self.take_lease(archive, &restore.source).await;
         let plan = match plan.take().filter(|plan| plan.first_id == restore.first_id) {
             Some(known) => plan.insert(known),
@@ -259,10 +291,10 @@ impl Leader {
         if let Some(RestorePurpose::Rollback { lost }) = &restore.purpose
             && !lost.is_empty()
         {
-            return self.clear_for_rollback(restore, lost).await.map(|()| RestoreReport::of(&restore.source, false));
+            return self.prepare_rollback(archive, restore, plan, lost, call).await;
         }
         if restore.progress.pass < plan.passes() {
-            return self.restore_files(restore, plan).await;
+            return self.restore_files(restore, plan, &[], call.accepts_damage).await.map(|(report, _)| report);
         }
         let mut report = RestoreReport::of(&restore.source, false);
         match &restore.table {
@@ -289,7 +321,14 @@ impl Leader {
         Ok(report)
     }
 
-    async fn restore_files(self: &Arc<Self>, restore: &Restore, plan: &RestorePlan) -> Result<RestoreReport> {
+    /// Has each segment that is not `lost` take its next files. Also returns whether they now have all of this pass.
+    pub(crate) async fn restore_files(
+        self: &Arc<Self>,
+        restore: &Restore,
+        plan: &RestorePlan,
+        lost: &[SegmentId],
+        accepts_damage: bool,
+    ) -> Result<(RestoreReport, bool)> {
         let RestoreProgress { pass, ref files_done, shown } = restore.progress;
         let transaction = self.begin();
         transaction.wait_out_drain().await;
@@ -297,7 +336,7 @@ impl Leader {
         let snapshot = &self.snapshot().await?;
         let take_files = |segment: SegmentId| async move {
             let (from, tables) = plan.share_of(segment, pass);
-            if tables.is_empty() {
+            if tables.is_empty() || lost.contains(&segment) {
                 return Ok(FilesRestored::default());
             }
             let route = self.route_for(txn, segment).await?;
@@ -305,16 +344,18 @@ impl Leader {
             let call = RestoreFiles {
                 source: restore.source.clone(),
                 from,
-                manifests: plan.manifests.iter().copied().filter(|manifest| manifest.segment == from).collect(),
+                manifests: plan.manifests_of(from),
                 tables,
                 files_done: files_done.get(usize::from(segment.0)).copied().unwrap_or(0),
                 stamp: snapshot.stamp(segment, &route, Some(own)),
+                accepts_damage,
             };
             self.call_primary(segment, route, call).await
         };
         let segments = (0..plan.segments).map(SegmentId);
         let shares = try_join_all(segments.clone().map(take_files)).await?;
-        let progress = match shares.iter().all(|share| share.files_done == share.files) {
+        let have_all = shares.iter().all(|share| share.files_done == share.files);
+        let progress = match have_all && lost.is_empty() {
             true => RestoreProgress { pass: pass + 1, files_done: Vec::new(), shown },
             false => RestoreProgress { pass, files_done: shares.iter().map(|share| share.files_done).collect(), shown },
         };
@@ -322,13 +363,15 @@ impl Leader {
         let writes = writers.map(|(segment, _)| (segment, RoaringBitmap::from([THE_STATEMENT.0]))).collect();
         let changes = Changes { writes, ..Changes::default() };
         self.commit_step(transaction, restore, RestoreStep::Advance(progress), changes, None).await?;
-        Ok(RestoreReport {
+        let report = RestoreReport {
             pass: pass + 1,
             passes: plan.passes(),
             bytes_done: shares.iter().map(|share| share.bytes_done).sum(),
             bytes: shares.iter().map(|share| share.bytes).sum(),
+            damaged_tables: plan.tables_with(&shares.iter().flat_map(|share| &share.damaged).copied().collect()),
             ..RestoreReport::of(&restore.source, false)
-        })
+        };
+        Ok((report, have_all))
     }
 
     /// The changes that create a table of the archive's catalog here, and what they take for granted.

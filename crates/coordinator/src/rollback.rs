@@ -1,23 +1,76 @@
 //! Takes a cluster that has lost every copy of a segment back to the end of its own archive.
 //!
-//! It is a restore with one more step at its start, which empties the cluster and begins the lost segments anew. The
-//! others keep their files meanwhile, so they link to those instead of fetching them.
+//! It is a restore in another order. The surviving segments stage their share first, by linking to the files that they
+//! still have. A lost segment can store nothing yet, so the leader reads its share as a trial. Only then does one step
+//! empty the cluster and begin the lost segments anew, which go on to fetch their files.
 //!
-//! Invariant: a segment is begun anew only if every one of its copies answers, and has no commit.
+//! Invariant: no table is dropped until every object that replaces it has been read and found sound. A segment is begun
+//! anew only if every one of its copies answers, and has no commit.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use archive::SetAsideFiles;
+use archive::{Archive, ArchivedFile, SetAsideFiles};
 use futures::future::try_join_all;
-use model::{Result, SegmentId};
-use protocol::{ClusterState, Restore, RestorePurpose, RestoreStep};
-use tokio::time::timeout;
+use memory::PageFile;
+use model::{CommitNumber, Result, SegmentId};
+use protocol::{ClusterState, Restore, RestorePurpose, RestoreSource, RestoreStep};
+use tokio::time::{Instant, timeout};
 
-use crate::restoring::refusal;
-use crate::{Changes, Leader, PlanRollback, RollbackPlan};
+use crate::restoring::{RestorePlan, refusal};
+use crate::{AdvanceRestore, Changes, Leader, PlanRollback, RestoreReport, RollbackPlan};
 
 const APPOINTMENT_TIMEOUT: Duration = Duration::from_secs(60);
+/// A step of the trial ends with the files that take it past this, so that it shows progress and can be cancelled.
+const TRIAL_STEP: Duration = Duration::from_secs(5);
+const FILES_AT_ONCE: usize = 4;
+const LISTING_MEMORY_BYTES: usize = 16 << 20;
+
+/// How far the leader has read the lost segments' files.
+pub(crate) struct TrialRead {
+    /// The run of the command that it is for. An earlier one says nothing of what the archive has now.
+    run: u64,
+    /// The segments that have yet to be listed.
+    unlisted: Vec<SegmentId>,
+    segment: SegmentId,
+    unread: Vec<ArchivedFile>,
+    bytes_done: u64,
+    bytes: u64,
+}
+
+impl TrialRead {
+    fn of(lost: &[SegmentId], run: u64) -> TrialRead {
+        TrialRead { run, unlisted: lost.to_vec(), segment: SegmentId(0), unread: Vec::new(), bytes_done: 0, bytes: 0 }
+    }
+
+    fn is_finished(&self) -> bool {
+        self.unlisted.is_empty() && self.unread.is_empty()
+    }
+
+    async fn advance(
+        &mut self,
+        archive: &Archive,
+        source: &RestoreSource,
+        plan: &RestorePlan,
+        accepts_damage: bool,
+    ) -> Result<()> {
+        if !self.unread.is_empty() {
+            let files = self.unread.split_off(self.unread.len().saturating_sub(FILES_AT_ONCE));
+            let parts = files.iter().flat_map(|file| file.record.parts()).filter(|_| !accepts_damage);
+            let checks: Vec<_> = parts.map(|part| archive.check_restorable(self.segment, part)).collect();
+            try_join_all(checks).await?;
+            self.bytes_done += files.iter().map(ArchivedFile::bytes).sum::<u64>();
+        } else if let Some(segment) = self.unlisted.pop() {
+            let (_, tables) = plan.share_of(segment, 0);
+            let storages = tables.iter().flat_map(|table| &table.storages).map(|(archived, _)| *archived).collect();
+            let pages = PageFile::new(std::env::temp_dir(), LISTING_MEMORY_BYTES);
+            self.unread = archive.files_at(&plan.manifests_of(segment), source.commit, storages, pages).await?;
+            self.segment = segment;
+            self.bytes += self.unread.iter().map(ArchivedFile::bytes).sum::<u64>();
+        }
+        Ok(())
+    }
+}
 
 impl Leader {
     pub(crate) async fn plan_rollback(&self, _: PlanRollback) -> Result<RollbackPlan> {
@@ -76,12 +129,42 @@ impl Leader {
         Ok(())
     }
 
-    /// No commit has been let through since the rollback began, so no file is newer than those that are set aside.
-    pub(crate) async fn clear_for_rollback(self: &Arc<Self>, restore: &Restore, lost: &[SegmentId]) -> Result<()> {
+    /// Takes the next step of a rollback that has not yet emptied the cluster.
+    pub(crate) async fn prepare_rollback(
+        self: &Arc<Self>,
+        archive: &Archive,
+        restore: &Restore,
+        plan: &mut RestorePlan,
+        lost: &[SegmentId],
+        call: &AdvanceRestore,
+    ) -> Result<RestoreReport> {
+        let Some(mut trial) = plan.trial.take().filter(|trial| trial.run == call.run) else {
+            let (report, have_all) = self.restore_files(restore, plan, lost, call.accepts_damage).await?;
+            plan.trial = have_all.then(|| TrialRead::of(lost, call.run));
+            return Ok(RestoreReport { pass: 0, ..report });
+        };
+        let began = Instant::now();
+        while !trial.is_finished() && began.elapsed() < TRIAL_STEP {
+            trial.advance(archive, &restore.source, plan, call.accepts_damage).await?;
+        }
+        let TrialRead { bytes_done, bytes, .. } = trial;
+        if trial.is_finished() {
+            self.clear_for_rollback(restore, lost).await?;
+        } else {
+            plan.trial = Some(trial);
+        }
+        Ok(RestoreReport { bytes_done, bytes, ..RestoreReport::of(&restore.source, false) })
+    }
+
+    /// No client has committed since the rollback began, so no table has a newer file than those that are set aside.
+    async fn clear_for_rollback(self: &Arc<Self>, restore: &Restore, lost: &[SegmentId]) -> Result<()> {
         let snapshot = &self.snapshot().await?;
+        let live = snapshot.catalog().tables().flat_map(|table| table.storages());
+        let storages = &Some(live.chain(snapshot.state().dropped_after(CommitNumber(0))).collect::<Vec<_>>());
         let set_aside = |segment| async move {
             let route = self.route(segment).await?;
-            let call = SetAsideFiles { after: restore.source.commit, stamp: snapshot.stamp(segment, &route, None) };
+            let stamp = snapshot.stamp(segment, &route, None);
+            let call = SetAsideFiles { after: restore.source.commit, stamp, storages: storages.clone() };
             self.call_primary(segment, route, call).await
         };
         try_join_all(self.layout().segment_ids().filter(|segment| !lost.contains(segment)).map(set_aside)).await?;

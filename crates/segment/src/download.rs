@@ -1,14 +1,18 @@
 //! Brings a file from an archive into a statement, under a new id. Its `origin` is its id in the archive.
 
+use std::collections::BTreeSet;
 use std::io::Write;
 use std::sync::Arc;
 
 use archive::Archive;
+use bytes::Bytes;
 use columnar::RowSet;
 use futures::TryStreamExt;
-use model::{Result, SegmentId, SegmentStamp, StorageId};
+use futures::stream::BoxStream;
+use model::{Result, SegmentId, SegmentStamp, SqlState, StorageId};
+use parking_lot::Mutex;
 use protocol::RestoreSource;
-use storage::FileRecord;
+use storage::{FileBuilder, FileRecord};
 
 use crate::server::Server;
 use crate::statements::SegmentTables;
@@ -19,16 +23,30 @@ pub struct Downloader {
     pub tables: Arc<SegmentTables>,
     pub archive: Archive,
     is_own_archive: bool,
+    accepts_damage: bool,
+    damaged: Mutex<BTreeSet<StorageId>>,
 }
 
 impl Downloader {
-    pub async fn begin(server: Arc<Server>, stamp: &SegmentStamp, source: &RestoreSource) -> Result<Downloader> {
+    pub async fn begin(
+        server: Arc<Server>,
+        stamp: &SegmentStamp,
+        source: &RestoreSource,
+        accepts_damage: bool,
+    ) -> Result<Downloader> {
         Ok(Downloader {
             tables: Arc::new(SegmentTables::at(&server, stamp.clone()).await?),
             archive: Archive::of(source.cluster, &source.location).await?,
             is_own_archive: source.cluster == server.store.identity().cluster,
+            accepts_damage,
+            damaged: Mutex::default(),
             server,
         })
+    }
+
+    /// The storages for which it has copied a damaged file.
+    pub fn damaged_storages(&self) -> Vec<StorageId> {
+        self.damaged.lock().iter().copied().collect()
     }
 
     /// Copies a file, and its base unless `base` is a copy of that already. It adds neither to a table.
@@ -63,14 +81,22 @@ impl Downloader {
         base: Option<Arc<FileRecord>>,
         storage: StorageId,
     ) -> Result<Arc<FileRecord>> {
-        let mut builder = self.tables.statement.create_file(storage)?;
+        let statement = &self.tables.statement;
+        let builder = statement.create_file(storage)?;
         if self.is_sound_here(original.clone()).await {
             return blocking(move || builder.finish_link(&original, base)).await;
         }
-        let mut parts = self.archive.read_file_or_remains(from, &original);
-        while let Some(bytes) = parts.try_next().await? {
-            builder = blocking(move || Ok(builder.write_all(&bytes).map(|()| builder)?)).await?;
-        }
+        let builder = match fill(builder, self.archive.read_file(from, &original)).await {
+            Err(error)
+                if error.state == SqlState::DATA_CORRUPTED
+                    && (self.accepts_damage || self.archive.has_only_remains(from, original.id).await?) =>
+            {
+                tracing::warn!(file = %original.id, "a file is damaged in the archive, and is restored as it is");
+                self.damaged.lock().insert(storage);
+                fill(statement.create_file(storage)?, self.archive.read_remains(from, &original).await?).await?
+            }
+            filled => filled?,
+        };
         let summary = original.summary.clone();
         let copy = blocking(move || builder.finish_copy(summary, base)).await?;
         Ok(Arc::new(FileRecord { origin: Some(original.id), ..Arc::unwrap_or_clone(copy) }))
@@ -82,4 +108,11 @@ impl Downloader {
         let is_here = self.is_own_archive && file.inline.is_none() && !files.wants(&file);
         is_here && blocking(move || Ok(files.verify(&file))).await.unwrap_or(false)
     }
+}
+
+async fn fill(mut builder: FileBuilder, mut parts: BoxStream<'_, Result<Bytes>>) -> Result<FileBuilder> {
+    while let Some(bytes) = parts.try_next().await? {
+        builder = blocking(move || Ok(builder.write_all(&bytes).map(|()| builder)?)).await?;
+    }
+    Ok(builder)
 }

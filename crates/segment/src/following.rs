@@ -20,7 +20,7 @@ use crate::server::Server;
 type Changes = BTreeMap<FileId, NetChange>;
 
 pub async fn follow_files(server: Arc<Server>, call: FollowFiles) -> Result<Vec<(StorageId, u64)>> {
-    let downloader = Downloader::begin(server.clone(), &call.stamp, &call.source).await?;
+    let downloader = Downloader::begin(server.clone(), &call.stamp, &call.source, false).await?;
     let translation = Translation { salt: call.salt, segments: call.segments };
     let is_wanted = |from, storage| {
         call.storages.binary_search(&storage).is_ok()

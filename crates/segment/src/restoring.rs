@@ -72,7 +72,7 @@ pub async fn restore_files(
     call: RestoreFiles,
 ) -> Result<FilesRestored> {
     let pages = server.store.pages().clone();
-    let downloader = Downloader::begin(server, &call.stamp, &call.source).await?;
+    let downloader = Downloader::begin(server, &call.stamp, &call.source, call.accepts_damage).await?;
     let mut targets = BTreeMap::new();
     for restored in &call.tables {
         targets.extend(restored.storages.iter().map(|(old, new)| (*old, (*new, &restored.table))));
@@ -85,24 +85,24 @@ pub async fn restore_files(
         }
     };
     let step = Step { downloader, broker, from: call.from };
-    let size_of = |file: &ArchivedFile| file.record.parts().map(|part| part.length).sum::<u64>();
     let mut files_done = call.files_done as usize;
     let mut step_bytes = 0;
     for file in files.iter().skip(files_done).take(STEP_FILES) {
         let (storage, table) = targets[&file.storage];
         step.restore(file, storage, table).await?;
         files_done += 1;
-        step_bytes += size_of(file);
+        step_bytes += file.bytes();
         if step_bytes >= STEP_BYTES {
             break;
         }
     }
     let restored = FilesRestored {
+        damaged: step.downloader.damaged_storages(),
         wrote: blocking(move || step.downloader.tables.statement.finish()).await?,
         files_done: files_done as u32,
         files: files.len() as u32,
-        bytes_done: files.iter().take(files_done).map(size_of).sum(),
-        bytes: files.iter().map(size_of).sum(),
+        bytes_done: files.iter().take(files_done).map(ArchivedFile::bytes).sum(),
+        bytes: files.iter().map(ArchivedFile::bytes).sum(),
     };
     cache.keep(&call, files);
     Ok(restored)
@@ -111,7 +111,7 @@ pub async fn restore_files(
 pub async fn set_aside_files(server: Arc<Server>, call: SetAsideFiles) -> Result<()> {
     // This waits until the copy has applied every commit.
     SegmentTables::at(&server, call.stamp).await?;
-    blocking(move || server.store.set_aside_files_after(call.after)).await
+    blocking(move || server.store.set_aside_files_after(call.after, call.storages)).await
 }
 
 struct Step {

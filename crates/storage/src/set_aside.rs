@@ -3,7 +3,7 @@
 use std::fs;
 use std::io::{ErrorKind, Write};
 
-use model::{CommitNumber, Result};
+use model::{CommitNumber, Result, StorageId};
 
 use crate::Store;
 
@@ -11,10 +11,11 @@ pub const SET_ASIDE_FOLDER: &str = "set-aside";
 
 impl Store {
     /// Gives each file that a later commit added a further name, which nothing deletes. It may be repeated.
-    pub fn set_aside_files_after(&self, commit: CommitNumber) -> Result<()> {
+    /// Without a list of storages it looks at all.
+    pub fn set_aside_files_after(&self, commit: CommitNumber, storages: Option<Vec<StorageId>>) -> Result<()> {
         let root = self.folder.join(SET_ASIDE_FOLDER).join(commit.to_string());
         let disk = self.files().disk();
-        let storages: Vec<_> = self.with_manifest(|manifest, _| manifest.storages().collect());
+        let storages = storages.unwrap_or_else(|| self.with_manifest(|manifest, _| manifest.storages().collect()));
         for storage in storages.into_iter().filter(|storage| !storage.is_temporary()) {
             let mut files: Vec<_> = self.with_manifest(|manifest, _| {
                 let newer = manifest.entries_of(storage).iter().filter(|entry| entry.added > commit);

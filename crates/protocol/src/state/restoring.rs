@@ -8,7 +8,7 @@
 //!
 //! A *follower* is a restore that goes on. Each later step changes rows and definitions from one of the archive's
 //! snapshots to a later one, until the last *promotes* the cluster. A *rollback* is a restore from the cluster's own
-//! archive, whose first step empties the cluster.
+//! archive, one step of which empties the cluster.
 //!
 //! Invariant: each step is taken once, and while a whole cluster is being restored no other commit changes anything.
 
@@ -109,7 +109,7 @@ pub enum RestoreStep {
         has_fenced: bool,
         is_lossless: bool,
     },
-    /// The first step of a rollback.
+    /// Takes a rollback past the point of no return.
     Clear,
 }
 
