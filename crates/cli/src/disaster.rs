@@ -36,13 +36,14 @@ pub async fn promote(options: &PromoteOptions) -> Result<()> {
     let promotion = client.request(&Promote { accepts_loss: options.accept_loss }).await?;
     println!("The cluster takes writes. It has the old cluster's commits up to {}.", describe(&promotion.source));
     if promotion.is_lossless {
-        println!("The old cluster has stopped taking writes. No commit was lost.");
-    } else if promotion.has_fenced {
-        println!(
-            "Any later ones are lost. The old cluster refuses writes as soon as it sees the fence in its archive."
-        );
+        println!("The old cluster was seen to stop taking writes. No commit was lost.");
+        return Ok(());
+    }
+    println!("Any later ones are lost. The old cluster was not seen to stop, so keep clients off it.");
+    if promotion.has_fenced {
+        println!("If it still uses this archive, it refuses writes as soon as it sees the fence there.");
     } else {
-        println!("Any later ones are lost. The fence could NOT be written yet, so keep clients off the old cluster.");
+        println!("The fence could NOT be written yet.");
     }
     Ok(())
 }

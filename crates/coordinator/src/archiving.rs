@@ -107,7 +107,12 @@ impl Leader {
 
     pub(crate) async fn unfence(&self, _: Unfence) -> Result<bool> {
         let was_fenced = self.applied().state.fenced_by().is_some();
-        self.decree(Command::Archive(ArchiveChange::Unfence)).await.map(|()| was_fenced)
+        self.decree(Command::Archive(ArchiveChange::Unfence)).await?;
+        if was_fenced {
+            // The round that is under way would still say that the cluster has stopped.
+            self.archiver.replaced.notify_waiters();
+        }
+        Ok(was_fenced)
     }
 
     pub(crate) async fn backup(&self, call: Backup) -> Result<Archived> {
@@ -371,19 +376,25 @@ impl Leader {
     }
 
     /// Stops writes once a follower has been promoted, and archives the last commits at once, since it waits for those.
+    /// Each further attempt at a promotion renews the fence, and is answered with a further record.
     async fn watch_for_fence(&self) -> Infallible {
-        let look = async || {
-            if let Some(follower) = Archive::open(&self.archive_state()?.settings.location)?.fenced_by().await? {
-                tracing::warn!("the archive has a fence: another cluster has been promoted, and this one is read-only");
-                self.note(ArchiveChange::Fence(follower)).await?;
-                self.backup(Backup { is_full: false }).await?;
-            }
-            Ok::<_, SqlError>(())
-        };
+        let mut answered = None;
         loop {
-            if self.applied().state.fenced_by().is_none() {
-                let _reported_by_the_rounds = look().await;
-            }
+            let look = async {
+                let found = Archive::open(&self.archive_state()?.settings.location)?.fence().await?;
+                if let Some(fence) =
+                    found.filter(|fence| answered.as_ref() != Some(fence) || self.applied().state.fenced_by().is_none())
+                {
+                    tracing::warn!(
+                        "the archive has a fence: another cluster has been promoted, and this one is read-only"
+                    );
+                    self.note(ArchiveChange::Fence(fence.cluster)).await?;
+                    answered = Some(fence);
+                    self.backup(Backup { is_full: false }).await?;
+                }
+                Ok::<_, SqlError>(())
+            };
+            let _reported_by_the_rounds = look.await;
             sleep(CHECK_INTERVAL).await;
         }
     }

@@ -5,6 +5,8 @@
 //! nothing is lost. One commit then moves the sequences ahead, and ends the following.
 //!
 //! Invariant: unless the operator accepts the loss, the cluster takes writes only once its own fence is in the archive.
+//! A final record counts only if it was written during this call, since the old cluster may have been unfenced after
+//! an earlier one.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -36,6 +38,9 @@ impl Leader {
             if !self.have_witnessed_all(state).await {
                 return Err(SqlError::interrupted("too few hosts have recorded the promotion"));
             }
+            if state.fenced_by().is_some() {
+                return Err(refusal("another cluster has been promoted in this one's place, so it is read-only"));
+            }
             return Ok(promotion.clone());
         }
         let unless_accepted = |outcome: Result<()>| match outcome {
@@ -44,22 +49,28 @@ impl Leader {
             _ => Ok(()),
         };
         let start = self.as_follower()?.source;
-        let caught_up = self.take_last_records(Duration::ZERO).await;
-        if !accepts_loss && !matches!(caught_up, Ok(true)) {
+        let caught_up = self.take_last_records(None).await;
+        if !accepts_loss {
             unless_accepted(caught_up.map(drop))?;
-            // An earlier run of the command may have written the fence.
-            let fence = within(FENCE_TIMEOUT, async { open(&start).await?.fence().await }).await.ok().flatten();
-            let stopped_at = fence.map_or_else(SystemTime::now, |fence| fence.at);
-            unless_accepted(check_loss(self.as_follower()?.source.moment, stopped_at))?;
+            unless_accepted(check_loss(self.as_follower()?.source.moment, SystemTime::now()))?;
         }
 
-        let fence = within(FENCE_TIMEOUT, self.put_fence(&start)).await;
+        let mut end = start.record;
+        let fence = async {
+            end = open(&start)
+                .await?
+                .last_record(Some(self.as_follower()?.source.record))
+                .await?
+                .map_or(end, |last| last.number);
+            self.put_fence(&start).await
+        };
+        let fence = within(FENCE_TIMEOUT, fence).await;
         fence.iter().try_for_each(|fence| self.check_is_own(fence, &start))?;
         let has_fenced = fence.is_ok();
         unless_accepted(fence.map(drop))?;
         let mut is_lossless = false;
         if has_fenced {
-            let is_final = self.take_last_records(FINAL_RECORD_WAIT).await;
+            let is_final = self.take_last_records(Some(end)).await;
             is_lossless = matches!(is_final, Ok(true));
             unless_accepted(is_final.map(drop).map_err(|error| error.context("the fence has been written")))?;
         }
@@ -97,9 +108,11 @@ impl Leader {
         })
     }
 
-    /// Takes what the archive has, and what it gains within `wait`. Returns whether that ends with a final record.
-    async fn take_last_records(self: &Arc<Self>, wait: Duration) -> Result<bool> {
+    /// Takes what the archive has. Given the number of its last record before the fence, it also waits for a later one
+    /// that is final, and returns whether it ends with that.
+    async fn take_last_records(self: &Arc<Self>, fenced_after: Option<u64>) -> Result<bool> {
         let leader = self.clone();
+        let wait = if fenced_after.is_some() { FINAL_RECORD_WAIT } else { Duration::ZERO };
         let deadline = Instant::now() + wait;
         // A catch-up that outlasts the wait goes on, so that the next run of the command finds it done.
         let task = self.runtime.spawn(async move {
@@ -107,7 +120,8 @@ impl Leader {
                 loop {
                     let source = leader.report_following().await?.source;
                     let last = open(&source).await?.record(source.record).await?;
-                    let is_final = last.fenced_by == Some(leader.log.peers.config.cluster_id);
+                    let is_final = last.fenced_by == Some(leader.log.peers.config.cluster_id)
+                        && fenced_after.is_some_and(|end| last.number > end);
                     if is_final || Instant::now() >= deadline {
                         return Ok(is_final);
                     }
@@ -143,9 +157,9 @@ async fn within<T>(limit: Duration, work: impl Future<Output = Result<T>>) -> Re
     timeout(limit, work).await.map_err(|_| refusal("the archive does not answer"))?
 }
 
-/// Fails unless the old cluster stopped within a minute of the follower's moment.
-fn check_loss(moment: SystemTime, stopped_at: SystemTime) -> Result<()> {
-    match stopped_at.duration_since(moment) {
+/// Fails unless the follower's moment is within a minute of now.
+fn check_loss(moment: SystemTime, now: SystemTime) -> Result<()> {
+    match now.duration_since(moment) {
         Ok(loss) if loss > MAX_LOSS => {
             Err(refusal(format!("the archive has nothing of the {} s since", loss.as_secs())))
         }
