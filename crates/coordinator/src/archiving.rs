@@ -2,12 +2,13 @@
 //!
 //! In each round the primaries write what has changed since the archive's last record, all at once, and the leader then
 //! writes the next record. A round starts from what the archive itself says, so one that was cut short at any point, by
-//! this leader or an earlier one, needs no repair. No commit ever waits for a round.
+//! this leader or an earlier one, needs no repair. Only a commit with DDL [ever waits](crate::ddl_pacing) for a round.
 //!
 //! Invariant: a record is added only after one that this cluster's log knows, so the archive holds one history.
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, SystemTime};
 
 use archive::{Archive, ArchiveEarly, ArchiveFiles, Base, Increment, ManifestRef, MeasureHeldBack, PruneFiles, Record};
@@ -32,7 +33,7 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// A restore replays no more increments than this. At a round in ten seconds, they cover six hours.
 const RECORDS_PER_BASE: u64 = 2160;
 /// For so long a commit may hold back any amount, or else dropping a large table would always make a gap.
-const HOLD_GRACE: Duration = Duration::from_secs(30);
+pub(crate) const HOLD_GRACE: Duration = Duration::from_secs(30);
 const MEASURE_TIMEOUT: Duration = Duration::from_secs(5);
 const PRUNE_INTERVAL: Duration = Duration::from_secs(600);
 /// For so long a round that a failover has interrupted is tried again without telling anyone.
@@ -46,6 +47,16 @@ pub(crate) struct Archiver {
     /// Ends the round that is under way, which is for an archive that has been replaced.
     replaced: Notify,
     pruning: tokio::sync::Mutex<()>,
+    /// Whether a commit is waiting for room in the hold.
+    is_awaited: AtomicBool,
+}
+
+impl Archiver {
+    /// Makes a round due at once.
+    pub(crate) fn hurry(&self) {
+        self.is_awaited.store(true, Relaxed);
+        self.wake.notify_one();
+    }
 }
 
 /// What `ledgerline status` shows of the archive.
@@ -171,7 +182,9 @@ impl Leader {
             backups.retain(|(_, answer)| !answer.is_closed());
             let is_due = self.archive_state().is_ok_and(|archive| {
                 let interval = if archive.behind_since.is_some() { ROUND_INTERVAL } else { IDLE_INTERVAL };
-                archive.hold.is_none() || last_success.is_none_or(|began| began.elapsed() >= interval)
+                self.archiver.is_awaited.swap(false, Relaxed)
+                    || archive.hold.is_none()
+                    || last_success.is_none_or(|began| began.elapsed() >= interval)
             });
             if (!is_due || Instant::now() < retry_at) && backups.is_empty() {
                 continue;

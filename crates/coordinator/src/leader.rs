@@ -68,6 +68,7 @@ pub struct Leader {
     /// Held from the checks of a change of layout until it has been applied.
     pub(crate) changing_layout: tokio::sync::Mutex<()>,
     pub(crate) archiver: Archiver,
+    pub(crate) ddl_pacer: crate::ddl_pacing::DdlPacer,
     pub(crate) follower: crate::following::Follower,
     pub(crate) spreading: Mutex<crate::SpreadingProgress>,
     /// Held while a page of the timeline is written.
@@ -131,6 +132,7 @@ impl Leader {
             modified_tables: broadcast::Sender::new(MODIFIED_TABLES_KEPT),
             changing_layout: tokio::sync::Mutex::default(),
             archiver: Archiver::default(),
+            ddl_pacer: Default::default(),
             follower: Default::default(),
             spreading: Mutex::default(),
             writing_page: tokio::sync::Mutex::default(),

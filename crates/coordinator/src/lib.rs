@@ -36,6 +36,7 @@ mod checkups;
 mod clients;
 mod cluster_status;
 mod compaction;
+mod ddl_pacing;
 mod drain;
 mod following;
 mod format;

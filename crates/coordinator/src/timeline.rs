@@ -108,10 +108,10 @@ impl Leader {
 
     async fn write_pages(self: &Arc<Self>) -> Infallible {
         loop {
-            sleep(CHECK_INTERVAL / 4).await;
+            let is_wanted = timeout(CHECK_INTERVAL / 4, self.ddl_pacer.page_wanted.notified()).await.is_ok();
             let one_at_a_time = self.writing_page.lock().await;
             let state = &self.applied().state;
-            if state.timeline().is_some_and(Timeline::needs_page)
+            if (is_wanted || state.timeline().is_some_and(Timeline::needs_page))
                 && !state.is_being_replaced()
                 && let Err(error) = self.write_page(None).await
             {

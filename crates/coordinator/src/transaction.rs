@@ -213,13 +213,14 @@ impl Transaction {
         changes.storages.sort_unstable();
         changes.storages.dedup();
         let room = self.leader.room.reserve(&self.leader.log.applied, &changes.catalog, changes.storages.len())?;
+        let pending_ddl = self.leader.admit_ddl(&changes.catalog).await?;
         let id = self.id;
         let (answer, outcome) = oneshot::channel();
         let leader = self.leader.clone();
         self.leader.runtime.clone().spawn(async move {
             let mut answer = Some(answer);
             let outcome = self.drive_commit(&changes, &mut answer).await;
-            drop(room);
+            drop((room, pending_ddl));
             if let (true, Ok(commit)) = (self.may_have_sorted, &outcome) {
                 changes.writes.keys().for_each(|segment| leader.heartbeats.gate.lock().note_sort(*segment, *commit));
             }

@@ -10,12 +10,15 @@ use std::time::{Duration, SystemTime};
 use imbl::Vector;
 use model::catalog::CatalogChange;
 use model::config::ArchiveSettings;
+use model::version::FormatVersion;
 use model::{ClusterId, CommitNumber, StorageId, codec};
 
 use super::ClusterState;
 
 /// With the largest catalog, a snapshot of the state must still fit in one message.
 const MAX_HOLD_BYTES: usize = 12 << 20;
+/// From cluster version 5, the largest commit fits too.
+const MAX_HOLD_BYTES_SINCE_V5: usize = 17 << 20;
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct ArchiveState {
@@ -45,7 +48,7 @@ pub struct Hold {
     pub after: CommitNumber,
     pub commits: Vector<DatedCommit>,
     /// The size of the encodings of `commits`.
-    pub(crate) bytes: usize,
+    pub bytes: usize,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -128,15 +131,21 @@ impl ClusterState {
         self.dropped.iter().filter(|(dropped, _)| *dropped > commit).map(|(_, storage)| *storage).collect()
     }
 
+    /// A hold that grows past this is given up.
+    pub fn max_hold_bytes(&self) -> usize {
+        if self.version < FormatVersion::V5 { MAX_HOLD_BYTES } else { MAX_HOLD_BYTES_SINCE_V5 }
+    }
+
     /// Notes the time and the DDL of the latest commit. It must be called once for each, as soon as that is applied.
     pub fn date_commit(&mut self, at: SystemTime, catalog: &[CatalogChange]) {
+        let limit = self.max_hold_bytes();
         let Some(archive) = &mut self.archive else { return };
         archive.behind_since.get_or_insert(at);
         let Some(hold) = &mut archive.hold else { return };
         let commit = DatedCommit { number: self.commit, at, catalog: catalog.to_vec() };
         hold.bytes += codec::encoded_size(&commit);
         hold.commits.push_back(commit);
-        archive.hold.take_if(|hold| hold.bytes > MAX_HOLD_BYTES);
+        archive.hold.take_if(|hold| hold.bytes > limit);
     }
 
     pub(super) fn change_archive(&mut self, change: &ArchiveChange) {

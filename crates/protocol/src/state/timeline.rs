@@ -166,6 +166,11 @@ impl Stretch {
         self.ddl.iter().map(|(commit, changes)| (*commit, changes.deref()))
     }
 
+    /// How much more it may take as the tail, before it is given up.
+    pub fn spare_bytes(&self) -> usize {
+        MAX_TAIL_BYTES.saturating_sub(self.bytes())
+    }
+
     fn bytes(&self) -> usize {
         self.times.len() * BYTES_PER_TIME + self.ddl_bytes
     }
