@@ -233,7 +233,10 @@ impl Leader {
         let last = archive.last_record(state.last.map(|last| last.record)).await?;
         // A deposed leader must not take its successor for another cluster.
         self.require_current_log().await?;
-        if last.as_ref().is_none_or(|last| self.has_written(last)) { Ok((archive, last)) } else { Err(archive.taken()) }
+        // An idle cluster's later records differ in nothing else from those that a copy of it knows.
+        let announced = self.archive_state()?.announced;
+        let is_own = |last: &Record| self.has_written(last) && announced.is_none_or(|highest| last.number <= highest);
+        if last.as_ref().is_none_or(is_own) { Ok((archive, last)) } else { Err(archive.taken()) }
     }
 
     /// The cluster's id cannot tell this, since a cluster that is founded anew from the same file has the same id.
@@ -301,6 +304,9 @@ impl Leader {
             has_staged: state.restore().is_some_and(|restore| restore.table.is_some()),
         };
         let archived = record.summary();
+        if state.version() >= FormatVersion::V5 {
+            self.note(ArchiveChange::Announce(number)).await?;
+        }
         if !archive.append(record.clone()).await? {
             return Err(SqlError::interrupted("another leader has written to the archive"));
         }

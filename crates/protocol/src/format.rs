@@ -239,6 +239,7 @@ model::formats! {
         3 => behind_since: Option<SystemTime>,
         4 => error: Option<String>,
         5 => hold: Option<Hold>,
+        #[since(V5)] 6 => announced: Option<u64>,
     }
 
     struct Archived { 0 => record: u64, 1 => through: CommitNumber, 2 => until: SystemTime, 3 => gaps: u64 }
@@ -254,6 +255,7 @@ model::formats! {
         5 => Fail(0 => error: String),
         6 => Fence(0 => follower: ClusterId),
         7 => Unfence,
+        #[since(V5)] 8 => Announce(0 => record: u64),
     }
 
     struct RestoreSource {

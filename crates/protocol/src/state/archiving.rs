@@ -30,6 +30,8 @@ pub struct ArchiveState {
     /// Why the last attempt failed, if it did.
     pub error: Option<String>,
     pub hold: Option<Hold>,
+    /// The highest number of a record that this cluster has set out to add. It is kept from cluster version 5.
+    pub announced: Option<u64>,
 }
 
 /// The last record of an archive.
@@ -78,6 +80,8 @@ pub enum ArchiveChange {
     Fence(ClusterId),
     /// Takes writes again, and stops archiving.
     Unfence,
+    /// The record of this number is about to be added.
+    Announce(u64),
 }
 
 impl ArchiveState {
@@ -164,6 +168,7 @@ impl ClusterState {
                     behind_since: Some(*at),
                     error: None,
                     hold: None,
+                    announced: None,
                 });
             }
             (ArchiveChange::Stop, Some(archive)) => {
@@ -181,6 +186,9 @@ impl ClusterState {
             (ArchiveChange::Release, Some(archive)) => archive.hold = None,
             (ArchiveChange::Advance { location, to }, Some(archive)) if archive.settings.location == *location => {
                 archive.advance(*to);
+            }
+            (ArchiveChange::Announce(record), Some(archive)) => {
+                archive.announced = archive.announced.max(Some(*record))
             }
             (ArchiveChange::Fail(error), Some(archive)) => archive.error = Some(error.clone()),
             // The archive for which it was proposed has been stopped or replaced.
