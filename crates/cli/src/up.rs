@@ -308,7 +308,7 @@ async fn wait_until_writable(dir: &Path, mut look: impl AsyncFnMut() -> Result<S
         let status = look().await?;
         let has_stragglers =
             status.processes.iter().any(|process| matches!(process.state, State::Silent | State::Down));
-        if status.takes_writes
+        if status.is_serving
             && (!has_stragglers || writable_since.get_or_insert_with(Instant::now).elapsed() > STRAGGLER_TIMEOUT)
         {
             return Ok(status);
@@ -365,7 +365,7 @@ mod tests {
                 sleep(ERROR_TIMEOUT + POLL_INTERVAL).await;
                 status.error = Some("the coordinators wait for a host".to_owned());
             } else {
-                status.takes_writes = true;
+                status.is_serving = true;
             }
             Ok(status)
         };

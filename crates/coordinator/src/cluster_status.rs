@@ -98,6 +98,8 @@ pub struct ClusterStatus {
     /// The archive from which a restore has begun and not finished.
     pub restoring_from: Option<String>,
     pub is_rolling_back: bool,
+    /// Whether a restore of the whole cluster is unfinished.
+    pub is_being_replaced: bool,
     pub follower: Option<crate::FollowerStatus>,
     pub is_fenced: bool,
     /// The archive in which a promotion has yet to put its fence.
@@ -336,6 +338,7 @@ impl Leader {
             archive: ArchiveStatus::of(state),
             restoring_from: state.restore().filter(|_| state.follower().is_none()).map(|it| it.source.location.clone()),
             is_rolling_back: state.is_rolling_back(),
+            is_being_replaced: state.is_being_replaced(),
             follower: self.follower_status(state),
             is_fenced: state.fenced_by().is_some(),
             owes_fence_to: state.promotion().filter(|it| !it.has_fenced).map(|it| it.source.location.clone()),

@@ -44,6 +44,9 @@ impl ArchiveReport {
             1 => format!("The archive at {location} is {lag_seconds:.0} s and 1 commit behind."),
             _ => format!("The archive at {location} is {lag_seconds:.0} s and {commits_behind} commits behind."),
         }];
+        if *lag_seconds > 60.0 {
+            lines.push("That is over a minute. If this site were lost now, all those commits would be too.".to_owned());
+        }
         lines.push(match &self.archived_until {
             Some(until) => format!("It can be restored up to {until}."),
             None => "Its first copy is not complete, so it cannot be restored yet.".to_owned(),

@@ -53,6 +53,9 @@ pub struct Status {
     /// still standing in. No load folder hangs.
     pub healthy: bool,
     pub takes_writes: bool,
+    /// Whether it would take writes, were it not fenced, following or being restored.
+    #[serde(skip)]
+    pub is_serving: bool,
     /// Why the leader refuses every statement, and what to do about it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub error: Option<String>,
@@ -226,6 +229,8 @@ impl Status {
                 host: layout.host(it.host).name.clone(),
             })
             .collect();
+        let is_serving = error.is_none() && roster.takes_writes();
+        let restore = cluster_status.as_ref().map(RestoreReport::new).unwrap_or_default();
         Status {
             placement: Placement::of(config, &layout, cluster_status.as_ref(), &processes),
             dsn: config.dsn(),
@@ -236,10 +241,11 @@ impl Status {
             healthy: error.is_none()
                 && hung_load_folders.is_empty()
                 && processes.iter().all(|process| process.state == State::Up),
-            takes_writes: error.is_none() && roster.takes_writes(),
+            takes_writes: is_serving && !restore.refuses_writes(),
+            is_serving,
             error,
             archive: cluster_status.as_ref().and_then(|it| Some(ArchiveReport::new(it.archive.as_ref()?, config))),
-            restore: cluster_status.as_ref().map(RestoreReport::new).unwrap_or_default(),
+            restore,
             version: cluster_status.as_ref().map(|cluster_status| cluster_status.version),
             draining: cluster_status
                 .as_ref()

@@ -13,6 +13,8 @@ pub struct RestoreReport {
     is_rolling_back: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
     following: Option<Following>,
+    #[serde(skip)]
+    is_being_replaced: bool,
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     fenced: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -43,9 +45,14 @@ impl RestoreReport {
             restoring_from: status.restoring_from.clone(),
             is_rolling_back: status.is_rolling_back,
             following,
+            is_being_replaced: status.is_being_replaced,
             fenced: status.is_fenced,
             owes_fence_to: status.owes_fence_to.clone(),
         }
+    }
+
+    pub fn refuses_writes(&self) -> bool {
+        self.fenced || self.following.is_some() || self.is_rolling_back || self.is_being_replaced
     }
 
     pub fn paragraphs(&self) -> Vec<String> {

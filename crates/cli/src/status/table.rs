@@ -74,6 +74,7 @@ fn verdict(status: &Status) -> &'static str {
         Status { error: Some(_), .. } => "refusing every statement",
         Status { healthy: true, .. } => "healthy",
         Status { takes_writes: true, .. } => "degraded, but taking reads and writes",
+        Status { is_serving: true, .. } => "degraded, but taking reads",
         Status { term: Some(_), waiting, .. } if !waiting.is_empty() => {
             "degraded: some segments cannot take writes or be read"
         }
