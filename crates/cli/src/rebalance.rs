@@ -72,7 +72,11 @@ pub async fn rebalance(cluster: &maintenance::Options, options: &Options) -> Res
         return Ok(());
     }
     let status = await_status(cluster, "the moves", |status| status.placement.moving.clone()).await?;
-    println!("No row, copy or coordinator is waiting to move.");
+    if status.restore.refuses_writes() {
+        println!("No copy or coordinator is waiting to move. Rows move only once the cluster takes writes.");
+    } else {
+        println!("No row, copy or coordinator is waiting to move.");
+    }
     for (name, rack) in config.racks() {
         let actual = status.layout.rack_of(config.host_named(&name)?);
         if let Some(actual) = actual.filter(|actual| *actual != rack) {

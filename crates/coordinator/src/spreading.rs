@@ -63,10 +63,10 @@ impl SpreadingProgress {
 }
 
 impl Leader {
-    /// There are none below cluster version 4, or during a restore.
+    /// There are none below cluster version 4, or while the whole cluster is being restored or follows an archive.
     pub fn tables_to_spread(&self) -> Vec<Arc<Table>> {
         let state = &self.applied().state;
-        if state.version() < FormatVersion::V4 || state.restore().is_some() {
+        if state.version() < FormatVersion::V4 || state.restore().is_some_and(|restore| restore.table.is_none()) {
             return Vec::new();
         }
         state.layout().tables_to_spread(state.catalog()).cloned().collect()
