@@ -35,14 +35,27 @@ impl Verified {
 
 impl Archive {
     /// Checks every record and catalog, and the manifests and files of all segments or of one.
+    ///
+    /// It takes no lease, since it may not be allowed to write. If what it finds missing has been pruned, it starts again.
     pub async fn verify(&self, only: Option<SegmentId>) -> Result<Verified> {
+        loop {
+            if let Some(verified) = self.verify_unless_pruned(only).await? {
+                return Ok(verified);
+            }
+        }
+    }
+
+    async fn verify_unless_pruned(&self, only: Option<SegmentId>) -> Result<Option<Verified>> {
         let mut verified = Verified::default();
         let mut through = None;
         let mut last_segment = None;
         let kept = self.kept().await?;
         verified.unless_damaged(self.check_end().await)?;
+        let mut first_damaged = *kept.start();
         for number in kept {
-            if verified.problems.len() >= MAX_PROBLEMS {
+            if verified.problems.is_empty() {
+                first_damaged = number;
+            } else if verified.problems.len() >= MAX_PROBLEMS || self.floor().await? > first_damaged {
                 break;
             }
             verified.records += 1;
@@ -70,12 +83,15 @@ impl Archive {
                 verified.problems.extend(part.problems);
             }
         }
+        if !verified.problems.is_empty() && self.floor().await? > first_damaged {
+            return Ok(None);
+        }
         if let Some(segment) = only.filter(|_| only > last_segment && verified.problems.is_empty()) {
             let known = last_segment.map_or("any other".to_owned(), |last| format!("any beyond {last}"));
             let problem = format!("the archive has nothing of segment {segment}, or of {known}");
             return Err(SqlError::new(SqlState::INVALID_PARAMETER_VALUE, problem));
         }
-        Ok(verified)
+        Ok(Some(verified))
     }
 
     async fn verify_manifest(&self, manifest: ManifestRef, with_files: bool) -> Result<Verified> {

@@ -291,7 +291,15 @@ pub async fn run(command: ArchiveCommand) -> Result<()> {
         ArchiveCommand::Show { from } => {
             let archive = Archive::open(&from)?;
             let mut damage = Vec::new();
-            let stretches = archive.stretches(|problem| damage.push(problem.message.clone())).await?;
+            let stretches = loop {
+                let floor = archive.floor().await?;
+                let stretches = archive.stretches(|problem| damage.push(problem.message.clone())).await?;
+                // Records that were pruned meanwhile are not damage.
+                if archive.floor().await? == floor {
+                    break stretches;
+                }
+                damage.clear();
+            };
             let mut lines = stretches.iter().map(|(first, last)| {
                 let commits = format!("commits {} to {}", first.through, last.through);
                 format!("From {} to {} ({commits}).", printed(first.until), printed(last.until))
