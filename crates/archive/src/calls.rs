@@ -19,6 +19,8 @@ pub struct ArchiveFiles {
     pub stamp: SegmentStamp,
     /// The storages whose damaged files no other copy can repair, and which go as they are.
     pub beyond_repair: Vec<StorageId>,
+    /// For a base, the storages that a table has or that a restore is filling, in ascending order. `None` means all.
+    pub storages: Option<Vec<StorageId>>,
 }
 
 impl Call for ArchiveFiles {

@@ -9,11 +9,11 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
-use model::{Result, SegmentId, SqlError, SqlState, StorageId};
+use model::{Result, SegmentId, SqlError, SqlState};
 use storage::{ChangedFile, CommitRange, FileId, FileRecord, Store};
 
 use crate::sealed::blocking;
-use crate::{Archive, ManifestRef};
+use crate::{Archive, ArchiveFiles, ManifestRef};
 
 /// The least that S3 takes as a part.
 const PART_BYTES: u64 = 5 << 20;
@@ -40,15 +40,13 @@ impl Archive {
     ///
     /// If the horizon passes the range meanwhile, this still sends the files that are left before it fails. So a first
     /// copy that takes longer than the cluster will hold a snapshot gets nearer with each attempt.
-    pub async fn put_range(
-        &self,
-        record: u64,
-        store: &Arc<Store>,
-        range: CommitRange,
-        beyond_repair: &[StorageId],
-    ) -> Result<Vec<ManifestRef>> {
+    pub async fn put_range(&self, store: &Arc<Store>, call: &ArchiveFiles) -> Result<Vec<ManifestRef>> {
+        let ArchiveFiles { record, after, ref stamp, ref beyond_repair, ref storages, .. } = *call;
+        let range = CommitRange { after, through: stamp.snapshot };
         let listed = store.clone();
-        let files: Arc<[ChangedFile]> = blocking(move || Ok(listed.changed_files(range).into())).await?;
+        let mut files = blocking(move || Ok(listed.changed_files(range))).await?;
+        files.retain(|file| storages.as_ref().is_none_or(|live| live.binary_search(&file.storage).is_ok()));
+        let files: Arc<[ChangedFile]> = files.into();
         let mut wanted = HashMap::new();
         for (index, file) in files.iter().enumerate().filter(|(_, file)| file.is_new) {
             let parts = file.record.parts().filter(|part| part.inline.is_none());

@@ -42,6 +42,7 @@ model::formats! {
         2 => after: Option<CommitNumber>,
         3 => stamp: SegmentStamp,
         4 => beyond_repair: Vec<StorageId>,
+        #[skippable(V5)] 5 => storages: Option<Vec<StorageId>>,
     }
 
     #[since(V4)] call ArchiveEarly { 0 => location: String, 1 => transactions: Vec<TxnId> }

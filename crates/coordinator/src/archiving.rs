@@ -6,6 +6,7 @@
 //!
 //! Invariant: a record is added only after one that this cluster's log knows, so the archive holds one history.
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -49,6 +50,8 @@ pub(crate) struct Archiver {
     pruning: tokio::sync::Mutex<()>,
     /// Whether a commit is waiting for room in the hold.
     is_awaited: AtomicBool,
+    /// The segments whose mirror last reached the archive when their primary could not.
+    pub(crate) by_mirror: Mutex<BTreeSet<SegmentId>>,
 }
 
 impl Archiver {
@@ -146,13 +149,13 @@ impl Leader {
         let (base, _) = &archive.base(oldest).await?;
         let location = &state.settings.location;
         let prune = |segment| async move {
-            let call = PruneFiles {
+            let call = |_: &Route| PruneFiles {
                 location: location.clone(),
                 segment,
                 base: base.manifests.iter().copied().filter(|manifest| manifest.segment == segment).collect(),
                 open: base.open.clone(),
             };
-            self.call_primary(segment, self.route(segment).await?, call).await
+            self.call_either_copy(segment, call).await
         };
         let file_bytes: u64 = try_join_all(self.layout().segment_ids().map(prune)).await?.into_iter().sum();
         Ok(file_bytes + archive.prune_records(oldest).await?)
@@ -165,6 +168,7 @@ impl Leader {
         tokio::select! {
             never = self.run_rounds() => never,
             never = self.limit_hold() => never,
+            never = self.hand_over_if_cut_off_from_archive() => never,
             never = self.watch_for_fence() => never,
             never = self.send_long_transactions() => never,
             never = self.prune_regularly() => never,
@@ -328,22 +332,25 @@ impl Leader {
         let is_changed = |segment: &SegmentId| state.last_commit(*segment) > after.unwrap_or_default();
         let changed: Vec<_> = state.layout().segment_ids().filter(is_changed).collect();
         // While one segment is down, the others would write manifests in vain at every attempt.
-        let routes = try_join_all(changed.iter().map(|segment| self.route(*segment))).await?;
+        try_join_all(changed.iter().map(|segment| self.route(*segment))).await?;
         // A first failure only has the file fetched from the other copy.
         let has_failed = state.archive().is_some_and(|archive| archive.error.is_some());
         let damaged = &if has_failed { self.heartbeats.damaged(state) } else { Default::default() };
-        let write = |(segment, route): (SegmentId, Route)| async move {
+        // The hold keeps dropped storages on the segments, and a base that named them would keep them in the archive.
+        let storages = &after.is_none().then(|| state.restorable_storages());
+        let write = |segment: SegmentId| async move {
             let is_on_both = |copies: &[(SegmentId, _)]| copies.iter().filter(|copy| copy.0 == segment).count() >= 2;
-            let beyond_repair = damaged.iter().filter(|(_, copies)| is_on_both(copies)).map(|it| *it.0).collect();
-            let stamp = state.stamp(segment, route.term, route.epoch, None);
-            self.call_primary(
-                segment,
-                route,
-                ArchiveFiles { location: location.to_owned(), record, after, stamp, beyond_repair },
-            )
-            .await
+            let call = |route: &Route| ArchiveFiles {
+                location: location.to_owned(),
+                record,
+                after,
+                stamp: route.stamp(state, segment, None),
+                beyond_repair: damaged.iter().filter(|(_, copies)| is_on_both(copies)).map(|it| *it.0).collect(),
+                storages: storages.clone(),
+            };
+            self.call_either_copy(segment, call).await
         };
-        Ok(try_join_all(changed.into_iter().zip(routes).map(write)).await?.concat())
+        Ok(try_join_all(changed.into_iter().map(write)).await?.concat())
     }
 
     /// Has the files of long transactions sent as they are written. Otherwise the archive would fall far behind when a

@@ -31,6 +31,7 @@
 //! runtime on which it was started, so that busy sessions on another cannot delay a heartbeat.
 
 mod archive_calls;
+mod archive_reach;
 mod archiving;
 mod checkups;
 mod clients;

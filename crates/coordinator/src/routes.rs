@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use model::call::Address;
-use model::{Epoch, HostId, Result, SegmentId, Site, SqlError, Term, TxnId};
+use model::{Epoch, HostId, OwnWrites, Result, SegmentId, SegmentStamp, Site, SqlError, Term, TxnId};
 use parking_lot::Mutex;
 use protocol::{Place, RouteTarget};
 use tokio::time::Instant;
@@ -47,6 +47,19 @@ pub struct Route {
 impl Route {
     pub fn is_to_mirror(&self) -> bool {
         matches!(self.target, RouteTarget::Mirror(_))
+    }
+
+    /// A state as a snapshot, for the member that this leads to.
+    pub(crate) fn stamp(
+        &self,
+        state: &protocol::ClusterState,
+        segment: SegmentId,
+        own: Option<OwnWrites>,
+    ) -> SegmentStamp {
+        let stamp = state.stamp(segment, self.term, self.epoch, own);
+        let RouteTarget::Mirror(mirror) = self.target else { return stamp };
+        assert!(stamp.own.is_none(), "a transaction's own writes are only on the primaries");
+        SegmentStamp { mirror: Some(mirror.incarnation.0), ..stamp }
     }
 }
 

@@ -15,7 +15,7 @@ use std::time::Duration;
 use model::catalog::{Catalog, Drift};
 use model::{CommitNumber, CoordinatorId, OwnWrites, Result, SegmentId, SegmentStamp, SqlError};
 use parking_lot::Mutex;
-use protocol::{ClusterState, RouteTarget};
+use protocol::ClusterState;
 use tokio::time::Instant;
 
 use crate::raft::{Applied, Attestation, ReplicatedLog};
@@ -182,9 +182,6 @@ impl Snapshot {
 
     /// The stamp has the route's term, which may be later than the one in which the snapshot was taken.
     pub fn stamp(&self, segment: SegmentId, route: &Route, own: Option<OwnWrites>) -> SegmentStamp {
-        let stamp = self.0.applied.state.stamp(segment, route.term, route.epoch, own);
-        let RouteTarget::Mirror(mirror) = route.target else { return stamp };
-        assert!(stamp.own.is_none(), "a transaction's own writes are only on the primaries");
-        SegmentStamp { mirror: Some(mirror.incarnation.0), ..stamp }
+        route.stamp(&self.0.applied.state, segment, own)
     }
 }

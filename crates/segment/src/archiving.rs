@@ -1,11 +1,11 @@
-//! A primary's share of writing and pruning the archive.
+//! A segment's share of writing and pruning the archive. The mirror does it if the primary cannot reach the archive.
 
 use std::sync::Arc;
 
 use archive::{Archive, ArchiveEarly, ArchiveFiles, ManifestRef, MeasureHeldBack, PruneFiles};
 use model::{Result, SqlState};
 use parking_lot::Mutex;
-use storage::{CommitRange, Condition, FileRecord, HeldBack};
+use storage::{Condition, FileRecord, HeldBack};
 
 use crate::blocking;
 use crate::server::Server;
@@ -16,11 +16,10 @@ use crate::upkeep::fetch_all;
 const MAX_REPAIRS: u32 = 16;
 
 pub async fn archive_files(server: Arc<Server>, call: ArchiveFiles) -> Result<Vec<ManifestRef>> {
-    let range = CommitRange { after: call.after, through: call.stamp.snapshot };
     // This waits until the copy has applied the whole range.
-    SegmentTables::at(&server, call.stamp).await?;
+    SegmentTables::at(&server, call.stamp.clone()).await?;
     let archive = Archive::of(server.store.identity().cluster, &call.location).await?;
-    let put = || archive.put_range(call.record, &server.store, range, &call.beyond_repair);
+    let put = || archive.put_range(&server.store, &call);
     for _ in 0..MAX_REPAIRS {
         let outcome = put().await;
         let has_met_damage = outcome.as_ref().is_err_and(|error| error.state == SqlState::DATA_CORRUPTED);

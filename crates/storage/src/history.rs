@@ -50,6 +50,7 @@ pub enum FileEvent {
 /// What a copy could let go of, if no snapshot needed the commits after some point.
 #[derive(Clone, Copy, Debug)]
 pub struct HeldBack {
+    /// Of lasting tables only.
     pub disk_bytes: u64,
     /// Whether it takes memory or disk that writes may soon need.
     pub is_in_the_way: bool,
@@ -67,7 +68,7 @@ impl CommitRange {
 }
 
 impl Store {
-    /// Lists the files that a range changed, in each storage's order.
+    /// Lists the files that a range changed, in each storage's order. Temporary storages are never restored, and are left out.
     pub fn changed_files(&self, range: CommitRange) -> Vec<ChangedFile> {
         let is_present =
             |entry: &&Entry| entry.added <= range.through && entry.removed.is_none_or(|at| at > range.start());
@@ -77,7 +78,8 @@ impl Store {
         };
         self.with_manifest(|manifest, _| {
             let mut changed = Vec::new();
-            for storage in manifest.storages().filter(|storage| manifest.last_change_of(*storage) > range.after) {
+            let lasting = manifest.storages().filter(|storage| !storage.is_temporary());
+            for storage in lasting.filter(|storage| manifest.last_change_of(*storage) > range.after) {
                 for (position, entry) in (0..).zip(manifest.entries_of(storage).iter().filter(is_present)) {
                     if is_changed(entry) {
                         let is_new = range.contains(entry.added);
@@ -119,6 +121,7 @@ impl Store {
         let free_bytes = self.files().free_bytes().unwrap_or(u64::MAX);
         self.with_manifest(|manifest, spare_memory_bytes| {
             let mut disk_bytes = 0;
+            let mut temporary_bytes = 0;
             let mut memory = Footprint::default();
             for storage in manifest.storages() {
                 let is_dropped = dropped.contains(&storage);
@@ -126,12 +129,16 @@ impl Store {
                     let is_obsolete = is_dropped || entry.removed > Some(after);
                     let lives_on_as_base = !is_dropped && entry.successor.is_some() && entry.file.base.is_none();
                     if is_obsolete && !lives_on_as_base {
-                        disk_bytes += entry.file.length;
+                        *if storage.is_temporary() { &mut temporary_bytes } else { &mut disk_bytes } +=
+                            entry.file.length;
                     }
                     memory.add(is_obsolete.into(), entry.deletes.len() - entry.deletes_through(after).len());
                 }
             }
-            HeldBack { disk_bytes, is_in_the_way: memory.is_in_the_way(spare_memory_bytes) || disk_bytes > free_bytes }
+            HeldBack {
+                disk_bytes,
+                is_in_the_way: memory.is_in_the_way(spare_memory_bytes) || disk_bytes + temporary_bytes > free_bytes,
+            }
         })
     }
 }

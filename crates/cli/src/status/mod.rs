@@ -80,7 +80,7 @@ pub struct Status {
     #[serde(skip_serializing_if = "Option::is_none")]
     archive: Option<ArchiveReport>,
     #[serde(flatten)]
-    restore: RestoreReport,
+    pub restore: RestoreReport,
     #[serde(flatten)]
     pub placement: Placement,
     pub processes: Vec<ProcessStatus>,

@@ -130,6 +130,13 @@ impl ClusterState {
         hold.map_or(horizon, |hold| hold.after.min(horizon))
     }
 
+    /// The storages that a table has, or may be given by an unfinished restore, in ascending order.
+    pub fn restorable_storages(&self) -> Vec<StorageId> {
+        let mut storages = super::storages_of(&self.catalog);
+        storages.extend(self.staged_ids().map(StorageId));
+        storages.into_iter().collect()
+    }
+
     /// The storages that have left the catalog after a commit, which must be no older than the horizon.
     pub fn dropped_after(&self, commit: CommitNumber) -> Vec<StorageId> {
         self.dropped.iter().filter(|(dropped, _)| *dropped > commit).map(|(_, storage)| *storage).collect()

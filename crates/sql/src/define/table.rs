@@ -9,7 +9,7 @@ use model::catalog::{
     Table, TableColumn,
 };
 use model::version::{self, FormatVersion};
-use model::{ObjectId, Result, SqlError, SqlState, StorageId, Type, Value};
+use model::{ObjectId, Result, SqlError, SqlState, Type, Value};
 
 use super::keys::distribution_for_keys;
 use super::sequence::clauses_of;
@@ -360,7 +360,7 @@ impl Definer<'_> {
         table.partitioning.key = vec![key.number];
         table.partitioning.partitions.extend((0..ranges).map(|power| {
             let bounds = Bounds::Range { from: bound(power), to: bound(power + 1) };
-            Partition::unnamed(bounds, StorageId(self.environment.fresh_id()))
+            Partition::unnamed(bounds, self.fresh_storage_for(&table.name))
         }));
     }
 

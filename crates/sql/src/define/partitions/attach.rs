@@ -76,7 +76,11 @@ impl Definer<'_> {
 
         let own = &table.partitioning;
         let taken_in = |it: &Partition| {
-            if incoming.must_be_copied { it.rewritten_to(self.fresh_storage()) } else { it.clone() }
+            if incoming.must_be_copied {
+                it.rewritten_to(self.fresh_storage_for(&parent.root.name))
+            } else {
+                it.clone()
+            }
         };
         let renumbered = |key: &[ColumnNumber]| key.iter().map(|number| incoming.numbers[number]).collect();
         let under = |parent: Option<ObjectId>| parent.or(Some(table.id));
@@ -166,8 +170,11 @@ impl Definer<'_> {
         let new = NamedPartition { checks, ..NamedPartition::clone(&old) };
         self.replace(Relation::Partition(old), Relation::Partition(Arc::new(new)))?;
         self.comment_on_checks(id, incoming.comments_on_checks.clone())?;
-        let storage =
-            if incoming.must_be_copied { self.fresh_storage() } else { table.partitioning.partitions[0].storage };
+        let storage = if incoming.must_be_copied {
+            self.fresh_storage_for(&parent.root.name)
+        } else {
+            table.partitioning.partitions[0].storage
+        };
         edit.change.removed.push(id);
         edit.change.partitions.push(parent.leaf(id, bounds, storage));
         let outgoing_rows = self.partition_as_table(id)?;

@@ -88,7 +88,9 @@ impl Definer<'_> {
         }
         match &create.partition_by {
             Some(by) => add_branch(&parent, named.id, bounds, by, &mut edit)?,
-            None => edit.change.partitions.push(parent.leaf(named.id, bounds, self.fresh_storage())),
+            None => {
+                edit.change.partitions.push(parent.leaf(named.id, bounds, self.fresh_storage_for(&parent.root.name)))
+            }
         }
         self.create_relation(Relation::Partition(Arc::new(named)))?;
         self.reorganized(TAG, edit)

@@ -137,7 +137,7 @@ impl Definer<'_> {
                 if !subpartitions.is_empty() {
                     return Err(invalid_definition("subpartitions need a SUBPARTITION BY clause"));
                 }
-                edit.change.partitions.push(parent.leaf(id, bounds, self.fresh_storage()));
+                edit.change.partitions.push(parent.leaf(id, bounds, self.fresh_storage_for(&parent.root.name)));
                 continue;
             };
             let (key, strategy) = (template.key.clone(), template.strategy);
@@ -279,7 +279,8 @@ impl Definer<'_> {
         self.replace(Relation::Partition(bare), Relation::Partition(Arc::new(twin)))?;
         self.comment_on_checks(new, self.comments_on_checks(id))?;
         edit.change.removed.push(id);
-        let [mut first, rest] = [(new, first), (id, rest)].map(|(id, it)| parent.leaf(id, it, self.fresh_storage()));
+        let [mut first, rest] =
+            [(new, first), (id, rest)].map(|(id, it)| parent.leaf(id, it, self.fresh_storage_for(&parent.root.name)));
         if version::allows(FormatVersion::V4) {
             let whole = &old.partitioning.partitions[0];
             first.splits.clone_from(&whole.splits);

@@ -212,10 +212,6 @@ impl Definer<'_> {
         self.catalog.get(id).and_then(|relation| self.catalog.table_of(relation)).ok_or_else(changed_meanwhile)
     }
 
-    fn fresh_storage(&self) -> StorageId {
-        StorageId(self.environment.fresh_id())
-    }
-
     /// Makes the edit's change to the tree now, so that the rest of the statement sees it.
     fn apply_edit(&mut self, edit: &mut Edit) -> Result<()> {
         let nothing = Repartition { table: edit.change.table, ..Repartition::default() };
@@ -263,7 +259,7 @@ impl Definer<'_> {
             table: root.id,
             removed: old.clone().filter_map(|partition| partition.id).collect(),
             branches: Vec::new(),
-            partitions: old.map(|old| old.truncated_to(self.fresh_storage())).collect(),
+            partitions: old.map(|old| old.truncated_to(self.fresh_storage_for(&root.name))).collect(),
         }))
     }
 
