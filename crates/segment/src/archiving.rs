@@ -41,7 +41,7 @@ pub fn note_new_file(server: &Server, file: Arc<FileRecord>) {
     let replica = server.replica.borrow();
     let mut files = server.new_files.0.lock();
     files.retain(|file| !replica.knows_end_of(file.id.txn));
-    if files.len() < MAX_NEW_FILES {
+    if files.len() < MAX_NEW_FILES && !file.id.is_temporary() {
         files.push(file);
     }
 }

@@ -176,7 +176,12 @@ impl Fetcher {
         file: &FileRecord,
         is_urgent: &AtomicBool,
     ) -> Result<Draft> {
-        let mut draft = self.new_draft().await?;
+        let files = self.store.files().clone();
+        let id = file.id;
+        // A copy that is being rebuilt is not whole without the files of temporary tables.
+        let is_being_written = is_urgent.load(Ordering::Relaxed);
+        let mut draft =
+            blocking(move || Ok(if is_being_written { files.draft_of(id) } else { files.draft() }?)).await?;
         let chunks_ahead = if matches!(traffic_class, TrafficClass::Manifest(_)) { CHUNKS_AHEAD } else { 1 };
         let read = |offset| async move {
             let chunk = self.peers.file_chunk(place, traffic_class, file.id, offset, file.length);

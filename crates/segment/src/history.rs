@@ -74,6 +74,7 @@ pub async fn clone_storages(server: Arc<Server>, call: CloneStorages) -> Result<
 pub async fn write_page(server: Arc<Server>, broker: Arc<Broker>, call: WritePage) -> Result<()> {
     let WritePage { storage, bytes, stamp } = call;
     let tables = SegmentTables::at(&server, stamp).await?;
+    tables.statement.begin_page();
     blocking(move || {
         let mut batches =
             bytes.chunks(PAGE_ROW_BYTES).map(|row| Batch::new(vec![Arc::new(BinaryArray::from(vec![row]))], 1));

@@ -21,6 +21,8 @@ use crate::settings::Medium;
 const MIN_FREE_BYTES: u64 = 2 * KEPT_FOR_LOGS_BYTES;
 /// A segment's log leaves this much to the coordinator's, and to its own short records, such as a dropped table's.
 const KEPT_FOR_SHORT_RECORDS_BYTES: u64 = KEPT_FOR_LOGS_BYTES / 2;
+/// Temporary tables leave this much to lasting ones, or a sixteenth of a small disk.
+const KEPT_FOR_LASTING_TABLES_BYTES: u64 = 256 << 20;
 const SHORT_RECORD_BYTES: u64 = 16 << 10;
 /// Other copies on the same disk find the same room at the same moment, and bitmaps are paged out as well as logged.
 const ROOM_PER_LOGGED_BYTE: u64 = 4;
@@ -141,6 +143,22 @@ impl Disk {
 /// Refuses to let a data file in `folder` grow into the room that is kept for logs.
 pub(crate) fn check_room(folder: &Path, bytes: u64) -> io::Result<()> {
     require_free(folder, bytes + KEPT_FOR_LOGS_BYTES)
+}
+
+fn kept_for_lasting_tables(capacity: u64) -> u64 {
+    KEPT_FOR_LASTING_TABLES_BYTES.min(capacity / 16)
+}
+
+/// The same for a temporary table's file, which stops well before the disk is [nearly full](is_nearly_full).
+pub(crate) fn check_room_for_temporary_table(folder: &Path, bytes: u64) -> io::Result<()> {
+    let (_, capacity) = free_and_total_bytes(folder)?;
+    check_room(folder, bytes + kept_for_lasting_tables(capacity))
+}
+
+/// Whether the next write of a lasting table, by any copy on the disk, may find no room.
+pub(crate) fn is_nearly_full(folder: &Path) -> bool {
+    free_and_total_bytes(folder)
+        .is_ok_and(|(free, capacity)| free < KEPT_FOR_LOGS_BYTES + kept_for_lasting_tables(capacity) / 8)
 }
 
 /// Refuses to let a write set or a checkpoint take the last of the room that is kept for logs.

@@ -174,4 +174,3 @@ pub(crate) fn add_rows(all: &mut Rows, file: FileId, rows: Arc<RowSet>, pages: &
     all.insert(file, RowSet::union(&parts, pages)?);
     Ok(())
 }
-

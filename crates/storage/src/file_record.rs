@@ -27,6 +27,14 @@ impl fmt::Display for FileId {
 }
 
 impl FileId {
+    /// Set in the number of a temporary table's file. A copy that is only offered the file can then tell, too.
+    pub(crate) const TEMPORARY: u32 = 1 << 31;
+
+    /// It decides only what room the file may take, and whether it is archived before its commit.
+    pub fn is_temporary(self) -> bool {
+        self.number & FileId::TEMPORARY != 0
+    }
+
     pub fn from_name(name: &str) -> Option<FileId> {
         let parts: Vec<u64> = name.split('-').map(|part| part.parse().ok()).collect::<Option<_>>()?;
         let [tenure, number, term, sequence] = parts[..] else { return None };

@@ -154,7 +154,22 @@ impl Files {
     pub fn draft(self: &Arc<Self>) -> io::Result<Draft> {
         let path = self.incoming.join(self.drafts.fetch_add(1, Ordering::Relaxed).to_string());
         let file = self.disk.write(|| File::create_new(&path))?;
-        Ok(Draft { files: self.clone(), path, file, hasher: crc32fast::Hasher::new(), length: 0, flushed: 0 })
+        Ok(Draft {
+            files: self.clone(),
+            path,
+            file,
+            hasher: crc32fast::Hasher::new(),
+            length: 0,
+            flushed: 0,
+            is_temporary: false,
+        })
+    }
+
+    /// A draft for a statement's file. If that is a temporary table's, no history gives way to it.
+    pub fn draft_of(self: &Arc<Self>, id: FileId) -> io::Result<Draft> {
+        let mut draft = self.draft()?;
+        draft.is_temporary = id.is_temporary();
+        Ok(draft)
     }
 
     /// Writes and flushes a file without a name, for the sake of what [`Disk`] notes of it.
@@ -362,11 +377,17 @@ pub struct Draft {
     hasher: crc32fast::Hasher,
     length: u64,
     flushed: u64,
+    is_temporary: bool,
 }
 
 impl Draft {
     pub fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
-        self.files.make_room(|| disk::check_room(&self.files.incoming, bytes.len() as u64))?;
+        if self.is_temporary {
+            disk::check_room_for_temporary_table(&self.files.incoming, bytes.len() as u64)?;
+        } else {
+            self.files.make_room(|| disk::check_room(&self.files.incoming, bytes.len() as u64))?;
+            self.files.undo_log.note_lasting_write(bytes.len() as u64);
+        }
         self.files.disk.write(|| self.file.write_all(bytes))?;
         self.hasher.update(bytes);
         self.length += bytes.len() as u64;

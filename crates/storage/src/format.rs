@@ -12,10 +12,10 @@ use model::{ClusterId, CommitNumber, Epoch, SegmentId, StorageId, TxnId};
 use protocol::{Retention, WorkPosition};
 use roaring::RoaringBitmap;
 
-use crate::moves::Move;
 use crate::history::{FileChange, FileEvent, HeldBack};
 use crate::log::{Identity, Record};
 use crate::manifest::{Entry, Settled};
+use crate::moves::Move;
 use crate::permutation::Permutation;
 use crate::scrub::ScrubState;
 use crate::transaction::{Bundle, Change, WorkUpdate};

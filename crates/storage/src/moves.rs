@@ -125,4 +125,3 @@ pub(crate) fn rows_at(
 fn order_forgotten() -> SqlError {
     concurrent_update().detail("The table was sorted after the transaction began, and a segment has restarted since.")
 }
-

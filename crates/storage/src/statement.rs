@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use std::io::{self, Write};
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
 use bytes::Bytes;
 use columnar::{Deleted, FileSummary, RowSet, VisibleFile};
@@ -18,8 +18,8 @@ use roaring::RoaringBitmap;
 use crate::compaction::Goal;
 use crate::conflicts;
 use crate::fate::{self, LATEST, all_rows};
-use crate::moves::Move;
 use crate::manifest::{Listing, Manifest};
+use crate::moves::Move;
 use crate::past::PastFile;
 use crate::permutation::PermutationBuilder;
 use crate::transaction::{Crowd, Transaction};
@@ -57,6 +57,7 @@ pub struct Statement {
     files_begun: AtomicUsize,
     /// The size of the bitmaps of the rows that it has deleted.
     bitmap_bytes: AtomicUsize,
+    writes_history: AtomicBool,
 }
 
 impl Statement {
@@ -76,6 +77,7 @@ impl Statement {
             inline_bytes,
             files_begun,
             bitmap_bytes,
+            writes_history: false.into(),
         }))
     }
 
@@ -179,12 +181,19 @@ impl Statement {
         by_position.map(|(position, rows)| Ok((position, Arc::unwrap_or_clone(rows.load()?)))).collect()
     }
 
+    /// Says that it writes a page of the timeline, whose storage is marked as temporary only so that it has no history.
+    pub fn begin_page(&self) {
+        self.writes_history.store(true, Relaxed);
+    }
+
     pub fn create_file(self: &Arc<Self>, storage: StorageId) -> Result<FileBuilder> {
         // Compaction and bundling lead to fewer files.
         if matches!(*self.purpose.lock(), Purpose::NewRows) {
             self.store.admit_file(self.own()?.earlier.len() as usize + self.files_begun.fetch_add(1, Relaxed))?;
         }
-        let id = FileId { tenure: self.stamp.epoch, number: self.store.next_file_number(), txn: self.own()?.txn };
+        let is_temporary = storage.is_temporary() && !self.writes_history.load(Relaxed);
+        let number = self.store.next_file_number() | if is_temporary { FileId::TEMPORARY } else { 0 };
+        let id = FileId { tenure: self.stamp.epoch, number, txn: self.own()?.txn };
         Ok(FileBuilder { statement: self.clone(), storage, id, buffer: Vec::new(), draft: None })
     }
 
@@ -588,7 +597,7 @@ impl FileBuilder {
     }
 
     fn drain(&mut self) -> io::Result<Draft> {
-        let mut draft = self.draft.take().map_or_else(|| self.statement.store.files().draft(), Ok)?;
+        let mut draft = self.draft.take().map_or_else(|| self.statement.store.files().draft_of(self.id), Ok)?;
         draft.append(&self.buffer)?;
         self.buffer.clear();
         Ok(draft)

@@ -19,8 +19,8 @@ use protocol::{Reception, WorkPosition};
 use roaring::RoaringBitmap;
 
 use crate::FileRecord;
-use crate::moves::rows_at;
 use crate::footprint::Footprint;
+use crate::moves::rows_at;
 use crate::write_set::{MAX_WRITE_SET_BYTES, TableWrites};
 
 /// Bundling is considered each time that this many more statements have finished.

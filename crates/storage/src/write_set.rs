@@ -10,8 +10,8 @@ use model::{CommitNumber, Result, SqlError, StorageId, TxnId};
 use protocol::{Label, WriteSetDigest};
 use roaring::RoaringBitmap;
 
-use crate::moves::Move;
 use crate::footprint::Footprint;
+use crate::moves::Move;
 use crate::{FileId, FileRecord, long_records};
 
 /// The most that one message or one appended record holds of a transaction.

@@ -61,6 +61,8 @@ pub struct UndoLog {
     pub(crate) shed_floor: AtomicU64,
     /// How much that has freed.
     shed_bytes: AtomicU64,
+    /// What lasting tables have written since the disk last had its margin, or history last gave way to them.
+    lasting_bytes: AtomicU64,
     /// Held while chunks are replaced.
     pruning: Mutex<()>,
     pub(crate) last_written: Mutex<Option<Instant>>,
@@ -99,6 +101,7 @@ impl UndoLog {
             orders: Mutex::default(),
             shed_floor: 0.into(),
             shed_bytes: 0.into(),
+            lasting_bytes: 0.into(),
             pruning: Mutex::default(),
             last_written: Mutex::default(),
             last_wait_for_room: Mutex::default(),

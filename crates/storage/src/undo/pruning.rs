@@ -27,6 +27,8 @@ const LIGHT_WEIGHT: u64 = 256 << 10;
 /// History leaves a fiftieth of the disk free, or this much if that is more, but at most a quarter. Other copies on the
 /// disk, and spill files, can then go on writing until this one has looked again.
 const MIN_MARGIN_BYTES: u64 = 2 << 30;
+/// History gives way once a copy's lasting tables have taken one in so many parts of the margin.
+const MARGIN_PARTS: u64 = 32;
 /// A write waits this long for the other copies on its disk to give up their history.
 const NEIGHBOUR_TIMEOUT: Duration = Duration::from_secs(2);
 /// A disk that stayed full is not waited for again so soon.
@@ -78,7 +80,8 @@ fn has_needless_frames(chunk: &Chunk, retention: &Retention) -> Result<bool> {
 impl UndoLog {
     /// Uses the disk, perhaps for seconds.
     pub(crate) fn tidy(&self, disk: &Disk, merged_chunks: usize) -> Result<()> {
-        self.shed_until(disk, || !self.is_short_of_room());
+        self.restore_margin(disk);
+        self.shed_until(disk, || !disk::is_nearly_full(&self.folder));
         self.forget_shortage();
         self.prune(disk)?;
         let _one_at_a_time = self.pruning.lock();
@@ -86,6 +89,22 @@ impl UndoLog {
         let chunks = self.known_chunks(&orders);
         let due = chunks.windows(merged_chunks).find(|chunks| is_worth_merging(chunks, orders.retention.floor));
         due.map_or(Ok(()), |chunks| self.rewrite(chunks, &orders.retention, disk))
+    }
+
+    pub(crate) fn note_lasting_write(&self, bytes: u64) {
+        self.lasting_bytes.fetch_add(bytes, Relaxed);
+    }
+
+    /// Gives back what lasting tables have taken from the margin, and as much again for the logs and for other copies.
+    /// Whatever else fills the disk, such as a spill or a temporary table, will go by itself, and costs no history.
+    fn restore_margin(&self, disk: &Disk) {
+        let Some((free, margin)) = self.free_and_margin() else { return };
+        if free >= margin {
+            self.lasting_bytes.store(0, Relaxed);
+        } else if self.lasting_bytes.load(Relaxed) >= margin / MARGIN_PARTS {
+            let goal = margin.min(free + 2 * self.lasting_bytes.swap(0, Relaxed));
+            self.shed_until(disk, || self.free_and_margin().is_none_or(|(free, _)| free >= goal));
+        }
     }
 
     /// Gives up the oldest history until `check` finds room, and returns its last answer.
