@@ -148,8 +148,11 @@ pub async fn fetch_all(server: &Server, condition: Condition) -> bool {
     let may_go_on = || !(is_backfill && server.defers_backfill.load(Ordering::Relaxed));
     let fetch = async |file: Arc<FileRecord>| {
         let mut outcome = server.fetcher.fetch(&file, Urgency::Background).await;
-        if is_backfill && outcome.as_ref().is_err_and(|error| error.state != SqlState::DISK_FULL) {
-            outcome = salvage(server, &file).await;
+        if outcome.as_ref().is_err_and(|error| error.state != SqlState::DISK_FULL) {
+            let files = server.store.files().clone();
+            let record = file.clone();
+            outcome =
+                if is_backfill { salvage(server, &file).await } else { blocking(move || files.mend(&record)).await };
         }
         outcome.inspect_err(|error| tracing::debug!(file = %file.id, %error, "could not fetch a file")).is_ok()
     };

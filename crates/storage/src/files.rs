@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
-use columnar::{BlockChecksum, FileBytes};
+use columnar::{BlockChecksum, Deleted, FileBytes, VisibleFile};
 use memory::{DiskWork, FileRange, watched};
 use model::{Result, SqlError, SqlState};
 use nix::fcntl::{OFlag, PosixFadviseAdvice, posix_fadvise};
@@ -127,6 +127,18 @@ impl Files {
             file.and_then(|file| matches(&file, record.length, record.checksum, &mut |_| {})).unwrap_or(false);
         self.note(record.id, if is_sound { Condition::Sound } else { Condition::Damaged });
         is_sound
+    }
+
+    /// Replaces a damaged file by one that is made of its sound blocks and those of other copies, which may be damaged too.
+    pub fn mend(self: &Arc<Self>, record: &Arc<FileRecord>) -> Result<()> {
+        let file =
+            VisibleFile { summary: record.summary.clone(), bytes: self.reader(record), deleted: Deleted::default() };
+        let mut draft = self.draft()?;
+        file.read_sound_blocks(|bytes| Ok(draft.append(bytes)?))?;
+        if (draft.length(), draft.checksum()) != (record.length, record.checksum) {
+            return Err(SqlError::corrupted(format!("the blocks of file {} do not make it whole", record.id)));
+        }
+        Ok(draft.publish(record.id)?)
     }
 
     /// Verifies a file like [`Files::verify`], but calls `pace` after each read. It bypasses the page cache, because
