@@ -12,7 +12,7 @@ use columnar::RowSet;
 use futures::TryStreamExt;
 use memory::PageFile;
 use model::catalog::{Catalog, CatalogChange};
-use model::{Result, SegmentId, StorageId};
+use model::{Result, SegmentId, StorageId, codec};
 use protocol::RestoreSource;
 use storage::{FileChange, FileEvent, FileId, FileRecord};
 
@@ -23,6 +23,8 @@ use crate::{Archive, ArchivedSnapshot, ManifestRef};
 
 /// A catch-up is one transaction, and a failure wastes it. So it covers at most five minutes of a busy cluster.
 const MAX_RECORDS: u64 = 30;
+/// It ends with the record that takes its DDL past this, since all of that is in memory.
+const MAX_DDL_BYTES: usize = 4 << 20;
 
 pub struct CatchUp {
     pub to: RestoreSource,
@@ -55,11 +57,14 @@ impl Archive {
         };
         let may_lack_files = self.record(from.record).await?.has_staged;
         let mut way = CatchUp { to: from.clone(), catalog, manifests: Vec::new(), ddl: None, may_lack_files };
+        let mut ddl_bytes = 0;
         while way.to.record < from.record + MAX_RECORDS
+            && ddl_bytes < MAX_DDL_BYTES
             && let Some(record) = self.find_record(way.to.record + 1).await?
             && let Some(increment) = record.increment.filter(|increment| increment.after == way.to.commit)
         {
             way.catalog = self.catalog_after(way.catalog, record.number, &increment, record.through).await?;
+            ddl_bytes += increment.commits.iter().map(|commit| codec::encoded_size(&commit.catalog)).sum::<usize>();
             way.manifests.extend(increment.manifests);
             way.ddl.get_or_insert_default().extend(increment.commits.into_iter().flat_map(|commit| commit.catalog));
             way.to = RestoreSource {

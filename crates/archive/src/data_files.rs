@@ -11,16 +11,19 @@ use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use model::{Result, SegmentId, SqlError, SqlState};
 use storage::{ChangedFile, CommitRange, FileId, FileRecord, Store};
+use tokio::sync::Semaphore;
 
 use crate::sealed::blocking;
 use crate::{Archive, ArchiveFiles, ManifestRef};
 
 /// The least that S3 takes as a part.
-const PART_BYTES: u64 = 5 << 20;
+pub(crate) const PART_BYTES: u64 = 5 << 20;
 /// Marks a file that was damaged on every copy. Each block has a checksum of its own, so a query that needs a bad one
 /// fails in a restored cluster as it did in the first.
 pub(crate) const DAMAGED_SUFFIX: &str = ".damaged";
-const UPLOADS_AT_ONCE: usize = 2;
+/// A small file costs two round trips and little else, and a load may leave one in each of thousands of partitions.
+const UPLOADS_AT_ONCE: usize = 16;
+const UPLOAD_BYTES_AT_ONCE: u64 = 2 * PART_BYTES;
 const READS_AT_ONCE: usize = 3;
 
 pub(crate) fn folder_of(segment: SegmentId) -> String {
@@ -65,7 +68,9 @@ impl Archive {
             }
         }
         let changed = &files;
+        let budget = &Semaphore::new(UPLOAD_BYTES_AT_ONCE as usize);
         let send = |(index, file): (usize, Arc<FileRecord>)| async move {
+            let _buffer = budget.acquire_many(file.length.min(PART_BYTES) as u32).await;
             match self.put_file(store, file.clone()).await {
                 _ if store.has_reclaimed(&changed[index]) => Ok(()),
                 // Otherwise one bad block would keep every later commit, of any table, out of the archive.

@@ -3,13 +3,16 @@
 //! A folder may be on a server that has died, where a call neither returns nor can be interrupted. So requests run on a
 //! runtime of their own, and their callers give up after a while. A write is flushed, with its name, before it returns.
 //!
-//! Invariant: at most [`MAX_REQUESTS`] requests to one archive are under way, counting those that were given up on. That
-//! bounds the threads and the memory that a hung folder can take.
+//! A *transfer* is a request with more than a few kilobytes. It may share a slow link with those of every other segment,
+//! and the kernel's buffers hide its progress. So it gets far longer, and longer still each time that is not enough.
+//!
+//! Invariant: the requests to one archive that are under way take at most [`MAX_TURNS`] turns, counting those that were
+//! given up on. That bounds the threads and the memory that a hung folder can take.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::stream::{self, BoxStream};
@@ -23,9 +26,17 @@ use object_store::{Error, GetOptions, MultipartUpload, ObjectMeta, ObjectStore, 
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::Semaphore;
+use tokio_util::task::AbortOnDropHandle;
 
-const MAX_REQUESTS: usize = 8;
+use crate::data_files::PART_BYTES;
+
+const MAX_TURNS: u64 = 32;
+/// A request takes one turn, and another for each so many of its bytes.
+const BYTES_PER_TURN: u64 = 3 << 19;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
+const MIN_TRANSFER_BYTES: u64 = 16 << 10;
+const MIN_TRANSFER_TIMEOUT: Duration = Duration::from_secs(180);
+const MAX_TRANSFER_TIMEOUT: Duration = Duration::from_hours(3);
 /// How many objects are listed or deleted in one request.
 const PAGE_OBJECTS: usize = 1000;
 
@@ -40,7 +51,8 @@ pub struct Archive {
     location: Arc<str>,
     store: Arc<dyn ObjectStore>,
     root: Path,
-    requests: Arc<Semaphore>,
+    turns: Arc<Semaphore>,
+    transfer_timeout: Arc<Mutex<Duration>>,
 }
 
 impl Archive {
@@ -54,8 +66,9 @@ impl Archive {
         let (store, root) = store_at(location).map_err(|error| {
             SqlError::new(SqlState::INVALID_PARAMETER_VALUE, format!("invalid archive \"{location}\": {error}"))
         })?;
-        let requests = Arc::new(Semaphore::new(MAX_REQUESTS));
-        let archive = Archive { location: location.into(), store, root, requests };
+        let turns = Arc::new(Semaphore::new(MAX_TURNS as usize));
+ let transfer_timeout = Arc::new(Mutex::new(MIN_TRANSFER_TIMEOUT));
+        let archive = Archive { location: location.into(), store, root, turns, transfer_timeout };
         opened.insert(location.to_owned(), archive.clone());
         Ok(archive)
     }
@@ -81,21 +94,49 @@ impl Archive {
     where
         F: Future<Output = object_store::Result<T>> + Send + 'static,
     {
+        self.transfer(name, 0, make).await
+    }
+
+    /// Makes a request that carries so many bytes, in either direction.
+    async fn transfer<T: Send + 'static, F>(
+        &self,
+        name: &str,
+        bytes: u64,
+        make: impl FnOnce(Arc<dyn ObjectStore>, Path) -> F,
+    ) -> Result<T>
+    where
+        F: Future<Output = object_store::Result<T>> + Send + 'static,
+    {
         let path = Path::from_iter(self.root.parts().chain(Path::from(name).parts()));
         let request = make(self.store.clone(), path);
         let answer = async {
-            let permit = self.requests.clone().acquire_owned().await;
+            let turns = (1 + bytes / BYTES_PER_TURN).min(MAX_TURNS / 4);
+            let permit = self.turns.clone().acquire_many_owned(turns as u32).await;
             let task = RUNTIME.spawn(async move {
                 let _permit = permit;
                 request.await
             });
-            task.await
+            // A request to a bucket can be interrupted, and would otherwise go on taking its share of the link.
+            if bucket_and_prefix(&self.location).is_some() { AbortOnDropHandle::new(task).await } else { task.await }
         };
-        let problem = match tokio::time::timeout(REQUEST_TIMEOUT, answer).await {
-            Ok(Ok(Ok(reply))) => return Ok(reply),
+        let is_transfer = bytes >= MIN_TRANSFER_BYTES;
+        let limit = if is_transfer { *self.transfer_timeout.lock() } else { REQUEST_TIMEOUT };
+        let began = Instant::now();
+        let problem = match tokio::time::timeout(limit, answer).await {
+            Ok(Ok(Ok(reply))) => {
+                if bytes >= PART_BYTES && began.elapsed() < REQUEST_TIMEOUT {
+                    *self.transfer_timeout.lock() = MIN_TRANSFER_TIMEOUT;
+                }
+                return Ok(reply);
+            }
             Ok(Ok(Err(error))) => error.to_string(),
             Ok(Err(panic)) => panic.to_string(),
-            Err(_) => format!("no answer within {} s", REQUEST_TIMEOUT.as_secs()),
+            Err(_) => {
+                if is_transfer {
+                    *self.transfer_timeout.lock() = MAX_TRANSFER_TIMEOUT.min(4 * limit);
+                }
+                format!("no answer within {} s", limit.as_secs())
+            }
         };
         // A segment would take IO_ERROR for a failure of its own disk.
         Err(SqlError::new(SqlState::SYSTEM_ERROR, format!("could not access \"{}/{name}\": {problem}", self.location)))
@@ -128,13 +169,12 @@ impl Archive {
 
     /// Returns a part of an object, or all of it, and the length of the whole.
     pub(crate) async fn get(&self, name: &str, range: Option<Range<u64>>) -> Result<Option<(Bytes, u64)>> {
-        self.request(name, |store, path| async move {
-            let options = GetOptions { range: range.map(Into::into), ..GetOptions::default() };
-            let Some(found) = if_found(store.get_opts(&path, options).await)? else { return Ok(None) };
-            let length = found.meta.size;
-            Ok(Some((found.bytes().await?, length)))
-        })
-        .await
+        let options = GetOptions { range: range.map(Into::into), ..GetOptions::default() };
+        let found = self.request(name, |store, path| async move { if_found(store.get_opts(&path, options).await) });
+        let Some(found) = found.await? else { return Ok(None) };
+        let length = found.meta.size;
+        let bytes = self.transfer(name, found.range.end - found.range.start, |_, _| found.bytes()).await?;
+        Ok(Some((bytes, length)))
     }
 
     pub(crate) async fn length_of(&self, name: &str) -> Result<Option<u64>> {
@@ -143,13 +183,13 @@ impl Archive {
     }
 
     pub(crate) async fn put(&self, name: &str, bytes: Bytes) -> Result<()> {
-        self.request(name, |store, path| async move { store.put(&path, bytes.into()).await.map(drop) }).await
+        self.transfer(name, bytes.len() as u64, |store, path| async move { store.put(&path, bytes.into()).await.map(drop) }).await
     }
 
     /// Writes an object unless there is one, and returns whether it did. It may return false for its own write, if the
     /// client had to repeat the request.
     pub(crate) async fn create(&self, name: &str, bytes: Bytes) -> Result<bool> {
-        self.request(name, |store, path| async move {
+        self.transfer(name, bytes.len() as u64, |store, path| async move {
             match store.put_opts(&path, bytes.into(), PutMode::Create.into()).await {
                 Err(Error::AlreadyExists { .. }) => Ok(false),
                 outcome => outcome.map(|_| true),
@@ -239,7 +279,7 @@ pub(crate) struct Upload {
 impl Upload {
     pub async fn append(&mut self, bytes: Bytes) -> Result<()> {
         let parts = self.parts.clone();
-        self.archive.request(&self.name, |_, _| async move { parts.lock().await.put_part(bytes.into()).await }).await
+        self.archive.transfer(&self.name, bytes.len() as u64, |_, _| async move { parts.lock().await.put_part(bytes.into()).await }).await
     }
 
     pub async fn complete(mut self) -> Result<()> {
@@ -255,7 +295,7 @@ impl Drop for Upload {
     fn drop(&mut self) {
         if !self.is_complete {
             let parts = self.parts.clone();
-            RUNTIME.spawn(async move { parts.lock().await.abort().await });
+            RUNTIME.spawn(async move { tokio::time::timeout(REQUEST_TIMEOUT, parts.lock().await.abort()).await });
         }
     }
 }
