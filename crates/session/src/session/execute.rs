@@ -50,6 +50,7 @@ pub(super) fn transaction_has_failed() -> SqlError {
 impl Session {
     pub async fn parse(&mut self, sql: &str) -> Result<Script> {
         self.arm();
+        self.has_kept_part &= self.transaction.is_some();
         let text = monitor::shown_text(sql);
         self.handle.activity().begin_statement(text);
         let script =
@@ -129,7 +130,9 @@ impl Session {
         self.adopt_assignments().await?;
         self.arm_next();
         self.handle.activity().copy = None;
-        let outcome = match parsed.as_session_statement() {
+        let session_statement = parsed.as_session_statement();
+        let discards_all = matches!(session_statement, Some(Statement::Discard(sql::Discard::All)));
+        let outcome = match session_statement {
             Some(Statement::Commit) => self.commit_block().await,
             // A cancel that came late for the last statement must not leave the client in its transaction.
             Some(Statement::Rollback) => self.execute_unguarded(parsed, parameters, client).await,
@@ -139,6 +142,9 @@ impl Session {
                 None => self.guard().run(self.execute_unguarded(parsed, parameters, client)).await,
             },
         };
+        if let Some(open) = self.transaction.as_mut().filter(|_| !discards_all) {
+            open.client_statements.ended += 1;
+        }
         self.bound_memory = None;
         self.portal_view = None;
         outcome
@@ -157,9 +163,7 @@ impl Session {
         }
         let mut locking = self.locking_by_rows();
         let (statement, view) = loop {
-            let portal_view = self.portal_view.clone().map(Box::new);
-            let portal_names = self.portal_names.clone();
-            let earlier_notices = self.notices.len();
+            let before = self.before_attempt();
             let (mut statement, mut view) = self.resolve_locking(parsed, parameters, &mut locking).await?;
             if let Statement::Execute { name, arguments } = statement {
                 let prepared = self.prepared(&name)?;
@@ -181,9 +185,7 @@ impl Session {
                 }
                 resolved => break resolved,
             }
-            self.portal_view = portal_view.map(|view| *view);
-            self.portal_names = portal_names;
-            self.notices.truncate(earlier_notices);
+            self.forget_attempt(before);
         };
         if let Some((query, view)) = statement.query().zip(view.as_ref()).filter(|_| locking.may_select_changed_rows) {
             Box::pin(self.check_selected_rows(query, view)).await?;
@@ -230,6 +232,7 @@ impl Session {
             self.routines.check_allows(&statement)?;
             return Ok((statement, None));
         }
+        locking.has_write_in_with = parsed.has_write_in_with();
         let work_at_bind = self.portal_view.as_ref().map(|view| view.work.clone());
         let mut view = self.view_for(parsed).await?;
         let mut provisions = Provisions::default();
@@ -384,6 +387,7 @@ impl Session {
         if self.transaction.is_none() {
             // A procedure's transactions are all one statement to its client.
             self.has_published &= self.routines.is_running();
+            self.has_kept_part &= self.routines.is_running() || self.script_has_several;
             let leader = self.leader.clone();
             self.transaction = Some(Transaction::begin(
                 leader,
