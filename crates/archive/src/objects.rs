@@ -67,7 +67,7 @@ impl Archive {
             SqlError::new(SqlState::INVALID_PARAMETER_VALUE, format!("invalid archive \"{location}\": {error}"))
         })?;
         let turns = Arc::new(Semaphore::new(MAX_TURNS as usize));
- let transfer_timeout = Arc::new(Mutex::new(MIN_TRANSFER_TIMEOUT));
+        let transfer_timeout = Arc::new(Mutex::new(MIN_TRANSFER_TIMEOUT));
         let archive = Archive { location: location.into(), store, root, turns, transfer_timeout };
         opened.insert(location.to_owned(), archive.clone());
         Ok(archive)
@@ -183,7 +183,12 @@ impl Archive {
     }
 
     pub(crate) async fn put(&self, name: &str, bytes: Bytes) -> Result<()> {
-        self.transfer(name, bytes.len() as u64, |store, path| async move { store.put(&path, bytes.into()).await.map(drop) }).await
+        self.transfer(
+            name,
+            bytes.len() as u64,
+            |store, path| async move { store.put(&path, bytes.into()).await.map(drop) },
+        )
+        .await
     }
 
     /// Writes an object unless there is one, and returns whether it did. It may return false for its own write, if the
@@ -258,7 +263,7 @@ fn store_at(location: &str) -> object_store::Result<(Arc<dyn ObjectStore>, Path)
     let Some((bucket, prefix)) = bucket_and_prefix(location) else {
         return Ok((Arc::new(LocalFileSystem::new().with_fsync(true)), Path::from_absolute_path(location)?));
     };
-    Ok((buckets::client(bucket)?, Path::parse(prefix)?))
+    Ok((Arc::new(buckets::untimed_client(bucket)?), Path::parse(prefix)?))
 }
 
 fn if_found<T>(outcome: object_store::Result<T>) -> object_store::Result<Option<T>> {
@@ -279,7 +284,13 @@ pub(crate) struct Upload {
 impl Upload {
     pub async fn append(&mut self, bytes: Bytes) -> Result<()> {
         let parts = self.parts.clone();
-        self.archive.transfer(&self.name, bytes.len() as u64, |_, _| async move { parts.lock().await.put_part(bytes.into()).await }).await
+        self.archive
+            .transfer(
+                &self.name,
+                bytes.len() as u64,
+                |_, _| async move { parts.lock().await.put_part(bytes.into()).await },
+            )
+            .await
     }
 
     pub async fn complete(mut self) -> Result<()> {

@@ -6,8 +6,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use object_store::aws::AmazonS3Builder;
-use object_store::{ObjectStore, RetryConfig};
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::{ClientConfigKey, ObjectStore, RetryConfig};
 use parking_lot::Mutex;
 
 const RETRY_FOR: Duration = Duration::from_secs(20);
@@ -22,6 +22,11 @@ pub fn client(bucket: &str) -> object_store::Result<Arc<dyn ObjectStore>> {
         clients.insert(bucket.to_owned(), Arc::new(builder(bucket).build()?));
     }
     Ok(clients[bucket].clone())
+}
+
+/// Makes a client whose caller limits each request's time itself.
+pub fn untimed_client(bucket: &str) -> object_store::Result<impl ObjectStore + use<>> {
+    builder(bucket).with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), "1day").build()
 }
 
 /// Makes a client that presents no credentials, and so can do only what anyone may.
