@@ -9,6 +9,7 @@ use bytes::Bytes;
 use columnar::RowSet;
 use futures::TryStreamExt;
 use futures::stream::BoxStream;
+use model::version::{self, FormatVersion};
 use model::{Result, SegmentId, SegmentStamp, SqlState, StorageId};
 use parking_lot::Mutex;
 use protocol::RestoreSource;
@@ -16,7 +17,7 @@ use storage::{FileBuilder, FileRecord};
 
 use crate::server::Server;
 use crate::statements::SegmentTables;
-use crate::{blocking, mirroring};
+use crate::{blocking, mirroring, salvage};
 
 pub struct Downloader {
     pub server: Arc<Server>,
@@ -93,7 +94,14 @@ impl Downloader {
             {
                 tracing::warn!(file = %original.id, "a file is damaged in the archive, and is restored as it is");
                 self.damaged.lock().insert(storage);
-                fill(statement.create_file(storage)?, self.archive.read_remains(from, &original).await?).await?
+                let remains = self.archive.read_remains(from, &original).await?;
+                let builder = fill(statement.create_file(storage)?, remains).await?;
+                // The mirror of an earlier build takes only a file that has its checksum.
+                if version::allows(FormatVersion::V5) {
+                    let copy = blocking(move || builder.finish_remains(&original, base)).await?;
+                    return salvage::send_to_mirror(&self.server, copy.clone()).await.map(|()| copy);
+                }
+                builder
             }
             filled => filled?,
         };

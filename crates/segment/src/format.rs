@@ -12,6 +12,7 @@ use crate::mirroring::{Mirror, MirrorPart, MirrorWork, Mirrored, Offer};
 use crate::peers::{ReadFile, ReadLog};
 use crate::pressure::{MeasurePressure, Pressure};
 use crate::probes::{BandwidthProbe, Probe};
+use crate::salvage::TakeRemains;
 
 model::formats! {
     call Mirror { 0 => segment: SegmentId, 1 => epoch: Epoch, 2 => writes: Arc<WriteSet> }
@@ -29,6 +30,7 @@ model::formats! {
     #[since(V2)] call MirrorWork { 0 => segment: SegmentId, 1 => epoch: Epoch, 2 => update: WorkUpdate }
 
     call Offer { 0 => segment: SegmentId, 1 => file: Arc<FileRecord> }
+    #[since(V5)] call TakeRemains { 0 => segment: SegmentId, 1 => file: Arc<FileRecord> }
     call ReadFile { 0 => file: FileId, 1 => offset: u64, 2 => length: usize }
     call ReadLog { 0 => segment: SegmentId, 1 => offset: u64, #[since(V2)] 2 => length: Option<usize> }
     #[since(V4)] call ListChunks { 0 => segment: SegmentId }

@@ -144,6 +144,7 @@ pub async fn run(settings: Settings) -> Result<Infallible> {
     });
     let lender = broker.clone();
     answer(&network, &server, move |server, call: Compact| compaction::compact(server, lender.clone(), call));
+    answer(&network, &server, salvage::take_remains);
     answer(&network, &server, history::clone_storages);
     answer(&network, &server, history::list_chunks);
     answer(&network, &server, history::read_index);

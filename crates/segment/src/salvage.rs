@@ -16,14 +16,14 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use model::call::TrafficClass;
-use model::{Result, SqlError};
+use model::call::{Call, TrafficClass};
+use model::{Result, SegmentId, SqlError};
 use protocol::Place;
 use storage::{Condition, FileId, FileRecord};
 use tokio::time::Instant;
 
 use crate::blocking;
-use crate::peers::{CHUNK_BYTES, Peers};
+use crate::peers::{CHUNK_BYTES, Peers, check_segment};
 use crate::server::Server;
 
 /// The unit in which a disk fails to read.
@@ -32,6 +32,36 @@ const MAX_UNREADABLE_BYTES: u64 = 1 << 20;
 const MAX_LOST_FILES: u64 = 16;
 /// A file that the primary has merely reclaimed leaves this copy's manifest well within this time.
 const LOST_AFTER: Duration = Duration::from_secs(10);
+
+/// Has the mirror take a file that was damaged already when a restore brought it to the primary.
+pub struct TakeRemains {
+    pub(crate) segment: SegmentId,
+    pub(crate) file: Arc<FileRecord>,
+}
+
+impl Call for TakeRemains {
+    type Reply = ();
+    const NAME: &'static str = "take_remains";
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Log;
+    const CANCELLABLE: bool = true;
+}
+
+pub async fn send_to_mirror(server: &Server, file: Arc<FileRecord>) -> Result<()> {
+    let mut changes = server.replica.subscribe();
+    let mirror = changes.borrow().membership().mirror;
+    let interrupted = || SqlError::interrupted(format!("segment {} lost its mirror", server.segment));
+    let call = TakeRemains { segment: server.segment, file };
+    let place = mirror.ok_or_else(interrupted)?.place;
+    tokio::select! {
+        taken = server.peers.call(place, &call) => Ok(taken?),
+        _ = changes.wait_for(|replica| replica.membership().mirror != mirror) => Err(interrupted()),
+    }
+}
+
+pub async fn take_remains(server: Arc<Server>, call: TakeRemains) -> Result<()> {
+    check_segment(server.segment, call.segment)?;
+    salvage(&server, &call.file).await
+}
 
 /// Takes a file of which nearly all can be read.
 pub async fn salvage(server: &Server, file: &Arc<FileRecord>) -> Result<()> {

@@ -554,6 +554,14 @@ impl FileBuilder {
         Ok(Arc::new(record))
     }
 
+    /// Like [`FileBuilder::finish_copy`], for what is left of a damaged file. It keeps that file's checksum, so that the
+    /// damage stays known.
+    pub fn finish_remains(mut self, original: &FileRecord, base: Option<Arc<FileRecord>>) -> Result<Arc<FileRecord>> {
+        let record = FileRecord { id: self.id, base, origin: Some(original.id), ..original.clone() };
+        self.drain()?.publish_salvaged(&record)?;
+        Ok(Arc::new(record))
+    }
+
     /// Like [`FileBuilder::finish_copy`], with the bytes of a file that this copy has.
     pub fn finish_link(self, original: &Arc<FileRecord>, base: Option<Arc<FileRecord>>) -> Result<Arc<FileRecord>> {
         let files = self.statement.store.files().clone();
