@@ -1,7 +1,7 @@
 //! The formats of the archive's marker and records, and of the calls to the segments.
 
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use model::catalog::Table;
 use model::version::FormatVersion;
@@ -30,6 +30,7 @@ model::formats! {
         8 => base: Option<Base>,
         #[since(V4)] 9 => fenced_by: Option<ClusterId>,
         #[since(V4)] 10 => has_staged: bool,
+        #[advisory(V5)] 11 => keep_history: Option<Duration>,
     }
 
     struct Increment { 0 => after: CommitNumber, 1 => commits: Vec<DatedCommit>, 2 => manifests: Vec<ManifestRef> }

@@ -7,7 +7,7 @@
 //! records would pass for an older one.
 
 use std::ops::RangeInclusive;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
@@ -41,6 +41,8 @@ pub struct Record {
     pub fenced_by: Option<ClusterId>,
     /// Whether a restore was filling storages, which a later record may give to a table without adding their files.
     pub has_staged: bool,
+    /// For how long the cluster kept history, unless that was the default.
+    pub keep_history: Option<Duration>,
 }
 
 #[derive(Clone, Debug)]

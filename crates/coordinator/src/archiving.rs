@@ -18,7 +18,7 @@ use model::config::ArchiveSettings;
 use model::version::FormatVersion;
 use model::{CommitNumber, Result, Retry, SegmentId, SqlError, SqlState, TxnId};
 use parking_lot::Mutex;
-use protocol::{ArchiveChange, ArchiveState, Archived, ClusterState, Command, Watermark};
+use protocol::{ArchiveChange, ArchiveState, Archived, ClusterState, Command, Timeline, Watermark};
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -305,6 +305,7 @@ impl Leader {
             increment,
             base,
             fenced_by: state.fenced_by(),
+            keep_history: state.timeline().and_then(Timeline::chosen_keep),
             has_staged: state.restore().is_some_and(|restore| restore.table.is_some()),
         };
         let archived = record.summary();

@@ -13,6 +13,7 @@ use model::catalog::{Catalog, CatalogChange, Distribution, Partitioning, Premise
 use model::{CommitNumber, OwnWrites, Result, SegmentId, SqlError, SqlState, StatementNumber, StorageId, codec};
 use protocol::{
     Command, Restore, RestoreChange, RestoreProgress, RestorePurpose, RestoreSource, RestoreStep, TableChoice,
+    TimelineChange,
 };
 use roaring::RoaringBitmap;
 
@@ -310,6 +311,11 @@ impl Leader {
                     Some(_) => RestoreStep::Reach(restore.source.clone()),
                     None => RestoreStep::Finish { run },
                 };
+                if call.mode != RestoreMode::Rollback
+                    && let Some(keep) = archive.record(restore.source.record).await?.keep_history
+                {
+                    self.append(Command::Timeline(TimelineChange::Keep(keep))).await?;
+                }
                 // Every transaction that begins after the last step's gets ids that no restored object has.
                 self.reserve_ids_of(&plan.catalog);
                 self.commit_step(self.begin(), restore, step, Changes::default(), Some(plan.catalog.clone())).await?;

@@ -209,6 +209,11 @@ impl Timeline {
         }
     }
 
+    /// For how long history is kept, unless that is the default.
+    pub fn chosen_keep(&self) -> Option<Duration> {
+        Some(self.keep).filter(|keep| *keep != DEFAULT_KEEP)
+    }
+
     /// Whether the tail is long, or no page has the catalog from which it starts.
     pub fn needs_page(&self) -> bool {
         let has_start = self.tail.after == self.pages.back().map_or(CommitNumber(0), |page| page.through);
