@@ -21,7 +21,9 @@ pub(crate) const PART_BYTES: u64 = 5 << 20;
 /// Marks a file that was damaged on every copy. Each block has a checksum of its own, so a query that needs a bad one
 /// fails in a restored cluster as it did in the first.
 pub(crate) const DAMAGED_SUFFIX: &str = ".damaged";
-/// A small file costs two round trips and little else, and a load may leave one in each of thousands of partitions.
+/// A file up to this size is as quick to send again as to ask about.
+const SMALL_FILE_BYTES: u64 = 32 << 10;
+/// A small file costs a round trip and little else, and a load may leave one in each of thousands of partitions.
 const UPLOADS_AT_ONCE: usize = 16;
 const UPLOAD_BYTES_AT_ONCE: u64 = 2 * PART_BYTES;
 const READS_AT_ONCE: usize = 3;
@@ -104,7 +106,7 @@ impl Archive {
     /// Without a suffix, it fails unless the file is sound.
     async fn upload(&self, store: &Arc<Store>, file: Arc<FileRecord>, suffix: &'static str) -> Result<()> {
         let name = &(name_of(store.identity().segment, file.id) + suffix);
-        if self.length_of(name).await? == Some(file.length) {
+        if file.length > SMALL_FILE_BYTES && self.length_of(name).await? == Some(file.length) {
             return Ok(());
         }
         let mut upload = if file.length > PART_BYTES { Some(self.begin_upload(name).await?) } else { None };

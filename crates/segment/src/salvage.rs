@@ -23,8 +23,8 @@ use storage::{Condition, FileId, FileRecord};
 use tokio::time::Instant;
 
 use crate::blocking;
-use crate::peers::{CHUNK_BYTES, Peers, check_segment};
-use crate::server::Server;
+use crate::peers::{CHUNK_BYTES, Peers};
+use crate::server::{Server, check_segment};
 
 /// The unit in which a disk fails to read.
 const SECTOR_BYTES: usize = 4096;

@@ -9,5 +9,5 @@ with tempfile.TemporaryDirectory() as folder, rig.Cluster("--archive", folder, *
     old.connect().execute("SELECT ledgerline.keep_history('30 days')")
     old.command("backup").check_returncode()
     new.command("restore", "--from", folder).check_returncode()
-    before, after = (cluster.connect().execute("SELECT keep::text FROM gp_stat_history").fetchone() for cluster in (old, new))
+    before, after = (cluster.connect().execute("SELECT keep_seconds FROM gp_stat_history").fetchone() for cluster in (old, new))
 rig.verdict(before != after, f"history was kept for {before}, and is now for {after}")

@@ -37,10 +37,11 @@ with tempfile.TemporaryDirectory() as folder, rig.Cluster("--archive", f"{folder
         after = rig.attempt(db, "SELECT cents FROM rate"), rig.attempt(db, f"CREATE ROLE r{number}")
         if path.name not in done.stderr or after != ([(7,)], "CREATE ROLE"):
             faults.append(f"without {pattern}, the rollback said {done.stderr!r}, and left {after}")
+            break
         away.rename(path)
 
-    path.write_bytes(path.read_bytes()[:1000])
     if not faults:
+        path.write_bytes(path.read_bytes()[:1000])
         done = roll_back("--accept-damage")
         db = cluster.connect()
         after = [rig.attempt(db, query) for query in ("TABLE rate", "SELECT count(*) FROM payment", "SELECT count(DISTINCT md5) FROM scan")]
