@@ -157,7 +157,8 @@ async fn a_killed_restore_shows_nothing_keeps_its_files_from_pruning_and_goes_on
     assert_mirrors_equal_primaries(&target).await;
 
     succeeds(&source, &prune).await;
-    assert_eq!(files_in(format!("{folder}/files")).len(), all_files.len() - 4);
+    // Each segment is left with its one file of `kept`.
+    assert_eq!((all_files.len(), files_in(format!("{folder}/files")).len()), (12, 4));
     inspect(&source, "verify", &folder).await.unwrap();
     let target = start(4, None, &[]).await;
     fails_with(&target, &restore, "which begins at").await;
