@@ -98,7 +98,7 @@ impl Leader {
         }
         let pacer = &self.ddl_pacer;
         let bytes = changes.iter().map(codec::encoded_size).sum();
-        let mut page_wanted_since = None;
+        let began = Instant::now();
         let admit = async {
             let _turn = if bytes <= SMALL_DDL_BYTES { &pacer.small_turn } else { &pacer.large_turn }.lock().await;
             let applicant = Applicant { bytes, arrived_after: self.applied().state.commit() };
@@ -106,13 +106,15 @@ impl Leader {
                 // It is read before the state, so that a commit which is applied in between counts in one or both.
                 let pending_bytes = pacer.pending_bytes.load(SeqCst);
                 let state = &self.applied().state;
-                if !applicant.fits_hold(state, pending_bytes) {
+                let awaits_round = !applicant.fits_hold(state, pending_bytes);
+                let awaits_page = !applicant.fits_tail(state, pending_bytes) && began.elapsed() < PAGE_TIMEOUT;
+                if awaits_round {
                     self.archiver.hurry();
-                } else if !applicant.fits_tail(state, pending_bytes)
-                    && page_wanted_since.get_or_insert_with(Instant::now).elapsed() < PAGE_TIMEOUT
-                {
+                }
+                if awaits_page {
                     pacer.page_wanted.notify_waiters();
-                } else {
+                }
+                if !awaits_round && !awaits_page {
                     pacer.pending_bytes.fetch_add(bytes, SeqCst);
                     return Ok(Some(PendingDdl { total: pacer.pending_bytes.clone(), bytes }));
                 }
