@@ -42,6 +42,7 @@ mod retention;
 mod scan;
 mod scramble;
 mod sketch;
+mod sound_blocks;
 mod strings;
 mod time_order;
 mod waiting;
