@@ -8,6 +8,7 @@ use plan::logical::{CopyIn, Query, Recent};
 use plan::{CopyOptions, Export};
 
 use crate::invocation::Invocation;
+use crate::scan_of_rows::ScanOfRows;
 use crate::{Assertion, Orphans, Parsed};
 
 #[derive(Clone, Debug)]
@@ -169,6 +170,7 @@ pub struct Write {
     /// Outputs the RETURNING list; without one, a single `Int8` that counts the rows.
     pub query: Query,
     pub returning: bool,
+    pub has_writes_in_with: bool,
     /// Every table that it writes to. There may be several, if it has writes inside WITH.
     pub targets: Vec<Target>,
 }
@@ -187,16 +189,20 @@ pub struct Target {
     pub root: ObjectId,
     /// The statement may delete or update its rows.
     pub deletes: bool,
+    /// It may delete rows, or change the values of a key.
+    pub frees_keys: bool,
     /// The enforced keys that the new rows may break.
     pub keys: Vec<ObjectId>,
     /// Those of them that ON CONFLICT keeps by itself, if it has the latest snapshot. It holds the table's key lock.
     pub arbiters: Vec<ObjectId>,
     /// The keys that ON CONFLICT goes by, hints included.
     pub conflict_keys: Vec<ObjectId>,
-    /// Those of their values that are known, if ON CONFLICT may leave a row alone.
+    /// Those of their values that are known before the statement runs.
     pub proposed: Vec<ProposedKeys>,
-    /// For a MERGE that may insert, the columns that its ON equates with the source.
-    pub matched_by: Option<Vec<model::ColumnNumber>>,
+    /// The scratch table in which DO NOTHING stores its keys, if some are not.
+    pub recorded_keys: Option<Arc<Table>>,
+    /// Set for a MERGE that may insert.
+    pub matched_by: Option<MatchedBy>,
     /// The enforced foreign keys in which the new rows may have new values.
     pub references: Vec<Reference>,
     /// The enforced foreign keys to keys that the statement may delete or change.
@@ -214,8 +220,25 @@ pub struct ProposedKeys {
     pub key: ObjectId,
     /// For each of the key's columns, a constant for each row.
     pub columns: Vec<Vec<expr::Expr>>,
-    /// Whether a row that is left alone stays locked, as it does under DO UPDATE and not under DO NOTHING.
-    pub stay_locked: bool,
+    pub if_met: IfMet,
+}
+
+/// What ON CONFLICT does with a row that has a proposed key.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum IfMet {
+    Skips,
+    /// It locks the row even if its WHERE does not hold.
+    MayUpdate,
+    Updates,
+}
+
+/// What a row must be equal in, to one that a MERGE inserts, for its ON to have matched that row.
+#[derive(Clone, Debug, PartialEq)]
+pub enum MatchedBy {
+    /// Some unique key, whose values every writer locks.
+    Key,
+    /// In the order of their numbers, which is the same in a table and its partitions. There may be none.
+    Columns(Vec<model::ColumnNumber>),
 }
 
 impl Target {
@@ -260,10 +283,12 @@ pub struct Reshape {
     /// As the changes leave it.
     pub table: Arc<Table>,
     /// Reads the old storage, inserts into the new and counts the rows.
-    pub copy: Option<Query>,
+    pub copy: Option<(Query, ScanOfRows)>,
+    /// Whether PostgreSQL rewrites the table too, and so also shows an old snapshot the latest rows.
+    pub is_rewritten_in_postgresql: bool,
     /// Whether the copy must spread the rows, even if they could stay where they are.
     pub reorganizes: bool,
-    pub assertions: Vec<Assertion>,
+    pub assertions: Vec<(Assertion, ScanOfRows)>,
     /// The checks that the rows are not known to pass. The copy evaluates none.
     pub validations: Vec<Validation>,
     /// The enforced keys that the rows are not known to keep.
@@ -283,6 +308,8 @@ pub struct Validation {
     /// The table by whose columns the check is written. `rows` has columns of the same names.
     pub(crate) checked: Arc<Table>,
     pub(crate) check: CheckConstraint,
+    /// Set if only these of the rows are looked at.
+    pub(crate) among: Option<plan::logical::Recent>,
 }
 
 #[derive(Clone, Debug)]

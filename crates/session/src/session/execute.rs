@@ -232,13 +232,13 @@ impl Session {
             self.routines.check_allows(&statement)?;
             return Ok((statement, None));
         }
-        locking.has_write_in_with = parsed.has_write_in_with();
         let work_at_bind = self.portal_view.as_ref().map(|view| view.work.clone());
         let mut view = self.view_for(parsed).await?;
         let mut provisions = Provisions::default();
         let mut called: Option<Called> = None;
         // Those that were held when the view was taken.
         let mut locked: Option<HashSet<_>> = None;
+        let mut awaited_keys = Default::default();
         loop {
             self.routines.scope.check_logs_are_the_same(&view.catalog)?;
             self.portal_names = portal_names;
@@ -254,7 +254,7 @@ impl Session {
                 }
                 (bound, None) => bound?,
             };
-            self.routines.check_allows(&bound.statement)?;
+            self.routines.check_allows_bound(&bound)?;
             pg_settings::order_reads(&mut bound.statement)?;
             if bound.locks_rows {
                 if self.routines.scope.callers_view.is_some() {
@@ -317,6 +317,11 @@ impl Session {
                     continue;
                 }
             }
+            if Box::pin(self.await_proposed_keys(&bound.statement, &view, locking, &mut awaited_keys)).await? {
+                view = self.view_for(parsed).await?;
+                called = called.filter(|called| called.is_final).map(|called| Called { view: view.clone(), ..called });
+                continue;
+            }
             if let Some(call) = bound.call.take() {
                 let settings = self.settings.clone();
                 let called = called.get_or_insert_with(|| Called {
@@ -352,6 +357,7 @@ impl Session {
                 }
                 continue;
             }
+            super::later_rows::check_reads(&bound.statement, &view)?;
             provisions.add_moments_to(&mut view);
             Box::pin(self.continue_sequences(&bound.continued_sequences)).await?;
             if let Some(table) = &bound.frozen {
