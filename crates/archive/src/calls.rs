@@ -19,6 +19,8 @@ pub struct ArchiveFiles {
     pub stamp: SegmentStamp,
     /// The storages whose damaged files no other copy can repair, and which go as they are.
     pub beyond_repair: Vec<StorageId>,
+    /// For a base, the storages that a table has or that a restore is filling, in ascending order. `None` means all.
+    pub storages: Option<Vec<StorageId>>,
 }
 
 impl Call for ArchiveFiles {
@@ -78,6 +80,8 @@ pub struct RestoreFiles {
     /// How many of the files earlier steps have taken.
     pub files_done: u32,
     pub stamp: SegmentStamp,
+    /// Whether to take what is left of a file that is damaged or missing in the archive.
+    pub accepts_damage: bool,
 }
 
 pub struct RestoredTable {
@@ -88,13 +92,15 @@ pub struct RestoredTable {
 }
 
 /// How far a segment has come with the files of one of the archive's.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Default)]
 pub struct FilesRestored {
     pub wrote: bool,
     pub files_done: u32,
     pub files: u32,
     pub bytes_done: u64,
     pub bytes: u64,
+    /// The staged storages that this step gave a damaged file.
+    pub damaged: Vec<StorageId>,
 }
 
 impl Call for RestoreFiles {
@@ -132,6 +138,8 @@ impl Call for FollowFiles {
 pub struct SetAsideFiles {
     pub after: CommitNumber,
     pub stamp: SegmentStamp,
+    /// Those that tables have or had. `None` is from an earlier build, and means all.
+    pub storages: Option<Vec<StorageId>>,
 }
 
 impl Call for SetAsideFiles {

@@ -2,12 +2,14 @@
 //!
 //! In each round the primaries write what has changed since the archive's last record, all at once, and the leader then
 //! writes the next record. A round starts from what the archive itself says, so one that was cut short at any point, by
-//! this leader or an earlier one, needs no repair. No commit ever waits for a round.
+//! this leader or an earlier one, needs no repair. Only a commit with DDL [ever waits](crate::ddl_pacing) for a round.
 //!
 //! Invariant: a record is added only after one that this cluster's log knows, so the archive holds one history.
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, SystemTime};
 
 use archive::{Archive, ArchiveEarly, ArchiveFiles, Base, Increment, ManifestRef, MeasureHeldBack, PruneFiles, Record};
@@ -16,7 +18,7 @@ use model::config::ArchiveSettings;
 use model::version::FormatVersion;
 use model::{CommitNumber, Result, Retry, SegmentId, SqlError, SqlState, TxnId};
 use parking_lot::Mutex;
-use protocol::{ArchiveChange, ArchiveState, Archived, ClusterState, Command, Watermark};
+use protocol::{ArchiveChange, ArchiveState, Archived, ClusterState, Command, Timeline, Watermark};
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -32,7 +34,7 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// A restore replays no more increments than this. At a round in ten seconds, they cover six hours.
 const RECORDS_PER_BASE: u64 = 2160;
 /// For so long a commit may hold back any amount, or else dropping a large table would always make a gap.
-const HOLD_GRACE: Duration = Duration::from_secs(30);
+pub(crate) const HOLD_GRACE: Duration = Duration::from_secs(30);
 const MEASURE_TIMEOUT: Duration = Duration::from_secs(5);
 const PRUNE_INTERVAL: Duration = Duration::from_secs(600);
 /// For so long a round that a failover has interrupted is tried again without telling anyone.
@@ -46,6 +48,18 @@ pub(crate) struct Archiver {
     /// Ends the round that is under way, which is for an archive that has been replaced.
     replaced: Notify,
     pruning: tokio::sync::Mutex<()>,
+    /// Whether a commit is waiting for room in the hold.
+    is_awaited: AtomicBool,
+    /// The segments whose mirror last reached the archive when their primary could not.
+    pub(crate) by_mirror: Mutex<BTreeSet<SegmentId>>,
+}
+
+impl Archiver {
+    /// Makes a round due at once.
+    pub(crate) fn hurry(&self) {
+        self.is_awaited.store(true, Relaxed);
+        self.wake.notify_one();
+    }
 }
 
 /// What `ledgerline status` shows of the archive.
@@ -107,7 +121,12 @@ impl Leader {
 
     pub(crate) async fn unfence(&self, _: Unfence) -> Result<bool> {
         let was_fenced = self.applied().state.fenced_by().is_some();
-        self.decree(Command::Archive(ArchiveChange::Unfence)).await.map(|()| was_fenced)
+        self.decree(Command::Archive(ArchiveChange::Unfence)).await?;
+        if was_fenced {
+            // The round that is under way would still say that the cluster has stopped.
+            self.archiver.replaced.notify_waiters();
+        }
+        Ok(was_fenced)
     }
 
     pub(crate) async fn backup(&self, call: Backup) -> Result<Archived> {
@@ -130,13 +149,13 @@ impl Leader {
         let (base, _) = &archive.base(oldest).await?;
         let location = &state.settings.location;
         let prune = |segment| async move {
-            let call = PruneFiles {
+            let call = |_: &Route| PruneFiles {
                 location: location.clone(),
                 segment,
                 base: base.manifests.iter().copied().filter(|manifest| manifest.segment == segment).collect(),
                 open: base.open.clone(),
             };
-            self.call_primary(segment, self.route(segment).await?, call).await
+            self.call_either_copy(segment, call).await
         };
         let file_bytes: u64 = try_join_all(self.layout().segment_ids().map(prune)).await?.into_iter().sum();
         Ok(file_bytes + archive.prune_records(oldest).await?)
@@ -149,6 +168,7 @@ impl Leader {
         tokio::select! {
             never = self.run_rounds() => never,
             never = self.limit_hold() => never,
+            never = self.hand_over_if_cut_off_from_archive() => never,
             never = self.watch_for_fence() => never,
             never = self.send_long_transactions() => never,
             never = self.prune_regularly() => never,
@@ -166,7 +186,9 @@ impl Leader {
             backups.retain(|(_, answer)| !answer.is_closed());
             let is_due = self.archive_state().is_ok_and(|archive| {
                 let interval = if archive.behind_since.is_some() { ROUND_INTERVAL } else { IDLE_INTERVAL };
-                archive.hold.is_none() || last_success.is_none_or(|began| began.elapsed() >= interval)
+                self.archiver.is_awaited.swap(false, Relaxed)
+                    || archive.hold.is_none()
+                    || last_success.is_none_or(|began| began.elapsed() >= interval)
             });
             if (!is_due || Instant::now() < retry_at) && backups.is_empty() {
                 continue;
@@ -215,7 +237,10 @@ impl Leader {
         let last = archive.last_record(state.last.map(|last| last.record)).await?;
         // A deposed leader must not take its successor for another cluster.
         self.require_current_log().await?;
-        if last.as_ref().is_none_or(|last| self.has_written(last)) { Ok((archive, last)) } else { Err(archive.taken()) }
+        // An idle cluster's later records differ in nothing else from those that a copy of it knows.
+        let announced = self.archive_state()?.announced;
+        let is_own = |last: &Record| self.has_written(last) && announced.is_none_or(|highest| last.number <= highest);
+        if last.as_ref().is_none_or(is_own) { Ok((archive, last)) } else { Err(archive.taken()) }
     }
 
     /// The cluster's id cannot tell this, since a cluster that is founded anew from the same file has the same id.
@@ -280,9 +305,13 @@ impl Leader {
             increment,
             base,
             fenced_by: state.fenced_by(),
+            keep_history: state.timeline().and_then(Timeline::chosen_keep),
             has_staged: state.restore().is_some_and(|restore| restore.table.is_some()),
         };
         let archived = record.summary();
+        if state.version() >= FormatVersion::V5 {
+            self.note(ArchiveChange::Announce(number)).await?;
+        }
         if !archive.append(record.clone()).await? {
             return Err(SqlError::interrupted("another leader has written to the archive"));
         }
@@ -304,22 +333,25 @@ impl Leader {
         let is_changed = |segment: &SegmentId| state.last_commit(*segment) > after.unwrap_or_default();
         let changed: Vec<_> = state.layout().segment_ids().filter(is_changed).collect();
         // While one segment is down, the others would write manifests in vain at every attempt.
-        let routes = try_join_all(changed.iter().map(|segment| self.route(*segment))).await?;
+        try_join_all(changed.iter().map(|segment| self.route(*segment))).await?;
         // A first failure only has the file fetched from the other copy.
         let has_failed = state.archive().is_some_and(|archive| archive.error.is_some());
         let damaged = &if has_failed { self.heartbeats.damaged(state) } else { Default::default() };
-        let write = |(segment, route): (SegmentId, Route)| async move {
+        // The hold keeps dropped storages on the segments, and a base that named them would keep them in the archive.
+        let storages = &after.is_none().then(|| state.restorable_storages());
+        let write = |segment: SegmentId| async move {
             let is_on_both = |copies: &[(SegmentId, _)]| copies.iter().filter(|copy| copy.0 == segment).count() >= 2;
-            let beyond_repair = damaged.iter().filter(|(_, copies)| is_on_both(copies)).map(|it| *it.0).collect();
-            let stamp = state.stamp(segment, route.term, route.epoch, None);
-            self.call_primary(
-                segment,
-                route,
-                ArchiveFiles { location: location.to_owned(), record, after, stamp, beyond_repair },
-            )
-            .await
+            let call = |route: &Route| ArchiveFiles {
+                location: location.to_owned(),
+                record,
+                after,
+                stamp: route.stamp(state, segment, None),
+                beyond_repair: damaged.iter().filter(|(_, copies)| is_on_both(copies)).map(|it| *it.0).collect(),
+                storages: storages.clone(),
+            };
+            self.call_either_copy(segment, call).await
         };
-        Ok(try_join_all(changed.into_iter().zip(routes).map(write)).await?.concat())
+        Ok(try_join_all(changed.into_iter().map(write)).await?.concat())
     }
 
     /// Has the files of long transactions sent as they are written. Otherwise the archive would fall far behind when a
@@ -371,19 +403,25 @@ impl Leader {
     }
 
     /// Stops writes once a follower has been promoted, and archives the last commits at once, since it waits for those.
+    /// Each further attempt at a promotion renews the fence, and is answered with a further record.
     async fn watch_for_fence(&self) -> Infallible {
-        let look = async || {
-            if let Some(follower) = Archive::open(&self.archive_state()?.settings.location)?.fenced_by().await? {
-                tracing::warn!("the archive has a fence: another cluster has been promoted, and this one is read-only");
-                self.note(ArchiveChange::Fence(follower)).await?;
-                self.backup(Backup { is_full: false }).await?;
-            }
-            Ok::<_, SqlError>(())
-        };
+        let mut answered = None;
         loop {
-            if self.applied().state.fenced_by().is_none() {
-                let _reported_by_the_rounds = look().await;
-            }
+            let look = async {
+                let found = Archive::open(&self.archive_state()?.settings.location)?.fence().await?;
+                if let Some(fence) =
+                    found.filter(|fence| answered.as_ref() != Some(fence) || self.applied().state.fenced_by().is_none())
+                {
+                    tracing::warn!(
+                        "the archive has a fence: another cluster has been promoted, and this one is read-only"
+                    );
+                    self.note(ArchiveChange::Fence(fence.cluster)).await?;
+                    answered = Some(fence);
+                    self.backup(Backup { is_full: false }).await?;
+                }
+                Ok::<_, SqlError>(())
+            };
+            let _reported_by_the_rounds = look.await;
             sleep(CHECK_INTERVAL).await;
         }
     }

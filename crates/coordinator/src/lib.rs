@@ -31,11 +31,13 @@
 //! runtime on which it was started, so that busy sessions on another cannot delay a heartbeat.
 
 mod archive_calls;
+mod archive_reach;
 mod archiving;
 mod checkups;
 mod clients;
 mod cluster_status;
 mod compaction;
+mod ddl_pacing;
 mod drain;
 mod following;
 mod format;

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
-use columnar::{BlockChecksum, FileBytes};
+use columnar::{BlockChecksum, Deleted, FileBytes, VisibleFile};
 use memory::{DiskWork, FileRange, watched};
 use model::{Result, SqlError, SqlState};
 use nix::fcntl::{OFlag, PosixFadviseAdvice, posix_fadvise};
@@ -129,6 +129,18 @@ impl Files {
         is_sound
     }
 
+    /// Replaces a damaged file by one that is made of its sound blocks and those of other copies, which may be damaged too.
+    pub fn mend(self: &Arc<Self>, record: &Arc<FileRecord>) -> Result<()> {
+        let file =
+            VisibleFile { summary: record.summary.clone(), bytes: self.reader(record), deleted: Deleted::default() };
+        let mut draft = self.draft()?;
+        file.read_sound_blocks(|bytes| Ok(draft.append(bytes)?))?;
+        if (draft.length(), draft.checksum()) != (record.length, record.checksum) {
+            return Err(SqlError::corrupted(format!("the blocks of file {} do not make it whole", record.id)));
+        }
+        Ok(draft.publish(record.id)?)
+    }
+
     /// Verifies a file like [`Files::verify`], but calls `pace` after each read. It bypasses the page cache, because
     /// cached pages would hide damage on the disk and because queries need the cache's room.
     pub(crate) fn scrub(&self, record: &FileRecord, pace: &mut dyn FnMut(u64)) {
@@ -154,7 +166,22 @@ impl Files {
     pub fn draft(self: &Arc<Self>) -> io::Result<Draft> {
         let path = self.incoming.join(self.drafts.fetch_add(1, Ordering::Relaxed).to_string());
         let file = self.disk.write(|| File::create_new(&path))?;
-        Ok(Draft { files: self.clone(), path, file, hasher: crc32fast::Hasher::new(), length: 0, flushed: 0 })
+        Ok(Draft {
+            files: self.clone(),
+            path,
+            file,
+            hasher: crc32fast::Hasher::new(),
+            length: 0,
+            flushed: 0,
+            is_temporary: false,
+        })
+    }
+
+    /// A draft for a statement's file. If that is a temporary table's, no history gives way to it.
+    pub fn draft_of(self: &Arc<Self>, id: FileId) -> io::Result<Draft> {
+        let mut draft = self.draft()?;
+        draft.is_temporary = id.is_temporary();
+        Ok(draft)
     }
 
     /// Writes and flushes a file without a name, for the sake of what [`Disk`] notes of it.
@@ -362,11 +389,17 @@ pub struct Draft {
     hasher: crc32fast::Hasher,
     length: u64,
     flushed: u64,
+    is_temporary: bool,
 }
 
 impl Draft {
     pub fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
-        self.files.make_room(|| disk::check_room(&self.files.incoming, bytes.len() as u64))?;
+        if self.is_temporary {
+            disk::check_room_for_temporary_table(&self.files.incoming, bytes.len() as u64)?;
+        } else {
+            self.files.make_room(|| disk::check_room(&self.files.incoming, bytes.len() as u64))?;
+            self.files.undo_log.note_lasting_write(bytes.len() as u64);
+        }
         self.files.disk.write(|| self.file.write_all(bytes))?;
         self.hasher.update(bytes);
         self.length += bytes.len() as u64;
