@@ -1,7 +1,7 @@
 """Once the hosts with which a cluster began have all been replaced, no host can be added to it.
 
 `up --hosts 4` puts the new host in the layout and reports success. But that host never learns where the cluster is, so `rebalance` never ends and the cluster stays unhealthy.
-docs/deploy.md mentions that a host with an empty folder needs one of the file's hosts, but `retire` takes the last of them away without a word.
+Nor does `down` stop it. docs/deploy.md mentions that a host with an empty folder needs one of the file's hosts, but `retire` takes the last of them away without a word.
 
 Promise: docs/growth.md: "Hosts can be added and retired while the cluster reads, loads and updates", and "For a cluster made by `up`, ask for more hosts".
 Cause: crates/cli/src/host/mod.rs, `discovery::await_being_added` asks only the hosts of the configuration file. crates/cli/src/grow.rs, `add_hosts` gives the new folder no layout.
@@ -9,6 +9,8 @@ Control: with CONTROL=1 one of the first hosts stays, and a later one is retired
 """
 
 import os
+from contextlib import suppress
+from pathlib import Path
 
 import rig
 
@@ -20,4 +22,8 @@ with rig.Cluster(hosts=3, segments_per_host=1) as cluster:
             rig.undecided(f"{host} was not replaced")
     cluster.up()
     moved = cluster.command("rebalance", "--timeout", "90")
+    for process in Path("/proc").glob("[0-9]*"):
+        with suppress(OSError):
+            if {b"--join", bytes(cluster.dir / "h6")} <= {*(process / "cmdline").read_bytes().split(b"\0")}:
+                cluster.signal([{"pid": int(process.name), "role": "host"}])
     rig.verdict(moved.returncode, moved.stderr or "the new host has joined")
