@@ -8,7 +8,7 @@
 
 use dispatch::Finished;
 use executor::{LockKey, NamedTable};
-use model::catalog::{Index, Table, Timing};
+use model::catalog::{Distribution, Index, Table, Timing};
 use model::{ColumnNumber, LockMode, Lockable, ObjectId, Result};
 use sql::{IfMet, MatchedBy, ProposedKeys, Target};
 
@@ -19,10 +19,35 @@ const NAMING_COLUMNS: usize = 16;
 /// The names of a table's marks. That of a column is its number.
 const BY_KEY_MARK: u64 = 1 << 16;
 const FREED_KEYS_MARK: u64 = BY_KEY_MARK + 1;
+const NAMED_FREED_KEYS_MARK: u64 = BY_KEY_MARK + 2;
 
 /// The mark of those who may have freed keys of a table without locking them.
 pub(crate) fn unnamed_freed_keys(table: ObjectId) -> Lockable {
     Lockable::Row { table, hash: FREED_KEYS_MARK }
+}
+
+/// The marks of all who may have freed keys of a table, for a DO NOTHING that has too many keys to ask about each.
+pub(crate) fn all_freed_keys(table: ObjectId) -> [(Lockable, LockMode); 2] {
+    [FREED_KEYS_MARK, NAMED_FREED_KEYS_MARK].map(|hash| (Lockable::Row { table, hash }, LockMode::Share))
+}
+
+/// Notes where a statement has freed keys, and where it has dropped rows because their keys were taken.
+pub(crate) fn note_freed_and_met_keys(targets: &[Target], finished: &Finished, written: &mut Written) {
+    for target in targets {
+        let Target { table, root, .. } = target;
+        let (inserted, deleted) = finished.rows_changed_in(&table.name.name);
+        let has_named_rows = written.row_names.iter().any(|(table, _)| table == root);
+        if target.frees_keys && deleted > 0 && has_named_rows && table.key_lock().is_some() {
+            written.marks.insert(Lockable::Row { table: *root, hash: NAMED_FREED_KEYS_MARK }, LockMode::Append);
+        }
+        let listed = target.proposed.iter().filter(|keys| keys.if_met == IfMet::Skips).flat_map(|keys| &keys.columns);
+        let recorded = target.recorded_keys.iter().map(|keys| finished.rows_changed_in(&keys.name.name).0);
+        let proposed = recorded.chain(listed.map(|values| values.len() as u64)).max().unwrap_or(0);
+        let copies = if table.distribution == Distribution::Replicated { table.segments } else { 1 };
+        if proposed > 0 && proposed * u64::from(copies) != inserted {
+            written.tables_with_skipped_rows.push(*root);
+        }
+    }
 }
 
 /// Whether the new values of a key are locked. Those of a deferrable one may repeat until COMMIT, and so wait for nobody.

@@ -23,6 +23,8 @@ pub(crate) struct Written {
     pub marks: BTreeMap<Lockable, LockMode>,
     /// The locks of the rows that ON CONFLICT left alone. It waits for them, but need not keep them.
     pub met_rows: BTreeMap<Lockable, LockMode>,
+    /// The tables for which DO NOTHING dropped a row.
+    pub tables_with_skipped_rows: Vec<ObjectId>,
     /// Whether the segments were not asked, or there were too many.
     pub has_unnamed_rows: bool,
     /// Whether the transaction has locked all that there was to name.

@@ -41,9 +41,9 @@ pub(crate) struct Calls {
     pub closed_in_body: Option<Vec<ClosedCall>>,
     /// The calls in conditions that count as volatile, though their functions only compute or fail.
     pub only_computing: HashSet<Expr>,
-    /// The columns in which the subqueries that stand for the statement's own calls compute their arguments, each with
+    /// The columns in which the subqueries that stand for calls compute their arguments, each with
     /// the depth of the query that makes the call.
-    pub arguments: HashMap<expr::ColumnId, usize>,
+    pub arguments: HashMap<expr::ColumnId, (usize, usize)>,
     /// Whether a definition is being bound, or a view that it reads. No call is made then.
     pub are_only_defined: bool,
     /// Whether a function's body is being compiled, and whether that is only to learn if it can be.

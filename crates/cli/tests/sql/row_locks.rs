@@ -321,7 +321,7 @@ async fn on_conflict_waits_for_whoever_frees_or_takes_its_key_however_either_com
         CREATE FUNCTION counted() RETURNS int LANGUAGE plpgsql AS 'BEGIN PERFORM nextval(''s''); RETURN 1; END'";
     first.run(objects).await;
     let refill = "DELETE FROM job; INSERT INTO job VALUES (1, 0)";
-    let insert = |rows| format!("INSERT INTO job {rows} ON CONFLICT DO NOTHING RETURNING id");
+    let insert = |rows: &str| format!("INSERT INTO job {rows} ON CONFLICT DO NOTHING RETURNING id");
     for rows in [
         "VALUES ((SELECT min(id) FROM t), 1)",
         "VALUES (1 + floor(random()), 1)",
@@ -347,6 +347,17 @@ async fn on_conflict_waits_for_whoever_frees_or_takes_its_key_however_either_com
         first.run(&format!("BEGIN; {change}")).await;
         assert_eq!(second.rows(&insert("VALUES (0, 1)")).await, ["0"]);
         assert_eq!(after_commit_of(&first, &second, &insert("VALUES (1, 1)")).await, ["1"], "{change}");
+    }
+
+    let listed = format!("VALUES {}", Vec::from_iter((1..=12_000).map(|id| format!("({id}, 1)"))).join(", "));
+    for rows in ["SELECT generate_series(1, 12000), 1", &listed] {
+        for change in ["DELETE FROM job WHERE id = 1", "UPDATE job SET id = 0 WHERE id = 1"] {
+            first.run(&format!("{refill}; INSERT INTO job SELECT generate_series(2, 12000)")).await;
+            first.run("BEGIN; UPDATE job SET n = 7 WHERE id = 2").await;
+            assert!(second.rows(&insert(rows)).await.is_empty(), "it does not wait for a writer that keeps its keys");
+            first.run(change).await;
+            assert_eq!(after_commit_of(&first, &second, &insert(rows)).await, ["1"], "{change}");
+        }
     }
 
     first.run("BEGIN; INSERT INTO job VALUES (-1, 5)").await;

@@ -6,13 +6,13 @@
 use std::collections::BTreeSet;
 
 use dispatch::ReadView;
-use leader::{Grant, MAX_ROW_LOCKS, Wait};
+use leader::{Grant, MAX_ROW_LOCKS, Snapshot, Wait};
 use model::{LockMode, Lockable, Result, SqlState};
 use sql::{Statement, Target};
 
 use super::Session;
 use super::row_locks::Locking;
-use crate::row_naming::{proposed_names, unnamed_freed_keys};
+use crate::row_naming::{all_freed_keys, proposed_names, unnamed_freed_keys};
 use crate::written::Written;
 
 fn targets_of(statement: &Statement) -> &[Target] {
@@ -40,7 +40,7 @@ impl Session {
             if locking.is_tentative() || !self.locks_rows() || target.table.name.is_temporary() {
                 continue;
             }
-            // A statement that has turned out to be large does not wait for every writer.
+            // A statement that has turned out to be large waits only for those who have freed keys.
             if target.recorded_keys.is_some() && !locking.is_repeated() && awaited.insert(target.table.id.into()) {
                 is_stale |= self.await_modifiers(target, view).await?;
             }
@@ -48,11 +48,14 @@ impl Session {
             // A key that cannot be computed fails the statement itself, unless it only lacks a call's result so far.
             let names_of = |keys| self.memory.guarded(|| proposed_names(target, keys, &context)).unwrap_or_default();
             let rows = target.proposed.iter().flat_map(names_of).map(|hash| Lockable::Row { table: target.root, hash });
-            let locks =
-                rows.map(|row| (row, LockMode::Exclusive)).chain([(unnamed_freed_keys(target.root), LockMode::Share)]);
-            let locks: Vec<_> = locks.take(MAX_ROW_LOCKS).filter(|(lock, _)| awaited.insert(*lock)).collect();
+            let mut locks: Vec<_> = rows.map(|row| (row, LockMode::Exclusive)).collect();
+            locks.push((unnamed_freed_keys(target.root), LockMode::Share));
+            if locks.len() > MAX_ROW_LOCKS || target.recorded_keys.is_some() && locking.is_repeated() {
+                locks = all_freed_keys(target.root).into();
+            }
+            locks.retain(|(lock, _)| awaited.insert(*lock));
             if !locks.is_empty() {
-                is_stale |= has_changed(self.probe_locks(&locks, Wait::InTurn).await?, view);
+                is_stale |= has_changed(self.probe_locks(&locks, Wait::InTurn).await?, &view.snapshot);
             }
             if !self.open_transaction().holds(key_lock, |mode| mode == LockMode::Modify) {
                 self.wait_for_lock(key_lock, LockMode::Modify).await?;
@@ -71,9 +74,21 @@ impl Session {
             match self.probe_locks(&locks, Wait::GivingWay).await {
                 Err(error) if self.open_transaction().spare_key_locks_after(&error) => {}
                 Err(error) if error.state == SqlState::DEADLOCK_DETECTED => return Ok(false),
-                outcome => return Ok(has_changed(outcome?, view)),
+                outcome => return Ok(has_changed(outcome?, &view.snapshot)),
             }
         }
+    }
+
+    /// For an attempt with too many rows to lock. If it has dropped any, this waits for all who have freed keys of their
+    /// table, and returns whether none of those has committed since `snapshot`.
+    pub(super) async fn are_met_keys_still_taken(&mut self, written: &Written, snapshot: &Snapshot) -> Result<bool> {
+        // One at a time, since the leader always has room for a single mark.
+        for mark in written.tables_with_skipped_rows.iter().copied().flat_map(all_freed_keys) {
+            if has_changed(self.probe_locks(&[mark], Wait::InTurn).await?, snapshot) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     /// Call once a statement has locked what it could.
@@ -93,6 +108,6 @@ impl Session {
     }
 }
 
-fn has_changed(grant: Grant, view: &ReadView) -> bool {
-    matches!(grant, Grant::Granted { changed_at, .. } if changed_at > view.snapshot.commit())
+fn has_changed(grant: Grant, snapshot: &Snapshot) -> bool {
+    matches!(grant, Grant::Granted { changed_at, .. } if changed_at > snapshot.commit())
 }

@@ -283,6 +283,7 @@ impl Session {
         locking.failed_attempts += if grant == Grant::GaveWay { ATTEMPTS_LOST_BY_GIVING_WAY } else { 1 };
         locking.is_by_rows = grant != Grant::TooMany && locking.failed_attempts < MAX_ATTEMPTS;
         if grant == Grant::TooMany
+            && (self.are_met_keys_still_taken(written, snapshot).await? || is_checked)
             && let Grant::Granted { changed_at, moved_at } =
                 self.lock_all(&escalated(&locking.shared), Wait::Never).await?
             // It may have patched a file, and nobody could follow a row of that if it had also been moved.

@@ -589,7 +589,7 @@ impl Binder<'_> {
                 let found = grouped.replacements.iter().find(|(key, _)| key == part && !key.columns().is_empty());
                 found.map(|(_, new)| new.clone())
             };
-            let is_own_argument = |column: &Column| self.calls.arguments.get(&column.id) == Some(&self.levels.len());
+            let is_own_argument = |column: &Column| self.calls.arguments.get(&column.id) == Some(&self.query_depth());
             plan.visit_mut(&mut |node| {
                 let Logical::Project { exprs, .. } = node else { return };
                 let arguments = exprs.iter_mut().filter(|(column, _)| is_own_argument(column));

@@ -357,6 +357,11 @@ impl Binder<'_> {
         outcome.and_then(|()| check_depth(&value, 0)).map(|()| value)
     }
 
+    /// How many bodies are being inlined, and how many queries of the innermost are being bound.
+    pub fn query_depth(&self) -> (usize, usize) {
+        (self.calls.inlining.len(), self.levels.len())
+    }
+
     pub(super) fn as_subquery(&mut self, call: &Call, body: Body, is_merged: bool) -> Result<(Logical, Vec<Column>)> {
         let Body { rows, stand_ins, is_called } = body;
         let outputs = rows.outputs.iter().map(|(name, output)| (name.as_str(), output.clone()));
@@ -365,9 +370,8 @@ impl Binder<'_> {
             plan = first_row(plan);
         }
         if !stand_ins.is_empty() || is_called != Expr::TRUE {
-            if self.calls.inlining.is_empty() {
-                self.calls.arguments.extend(stand_ins.iter().map(|(column, _)| (column.id, self.levels.len())));
-            }
+            let depth = self.query_depth();
+            self.calls.arguments.extend(stand_ins.iter().map(|(column, _)| (column.id, depth)));
             let arguments = self.attach(Logical::unit(), stand_ins.iter().map(|(_, value)| value))?;
             plan = arguments.project(stand_ins).filter(is_called).join(JoinKind::Inner, plan, Expr::TRUE);
         }

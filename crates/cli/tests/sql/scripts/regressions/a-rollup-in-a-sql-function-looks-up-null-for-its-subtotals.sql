@@ -25,3 +25,6 @@ CREATE FUNCTION by_month() RETURNS TABLE (month numeric, sold bigint, planned in
     SELECT extract(month FROM day), sum(amount), budget_of(extract(month FROM day)) FROM sale GROUP BY extract(month FROM day)
 $$;
 SELECT * FROM by_month();
+
+CREATE FUNCTION twice_budget_of(wanted numeric) RETURNS int STABLE LANGUAGE sql AS 'SELECT 2 * budget_of(wanted)';
+SELECT extract(month FROM day), day, twice_budget_of(extract(month FROM day)) FROM sale GROUP BY ROLLUP (extract(month FROM day), day);
