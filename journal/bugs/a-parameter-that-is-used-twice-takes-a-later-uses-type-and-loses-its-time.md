@@ -5,6 +5,5 @@
 - **Cause.** Types were collected afterwards from the plan, in the order of its nodes, with a few places that reported earlier.
 - **Fix.** `coerce` itself notes the first type, so no caller can forget to, and later uses see it. Where a parameter is used twice, the statement is bound once more with its clauses in PostgreSQL's order. One that goes to columns of unlike types in one row gets 42P08, as there.
   Reporting from each place that builds an expression was tried on paper: aggregates, windows, subqueries and inlined functions all put their arguments aside, and each would have had to remember.
-  A window's frame is still read before WHERE, so `ROWS $1 PRECEDING` makes a `bigint` of what PostgreSQL may take for an `integer`.
 - **Tests.** The reproduction of this name, and `sql/scripts/first_use_of_a_parameter.sql`.
 - **Cost.** One more binding when such a statement is prepared.

@@ -27,6 +27,24 @@ pub fn lacks_folders_columns(start: &[u8], path: &str, options: &CopyOptions) ->
         .is_ok_and(|first| first.len() == stored.len() && !(options.header && first.iter().any(is_in_path)))
 }
 
+/// Fails if a header has a spare field and names every other column, but not one that a folder names. Some field that the
+/// table has no column for would take that one's place.
+pub fn check_no_field_displaces_folder(start: &[u8], path: &str, options: &CopyOptions) -> Result<()> {
+    let (in_path, stored): (Vec<_>, Vec<_>) =
+        options.column_names.iter().partition(|name| spelling_in_path(path, name).is_some());
+    if !options.header || in_path.is_empty() || stored.is_empty() {
+        return Ok(());
+    }
+    let Ok(names) = names_in(start, options) else { return Ok(()) };
+    let is_named = |column: &&String| names.iter().any(|name| is_same_name(name, column));
+    let Some(column) = in_path.iter().find(|column| !is_named(column)) else { return Ok(()) };
+    if names.len() <= stored.len() || !stored.iter().all(is_named) {
+        return Ok(());
+    }
+    Err(bad_format(format!("the header has an extra field in the place of column \"{column}\", which a folder names"))
+        .hint("Remove that field, or give it the column's name. A delimiter at the end of each line makes one."))
+}
+
 /// Tells whether a file without a header lacks its folders' columns, where any one row may be bad. Each row has a vote.
 pub struct WidthVote {
     /// The fields of a row that lacks those columns, and of one that has them.

@@ -170,6 +170,7 @@ impl Splitter {
         if let (None, None, Some(file)) = (self.uses_folders, &self.vote, &self.file)
             && (is_final || !matches!(text_row(&self.pending, &self.options), Extent::Incomplete))
         {
+            header::check_no_field_displaces_folder(&self.pending, file, &self.options)?;
             self.uses_folders = Some(header::lacks_folders_columns(&self.pending, file, &self.options));
         }
         if self.awaits_header && !self.skip_header(is_final)? {

@@ -33,6 +33,14 @@ pub struct Field {
     pub modifier: Option<plan::Modifier>,
 }
 
+impl Field {
+    /// The type modifier that a client is told. A computed value has none, since its scale may depend on what the
+    /// statement's calls and parameters turn out to be, and a driver would round to it.
+    pub fn described_modifier(&self) -> i32 {
+        self.modifier.map_or(self.ty.unconstrained(), |(ty, _)| ty).modifier()
+    }
+}
+
 pub(crate) enum Piece {
     Memory(Batch, Reservation),
     Disk(SpillFile),

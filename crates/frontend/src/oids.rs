@@ -16,12 +16,13 @@ pub fn parameter_type(oid: u32) -> Result<Type> {
 }
 
 /// Appends what follows a field's name in a RowDescription.
-pub fn describe(Field { name: _, ty, origin, row_type, modifier: _ }: &Field, format: expr::Format, out: &mut Vec<u8>) {
+pub fn describe(field: &Field, format: expr::Format, out: &mut Vec<u8>) {
+    let Field { ty, origin, row_type, .. } = field;
     let (table, column) = origin.unwrap_or_default();
     out.put_u32(table.0);
     out.put_u16(column.0);
     out.put_u32(row_type.unwrap_or(oid(*ty)));
     out.put_i16(ty.size());
-    out.put_i32(ty.modifier());
+    out.put_i32(field.described_modifier());
     out.put_i16((format == expr::Format::Binary).into());
 }

@@ -60,8 +60,12 @@ pub fn bind(parsed: &Parsed, environment: &dyn Environment, parameters: Paramete
     if first.may_depend_on_order {
         let mut definer = Definer::new(environment, parameters);
         definer.parameter_uses.is_in_postgres_order = true;
-        // Where PostgreSQL's order gives types that do not fit, those of the first attempt stand.
-        types = Attempt::new(parsed, definer).bound.map(|bound| bound.parameter_types).ok().or(types);
+        match Attempt::new(parsed, definer).bound {
+            Ok(bound) => types = Some(bound.parameter_types),
+            Err(error) if error.state == SqlState::AMBIGUOUS_PARAMETER => return Err(error),
+            // Where PostgreSQL's order gives types that do not fit, those of the first attempt stand.
+            Err(_) => {}
+        }
     }
     match types {
         // A use that came before the deciding one has had no type.

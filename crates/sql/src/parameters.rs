@@ -3,15 +3,15 @@
 //! An untyped parameter takes its type from its first use, and later uses see that type. *First* is in the order in which
 //! PostgreSQL reads a statement's clauses, which is not quite the order in which plans are built here.
 
-use std::collections::HashMap;
-
 use expr::{Expr, ParameterInference};
+use model::catalog::TableColumn;
 use model::{Result, SqlError, SqlState, Type, Value};
 
 use crate::binder::Binder;
 use crate::mentions::Mention;
 use crate::scope::Clause;
 use crate::syntax::ast;
+use crate::write::assign;
 
 #[derive(Clone, Copy)]
 pub enum Parameters<'a> {
@@ -69,40 +69,44 @@ impl Binder<'_> {
         match self.parameters {
             Parameters::Values(values) => values.iter().map(|(_, ty)| *ty).collect(),
             Parameters::Types(given) => (0..given.len().max(self.parameter_uses.untyped.len()))
-                .map(|index| known_type(given, index).unwrap_or(Type::Text))
+                .map(|index| ParameterInference::as_last_part(|| known_type(given, index)).unwrap_or(Type::Text))
                 .collect(),
         }
     }
 
-    /// Call before binding one row of VALUES or one SET list. No use in it comes before another, so a parameter that has
-    /// no type yet cannot go to columns of two types. Two types that read every value alike do no harm.
+    /// Call before binding one row of VALUES or one SET list. PostgreSQL reads all of its values before it converts any
+    /// to its column's type.
     pub fn type_assigned_parameters<'e>(
         &mut self,
         clause: Clause,
-        assigned: impl Iterator<Item = (&'e ast::Expr, Type)> + Clone,
+        assigned: impl Iterator<Item = (&'e ast::Expr, &'e TableColumn)>,
     ) -> Result<()> {
-        let Parameters::Types(given) = self.parameters else { return Ok(()) };
-        let mut first_types = HashMap::new();
-        for (value, ty) in assigned.clone() {
-            let ast::ExprKind::Parameter(number) = value.kind else { continue };
-            let is_untyped = |index| index >= self.calls.variables.numbered && known_type(given, index).is_none();
-            let ty = ty.unconstrained();
-            let first = *first_types.entry(number).or_insert(ty);
-            let are_alike = first == ty || first.is_string() && ty.is_string() || first.is_integer() && ty.is_integer();
-            if !are_alike && index_of(number).is_some_and(is_untyped) {
-                let message = format!("inconsistent types deduced for parameter ${number}");
-                let error = SqlError::new(SqlState::AMBIGUOUS_PARAMETER, message);
-                return Err(value.blame(error.detail(format!("{first} versus {ty}"))));
-            }
+        if !self.parameter_uses.is_in_postgres_order {
+            return Ok(());
         }
-        // PostgreSQL reads all the values before it converts any to its column's type.
-        if self.parameter_uses.is_in_postgres_order {
-            for (value, _) in assigned.filter(|(value, _)| value.kind != ast::ExprKind::Default) {
-                self.in_clause(clause, |binder| binder.scalar(value))?;
-            }
+        let mut values = Vec::new();
+        for (written, column) in assigned.filter(|(value, _)| value.kind != ast::ExprKind::Default) {
+            values.push((written, self.in_clause(clause, |binder| binder.scalar(written))?, column));
+        }
+        for (written, value, column) in values {
+            assign(value, column, "expression").map_err(|error| written.blame_value(error))?;
         }
         Ok(())
     }
+}
+
+/// Fails if a value is a parameter that had no type when it was read, and has since taken one that would spoil values of
+/// the column that it goes to. PostgreSQL refuses any two types.
+pub(crate) fn check_parameter_fits(value: &Expr, column: &TableColumn) -> Result<()> {
+    let &Expr::Parameter(number, Type::Unknown) = value else { return Ok(()) };
+    let Some(taken) = ParameterInference::type_of(number) else { return Ok(()) };
+    let wanted = column.ty.unconstrained();
+    let are_alike = taken.is_string() && wanted.is_string() || taken.is_integer() && wanted.is_integer();
+    if are_alike || expr::is_lossless_cast(wanted, taken) || (wanted, taken) == (Type::Date, Type::Timestamp) {
+        return Ok(());
+    }
+    let message = format!("inconsistent types deduced for parameter ${number}");
+    Err(SqlError::new(SqlState::AMBIGUOUS_PARAMETER, message).detail(format!("{taken} versus {wanted}")))
 }
 
 fn index_of(number: i32) -> Option<usize> {

@@ -75,6 +75,12 @@ pub fn convert(array: &ArrayRef, to: Type, leaves: &[Leaf], context: &Context, f
 impl Values {
     fn new(array: &ArrayRef, leaves: &mut Iter<Leaf>, context: &Context, fault: &mut Fault) -> Result<Self> {
         if let Some(structs) = array.as_struct_opt() {
+            // A required field has a filler where its struct is null.
+            let fault = &mut |row, error| {
+                if structs.is_valid(row) {
+                    fault(row, error);
+                }
+            };
             let fields = structs.column_names().into_iter().zip(structs.columns());
             let fields = fields.map(|(name, field)| Ok((name.to_owned(), Self::new(field, leaves, context, fault)?)));
             return Ok(Self::Structs(array.clone(), fields.collect::<Result<_>>()?));

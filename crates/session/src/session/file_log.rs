@@ -211,7 +211,9 @@ impl Session {
         };
         let exists = |name: &str| {
             let at_dot = |(dot, _)| QualifiedName { schema: name[..dot].to_owned(), name: name[dot + 1..].to_owned() };
-            name.match_indices('.').map(at_dot).any(|name| catalog.find(&name).is_some())
+            name.match_indices('.')
+                .map(at_dot)
+                .any(|name| matches!(catalog.find(&name), Some(Relation::Table(_) | Relation::Partition(_))))
         };
         let claim_of_row = |row: Vec<Value>| {
             let name = text_of(&row[0])?;

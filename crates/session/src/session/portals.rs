@@ -86,24 +86,15 @@ impl PortalStart {
 
 pub(super) fn check_result_type(described: Option<&Fields>, actual: Option<&Fields>) -> Result<()> {
     let is_same = |(old, new): (&Field, &Field)| {
-        old.name == new.name && old.ty.oid() == new.ty.oid() && old.row_type == new.row_type && fits(new, old)
+        // A field may gain a modifier just because the parameters now have values, and that misleads no driver.
+        let keeps_modifier = old.modifier.is_none() || old.described_modifier() == new.described_modifier();
+        old.name == new.name && old.ty.oid() == new.ty.oid() && old.row_type == new.row_type && keeps_modifier
     };
     match (described, actual) {
         (None, None) => Ok(()),
         (Some(old), Some(new)) if old.len() == new.len() && old.iter().zip(new).all(is_same) => Ok(()),
         _ => Err(SqlError::stale_statement()),
     }
-}
-
-/// Whether a driver that rounds, pads or cuts values by the modifier that was described leaves them as they are.
-/// A field may gain a modifier, or another precision, just because the parameters now have values.
-fn fits(actual: &Field, described: &Field) -> bool {
-    let scale = |ty: Type| match ty.element().unwrap_or(ty) {
-        Type::Decimal { scale, .. } => Some(scale),
-        _ => None,
-    };
-    described.modifier.is_none_or(|modifier| actual.modifier == Some(modifier))
-        && scale(described.ty).is_none_or(|places| scale(actual.ty) == Some(places))
 }
 
 impl Session {

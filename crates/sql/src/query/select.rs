@@ -69,7 +69,7 @@ impl Binder<'_> {
                 // A subtotal has NULL for a key, though that be a constant.
                 binder.level().constants.clear();
             }
-            binder.define_windows(&select.windows)?;
+            expr::ParameterInference::as_last_part(|| binder.define_windows(&select.windows))?;
             let doubtful_values = binder.doubtful_values();
             let (outputs, modifiers) = binder.select_list(&select.outputs)?;
             if is_where_late {

@@ -360,12 +360,12 @@ impl Binder<'_> {
         }
         let mut args: Vec<_> = args.into_iter().map(expr::fixed_scale).collect();
         let after_arguments = self.referenced_levels.len();
+        let filter = call.filter.as_ref().map(|filter| self.condition(Clause::Filter, filter)).transpose()?;
         let mut order_by = self.in_clause(clause, |binder| binder.sort_keys(keys))?;
         if call.distinct {
             args.iter().try_for_each(|arg| check_comparable(arg.ty()))?;
             self.sort_by_arguments(call, &args, &mut order_by);
         }
-        let filter = call.filter.as_ref().map(|filter| self.condition(Clause::Filter, filter)).transpose()?;
         if call.distinct && order_by.iter().any(|key| !args.contains(&expr::fixed_scale(key.expr.clone()))) {
             let message = "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list";
             return Err(SqlError::new(SqlState::INVALID_COLUMN_REFERENCE, message));

@@ -249,12 +249,13 @@ impl Binder<'_> {
         query: &ast::Query,
         all: bool,
     ) -> Result<Expr> {
+        let early = self.parameter_uses.is_in_postgres_order.then(|| self.subquery(query)).transpose()?;
         let value = match fields {
             Some(fields) => self.row_items(fields)?,
             None => vec![self.scalar(value)?],
         };
         let value: Vec<_> = value.into_iter().map(|field| self.evaluated_once(field)).collect();
-        let (plan, columns) = self.subquery(query)?;
+        let (plan, columns) = early.map_or_else(|| self.subquery(query), Ok)?;
         if columns.len() != value.len() {
             let amount = if columns.len() > value.len() { "many" } else { "few" };
             return Err(syntax_error(format!("subquery has too {amount} columns")));

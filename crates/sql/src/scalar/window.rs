@@ -221,6 +221,10 @@ impl Binder<'_> {
     }
 
     pub(super) fn over(&mut self, over: &ast::Over) -> Result<Over> {
+        expr::ParameterInference::as_last_part(|| self.bind_over(over))
+    }
+
+    fn bind_over(&mut self, over: &ast::Over) -> Result<Over> {
         // PostgreSQL asks whether the clause allows windows before it looks at an aggregate around one.
         let clause = match self.level().around_aggregate {
             Some(

@@ -164,7 +164,8 @@ fn exclude(text: &Text, at: usize) -> Option<Vec<Edit>> {
 /// DuckDB's `ASOF [LEFT] JOIN` with ON or USING, and Snowflake's with MATCH_CONDITION, which is a left join.
 /// Also returns the position of its condition's first word.
 fn as_of_join(text: &Text, at: usize) -> Option<(Vec<Edit>, usize)> {
-    ["join", "inner join", "left join", "left outer join"].iter().find(|words| text.has_words(at + 1, words))?;
+    let has_side = ["inner", "left", "right", "full"].iter().any(|side| text.has_words(at + 1, side));
+    ["join", "outer join"].iter().find(|words| text.has_words(at + 1 + usize::from(has_side), words))?;
     let starts_condition = |at: &usize| ["on", "using (", "match_condition ("].iter().any(|it| text.has_words(*at, it));
     let condition = text.siblings(at + 1).find(starts_condition)?;
     if text.has_words(condition, "on") {

@@ -59,10 +59,12 @@ impl Binder<'_> {
             {
                 let mut positions =
                     self.inserted_positions(table, columns, values[0].len(), |n, error| query.blame_output(n, error))?;
-                self.type_assigned_parameters(
-                    Clause::Values,
-                    values[0].iter().zip(positions.iter().map(|it| table.columns[*it].ty)),
-                )?;
+                for row in values {
+                    self.type_assigned_parameters(
+                        Clause::Values,
+                        row.iter().zip(positions.iter().map(|it| &table.columns[*it])),
+                    )?;
+                }
                 let mut early = match &values[..] {
                     [row]
                         if self.writes.feed.is_none()
@@ -158,7 +160,7 @@ impl Binder<'_> {
             self.inserted_positions(table, columns, values.len(), |n, error| values[n].blame_value(error))?;
         self.type_assigned_parameters(
             Clause::Values,
-            values.iter().zip(positions.iter().map(|it| table.columns[*it].ty)),
+            values.iter().zip(positions.iter().map(|it| &table.columns[*it])),
         )?;
         let bind = |(position, value)| Ok((position, self.inserted_value(table, position, columns.overriding, value)?));
         positions.into_iter().zip(values).map(bind).collect()

@@ -156,13 +156,15 @@ impl Binder<'_> {
 
     /// The values of a SET list, by the positions of their columns. The table is the level's first source.
     pub fn assignments(&mut self, table: &Table, assignments: &[ast::Assignment]) -> Result<BTreeMap<usize, Expr>> {
-        self.type_assigned_parameters(
-            Clause::Set,
-            assignments.iter().filter_map(|assignment| match assignment {
-                ast::Assignment::Column(name, value) => Some((value, table.columns[name.position_in(table).ok()?].ty)),
-                ast::Assignment::Row(..) => None,
-            }),
-        )?;
+        let written = assignments.iter().flat_map(|assignment| match assignment {
+            ast::Assignment::Column(name, value) => vec![(value, name)],
+            ast::Assignment::Row(names, ast::Expr { kind: ast::ExprKind::Row(values), .. }) => {
+                values.iter().zip(names).collect()
+            }
+            ast::Assignment::Row(..) => Vec::new(),
+        });
+        let written = written.filter_map(|(value, name)| Some((value, &table.columns[name.position_in(table).ok()?])));
+        self.type_assigned_parameters(Clause::Set, written)?;
         let mut assigned = BTreeMap::new();
         for assignment in assignments {
             for (position, value) in self.in_clause(Clause::Set, |binder| binder.assignment(table, assignment))? {

@@ -18,6 +18,7 @@ pub(super) fn generated_always(message: String, column: &TableColumn) -> SqlErro
 }
 
 pub(crate) fn assign(value: Expr, column: &TableColumn, what: &str) -> Result<Expr> {
+    crate::parameters::check_parameter_fits(&value, column)?;
     let value = coerce_or(value, column.ty, Coercion::Assignment, |from| {
         let message = format!("column \"{}\" is of type {} but {what} is of type {from}", column.name, column.ty);
         SqlError::new(SqlState::DATATYPE_MISMATCH, message).hint("You will need to rewrite or cast the expression.")
