@@ -34,6 +34,7 @@ mod explain;
 mod format;
 mod functions;
 mod handler_conditions;
+mod hazards;
 pub mod json;
 pub mod numeric;
 mod padding;
@@ -67,6 +68,7 @@ pub use functions::{
     DIGEST, MEAN, Meaning, SEGMENT_OF, bitmaps, has_function, parse_identifier, quote_identifier, signatures,
     split_identifiers, unit_length,
 };
+pub use hazards::Hazard;
 pub use record::{record_heading, record_values};
 pub use reg::{no_such_object, parts as reg_parts, reg_number, reg_value};
 pub use simplify::simplify;
@@ -75,7 +77,7 @@ pub use stale_names::{carries_names, name_anew};
 pub use time::zone::{check_time_zone, named_zones};
 pub use time::{DATES, TIMESTAMPS, timestamp_to_date};
 pub use tree::{Column, ColumnId, CompareOp, Expr};
-pub use type_properties::{is_immutable_cast, is_lossless_cast, needs_key};
+pub use type_properties::{equal_means_same, is_immutable_cast, is_lossless_cast, needs_key};
 pub use typing::{
     Coercion, ParameterInference, Scaled, array_type, bound, call, call_as, call_system_function, coerce, common_type,
     compare, compare_any, empty_array, fits, fixed_scale, ignoring_subscripts, in_list, is_passable, items_of_in,

@@ -3,7 +3,7 @@
 use model::Type;
 
 use crate::functions::{Meaning, overloads, resolved};
-use crate::{ColumnId, CompareOp, Expr, is_immutable_cast, is_lossless_cast};
+use crate::{ColumnId, CompareOp, Expr, is_immutable_cast};
 
 impl CompareOp {
     /// The operator that says the same with the sides swapped.
@@ -32,7 +32,7 @@ impl CompareOp {
 }
 
 impl Expr {
-    fn any_node(&self, test: impl Fn(&Expr) -> bool) -> bool {
+    pub(crate) fn any_node(&self, test: impl Fn(&Expr) -> bool) -> bool {
         let mut found = false;
         self.visit(&mut |node| found = found || test(node));
         found
@@ -116,11 +116,6 @@ impl Expr {
         self.any_node(|node| matches!(node, Expr::Program { .. }))
     }
 
-    /// Whether it has a loop of a user's, and so must not be tried on values that no row may bring to it.
-    pub fn may_never_end(&self) -> bool {
-        self.any_node(|node| matches!(node, Expr::Program { program, .. } if program.has_loop()))
-    }
-
     pub fn moves_sequence(&self) -> bool {
         self.any_node(|node| matches!(node, Expr::Call { name, .. } if ["(nextval)", "(setval)"].contains(&&**name)))
     }
@@ -151,34 +146,6 @@ impl Expr {
             Expr::Cast { to, .. } => matches!(to.element().unwrap_or(*to), Type::Reg(_)),
             _ => matches!(node, Expr::SystemFunctionCall { .. }),
         })
-    }
-
-    /// Whether some row could make it fail. If not, it may be run on rows that a filter or join would have removed.
-    pub fn can_fail(&self) -> bool {
-        self.any_node(|node| match node {
-            Expr::Cast { input, to, .. } => {
-                let is_total = matches!(to, Type::Text | Type::Varchar(None))
-                    || input.ty().is_exact_number() && *to == Type::Float8
-                    || (input.ty(), *to) == (Type::Timestamp, Type::Date);
-                !is_total && !is_lossless_cast(input.ty(), *to)
-            }
-            Expr::Call { name, args, ty } => {
-                resolved(name, args).is_none_or(|overload| !(overload.is_infallible)(args, *ty))
-            }
-            Expr::SystemFunctionCall { .. } | Expr::Program { .. } => true,
-            _ => false,
-        })
-    }
-
-    /// Whether evaluating it tells nothing of a row, even if it was written to: it can neither fail nor have an effect.
-    pub fn is_leakproof(&self) -> bool {
-        let may_leak = |node: &Expr| match node {
-            Expr::Call { name, args, ty } => {
-                resolved(name, args).is_none_or(|overload| !(overload.is_leakproof)(args, *ty))
-            }
-            _ => false,
-        };
-        !self.can_fail() && !self.is_volatile() && !self.any_node(may_leak)
     }
 
     /// Whether it is sure to be NULL when all the columns for which `is_null` holds are.

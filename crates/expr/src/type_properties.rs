@@ -81,3 +81,8 @@ pub fn is_immutable_cast(from: Type, to: Type) -> bool {
         _ => !(to.is_string() && has_stable_text(from)),
     }
 }
+
+/// Whether values that are equal are also indistinguishable, as `1.0` and `1.00` are not.
+pub fn equal_means_same(ty: Type) -> bool {
+    !matches!(ty.element().unwrap_or(ty), Type::Numeric | Type::Float4 | Type::Float8 | Type::Interval)
+}

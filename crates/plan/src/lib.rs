@@ -9,6 +9,7 @@ mod copy;
 mod finite_recursion;
 mod format;
 mod grid;
+mod hazards;
 mod host_routing;
 mod location;
 pub mod logical;

@@ -3,9 +3,7 @@
 //! [`Operator::properties`] and [`Logical::properties`] name every operator, so a new one does not compile until it has
 //! been given its own.
 
-use expr::Expr;
-
-use crate::logical::{JoinKind, Logical};
+use crate::logical::Logical;
 use crate::physical::{Gang, Node, Operator};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -125,16 +123,13 @@ impl Node {
 pub struct LogicalProperties {
     /// Whether it changes a table, and so must run even if nobody wants its rows.
     pub writes: bool,
-    /// Whether some row of its inputs could make it raise an error. This is asked of subqueries, which neither load nor
-    /// write, so the errors of doing that are not counted.
-    pub can_fail: bool,
     /// Whether it may output a row although no input gives it one.
     pub makes_rows_from_none: bool,
 }
 
 impl Logical {
     pub fn properties(&self) -> LogicalProperties {
-        let plain = LogicalProperties { writes: false, can_fail: false, makes_rows_from_none: false };
+        let plain = LogicalProperties { writes: false, makes_rows_from_none: false };
         match self {
             Logical::Scan(_)
             | Logical::SystemScan(_)
@@ -143,15 +138,9 @@ impl Logical {
             | Logical::CteScan { .. }
             | Logical::GroupingSets { .. } => LogicalProperties { makes_rows_from_none: true, ..plain },
             Logical::Aggregate { keys, .. } => LogicalProperties { makes_rows_from_none: keys.is_empty(), ..plain },
-            Logical::Join { kind, right, .. } => {
-                LogicalProperties { can_fail: *kind == JoinKind::Single && !right.has_at_most_one_row(), ..plain }
-            }
-            Logical::Series { series, .. } => {
-                let advances =
-                    matches!(&series.step, Expr::Literal(step, _) if step.as_int().is_some_and(|step| step != 0));
-                LogicalProperties { can_fail: !advances, ..plain }
-            }
-            Logical::Filter { .. }
+            Logical::Join { .. }
+            | Logical::Series { .. }
+            | Logical::Filter { .. }
             | Logical::Project { .. }
             | Logical::Window { .. }
             | Logical::Sort { .. }

@@ -13,6 +13,7 @@
 
 use std::collections::{HashMap, HashSet};
 
+use expr::equal_means_same;
 use model::{Result, Rule};
 use plan::logical::ScanColumn;
 use plan::physical::{Gang, HotKeys, JoinKind, Motion, Node, NodeId, Operator, Routing};
@@ -21,8 +22,6 @@ use plan::{Checkpoint, Flow, Rounds, ScanPosition};
 use crate::Environment;
 use crate::environment::Checkpointing;
 use crate::finish::MotionIds;
-use crate::place::is_repeatable;
-use crate::scalar::equal_means_same;
 
 /// Work is kept if each segment's share is expected to take this fraction of a round. On a busy cluster it takes far longer.
 /// Even a single round adds a millisecond or two, which a shorter query would notice.
@@ -271,7 +270,8 @@ fn is_deterministic(node: &Node, gang: Gang) -> bool {
         // An expression there may read the live state of the cluster.
         _ if gang == Gang::Coordinator => false,
         Operator::Aggregate { keys, aggregates, .. } => {
-            keys.iter().all(|key| equal_means_same(key.ty)) && aggregates.iter().all(|(_, call)| is_repeatable(call))
+            keys.iter().all(|key| equal_means_same(key.ty))
+                && aggregates.iter().all(|(_, call)| !call.risks(&[expr::Hazard::Variation]))
         }
         Operator::Scan(_)
         | Operator::Fetch(_)

@@ -18,7 +18,7 @@ use plan::logical::{CteId, JoinKind, Logical};
 
 use crate::Rewritten;
 use crate::rewrite::{contains, prune, writes};
-use crate::scalar::{ColumnSet, as_literal, equal_means_same, ids, rejects_nulls, size, substitute};
+use crate::scalar::{ColumnSet, as_literal, ids, rejects_nulls, size, substitute};
 
 /// A join of many tables has too many pairs to try.
 const MAX_PROBES: usize = 500;
@@ -106,7 +106,7 @@ impl Prober {
         let definitions = self.definitions_read_by(&probe.parts)?;
         for (address, _) in &definitions {
             let is_shared = !address.starts_with(&probe.region);
-            if writes(node(address)) || is_shared && contains(node(address), &may_vary) {
+            if writes(node(address)) || is_shared && !node(address).is_repeatable() {
                 return None;
             }
         }
@@ -341,34 +341,4 @@ fn free_ctes(root: &Logical) -> BTreeSet<CteId> {
         _ => {}
     });
     &read - &defined
-}
-
-/// Whether a node may give other rows when it is run again on the same input rows, which may come in another order.
-fn may_vary(node: &Logical) -> bool {
-    use AggregateFunction::{Count, Max, Min, Sum};
-    match node {
-        Logical::Barrier { .. } | Logical::Limit { offset: 0, limit: None, .. } => false,
-        Logical::Limit { .. } => !node.outputs().is_empty(),
-        Logical::Aggregate { keys, aggregates, .. } => {
-            let is_fixed = |function| matches!(function, Count | Sum | Min | Max);
-            aggregates.iter().any(|(column, call)| !is_fixed(call.function) || !equal_means_same(column.ty))
-                || keys.iter().any(|key| !equal_means_same(key.ty))
-        }
-        Logical::Recursive { columns, distinct, .. } => {
-            *distinct && columns.iter().any(|column| !equal_means_same(column.ty))
-        }
-        Logical::Window { .. } | Logical::GroupingSets { .. } | Logical::SystemScan(_) | Logical::CopyIn(_) => true,
-        Logical::Scan(_)
-        | Logical::Values { .. }
-        | Logical::Series { .. }
-        | Logical::Filter { .. }
-        | Logical::Project { .. }
-        | Logical::Join { .. }
-        | Logical::Sort { .. }
-        | Logical::UnionAll { .. }
-        | Logical::With { .. }
-        | Logical::CteScan { .. }
-        | Logical::Delete { .. }
-        | Logical::Insert { .. } => false,
-    }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeSet, HashMap};
 
-use expr::{Column, ColumnId, CompareOp, Expr};
+use expr::{Column, ColumnId, CompareOp, Expr, equal_means_same};
 use model::{Type, Value};
 use plan::Window;
 use plan::logical::{JoinKind, Logical, ScanColumn};
@@ -113,11 +113,6 @@ pub fn rejects_nulls(predicate: &Expr, columns: &ColumnSet) -> bool {
         Expr::Not(negated) if matches!(&**negated, Expr::IsNull(tested) if is_null(tested)) => true,
         _ => is_null(predicate),
     }
-}
-
-/// Whether values that are equal are also indistinguishable, as `1.0` and `1.00` are not.
-pub fn equal_means_same(ty: Type) -> bool {
-    !matches!(ty.element().unwrap_or(ty), Type::Numeric | Type::Float4 | Type::Float8 | Type::Interval)
 }
 
 /// Whether a predicate might keep one of two equal values and drop the other, as `n::text = '1.0'` does.

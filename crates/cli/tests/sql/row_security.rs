@@ -168,6 +168,32 @@ const CONTRIVED: [&str; 4] = [
     "date_part('year', CASE note WHEN 'secret' THEN time '01:00' END) = 1",
 ];
 
+/// The planner would gladly group these rows before the policy's join, and follow the common salary through a key.
+#[tokio::test]
+async fn no_total_or_function_is_computed_for_a_hidden_row() {
+    let cluster = Cluster::start(LEDGERLINE, 2, 1).await;
+    let setup = "
+        CREATE USER ann IN ROLE pg_read_all_data;
+        CREATE TABLE staff AS SELECT id, id % 10 AS depot, CASE id % 10 WHEN 7 THEN 0 ELSE id END AS salary
+            FROM generate_series(1, 200000) id;
+        CREATE TABLE closed AS SELECT 7 AS depot;
+        CREATE VIEW barred WITH (security_barrier) AS SELECT * FROM staff s WHERE NOT EXISTS (SELECT FROM closed c WHERE c.depot = s.depot);
+        ALTER TABLE staff ENABLE ROW LEVEL SECURITY;
+        CREATE POLICY open ON staff USING (NOT EXISTS (SELECT FROM closed c WHERE c.depot = staff.depot));
+        CREATE FUNCTION spin(n int) RETURNS int LANGUAGE plpgsql IMMUTABLE AS 'BEGIN WHILE n = 0 LOOP END LOOP; RETURN n; END';
+        ANALYZE";
+    cluster.connect().await.run(setup).await;
+    let ann = Session::open(&cluster.dsn_at("h0", "ann")).await.unwrap();
+    ann.run("SET statement_timeout = '60s'").await;
+    for relation in ["staff", "barred"] {
+        for huge in ["1e308::float8", "9e37::numeric(38)", &"9".repeat(38), "interval '2000000000 days'"] {
+            let sql = format!("SELECT count(*), sum(CASE salary WHEN 0 THEN {huge} END) FROM {relation}");
+            assert!(ann.try_rows(&sql).await.is_ok(), "{sql}");
+        }
+        assert_eq!(ann.value(&format!("SELECT spin(salary) FROM {relation} ORDER BY 1 LIMIT 1")).await, "1");
+    }
+}
+
 #[tokio::test]
 async fn nothing_that_can_fail_is_computed_for_a_hidden_row() {
     let cluster = Cluster::start(LEDGERLINE, 2, 1).await;

@@ -72,21 +72,20 @@ impl Run {
 /// The scan from which a node has this column, and its position there. Without one of the scan's rows, the node must only
 /// lack the rows that have its value: it may not output others instead, nor miss an error.
 fn scanned<'a>(run: &Run, node: &'a Node, column: Column) -> Option<(&'a Node, usize)> {
-    let is_harmless = |expr: &Expr| !expr.can_fail() && !expr.is_volatile();
     match &node.operator {
         Operator::Scan(_) => Some((node, position(column.id, &node.column_ids()).ok()?)),
-        Operator::Project(exprs) if exprs.iter().all(|(_, expr)| is_harmless(expr)) => {
+        Operator::Project(exprs) if exprs.iter().all(|(_, expr)| expr.is_speculable()) => {
             let made = exprs.iter().find(|(made, _)| made.id == column.id);
             scanned(run, &node.inputs[0], made.map_or(Some(column), |(_, expr)| expr.as_column())?)
         }
         Operator::Motion(_) if run.is_bypassed(node) => scanned(run, &node.inputs[0], column),
-        Operator::Filter(predicate) if is_harmless(predicate) => scanned(run, &node.inputs[0], column),
+        Operator::Filter(predicate) if predicate.is_speculable() => scanned(run, &node.inputs[0], column),
         Operator::Join(Join {
             kind: JoinKind::Inner | JoinKind::Left | JoinKind::LeftSemi | JoinKind::LeftAnti | JoinKind::Mark(_),
             keys,
             residual,
             ..
-        }) if keys.iter().map(|key| &key.probe).chain(residual).all(is_harmless) => {
+        }) if keys.iter().map(|key| &key.probe).chain(residual).all(Expr::is_speculable) => {
             scanned(run, &node.inputs[0], column)
         }
         _ => None,

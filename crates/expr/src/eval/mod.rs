@@ -81,8 +81,7 @@ impl EvaluatorList {
             Compiler { input, clock, repeated, per_value: true }.compile_all(exprs.iter().copied())
         })?;
         // A user's function may never return for the rows of another branch.
-        let may_speculate =
-            !exprs.iter().any(|expr| expr.is_volatile() || expr.needs_coordinator() || expr.may_never_end());
+        let may_speculate = exprs.iter().all(|expr| expr.may_be_tried());
         Ok(Self { roots, rules, may_speculate })
     }
 

@@ -119,8 +119,8 @@ impl Difference {
 
 /// Whether a constant is at least 1, and no more than the seconds in a week.
 fn is_small_count(constant: &Expr) -> bool {
-    let value = cast(constant.clone(), Type::Float8).map(|it| expr::evaluate_constant(&it, &expr::Context::default()));
-    matches!(value, Some(Ok(Value::Float(1.0..=604_800.0))))
+    let value = cast(constant.clone(), Type::Float8).and_then(|it| it.tried_value());
+    matches!(value, Some(Value::Float(1.0..=604_800.0)))
 }
 
 fn micros(micros: i64) -> Expr {

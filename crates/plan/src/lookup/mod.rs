@@ -52,7 +52,7 @@ impl Sides<'_> {
     /// The conjuncts of a condition from which something may be derived.
     fn joining_conjuncts(self, condition: &Expr) -> Vec<Expr> {
         let mut conjuncts = condition.clone().into_conjuncts();
-        conjuncts.retain(|it| self.are_both_in(it) && !it.is_volatile() && !it.needs_coordinator());
+        conjuncts.retain(|it| self.are_both_in(it) && it.may_be_tried());
         conjuncts
     }
 }

@@ -6,7 +6,7 @@
 
 use std::collections::HashMap;
 
-use expr::{Aggregate, AggregateFunction, Column, CompareOp, Expr, SortKey};
+use expr::{Aggregate, AggregateFunction, Column, CompareOp, Expr, SortKey, equal_means_same};
 use itertools::Itertools;
 use model::Rule;
 use plan::logical::{JoinKind, Logical};
@@ -333,7 +333,7 @@ fn equal_columns(plan: &Logical, near: &ColumnSet) -> HashMap<expr::ColumnId, Co
                     let Expr::Compare(CompareOp::Eq, a, b) = conjunct else { continue };
                     let Some((a, b)) = a.as_column().zip(b.as_column()) else { continue };
                     let is_near = |it: &Column| outputs.contains(it) && is_one_relation(&(near | &ids(&[*it])), plan);
-                    let are_same = a.ty == b.ty && crate::scalar::equal_means_same(a.ty);
+                    let are_same = a.ty == b.ty && equal_means_same(a.ty);
                     let pairs = [(a.id, b), (b.id, a)].into_iter();
                     equals.extend(pairs.filter(|(_, equal)| are_same && is_near(equal)));
                 }

@@ -3,7 +3,7 @@
 //! In the bound's order, the rows that an outer row admits come first. So a row is the last of them just when the bound
 //! holds for it and not for the next row, and it is among the last `n` when the bound does not hold `n` rows later.
 
-use expr::{Aggregate, AggregateFunction, Column, CompareOp, Expr, SortKey};
+use expr::{Aggregate, AggregateFunction, Column, CompareOp, Expr, Hazard, SortKey};
 use model::{Rule, Rules, SqlError, SqlState, Type, Value};
 use plan::logical::Logical;
 use plan::{Columns, Frame, FrameBound, FrameUnits, Window, WindowCall, WindowFunction};
@@ -33,9 +33,7 @@ pub fn can_be_running(aggregate: &Aggregate) -> bool {
 
 /// Whether an error may be the overflow of a running total beyond the last row that any outer row asks for.
 pub fn may_be_of_running_total(error: &SqlError, root: &Logical, rules: &Rules) -> bool {
-    let overflows = |(_, it): &(Column, Aggregate)| {
-        it.function == AggregateFunction::Moments || it.function == AggregateFunction::Sum && !it.ty.is_exact_number()
-    };
+    let overflows = |(_, it): &(Column, Aggregate)| it.risks_itself(Hazard::FAILURES);
     matches!(error.state, SqlState::NUMERIC_VALUE_OUT_OF_RANGE | SqlState::DATETIME_FIELD_OVERFLOW)
         && rules.fired().contains(Rule::RunningAggregate)
         && !root.is_volatile()

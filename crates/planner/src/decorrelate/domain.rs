@@ -14,7 +14,7 @@
 
 use std::collections::HashMap;
 
-use expr::{Aggregate, AggregateFunction, Column, CompareOp, Expr, SortKey};
+use expr::{Aggregate, AggregateFunction, Column, CompareOp, Expr, SortKey, equal_means_same};
 use model::{Result, SqlError, Type, Value};
 use plan::WindowFunction;
 use plan::logical::{CteId, JoinKind, Logical};
@@ -27,7 +27,7 @@ use super::{
     Decorrelator, Outer, compare, has_exactly_one_row, joins_subquery, pass_on, substitute, take_order, used_among,
 };
 use crate::rewrite::contains;
-use crate::scalar::{equal_means_same, is_never_null, is_swayed_by_order};
+use crate::scalar::{is_never_null, is_swayed_by_order};
 use crate::subquery_joins::{correlated_columns, is_subquery};
 
 struct Domain<'a> {

@@ -1,15 +1,16 @@
 //! Keeps a subquery from computing anything, and so from failing, unless some row reaches it.
 //!
 //! The domain decides which outer values a subquery is computed for. But the parts of a subquery that use no outer
-//! value are computed once, whatever the domain holds. So beneath each node that can fail, rows pass a *gate*: a semi
-//! join without a condition to the domain, which lets all of them through or none. It is PostgreSQL's one-time filter.
+//! value are computed once, whatever the domain holds. So beneath each node that can fail or may not end, rows pass a
+//! *gate*: a semi join without a condition to the domain, which lets all of them through or none.
+//! It is PostgreSQL's one-time filter.
 //!
 //! The domain may need a gate too. In `inner.k = 10 / outer.x`, the division becomes a join's key, and is computed for
 //! the whole domain. PostgreSQL computes it for each inner row, and so never if there is none. See [`rows_that_ask`].
 //!
 //! Invariant: no later rewrite moves an expression that can fail beneath a gate. See [`is_gate`].
 
-use expr::{CompareOp, Expr};
+use expr::{CompareOp, Expr, Hazard};
 use model::Result;
 use plan::logical::{JoinKind, Logical};
 
@@ -18,26 +19,17 @@ use super::{Decorrelator, Outer};
 use crate::scalar::ids;
 use crate::subquery_joins::is_gate;
 
-/// Whether some row could make this node raise an error.
-pub(super) fn node_can_fail(node: &Logical) -> bool {
-    node.properties().can_fail || node.exprs().into_iter().any(Expr::can_fail)
-}
-
-pub fn can_fail(plan: &Logical) -> bool {
-    crate::rewrite::contains(plan, &node_can_fail)
-}
-
 impl Decorrelator<'_> {
     /// `domain` is a scan that has a row just when some outer row reaches the subquery.
-    pub(super) fn add_gates(&mut self, node: &mut Logical, domain: &Logical, feeds_failure: bool) -> Result<()> {
-        let can_fail = node_can_fail(node);
-        if can_fail && let Logical::Values { columns, rows } = node {
+    pub(super) fn add_gates(&mut self, node: &mut Logical, domain: &Logical, feeds_risk: bool) -> Result<()> {
+        let is_risky = node.node_risks(Hazard::GUARDED);
+        if is_risky && let Logical::Values { columns, rows } = node {
             *node = self.values_as_union(std::mem::take(columns), std::mem::take(rows));
         }
         for input in node.inputs_mut() {
-            self.add_gates(input, domain, feeds_failure || can_fail)?;
+            self.add_gates(input, domain, feeds_risk || is_risky)?;
         }
-        if can_fail
+        if is_risky
             && !node.free_columns().is_empty()
             && let Logical::Filter { input, predicate } = node
         {
@@ -46,7 +38,7 @@ impl Decorrelator<'_> {
                 *node = self.gated(input.take().filter(Expr::all(early)), domain)?.filter(Expr::all(late));
             }
         }
-        if feeds_failure && node.properties().makes_rows_from_none {
+        if feeds_risk && node.properties().makes_rows_from_none {
             *node = self.gated(node.take(), domain)?;
         }
         Ok(())
@@ -75,7 +67,7 @@ pub(super) fn rows_that_ask(input: &Logical, predicate: &Expr, outer: &Outer) ->
     conjuncts.retain(|conjunct| !outer.is_used_by(conjunct) && !conjunct.can_fail());
     let mut rows = input.clone().filter(Expr::all(conjuncts));
     remove_gates(&mut rows);
-    (can_be_copied(&rows) && !can_fail(&rows)).then_some(rows)
+    (can_be_copied(&rows) && !rows.can_fail()).then_some(rows)
 }
 
 /// Removes the gates beneath filters, projections and inner joins, which can only add rows.

@@ -10,6 +10,7 @@
 use std::rc::Rc;
 
 use expr::{Aggregate, Column, Expr};
+use plan::WindowFunction;
 use plan::logical::{JoinKind, Logical};
 
 use super::uses_any;
@@ -72,11 +73,16 @@ fn guard(node: &mut Logical, mut readers: Readers) {
             guard(left, readers);
             guard(right, of_subquery);
         }
-        Logical::Sort { .. }
-        | Logical::Barrier { .. }
-        | Logical::Limit { .. }
-        | Logical::Window { .. }
-        | Logical::Series { .. } => {
+        Logical::Window { input, window } => {
+            let mut window = window.clone();
+            for (_, call) in &mut window.calls {
+                if let WindowFunction::Aggregate(aggregate) = &mut call.function {
+                    *aggregate = behind_its_filter(aggregate);
+                }
+            }
+            guard(input, readers.beneath_filter(window.exprs().into_iter().cloned().collect()));
+        }
+        Logical::Sort { .. } | Logical::Barrier { .. } | Logical::Limit { .. } | Logical::Series { .. } => {
             let readers = readers.beneath_filter(node.exprs().into_iter().cloned().collect());
             guard(node.inputs_mut().remove(0), readers);
         }
@@ -113,6 +119,16 @@ fn guard(node: &mut Logical, mut readers: Readers) {
 /// In `1 / x IN (SELECT ...)` the division becomes a join's key, which is computed for all rows.
 fn guard_sought_values(test: &mut Expr, guard: &Expr, inner: &[Column]) {
     test.replace(&mut |part| (part.can_fail() && !uses_any(part, inner)).then(|| only_if(guard, part.clone())));
+}
+
+/// The same aggregate, with a CASE around each expression that its FILTER guards.
+fn behind_its_filter(aggregate: &Aggregate) -> Aggregate {
+    let filter = aggregate.filter.as_ref().unwrap_or(&Expr::TRUE);
+    let mut guarded = aggregate.clone();
+    for expr in guarded.args.iter_mut().chain(guarded.order_by.iter_mut().map(|key| &mut key.expr)) {
+        *expr = only_if(filter, expr.clone());
+    }
+    guarded
 }
 
 /// One step of a CASE, COALESCE, AND or OR.
@@ -153,10 +169,7 @@ impl Readers {
     fn of_grouping(&self, keys: &[Column], aggregates: &[(Column, Aggregate)]) -> Readers {
         let mut readers = self.of_all(keys);
         for (_, aggregate) in aggregates {
-            let filter = aggregate.filter.as_ref().unwrap_or(&Expr::TRUE);
-            let args = aggregate.args.iter().chain(aggregate.order_by.iter().map(|key| &key.expr));
-            readers.exprs.push(filter.clone());
-            readers.exprs.extend(args.map(|arg| only_if(filter, arg.clone())));
+            readers.exprs.extend(behind_its_filter(aggregate).exprs().cloned());
         }
         readers
     }
@@ -204,7 +217,7 @@ impl Readers {
         for Branch { tested, stops_if, result } in &branches[..=last] {
             let is_known = !tested.is_volatile()
                 && tested.columns().is_disjoint(&self.unavailable)
-                && (is_certain || self.takes_risks || !tested.can_fail());
+                && (is_certain || self.takes_risks && !tested.may_never_end() || !tested.can_fail());
             let in_tested = self.reach(tested, columns, is_certain);
             is_certain &= is_known;
             let in_result = result.and_then(|result| self.reach(result, columns, is_certain));

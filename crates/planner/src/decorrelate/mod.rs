@@ -18,8 +18,8 @@
 //!
 //! A lifted or uncorrelated subquery is *speculative*: it also computes results that no outer row asks for, and may
 //! fail on one of them. An *exact* subquery does not. It uses the domain of just the rows that reach it, and has
-//! [`gate`]s. That costs more, so a subquery is exact only if it can fail and has a guard. If the others do raise an
-//! error, the session plans the statement again without speculation, and reports only what that plan raises.
+//! [`gate`]s. That costs more, so a subquery is exact only if it has a guard and a [`Hazard`]. If the others do raise
+//! an error, the session plans the statement again without speculation, and reports only what that plan raises.
 //!
 //! Invariant: afterwards no node uses a column that its inputs do not output, and every mark's test is TRUE.
 
@@ -38,14 +38,12 @@ mod volatile;
 
 use std::collections::{HashMap, HashSet};
 
-use expr::{Aggregate, AggregateFunction, Column, ColumnId, Context, Expr, SortKey};
+use expr::{Aggregate, AggregateFunction, Column, ColumnId, Context, Expr, Hazard, SortKey};
 use model::catalog::Distribution;
 use model::{Result, Rule, Rules, Type};
 use plan::logical::{JoinKind, Logical};
 use plan::{Columns, Frame, Window, WindowCall, WindowFunction};
 
-pub use gate::can_fail;
-use gate::node_can_fail;
 use lift::Lifted;
 use samples::Partners;
 pub use turns::Turns;
@@ -141,12 +139,14 @@ fn sink_filters(root: Logical, context: &Context) -> Logical {
 /// A speculative statement may be run twice, so one that calls `set_config` or the like is exact from the start.
 /// So is one with `nextval` in a subquery, which must not be computed for rows that do not reach it.
 /// A subquery with `currval` must wait for the calls of the rows that do.
+/// A loop that does not end raises no error, after which the statement could be planned again.
 fn may_speculate(root: &Logical, rules: &Rules) -> bool {
     let reads_beside_calls = root.runs_even_if_unused() && contains(root, &joins_sequence_read);
     rules.is_enabled(Rule::SpeculativeSubqueries)
         && !root.has_effect()
         && !contains(root, &joins_effect)
         && !reads_beside_calls
+        && !speculation_risks(root, &[Hazard::EndlessLoop])
         && !must_keep_rows_in_place(root)
 }
 
@@ -162,12 +162,16 @@ fn must_keep_rows_in_place(root: &Logical) -> bool {
 
 /// Whether a statement's first plan is speculative, and could raise an error that an exact one would not.
 pub fn may_fail_needlessly(root: &Logical, rules: &Rules) -> bool {
-    let may_fail = |node: &Logical| match node {
-        Logical::Join { right, .. } => joins_subquery(node) && (node_can_fail(node) || can_fail(right)),
-        Logical::With { definition, body, .. } => can_fail(definition) && contains(body, &joins_subquery),
+    may_speculate(root, rules) && speculation_risks(root, Hazard::FAILURES)
+}
+
+/// Whether anything that speculation computes for needless rows has one of these hazards.
+fn speculation_risks(root: &Logical, hazards: &[Hazard]) -> bool {
+    contains(root, &|node| match node {
+        Logical::Join { right, .. } => (node.node_risks(hazards) || right.risks(hazards)) && joins_subquery(node),
+        Logical::With { definition, body, .. } => definition.risks(hazards) && contains(body, &joins_subquery),
         _ => false,
-    };
-    may_speculate(root, rules) && contains(root, &may_fail)
+    })
 }
 
 struct Decorrelator<'a> {
@@ -256,8 +260,10 @@ impl Decorrelator<'_> {
 
         let mut outer = Outer { guard, ..Outer::between(&left, &right) };
         let is_correlated = !outer.columns.is_empty();
-        let must_not_speculate = outer.guard != Expr::TRUE || !self.speculates && (has_subquery || is_correlated);
-        outer.is_exact = must_not_speculate && can_fail(&right);
+        outer.is_exact = match outer.guard == Expr::TRUE {
+            true => !self.speculates && (has_subquery || is_correlated) && right.can_fail(),
+            false => right.risks(Hazard::GUARDED),
+        };
         if self.is_in_step && has_subquery && !is_correlated && right.is_volatile() {
             // A gate would have it computed in each round. A fenced plan is computed before the first.
             outer.is_exact = false;

@@ -15,7 +15,7 @@ use plan::logical::{JoinKind, Logical};
 
 use super::reuse::Kept;
 use super::{Turns, pass_on};
-use crate::rewrite::{contains, is_repeatable, prune_with_subqueries};
+use crate::rewrite::{contains, prune_with_subqueries};
 use crate::scalar::{ColumnSet, columns_of, ids, rename};
 use crate::subquery_joins::is_subquery;
 
@@ -106,8 +106,7 @@ impl Partial {
 
     /// The columns of the pending subqueries that might give another result if they were computed again.
     fn varying_columns(&self) -> ColumnSet {
-        let varies =
-            |pending: &&Pending| matches!(&pending.computation, Computation::Subquery(_, plan) if !is_repeatable(plan));
+        let varies = |pending: &&Pending| matches!(&pending.computation, Computation::Subquery(_, plan) if !plan.is_repeatable());
         self.pending.iter().filter(varies).flat_map(|pending| pending.makes.iter().copied()).collect()
     }
 

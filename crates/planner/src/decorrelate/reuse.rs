@@ -9,8 +9,7 @@ use expr::{Column, ColumnId};
 use model::{Result, Rule, SqlError, SqlState};
 use plan::logical::{CteId, Logical};
 
-use super::{Decorrelator, can_fail};
-use crate::rewrite::is_repeatable;
+use super::Decorrelator;
 
 const MAX_COPIED_NODES: usize = 24;
 /// Copies of subqueries that hold copies can double a plan at each level of nesting.
@@ -38,7 +37,7 @@ impl Kept {
 pub(super) fn can_be_copied(plan: &Logical) -> bool {
     let mut nodes = 0;
     plan.visit(&mut |_| nodes += 1);
-    nodes <= MAX_COPIED_NODES && is_repeatable(plan)
+    nodes <= MAX_COPIED_NODES && plan.is_repeatable()
 }
 
 impl Decorrelator<'_> {
@@ -55,7 +54,7 @@ impl Decorrelator<'_> {
     pub(super) fn inline_fallible_ctes(&mut self, node: &mut Logical) -> Result<()> {
         node.inputs_mut().into_iter().try_for_each(|input| self.inline_fallible_ctes(input))?;
         if let Logical::With { cte, definition, body } = node
-            && can_fail(definition)
+            && definition.can_fail()
             && can_be_copied(definition)
         {
             self.inline(*cte, definition, body)?;

@@ -12,7 +12,7 @@ use plan::RowOrder;
 use plan::logical::{JoinKind, Logical};
 
 use super::reuse::can_be_copied;
-use super::{Decorrelator, Outer, can_fail, compare};
+use super::{Decorrelator, Outer, compare};
 use crate::scalar::{ColumnSet, ids, rejects_nulls};
 use crate::subquery_joins::joins_subquery;
 
@@ -34,7 +34,7 @@ impl Partners {
 
     /// Adds the parts of a join's side that can be read a second time.
     fn add_side(&mut self, side: &Logical, outer: &Outer) {
-        if !outer.is_used_in(side) && can_be_copied(side) && !(outer.is_exact && can_fail(side)) {
+        if !outer.is_used_in(side) && can_be_copied(side) && !(outer.is_exact && side.can_fail()) {
             return self.items.push(side.clone());
         }
         match side {

@@ -11,7 +11,6 @@ use model::{Result, Type};
 use plan::logical::{CteId, JoinKind, Logical};
 use plan::{Columns, Frame, Window, WindowCall, WindowFunction};
 
-use super::gate::can_fail;
 use super::reuse::can_be_copied;
 use super::{Decorrelator, Outer};
 use crate::rewrite::{contains, writes};
@@ -80,7 +79,7 @@ fn rows_that_may_read(node: &Logical, cte: CteId) -> Option<Vec<Logical>> {
                 rows = rows.filter(condition.clone());
             }
             let reads_cte = contains(&rows, &|node| matches!(node, Logical::CteScan { .. }));
-            if reads_cte || can_fail(&rows) || !can_be_copied(&rows) || !rows.free_columns().is_empty() {
+            if reads_cte || rows.can_fail() || !can_be_copied(&rows) || !rows.free_columns().is_empty() {
                 return None;
             }
             Some([rows_that_may_read(left, cte)?, vec![rows]].concat())

@@ -9,7 +9,6 @@ use expr::{CompareOp, Expr, Meaning};
 use itertools::Itertools;
 use model::{Type, Value};
 
-use super::skew::image_of;
 use super::{ColumnProfile, Profile, position, step};
 use crate::scalar::{as_bound, as_literal, size, widened_column};
 
@@ -131,11 +130,14 @@ impl Profile {
     fn share_that_passes(&self, predicate: &Expr) -> Option<f64> {
         let column = self.columns.get(&predicate.columns().into_iter().exactly_one().ok()?)?;
         let listed: f64 = column.values_above(0.0).map(|(_, share)| share).sum();
-        let is_harmless = || !predicate.can_fail() && !predicate.is_volatile() && !predicate.needs_coordinator();
-        if listed < MIN_LISTED_SHARE || size(predicate) * column.frequent.len() > MAX_TRIED_NODES || !is_harmless() {
+        if listed < MIN_LISTED_SHARE
+            || size(predicate) * column.frequent.len() > MAX_TRIED_NODES
+            || !predicate.is_speculable()
+        {
             return None;
         }
-        let passing = |(value, share)| Some(if image_of(predicate, value)? == Value::Bool(true) { share } else { 0.0 });
+        let passing =
+            |(value, share)| Some(if predicate.value_for_statistic(value)? == Value::Bool(true) { share } else { 0.0 });
         let passed: f64 = column.values_above(0.0).map(passing).sum::<Option<_>>()?;
         Some((passed / listed).clamp(0.001, 1.0))
     }

@@ -2,7 +2,7 @@
 //!
 //! No form of expression is known here: it is simply evaluated on each of those values.
 
-use expr::{Context, Expr};
+use expr::Expr;
 use model::Value;
 
 use super::{ColumnProfile, Profile};
@@ -20,11 +20,11 @@ impl Profile {
             return profile;
         }
         let columns = expr.columns();
-        let only = columns.first().filter(|_| columns.len() == 1 && !expr.is_volatile());
+        let only = columns.first().filter(|_| columns.len() == 1);
         let Some(input) = only.and_then(|id| self.columns.get(id)) else { return profile };
         let mut images: Vec<(Value, f64)> = Vec::new();
         for (value, share) in input.values_above(MIN_SHARE.max(TIMES_ITS_SHARE / input.distinct)) {
-            let Some(image) = image_of(expr, value) else { continue };
+            let Some(image) = expr.value_for_statistic(value) else { continue };
             match images.iter_mut().find(|(other, _)| *other == image) {
                 Some((_, total)) => *total += share,
                 None => images.push((image, share)),
@@ -35,11 +35,4 @@ impl Profile {
         }
         ColumnProfile { frequent: images.into(), ..profile }
     }
-}
-
-/// What an expression of one column gives for one of its values, unless that fails.
-pub(super) fn image_of(expr: &Expr, value: &Value) -> Option<Value> {
-    let mut constant = expr.clone();
-    constant.replace(&mut |part| Some(Expr::Literal(value.clone(), part.as_column()?.ty)));
-    expr::evaluate_constant(&constant, &Context::default()).ok()
 }

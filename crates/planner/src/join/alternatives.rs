@@ -27,7 +27,7 @@ struct Alternatives {
 pub fn give_keys(flat: &mut Flat, columns: &mut Columns, rules: &Rules) {
     for position in 0..flat.conditions.len() {
         let (condition, owner) = &flat.conditions[position];
-        if !matches!(condition, Expr::Or(_) | Expr::InList(..)) || condition.is_volatile() || condition.can_fail() {
+        if !matches!(condition, Expr::Or(_) | Expr::InList(..)) || !condition.is_speculable() {
             continue;
         }
         let relations = relations_of(flat, condition);

@@ -8,7 +8,7 @@
 //! Each segment can do that with its own rows, as long as the groups are few. If they are too many for that, but still
 //! far fewer than the rows, they are *completed*: brought together by a motion, as the final grouping's would be.
 
-use expr::{Aggregate, Column, Expr};
+use expr::{Aggregate, Column, Expr, Hazard, equal_means_same};
 use itertools::Itertools;
 use plan::logical::JoinKind;
 
@@ -17,7 +17,7 @@ use super::{Set, is_within};
 use crate::cost::{self, Volume};
 use crate::estimate::{ColumnProfile, combinations, expected_distinct};
 use crate::place::PendingAggregate;
-use crate::scalar::{ColumnSet, equal_means_same};
+use crate::scalar::ColumnSet;
 
 /// Estimates of groups are rough, so a smaller gain than this is not trusted.
 const MIN_REDUCTION: f64 = 4.0;
@@ -69,10 +69,15 @@ impl EarlyAggregation {
     pub fn new(graph: &Graph, early_aggregation: PendingAggregate) -> Self {
         let mut aggregates = early_aggregation.aggregates.to_vec();
         let mut sources = 0;
-        for expr in aggregates.iter_mut().flat_map(|(_, aggregate)| aggregate.exprs_mut()) {
-            *expr = graph.projections.expand(expr.clone());
-            // Below a join, it would be evaluated for rows that the join removes, and once for those that it repeats.
-            sources |= if expr.can_fail() || expr.is_volatile() { graph.all() } else { graph.relations_of(expr) };
+        for (_, aggregate) in &mut aggregates {
+            for expr in aggregate.exprs_mut() {
+                *expr = graph.projections.expand(expr.clone());
+                sources |= graph.relations_of(expr);
+            }
+            // Below a join, it would be computed for rows that the join removes, and once for those that it repeats.
+            if aggregate.risks_itself(Hazard::FAILURES) || !aggregate.exprs().all(Expr::is_speculable) {
+                sources = graph.all();
+            }
         }
         let is_full = |relation: &Relation| relation.attachment.as_ref().is_some_and(|it| it.kind == JoinKind::Full);
         if graph.relations.iter().any(is_full) || graph.conditions.iter().any(|condition| condition.expr.is_volatile())

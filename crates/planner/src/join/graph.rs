@@ -7,7 +7,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use expr::{Column, ColumnId, CompareOp, Expr};
+use expr::{Column, ColumnId, CompareOp, Expr, equal_means_same};
 use itertools::Itertools;
 use model::{Result, Rule, Rules};
 use plan::logical::JoinKind;
@@ -24,7 +24,7 @@ use crate::feedback::{HotValues, ResultId};
 use crate::locus::{Locus, Sites, Term};
 use crate::path::{Choices, Path};
 use crate::place::{Planner, needs_one_copy};
-use crate::scalar::{ColumnSet, columns_of, equal_means_same, widened_column};
+use crate::scalar::{ColumnSet, columns_of, widened_column};
 
 /// A class of n members has n² equalities. Those that would make it larger stay on their own.
 const MAX_CLASS: usize = 8;

@@ -61,8 +61,7 @@ fn shifted_column(expr: &Expr) -> Option<(ColumnId, f64)> {
     };
     let ("+" | "-", [shifted, shift]) = (name, args) else { return None };
     let (column, earlier) = shifted_column(shifted)?;
-    let constant = shift.columns().is_empty().then(|| expr::evaluate_constant(shift, &expr::Context::default()))?;
-    let amount = match constant.ok()? {
+    let amount = match shift.tried_value()? {
         Value::Interval(interval) => interval.comparable() as f64,
         value => position(&value, shift.ty())?,
     };

@@ -6,7 +6,7 @@
 //!
 //! Invariant: the semi join drops only whole groups or partitions, whose rows could have matched nothing.
 
-use expr::{Column, CompareOp, Expr};
+use expr::{Column, CompareOp, Expr, Hazard};
 use model::{Result, Rule};
 use plan::logical::{JoinKind, Logical, ScanColumn};
 
@@ -104,9 +104,7 @@ pub fn may_run_first(plan: &Logical) -> bool {
     let is_unfit = |node: &Logical| {
         let is_bound = match node {
             Logical::Scan(scan) => scan.columns.iter().any(|(_, source)| !matches!(source, ScanColumn::Stored(_))),
-            Logical::Aggregate { input, aggregates, .. } => {
-                is_join_tree(input) || aggregates.iter().any(|(_, aggregate)| aggregate.can_fail())
-            }
+            Logical::Aggregate { input, .. } => is_join_tree(input),
             Logical::Window { input, window } => {
                 is_join_tree(input) || window.calls.iter().any(|(_, call)| !call.function.is_rank())
             }
@@ -119,8 +117,7 @@ pub fn may_run_first(plan: &Logical) -> bool {
             | Logical::CteScan { .. } => false,
             _ => true,
         };
-        is_bound
-            || node.exprs().into_iter().any(|expr| expr.can_fail() || expr.is_volatile() || expr.needs_coordinator())
+        is_bound || node.node_risks(Hazard::GUARDED) || !node.exprs().into_iter().all(Expr::may_be_tried)
     };
     !contains(plan, &is_unfit)
 }

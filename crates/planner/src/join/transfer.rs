@@ -13,6 +13,7 @@
 
 use std::rc::Rc;
 
+use expr::equal_means_same;
 use model::{MotionId, Rule};
 use plan::logical;
 use plan::physical::{FilterBasis, JoinKey, JoinKind, Operator, Prefilter, RuntimeFilter};
@@ -26,7 +27,7 @@ use crate::locus::Sites;
 use crate::path::Path;
 use crate::place::Move;
 use crate::runtime_filter::most_exchanged_bytes;
-use crate::scalar::{columns_of, equal_means_same, ids};
+use crate::scalar::{columns_of, ids};
 
 /// Estimates are rough, so a transfer must be expected to save this many times what it costs.
 const MIN_RETURN: f64 = 1.5;
@@ -74,7 +75,7 @@ pub fn best<'a>(search: &'a Search, join: &PlacedJoin) -> Option<Transfer<'a>> {
         let has_key = |key: &usize| {
             let operand = split.keys()[*key].operands[1 - build];
             is_within(operand.relations, source.set)
-                && is_repeatable(&operand.expr)
+                && operand.expr.is_speculable()
                 && operand.expr.is_null_when(&|_| true)
         };
         for (keys, kept) in placer.runtime_filters(split, 1 - build, source.rows, FilterSite::Scan) {
@@ -100,7 +101,7 @@ pub fn for_anti_join<'a>(search: &'a Search, join: &PlacedJoin) -> Option<Transf
     let is_sound = *split.kind == logical::JoinKind::Anti
         && split.residual.is_empty()
         && !key.nulls_equal
-        && key.operands.iter().all(|operand| operand.expr.ty().is_integer() && is_repeatable(&operand.expr))
+        && key.operands.iter().all(|operand| operand.expr.ty().is_integer() && operand.expr.is_speculable())
         && !source.is_aggregated
         && [left, source].iter().all(|side| side.locus.sites == Sites::Spread);
     let is_enabled = placer.is_enabled(Rule::AntiJoinPrefilter) && placer.is_enabled(Rule::RuntimeKeyFilter);
@@ -160,19 +161,15 @@ impl Transfer<'_> {
     }
 }
 
-fn is_repeatable(expr: &expr::Expr) -> bool {
-    !expr.is_volatile() && !expr.can_fail()
-}
-
 /// Whether a path gives the same rows each time, and cannot fail on rows that the first run would not have reached.
 fn is_repeatable_path(path: &Path) -> bool {
     let own = match &path.operator {
-        Operator::Scan(scan) => scan.filters.iter().all(is_repeatable),
-        Operator::Filter(predicate) => is_repeatable(predicate),
-        Operator::Project(exprs) => exprs.iter().all(|(_, expr)| is_repeatable(expr)),
+        Operator::Scan(scan) => scan.filters.iter().all(expr::Expr::is_speculable),
+        Operator::Filter(predicate) => predicate.is_speculable(),
+        Operator::Project(exprs) => exprs.iter().all(|(_, expr)| expr.is_speculable()),
         Operator::Join(join) => {
             let keys = join.keys.iter().flat_map(|key| [&key.probe, &key.build]);
-            join.kind != JoinKind::Single && keys.chain(&join.residual).all(is_repeatable)
+            join.kind != JoinKind::Single && keys.chain(&join.residual).all(expr::Expr::is_speculable)
         }
         // A partial one may drop other repeats each time, which changes no key. But any may keep `1.0` or `1.00`.
         Operator::Aggregate { keys, aggregates, .. } => {

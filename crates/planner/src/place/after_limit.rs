@@ -5,7 +5,7 @@
 //!
 //! Invariant: nothing that is left uncomputed could have failed.
 
-use expr::{Column, CompareOp, Expr};
+use expr::{Column, CompareOp, Expr, Hazard};
 use model::catalog::TableColumn;
 use model::{Result, Rule};
 use plan::logical::{JoinKind, Logical, Scan, ScanColumn};
@@ -45,7 +45,7 @@ impl Planner<'_> {
             && !aggregates.is_empty()
             && is_cheap_to_repeat(rows)
             && !input.is_volatile()
-            && !can_fail(input);
+            && !may_hide_error(input);
         if !is_possible || !self.rules().is_enabled(Rule::AggregatesAfterLimit) {
             return Ok(None);
         }
@@ -97,13 +97,9 @@ fn limited(input: Logical, offset: u64, limit: u64) -> Logical {
 }
 
 /// Whether a plan computes anything that can fail, other than the filters of the rows that it groups.
-fn can_fail(node: &Logical) -> bool {
-    let has_fallible_aggregate =
-        matches!(node, Logical::Aggregate { aggregates, .. } if aggregates.iter().any(|(_, it)| it.can_fail()));
+fn may_hide_error(node: &Logical) -> bool {
     let is_always_computed = matches!(node, Logical::Filter { input, .. } if grouping_beneath(input).is_none());
-    has_fallible_aggregate
-        || !is_always_computed && node.exprs().into_iter().any(Expr::can_fail)
-        || node.inputs().into_iter().any(can_fail)
+    !is_always_computed && node.node_risks(&[Hazard::Error]) || node.inputs().into_iter().any(may_hide_error)
 }
 
 /// The grouping whose rows reach this node through nothing but sorts, filters and projections.

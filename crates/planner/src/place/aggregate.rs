@@ -4,7 +4,7 @@
 //! makes them fewer, and the rest meet through a motion: gathered if they are few, redistributed if not. In a
 //! large cluster a gather passes through the hubs, which combine the rows once more.
 
-use expr::{Aggregate, AggregateFunction, Column, Expr};
+use expr::{Aggregate, Column, Expr, Hazard, equal_means_same};
 use itertools::Itertools;
 use model::{Result, Rule};
 use plan::logical::Logical;
@@ -19,7 +19,7 @@ use crate::path::{Choices, Path};
 use crate::rewrite::{
     Combination, bitmap_word, combine, expand_postponed, is_cheap_to_repeat, is_postponed, may_be_single_stage,
 };
-use crate::scalar::{columns_of, equal_means_same, ids};
+use crate::scalar::{columns_of, ids};
 
 /// With fewer rows than this on a site, a partial stage costs next to nothing, and insures against a low estimate.
 const ALWAYS_PARTIAL_ROWS: f64 = 10_000.0;
@@ -172,7 +172,7 @@ impl Planner<'_> {
 
     pub(super) fn group(&mut self, mut input: Path, grouping: &Grouping) -> Vec<Path> {
         let Grouping { keys, aggregates, input_width, output, .. } = *grouping;
-        let same_on_every_copy = aggregates.iter().all(|(_, aggregate)| is_repeatable(aggregate))
+        let same_on_every_copy = aggregates.iter().all(|(_, aggregate)| !aggregate.risks(&[Hazard::Variation]))
             && keys.iter().all(|key| equal_means_same(key.ty));
         if !same_on_every_copy {
             input = self.pin(input);
@@ -383,12 +383,4 @@ fn widest<'a>(keys: &[Column], grouped: &'a Profile) -> Option<&'a ColumnProfile
 
 fn needs_coordinator(aggregate: &Aggregate) -> bool {
     aggregate.exprs().any(Expr::needs_coordinator)
-}
-
-/// Whether the result is the same in whatever order the rows come.
-pub fn is_repeatable(aggregate: &Aggregate) -> bool {
-    use AggregateFunction::*;
-    matches!(aggregate.function, Count | Sum | Min | Max | BitAnd | BitOr)
-        && equal_means_same(aggregate.ty)
-        && !aggregate.exprs().any(Expr::is_volatile)
 }

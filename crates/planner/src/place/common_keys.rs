@@ -3,7 +3,7 @@
 //! A huge window partition or group needs sampling and cutting, which small ones would only pay for. Where statistics name
 //! the common keys and the input is cheap to read twice, the operator becomes a union of two, each with its own plan.
 
-use expr::{Column, CompareOp, Expr};
+use expr::{Column, CompareOp, Expr, equal_means_same};
 use itertools::Itertools;
 use model::Result;
 use plan::logical::Logical;
@@ -12,7 +12,7 @@ use super::Planner;
 use crate::estimate::Profile;
 use crate::passes::rewrite;
 use crate::path::Choices;
-use crate::scalar::{any, equal_means_same, ids};
+use crate::scalar::{any, ids};
 
 /// Every row is compared with each common value.
 const MAX_COMMON_VALUES: usize = 8;

@@ -7,7 +7,7 @@
 //! Nothing says that the dimension's key is unique. So the dimension is grouped too, and a sum or count is multiplied by
 //! the number of its rows that would have repeated each term (Yan and Larson's eager count).
 
-use expr::{Aggregate, AggregateFunction, Column, CompareOp, Expr};
+use expr::{Aggregate, AggregateFunction, Column, CompareOp, Expr, Hazard, equal_means_same};
 use itertools::Itertools;
 use model::{Result, Rule, Type};
 use plan::logical::{JoinKind, Logical};
@@ -16,7 +16,7 @@ use super::Planner;
 use crate::estimate::Profile;
 use crate::passes::rewrite;
 use crate::rewrite::{contains, is_cheap_to_repeat};
-use crate::scalar::{ColumnSet, columns_of, equal_means_same, ids, rename, size, substitute};
+use crate::scalar::{ColumnSet, columns_of, ids, rename, size, substitute};
 
 /// With fewer rows than this, or narrower descriptions, there is too little to save.
 const MIN_ROWS: f64 = 100e3;
@@ -100,7 +100,7 @@ impl Planner<'_> {
         let own = ids(&dimension.outputs());
         // Rows that the join would have dropped must raise no error, and may be too many to group.
         let is_filtered = contains(&dimension, &|node| matches!(node, Logical::Filter { .. }));
-        if preserved != Preserved::Facts && (is_filtered || report.exprs().any(Expr::can_fail)) {
+        if preserved != Preserved::Facts && (is_filtered || report.can_fail()) {
             let (copy, renamed) = dimension.duplicate(self.columns);
             let mut is_known = all_equal(&pairs);
             rename(&mut is_known, &renamed);
@@ -138,8 +138,9 @@ impl Planner<'_> {
 }
 
 impl Report {
-    fn exprs(&self) -> impl Iterator<Item = &Expr> {
-        self.keys.iter().map(|(_, expr)| expr).chain(self.aggregates.iter().flat_map(|(_, it)| it.exprs()))
+    fn can_fail(&self) -> bool {
+        self.keys.iter().any(|(_, key)| key.can_fail())
+            || self.aggregates.iter().any(|(_, it)| it.risks(Hazard::FAILURES))
     }
 
     /// Whether each group has one value of the join's key, and takes nothing from the dimension but plain keys.

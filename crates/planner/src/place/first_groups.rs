@@ -5,7 +5,7 @@
 //!
 //! Invariant: a group that has lost rows comes after the limit's last group, and nothing that is computed from it can fail.
 
-use expr::{Column, Expr, SortKey};
+use expr::{Column, Expr, Hazard, SortKey};
 use model::Rule;
 use plan::logical::Logical;
 use plan::physical::{Operator, PartitionTopN};
@@ -80,7 +80,7 @@ fn grouping_key(node: &Logical, expr: Expr) -> Option<(Column, &Logical)> {
         Logical::Project { input, exprs } if !exprs.iter().any(|(_, expr)| expr.can_fail()) => {
             grouping_key(input, substitute(expr, exprs))
         }
-        Logical::Aggregate { input, keys, aggregates } if !aggregates.iter().any(|(_, it)| it.can_fail()) => {
+        Logical::Aggregate { input, keys, .. } if !node.node_risks(&[Hazard::Error]) => {
             Some((expr.as_column().filter(|key| keys.contains(key))?, input))
         }
         _ => None,

@@ -38,7 +38,7 @@ use plan::Columns;
 use plan::logical::{CteId, Logical};
 use plan::physical::Operator;
 
-pub use aggregate::{LocalGroups, is_repeatable};
+pub use aggregate::LocalGroups;
 pub use join_tree::{JoinSearch, Joined, PendingAggregate, is_join_tree, is_movable};
 pub use motion::{Cluster, Move, hot_fraction};
 

@@ -7,7 +7,7 @@
 //! The same goes for calls that give all peers one result, if the groups of peers are few, as the days of a year are.
 //! The window is then computed over one row for each group.
 
-use expr::{Aggregate, AggregateFunction, Column, CompareOp, Expr};
+use expr::{Aggregate, AggregateFunction, Column, CompareOp, Expr, equal_means_same};
 use itertools::Itertools;
 use model::{Result, Rule, Type};
 use plan::logical::{JoinKind, Logical};
@@ -17,7 +17,7 @@ use super::Planner;
 use crate::estimate::{Profile, combinations};
 use crate::passes::rewrite;
 use crate::path::Choices;
-use crate::scalar::{equal_means_same, ids, rename};
+use crate::scalar::{ids, rename};
 
 /// With fewer input rows than this, sorting them is quicker than starting another stage.
 const MIN_ROWS: f64 = 200e3;

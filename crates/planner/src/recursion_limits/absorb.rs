@@ -16,7 +16,7 @@ use plan::{Columns, Window, WindowFunction};
 
 use super::rounds::{MAX_EXPRESSION, has_one_row_a_round, is_plainly_endless, never_repeats};
 use super::{MAX_COPIED_NODES, case, compare, is_recursion};
-use crate::rewrite::{contains, is_repeatable};
+use crate::rewrite::contains;
 use crate::scalar::{only_if, rename, size, substitute};
 use crate::subquery_joins::is_subquery;
 
@@ -181,7 +181,7 @@ impl Absorbed {
 fn can_run_in_each_round(subquery: &Logical) -> bool {
     let mut nodes = 0;
     subquery.visit(&mut |_| nodes += 1);
-    let is_same = is_repeatable(subquery) || !subquery.free_columns().is_empty();
+    let is_same = subquery.is_repeatable() || !subquery.free_columns().is_empty();
     is_same && nodes <= MAX_COPIED_NODES && !contains(subquery, &is_recursion)
 }
 

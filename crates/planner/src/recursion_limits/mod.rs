@@ -27,8 +27,7 @@ use plan::{Columns, Frame, FrameBound, FrameUnits, RowOrder, RowOrders, Window, 
 
 use self::absorb::{absorbed, looks_up, numbers_rows};
 use self::rounds::{always_rises, has_one_row_a_round, is_plainly_endless, keeps_growing};
-use crate::decorrelate::can_fail;
-use crate::rewrite::{contains, is_repeatable};
+use crate::rewrite::contains;
 use crate::scalar::{ColumnSet, any, as_bound, ids, rename};
 use crate::subquery_joins::{correlated_columns, is_subquery};
 
@@ -308,13 +307,13 @@ impl Pass<'_> {
             let counted = along(&demand.path, no_rows(&recursion.outputs()), false);
             let has_one_count = has_repeatable_count(&counted);
             let wanted = demand.subqueries.clone().unwrap_or_else(Logical::unit).filter(is_null(demand.rows.clone()));
-            let is_exact = has_one_count && is_repeatable(&wanted);
+            let is_exact = has_one_count && wanted.is_repeatable();
             let counted = counted.join(JoinKind::Single, wanted, Expr::TRUE);
             let arguments = ids(&counted.free_columns());
             // A recursion that all outer rows share would be made again for each.
             let is_shared = own_arguments.is_empty() && !arguments.is_empty();
             let needs_coordinator = contains(&counted, &|it| it.exprs().into_iter().any(Expr::needs_coordinator));
-            let may_fail_needlessly = demand.is_stored && can_fail(&counted);
+            let may_fail_needlessly = demand.is_stored && counted.can_fail();
             let is_affordable =
                 is_endless || !(demand.is_dear || is_shared || needs_coordinator || may_fail_needlessly);
             is_exact && self.can_be_copied(&counted) && is_affordable && !(is_shared && recursion.is_volatile())
@@ -402,7 +401,7 @@ impl Pass<'_> {
         for Demand { path, .. } in demands {
             let has_earlier = path.iter().any(|hop| hop.input > 0 && matches!(hop.node, Logical::UnionAll { .. }));
             let earlier = along(path, no_rows(outputs), true);
-            if !(counts_earlier && has_earlier && self.can_be_copied(&earlier) && is_repeatable(&earlier)) {
+            if !(counts_earlier && has_earlier && self.can_be_copied(&earlier) && earlier.is_repeatable()) {
                 counts.push(Expr::bigint(0));
                 continue;
             }
@@ -427,7 +426,7 @@ impl Pass<'_> {
         for (demand, position) in demands.iter().zip(1..) {
             let rows = self.rows_of(round, outputs.iter().copied().zip(round.own.iter().copied()).collect());
             let (mut counted, _) = along(&demand.path, rows, false).duplicate(self.columns);
-            if contains(&counted, &is_recursion) && !is_repeatable(&counted) {
+            if contains(&counted, &is_recursion) && !counted.is_repeatable() {
                 self.visit(&mut counted, None);
             }
             parts.push((counted, one_at(position)));
@@ -665,7 +664,7 @@ fn has_one_order(plan: &Logical) -> bool {
         Logical::Project { input, .. }
         | Logical::Filter { input, .. }
         | Logical::Limit { input, offset: 0, limit: None } => has_one_order(input),
-        _ => has_one_row_a_round(plan) && is_repeatable(plan),
+        _ => has_one_row_a_round(plan) && plan.is_repeatable(),
     }
 }
 
@@ -676,7 +675,7 @@ fn is_worth_storing(kind: &JoinKind, left: &Logical, right: &Logical) -> bool {
 
 /// Whether a plan could give other rows each time, and may be stored instead.
 fn can_be_made_to_repeat(plan: &Logical) -> bool {
-    !is_repeatable(plan) && !plan.runs_even_if_unused() && plan.free_columns().is_empty()
+    !plan.is_repeatable() && !plan.runs_even_if_unused() && plan.free_columns().is_empty()
 }
 
 /// Whether the node would hold back a demand's rows, or keep its tally from counting them.
@@ -686,7 +685,7 @@ fn cannot_count_through(demand: &Demand, node: &Logical) -> bool {
         _ if demand.is_whole => false,
         Logical::Window { window, .. } => numbers_rows(window) && !demand.path.is_empty(),
         Logical::Limit { offset: 1.., limit: None, .. } => needs_tally && !demand.path.is_empty(),
-        Logical::Join { right, .. } => looks_up(node) && !demand.path.is_empty() && !is_repeatable(right),
+        Logical::Join { right, .. } => looks_up(node) && !demand.path.is_empty() && !right.is_repeatable(),
         Logical::Project { .. } if demand.path.is_empty() => false,
         _ => demand.is_blocked && node.exprs().into_iter().any(Expr::is_volatile),
     }
@@ -703,9 +702,9 @@ fn has_repeatable_count(plan: &Logical) -> bool {
             let mut recursions = 0;
             right.visit(&mut |node| recursions += usize::from(is_recursion(node)));
             // Nested ones would double at each level.
-            is_repeatable(plan) || recursions <= 1 && is_repeatable(left) && has_repeatable_count(right)
+            plan.is_repeatable() || recursions <= 1 && left.is_repeatable() && has_repeatable_count(right)
         }
-        _ => is_repeatable(plan),
+        _ => plan.is_repeatable(),
     }
 }
 

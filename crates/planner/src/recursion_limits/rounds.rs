@@ -1,6 +1,6 @@
 //! What the form of a recursion tells about its rounds: whether they end, and how many rows each has.
 
-use expr::{Coercion, Column, ColumnId, CompareOp, Context, Expr};
+use expr::{Coercion, Column, ColumnId, CompareOp, Expr};
 use model::{Type, Value};
 use plan::logical::{JoinKind, Logical};
 
@@ -214,6 +214,5 @@ fn as_constant(plan: &Logical, value: Expr) -> Option<Expr> {
 }
 
 fn value_of(constant: &Expr) -> Option<Value> {
-    let is_known = constant.columns().is_empty() && constant.is_immutable();
-    is_known.then(|| expr::evaluate_constant(constant, &Context::default()).ok())?
+    constant.is_immutable().then(|| constant.tried_value())?
 }

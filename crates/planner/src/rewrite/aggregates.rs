@@ -8,7 +8,7 @@
 
 use std::collections::HashMap;
 
-use expr::{Aggregate, AggregateFunction, Column, ColumnId, Expr, bitmaps};
+use expr::{Aggregate, AggregateFunction, Column, ColumnId, Expr, bitmaps, equal_means_same};
 use itertools::Itertools;
 use model::{Rule, Rules, Type, Value};
 use plan::Columns;
@@ -16,7 +16,7 @@ use plan::logical::{CteId, Logical};
 
 use super::sums::Grouping;
 use super::{contains, ctes, map_inputs, prune};
-use crate::scalar::{any, equal_means_same, ids, only_if, rename};
+use crate::scalar::{any, ids, only_if, rename};
 
 type Aggregates = Vec<(Column, Aggregate)>;
 

@@ -5,12 +5,12 @@
 //!
 //! - Over a scan that tests all the conditions itself. No other row leaves the scan, and one of its conditions that can
 //!   fail sees only the rows that have passed those before it.
-//! - Beneath conditions that are all leakproof, if its outputs are too, since only the search for a join order could
-//!   evaluate anything sooner, and it moves nothing else that can fail.
+//! - Beneath conditions and aggregates that are all leakproof, if its outputs are too, since only the search for a join
+//!   order could evaluate anything sooner, and it moves nothing else that can fail.
 //!
 //! Any other stays, and its input is planned as one relation. Run-time filters still reach the scans in it.
 
-use expr::Expr;
+use expr::{Expr, Hazard};
 use model::{Rule, Rules};
 use plan::logical::Logical;
 
@@ -37,7 +37,7 @@ pub fn leakproof_outputs(node: &Logical) -> ColumnSet {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Above {
     Nothing,
-    LeakproofConditions,
+    Leakproof,
     Anything,
 }
 
@@ -46,13 +46,14 @@ pub fn remove(root: &mut Logical, rules: &Rules) {
 }
 
 fn remove_beneath(above: Above, node: &mut Logical, rules: &Rules) {
-    let all_are_leakproof = || node.exprs().into_iter().all(Expr::is_leakproof) && !node.properties().can_fail;
+    let all_are_leakproof = || !node.node_risks(&[Hazard::Leak]);
     let own = match node {
-        Logical::Aggregate { .. } => Above::Nothing,
-        // A projection is evaluated early only as part of a condition.
+        // A grouping may begin beneath a join, and takes the projections that it reads along.
+        Logical::Aggregate { .. } if all_are_leakproof() => Above::Leakproof,
+        // A projection is evaluated early only as part of a condition or a grouping.
         Logical::Project { .. } if above == Above::Nothing => Above::Nothing,
         _ if node.inputs().is_empty() => return,
-        Logical::Filter { .. } | Logical::Join { .. } if all_are_leakproof() => above.max(Above::LeakproofConditions),
+        Logical::Filter { .. } | Logical::Join { .. } if all_are_leakproof() => above.max(Above::Leakproof),
         _ if all_are_leakproof() => above,
         _ => Above::Anything,
     };
@@ -80,7 +81,7 @@ fn is_harmless(above: Above, guarded: &Logical) -> bool {
     match above {
         Above::Nothing => true,
         // The search puts a projection's expressions into the conditions that read them.
-        Above::LeakproofConditions => ids(&guarded.outputs()).is_subset(&leakproof_outputs(guarded)),
+        Above::Leakproof => ids(&guarded.outputs()).is_subset(&leakproof_outputs(guarded)),
         Above::Anything => false,
     }
 }

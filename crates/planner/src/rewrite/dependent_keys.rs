@@ -4,11 +4,11 @@
 //!
 //! Invariant: the key is computed from the same values as before, only once for each, so it fails if it would have.
 
-use expr::{Column, Expr};
+use expr::{Column, Expr, equal_means_same};
 use model::{Rule, Rules};
 use plan::logical::Logical;
 
-use crate::scalar::{ColumnSet, columns_of, equal_means_same};
+use crate::scalar::{ColumnSet, columns_of};
 
 /// It must follow the passes that sink predicates and limits, which could keep some groups from the key's expression.
 pub fn eliminate(root: &mut Logical, outputs: &ColumnSet, rules: &Rules) {

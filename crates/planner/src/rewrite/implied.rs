@@ -17,7 +17,7 @@ pub fn restricted_to(predicate: &Expr, columns: &ColumnSet) -> Option<Expr> {
             (!parts.is_empty()).then(|| Expr::all(parts))
         }
         _ => {
-            let usable = predicate.columns().is_subset(columns) && !predicate.can_fail() && !predicate.is_volatile();
+            let usable = predicate.columns().is_subset(columns) && predicate.is_speculable();
             usable.then(|| predicate.clone())
         }
     }

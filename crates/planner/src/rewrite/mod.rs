@@ -14,7 +14,6 @@ mod implied;
 mod outer_joins;
 mod prune;
 mod pushdown;
-mod repeatable;
 mod scales;
 mod set_operations;
 mod sum_offsets;
@@ -22,7 +21,7 @@ mod sums;
 mod updates;
 mod window_totals;
 
-use expr::{Column, Context, Expr};
+use expr::{Column, Context, Expr, Hazard};
 use model::Rule;
 use plan::logical::{Logical, ScanColumn};
 
@@ -39,7 +38,6 @@ pub use first_elements::shorten_arrays;
 pub use outer_joins::{full_to_left, strengthen as strengthen_joins};
 pub use prune::{prune, prune_with_subqueries};
 pub use pushdown::Pushdown;
-pub use repeatable::{is_repeatable, may_read_twice};
 pub use scales::split as split_scales;
 pub use set_operations::as_joins as set_operations_as_joins;
 pub use sum_offsets::factor as factor_sum_offsets;
@@ -93,10 +91,19 @@ pub fn is_cheap_to_repeat(node: &Logical) -> bool {
     match node {
         Logical::Scan(scan) => scan.columns.iter().all(|(_, source)| *source != ScanColumn::RowId),
         Logical::Barrier { input } | Logical::Filter { input, .. } | Logical::Project { input, .. } => {
-            is_cheap_to_repeat(input) && !node.exprs().into_iter().any(Expr::is_volatile)
+            is_cheap_to_repeat(input) && !node.node_risks(&[Hazard::Variation])
         }
         _ => false,
     }
+}
+
+/// Whether a copy of a plan can stand anywhere beside it. It must not name rows to be deleted, or read a recursion's round.
+pub fn may_read_twice(plan: &Logical) -> bool {
+    let is_bound_to_its_place = |node: &Logical| match node {
+        Logical::Scan(scan) => scan.columns.iter().any(|(_, source)| *source == ScanColumn::RowId),
+        _ => matches!(node, Logical::CteScan { .. }),
+    };
+    plan.is_repeatable() && !contains(plan, &is_bound_to_its_place)
 }
 
 /// Whether the subtree must run even if nobody wants its rows.

@@ -75,7 +75,7 @@ impl Pushdown<'_> {
             && let Logical::Join { kind: JoinKind::Single | JoinKind::Mark { .. }, left, .. } = &mut node
         {
             let lefts = ids(&left.outputs());
-            let is_early = |it: &mut Expr| it.columns().is_subset(&lefts) && !it.is_volatile() && !it.can_fail();
+            let is_early = |it: &mut Expr| it.columns().is_subset(&lefts) && it.is_speculable();
             **left = self.sink(left.take(), predicates.extract_if(.., is_early).collect());
         }
         filtered(node, predicates)
@@ -404,8 +404,7 @@ fn postpone_text_expressions(node: &mut Logical, sort_keys: &ColumnSet, rules: &
             && !sort_keys.contains(&column.id)
             && expr.columns().is_subset(&own)
             && !expr.columns().is_disjoint(&texts)
-            && !expr.can_fail()
-            && !expr.is_volatile()
+            && expr.is_speculable()
     };
     if !exprs.iter().any(can_wait) || !rules.try_fire(Rule::ProjectionAfterLimit) {
         return None;

@@ -17,8 +17,7 @@ use model::{Result, SqlError};
 use plan::logical::{CteId, JoinKind, Logical};
 use plan::{Columns, RowOrder, Window};
 
-use crate::decorrelate::can_fail;
-use crate::rewrite::{contains, is_repeatable, writes};
+use crate::rewrite::{contains, writes};
 use crate::scalar::{ColumnSet, ids, rejects_nulls, rename, size, substitute, tells_equal_values_apart};
 use crate::subquery_joins::{correlated_columns, is_subquery};
 
@@ -185,9 +184,9 @@ impl Fencer<'_> {
         if !is_read || !left.runs_even_if_unused() || !correlated_columns(left, right).is_empty() {
             return None;
         }
-        let must_store = !is_repeatable(right);
+        let must_store = !right.is_repeatable();
         // A stored subquery has no guard.
-        if must_store && can_fail(right) {
+        if must_store && right.can_fail() {
             return None;
         }
         let stored = must_store.then(|| right.store(self.columns));

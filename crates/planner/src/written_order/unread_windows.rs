@@ -6,12 +6,12 @@
 //! Invariant: [`crate::rewrite::prune`] would drop each of these windows later, or other readers keep it in a copy of
 //! their own, so only the order of rows changes.
 
-use expr::{Column, Context, Expr};
+use expr::{Column, Expr};
 use model::{Type, Value};
 use plan::Columns;
 use plan::logical::{CteId, JoinKind, Logical};
 
-use crate::rewrite::{contains, is_repeatable, writes};
+use crate::rewrite::{contains, writes};
 use crate::scalar::{ColumnSet, ids};
 
 pub fn drop_unread_windows(root: &mut Logical, wanted: &ColumnSet, columns: &mut Columns) {
@@ -63,7 +63,7 @@ fn live_columns(expr: &Expr, columns: &Columns) -> ColumnSet {
 fn constant(expr: &Expr, columns: &Columns) -> Option<Value> {
     let has = |operands: &[Expr], truth| operands.iter().any(|it| constant(it, columns) == Some(Value::Bool(truth)));
     match expr {
-        _ if is_plain(expr, columns) => expr::evaluate_constant(expr, &Context::default()).ok(),
+        _ if is_plain(expr, columns) => expr.tried_value(),
         Expr::And(operands) => has(operands, false).then_some(Value::Bool(false)),
         Expr::Or(operands) => has(operands, true).then_some(Value::Bool(true)),
         Expr::Not(operand) if let Some(Value::Bool(holds)) = constant(operand, columns) => Some(Value::Bool(!holds)),
@@ -100,7 +100,7 @@ fn copy_for_plain_readers(
         let wanted = names.iter().filter(|(own, _)| scanned.contains(&own.id)).map(|(_, shared)| *shared).collect();
         let mut copy = definition.clone();
         visit(&mut copy, wanted, columns, scanned);
-        if is_repeatable(&copy) {
+        if copy.is_repeatable() {
             let (copy, renamed) = copy.duplicate(columns);
             *scan = copy.project(names.iter().map(|(own, shared)| (*own, renamed[shared].into())).collect());
         }

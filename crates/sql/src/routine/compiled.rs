@@ -8,10 +8,10 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use expr::program::{Action, Handler, Program, Step};
-use expr::{Aggregate, AggregateFunction, Column, ColumnId, Expr};
+use expr::{Aggregate, AggregateFunction, Column, ColumnId, Expr, Hazard};
 use model::catalog::{Language, Volatility};
 use model::version::{self, FormatVersion};
-use model::{Result, Rule, Type};
+use model::{Result, Rule, SqlError, Type};
 use plan::logical::Logical;
 
 use super::inline::{Body, as_expression, first_row};
@@ -49,10 +49,6 @@ fn any_node(plan: &Logical, test: impl Fn(&Logical) -> bool) -> bool {
     let mut found = false;
     plan.visit(&mut |node| found |= test(node));
     found
-}
-
-fn can_fail(plan: &Logical) -> bool {
-    any_node(plan, |node| node.properties().can_fail || node.exprs().into_iter().any(Expr::can_fail))
 }
 
 /// Whether it means the same in any statement, on any site, however often it is computed.
@@ -135,7 +131,7 @@ impl ProgramBuilder for Builder<'_, '_> {
     fn query(&mut self, parsed: &Parsed, variables: &Variables, counts_two: bool) -> Result<QueryRow> {
         refuse(parsed.has_write_in_with(), "a write in a program")?;
         let Command::Query(query) = parsed.command() else {
-            return Err(model::SqlError::unsupported("a command in a program"));
+            return Err(SqlError::unsupported("a command in a program"));
         };
         let Rows { plan, outputs } =
             self.binder.query_in_body(self.call, query, variables.clone(), Default::default())?;
@@ -147,8 +143,9 @@ impl ProgramBuilder for Builder<'_, '_> {
         let types: Vec<_> = rows.outputs.iter().map(|(_, value)| declared(self.binder, value)).collect();
         let names: Vec<_> = rows.outputs.iter().map(|(name, _)| name.clone()).collect();
         let values: Option<Vec<_>> = (0..names.len()).map(|position| as_expression(&rows, position)).collect();
-        let later_rows_can_fail =
-            values.is_none() && (can_fail(&rows.plan) || rows.outputs.iter().any(|(_, it)| it.can_fail()));
+        let later_rows_can_fail = values.is_none()
+            && !rows.plan.has_at_most_one_row()
+            && (rows.plan.risks(&[Hazard::Error]) || rows.outputs.iter().any(|(_, it)| it.can_fail()));
         let (values, count) = match values {
             Some(values) => (values, Expr::bigint(1)),
             None => self.join_beforehand(rows, counts_two)?,
@@ -184,14 +181,25 @@ impl Builder<'_, '_> {
         Ok(expr::simplify(expr, self.binder.environment.context()))
     }
 
+    /// An expression is taken to raise any error.
+    fn may_catch_error_of(&self, node: &Logical) -> bool {
+        self.scope.handlers.iter().flat_map(|handler| &handler.conditions).any(|condition| {
+            node.exprs().into_iter().any(Expr::can_fail)
+                || node.own_errors().into_iter().any(|state| condition.catches(&SqlError::new(state, ""), false))
+        })
+    }
+
     /// Returns the variables that have the query's first row, and its count.
     fn join_beforehand(&mut self, rows: Rows, counts_two: bool) -> Result<(Vec<Expr>, Expr)> {
         refuse(self.scope.is_in_loop, "a query in a program's loop")?;
         let outputs = rows.outputs.iter().map(|(name, value)| (name.as_str(), value.clone()));
         let (mut plan, mut columns) = self.binder.project(rows.plan, outputs)?;
         refuse(any_node(&plan, |node| !node.exprs().into_iter().all(is_portable_in_query)), "this query in a program")?;
-        let can_fail = can_fail(&plan);
-        refuse(can_fail && !self.scope.handlers.is_empty(), "a query whose error a program would have to catch")?;
+        let needs_guard = plan.risks(Hazard::GUARDED);
+        refuse(
+            any_node(&plan, |node| self.may_catch_error_of(node)),
+            "a query whose error a program would have to catch",
+        )?;
 
         let count = self.binder.columns.add("count", Type::Int8);
         plan = if counts_two && !plan.has_at_most_one_row() {
@@ -216,7 +224,8 @@ impl Builder<'_, '_> {
 
         let mut inputs = self.supply_variables(&mut plan)?;
         let mut is_reached = Expr::TRUE;
-        if can_fail && self.steps.iter().any(|step| !matches!(step.action, Action::Assign { .. })) {
+        let may_turn_away = |step: &Step| !matches!(step.action, Action::Assign { .. }) || !step.handlers.is_empty();
+        if needs_guard && self.steps.iter().any(may_turn_away) {
             let reached = self.binder.columns.add("reached", Type::Bool);
             inputs.push((reached, self.call_so_far(Some(Expr::TRUE))?));
             is_reached = reached.into();

@@ -3,6 +3,8 @@
 //! No one hash brings together the matches of all arms. So the pairs come from an inner join on each arm's keys, which
 //! leaves out those of earlier arms. And the rows of a side whose fate the join must tell pass through a mark join for
 //! each arm in turn, until they have a match or there is no arm left.
+//!
+//! A pair may thus be tested several times, so the condition must give the same answer each time.
 
 use arrow::array::{Array, AsArray};
 use arrow::buffer::BooleanBuffer;

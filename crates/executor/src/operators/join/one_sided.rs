@@ -18,7 +18,7 @@ impl OneSidedCondition {
     /// `None` if there is no such conjunct.
     pub fn of(residual: Option<&Expr>, side: &[ColumnId], context: &Context) -> Result<Option<Self>> {
         let mut conjuncts = residual.cloned().map_or(Vec::new(), Expr::into_conjuncts);
-        conjuncts.retain(|conjunct| !conjunct.is_volatile() && conjunct.columns().iter().all(|id| side.contains(id)));
+        conjuncts.retain(|conjunct| conjunct.may_be_tried() && conjunct.columns().iter().all(|id| side.contains(id)));
         if conjuncts.is_empty() {
             return Ok(None);
         }

@@ -3,7 +3,7 @@
 use std::sync::atomic::AtomicBool;
 
 use arrow::array::ArrayRef;
-use expr::{Column, ColumnId, Context, Evaluator, Expr};
+use expr::{Column, ColumnId, Context, Evaluator, Expr, Hazard};
 use memory::packing::NarrowBatch;
 use model::batch::comparable;
 use model::{Batch, Layout, Result, Rule, Rules, Type};
@@ -28,7 +28,7 @@ pub struct JoinSpec {
     /// The parts of the residual that can be looked up.
     pub band: Option<Band>,
     pub disjunction: Option<Disjunction>,
-    /// Present with a disjunction, unless the join must see all of a probe row's matches together.
+    /// Present with a disjunction, unless the join must see all of a probe row's matches together, or test each pair only once.
     pub by_arms: Option<ArrangedJoin>,
     /// The parts of the residual that read only the probe side, and only the build side.
     pub probe_condition: Option<OneSidedCondition>,
@@ -96,7 +96,8 @@ impl JoinSpec {
         let probe_keys: Vec<_> = join.keys.iter().map(|key| &key.probe).collect();
         let build_side = Side::new(&node.inputs[1], &build, &build_keys, placement_keys, context)?;
         let probe_side = Side::new(&node.inputs[0], &probe, &probe_keys, placement_keys, context)?;
-        let by_arms = (disjunction.is_some() && join.kind != JoinKind::Single)
+        let may_test_twice = join.residual.iter().all(|residual| !residual.risks(&[Hazard::Variation]));
+        let by_arms = (disjunction.is_some() && join.kind != JoinKind::Single && may_test_twice)
             .then(|| ArrangedJoin::new(node, join, [(&probe, &probe_side), (&build, &build_side)], context));
         Ok(Self {
             by_arms,
