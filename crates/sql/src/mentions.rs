@@ -2,7 +2,7 @@
 //!
 //! A parameter is bound to its value, and a SQL function to its body. So `date_trunc($1, at)` and `date_trunc($2, at)` may
 //! become one expression, though they are two keys, and a set may hold one without the other. A query that has grouping sets
-//! therefore notes which parameters, variables and functions each expression *mentions*.
+//! therefore notes which parameters, variables, functions and short CASEs each expression *mentions*.
 //!
 //! As in PostgreSQL, that decides the key of a whole output, sort key, window key or argument of GROUPING. A part of a larger
 //! expression means the first key that equals it. That must not confuse a call that PostgreSQL does not inline with its
@@ -22,6 +22,8 @@ pub(crate) enum Mention {
     /// Its position, and the field if it is a record.
     Variable(usize, Vec<String>),
     Function(ObjectId),
+    /// `CASE x WHEN 1`, which is bound as `CASE WHEN x = 1` is. A subquery is left out, as each copy has its own column.
+    CaseOperand(Option<Expr>),
 }
 
 /// In the order of binding.

@@ -58,7 +58,9 @@ impl Correlation {
 
     /// Whether [`Self::merged_nearest`] can find the wanted row.
     pub fn finds_by_merging(&self, wanted: &Nearest, inner: &Logical) -> bool {
-        (wanted.offset, wanted.count, wanted.with_ties) == (0, 1, false) && self.finds(wanted, inner)
+        // As timestamps, all the dates beyond the last one are equal, and would lose their order.
+        let keeps_order = self.parts.iter().all(|part| expr::as_join_key(&part.inner) == part.inner);
+        (wanted.offset, wanted.count, wanted.with_ties) == (0, 1, false) && keeps_order && self.finds(wanted, inner)
     }
 
     /// The outer rows, each with these columns of its nearest inner row, or with NULLs.

@@ -197,6 +197,23 @@ impl Request<'_, '_> {
         })
     }
 
+    /// It takes values of any type. As in DuckDB, the delimiter is a comma unless one is given.
+    fn listagg(&mut self, args: &[Expr], order_by: Vec<SortKey>) -> Result<Expr> {
+        let ([value] | [value, _]) = args else { return Err(no_such_function("listagg", args)) };
+        let delimiter = args.get(1).cloned().unwrap_or_else(|| super::literal::quoted(","));
+        let has_spellings = !expr::equal_means_same(value.ty()) || value.ty() == Type::Jsonb;
+        if !(self.distinct && has_spellings && value.ty().element().is_none() && delimiter.columns().is_empty()) {
+            let text = expr::coerce(value.clone(), Type::Text, Coercion::Explicit)?;
+            return self.plain("string_agg", vec![text, delimiter], order_by);
+        }
+        // `1.0` and `1.00` are one value, so they become text only afterwards. No such text is empty.
+        let empty = Expr::Literal(Value::Text(String::new()), Type::Text);
+        let delimiter = coerce_or(delimiter, Type::Text, Coercion::Implicit, |_| no_such_function("listagg", args))?;
+        let values = self.plain("array_agg", vec![value.clone()], order_by)?;
+        let list = expr::call("array_to_string", vec![values, Expr::Coalesce(vec![delimiter, empty.clone()])])?;
+        expr::call("nullif", vec![list, empty])
+    }
+
     fn average(&mut self, value: Expr) -> Result<Expr> {
         let value = self.binder.evaluated_once(value);
         let value =
@@ -409,7 +426,7 @@ impl Binder<'_> {
             return Ok(result);
         }
         match call.within_group.as_slice() {
-            [] if name == "listagg" => request.plain("string_agg", listagg_arguments(args)?, order_by),
+            [] if name == "listagg" => request.listagg(&args, order_by),
             [] => request.plain(name, args, order_by),
             [_] => request.ordered_set(&call.name, args, order_by.remove(0)),
             _ => Err(no_such_function(&call.name, &args)),
@@ -488,13 +505,6 @@ impl Binder<'_> {
         };
         Err(SqlError::new(SqlState::GROUPING_ERROR, message))
     }
-}
-
-/// It takes values of any type. As in DuckDB, the delimiter is a comma unless one is given.
-fn listagg_arguments(args: Vec<Expr>) -> Result<Vec<Expr>> {
-    let ([value] | [value, _]) = &args[..] else { return Err(no_such_function("listagg", &args)) };
-    let delimiter = args.get(1).cloned().unwrap_or_else(|| super::literal::quoted(","));
-    Ok(vec![expr::coerce(value.clone(), Type::Text, Coercion::Explicit)?, delimiter])
 }
 
 /// Whether an ordered-set aggregate has no WITHIN GROUP, and its arguments do not make up for that.

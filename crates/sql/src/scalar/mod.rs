@@ -23,6 +23,7 @@ pub(crate) use record::is_expansion;
 
 use crate::binder::Binder;
 use crate::blame::blame_mismatch;
+use crate::mentions::Mention;
 use crate::scope::Clause;
 use crate::syntax::{ast, syntax_error};
 use crate::type_name::{check_collatable, knows_unicode};
@@ -298,6 +299,8 @@ impl Binder<'_> {
         let operand = match operand {
             Some(operand) => {
                 let operand = resolve_unknown(self.scalar(operand)?)?;
+                let has_subquery = self.has_deferred(&operand);
+                self.mention(|| Mention::CaseOperand((!has_subquery).then(|| operand.clone())));
                 // PostgreSQL casts a stand-in for the operand to text, so a key that casts the operand is not found here.
                 let may_be_cast =
                     self.level().written_keys.iter().any(|key| matches!(key.syntax.kind, ast::ExprKind::Cast(..)));
