@@ -125,11 +125,12 @@ impl Aggregate {
         Aggregate::new(function, vec![partial.into()], self.ty)
     }
 
+    /// The filter comes first, since it guards the others.
     pub fn exprs(&self) -> impl Iterator<Item = &Expr> {
-        self.args.iter().chain(&self.filter).chain(self.order_by.iter().map(|key| &key.expr))
+        self.filter.iter().chain(&self.args).chain(self.order_by.iter().map(|key| &key.expr))
     }
 
     pub fn exprs_mut(&mut self) -> impl Iterator<Item = &mut Expr> {
-        self.args.iter_mut().chain(&mut self.filter).chain(self.order_by.iter_mut().map(|key| &mut key.expr))
+        self.filter.iter_mut().chain(&mut self.args).chain(self.order_by.iter_mut().map(|key| &mut key.expr))
     }
 }

@@ -124,6 +124,21 @@ async fn a_spilled_range_join_on_one_key_matches_each_row_once_in_whatever_order
 }
 
 #[tokio::test]
+async fn a_spilled_outer_join_on_either_key_and_by_chance_gives_each_row_once() {
+    let cluster = Cluster::start(LEDGERLINE, 3, 1).await;
+    let session = cluster.connect().await;
+    let rows = "SELECT n, repeat('x', 100) || n AS code, 0.25::float8 AS share FROM generate_series(1, 60000) n";
+    session.run(&format!("CREATE TABLE r AS {rows}; SET ledgerline.force_spill = on")).await;
+    for (kind, kept) in [("LEFT", "a"), ("RIGHT", "b"), ("FULL", "a"), ("FULL", "b")] {
+        let counts = format!(
+            "SELECT concat_ws(' ', count({kept}.n), count(DISTINCT {kept}.n)) \
+             FROM r a {kind} JOIN r b ON (a.code = b.code OR a.n = b.n) AND random() < a.share + b.share"
+        );
+        assert_eq!(session.value(&counts).await, "60000 60000", "{kind}");
+    }
+}
+
+#[tokio::test]
 async fn spill_files_are_gone_after_success_error_cancel_and_crash() {
     let cluster = Cluster::start(LEDGERLINE, 3, 1).await;
     let (status, session) = (cluster.status().await, cluster.connect().await);

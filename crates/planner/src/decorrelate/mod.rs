@@ -106,7 +106,7 @@ pub fn decorrelate(
             root.visit(&mut |node| decorrelator.note_filtered_marks(node));
         }
         guard::guard_subqueries(&mut root, outputs, !speculates);
-        decorrelator.gate_effects_of_ctes(&mut root)?;
+        decorrelator.gate_ctes(&mut root)?;
     } else if root.runs_even_if_unused() {
         root.visit_mut(&mut |node| node.exprs_mut().into_iter().for_each(Expr::remove_stand_ins));
         rewrite::prune_with_subqueries(&mut root, outputs.clone(), &context.rules);

@@ -5,7 +5,7 @@
 //!
 //! Invariant: a subquery that makes calls for each outer row is never lifted, since that computes it for each inner row instead.
 
-use expr::{Column, Expr, SortKey};
+use expr::{Column, Expr, Hazard, SortKey};
 use itertools::Itertools;
 use model::{Result, Type};
 use plan::logical::{CteId, JoinKind, Logical};
@@ -31,18 +31,25 @@ impl Decorrelator<'_> {
         add_row_number(plan, Vec::new(), self.columns)
     }
 
-    /// Keeps a WITH query that only subqueries read from having its effects if no row can reach them.
-    pub(super) fn gate_effects_of_ctes(&mut self, node: &mut Logical) -> Result<()> {
+    /// Keeps a WITH query that only subqueries read from having its effects, or the hazards that a guard is to
+    /// spare, if no row can reach them.
+    pub(super) fn gate_ctes(&mut self, node: &mut Logical) -> Result<()> {
         let Logical::With { cte, definition, body } = node else {
-            return node.inputs_mut().into_iter().try_for_each(|input| self.gate_effects_of_ctes(input));
+            return node.inputs_mut().into_iter().try_for_each(|input| self.gate_ctes(input));
         };
-        self.gate_effects_of_ctes(definition)?;
+        self.gate_ctes(definition)?;
         self.gate_definition(*cte, definition, body)?;
-        self.gate_effects_of_ctes(body)
+        self.gate_ctes(body)
     }
 
     fn gate_definition(&mut self, cte: CteId, definition: &mut Logical, body: &Logical) -> Result<()> {
-        if !definition.runs_even_if_unused() || writes(definition) || !definition.free_columns().is_empty() {
+        let is_guarded_reader = |node: &Logical| {
+            matches!(node, Logical::Join { kind, right, condition, .. }
+                if is_subquery(kind) && *condition != Expr::TRUE && contains(right, &|it| is_scan_of(cte, it)))
+        };
+        let needs_gate =
+            definition.runs_even_if_unused() || definition.risks(Hazard::GUARDED) && contains(body, &is_guarded_reader);
+        if !needs_gate || writes(definition) || !definition.free_columns().is_empty() {
             return Ok(());
         }
         let Some(readers) = rows_that_may_read(body, cte).filter(|readers| !readers.is_empty()) else { return Ok(()) };
@@ -59,10 +66,14 @@ impl Decorrelator<'_> {
     }
 }
 
+fn is_scan_of(cte: CteId, node: &Logical) -> bool {
+    matches!(node, Logical::CteScan { cte: scanned, .. } if *scanned == cte)
+}
+
 /// For each subquery that reads a CTE, a plan that has a row whenever one reaches that subquery. `None` if something else
 /// reads the CTE too, or if there is no such plan that can be run by itself, and without showing.
 fn rows_that_may_read(node: &Logical, cte: CteId) -> Option<Vec<Logical>> {
-    let is_scan = |node: &Logical| matches!(node, Logical::CteScan { cte: scanned, .. } if *scanned == cte);
+    let is_scan = |node: &Logical| is_scan_of(cte, node);
     match node {
         _ if is_scan(node) => None,
         // Another WITH query reads it only if that one is read itself.
@@ -169,7 +180,7 @@ pub(super) fn move_into_reader(node: &mut Logical) {
 
 /// The uncorrelated subquery that has all of a CTE's scans.
 fn only_reader(node: &mut Logical, cte: CteId) -> Option<&mut Logical> {
-    let is_scan = |node: &Logical| matches!(node, Logical::CteScan { cte: scanned, .. } if *scanned == cte);
+    let is_scan = |node: &Logical| is_scan_of(cte, node);
     let has_subquery = matches!(node, Logical::Join { kind, .. } if is_subquery(kind));
     let readers = node.inputs_mut().into_iter().enumerate().filter(|(_, input)| contains(input, &is_scan));
     match readers.exactly_one().ok()? {

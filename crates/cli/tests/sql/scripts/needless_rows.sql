@@ -89,3 +89,13 @@ SELECT id, counted_if_small(CASE meter WHEN 0 THEN 1e17 ELSE meter END::bigint) 
 -- Rows without end, in a branch that no row takes.
 SELECT id, CASE WHEN id > 9 THEN (WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n FROM r) SELECT count(*) FROM r) END FROM slot;
 SELECT id, CASE WHEN id > 9 THEN (SELECT max(g) FROM generate_series(1, 100000000000000) g) END FROM slot;
+WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n FROM r) SELECT id, CASE WHEN id > 9 THEN (SELECT count(*) FROM r) END FROM slot;
+
+-- A stored WITH query that only guarded subqueries read.
+WITH c AS (SELECT sum(1::float8 / size) AS h FROM item) SELECT id, CASE WHEN id > 9 THEN (SELECT max(h) FROM c) + (SELECT min(h) FROM c) END FROM slot;
+WITH c AS (SELECT sum(size::float8) AS h FROM item) SELECT id, CASE WHEN id > 8 THEN (SELECT max(h) FROM c) + (SELECT min(h) FROM c) END FROM slot;
+WITH c AS (SELECT sum(size::float8) AS h FROM item) SELECT CASE WHEN id > 9 THEN (SELECT max(h) FROM c) END, (SELECT min(h) FROM c) FROM slot;
+
+-- A FILTER that is a subquery itself.
+SELECT sum((SELECT count(*) FROM pair WHERE k = 10 / size)) FILTER (WHERE EXISTS (SELECT FROM slot WHERE slot.id = size)) FROM item;
+SELECT id, sum((SELECT count(*) FROM pair WHERE k = 10 / size)) FILTER (WHERE size IN (SELECT id FROM slot)) OVER () FROM item;
