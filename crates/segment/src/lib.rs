@@ -144,6 +144,7 @@ pub async fn run(settings: Settings) -> Result<Infallible> {
     });
     let lender = broker.clone();
     answer(&network, &server, move |server, call: Compact| compaction::compact(server, lender.clone(), call));
+    answer(&network, &server, salvage::take_remains);
     answer(&network, &server, history::clone_storages);
     answer(&network, &server, history::list_chunks);
     answer(&network, &server, history::read_index);
@@ -215,6 +216,7 @@ fn as_lost_copy(segment: SegmentId, error: SqlError) -> SqlError {
     match error.state {
         // The bucket may soon be back.
         SqlState::IO_ERROR if copy::is_of_bucket(&error) => error.retry(model::Retry::AfterInterruption),
+        SqlState::IO_ERROR if copy::is_of_load_folder(&error) => error,
         SqlState::IO_ERROR => SqlError::interrupted(format!("a disk of segment {segment} failed: {}", error.message)),
         _ => error,
     }

@@ -490,6 +490,7 @@ pub(crate) enum GrantCommand {
         groups: Vec<String>,
         members: Vec<RoleName>,
         admin_option: bool,
+        grantor: Option<RoleName>,
     },
     ReassignOwned {
         from: Vec<RoleName>,
@@ -667,8 +668,9 @@ impl Parsed {
         matches!(self.command(), Command::CreateMaterializedView(_))
     }
 
-    pub fn is_lock_table(&self) -> bool {
-        matches!(self.command(), Command::Lock(..))
+    /// Whether it counts as a transaction's first query. PostgreSQL lets these prepare for one, as it does SET.
+    pub fn fixes_snapshot(&self) -> bool {
+        !matches!(self.command(), Command::Lock(..) | Command::SetConstraints { .. })
     }
 }
 
