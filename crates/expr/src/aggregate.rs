@@ -70,19 +70,6 @@ impl Aggregate {
         Self::new(AggregateFunction::Count, Vec::new(), Type::Int8)
     }
 
-    /// Whether it could fail for some groups and not for others. Exact sums are taken not to, since PostgreSQL's do not.
-    pub fn can_fail(&self) -> bool {
-        use AggregateFunction::*;
-        let is_total = match self.function {
-            Count | Min | Max | AnyValue | BitAnd | BitOr | StringAgg | ArrayAgg | Mode => true,
-            Sum => self.ty.is_exact_number(),
-            Moments => false,
-            PowerSums => true,
-            PercentileCont | PercentileDisc => matches!(self.args[0], Expr::Literal(..)),
-        };
-        !is_total || self.exprs().any(Expr::can_fail)
-    }
-
     /// Whether results over parts of a group can be combined into the result over the whole.
     pub fn is_decomposable(&self) -> bool {
         use AggregateFunction::*;
@@ -138,11 +125,12 @@ impl Aggregate {
         Aggregate::new(function, vec![partial.into()], self.ty)
     }
 
+    /// The filter comes first, since it guards the others.
     pub fn exprs(&self) -> impl Iterator<Item = &Expr> {
-        self.args.iter().chain(&self.filter).chain(self.order_by.iter().map(|key| &key.expr))
+        self.filter.iter().chain(&self.args).chain(self.order_by.iter().map(|key| &key.expr))
     }
 
     pub fn exprs_mut(&mut self) -> impl Iterator<Item = &mut Expr> {
-        self.args.iter_mut().chain(&mut self.filter).chain(self.order_by.iter_mut().map(|key| &mut key.expr))
+        self.filter.iter_mut().chain(&mut self.args).chain(self.order_by.iter_mut().map(|key| &mut key.expr))
     }
 }
