@@ -48,6 +48,11 @@ pub struct NetChange {
 impl Archive {
     /// Returns `None` if the archive ends at `from`. `known` is the catalog of the catch-up that ended there, if at hand.
     pub async fn catch_up(&self, from: &RestoreSource, known: Option<Catalog>) -> Result<Option<CatchUp>> {
+        // A record that was lost is written anew under the same number, and then ends at a later snapshot.
+        let reached = self.find_record(from.record).await?;
+        if reached.is_some_and(|record| (record.through, record.until) != (from.commit, from.moment)) {
+            return self.catch_up_from_base(from).await;
+        }
         if self.read::<u64>(LATEST, None).await? == from.record && self.find_record(from.record + 1).await?.is_none() {
             return Ok(None);
         }
