@@ -116,11 +116,17 @@ calls! {
     "plan_rollback": PlanRollback -> RollbackPlan = plan_rollback, cancellable: true;
     "backup": Backup -> Archived = backup, cancellable: true;
     "prune_archive": PruneArchive -> u64 = prune_archive, cancellable: true;
-    "advance_restore": AdvanceRestore -> RestoreReport = advance_restore, cancellable: false;
+    "advance_restore": AdvanceRestore -> RestoreReport = advance_restore_unless_fenced, cancellable: false;
     "cancel_restore": CancelRestore -> bool = cancel_restore, cancellable: false;
 }
 
 impl Leader {
+    /// Below cluster version 5, the log itself would let the step pass.
+    async fn advance_restore_unless_fenced(self: &Arc<Self>, call: AdvanceRestore) -> Result<RestoreReport> {
+        self.applied().state.check_restore_may_go_on()?;
+        self.advance_restore(call).await
+    }
+
     /// Makes a call that may take hours, unless the primary is lost first. It lets go of the route, so that no drain
     /// waits for the call.
     pub(crate) async fn call_primary<C: Call>(&self, segment: SegmentId, route: Route, call: C) -> Result<C::Reply> {

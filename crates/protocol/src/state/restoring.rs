@@ -17,6 +17,7 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use model::catalog::{Catalog, QualifiedName, Translation};
+use model::version::FormatVersion;
 use model::{ClusterId, CommitNumber, SegmentId, SqlError, SqlState, StorageId, TxnId, codec};
 
 use super::{ArchiveChange, ClusterState, CommitRecord, Rejection, Segment, require};
@@ -260,6 +261,9 @@ impl ClusterState {
         let Some((restore, (_, step))) = announced.filter(|(_, (txn, _))| *txn == record.txn) else {
             return self.check_may_commit(record).map(|()| None);
         };
+        if self.version >= FormatVersion::V5 {
+            self.check_restore_may_go_on()?;
+        }
         let step = step.clone();
         let mut restore = restore.clone();
         let catalog = match step {
@@ -314,11 +318,22 @@ impl ClusterState {
             Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, "the cluster is being restored").hint(hint))
         } else if self.follower().is_some() {
             Err(read_only("the cluster follows an archive, and is read-only"))
-        } else if self.fenced_by.is_some() {
-            Err(read_only("another cluster has been promoted in this one's place, so it is read-only"))
         } else {
-            Ok(())
+            self.check_not_fenced()
         }
+    }
+
+    /// A fence stops a plain restore, but not a rollback, which may have dropped the tables already.
+    pub fn check_restore_may_go_on(&self) -> model::Result<()> {
+        if self.restore().is_none_or(|restore| restore.purpose.is_some()) {
+            return Ok(());
+        }
+        self.check_not_fenced().map_err(|error| error.hint("`ledgerline restore --cancel` gives the restore up."))
+    }
+
+    fn check_not_fenced(&self) -> model::Result<()> {
+        const PROBLEM: &str = "another cluster has been promoted in this one's place, so it is read-only";
+        self.fenced_by.map_or(Ok(()), |_| Err(SqlError::new(SqlState::READ_ONLY_SQL_TRANSACTION, PROBLEM)))
     }
 
     /// Drops every table and all history, and begins the lost segments' chains anew, so that their empty copies are whole.
