@@ -91,6 +91,7 @@ pub(crate) fn number_in(name: &str) -> Option<u64> {
 impl Archive {
     /// Adds a record, unless the log has one of its number. Returns whether the log now has this one.
     pub async fn append(&self, record: Record) -> Result<bool> {
+        self.keep_room_for_floor().await?;
         let name = record_name(record.number);
         let (latest, _) = seal(&record.number)?;
         let (bytes, _) = blocking(move || seal(&record)).await?;

@@ -34,6 +34,15 @@ impl Archive {
         Ok(self.highest_in("floors").await?.unwrap_or(0))
     }
 
+    /// A floor is empty, and so fits on a full disk, provided that its folder was made in time.
+    pub(crate) async fn keep_room_for_floor(&self) -> Result<()> {
+        self.on_folder(|root| match fs::create_dir(root.join("floors")) {
+            Err(error) if error.kind() == std::io::ErrorKind::AlreadyExists => Ok(()),
+            outcome => outcome,
+        })
+        .await
+    }
+
     /// Takes or renews a lease on a base and all that follows it.
     pub async fn take_lease(&self, base: u64, reader: ClusterId) -> Result<()> {
         self.put(&lease_name(base, reader), Bytes::new()).await
