@@ -14,6 +14,6 @@ A company wants one password for each person, and wants someone who leaves to be
 | The client | `ldap3`, on the rustls that is already linked | libldap, which would be the program's first shared library of that kind and blocks its thread |
 
 The server must ask an LDAP user for her password itself, and anyone else for a SCRAM proof. If unknown names all got one of the two, the other would prove that a role exists.
-So each unknown name gets one or the other, by a keyed hash. The time that a refusal takes still differs, since the directory is not asked about a name that is no role's. Asking would let anyone guess at, and lock out, all of its accounts from here.
+So each unknown name gets one or the other, by a keyed hash. For a name that is no role's the directory is asked about a decoy, so that the refusal takes as long. Asking about the name itself would let anyone guess at, and lock out, all of its accounts from here.
 
 The tests start a real `slapd` on loopback. It is unpacked and not installed, since installing starts a service.

@@ -99,8 +99,11 @@ impl Challenge {
                 .hint("The coordinator's log says why.")
         };
         // The directory is not asked about a name that is no role's, so nobody can guess at its other users from here.
-        let is_proved = self.role.is_some() && ldap.accepts(&self.name, password).await.map_err(unavailable)?;
-        self.login(is_proved)
+        let answer = match self.role {
+            Some(_) => ldap.accepts(&self.name, password).await,
+            None => ldap.ask_in_vain(password).await.map(|()| false),
+        };
+        self.login(answer.map_err(unavailable)?)
     }
 
     fn login(&self, is_proved: bool) -> Result<Login> {

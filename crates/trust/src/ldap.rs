@@ -24,6 +24,8 @@ const USER: &str = "$username";
 /// The results of a bind that refuse this user (RFC 4511), and are no fault of the server's: a constraint such as a
 /// lockout, no such object, a bad name, inappropriate authentication, invalid credentials, no access, and unwillingness.
 const REFUSALS: [u32; 7] = [19, 32, 34, 48, 49, 50, 53];
+/// The name and the password of a bind that is made only to take as long, and to fail as often, as a real one.
+const DECOY: &str = "ledgerline-no-such-user";
 const SIZE_LIMIT_EXCEEDED: u32 = 4;
 /// Asks a search for no attributes.
 const NO_ATTRIBUTES: [&str; 1] = ["1.1"];
@@ -117,6 +119,11 @@ impl Ldap {
         Err(LdapUnavailable(failures))
     }
 
+    /// Goes through what [`Ldap::accepts`] would, but tells the directory neither a name nor the password.
+    pub async fn ask_in_vain(&self, password: &str) -> Result<(), LdapUnavailable> {
+        self.accepts(DECOY, if password.is_empty() { "" } else { DECOY }).await.map(drop)
+    }
+
     async fn ask(&self, url: &Url, user: &str, password: &str) -> Fallible<bool> {
         let settings =
             LdapConnSettings::new().set_config(self.tls.clone()).set_starttls(self.settings.starttls.unwrap_or(true));
@@ -134,10 +141,15 @@ impl Ldap {
             Some(search) => search.find(server, user).await?,
             None => self.settings.user_dn.as_ref().map(|template| template.replace(USER, &ldap3::dn_escape(user))),
         };
-        let Some(name) = name else { return Ok(false) };
-        match server.simple_bind(&name, password).await? {
+        // A search that finds nobody is followed by a bind all the same, or its refusal would come sooner.
+        let base = self.settings.search.as_ref().map_or("", |search| &search.base_dn);
+        let result = match &name {
+            Some(name) => server.simple_bind(name, password).await?,
+            None => server.simple_bind(&format!("cn={DECOY},{base}"), DECOY).await?,
+        };
+        match result {
             result if REFUSALS.contains(&result.rc) => Ok(false),
-            result => Ok(result.success().map(|_| true)?),
+            result => Ok(result.success().map(|_| name.is_some())?),
         }
     }
 }
