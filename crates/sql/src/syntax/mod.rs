@@ -59,8 +59,8 @@ fn parse_script(sql: &str, is_clients: bool) -> Result<Vec<Parsed>> {
             grammar::locate(&sql, &mut tokens);
         }
         let mut statements = Vec::new();
-        for text in text::statements(&sql, &tokens) {
-            let summary = is_clients.then(|| summary::summarize(&text).into());
+        for (text, with_comments) in text::statements(&sql, &tokens) {
+            let summary = is_clients.then(|| summary::summarize(&text, with_comments).into());
             let mut parsed = Parsed::new(parse_statement(text, false)?);
             parsed.summary = summary;
             statements.push(parsed);

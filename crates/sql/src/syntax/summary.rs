@@ -4,21 +4,22 @@
 
 use std::fmt::Write;
 use std::hash::Hasher;
+use std::sync::Arc;
 
 use grammar::{Token, TokenKind};
 use xxhash_rust::xxh3::Xxh3Default;
 
 use super::Summary;
 use super::redact::{may_hold_secret, without_passwords};
-use super::text::Text;
+use super::text::{Text, statements};
 
-pub(super) fn summarize(text: &Text) -> Summary {
+pub(super) fn summarize(text: &Text, with_comments: &str) -> Summary {
     let tokens = match text.tokens.split_last() {
         Some((last, others)) if last.is_semicolon() => others,
         _ => &text.tokens,
     };
     // The constants of an EXECUTE are parameters, of a statement whose words are elsewhere.
-    let is_guarded = may_hold_secret(&text.sql) || tokens.iter().any(|token| token.kind == TokenKind::Execute);
+    let is_guarded = may_hold_secret(with_comments) || tokens.iter().any(|token| token.kind == TokenKind::Execute);
     // A setting's value may be a bare word.
     let is_assignment = |token: &Token| matches!(token.kind, TokenKind::To | TokenKind::Ascii61);
     let tokens = match tokens.iter().position(is_assignment) {
@@ -58,6 +59,19 @@ pub(super) fn summarize(text: &Text) -> Summary {
     Summary { text: shown.into(), normalized: normalized.into(), fingerprint: fingerprint.digest() }
 }
 
+impl Summary {
+    /// A query string that has this statement, as a log may keep it: with no more of any statement than the history has.
+    pub fn logged_within(&self, sql: &Arc<str>) -> Arc<str> {
+        if !may_hold_secret(sql) && !sql.to_ascii_lowercase().contains("execute") {
+            // The string may have been cut short before the word for which this statement is masked.
+            return if sql.contains(&*self.text) { sql } else { &self.text }.clone();
+        }
+        let Ok((sql, tokens)) = grammar::scan(sql) else { return self.text.clone() };
+        let texts = statements(&sql, &tokens).map(|(text, with_comments)| summarize(&text, with_comments).text);
+        texts.collect::<Vec<_>>().join("; ").into()
+    }
+}
+
 fn is_constant(token: &Token) -> bool {
     use TokenKind::*;
     matches!(token.kind, Iconst | Fconst | Sconst | Usconst | Bconst | Xconst)
@@ -71,7 +85,7 @@ fn cut(text: &str) -> &str {
 mod tests {
     use super::*;
 
-    fn summary(sql: &str) -> std::sync::Arc<Summary> {
+    fn summary(sql: &str) -> Arc<Summary> {
         crate::parse_for_client(sql).unwrap().remove(0).summary.unwrap()
     }
 
@@ -90,6 +104,10 @@ mod tests {
             "DO $$ DECLARE p text = 'hunter2'; BEGIN EXECUTE format('ALTER ROLE a PASSWORD %L', p); END $$",
             "CALL set_Password('a', 'hunter2')",
             "SET app.api_token = 'hunter2'",
+            "/* api_key */ SELECT 'hunter2'",
+            "/* api_key */; SELECT 'hunter2'",
+            "SELECT 'hunter2' -- api_key",
+            "SELECT 'hunter2';; -- api_key\nSELECT 1",
             "SET app.secret = hunter2",
             "EXPLAIN EXECUTE add_login('a', 'hunter2')",
             "INSERT INTO source VALUES ('Uid=a;Pwd=hunter2')",

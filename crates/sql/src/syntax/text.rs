@@ -11,8 +11,10 @@ pub(super) struct Text<'a> {
     pub tokens: Vec<Token>,
 }
 
-/// Each statement that is not empty, with its semicolon.
-pub(super) fn statements<'a>(sql: &'a str, mut tokens: &'a [Token]) -> impl Iterator<Item = Text<'a>> {
+/// Each statement that is not empty, with its semicolon. Beside it is all the text between its two neighbours, since
+/// a comment there may be about either.
+pub(super) fn statements<'a>(sql: &'a str, mut tokens: &'a [Token]) -> impl Iterator<Item = (Text<'a>, &'a str)> {
+    let mut previous_end = 0;
     std::iter::from_fn(move || {
         while tokens.first()?.is_semicolon() {
             tokens = &tokens[1..];
@@ -21,7 +23,9 @@ pub(super) fn statements<'a>(sql: &'a str, mut tokens: &'a [Token]) -> impl Iter
         tokens = rest;
         let bytes = own[0].range().start..own[own.len() - 1].range().end;
         let tokens = own.iter().map(|token| token.moved_back(bytes.start)).collect();
-        Some(Text { sql: Cow::Borrowed(&sql[bytes]), tokens })
+        let next_start = rest.iter().find(|token| !token.is_semicolon()).map_or(sql.len(), |token| token.range().start);
+        let with_comments = &sql[std::mem::replace(&mut previous_end, bytes.end)..next_start];
+        Some((Text { sql: Cow::Borrowed(&sql[bytes]), tokens }, with_comments))
     })
 }
 
