@@ -17,7 +17,15 @@ Only the last was built.
 A file has one writer and only grows, so its copies differ only in length. One step, "list your lengths, and give me what I lack", serves new entries, an old disk, an empty one and damage.
 
 A definition is flushed on two coordinators before its commit, and its outcome follows. Recording it only afterwards would save that wait, but a crash could then leave a grant with no record.
-If the flush fails, the commit goes on with a warning, because a full disk must not forbid DROP TABLE.
+If its own coordinator's flush fails, it is rolled back. At first it went on with a warning, because a full disk must not forbid DROP TABLE, but so a grant could go unrecorded. A reserve of 1 MiB now serves the DROP.
+
+At first all roles shared their files, and any could push out the rest. Three cures were weighed, and only the last was built.
+
+| Cure | Judgement |
+| --- | --- |
+| A fixed quota for each role | It wastes the book where one role does all the work, and a log-in or a denial cannot be refused for being over it. |
+| Rescue the quiet roles' entries from a file that is removed | Copies would no longer be prefixes of each other, and each fetched frame would have to be decoded to be counted. |
+| **Files of its own for each role, and the largest role loses its oldest** | Copying stays as it is. It costs a flush a second for each active role, and a reader merges more streams. |
 
 `pg_stat_statements` adds up the history when it is read. Counters of its own would be quicker to read, but would need a second way to be stored and copied.
 

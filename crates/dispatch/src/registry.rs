@@ -103,7 +103,7 @@ impl Drop for OpenQuery<'_> {
         let elapsed = status.elapsed();
         let is_notable = status.state != QueryState::Finished || elapsed >= SLOW_QUERY;
         if is_notable {
-            log(&status);
+            log(&status, &self.record.logged_text);
         }
         let entries = &mut *self.queries.0.lock();
         entries.open.remove(&status.id.number());
@@ -124,7 +124,7 @@ impl Drop for OpenQuery<'_> {
     }
 }
 
-fn log(status: &QueryStatus) {
+fn log(status: &QueryStatus, text: &str) {
     tracing::info!(
         query_id = status.id.number(),
         attempt = status.id.attempt + 1,
@@ -134,7 +134,7 @@ fn log(status: &QueryStatus) {
         sqlstate = status.error.as_ref().map(SqlState::as_str),
         ms = status.elapsed().as_millis() as u64,
         queued_ms = status.queued().as_millis() as u64,
-        query = &*status.origin.text,
+        query = text,
         "a query ended"
     );
 }

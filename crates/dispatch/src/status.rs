@@ -68,6 +68,8 @@ pub struct QueryRecord {
     sampled_segments: Mutex<Vec<Address>>,
     /// It may read rows that its session's role may not, so that role is not shown its counts.
     has_owners_rights: bool,
+    /// Its text without what may be a secret.
+    pub(crate) logged_text: Arc<str>,
 }
 
 /// The status of one query at one moment.
@@ -187,7 +189,7 @@ impl QueryStatus {
 }
 
 impl QueryRecord {
-    pub fn new(id: QueryId, origin: QueryOrigin, has_owners_rights: bool) -> Arc<QueryRecord> {
+    pub fn new(id: QueryId, origin: QueryOrigin, logged_text: Arc<str>, has_owners_rights: bool) -> Arc<QueryRecord> {
         let status = QueryStatus {
             id,
             origin,
@@ -203,12 +205,17 @@ impl QueryRecord {
             elapsed: Duration::ZERO,
             queued: Duration::ZERO,
         };
-        Arc::new(QueryRecord { status: Mutex::new(status), sampled_segments: Mutex::default(), has_owners_rights })
+        Arc::new(QueryRecord {
+            status: Mutex::new(status),
+            sampled_segments: Mutex::default(),
+            has_owners_rights,
+            logged_text,
+        })
     }
 
     /// The record of another query, which does a part of this one's work.
     pub(crate) fn for_part(&self, id: QueryId) -> Arc<QueryRecord> {
-        QueryRecord::new(id, self.status().origin, self.has_owners_rights)
+        QueryRecord::new(id, self.status().origin, self.logged_text.clone(), self.has_owners_rights)
     }
 
     pub(crate) fn sampled_segments(&self) -> Vec<Address> {

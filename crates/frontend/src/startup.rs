@@ -54,7 +54,7 @@ pub async fn greet(
     match open(code, &packet, &warehouse, Origin { address, standby, passwords }, &mut reader, &mut outgoing).await {
         Ok((mut session, lease)) => {
             session.show_client(address, socket.local_addr()?.as_socket());
-            session.audit_login();
+            session.audit_login().await;
             Ok(Some(Greeted { session, lease, reader, outgoing, socket, standby }))
         }
         Err(error) => {

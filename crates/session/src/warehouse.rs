@@ -81,7 +81,8 @@ impl Warehouse {
         let snapshot = if error.state == SqlState::CANNOT_CONNECT_NOW { None } else { snapshot.await.ok() };
         let role = snapshot.and_then(|it| it.catalog().roles().find(user).map(|role| (role.id, role.name.clone())));
         let actor = Actor { role, client: Some((client.ip().to_string(), client.port())), ..Actor::default() };
-        self.monitor.logbook.record(Book::Access, actor, Event::login(Outcome::Failed(error.state)));
+        self.monitor.logbook.record(Book::Access, actor.clone(), Event::login(Outcome::Failed(error.state)));
+        self.monitor.logbook.keep(&[Book::Access], &actor).await;
     }
 
     /// Carries out a client's cancel request, which may have come to another coordinator than its session's.

@@ -37,22 +37,71 @@ async fn the_history_and_the_audit_say_who_did_what_and_outlast_their_coordinato
     cluster.up().await;
     cluster.await_health().await;
     assert_all_is_there("h0").await;
-    a_change_that_cannot_be_audited_commits_with_a_warning(&cluster).await;
+    a_change_that_cannot_be_audited_does_not_commit(&cluster).await;
     cluster.assert_nothing_panicked();
 }
 
-async fn a_change_that_cannot_be_audited_commits_with_a_warning(cluster: &Cluster) {
+async fn a_change_that_cannot_be_audited_does_not_commit(cluster: &Cluster) {
     let book = cluster.dir().join("h0/coordinator-0/logbook/changes");
     testbed::eventually("a file in the place of the book's folder", async || {
         let _ = std::fs::remove_dir_all(&book);
         std::fs::write(&book, "").ok()
     })
     .await;
-    let mut psql = tokio::process::Command::new("psql");
-    let said =
-        psql.args([&cluster.dsn_at("h0", "ledgerline"), "-Xc", "CREATE SCHEMA unaudited"]).output().await.unwrap();
-    assert!(said.status.success(), "{said:?}");
-    assert!(String::from_utf8_lossy(&said.stderr).contains("may be missing from the audit"), "{said:?}");
+    let session = cluster.connect_at("h0").await;
+    assert!(session.error("CREATE SCHEMA unaudited").await.contains("cannot be audited"));
+    cluster.connect_at("h1").await.run("CREATE SCHEMA unaudited").await;
+}
+
+#[tokio::test]
+async fn every_right_of_every_role_is_recorded_in_order_and_no_log_has_a_masked_constant() {
+    let cluster = Cluster::start(LEDGERLINE, 3, 1).await;
+    let admin = cluster.connect_at("h0").await;
+    admin.run("CREATE TABLE pay (name text, salary int); CREATE ROLE staff").await;
+    admin.run("GRANT SELECT (salary) ON pay TO staff; REVOKE SELECT (salary) ON pay FROM staff").await;
+    admin.run("ALTER DEFAULT PRIVILEGES IN SCHEMA public GRANT SELECT ON TABLES TO staff").await;
+    admin.run("CREATE TABLE later (n int); CREATE ROLE boss; GRANT staff TO boss WITH ADMIN OPTION").await;
+    let items = admin.rows("SELECT unnest(objects) FROM gp_audit_log").await;
+    for item in [
+        "public.pay (salary) {staff=r/ledgerline}",
+        "public.pay (salary) {}",
+        "each new relation of ledgerline in public {staff=r/ledgerline}",
+        "public.later {ledgerline=arwdDxt/ledgerline,staff=r/ledgerline}",
+        "boss in {staff*}",
+    ] {
+        assert!(items.iter().any(|it| it == item), "{item} is not in {items:?}");
+    }
+
+    // More than one item and one frame can hold.
+    let names: Vec<_> = (0..250).map(|n| format!("r{n:060}")).collect();
+    admin.run(&names.iter().map(|name| format!("CREATE ROLE {name};")).collect::<String>()).await;
+    admin.run("CREATE SCHEMA wide").await;
+    admin.run(&(0..20).map(|n| format!("CREATE VIEW wide.v{n} AS SELECT 1;")).collect::<String>()).await;
+    admin.run(&format!("GRANT SELECT ON ALL TABLES IN SCHEMA wide TO {}", names.join(","))).await;
+    let items = admin
+        .rows("SELECT unnest(objects) FROM gp_audit_log WHERE objects[1] ~ '^wide' AND outcome = 'succeeded'")
+        .await;
+    assert_eq!(items.concat().matches("=r/").count(), 20 * 250);
+
+    let mut sessions = Vec::new();
+    for n in 0..10 {
+        admin.run(&format!("CREATE USER u{n}")).await;
+        sessions.push(Session::open(&cluster.dsn_at(&format!("h{}", n % 3), &format!("u{n}"))).await.unwrap());
+    }
+    for n in 0..40 {
+        sessions[n % 10].run(&format!("SELECT {n}")).await;
+        if n % 13 == 0 {
+            let newest_first: Vec<_> = (0..=n).rev().map(|n| format!("SELECT {n}")).collect();
+            assert_eq!(admin.rows("SELECT query FROM gp_query_history WHERE usename ~ '^u'").await, newest_first);
+        }
+    }
+    assert_eq!(admin.rows("SELECT DISTINCT state FROM gp_query_history").await, ["finished"]);
+
+    admin.run("INSERT INTO pay VALUES ('ann', 0)").await;
+    admin.error("SELECT 'hunter2' AS token, 1 / salary FROM pay").await;
+    let is_logged = |words: &str| cluster.logs().iter().any(|(_, log)| log.contains(words));
+    testbed::eventually("the failure is logged", async || is_logged("AS token").then_some(())).await;
+    assert!(!is_logged("hunter2"));
 }
 
 async fn changes_are_audited_if_they_commit(admin: &Session) {

@@ -117,7 +117,7 @@ impl Conversation {
                     .for_each(|statement| self.session.begin_recording(statement, count));
                 match self.session.feed(&mut portals[done..done + count]).await? {
                     Fed::Done(tags) => {
-                        self.session.end_recording(Ok(tags.iter().map(|tag| super::rows_in(tag)).sum()));
+                        self.session.end_recording_of_execute(tags.iter().map(|tag| super::rows_in(tag)).sum()).await;
                         for tag in tags {
                             self.wire.outgoing.send(CommandComplete::new(tag.to_owned()));
                             self.wire.outgoing.buffer.extend(replies_after(done));

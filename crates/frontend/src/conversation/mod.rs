@@ -59,7 +59,7 @@ impl Conversation {
         // The locks go first, since the client may never read the error.
         self.session.roll_back();
         if let Err(error) = outcome {
-            self.session.end_recording(Err(&error));
+            self.session.end_recording(Err(&error)).await;
             self.drop_feed();
             self.wire.outgoing.error("FATAL", &error);
             let _ = tokio::time::timeout(FATAL_TIMEOUT, self.wire.outgoing.flush()).await;
@@ -123,7 +123,7 @@ impl Conversation {
             Err(error) if !self.session.is_ended_by(&error) => self.session.account_for_kept_work(error),
             outcome => return outcome,
         };
-        self.session.end_recording(Err(&error));
+        self.session.end_recording(Err(&error)).await;
         self.session.fail();
         // A client may act on the error at once, and must then meet no lock or wait of the failed statement.
         self.session.await_rollback().await;
@@ -231,7 +231,7 @@ impl Conversation {
             if position + 1 == statements.len() {
                 self.session.sync().await?;
             }
-            self.session.end_recording(Ok(rows_in(&tag)));
+            self.session.end_recording(Ok(rows_in(&tag))).await;
             self.wire.outgoing.send(CommandComplete::new(tag));
         }
         Ok(())
@@ -344,14 +344,14 @@ impl Conversation {
                 let sent = send_rows(&self.session, &mut rows, &portal.formats, limit, out).await?;
                 portal.progress = Progress::Reading(Box::new(rows), tag);
                 if sent == limit {
-                    self.session.end_recording(Ok(sent));
+                    self.session.end_recording_of_execute(sent).await;
                     out.send(PortalSuspended::new());
                     return Ok(());
                 }
                 tag.spell(sent)
             }
         };
-        self.session.end_recording(Ok(rows_in(&tag)));
+        self.session.end_recording_of_execute(rows_in(&tag)).await;
         out.send(CommandComplete::new(tag));
         Ok(())
     }

@@ -4,18 +4,22 @@
 //! Every other copy is a prefix of that one, so two copies are compared by their lengths alone.
 //!
 //! Invariant: the listed length of a chunk ends at a frame's end, and all the chunks together fit in the book's room.
+//! A chunk has one owner's entries, and room is taken only from the owner who has the most of it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, DirBuilder, File, OpenOptions};
 use std::io;
 use std::os::unix::fs::{DirBuilderExt, FileExt};
 use std::path::PathBuf;
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
+use itertools::Itertools;
 use model::CoordinatorId;
 
+use super::entry::Owner;
+
 /// A chunk counts as at least so many bytes, which bounds their number too.
-const MIN_CHARGE: u64 = 64 << 10;
+const MIN_CHARGE: u64 = 16 << 10;
 
 /// A frame's length and checksum.
 pub(super) const HEADER_BYTES: usize = 8;
@@ -27,24 +31,27 @@ pub(crate) struct ChunkId {
     pub begun: u64,
     pub writer: CoordinatorId,
     pub nonce: u32,
+    pub owner: Owner,
 }
 
 impl ChunkId {
     fn file_name(self) -> String {
-        format!("{}-{}-{}", self.begun, self.writer, self.nonce)
+        let owner = self.owner.map(|role| format!(".{}", role.0)).unwrap_or_default();
+        format!("{}-{}-{}{owner}", self.begun, self.writer, self.nonce)
     }
 
     fn from_file_name(name: &str) -> Option<ChunkId> {
+        let (name, owner) = match name.split_once('.') {
+            Some((name, role)) => (name, Some(model::RoleId(role.parse().ok()?))),
+            None => (name, None),
+        };
         let [begun, writer, nonce] = name.split('-').collect::<Vec<_>>()[..] else { return None };
         Some(ChunkId {
             begun: begun.parse().ok()?,
             writer: CoordinatorId(writer.parse().ok()?),
             nonce: nonce.parse().ok()?,
+            owner,
         })
-    }
-
-    pub(super) fn age(self) -> Duration {
-        (SystemTime::UNIX_EPOCH + Duration::from_micros(self.begun)).elapsed().unwrap_or_default()
     }
 }
 
@@ -75,13 +82,16 @@ pub(super) struct Chunks {
     folder: PathBuf,
     room: u64,
     pub lengths: BTreeMap<ChunkId, u64>,
-    /// The newest that has been removed for room. Neither it nor an older one is taken again.
-    pub removed: Option<ChunkId>,
+    /// Each owner's newest that has been removed for room. Neither it nor an older one is taken again.
+    removed: BTreeMap<Owner, ChunkId>,
+    /// The files and folders that have changed since the last [`Chunks::sync`].
+    unsynced: BTreeSet<PathBuf>,
 }
 
 impl Chunks {
     pub fn open(folder: PathBuf, room: u64) -> Chunks {
-        let mut chunks = Chunks { folder, room, lengths: BTreeMap::new(), removed: None };
+        let mut chunks =
+            Chunks { folder, room, lengths: BTreeMap::new(), removed: BTreeMap::new(), unsynced: BTreeSet::new() };
         for file in fs::read_dir(&chunks.folder).into_iter().flatten().flatten() {
             if let Some(id) = file.file_name().to_str().and_then(ChunkId::from_file_name) {
                 chunks.lengths.insert(id, u64::MAX);
@@ -92,10 +102,19 @@ impl Chunks {
     }
 
     /// It is newer than any other, whatever the clocks say, so it is not the next to be removed.
-    pub fn new_id(&self, writer: CoordinatorId) -> ChunkId {
+    pub fn new_id(&self, writer: CoordinatorId, owner: Owner) -> ChunkId {
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
-        let after_newest = self.lengths.last_key_value().map_or(0, |(id, _)| id.begun + 1);
-        ChunkId { begun: now.max(after_newest), writer, nonce: rand::random() }
+        let after_newest = self.lengths.keys().chain(self.removed.values()).max().map_or(0, |id| id.begun + 1);
+        ChunkId { begun: now.max(after_newest), writer, nonce: rand::random(), owner }
+    }
+
+    pub fn is_removed(&self, id: ChunkId) -> bool {
+        self.removed.get(&id.owner).is_some_and(|newest| id <= *newest)
+    }
+
+    /// How many of its owner's chunks were begun after this one.
+    pub fn count_newer(&self, id: ChunkId) -> usize {
+        self.lengths.range(id..).filter(|(other, _)| other.owner == id.owner && **other != id).count()
     }
 
     pub fn path_of(&self, id: ChunkId) -> PathBuf {
@@ -117,10 +136,11 @@ impl Chunks {
         bytes
     }
 
-    /// Adds frames that begin at `offset`, unless they would leave a gap or add nothing.
+    /// Adds frames that begin at `offset`, unless they would leave a gap or add nothing. They outlast this process,
+    /// but not a power cut until they are synced.
     pub fn append(&mut self, id: ChunkId, offset: u64, frames: &[u8]) -> io::Result<()> {
         let end = offset + frames.len() as u64;
-        if !(offset..end).contains(&self.length_of(id)) || Some(id) <= self.removed {
+        if !(offset..end).contains(&self.length_of(id)) || self.is_removed(id) {
             return Ok(());
         }
         DirBuilder::new().recursive(true).mode(0o700).create(&self.folder)?;
@@ -128,23 +148,41 @@ impl Chunks {
         self.lengths.entry(id).or_default();
         self.make_room()?;
         file.write_all_at(frames, offset)?;
-        // Otherwise a power cut could take the record of a definition that was then committed.
-        file.sync_data()?;
+        self.unsynced.insert(self.path_of(id));
         if offset == 0 {
-            self.folder.ancestors().take(3).try_for_each(|folder| File::open(folder)?.sync_all())?;
+            self.unsynced.extend(self.folder.ancestors().take(3).map(PathBuf::from));
         }
         self.lengths.entry(id).and_modify(|length| *length = end);
         self.make_room()
     }
 
-    fn make_room(&mut self) -> io::Result<()> {
-        while self.lengths.values().map(|length| MIN_CHARGE.max(*length)).sum::<u64>() > self.room
-            && let Some((oldest, _)) = self.lengths.pop_first()
-        {
-            self.removed = Some(oldest);
-            fs::remove_file(self.path_of(oldest))?;
+    /// Otherwise a power cut could take the record of a definition that was then committed.
+    pub fn sync(&mut self) -> io::Result<()> {
+        while let Some(path) = self.unsynced.pop_last() {
+            File::open(path)?.sync_all()?;
         }
         Ok(())
+    }
+
+    fn make_room(&mut self) -> io::Result<()> {
+        while let Some(id) = self.next_to_remove() {
+            let path = self.path_of(id);
+            self.lengths.remove(&id);
+            self.removed.insert(id.owner, id);
+            self.unsynced.remove(&path);
+            fs::remove_file(path)?;
+        }
+        Ok(())
+    }
+
+    /// If the book is too large, the oldest chunk of the owner who has the most.
+    fn next_to_remove(&self) -> Option<ChunkId> {
+        let charges = || self.lengths.iter().map(|(id, length)| (id.owner, MIN_CHARGE.max(*length)));
+        if charges().map(|(_, charge)| charge).sum::<u64>() <= self.room {
+            return None;
+        }
+        let (largest, _) = charges().into_grouping_map().sum().into_iter().max_by_key(|&(owner, sum)| (sum, owner))?;
+        self.lengths.keys().copied().find(|id| id.owner == largest)
     }
 }
 
@@ -158,7 +196,7 @@ mod tests {
         let mut chunks = Chunks::open(folder.path().into(), 3 * MIN_CHARGE);
         let mut ids = Vec::new();
         for _ in 0..5 {
-            let id = chunks.new_id(CoordinatorId(0));
+            let id = chunks.new_id(CoordinatorId(0), None);
             chunks.append(id, 0, &frame(b"entries")).unwrap();
             ids.push(id);
         }
@@ -168,10 +206,24 @@ mod tests {
     }
 
     #[test]
+    fn a_flood_removes_only_its_owners_chunks_even_after_a_restart() {
+        let folder = tempfile::tempdir().unwrap();
+        let open = || Chunks::open(folder.path().into(), 5 * MIN_CHARGE);
+        let add = |role: Option<u32>| {
+            let id = open().new_id(CoordinatorId(0), role.map(model::RoleId));
+            open().append(id, 0, &frame(b"entries")).unwrap();
+            id
+        };
+        let quiet = [None, Some(9)].map(add);
+        let flood = [Some(7); 10].map(add);
+        assert!(open().lengths.keys().eq(quiet.iter().chain(&flood[7..])));
+    }
+
+    #[test]
     fn damage_to_any_byte_cuts_a_chunk_at_that_frame_and_another_copy_mends_it() {
         let folder = tempfile::tempdir().unwrap();
         let open = || Chunks::open(folder.path().into(), MIN_CHARGE);
-        let id = open().new_id(CoordinatorId(1));
+        let id = open().new_id(CoordinatorId(1), None);
         let first = frame(b"first");
         let whole = [first.clone(), frame(b"second")].concat();
         for at in 0..whole.len() {

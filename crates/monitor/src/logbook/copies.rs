@@ -15,8 +15,8 @@ use tokio::time::timeout;
 use super::chunks::{ChunkId, Chunks};
 use super::{Book, Logbook, WRITE_INTERVAL};
 
-/// The longest that a commit waits for its record. A disk that is full or hangs must not stop a DROP TABLE.
-const FLUSH_TIMEOUT: Duration = Duration::from_secs(5);
+/// The longest that a commit waits for a second copy of its record.
+const COPY_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The callee first writes what it has queued.
 pub(crate) struct ListChunks {
@@ -109,14 +109,15 @@ impl Logbook {
         let theirs = self.others.ask(peer, &ListChunks { book, digest }).await.ok_or_else(silent)?;
         let lacking = move |chunks: &mut Chunks| {
             let longer =
-                theirs.into_iter().filter(|(id, length)| *length > chunks.length_of(*id) && Some(*id) > chunks.removed);
+                theirs.into_iter().filter(|(id, length)| *length > chunks.length_of(*id) && !chunks.is_removed(*id));
             Ok(longer.map(|(id, _)| (id, chunks.length_of(id))).collect::<Vec<_>>())
         };
         for (id, offset) in own.with_chunks(lacking).await?.into_iter().rev() {
             let frames = self.others.ask(peer, &ReadChunk { book, id, offset }).await.ok_or_else(silent)?;
             own.with_chunks(move |chunks| Ok(chunks.append(id, offset, &frames)?)).await?;
         }
-        Ok(())
+        let book = own.clone();
+        own.with_chunks(move |chunks| book.sync(chunks)).await
     }
 
     /// Brings to this disk all that has been recorded, here and on the coordinators that answer.
@@ -129,23 +130,20 @@ impl Logbook {
         join_all(self.others.ids().into_iter().map(copy)).await.into_iter().collect()
     }
 
-    /// Waits until all that this coordinator has recorded in a book is on its own disk and on another's.
-    pub async fn flush(self: &Arc<Self>, book: Book) -> Result<()> {
+    /// Waits until all that this coordinator has flushed of a book is on another's disk.
+    pub async fn await_copy(self: &Arc<Self>, book: Book) -> Result<()> {
         if !version::allows(FormatVersion::V4) {
             return Ok(());
         }
         let logbook = self.clone();
-        let flush = async move {
-            logbook.write_queued(book).await?;
+        let copy = async move {
             let request = &CopyBook { book, from: logbook.others.locator.coordinator().id() };
             let ask = async |peer| {
                 logbook.others.ask(peer, request).await.ok_or_else(|| SqlError::unavailable(Site::Coordinator))
             };
             select_ok(logbook.others.ids().into_iter().map(|peer| Box::pin(ask(peer)))).await.map(drop)
         };
-        timeout(FLUSH_TIMEOUT, self.apart(flush))
-            .await
-            .map_err(|_| std::io::Error::from(std::io::ErrorKind::TimedOut))?
+        timeout(COPY_TIMEOUT, self.apart(copy)).await.map_err(|_| std::io::Error::from(std::io::ErrorKind::TimedOut))?
     }
 
     /// Runs work that no statement is charged for, and that goes on if its caller is cancelled.

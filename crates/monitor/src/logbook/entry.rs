@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
+use model::version::{self, FormatVersion};
 use model::{RoleId, SqlState};
 
 /// Each has room of its own, so that a flood of one kind of entry pushes out no other.
@@ -50,6 +51,17 @@ pub struct Actor {
     pub client: Option<(String, u16)>,
 }
 
+/// The role whose share of a book an entry takes. It is `None` for what all roles wrote together before version 5.
+pub(super) type Owner = Option<RoleId>;
+
+impl Actor {
+    /// Anyone can fail to log in under a role's name, so only the entries of a session are charged to its role.
+    pub(super) fn owner(&self) -> Owner {
+        let role = self.pid.and(self.role.as_ref()).map_or(RoleId::PUBLIC, |(id, _)| *id);
+        version::allows(FormatVersion::V5).then_some(role)
+    }
+}
+
 #[derive(Clone)]
 pub enum Event {
     Statement(Execution),
@@ -58,6 +70,9 @@ pub enum Event {
     Audit(Action),
     /// How the commit with this key ended. Its actions were recorded before it began.
     CommitEnded(u64, Option<SqlState>),
+    /// A statement is about to commit a write. This stands in for its entry, unless a `CommitEnded` with the same key
+    /// says that the entry has followed.
+    Committing(u64, Execution),
 }
 
 impl Event {

@@ -2,17 +2,21 @@
 //!
 //! It is kept beside the database and not in it, so that it costs no commit, and works while segments are down. Each
 //! coordinator appends its own sessions' entries to [`chunks`] of its own, and the other two fetch those ([`copies`]).
-//! So each has the whole, and [`reading`] merges the three writers' entries by time.
+//! So each has the whole, and [`reading`] merges the entries of all writers and roles by time.
 //!
-//! Invariant: a book takes at most [`BOOK_BYTES`] of a coordinator's disk. Only the commit of a definition waits for it.
+//! Invariant: a book takes at most [`BOOK_BYTES`] of a coordinator's disk, and a role loses entries for room only
+//! while no other has more of that book.
 
 pub(crate) mod chunks;
 pub(crate) mod copies;
 mod entry;
+mod queue;
 mod reading;
+mod reserve;
 
+use std::collections::HashMap;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, SystemTime};
 
@@ -22,16 +26,22 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
 
 use self::chunks::{ChunkId, Chunks};
+use self::entry::Owner;
 pub use self::entry::{Action, ActionKind, Actor, Book, Entry, Event, Execution, Outcome, RecordedQuery};
+use self::queue::Queue;
+use self::reserve::Reserve;
 use crate::coordinators::OtherCoordinators;
 
 const BOOK_BYTES: u64 = 256 << 20;
 const CHUNK_BYTES: u64 = 1 << 20;
-/// Chunks are removed in the order in which they were begun, so one that was written for longer would take new entries with it.
-const CHUNK_LIFETIME: Duration = Duration::from_secs(24 * 3600);
+/// An owner's chunks are removed in the order in which they were begun. One that has so many after it is no longer
+/// written, or it would take new entries with it.
+const MAX_NEWER_CHUNKS: usize = 2 * model::config::COORDINATORS;
 const FRAME_BYTES: usize = 128 << 10;
-/// So many frames may wait for a disk that is slow. Further entries are lost, and the log says how many.
-const MAX_QUEUED_FRAMES: usize = 32;
+/// The longest that a client waits in [`Logbook::keep`].
+const KEEP_TIMEOUT: Duration = Duration::from_secs(2);
+/// After so long, a disk is taken to hang, and [`Logbook::flush`] fails.
+const FLUSH_TIMEOUT: Duration = Duration::from_secs(30);
 const WRITE_INTERVAL: Duration = Duration::from_secs(1);
 
 pub struct Logbook {
@@ -44,21 +54,22 @@ pub struct Logbook {
 
 struct OpenBook {
     folder: PathBuf,
+    reserve: Option<Reserve>,
     chunks: OnceLock<Mutex<Chunks>>,
     /// Held by whoever has a thread for `chunks`, so that a disk that hangs takes only one.
     turn: Arc<tokio::sync::Mutex<()>>,
     queue: Mutex<Queue>,
     has_full_frame: Notify,
-    losses: AtomicU64,
-    /// The chunk that this process appends to, and its length.
-    own: Mutex<Option<(ChunkId, u64)>>,
-}
-
-#[derive(Default)]
-struct Queue {
-    /// The encoded entries of each frame.
-    frames: Vec<Vec<u8>>,
-    lost: u64,
+    /// How many times each owner's entries have been dropped or refused by the disk.
+    losses: Mutex<HashMap<Owner, u64>>,
+    /// Each of these may have lost anybody's entries.
+    failed_syncs: AtomicU64,
+    /// Whether entries have been dropped since the log last said so.
+    has_overflowed: AtomicBool,
+    /// Whether a client has waited in vain since the queue was last written.
+    is_stalled: AtomicBool,
+    /// The chunks that this process appends to, and their lengths.
+    own: Mutex<HashMap<Owner, (ChunkId, u64)>>,
 }
 
 impl Logbook {
@@ -66,11 +77,15 @@ impl Logbook {
     pub(crate) fn start(folder: &Path, others: OtherCoordinators) -> Arc<Logbook> {
         let open = |book: Book| OpenBook {
             folder: folder.join(book.folder_name()),
+            reserve: (book == Book::Changes).then(|| Reserve(folder.join("reserve"))),
             chunks: OnceLock::new(),
             turn: Arc::default(),
             queue: Mutex::default(),
             has_full_frame: Notify::new(),
-            losses: AtomicU64::new(0),
+            losses: Mutex::default(),
+            failed_syncs: AtomicU64::new(0),
+            has_overflowed: AtomicBool::new(false),
+            is_stalled: AtomicBool::new(false),
             own: Mutex::default(),
         };
         let books = Book::ALL.map(open).map(Arc::new);
@@ -96,24 +111,47 @@ impl OpenBook {
     }
 
     fn write_queued(&self, chunks: &mut Chunks, writer: CoordinatorId) -> Result<()> {
-        let Queue { frames, lost } = std::mem::take(&mut *self.queue.lock());
-        if lost > 0 {
-            self.losses.fetch_add(1, Relaxed);
-            tracing::warn!(lost, folder = %self.folder.display(), "entries came faster than the disk took them");
+        if self.has_overflowed.swap(false, Relaxed) {
+            tracing::warn!(folder = %self.folder.display(), "entries came faster than the disk took them");
         }
-        if frames.is_empty() {
-            return Ok(());
+        let owners = self.queue.lock().owners();
+        let mut outcome = Ok(());
+        for owner in owners {
+            outcome = outcome.and(self.write_owners(chunks, writer, owner));
         }
+        outcome = outcome.and(self.sync(chunks));
+        self.is_stalled.store(false, Relaxed);
+        outcome
+    }
+
+    /// Appends what one owner has queued, without a sync.
+    fn write_owners(&self, chunks: &mut Chunks, writer: CoordinatorId, owner: Owner) -> Result<()> {
+        let frames = self.queue.lock().take(owner);
         let mut own = self.own.lock();
-        // Others may have more of a chunk than damage has left here, so one that was cut short is not written again.
-        let has_room = |&(id, length): &(ChunkId, u64)| {
-            chunks.length_of(id) == length && length < CHUNK_BYTES && id.age() < CHUNK_LIFETIME
-        };
-        let (id, length) = own.take().filter(has_room).unwrap_or_else(|| (chunks.new_id(writer), 0));
-        let bytes = frames.iter().map(|entries| chunks::frame(entries)).collect::<Vec<_>>().concat();
-        chunks.append(id, length, &bytes).inspect_err(|_| _ = self.losses.fetch_add(1, Relaxed))?;
-        *own = Some((id, length + bytes.len() as u64));
+        for entries in frames {
+            // Others may have more of a chunk than damage has left here, so one that was cut short is not written again.
+            let has_room = |&(id, length): &(ChunkId, u64)| {
+                chunks.length_of(id) == length && length < CHUNK_BYTES && chunks.count_newer(id) < MAX_NEWER_CHUNKS
+            };
+            let (id, length) = own.remove(&owner).filter(has_room).unwrap_or_else(|| (chunks.new_id(writer, owner), 0));
+            let bytes = chunks::frame(&entries);
+            let mut append = || chunks.append(id, length, &bytes);
+            let appended = match &self.reserve {
+                Some(reserve) => reserve.cover(bytes.len(), append),
+                None => append(),
+            };
+            appended.inspect_err(|_| self.note_loss(owner))?;
+            own.insert(owner, (id, length + bytes.len() as u64));
+        }
         Ok(())
+    }
+
+    fn sync(&self, chunks: &mut Chunks) -> Result<()> {
+        Ok(chunks.sync().inspect_err(|_| _ = self.failed_syncs.fetch_add(1, Relaxed))?)
+    }
+
+    fn note_loss(&self, owner: Owner) {
+        *self.losses.lock().entry(owner).or_default() += 1;
     }
 
     async fn with_chunks<T: Send + 'static>(
@@ -141,27 +179,59 @@ impl Logbook {
         if !version::allows(FormatVersion::V4) {
             return false;
         }
+        let owner = actor.owner();
         let encoded = model::codec::to_bytes(&Entry { time: SystemTime::now(), actor, event });
         let book = self.book(book);
         memory::charge_to_process(|| {
             let queue = &mut *book.queue.lock();
-            let queued = queue.frames.len();
-            match (encoded.as_deref(), queue.frames.last_mut()) {
-                (Ok(encoded), Some(last)) if last.len() < FRAME_BYTES => last.extend_from_slice(encoded),
-                (Ok(encoded), _) if queued < MAX_QUEUED_FRAMES => queue.frames.push(encoded.to_vec()),
-                _ => queue.lost += 1,
+            for loser in encoded.map_or_else(|_| vec![owner], |encoded| queue.push(owner, &encoded)) {
+                book.note_loss(loser);
+                book.has_overflowed.store(true, Relaxed);
             }
-            if queue.frames.len() > queued.max(1) {
+            let is_filling_up = queue.bytes() > FRAME_BYTES;
+            if is_filling_up {
                 book.has_full_frame.notify_one();
             }
-            queued > 1
+            is_filling_up
         })
     }
 
-    /// How many times this process has lost entries of a book. Whoever writes takes everybody's entries from the queue,
-    /// so a flush may succeed only because another's write has failed.
-    pub fn losses(&self, book: Book) -> u64 {
-        self.book(book).losses.load(Relaxed)
+    /// Waits until an actor's entries in some books would outlast this process. Nobody waits for a disk that is known
+    /// to hang, and a full one fails nobody, or an operator could not log in to mend it.
+    pub async fn keep(self: &Arc<Self>, books: &[Book], actor: &Actor) {
+        let owner = actor.owner();
+        let writer = self.others.locator.coordinator().id();
+        for &book in books {
+            let open = self.book(book).clone();
+            if open.is_stalled.load(Relaxed) || !version::allows(FormatVersion::V4) {
+                continue;
+            }
+            let write =
+                async move { open.clone().with_chunks(move |chunks| open.write_owners(chunks, writer, owner)).await };
+            match tokio::time::timeout(KEEP_TIMEOUT, self.apart(write)).await {
+                Ok(Ok(())) => {}
+                Ok(Err(error)) => tracing::warn!(%error, ?book, "entries of the logbook are lost"),
+                Err(_) => self.book(book).is_stalled.store(true, Relaxed),
+            }
+        }
+    }
+
+    /// Waits until all that this coordinator has recorded in a book would outlast a power cut.
+    pub async fn flush(self: &Arc<Self>, book: Book) -> Result<()> {
+        if !version::allows(FormatVersion::V4) {
+            return Ok(());
+        }
+        let logbook = self.clone();
+        tokio::time::timeout(FLUSH_TIMEOUT, self.apart(async move { logbook.write_queued(book).await }))
+            .await
+            .map_err(|_| std::io::Error::from(std::io::ErrorKind::TimedOut))?
+    }
+
+    /// How many times this process may have lost an actor's entries of a book. Whoever writes takes everybody's entries
+    /// from the queue, so a flush may succeed only because another's write has failed.
+    pub fn losses(&self, book: Book, actor: &Actor) -> u64 {
+        let book = self.book(book);
+        book.failed_syncs.load(Relaxed) + book.losses.lock().get(&actor.owner()).unwrap_or(&0)
     }
 
     /// Writes what is queued to this coordinator's disk. A caller that is cancelled takes no entries with it.

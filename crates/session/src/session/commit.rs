@@ -19,7 +19,9 @@ impl Session {
         let mut clustered = Vec::new();
         if let Some(transaction) = self.transaction.as_ref().filter(|transaction| !transaction.is_explicit) {
             clustered = transaction.client_statements.tables_to_sort();
-            self.commit().await?;
+            let outcome = self.commit().await;
+            self.record_commit(outcome.as_ref().err()).await;
+            outcome?;
         }
         self.has_kept_part = false;
         self.sort(&clustered).await?;
@@ -109,6 +111,9 @@ impl Session {
         let has_written = transaction.has_written();
         let is_committed = self.has_published && !has_written;
         let written: Vec<_> = transaction.work.statements.keys().copied().collect();
+        if has_written {
+            Box::pin(self.record_committing()).await;
+        }
         let outcome = self
             .audited(Box::pin(transaction.commit()))
             .await

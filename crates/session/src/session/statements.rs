@@ -134,7 +134,8 @@ impl Session {
             application_name: activity.application_name.clone(),
             text: activity.text.clone(),
         };
-        let record = QueryRecord::new(id, origin, self.routines.scope.has_owners_rights);
+        let logged_text = self.logged_text(&origin.text);
+        let record = QueryRecord::new(id, origin, logged_text, self.routines.scope.has_owners_rights);
         if let Some(recording) = &mut self.recording {
             recording.add_query(Some(record.clone()));
         }

@@ -145,7 +145,7 @@ impl<'a> Step<'a> {
         };
         let dispatch = Dispatch {
             dispatcher: self.services.dispatcher.clone(),
-            record: QueryRecord::new(view.leader.next_query_id(), origin, false),
+            record: QueryRecord::new(view.leader.next_query_id(), origin.clone(), origin.text, false),
             view,
             query,
             context: expr::Context::default(),

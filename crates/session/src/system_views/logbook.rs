@@ -1,6 +1,6 @@
 //! The history of statements and the audit, newest first.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use memory::Account;
 use model::{Result, RoleId, SqlState, Type};
@@ -22,6 +22,7 @@ pub(crate) const MODULE: Module<Live> = Module {
             state: Text = match it.error {
                 None => "finished",
                 Some(SqlState::QUERY_CANCELED) => "cancelled",
+                Some(SqlState::TRANSACTION_RESOLUTION_UNKNOWN) => "unknown",
                 Some(_) => "failed",
             },
             sqlstate: Text = it.error.as_ref().map(SqlState::as_str),
@@ -88,12 +89,21 @@ impl Watcher {
 
     async fn executions(&self, memory: &Account) -> Result<impl Iterator<Item = Row<Execution>> + Send> {
         let sees_all = self.may_watch_all();
-        let row = move |Entry { time, actor, event }| {
-            let Event::Statement(mut execution) = event else { return None };
+        let mut ended = HashSet::new();
+        let mut row = move |Entry { time, actor, event }| {
+            let mut execution = match event {
+                Event::Statement(execution) => execution,
+                Event::Committing(key, execution) if !ended.remove(&key) => execution,
+                Event::CommitEnded(key, _) => {
+                    ended.insert(key);
+                    return None;
+                }
+                _ => return None,
+            };
             execution.query.iter_mut().for_each(|query| query.hides_counts &= !sees_all);
             Some((timestamp(time), actor, execution))
         };
-        Ok(self.entries(Book::STATEMENTS, memory).await?.filter_map(move |entry| entry.map(row).transpose()))
+        Ok(self.entries(Book::STATEMENTS, memory).await?.filter_map(move |entry| entry.map(&mut row).transpose()))
     }
 
     async fn actions(&self, memory: &Account) -> Result<impl Iterator<Item = Row<Action>> + Send> {
@@ -111,7 +121,7 @@ impl Watcher {
                 }
                 Some((timestamp(time), actor, action))
             }
-            Event::Statement(_) | Event::StatisticsReset => None,
+            Event::Statement(_) | Event::Committing(..) | Event::StatisticsReset => None,
         };
         Ok(self.entries(Book::AUDIT, memory).await?.filter_map(move |entry| entry.map(&mut row).transpose()))
     }
