@@ -1,7 +1,7 @@
 //! The formats of the archive's marker and records, and of the calls to the segments.
 
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use model::catalog::Table;
 use model::version::FormatVersion;
@@ -30,6 +30,7 @@ model::formats! {
         8 => base: Option<Base>,
         #[since(V4)] 9 => fenced_by: Option<ClusterId>,
         #[since(V4)] 10 => has_staged: bool,
+        #[advisory(V5)] 11 => keep_history: Option<Duration>,
     }
 
     struct Increment { 0 => after: CommitNumber, 1 => commits: Vec<DatedCommit>, 2 => manifests: Vec<ManifestRef> }
@@ -42,6 +43,7 @@ model::formats! {
         2 => after: Option<CommitNumber>,
         3 => stamp: SegmentStamp,
         4 => beyond_repair: Vec<StorageId>,
+        #[skippable(V5)] 5 => storages: Option<Vec<StorageId>>,
     }
 
     #[since(V4)] call ArchiveEarly { 0 => location: String, 1 => transactions: Vec<TxnId> }
@@ -61,6 +63,7 @@ model::formats! {
         3 => tables: Vec<Arc<RestoredTable>>,
         4 => files_done: u32,
         5 => stamp: SegmentStamp,
+        #[skippable(V5)] 6 => accepts_damage: bool,
     }
 
     #[since(V4)] call FollowFiles {
@@ -74,7 +77,11 @@ model::formats! {
         7 => stamp: SegmentStamp,
     }
 
-    #[since(V4)] call SetAsideFiles { 0 => after: CommitNumber, 1 => stamp: SegmentStamp }
+    #[since(V4)] call SetAsideFiles {
+        0 => after: CommitNumber,
+        1 => stamp: SegmentStamp,
+        #[skippable(V5)] 2 => storages: Option<Vec<StorageId>>,
+    }
 
     struct RestoredTable { 0 => table: Table, 1 => storages: Vec<(StorageId, StorageId)> }
 
@@ -84,5 +91,6 @@ model::formats! {
         2 => files: u32,
         3 => bytes_done: u64,
         4 => bytes: u64,
+        #[skippable(V5)] 5 => damaged: Vec<StorageId>,
     }
 }

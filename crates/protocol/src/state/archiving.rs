@@ -10,12 +10,15 @@ use std::time::{Duration, SystemTime};
 use imbl::Vector;
 use model::catalog::CatalogChange;
 use model::config::ArchiveSettings;
+use model::version::FormatVersion;
 use model::{ClusterId, CommitNumber, StorageId, codec};
 
 use super::ClusterState;
 
 /// With the largest catalog, a snapshot of the state must still fit in one message.
 const MAX_HOLD_BYTES: usize = 12 << 20;
+/// From cluster version 5, the largest commit fits too.
+const MAX_HOLD_BYTES_SINCE_V5: usize = 17 << 20;
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct ArchiveState {
@@ -27,6 +30,8 @@ pub struct ArchiveState {
     /// Why the last attempt failed, if it did.
     pub error: Option<String>,
     pub hold: Option<Hold>,
+    /// The highest number of a record that this cluster has set out to add. It is kept from cluster version 5.
+    pub announced: Option<u64>,
 }
 
 /// The last record of an archive.
@@ -45,7 +50,7 @@ pub struct Hold {
     pub after: CommitNumber,
     pub commits: Vector<DatedCommit>,
     /// The size of the encodings of `commits`.
-    pub(crate) bytes: usize,
+    pub bytes: usize,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -75,6 +80,8 @@ pub enum ArchiveChange {
     Fence(ClusterId),
     /// Takes writes again, and stops archiving.
     Unfence,
+    /// The record of this number is about to be added.
+    Announce(u64),
 }
 
 impl ArchiveState {
@@ -123,20 +130,33 @@ impl ClusterState {
         hold.map_or(horizon, |hold| hold.after.min(horizon))
     }
 
+    /// The storages that a table has, or may be given by an unfinished restore, in ascending order.
+    pub fn restorable_storages(&self) -> Vec<StorageId> {
+        let mut storages = super::storages_of(&self.catalog);
+        storages.extend(self.staged_ids().map(StorageId));
+        storages.into_iter().collect()
+    }
+
     /// The storages that have left the catalog after a commit, which must be no older than the horizon.
     pub fn dropped_after(&self, commit: CommitNumber) -> Vec<StorageId> {
         self.dropped.iter().filter(|(dropped, _)| *dropped > commit).map(|(_, storage)| *storage).collect()
     }
 
+    /// A hold that grows past this is given up.
+    pub fn max_hold_bytes(&self) -> usize {
+        if self.version < FormatVersion::V5 { MAX_HOLD_BYTES } else { MAX_HOLD_BYTES_SINCE_V5 }
+    }
+
     /// Notes the time and the DDL of the latest commit. It must be called once for each, as soon as that is applied.
     pub fn date_commit(&mut self, at: SystemTime, catalog: &[CatalogChange]) {
+        let limit = self.max_hold_bytes();
         let Some(archive) = &mut self.archive else { return };
         archive.behind_since.get_or_insert(at);
         let Some(hold) = &mut archive.hold else { return };
         let commit = DatedCommit { number: self.commit, at, catalog: catalog.to_vec() };
         hold.bytes += codec::encoded_size(&commit);
         hold.commits.push_back(commit);
-        archive.hold.take_if(|hold| hold.bytes > MAX_HOLD_BYTES);
+        archive.hold.take_if(|hold| hold.bytes > limit);
     }
 
     pub(super) fn change_archive(&mut self, change: &ArchiveChange) {
@@ -155,6 +175,7 @@ impl ClusterState {
                     behind_since: Some(*at),
                     error: None,
                     hold: None,
+                    announced: None,
                 });
             }
             (ArchiveChange::Stop, Some(archive)) => {
@@ -172,6 +193,9 @@ impl ClusterState {
             (ArchiveChange::Release, Some(archive)) => archive.hold = None,
             (ArchiveChange::Advance { location, to }, Some(archive)) if archive.settings.location == *location => {
                 archive.advance(*to);
+            }
+            (ArchiveChange::Announce(record), Some(archive)) => {
+                archive.announced = archive.announced.max(Some(*record))
             }
             (ArchiveChange::Fail(error), Some(archive)) => archive.error = Some(error.clone()),
             // The archive for which it was proposed has been stopped or replaced.

@@ -166,6 +166,11 @@ impl Stretch {
         self.ddl.iter().map(|(commit, changes)| (*commit, changes.deref()))
     }
 
+    /// How much more it may take as the tail, before it is given up.
+    pub fn spare_bytes(&self) -> usize {
+        MAX_TAIL_BYTES.saturating_sub(self.bytes())
+    }
+
     fn bytes(&self) -> usize {
         self.times.len() * BYTES_PER_TIME + self.ddl_bytes
     }
@@ -202,6 +207,11 @@ impl Timeline {
             shed_at,
             released_before,
         }
+    }
+
+    /// For how long history is kept, unless that is the default.
+    pub fn chosen_keep(&self) -> Option<Duration> {
+        Some(self.keep).filter(|keep| *keep != DEFAULT_KEEP)
     }
 
     /// Whether the tail is long, or no page has the catalog from which it starts.
