@@ -1,5 +1,5 @@
 """The store leaves one upload of 100 KB unanswered, and serves every other request at once. Nothing is archived for three minutes,
-and `status` shows no error meanwhile. The next such upload of that process costs 12 minutes, however much later, then 48, then three hours.
+and `status` shows no error meanwhile.
 
 Promise: the archive lags by about ten seconds, and losing the site costs at most a minute's commits (docs/backup.md, docs/second-site.md).
 Cause: `Archive::transfer` (archive/src/objects.rs) gives any request of 16 KiB or more 180 s, whatever its size and whether or not it makes progress.
