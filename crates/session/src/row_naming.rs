@@ -27,8 +27,8 @@ pub(crate) fn unnamed_freed_keys(table: ObjectId) -> Lockable {
 }
 
 /// The marks of all who may have freed keys of a table, for a DO NOTHING that has too many keys to ask about each.
-pub(crate) fn all_freed_keys(table: ObjectId) -> [(Lockable, LockMode); 2] {
-    [FREED_KEYS_MARK, NAMED_FREED_KEYS_MARK].map(|hash| (Lockable::Row { table, hash }, LockMode::Share))
+pub(crate) fn all_freed_keys(table: ObjectId) -> [Lockable; 2] {
+    [FREED_KEYS_MARK, NAMED_FREED_KEYS_MARK].map(|hash| Lockable::Row { table, hash })
 }
 
 /// Notes where a statement has freed keys, and where it has dropped rows because their keys were taken.
@@ -128,7 +128,6 @@ pub(crate) fn add_unchanged_rows(target: &Target, written: &mut Written, context
     proposed.retain(|(name, _)| !written.row_names.contains(&(table, *name)));
     for (hash, if_met) in proposed {
         if if_met == IfMet::Skips {
-            written.met_rows.insert(unnamed_freed_keys(table), LockMode::Share);
             written.met_rows.insert(Lockable::Row { table, hash }, LockMode::Exclusive);
         } else {
             written.met_rows.insert(Lockable::UnlockedRows(table), LockMode::Share);
@@ -151,7 +150,7 @@ pub(crate) fn add_merge_marks(targets: &[Target], finished: &Finished, written: 
         let columns = target.table.columns.iter().map(|column| (u64::from(column.number.0), goes_by(column.number)));
         for (hash, is_used) in columns.chain([(BY_KEY_MARK, *matched_by == MatchedBy::Key)]) {
             let mode = if is_used { LockMode::Share } else { LockMode::Append };
-            written.marks.insert(Lockable::Row { table: target.root, hash }, mode);
+            written.merge_marks.push((Lockable::Row { table: target.root, hash }, mode));
         }
     }
 }

@@ -21,6 +21,8 @@ pub(crate) struct Written {
     pub row_names: BTreeSet<(ObjectId, u64)>,
     /// The marks to be taken together with those.
     pub marks: BTreeMap<Lockable, LockMode>,
+    /// The marks of the columns that a MERGE went by.
+    pub merge_marks: Vec<(Lockable, LockMode)>,
     /// The locks of the rows that ON CONFLICT left alone. It waits for them, but need not keep them.
     pub met_rows: BTreeMap<Lockable, LockMode>,
     /// The tables for which DO NOTHING dropped a row.

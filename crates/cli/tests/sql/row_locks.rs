@@ -364,3 +364,19 @@ async fn on_conflict_waits_for_whoever_frees_or_takes_its_key_however_either_com
     let upsert = "INSERT INTO job VALUES (-one(), 0) ON CONFLICT (id) DO UPDATE SET n = job.n + one() RETURNING n";
     assert_eq!(after_commit_of(&first, &second, upsert).await, ["6"]);
 }
+
+#[tokio::test]
+async fn transactions_that_each_merge_other_values_in_two_ways_both_commit() {
+    let (_cluster, first, second) = two_sessions().await;
+    first.run("CREATE TABLE lane (id int PRIMARY KEY, code int)").await;
+    let merge = |column, value| {
+        format!(
+            "MERGE INTO lane USING (VALUES ({value})) s (v) ON {column} = v WHEN NOT MATCHED THEN INSERT VALUES (v, v)"
+        )
+    };
+    first.run(&format!("BEGIN; {}", merge("id", 1))).await;
+    second.run(&format!("BEGIN; {}", merge("id", 2))).await;
+    let rests = [3, 4].map(|value| format!("{}; COMMIT", merge("code", value)));
+    tokio::join!(first.run(&rests[0]), second.run(&rests[1]));
+    assert_eq!(first.value("SELECT count(*) FROM lane").await, "4");
+}

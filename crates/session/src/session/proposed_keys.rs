@@ -48,15 +48,18 @@ impl Session {
             // A key that cannot be computed fails the statement itself, unless it only lacks a call's result so far.
             let names_of = |keys| self.memory.guarded(|| proposed_names(target, keys, &context)).unwrap_or_default();
             let rows = target.proposed.iter().flat_map(names_of).map(|hash| Lockable::Row { table: target.root, hash });
-            let mut locks: Vec<_> = rows.map(|row| (row, LockMode::Exclusive)).collect();
-            locks.push((unnamed_freed_keys(target.root), LockMode::Share));
-            if locks.len() > MAX_ROW_LOCKS || target.recorded_keys.is_some() && locking.is_repeated() {
-                locks = all_freed_keys(target.root).into();
+            let mut rows: Vec<_> = rows.map(|row| (row, LockMode::Exclusive)).collect();
+            let mut marks = vec![unnamed_freed_keys(target.root)];
+            if rows.len() > MAX_ROW_LOCKS || target.recorded_keys.is_some() && locking.is_repeated() {
+                rows.clear();
+                marks = all_freed_keys(target.root).into();
             }
-            locks.retain(|(lock, _)| awaited.insert(*lock));
-            if !locks.is_empty() {
-                is_stale |= has_changed(self.probe_locks(&locks, Wait::InTurn).await?, &view.snapshot);
+            rows.retain(|(row, _)| awaited.insert(*row));
+            if !rows.is_empty() {
+                is_stale |= has_changed(self.probe_locks(&rows, Wait::InTurn).await?, &view.snapshot);
             }
+            marks.retain(|mark| awaited.insert(*mark));
+            is_stale |= self.await_marks(marks, &view.snapshot).await?;
             if !self.open_transaction().holds(key_lock, |mode| mode == LockMode::Modify) {
                 self.wait_for_lock(key_lock, LockMode::Modify).await?;
                 is_stale = true;
@@ -70,25 +73,44 @@ impl Session {
         let ancestors =
             view.catalog.ancestors(target.table.id).into_iter().map(|it| (it.into(), LockMode::IntendModify));
         let locks: Vec<_> = ancestors.rev().chain([(target.table.id.into(), LockMode::Modify)]).collect();
-        loop {
-            match self.probe_locks(&locks, Wait::GivingWay).await {
-                Err(error) if self.open_transaction().spare_key_locks_after(&error) => {}
-                Err(error) if error.state == SqlState::DEADLOCK_DETECTED => return Ok(false),
-                outcome => return Ok(has_changed(outcome?, &view.snapshot)),
-            }
-        }
+        self.await_holders(&locks, &view.snapshot).await
     }
 
-    /// For an attempt with too many rows to lock. If it has dropped any, this waits for all who have freed keys of their
-    /// table, and returns whether none of those has committed since `snapshot`.
-    pub(super) async fn are_met_keys_still_taken(&mut self, written: &Written, snapshot: &Snapshot) -> Result<bool> {
-        // One at a time, since the leader always has room for a single mark.
-        for mark in written.tables_with_skipped_rows.iter().copied().flat_map(all_freed_keys) {
-            if has_changed(self.probe_locks(&[mark], Wait::InTurn).await?, snapshot) {
-                return Ok(false);
+    /// If an attempt has dropped rows, this waits for those who may have freed their keys, unless it `has_awaited_rows`
+    /// and they have locked theirs. Returns whether any of them has committed since `snapshot`.
+    pub(super) async fn await_freed_keys(
+        &mut self,
+        written: &Written,
+        has_awaited_rows: bool,
+        snapshot: &Snapshot,
+    ) -> Result<bool> {
+        let mut marks = Vec::new();
+        for &table in &written.tables_with_skipped_rows {
+            match has_awaited_rows {
+                true => marks.push(unnamed_freed_keys(table)),
+                false => marks.extend(all_freed_keys(table)),
             }
         }
-        Ok(true)
+        self.await_marks(marks, snapshot).await
+    }
+
+    /// One at a time, since the leader always has room for a single mark.
+    async fn await_marks(&mut self, marks: Vec<Lockable>, snapshot: &Snapshot) -> Result<bool> {
+        let mut is_stale = false;
+        for mark in marks {
+            is_stale |= self.await_holders(&[(mark, LockMode::Share)], snapshot).await?;
+        }
+        Ok(is_stale)
+    }
+
+    /// Waits for those who hold a conflicting lock, and returns whether any such has committed since `snapshot`.
+    async fn await_holders(&mut self, locks: &[(Lockable, LockMode)], snapshot: &Snapshot) -> Result<bool> {
+        loop {
+            match self.probe_locks(locks, Wait::GivingWay).await {
+                Err(error) if self.open_transaction().spare_key_locks_after(&error) => {}
+                outcome => return has_changed_unless_deadlocked(outcome, snapshot),
+            }
+        }
     }
 
     /// Call once a statement has locked what it could.
@@ -105,6 +127,15 @@ impl Session {
             self.lock_all(&[(unnamed_freed_keys(*root), LockMode::Append)], Wait::InTurn).await?;
         }
         Ok(())
+    }
+}
+
+/// A lock that stands for many keys can deadlock though no key is shared. The holder is then waiting for this transaction,
+/// and so comes after it, and this one need not wait at all.
+pub(super) fn has_changed_unless_deadlocked(outcome: Result<Grant>, snapshot: &Snapshot) -> Result<bool> {
+    match outcome {
+        Err(error) if error.state == SqlState::DEADLOCK_DETECTED => Ok(false),
+        outcome => Ok(has_changed(outcome?, snapshot)),
     }
 }
 

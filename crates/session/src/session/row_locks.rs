@@ -21,6 +21,7 @@ use plan::logical::{Logical, Query};
 use sql::{Bound, Statement, Target, WriteVerb};
 
 use super::Session;
+use super::proposed_keys::has_changed_unless_deadlocked;
 use crate::row_naming;
 use crate::written::Written;
 
@@ -274,7 +275,18 @@ impl Session {
                 self.open_transaction().writer().await?.release_locks_since(&kept);
             }
         }
-        if counts(grant) {
+        let mut is_stale = false;
+        if counts(grant) && !written.merge_marks.is_empty() {
+            match self.lock_rows_of_query(&written.merge_marks, Wait::GivingWay).await {
+                Ok(Grant::TooMany) => grant = Grant::TooMany,
+                outcome => is_stale = has_changed_unless_deadlocked(outcome, snapshot)?,
+            }
+        }
+        if counts(grant) || grant == Grant::TooMany {
+            is_stale |= self.await_freed_keys(written, grant != Grant::TooMany, snapshot).await?;
+        }
+        is_stale &= !is_checked;
+        if counts(grant) && !is_stale {
             if has_written {
                 self.open_transaction().pin(snapshot);
             }
@@ -283,7 +295,7 @@ impl Session {
         locking.failed_attempts += if grant == Grant::GaveWay { ATTEMPTS_LOST_BY_GIVING_WAY } else { 1 };
         locking.is_by_rows = grant != Grant::TooMany && locking.failed_attempts < MAX_ATTEMPTS;
         if grant == Grant::TooMany
-            && (self.are_met_keys_still_taken(written, snapshot).await? || is_checked)
+            && !is_stale
             && let Grant::Granted { changed_at, moved_at } =
                 self.lock_all(&escalated(&locking.shared), Wait::Never).await?
             // It may have patched a file, and nobody could follow a row of that if it had also been moved.

@@ -18,6 +18,7 @@ use std::sync::Arc;
 use dispatch::{Delivery, ReadView, Rows, UnconfirmedForeignKey, Work};
 use expr::Expr;
 use leader::{Grant, MAX_ROW_LOCKS, Snapshot, Wait};
+use model::catalog::ReferentialAction;
 use model::{CommitNumber, LockMode, Lockable, ObjectId, PastReads, Result, SqlState, Term};
 use plan::logical::{Query, Recent};
 use sql::{Assertion, KeyChanges, KeyEvent, Reference};
@@ -152,13 +153,19 @@ impl Session {
         if child.name.is_temporary() || !self.may_have_committed(foreign.id, LockMode::Modify, since, view).await? {
             return Ok(false);
         }
-        let has_none = reference.reused_keys_have_no_late_referrers(changes, event, since.commit)?;
-        if self.rows_of(has_none.query, view).await?.next(1).await?.is_none() {
-            return Ok(true);
+        let actions = [(KeyEvent::Delete, foreign.options.on_delete), (KeyEvent::Update, foreign.options.on_update)];
+        for (event, action) in actions.into_iter().filter(|(it, _)| event.is_none_or(|event| event == *it)) {
+            let has_none = reference.reused_keys_have_no_late_referrers(changes, Some(event), since.commit)?;
+            if self.rows_of(has_none.query, view).await?.next(1).await?.is_none() {
+                continue;
+            }
+            if action != ReferentialAction::NoAction {
+                return Err(reference.key_was_taken_over());
+            }
+            // NO ACTION leaves a reused key its referrers, and those may merely have been compacted or updated.
+            let has_no_more = reference.reused_keys_have_gained_no_referrers(changes, Some(event))?;
+            self.assert_since(reference, has_no_more, since, view).await?;
         }
-        // NO ACTION leaves a reused key its referrers, and those may merely have been compacted or updated.
-        self.assert_since(reference, reference.reused_keys_have_gained_no_referrers(changes, event)?, since, view)
-            .await?;
         Ok(true)
     }
 
