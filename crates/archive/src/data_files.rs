@@ -3,23 +3,29 @@
 //! Invariant: a file is in the archive under its own name only if the bytes that were sent matched its checksum.
 
 use std::collections::HashMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
-use model::{Result, SegmentId, SqlError, SqlState, StorageId};
+use model::{Result, SegmentId, SqlError, SqlState};
 use storage::{ChangedFile, CommitRange, FileId, FileRecord, Store};
+use tokio::sync::Semaphore;
 
 use crate::sealed::blocking;
-use crate::{Archive, ManifestRef};
+use crate::{Archive, ArchiveFiles, ManifestRef};
 
 /// The least that S3 takes as a part.
-const PART_BYTES: u64 = 5 << 20;
+pub(crate) const PART_BYTES: u64 = 5 << 20;
 /// Marks a file that was damaged on every copy. Each block has a checksum of its own, so a query that needs a bad one
 /// fails in a restored cluster as it did in the first.
 pub(crate) const DAMAGED_SUFFIX: &str = ".damaged";
-const UPLOADS_AT_ONCE: usize = 2;
+/// A file up to this size is as quick to send again as to ask about.
+const SMALL_FILE_BYTES: u64 = 32 << 10;
+/// A small file costs a round trip and little else, and a load may leave one in each of thousands of partitions.
+const UPLOADS_AT_ONCE: usize = 16;
+const UPLOAD_BYTES_AT_ONCE: u64 = 2 * PART_BYTES;
 const READS_AT_ONCE: usize = 3;
 
 pub(crate) fn folder_of(segment: SegmentId) -> String {
@@ -30,7 +36,7 @@ fn name_of(segment: SegmentId, file: FileId) -> String {
     format!("{}/{file}", folder_of(segment))
 }
 
-fn parts_of(length: u64) -> impl Iterator<Item = std::ops::Range<u64>> {
+fn parts_of(length: u64) -> impl Iterator<Item = Range<u64>> {
     (0..length).step_by(PART_BYTES as usize).map(move |start| start..length.min(start + PART_BYTES))
 }
 
@@ -39,15 +45,13 @@ impl Archive {
     ///
     /// If the horizon passes the range meanwhile, this still sends the files that are left before it fails. So a first
     /// copy that takes longer than the cluster will hold a snapshot gets nearer with each attempt.
-    pub async fn put_range(
-        &self,
-        record: u64,
-        store: &Arc<Store>,
-        range: CommitRange,
-        beyond_repair: &[StorageId],
-    ) -> Result<Vec<ManifestRef>> {
+    pub async fn put_range(&self, store: &Arc<Store>, call: &ArchiveFiles) -> Result<Vec<ManifestRef>> {
+        let ArchiveFiles { record, after, ref stamp, ref beyond_repair, ref storages, .. } = *call;
+        let range = CommitRange { after, through: stamp.snapshot };
         let listed = store.clone();
-        let files: Arc<[ChangedFile]> = blocking(move || Ok(listed.changed_files(range).into())).await?;
+        let mut files = blocking(move || Ok(listed.changed_files(range))).await?;
+        files.retain(|file| storages.as_ref().is_none_or(|live| live.binary_search(&file.storage).is_ok()));
+        let files: Arc<[ChangedFile]> = files.into();
         let mut wanted = HashMap::new();
         for (index, file) in files.iter().enumerate().filter(|(_, file)| file.is_new) {
             let parts = file.record.parts().filter(|part| part.inline.is_none());
@@ -66,7 +70,9 @@ impl Archive {
             }
         }
         let changed = &files;
+        let budget = &Semaphore::new(UPLOAD_BYTES_AT_ONCE as usize);
         let send = |(index, file): (usize, Arc<FileRecord>)| async move {
+            let _buffer = budget.acquire_many(file.length.min(PART_BYTES) as u32).await;
             match self.put_file(store, file.clone()).await {
                 _ if store.has_reclaimed(&changed[index]) => Ok(()),
                 // Otherwise one bad block would keep every later commit, of any table, out of the archive.
@@ -100,7 +106,7 @@ impl Archive {
     /// Without a suffix, it fails unless the file is sound.
     async fn upload(&self, store: &Arc<Store>, file: Arc<FileRecord>, suffix: &'static str) -> Result<()> {
         let name = &(name_of(store.identity().segment, file.id) + suffix);
-        if self.length_of(name).await? == Some(file.length) {
+        if file.length > SMALL_FILE_BYTES && self.length_of(name).await? == Some(file.length) {
             return Ok(());
         }
         let mut upload = if file.length > PART_BYTES { Some(self.begin_upload(name).await?) } else { None };
@@ -131,25 +137,39 @@ impl Archive {
         if let Some(upload) = upload { upload.complete().await } else { Ok(()) }
     }
 
-    /// Like [`Archive::read_file`], but if the file was damaged before it was archived, it gives what there was.
-    pub fn read_file_or_remains<'a>(
-        &'a self,
-        segment: SegmentId,
-        file: &'a FileRecord,
-    ) -> BoxStream<'a, Result<Bytes>> {
-        let remains = move || name_of(segment, file.id) + DAMAGED_SUFFIX;
-        let choose = async move {
-            let (first, rest) = self.read_file(segment, file).into_future().await;
-            if matches!(first, Some(Err(_)))
-                && self.length_of(&name_of(segment, file.id)).await?.is_none()
-                && self.length_of(&remains()).await?.is_some()
-            {
-                tracing::warn!(file = %file.id, "a file was damaged before it was archived, and is restored as it was");
-                return Ok::<_, SqlError>(self.read_parts(remains(), file.length));
+    /// Whether the file was damaged before it was archived, so that the archive never had more of it.
+    pub async fn has_only_remains(&self, segment: SegmentId, file: FileId) -> Result<bool> {
+        let name = name_of(segment, file);
+        Ok(self.length_of(&name).await?.is_none() && self.length_of(&(name + DAMAGED_SUFFIX)).await?.is_some())
+    }
+
+    /// Reads a file, and fails if a restore of it would.
+    pub async fn check_restorable(&self, segment: SegmentId, file: &FileRecord) -> Result<()> {
+        match self.check_file(segment, file).await {
+            Err(_) if self.has_only_remains(segment, file.id).await? => Ok(()),
+            outcome => outcome,
+        }
+    }
+
+    pub(crate) async fn check_file(&self, segment: SegmentId, file: &FileRecord) -> Result<()> {
+        self.read_file(segment, file).map_ok(drop).try_collect().await
+    }
+
+    /// Reads whatever the archive has of a damaged file, in parts, with zeros for what it lacks.
+    pub async fn read_remains(&self, segment: SegmentId, file: &FileRecord) -> Result<BoxStream<'_, Result<Bytes>>> {
+        let suffix = if self.has_only_remains(segment, file.id).await? { DAMAGED_SUFFIX } else { "" };
+        let name = name_of(segment, file.id) + suffix;
+        let length = self.length_of(&name).await?.unwrap_or(0);
+        let read = move |(part, name): (Range<u64>, String)| async move {
+            let mut bytes = Vec::new();
+            if part.start < length {
+                let found = self.get(&name, Some(part.start..part.end.min(length))).await?;
+                bytes = found.ok_or_else(|| self.missing(&name))?.0.into();
             }
-            Ok(stream::iter(first).chain(rest).boxed())
+            bytes.resize((part.end - part.start) as usize, 0);
+            Ok(bytes.into())
         };
-        stream::once(choose).try_flatten().boxed()
+        Ok(stream::iter(parts_of(file.length).zip(std::iter::repeat(name))).then(read).boxed())
     }
 
     /// Reads a file in parts. If it is not the file that the record describes, an error comes in place of the last.

@@ -1,11 +1,13 @@
 //! Clients for S3 and its like. The endpoint, region and credentials come from the process's `AWS_` variables.
 
+mod proof;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use object_store::aws::AmazonS3Builder;
-use object_store::{ObjectStore, RetryConfig};
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::{ClientConfigKey, ObjectStore, RetryConfig};
 use parking_lot::Mutex;
 
 const RETRY_FOR: Duration = Duration::from_secs(20);
@@ -22,6 +24,11 @@ pub fn client(bucket: &str) -> object_store::Result<Arc<dyn ObjectStore>> {
     Ok(clients[bucket].clone())
 }
 
+/// Makes a client whose caller limits each request's time itself.
+pub fn untimed_client(bucket: &str) -> object_store::Result<impl ObjectStore + use<>> {
+    builder(bucket).with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), "1day").build()
+}
+
 /// Makes a client that presents no credentials, and so can do only what anyone may.
 pub fn anonymous_client(bucket: &str) -> object_store::Result<impl ObjectStore + use<>> {
     builder(bucket).with_skip_signature(true).build()
@@ -32,5 +39,5 @@ fn builder(bucket: &str) -> AmazonS3Builder {
     // It fails only if there is one already.
     let _ = rustls::crypto::ring::default_provider().install_default();
     let retries = RetryConfig { retry_timeout: RETRY_FOR, ..RetryConfig::default() };
-    AmazonS3Builder::from_env().with_bucket_name(bucket).with_retry(retries)
+    AmazonS3Builder::from_env().with_bucket_name(bucket).with_retry(retries).with_http_connector(proof::Connector)
 }
