@@ -399,15 +399,16 @@ impl Leader {
             let archived = archived.with_table_restored_alone(table, moment);
             let present = leader.applied().state.catalog().within_named(&database)?;
             let fresh_id = || leader.numbering.fresh_object(&present);
-            let changes = archived.copy_table(
+            let copied = archived.copy_table(
                 archived.restorable_table(&name)?,
                 &present,
                 &new_name,
                 is_own_archive,
                 fresh_id,
             )?;
-            let premises = present.premises(&changes).into_iter().collect();
-            Ok((changes, premises))
+            sql::check_restored_table(&present, &copied)?;
+            let premises = present.premises(&copied.changes).into_iter().collect();
+            Ok((copied.changes, premises))
         };
         tokio::task::spawn_blocking(define).await.map_err(interconnect::task_failed)?
     }

@@ -4,9 +4,9 @@
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
-use coordinator::PAGE_SEGMENT;
+use coordinator::{Changes, PAGE_SEGMENT};
 use model::catalog::{Catalog, CatalogChange, Drift, Moment, Past, Relation};
 use model::{CommitNumber, ObjectId, Result, Retry, RoleId, SqlError, SqlState, StorageId};
 use protocol::{Page, PageContents, Stretch, Timeline, TimelineChange, micros};
@@ -14,13 +14,15 @@ use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
 
 use crate::handle::RETRY_FOR;
-use crate::locator::RETRY_PAUSE;
+use crate::locator::{RETRY_PAUSE, no_leader};
 use crate::requests::{ChangeTimeline, KeepSnapshot};
 use crate::{LeaderHandle, Snapshot};
 
 /// The encodings of the cached pages take at most this much, besides the latest. So do those of the catalogs.
 const CACHE_BYTES: u64 = 4 << 20;
 const MAX_CACHED: usize = 8;
+/// How long a read waits for the leader's clock to reach a moment that has passed by this coordinator's.
+const MAX_CLOCK_WAIT: Duration = Duration::from_secs(10);
 
 /// Its lock is held while a page is read, so that many sessions read it once, and only one is decoded at a time.
 #[derive(Default)]
@@ -64,8 +66,43 @@ fn in_gap() -> SqlError {
     SqlError::history_gone("its definitions were not recorded")
 }
 
+fn in_the_future() -> SqlError {
+    SqlError::new(SqlState::INVALID_PARAMETER_VALUE, "that moment is in the future")
+}
+
 impl LeaderHandle {
-    /// `now` must be no older than the moment. Also returns about how many bytes the encoding of the catalog takes, if
+    /// Returns `now`, or a later snapshot, in which the moment means the commit that it will always mean.
+    ///
+    /// Commits that are under way may have earlier times, and so may those of a later leader whose clock is behind. But
+    /// the timeline's times never fall, so a moment is settled once any commit has a later time. An empty one will do.
+    pub async fn settle(&self, moment: &Moment, mut now: Snapshot) -> Result<Snapshot> {
+        let Moment::Time(time) = *moment else { return Ok(now) };
+        let began = Instant::now();
+        let mut has_committed = false;
+        while let Some(latest) = now.state().timeline().map(|it| it.tail.until()).filter(|latest| *latest <= time) {
+            if time > micros(SystemTime::now()) {
+                return Err(in_the_future());
+            }
+            if has_committed {
+                let behind = Duration::from_micros(time.abs_diff(latest));
+                if behind > MAX_CLOCK_WAIT {
+                    return Err(in_the_future().detail("This coordinator's clock is ahead of the cluster's."));
+                }
+                sleep(behind).await;
+            }
+            has_committed = self.begin().await?.commit(Changes::default()).await.is_ok();
+            if !has_committed {
+                if began.elapsed() > RETRY_FOR {
+                    return Err(no_leader());
+                }
+                sleep(RETRY_PAUSE).await;
+            }
+            now = self.snapshot().await?;
+        }
+        Ok(now)
+    }
+
+    /// `now` must have [settled](Self::settle) the moment. Also returns about how many bytes the encoding of the catalog takes, if
     /// that is not shared with the present one.
     pub async fn past(&self, moment: &Moment, now: &Snapshot) -> Result<(Past, u64)> {
         let timeline = now.state().timeline();
@@ -101,9 +138,6 @@ impl LeaderHandle {
     }
 
     async fn commit_at(&self, time: i64, timeline: &Timeline, now: &Snapshot) -> Result<CommitNumber> {
-        if time > micros(SystemTime::now()) {
-            return Err(SqlError::new(SqlState::INVALID_PARAMETER_VALUE, "that moment is in the future"));
-        }
         if time >= timeline.tail.since {
             return Ok(timeline.tail.commit_at(time));
         }

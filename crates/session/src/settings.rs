@@ -6,10 +6,10 @@
 //! The `ledgerline.*` switches can make a query cost the others far more than it need, so only a superuser sets them.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use model::catalog::{Catalog, Role};
+use model::catalog::{Moment, Catalog, Role};
 use model::units::{KILOBYTES, MILLISECONDS};
 use model::version::{self, FormatVersion};
 use model::{Result, Rule, RuleSet, SqlError, SqlState};
@@ -127,7 +127,7 @@ const DEFINITIONS: &[Definition] = &[
     setting("xmloption", "content", Kind::Only(&["content"])),
     // Switches for tests and experiments. None changes an answer.
     setting("ledgerline.bloom_filters", "on", Kind::Bool),
-    setting("ledgerline.as_of", "", Kind::Text),
+    setting(AS_OF, "", Kind::Text),
     setting("ledgerline.broadcast", "on", Kind::Bool),
     setting("ledgerline.cascades", "on", Kind::Bool),
     setting("ledgerline.decimal_floats", "on", Kind::Bool),
@@ -199,6 +199,11 @@ fn definition(name: &str) -> Option<&'static Definition> {
 
 const MAX_BYTES: usize = 64 << 10;
 
+pub(crate) const AS_OF: &str = "ledgerline.as_of";
+
+/// What one value of [`AS_OF`] meant when it was first read. Clones share it, so it outlasts a rollback.
+type PinnedMoment = Arc<OnceLock<Moment>>;
+
 /// Three layers, by lower-case name. A transaction keeps a clone, to go back to if it is rolled back.
 #[derive(Clone, Default)]
 pub(crate) struct Settings {
@@ -212,6 +217,10 @@ pub(crate) struct Settings {
     login: Identity,
     identity: Identity,
     local_identity: Option<Identity>,
+    /// And of the moment that it reads.
+    startup_moment: PinnedMoment,
+    session_moment: PinnedMoment,
+    local_moment: PinnedMoment,
     /// Tells `in_hot_standby`, which a promotion changes while the session lasts.
     is_standby: Option<Arc<dyn Fn() -> bool + Send + Sync>>,
 }
@@ -220,6 +229,7 @@ pub(crate) struct Settings {
 pub(crate) struct Overridden {
     settings: Vec<(String, Option<String>)>,
     identity: Option<Option<Identity>>,
+    moment: Option<PinnedMoment>,
 }
 
 impl Settings {
@@ -262,6 +272,7 @@ impl Settings {
 
     pub(crate) fn set(&mut self, name: &str, value: Option<&str>, local: bool) -> Result<()> {
         let default = self.startup.get(name).map(String::as_str).or(definition(name).map(|d| d.default));
+        let is_reset = value.is_none();
         let value = self.completed(name, canonical(name, value.or(default).unwrap_or_default())?);
         let bytes = (self.bytes() + value.len()).saturating_sub(self.get(name).map_or(0, str::len));
         if bytes > MAX_BYTES || !self.remember(name) {
@@ -270,7 +281,17 @@ impl Settings {
         }
         self.local.remove(name);
         if local { &mut self.local } else { &mut self.session }.insert(name.to_owned(), value);
+        if name == AS_OF {
+            let moment = if is_reset { self.startup_moment.clone() } else { PinnedMoment::default() };
+            *if local { &mut self.local_moment } else { &mut self.session_moment } = moment;
+        }
         Ok(())
+    }
+
+    /// What the value of [`AS_OF`] that is in force means.
+    pub(crate) fn moment(&self) -> &OnceLock<Moment> {
+        let layers = [(&self.local, &self.local_moment), (&self.session, &self.session_moment)];
+        layers.into_iter().find(|(layer, _)| layer.contains_key(AS_OF)).map_or(&self.startup_moment, |found| found.1)
     }
 
     /// What a setting becomes if it is now given this canonical value.
@@ -291,11 +312,12 @@ impl Settings {
     /// Puts a function's own settings in force, and with them its owner's rights if `owner` is given.
     pub(crate) fn override_with(&mut self, settings: &[(String, String)], owner: Option<&Role>) -> Overridden {
         let identity = owner.map(|owner| self.local_identity.replace(self.identity().acting_as(owner)));
+        let moment = settings.iter().any(|(name, _)| name == AS_OF).then(|| std::mem::take(&mut self.local_moment));
         let replace = |(name, value): &(String, String)| {
             self.remember(name);
             (name.clone(), self.local.insert(name.clone(), self.completed(name, value.clone())))
         };
-        Overridden { settings: settings.iter().map(replace).collect(), identity }
+        Overridden { settings: settings.iter().map(replace).collect(), identity, moment }
     }
 
     pub(crate) fn override_as(&mut self, identity: Identity, search_path: String) -> Overridden {
@@ -303,7 +325,10 @@ impl Settings {
         Overridden { identity: Some(self.local_identity.replace(identity)), ..overridden }
     }
 
-    pub(crate) fn restore(&mut self, Overridden { settings, identity }: Overridden) {
+    pub(crate) fn restore(&mut self, Overridden { settings, identity, moment }: Overridden) {
+        if let Some(earlier) = moment {
+            self.local_moment = earlier;
+        }
         for (name, earlier) in settings.into_iter().rev() {
             match earlier {
                 Some(value) => self.local.insert(name, value),
@@ -499,7 +524,7 @@ pub(crate) fn is_for_superusers(name: &str) -> bool {
     name.eq_ignore_ascii_case("plpgsql.variable_conflict")
         || name.eq_ignore_ascii_case("temp_file_limit")
         || definition(name).is_some_and(|definition| {
-            definition.name.starts_with("ledgerline.") && definition.name != "ledgerline.as_of"
+            definition.name.starts_with("ledgerline.") && definition.name != AS_OF
         })
 }
 

@@ -1,4 +1,4 @@
-//! An environment with no cluster behind it, for tests of the binder and of whatever consumes its plans.
+//! An environment with no cluster behind it, for checking stored text, and for tests of the binder and of its plans.
 
 use std::cell::Cell;
 use std::sync::Arc;
@@ -20,6 +20,8 @@ pub struct InMemory {
     pub called_by_routines: Option<String>,
     /// The current user, if that is not the first superuser.
     pub role: Option<RoleId>,
+    /// Whether it knows the types of `current_user` and its kin.
+    has_session_names: bool,
     ids_used: Cell<u64>,
     numbering: Numbering,
 }
@@ -27,6 +29,11 @@ pub struct InMemory {
 impl InMemory {
     pub fn new() -> Self {
         Self::default()
+    }
+
+    /// For text that is bound, and never run.
+    pub(crate) fn for_checking(catalog: Catalog) -> Self {
+        Self { catalog, has_session_names: true, ..Self::default() }
     }
 
     /// Applies the catalog changes of some statements. No rows are kept.
@@ -120,7 +127,12 @@ impl Environment for InMemory {
         Ok(value.map(str::to_owned))
     }
 
-    fn session_function(&self, _: &str, _: &[(Value, Type)]) -> Option<Result<(Value, Type)>> {
-        None
+    fn session_function(&self, name: &str, args: &[(Value, Type)]) -> Option<Result<(Value, Type)>> {
+        let ty = match (name, args) {
+            ("current_user" | "session_user" | "current_database" | "current_catalog" | "current_schema", []) => Type::Name,
+            ("current_setting", [_] | [_, _]) => Type::Text,
+            _ => return None,
+        };
+        self.has_session_names.then_some(Ok((Value::Null, ty)))
     }
 }

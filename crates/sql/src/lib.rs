@@ -100,7 +100,7 @@ pub use statement::{
     Discard, ExplainStyle, Fetch, IfMet, Isolation, KeyChanges, KeyEvent, MatchedBy, ProposedKeys, Reference,
     Reorganize, Reshape, Statement, TableClone, Target, TransactionMode, Validation, Write, WriteVerb,
 };
-pub use stored::{Printer, Reader};
+pub use stored::{Printer, Reader, check_restored_table};
 pub use syntax::{parse, parse_for_client, parse_name, parse_type, without_passwords};
 pub use type_name::ROW_ARRAY_OFFSET;
 pub use variables::{Content, DeclaredType, Letters, NameConflict, Variable, Variables};

@@ -3,12 +3,12 @@
 //! The plan gets the old definition, under an id and storages that nothing else has. So no rewrite, statistic or shared
 //! scan can take it for the table of today, or of another moment.
 //!
-//! Invariant: the rows are read only by a role that may read the table today, or could when it was dropped. Today's policies choose among them.
+//! Invariant: the rows are read only by a role that [`Past::check_may_read`] lets. Today's policies choose among them.
 
 use std::sync::Arc;
 
 use expr::{Coercion, Expr};
-use model::catalog::{Moment, Past, Privileges, Relation, Table};
+use model::catalog::{Moment, Past, PastUse, Table};
 use model::version::{self, FormatVersion};
 use model::{ObjectId, Result, SqlError, SqlState, StorageId, Type, Value};
 use plan::logical::Logical;
@@ -51,7 +51,7 @@ impl Binder<'_> {
         let is_cte = matches!(&read.name[..], [simple] if self.ctes.iter().any(|cte| cte.name == *simple));
         refuse(is_cte, "FOR SYSTEM_TIME of a WITH query")?;
         let Some(numbered) = self.past_at(&read.moment)? else { return self.read_relation(&read.name, alias) };
-        let mut table = Table::clone(&*self.table_at(&read.name, &numbered.past)?);
+        let mut table = Table::clone(&*self.table_at(&read.name, &numbered.past, PastUse::Filtered)?);
         for partition in &mut table.partitioning.partitions {
             partition.storage = numbered.storage(partition.storage)?;
             partition.id = partition.id.or(Some(table.id));
@@ -95,7 +95,7 @@ impl Binder<'_> {
     }
 
     /// The table that has this name today, if it existed then, and otherwise the one that had it then.
-    pub fn table_at(&mut self, name: &[String], past: &Past) -> Result<Arc<Table>> {
+    pub fn table_at(&mut self, name: &[String], past: &Past, usage: PastUse) -> Result<Arc<Table>> {
         let today = self.find_relation(name)?;
         refuse(today.as_ref().is_some_and(|it| it.name().is_temporary()), "the history of a temporary table")?;
         let by_name = self.candidates(name)?.find_map(|candidate| past.catalog.find(&candidate));
@@ -109,36 +109,15 @@ impl Binder<'_> {
             return Err(is_external(&table));
         }
         if self.denial.is_none() {
-            self.denial = self.check_may_read_past(relation, past).and_then(|()| past.check_is_kept(&table)).err();
+            // Policies and grants on columns are applied by the statement's own catalog, which may lack the table.
+            let usage = if self.catalog.get(relation.id()).is_some() { usage } else { PastUse::Whole };
+            let right = past.check_may_read(self.reader(), relation, usage);
+            self.denial = right.and_then(|()| past.check_is_kept(&table)).err();
         }
         if self.denial.is_none() && table.materialized.as_ref().is_some_and(|it| !it.is_populated) {
             let message = format!("materialized view \"{}\" had not been populated", table.name.name);
             self.denial = Some(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message));
         }
         Ok(table)
-    }
-
-    fn check_may_read_past(&self, relation: &Relation, past: &Past) -> Result<()> {
-        let role = self.reader();
-        // The name was looked up among today's schemas, and the table's own may be gone, or have been another.
-        if let Some(schema) = past.catalog.schema_id(&relation.name().schema)
-            && !past.catalog.privileges(role, schema).contains(Privileges::USAGE)
-        {
-            return Err(SqlError::denied(format!("permission denied for {}", past.catalog.describe(schema))));
-        }
-        let id = relation.id();
-        let is_limited = past.catalog.limits_rows(role, id);
-        // Policies and grants on columns are applied by the statement's own catalog, which may lack the table.
-        let is_present = self.catalog.get(id).is_some();
-        if is_limited {
-            let mut conditions = past.catalog.policies_of(id).iter().filter_map(|policy| policy.using.as_ref());
-            conditions.try_for_each(|condition| past.drift.check_columns(id, condition))?;
-        }
-        if is_present && self.has_only_columns(role, id, Privileges::SELECT) {
-            past.drift.check_numbering(id)?;
-        } else if is_limited && !is_present || !past.catalog.privileges(role, id).contains(Privileges::SELECT) {
-            return Err(SqlError::denied(format!("permission denied for {}", past.catalog.describe(relation.id()))));
-        }
-        past.drift.check_right(role, relation.id(), Privileges::SELECT)
     }
 }

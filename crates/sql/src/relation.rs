@@ -304,7 +304,7 @@ impl Binder<'_> {
             let message = format!("infinite recursion detected in rules for relation \"{}\"", view.name.name);
             return Err(SqlError::new(SqlState::INVALID_OBJECT_DEFINITION, message));
         }
-        self.environment.drift().map_or(Ok(()), |drift| drift.check_owner(view.id))?;
+        self.environment.drift().map_or(Ok(()), |drift| drift.check_owner(self.user(), view.id))?;
         let query = self.stored_query(&view.query)?;
         self.views.push(view.clone());
         let bind = |binder: &mut Self| binder.query(&query).and_then(|rows| binder.materialize(rows));

@@ -52,7 +52,7 @@ impl DroppedAccess {
         self.0.iter().map(|(_, object, access)| (*object, access))
     }
 
-    fn last_of(&self, object: ObjectId) -> Option<&Access> {
+    pub(super) fn last_of(&self, object: ObjectId) -> Option<&Access> {
         self.0.iter().rev().find(|(_, dropped, _)| *dropped == object).map(|(.., access)| access)
     }
 }
@@ -86,7 +86,10 @@ impl Drift {
         if last.is_some_and(|last| self.now.limits_rows_under(role, last)) {
             return Err(self.denied(object).detail("It had row-level security when it was dropped."));
         }
-        let mut is_new = !self.then.privileges(role, object).intersects(any_of);
+        if let (true, Some(dropped), Some(last)) = (self.is_history, self.then.get(object), last) {
+            self.check_last_grant(role, dropped, last)?;
+        }
+        let mut is_new = self.is_newly_granted(role, object, any_of);
         if let Some(schema) = self.schema_of(object) {
             let could_use = self.then.privileges(role, schema).contains(Privileges::USAGE);
             let can_use = self.privileges_now(role, schema)?.contains(Privileges::USAGE);
@@ -105,8 +108,22 @@ impl Drift {
         if is_new && self.has_changed(object) { Err(self.refusal(object)) } else { Ok(()) }
     }
 
-    /// Fails if the old text of a view or of a SECURITY DEFINER function would run with rights that it never had.
-    pub fn check_owner(&self, object: ObjectId) -> Result<()> {
+    fn is_newly_granted(&self, role: RoleId, object: ObjectId, any_of: Privileges) -> bool {
+        let has_whole = |catalog: &Catalog| catalog.privileges(role, object).intersects(any_of);
+        let has_column = |catalog: &Catalog, column| catalog.column_privileges(role, object, column).intersects(any_of);
+        let mut columns = self.now.access(object).into_iter().flat_map(|it| &it.columns).map(|(number, _)| Some(*number));
+        !has_whole(&self.then)
+            && (has_whole(&self.now)
+                || !has_column(&self.now, None)
+                || columns.any(|column| has_column(&self.now, column) && !has_column(&self.then, column)))
+    }
+
+    /// Fails if the old text of a view or of a SECURITY DEFINER function would run with rights that it never had, or
+    /// may not lend them to `user`.
+    pub fn check_owner(&self, user: RoleId, object: ObjectId) -> Result<()> {
+        if self.is_history {
+            self.check_hides_as_much(user, object)?;
+        }
         let Some(owner) = self.then.access(object).map(|access| access.owner) else { return Ok(()) };
         let has_gained = |on: ObjectId| !self.then.privileges(owner, on).contains(self.now.privileges(owner, on));
         let is_invoker = |catalog: &Catalog| catalog.access(object).is_some_and(|access| access.is_invoker);
@@ -188,11 +205,11 @@ impl Drift {
         }
     }
 
-    fn denied(&self, object: ObjectId) -> SqlError {
+    pub(super) fn denied(&self, object: ObjectId) -> SqlError {
         SqlError::denied(format!("permission denied for {}", self.then.describe(object)))
     }
 
-    fn schema_of(&self, object: ObjectId) -> Option<ObjectId> {
+    pub(super) fn schema_of(&self, object: ObjectId) -> Option<ObjectId> {
         let name = self.then.get(object).map(Relation::name).or_else(|| Some(&self.then.routine(object)?.name))?;
         self.then.schema_id(&name.schema)
     }

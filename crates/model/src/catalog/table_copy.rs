@@ -2,27 +2,34 @@
 //!
 //! The table comes with its partitions, indexes, checks, comments, grants, policies and the sequences that it owns, which all get
 //! fresh ids. Anything else that it names stays the same object if the other catalog is a later one that still has it, and
-//! is otherwise found by name. Its foreign keys are left out, because the rows that they refer to are of another moment.
+//! is otherwise found by name, as are the columns of that namesake. Its foreign keys are left out, because the rows
+//! that they refer to are of another moment.
 //!
 //! Invariant: the changes only create, so nothing that the other catalog has is altered.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::sync::Arc;
 
 use super::numbering::FIRST_ID;
 use super::{Access, Catalog, CatalogChange, CheckConstraint, Definition, Grants, Part, QualifiedName, Relation};
-use super::{Subject, Table, Term};
-use crate::{MAX_NAME_BYTES, ObjectId, Registry, Result, RoleId, SqlError, SqlState, Type, Value};
+use super::{RangeIndex, Routine, Subject, Table, TableColumn, Term};
+use crate::{ColumnNumber, MAX_NAME_BYTES, ObjectId, Registry, Result, RoleId, SqlError, SqlState, Type, Value};
 
 /// What a catalog is to the one in which its table is made anew.
 #[derive(Clone, Copy, PartialEq)]
 enum Origin {
     /// Only names mean the same in both.
     OtherCluster,
-    /// So do the ids of roles.
+    /// So do ids.
     OwnArchive,
-    /// So do all ids.
+    /// The same, and a table under another name is a clone.
     History,
+}
+
+pub struct CopiedTable {
+    pub changes: Vec<CatalogChange>,
+    /// Its expressions that use a column or a function whose type is not what it was. They must be bound again.
+    pub retyped: HashSet<Definition>,
 }
 
 impl Catalog {
@@ -49,7 +56,7 @@ impl Catalog {
         name: &QualifiedName,
         is_own_archive: bool,
         mut fresh_id: impl FnMut() -> ObjectId,
-    ) -> Result<Vec<CatalogChange>> {
+    ) -> Result<CopiedTable> {
         if target.is_name_taken(name) {
             let problem = format!("relation \"{}\" already exists, and a restore overwrites nothing", name.name);
             return Err(
@@ -70,7 +77,7 @@ impl Catalog {
         target: &Catalog,
         name: &QualifiedName,
         new_id: impl FnMut(ObjectId) -> ObjectId,
-    ) -> Result<Vec<CatalogChange>> {
+    ) -> Result<CopiedTable> {
         self.table_changes(table, target, name, Origin::History, new_id)
     }
 
@@ -81,7 +88,7 @@ impl Catalog {
         name: &QualifiedName,
         origin: Origin,
         mut new_id: impl FnMut(ObjectId) -> ObjectId,
-    ) -> Result<Vec<CatalogChange>> {
+    ) -> Result<CopiedTable> {
         let sequences = table.sequences.iter().map(|owned| owned.sequence);
         let family = sequences.chain([table.id]).chain(self.descendants(table.id));
         let family: Vec<_> = family.filter_map(|id| self.get(id)).collect();
@@ -96,7 +103,7 @@ impl Catalog {
             }
         }
         let names = BTreeSet::from([name.clone()]);
-        let mut copy = TableCopy { source: self, target, origin, table, name, ids, names };
+        let mut copy = TableCopy { source: self, target, origin, table, name, ids, names, retyped: HashSet::new() };
         let mut changes = Vec::new();
         for relation in family {
             let new = copy.relation(relation)?;
@@ -110,7 +117,7 @@ impl Catalog {
             changes.extend(copy.subject(subject).map(|subject| CatalogChange::Comment(subject, Some(text.into()))));
         }
         target.with(&changes)?;
-        Ok(changes)
+        Ok(CopiedTable { changes, retyped: copy.retyped })
     }
 }
 
@@ -124,6 +131,7 @@ struct TableCopy<'a> {
     ids: BTreeMap<ObjectId, ObjectId>,
     /// The names that the copy has taken so far.
     names: BTreeSet<QualifiedName>,
+    retyped: HashSet<Definition>,
 }
 
 impl TableCopy<'_> {
@@ -168,7 +176,7 @@ impl TableCopy<'_> {
         table.columns.iter_mut().flat_map(|column| &mut column.default).try_for_each(|default| self.rewrite(default))
     }
 
-    fn rewrite_checks(&self, checks: &mut [CheckConstraint]) -> Result<()> {
+    fn rewrite_checks(&mut self, checks: &mut [CheckConstraint]) -> Result<()> {
         for check in checks {
             check.id = self.object(check.id)?;
             self.rewrite(&mut check.condition)?;
@@ -176,17 +184,14 @@ impl TableCopy<'_> {
         Ok(())
     }
 
-    fn rewrite(&self, definition: &mut Definition) -> Result<()> {
-        for (id, number) in definition.columns().filter(|(id, _)| self.lives_on(*id)) {
-            if self.target.get(id).is_some_and(|now| now.columns().iter().all(|column| column.number != number)) {
-                let problem = format!(
-                    "table \"{}\" needs a column that {} has lost",
-                    self.table.name.name,
-                    self.target.describe(id)
-                );
-                return Err(SqlError::new(SqlState::UNDEFINED_COLUMN, problem)
-                    .hint("FOR SYSTEM_TIME AS OF can still read its rows."));
-            }
+    fn rewrite(&mut self, definition: &mut Definition) -> Result<()> {
+        let mut is_retyped = false;
+        for (index, entry) in (0..).map(RangeIndex).zip(definition.range_table.clone().iter()) {
+            is_retyped |= self.rewrite_columns(Arc::make_mut(&mut definition.terms), index, entry.relation)?;
+        }
+        for id in definition.routines() {
+            let signature = |it: &Arc<Routine>| (it.parameters.clone(), it.returns.clone(), it.returns_set, it.is_procedure);
+            is_retyped |= self.source.routine(id).map(signature) != self.target.routine(self.object(id)?).map(signature);
         }
         let entries = Arc::make_mut(&mut definition.range_table).iter_mut().map(|entry| &mut entry.relation);
         for id in entries.chain(Arc::make_mut(&mut definition.dependencies)) {
@@ -202,22 +207,76 @@ impl TableCopy<'_> {
                 _ => {}
             }
         }
+        for id in &mut definition.keyed_tables {
+            *id = self.object(*id)?;
+        }
+        self.retyped.extend(is_retyped.then(|| definition.clone()));
         Ok(())
+    }
+
+    /// Gives the columns of one FROM item their numbers in the target. Returns whether any has another type there.
+    fn rewrite_columns(&self, terms: &mut [Term], item: RangeIndex, relation: ObjectId) -> Result<bool> {
+        let old = self.source.get(relation).filter(|_| !self.ids.contains_key(&relation));
+        let (Some(old), Some(new)) = (old, self.target.get(self.object(relation)?)) else { return Ok(false) };
+        let mut is_retyped = false;
+        // The fields of a whole row go by their positions.
+        if terms.windows(2).any(|pair| matches!(pair, [Term::Qualifier(of), Term::Sql(_)] if *of == item)) {
+            let (old_columns, new_columns) = (old.columns().iter(), new.columns().iter());
+            if old.id() != new.id() && !old_columns.clone().map(|it| &it.name).eq(new_columns.clone().map(|it| &it.name)) {
+                return Err(self.lacks(&format!("{} with the columns that it had", self.source.describe(relation))));
+            }
+            is_retyped = !old_columns.map(|it| it.ty).eq(new_columns.map(|it| it.ty));
+        }
+        for term in terms {
+            if let Term::Column(Some(of), number) = term
+                && *of == item
+            {
+                let (was, is) = self.column(old, new, *number)?;
+                is_retyped |= was.ty != is.ty;
+                *number = is.number;
+            }
+        }
+        Ok(is_retyped)
+    }
+
+    /// A column of `old`, and the one of `new` that stands for it.
+    fn column<'r>(
+        &self,
+        old: &'r Relation,
+        new: &'r Relation,
+        number: ColumnNumber,
+    ) -> Result<(&'r TableColumn, &'r TableColumn)> {
+        let numbered = |relation: &'r Relation, number| relation.columns().iter().find(|it| it.number == number);
+        let was = numbered(old, number).ok_or_else(|| SqlError::internal("an expression reads no column"))?;
+        let namesake = new.columns().iter().find(|it| it.name == was.name);
+        // A table that is attached as a partition takes its parent's numbers, and keeps them if it is detached.
+        let parent = |relation: &Relation| relation.as_partition().map(|it| it.table);
+        let is_renumbered = old.id() != new.id() || parent(new).is_some_and(|it| Some(it) != parent(old));
+        let may_be_renumbered = namesake.is_some_and(|it| it.number != number && numbered(old, it.number).is_some());
+        let found = if is_renumbered { namesake } else { numbered(new, number).filter(|_| !may_be_renumbered) };
+        found.map(|found| (was, found)).ok_or_else(|| {
+            let problem = format!(
+                "table \"{}\" needs the column \"{}\" that {} had",
+                self.table.name.name,
+                was.name,
+                self.target.describe(new.id())
+            );
+            SqlError::new(SqlState::UNDEFINED_COLUMN, problem).hint("FOR SYSTEM_TIME AS OF can still read its rows.")
+        })
     }
 
     /// Whether the target has this very object, which is no part of the table.
     fn lives_on(&self, id: ObjectId) -> bool {
-        self.origin == Origin::History && !self.ids.contains_key(&id) && self.target.access(id).is_some()
+        self.origin != Origin::OtherCluster && !self.ids.contains_key(&id) && self.target.access(id).is_some()
     }
 
-    /// The id in the target of an object that is copied or lives on, or else of the one that has the same name and form there.
+    /// The id in the target of an object that is copied or lives on, or else of the one that has the same name and kind there.
     fn object(&self, id: ObjectId) -> Result<ObjectId> {
         if let Some(new) = self.ids.get(&id).copied().or((id.0 < FIRST_ID || self.lives_on(id)).then_some(id)) {
             return Ok(new);
         }
         let found = if let Some(relation) = self.source.get(id) {
-            let form = |it: &Relation| (it.noun(), Vec::from_iter(it.columns().iter().map(|it| (it.number, it.ty))));
-            self.target.find(relation.name()).filter(|found| form(found) == form(relation)).map(Relation::id)
+            self.target.find(relation.name()).filter(|found| found.noun() == relation.noun()).map(Relation::id)
         } else if let Some(routine) = self.source.routine(id) {
             let mut namesakes = self.target.routines_named(&routine.name.name);
             namesakes.find(|it| it.name == routine.name && it.input_types().eq(routine.input_types())).map(|it| it.id)
@@ -293,13 +352,10 @@ impl TableCopy<'_> {
 
     /// The first superuser stands in for an owner who is gone, and grants to roles that are gone are left out.
     /// So is a policy whose roles are all gone.
-    fn access(&self, access: &Access) -> Result<Access> {
+    fn access(&mut self, access: &Access) -> Result<Access> {
         let access = match self.role(access.owner) {
             Some(_) => access.clone(),
             None => access.owned_by(RoleId::BOOTSTRAP),
-        };
-        let renumber = |grants: Grants| {
-            Grants(grants.iter().filter_map(|(role, rights)| Some((self.role(role)?, rights))).collect())
         };
         let owner = self.role(access.owner).unwrap_or(RoleId::BOOTSTRAP);
         let mut policies = access.policies().to_vec();
@@ -310,6 +366,9 @@ impl TableCopy<'_> {
         }
         policies.retain(|policy| !policy.roles.is_empty());
         policies.iter().try_for_each(|policy| self.target.check_policy_outlives_session(self.name, policy))?;
+        let renumber = |grants: Grants| {
+            Grants(grants.iter().filter_map(|(role, rights)| Some((self.role(role)?, rights))).collect())
+        };
         let mut copy = access.with_row_security(|security| security.policies = policies);
         for (column, grants) in access.columns {
             copy.set_column_grants(column, renumber(grants));

@@ -244,7 +244,9 @@ impl Session {
         match name {
             "transaction_isolation" | "transaction_read_only" => return self.set_transaction_mode(name, value),
             "role" | "session_authorization" => return self.set_identity(name, value, local).await,
-            super::history::AS_OF if let Some(text) = value => Box::pin(self.check_as_of(text)).await?,
+            settings::AS_OF if let Some(text) = value.filter(|text| !text.is_empty()) => {
+ return Box::pin(self.set_as_of(text, local)).await;
+}
             _ if settings::is_for_superusers(name) => {
                 let view = self.open_transaction().view().await?;
                 settings::check_allowed(name, view.catalog.roles().is_superuser(self.current_role()))?;

@@ -11,7 +11,6 @@ use sql::{Bound, Parameters, Parsed, Statement};
 use system::{Asker, Registry, Snapshot};
 
 use super::environment::Environment;
-use super::history::{AS_OF, definer_of_another_moment};
 use super::row_locks::{Locking, lock_timed_out};
 use super::statements::{Outcome, verb_name};
 use super::{ENTRY_BYTES, Prepared, Session, TempSchema};
@@ -95,12 +94,12 @@ impl Session {
             Some((_, Some(statement))) => (types.to_vec(), self.fields_of(&statement)),
             Some((parsed, None)) => {
                 self.begin_statement(None)?;
-                let view = self.view_for(parsed).await?;
+                let mut view = self.view_for(parsed).await?;
                 let mut provisions = Provisions::default();
                 let (bound, _memory) = loop {
                     match self.bind(parsed, &view, Parameters::Types(types), &provisions) {
                         (_, Some(shortage)) if !shortage.moments().is_empty() => {
-                            Box::pin(self.fetch_moments(&shortage, &view, &mut provisions)).await?;
+                            Box::pin(self.fetch_moments(&shortage, &mut view, true, &mut provisions)).await?;
                         }
                         (bound, _) => break bound?,
                     }
@@ -246,7 +245,7 @@ impl Session {
             portal_names = self.portal_names.take();
             let (mut bound, memory) = match attempt {
                 (_, Some(shortage)) => {
-                    Box::pin(self.fetch_moments(&shortage, &view, &mut provisions)).await?;
+                    Box::pin(self.fetch_moments(&shortage, &mut view, called.is_none(), &mut provisions)).await?;
                     provisions.fetch(shortage, self.open_transaction()).await?;
                     // That may have begun the transaction, and once a call has been made no new view is taken.
                     view.txn = self.open_transaction().id();
@@ -421,7 +420,7 @@ impl Session {
         if let Some(view) = &self.routines.scope.callers_view {
             return Ok(view.clone());
         }
-        let mut view = self.open_transaction().view_for(statement).await?;
+        let view = self.open_transaction().view_for(statement).await?;
         // The snapshot may have waited out an election.
         self.advisory.check_are_held().await?;
         self.handle.activity().lock_holder = self.advisory.holder();
@@ -434,14 +433,7 @@ impl Session {
             let message = "terminating connection because its temporary tables were lost in a failover";
             return Err(SqlError::new(SqlState::ADMIN_SHUTDOWN, message).hint("Connect again."));
         }
-        if self.is_in_the_past() {
-            let text = self.settings.text(AS_OF).to_owned();
-            view = Box::pin(self.view_as_of(&text, view)).await?;
-        }
-        if self.routines.scope.definers_commit.is_some_and(|commit| view.as_of_commit() != Some(commit)) {
-            return Err(definer_of_another_moment());
-        }
-        Ok(view)
+        self.at_sessions_moment(view).await
     }
 
     /// If there is a shortage, the result was made with placeholders.

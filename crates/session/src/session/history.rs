@@ -10,10 +10,10 @@ use sql::TableClone;
 use super::Session;
 use super::statements::Outcome;
 use crate::provisions::{Provisions, Shortage};
+use crate::settings::AS_OF;
 use crate::system_views::history::{HistoryCalls, PendingHistoryRequests};
 use crate::written::Written;
 
-pub(super) const AS_OF: &str = "ledgerline.as_of";
 /// A catalog takes about so many times the memory of its encoding.
 const MEMORY_PER_BYTE: usize = 4;
 
@@ -23,31 +23,59 @@ pub(super) fn definer_of_another_moment() -> SqlError {
         .hint("Set ledgerline.as_of in a statement of its own.")
 }
 
+fn check_includes(view: &ReadView, past: &Past) -> Result<()> {
+    if past.commit > view.snapshot.commit() {
+        let problem = "that moment is later than the transaction's snapshot";
+        return Err(SqlError::new(SqlState::SERIALIZATION_FAILURE, problem).hint("Run the transaction again."));
+    }
+    Ok(())
+}
+
 impl Session {
     /// Whether `ledgerline.as_of` is set.
     pub(super) fn is_in_the_past(&self) -> bool {
         !self.settings.text(AS_OF).is_empty()
     }
 
-    /// Fails unless the setting may have this value. A text such as `now` means from here on what it means now.
-    pub(super) async fn check_as_of(&mut self, text: &str) -> Result<()> {
-        self.as_of = None;
-        if text.is_empty() {
-            return Ok(());
-        }
+    /// A text such as `now` means from here on what it means now.
+    pub(super) async fn set_as_of(&mut self, text: &str, local: bool) -> Result<()> {
+        let moment = sql::moment_of(text, self.context())?;
         let view = self.open_transaction().latest_view().await?;
-        self.view_as_of(text, view).await.map(drop)
+        self.view_at(&moment, view).await?;
+        self.settings_to_change().set(AS_OF, Some(text), local)?;
+        self.settings.moment().get_or_init(|| moment);
+        Ok(())
     }
 
-    /// The same view, but of the moment that `ledgerline.as_of` names.
-    pub(super) async fn view_as_of(&mut self, text: &str, mut view: ReadView) -> Result<ReadView> {
+    /// The view in which a routine looks up names between its statements.
+    pub(super) async fn view_of_definitions(&mut self) -> Result<ReadView> {
+        let view = self.open_transaction().view().await?;
+        self.at_sessions_moment(view).await
+    }
+
+    /// The same view, but of the moment that `ledgerline.as_of` names, if it is set.
+    pub(super) async fn at_sessions_moment(&mut self, mut view: ReadView) -> Result<ReadView> {
+        if self.is_in_the_past() {
+            let moment = match self.settings.moment().get() {
+                Some(moment) => moment.clone(),
+                None => sql::moment_of(self.settings.text(AS_OF), self.context())?,
+            };
+            self.settings.moment().get_or_init(|| moment.clone());
+            view = Box::pin(self.view_at(&moment, view)).await?;
+        }
+        if self.routines.scope.definers_commit.is_some_and(|commit| view.as_of_commit() != Some(commit)) {
+            return Err(definer_of_another_moment());
+        }
+        Ok(view)
+    }
+
+    async fn view_at(&self, moment: &Moment, mut view: ReadView) -> Result<ReadView> {
         model::version::require(model::version::FormatVersion::V4, AS_OF)?;
-        let moment = match self.as_of.take().filter(|(known, _)| known == text) {
-            Some((_, moment)) => moment,
-            None => sql::moment_of(text, self.context())?,
-        };
-        self.as_of = Some((text.to_owned(), moment.clone()));
-        let past = self.find_past(&moment, &mut view).await?;
+        let (past, now) = self.find_past(moment, &mut view).await?;
+        if view.is_fresh {
+            view.snapshot = now;
+        }
+        check_includes(&view, &past)?;
         Ok(ReadView {
             is_fresh: false,
             catalog: past.catalog.clone(),
@@ -58,30 +86,35 @@ impl Session {
         })
     }
 
+    /// A moment may include commits that were under way when `view` was taken. That is then taken anew if it `is_unused`.
     pub(super) async fn fetch_moments(
         &mut self,
         shortage: &Shortage,
-        view: &ReadView,
+        view: &mut ReadView,
+        is_unused: bool,
         provisions: &mut Provisions,
     ) -> Result<()> {
         for moment in shortage.moments() {
-            let mut view = view.clone();
-            let past = self.find_past(moment, &mut view).await?;
-            provisions.add_past(moment.clone(), past, view.past_memory.pop());
+            let (past, _pinned) = self.find_past(moment, view).await?;
+            let memory = view.past_memory.pop();
+            if past.commit > view.snapshot.commit() && is_unused && self.routines.scope.callers_view.is_none() {
+                let later = self.open_transaction().view_with(&view.work).await?;
+                *view = self.at_sessions_moment(later).await?;
+            }
+            check_includes(view, &past)?;
+            provisions.add_past(moment.clone(), past, memory);
         }
         Ok(())
     }
 
-    async fn find_past(&self, moment: &Moment, view: &mut ReadView) -> Result<Arc<Past>> {
+    /// Also returns the present in which it was found.
+    async fn find_past(&self, moment: &Moment, view: &mut ReadView) -> Result<(Arc<Past>, leader::Snapshot)> {
         // Whether a moment is still kept, and who may read it, are questions about the present.
         let now = if view.is_fresh { view.snapshot.clone() } else { self.leader.snapshot().await? };
+        let now = self.leader.settle(moment, now).await?;
         let (past, bytes) = self.leader.past(moment, &now).await?;
-        if past.commit > view.snapshot.commit() {
-            let problem = "that moment is later than the transaction's snapshot";
-            return Err(SqlError::new(SqlState::SERIALIZATION_FAILURE, problem).hint("Run the transaction again."));
-        }
         view.past_memory.push(Arc::new(self.memory.keep(bytes as usize * MEMORY_PER_BYTE)?));
-        Ok(Arc::new(past.within(self.database_id)))
+        Ok((Arc::new(past.within(self.database_id)), now))
     }
 
     pub(super) fn history_calls(&self, search_path: Vec<String>) -> HistoryCalls {

@@ -115,8 +115,6 @@ pub struct Session {
     settings_in_use: Vec<&'static str>,
     layout_change: PendingLayoutChange,
     history_requests: PendingHistoryRequests,
-    /// The moment that this text of `ledgerline.as_of` was found to mean.
-    as_of: Option<(String, model::catalog::Moment)>,
     transaction: Option<Transaction>,
     advisory: AdvisoryLocks,
     /// Shared by the protocol's Parse and SQL's PREPARE, as in PostgreSQL.
@@ -233,7 +231,6 @@ impl Session {
             settings_in_use: Vec::new(),
             layout_change: PendingLayoutChange::default(),
             history_requests: PendingHistoryRequests::default(),
-            as_of: None,
             transaction: None,
             advisory: AdvisoryLocks::default(),
             prepared: HashMap::new(),

@@ -20,7 +20,8 @@ use plpgsql::{Evaluator, Host, Notices, ON_DEMAND, ON_OPEN, Postponed, Reply, Ru
 use sql::{Bound, CallResult, Callee, Invocation, Parsed, Statement, Write};
 
 use super::Session;
-use super::history::{AS_OF, definer_of_another_moment};
+use super::history::definer_of_another_moment;
+use crate::settings::AS_OF;
 use super::portals::Names;
 use super::statements::{Outcome, Tag};
 use crate::copy_in::CopySource;
@@ -169,8 +170,8 @@ fn write_of(statement: &Statement) -> Option<&Write> {
     }
 }
 
-fn check_owner(Callee { routine, .. }: &Callee, view: &ReadView) -> Result<()> {
-    view.drift.as_ref().filter(|_| routine.is_security_definer).map_or(Ok(()), |drift| drift.check_owner(routine.id))
+fn check_owner(Callee { routine, .. }: &Callee, caller: RoleId, view: &ReadView) -> Result<()> {
+    view.drift.as_ref().filter(|_| routine.is_security_definer).map_or(Ok(()), |drift| drift.check_owner(caller, routine.id))
 }
 
 pub(super) fn output_fields(callee: &Callee) -> Option<Fields> {
@@ -195,7 +196,7 @@ impl Session {
         let Invocation { callee, arguments, output_arguments, .. } = *invocation;
         let arguments = self.guard().run(self.arguments(arguments, &view)).await?;
         let scope = Scope { may_end_transaction: self.may_procedure_commit(), ..self.routines.scope.clone() };
-        check_owner(&callee, &view)?;
+        check_owner(&callee, self.current_role(), &view)?;
         let catalog = view.catalog.clone();
         let as_of = view.as_of_commit();
         // Its snapshot would keep every replaced file on the disk for as long as the procedure runs.
@@ -221,7 +222,7 @@ impl Session {
         view: &ReadView,
     ) -> Result<(CallResult, Option<Reservation>)> {
         self.guard.check()?;
-        check_owner(&callee, view)?;
+        check_owner(&callee, self.current_role(), view)?;
         if let Some(mut effect) = earlier_effect {
             self.make_advisory_calls(&mut effect.query.root, view).await?;
             let result = self.only_row(effect.query, view).await?.remove(0);
@@ -375,7 +376,7 @@ impl Session {
         if !types.iter().copied().any(expr::carries_names) {
             return Ok(());
         }
-        let view = self.guard().run(self.open_transaction().view()).await?;
+        let view = self.guard().run(self.view_of_definitions()).await?;
         let context = self.system_context_at(&view);
         self.memory.guarded(|| {
             for (value, ty) in rows.iter_mut().flat_map(|row| row.iter_mut().zip(types)) {
@@ -516,7 +517,7 @@ impl Host for SessionHost<'_> {
             session.begin_statement(None)?;
             let view = match session.routines.scope.callers_view.clone() {
                 Some(view) => view,
-                None => session.guard().run(session.open_transaction().view()).await?,
+                None => session.guard().run(session.view_of_definitions()).await?,
             };
             let context = session.system_context_at(&view);
             let facts = session.facts_at(&view, &context);

@@ -144,7 +144,7 @@ impl Watcher {
         let sizes = self.sizes().await?;
         let catalog = &self.view.catalog;
         let reads_all_stats = catalog.roles().has_privileges_of(self.role, RoleId::READ_ALL_STATS);
-        let may_see = |table: &&Table| reads_all_stats || catalog.may_read_all_of(self.role, table.id);
+        let may_see = |table: &&Table| reads_all_stats || self.view.may_read(self.role, table.id);
         let tables = catalog.tables().map(|table| &**table).filter(may_see);
         Ok(tables.filter_map(|table| Some((table, *sizes.get(&table.id)?))).collect())
     }

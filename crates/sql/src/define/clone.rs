@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use model::catalog::{Access, Catalog, CatalogChange, ForeignKey, Moment, Privileges, Relation, Table};
+use model::catalog::{Access, Catalog, CatalogChange, CopiedTable, ForeignKey, Moment, Part, PastUse, Privileges, Relation, Subject, Table};
 use model::version::{self, FormatVersion};
 use model::{ColumnNumber, CommitNumber, LockMode, ObjectId, Result, SqlError, SqlState, StorageId};
 
@@ -35,7 +35,7 @@ impl Definer<'_> {
         let (source, past) = match &command.moment {
             Some(moment) => {
                 let Some(past) = self.past_at(moment)? else { return Ok(self.defined(TAG)) };
-                (self.table_at(&command.source, &past.past)?, Some(past))
+                (self.table_at(&command.source, &past.past, PastUse::Whole)?, Some(past))
             }
             None => {
                 let source = self.table(&command.source)?;
@@ -55,8 +55,8 @@ impl Definer<'_> {
         };
         refuse(catalog.partition(source.id).is_some(), "cloning a partition by itself")?;
         refuse(source.materialized.is_some(), "cloning a materialized view")?;
-        let changes = catalog.duplicate_table(&source, &self.catalog, &name, |_| self.fresh_object())?;
-        let (table, storages) = self.create_duplicate(changes, &source, past.as_ref(), false)?;
+        let copied = catalog.duplicate_table(&source, &self.catalog, &name, |_| self.fresh_object())?;
+        let (table, storages) = self.create_duplicate(&copied, &source, past.as_ref(), false)?;
         if !source.foreign_keys.is_empty() {
             self.notice(SqlState::SUCCESSFUL_COMPLETION, "a clone does not get the table's foreign keys".to_owned());
         }
@@ -104,8 +104,8 @@ impl Definer<'_> {
         }
         // A partition or a sequence may have left the table in the transaction that dropped it, and so live on.
         let keep_if_free = |old: ObjectId| if self.catalog.get(old).is_some() { self.fresh_object() } else { old };
-        let changes = then.duplicate_table(source, &self.catalog, &source.name, keep_if_free)?;
-        let (created, storages) = self.create_duplicate(changes, source, Some(&numbered), true)?;
+        let copied = then.duplicate_table(source, &self.catalog, &source.name, keep_if_free)?;
+        let (created, storages) = self.create_duplicate(&copied, source, Some(&numbered), true)?;
 
         let mut table = Table::clone(&created);
         for foreign in &source.foreign_keys {
@@ -114,6 +114,16 @@ impl Definer<'_> {
         let table = Arc::new(table);
         if table != created {
             self.replace(Relation::Table(created), Relation::Table(table.clone()))?;
+        }
+        for (subject, text) in then.comments() {
+            if let Subject::Object(holder, Part::Constraint(key)) = subject
+                && let Some(old) = source.foreign_keys.iter().find(|old| old.id == key)
+                && let Some(new) = table.foreign_keys.iter().find(|new| new.name == old.name)
+                && self.catalog.root_table(holder).is_some_and(|root| root.id == table.id)
+            {
+                let subject = Subject::Object(holder, Part::Constraint(new.id));
+                self.change(CatalogChange::Comment(subject, Some(text.into())))?;
+            }
         }
         let valid = table.foreign_keys.iter().filter(|foreign| !foreign.is_unvalidated);
         let references = valid.filter_map(|foreign| Reference::find(&self.catalog, (table.id, foreign.id))).collect();
@@ -124,14 +134,14 @@ impl Definer<'_> {
     /// storage to read with the one that gets its rows.
     fn create_duplicate(
         &mut self,
-        changes: Vec<CatalogChange>,
+        copied: &CopiedTable,
         source: &Table,
         past: Option<&NumberedPast>,
         keeps_grants: bool,
     ) -> Result<(Arc<Table>, StoragePairs)> {
         let mut created = None;
         let mut position = None;
-        for mut change in changes {
+        for mut change in copied.changes.iter().cloned() {
             match &mut change {
                 // It comes just before its sequence.
                 CatalogChange::SetCounter(_, reached) => position = *reached,
@@ -170,9 +180,7 @@ impl Definer<'_> {
             }
         }
         let table = created.ok_or_else(|| SqlError::internal("a duplicate has no table"))?;
-        if past.is_some() {
-            self.check_policies_still_bind(table.id)?;
-        }
+        self.check_still_binds(copied)?;
         let pair = |(from, to)| Ok((past.map_or(Ok(from), |past| past.storage(from))?, to));
         let storages = source.storages().zip(table.storages()).map(pair).collect::<Result<_>>()?;
         Ok((table, storages))

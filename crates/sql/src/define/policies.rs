@@ -100,32 +100,6 @@ impl Definer<'_> {
         self.catalog.get(id).filter(is_other).map_or(Ok(()), |other| Err(wrong_kind(other.name(), "table")))
     }
 
-    /// For a table that comes back from the past. Nothing has kept the columns that its policies read from changing their types.
-    pub(super) fn check_policies_still_bind(&self, table: ObjectId) -> Result<()> {
-        for id in self.catalog.descendants(table).into_iter().chain([table]) {
-            for policy in self.catalog.policies_of(id) {
-                let Some(holder) = self.catalog.get(id).and_then(|it| self.catalog.table_of(it)) else { continue };
-                let mut binder = self.describing();
-                let (_, row) = binder.scan(&holder, None);
-                let bound = policy.definitions().try_for_each(|it| binder.stored_policy(it, &row).map(drop));
-                // Any other error may depend on who asks.
-                let of_types = [SqlState::UNDEFINED_FUNCTION, SqlState::DATATYPE_MISMATCH, SqlState::CANNOT_COERCE];
-                if let Err(error) = bound
-                    && (of_types.contains(&error.state) || error.state.is_caused_by_data())
-                {
-                    let message = format!(
-                        "policy \"{}\" for table \"{}\" no longer fits the types of what it reads",
-                        policy.name, holder.name.name
-                    );
-                    return Err(SqlError::new(SqlState::DATATYPE_MISMATCH, message)
-                        .detail(error.message.clone())
-                        .hint("Change the type back first. FOR SYSTEM_TIME AS OF can still read the table's rows."));
-                }
-            }
-        }
-        Ok(())
-    }
-
     /// As in PostgreSQL, a policy that was only for these roles goes too.
     pub(super) fn remove_from_policies(&mut self, roles: &[RoleId]) -> Result<()> {
         let naming = self.catalog.policies().filter(|(_, policy)| policy.roles.iter().any(|it| roles.contains(it)));

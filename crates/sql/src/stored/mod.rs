@@ -12,6 +12,7 @@ mod implied_casts;
 mod output_names;
 mod print;
 mod query;
+mod rebinding;
 mod record;
 mod writer;
 
@@ -21,6 +22,7 @@ use expr::{Coercion, Expr};
 use model::catalog::{Catalog, Definition, Relation, Table, TableColumn, View, changed_meanwhile};
 use model::{ObjectId, Registry, Result, Type};
 pub use print::{Printer, Reader};
+pub use rebinding::check_restored_table;
 use writer::Writer;
 
 use crate::binder::Binder;

@@ -50,7 +50,11 @@ async fn a_definers_function_runs_only_at_its_own_moment() {
         }
     }
     db.run(&format!("SET ledgerline.as_of = '{first}'")).await;
+    assert_eq!(state_of(&db, "SELECT mended('')").await, "42501");
+    db.run("RESET ROLE").await;
     assert_eq!(db.value("SELECT mended('')").await, "40000");
+    db.run(&format!("SET ROLE clerk; SET ledgerline.as_of = '{second}'")).await;
+    assert_eq!(db.value("SELECT newer('')").await, "10");
     db.run("RESET ledgerline.as_of").await;
     assert_eq!(db.value("SELECT newer('')").await, "10");
 }
