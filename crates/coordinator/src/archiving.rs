@@ -105,7 +105,7 @@ impl Leader {
         self.log.peers.config.check_archive_is_private(&settings.location)?;
         Archive::open(&settings.location)?.claim(self.log.peers.config.cluster_id).await?;
         let has_moved = settings.location != present.location;
-        self.note(ArchiveChange::Configure { settings, at: SystemTime::now() }).await?;
+        self.note(ArchiveChange::Configure { settings, at: self.log.clock.now() }).await?;
         if has_moved {
             self.archiver.replaced.notify_waiters();
         }
@@ -141,7 +141,7 @@ impl Leader {
         let _only_one = self.archiver.pruning.lock().await;
         let state = self.archive_state()?;
         let (archive, Some(last)) = self.open_archive(&state).await? else { return Ok(0) };
-        let keep_from = call.keep_from.unwrap_or_else(|| SystemTime::now() - state.settings.keep());
+        let keep_from = call.keep_from.unwrap_or_else(|| self.log.clock.now() - state.settings.keep());
         let oldest = archive.raise_floor(keep_from, last.number).await?;
         if !archive.has_records_before(oldest).await? {
             return Ok(0);
@@ -227,7 +227,7 @@ impl Leader {
             && state.archive_settings().is_none()
             && let Some(settings) = self.log.peers.config.archive_settings()
         {
-            let _tried_again_soon = self.note(ArchiveChange::Configure { settings, at: SystemTime::now() }).await;
+            let _tried_again_soon = self.note(ArchiveChange::Configure { settings, at: self.log.clock.now() }).await;
         }
     }
 
@@ -259,7 +259,7 @@ impl Leader {
             self.note(ArchiveChange::Hold).await?;
         }
 
-        let began = SystemTime::now();
+        let began = self.while_leading(async { Ok(self.log.settled_time().await) }).await?;
         let open = self.open.note(self.term());
         self.require_current_log().await?;
         let state = &self.applied().state;

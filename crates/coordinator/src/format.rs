@@ -24,6 +24,7 @@ use crate::archive_calls::{
 use crate::archive_calls::{PlanRollback, Promote, RestoreMode, RollbackPlan, Unfence};
 use crate::archiving::ArchiveStatus;
 use crate::checkups::{CheckUp, Vitals};
+use crate::clock::ReadClock;
 use crate::cluster_status::{Assignment, DamagedTable};
 use crate::cluster_status::{AwaitAssignment, CheckWatermark, ClusterStatus, CopyStatus, GetClusterStatus, Roster};
 use crate::drain::{CountClients, Drain, PauseClients, Undrain};
@@ -171,6 +172,7 @@ model::formats! {
     }
     #[since(V2)] call AskWitness { 0 => config_digest: ConfigDigest, 1 => update: Option<WitnessUpdate> }
     #[since(V2)] call ShareContinuity { 0 => config_digest: ConfigDigest, 1 => is_log_current: Option<bool>, 2 => fence: Option<Fence> }
+    #[since(V5)] call ReadClock {}
     #[since(V3)] call ExcuseHost { 0 => config_digest: ConfigDigest, 1 => host: HostId }
     #[since(V2)] call PauseClients { 0 => is_paused: bool, #[advisory(V3)] 1 => passes: Vec<TxnId> }
     #[since(V2)] call CountClients {}

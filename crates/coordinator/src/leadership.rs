@@ -200,6 +200,7 @@ impl Coordinator {
         self.log.set(local_log).map_err(|_| io::Error::other("a coordinator joined twice"))?;
         tokio::select! {
             never = self.dismiss_drained_clients() => match never {},
+            never = log.keep_reading_clocks() => match never {},
             failure = self.follow_elections(&log) => failure,
             failure = log.keep_scrubbing(&dir) => failure,
         }

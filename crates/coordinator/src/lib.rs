@@ -35,6 +35,7 @@ mod archive_reach;
 mod archiving;
 mod checkups;
 mod clients;
+mod clock;
 mod cluster_status;
 mod compaction;
 mod ddl_pacing;
@@ -70,6 +71,7 @@ pub use archive_calls::{AdvanceRestore, Backup, CancelRestore, PruneArchive, Res
 pub use archive_calls::{PlanRollback, Promote, RestoreMode, RollbackPlan, Unfence};
 pub use archiving::ArchiveStatus;
 pub use clients::ClientLease;
+pub use clock::serve_clock;
 pub use cluster_status::{
     Assignment, AwaitAssignment, CheckWatermark, ClusterStatus, CopyStatus, GetClusterStatus, Roster,
 };
@@ -91,7 +93,7 @@ pub use rebalance::{AllowWritePause, CheckCertificate, CheckMemory, Grow, Replan
 pub use routes::{ReadPreference, Route};
 pub use snapshot::{ABSENCE_GRACE, ReleasableSnapshot, Snapshot};
 pub use spreading::{SpreadingProgress, SpreadingStatus};
-pub use timeline::PAGE_SEGMENT;
+pub use timeline::{HistoryChange, PAGE_SEGMENT};
 pub use transaction::{Changes, Transaction, outcome_unknown};
 pub use version::{HostVersions, PinFolder, RaiseVersion, SupportedVersions};
 pub use vouching::ExcuseHost;

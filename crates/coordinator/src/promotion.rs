@@ -52,7 +52,7 @@ impl Leader {
         let caught_up = self.take_last_records(None).await;
         if !accepts_loss {
             unless_accepted(caught_up.map(drop))?;
-            unless_accepted(check_loss(self.as_follower()?.source.moment, SystemTime::now()))?;
+            unless_accepted(check_loss(self.as_follower()?.source.moment, self.log.clock.now()))?;
         }
 
         let mut end = start.record;

@@ -29,6 +29,36 @@ const YOUNG_FOR_CHECKS: usize = 8;
 const RELEASE_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// Each step of the floor has the copies rewrite a chunk, so it takes only so many in the time that history is kept.
 const FLOOR_STEPS: u32 = 1000;
+/// After the clock has leapt, or the cluster has been down, history ages at most so many times as fast as time passes.
+const MAX_AGING_RATE: i64 = 10;
+
+/// All that one transaction asks of history. It does no harm if it is made twice.
+#[derive(Clone)]
+pub struct HistoryChange {
+    /// Tells a repeated request from another for the same names.
+    pub made_at: SystemTime,
+    /// Names for the latest snapshot, each with its owner.
+    pub kept: Vec<(String, RoleId)>,
+    /// Each with its `made_at`, since another snapshot may have taken the name.
+    pub dropped: Vec<(String, SystemTime)>,
+    pub others: Vec<TimelineChange>,
+}
+
+impl HistoryChange {
+    pub fn new(made_at: SystemTime) -> Self {
+        Self { made_at, kept: Vec::new(), dropped: Vec::new(), others: Vec::new() }
+    }
+
+    /// What it does to this timeline, besides naming a snapshot.
+    pub fn changes_to(&self, timeline: Option<&Timeline>) -> Vec<TimelineChange> {
+        let dropped = self.dropped.iter().filter(|(name, made_at)| has_snapshot(timeline, name, *made_at));
+        dropped.map(|(name, _)| TimelineChange::DropSnapshot(name.clone())).chain(self.others.clone()).collect()
+    }
+}
+
+fn has_snapshot(timeline: Option<&Timeline>, name: &str, made_at: SystemTime) -> bool {
+    timeline.and_then(|it| it.snapshots.get(name)).is_some_and(|it| micros(it.made_at) == micros(made_at))
+}
 
 impl LocalLog {
     /// `snapshot` must have the page, and `route` must lead to [`PAGE_SEGMENT`].
@@ -52,30 +82,40 @@ impl LocalLog {
 }
 
 impl Leader {
-    /// Names the latest snapshot. `made_at` tells a repeated request from another for the same name.
-    pub async fn keep_snapshot(self: &Arc<Self>, name: String, owner: RoleId, made_at: SystemTime) -> Result<()> {
-        let _one_at_a_time = self.writing_page.lock().await;
+    /// Makes all of it, or none. If history has been off, it is on again by the time that this returns, unless no page
+    /// can be written yet.
+    pub async fn change_history(self: &Arc<Self>, change: HistoryChange) -> Result<()> {
+        let one_at_a_time = self.writing_page.lock().await;
         self.require_current_log().await?;
-        if let Some(timeline) = self.applied().state.timeline() {
-            if timeline.snapshots.get(&name).is_some_and(|named| (named.owner, named.made_at) == (owner, made_at)) {
-                return Ok(());
+        let applied = self.applied();
+        let timeline = applied.state.timeline();
+        let changes = change.changes_to(timeline);
+        let sets_keep = changes.iter().any(|change| matches!(change, TimelineChange::Keep(_)));
+        if change.kept.is_empty() {
+            self.change_timeline(changes).await?;
+        } else if !change.kept.iter().any(|(name, _)| has_snapshot(timeline, name, change.made_at)) {
+            for (name, _) in &change.kept {
+                timeline.map_or(Ok(()), |timeline| timeline.check_may_name(name))?;
             }
-            timeline.check_may_name(&name)?;
+            let (page, _pinned) = self.stage_page().await?;
+            let names = change.kept.into_iter().map(|(name, owner)| Some((name, owner, change.made_at)));
+            // They share the page, which each seal needs to find staged.
+            let seals =
+                names.flat_map(|name| [TimelineChange::Stage(page.storage), TimelineChange::Seal { page, name }]);
+            let changes = seals.skip(1).chain(changes).collect();
+            self.change_timeline(changes).await?;
         }
-        self.write_page(Some((name, owner, made_at))).await
-    }
-
-    /// If history has been off, it is on again by the time that this returns.
-    pub async fn request_of_timeline(self: &Arc<Self>, change: TimelineChange) -> Result<()> {
-        let is_keep = matches!(change, TimelineChange::Keep(_));
-        self.change_timeline(change).await?;
-        if is_keep { self.write_page_if_needed().await } else { Ok(()) }
+        drop(one_at_a_time);
+        if sets_keep {
+            self.await_first_page().await;
+        }
+        Ok(())
     }
 
     async fn write_page_if_needed(self: &Arc<Self>) -> Result<()> {
         let _one_at_a_time = self.writing_page.lock().await;
         if self.applied().state.timeline().is_some_and(Timeline::needs_page) {
-            self.write_page(None).await?;
+            self.write_page().await?;
         }
         Ok(())
     }
@@ -89,13 +129,18 @@ impl Leader {
         }
     }
 
-    async fn change_timeline(&self, change: TimelineChange) -> Result<()> {
+    /// The changes make one entry of the log. Each would be refused by itself there, so they are tried out first.
+    async fn change_timeline(&self, changes: Vec<TimelineChange>) -> Result<()> {
+        let refusal = |rejection| match rejection {
+            Rejection::Failed(error) => error,
+            Rejection::Superseded => SqlError::interrupted("the cluster changed meanwhile"),
+        };
         self.require_current_log().await?;
-        match self.log.propose(self.term(), vec![Command::Timeline(change)]).await.as_deref() {
-            Some([Ok(_)]) => Ok(()),
-            Some([Err(Rejection::Failed(error))]) => Err(error.clone()),
-            _ => Err(SqlError::interrupted("the cluster changed meanwhile")),
-        }
+        let commands: Vec<_> = changes.into_iter().map(Command::Timeline).collect();
+        let mut trial = self.applied().state.clone();
+        commands.iter().try_for_each(|command| trial.apply(self.term(), command).map(drop)).map_err(refusal)?;
+        let outcomes = self.log.propose(self.term(), commands).await.ok_or_else(|| refusal(Rejection::Superseded))?;
+        outcomes.into_iter().try_for_each(|outcome| outcome.map(drop)).map_err(refusal)
     }
 
     pub(crate) async fn keep_timeline(self: &Arc<Self>) -> Infallible {
@@ -113,7 +158,7 @@ impl Leader {
             let state = &self.applied().state;
             if (is_wanted || state.timeline().is_some_and(Timeline::needs_page))
                 && !state.is_being_replaced()
-                && let Err(error) = self.write_page(None).await
+                && let Err(error) = self.write_page().await
             {
                 tracing::info!("could not write a page of the timeline: {error}");
                 drop(one_at_a_time);
@@ -122,9 +167,15 @@ impl Leader {
         }
     }
 
-    async fn write_page(self: &Arc<Self>, name: Option<(String, RoleId, SystemTime)>) -> Result<()> {
+    async fn write_page(self: &Arc<Self>) -> Result<()> {
+        let (page, _pinned) = self.stage_page().await?;
+        self.change_timeline(vec![TimelineChange::Seal { page, name: None }]).await
+    }
+
+    /// Writes the tail to a page, which is still to be sealed.
+    async fn stage_page(self: &Arc<Self>) -> Result<(Page, Snapshot)> {
         let storage = StorageId::temporary(self.fresh_id());
-        self.change_timeline(TimelineChange::Stage(storage)).await?;
+        self.change_timeline(vec![TimelineChange::Stage(storage)]).await?;
         let transaction = self.begin();
         transaction.wait_out_drain().await;
         let txn = transaction.id();
@@ -150,7 +201,7 @@ impl Leader {
         let Stretch { after, since, .. } = *tail;
         let page =
             Page { storage, after, since, through: tail.through(), until: tail.until(), bytes: encoded.len() as u64 };
-        self.change_timeline(TimelineChange::Seal { page, name }).await
+        Ok((page, snapshot))
     }
 
     /// While a copy is crowded, has the older half of the snapshots let go. It goes no further if the oldest cannot.
@@ -171,7 +222,7 @@ impl Leader {
                 tracing::warn!(
                     "old snapshots take too much memory, so those before commit {before} are read as history"
                 );
-                let _tried_again_soon = self.change_timeline(TimelineChange::ReleaseBefore(before)).await;
+                let _tried_again_soon = self.change_timeline(vec![TimelineChange::ReleaseBefore(before)]).await;
             }
         }
     }
@@ -179,8 +230,13 @@ impl Leader {
     async fn expire_history(self: &Arc<Self>) -> Infallible {
         let mut looked_at: Option<Instant> = None;
         let mut last_shed = None;
+        let last_commit = self.applied().state.timeline().map(|timeline| timeline.tail.until());
+        let mut limit = last_commit.filter(|time| *time > 0).unwrap_or_else(|| micros(self.log.clock.now()));
         loop {
+            let began = Instant::now();
             sleep(CHECK_INTERVAL).await;
+            let now = micros(self.log.clock.now()).min(limit + MAX_AGING_RATE * began.elapsed().as_micros() as i64);
+            limit = limit.max(now);
             let state = &self.applied().state;
             let Some(timeline) = state.timeline().filter(|timeline| !timeline.keep.is_zero()) else { continue };
             let (by_one, by_both) = self.heartbeats.shed_floors(state);
@@ -191,7 +247,7 @@ impl Leader {
                 continue;
             }
             looked_at = Some(Instant::now());
-            let oldest = micros(SystemTime::now()).saturating_sub(timeline.keep.as_micros() as i64);
+            let oldest = now.saturating_sub(timeline.keep.as_micros() as i64);
             if !is_pressed && oldest < timeline.since {
                 continue;
             }
@@ -203,7 +259,7 @@ impl Leader {
             }
             if has_shed || floor > timeline.floor {
                 let change = TimelineChange::Expire { floor, since, shed_at: has_shed.then(SystemTime::now) };
-                let _tried_again_later = self.change_timeline(change).await;
+                let _tried_again_later = self.change_timeline(vec![change]).await;
             }
         }
     }

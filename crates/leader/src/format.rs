@@ -96,5 +96,12 @@ model::formats! {
     #[since(V2)] call Cluster { 0 => link: LinkId, 1 => table: Arc<Table>, #[skippable(V3)] 2 => session: Option<TxnId>, #[skippable(V3)] 3 => timeout: Option<Duration> }
     #[since(V4)] call KeepSnapshot { 0 => link: LinkId, 1 => name: String, 2 => owner: model::RoleId, 3 => made_at: std::time::SystemTime }
     #[since(V4)] call ChangeTimeline { 0 => link: LinkId, 1 => change: protocol::TimelineChange }
+    #[since(V5)] call ChangeHistory {
+        0 => link: LinkId,
+        1 => made_at: std::time::SystemTime,
+        2 => kept: Vec<(String, model::RoleId)>,
+        3 => dropped: Vec<(String, std::time::SystemTime)>,
+        4 => others: Vec<protocol::TimelineChange>,
+    }
     #[since(V2)] call ChangeLayout { 0 => link: LinkId, 1 => change: LayoutChange }
 }

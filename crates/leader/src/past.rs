@@ -6,16 +6,18 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use coordinator::{Changes, PAGE_SEGMENT};
+use coordinator::{Changes, HistoryChange, PAGE_SEGMENT};
 use model::catalog::{Catalog, CatalogChange, Drift, Moment, Past, Relation};
-use model::{CommitNumber, ObjectId, Result, Retry, RoleId, SqlError, SqlState, StorageId};
-use protocol::{Page, PageContents, Stretch, Timeline, TimelineChange, micros};
+use model::version::{self, FormatVersion};
+use model::{CommitNumber, ObjectId, Result, Retry, SqlError, SqlState, StorageId};
+use protocol::{Page, PageContents, Stretch, Timeline, micros};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
 
 use crate::handle::RETRY_FOR;
+use crate::link::Link;
 use crate::locator::{RETRY_PAUSE, no_leader};
-use crate::requests::{ChangeTimeline, KeepSnapshot};
+use crate::requests::{ChangeHistory, ChangeTimeline, KeepSnapshot};
 use crate::{LeaderHandle, Snapshot};
 
 /// The encodings of the cached pages take at most this much, besides the latest. So do those of the catalogs.
@@ -237,13 +239,38 @@ impl LeaderHandle {
         Ok(storages.into_iter().collect())
     }
 
-    pub async fn keep_snapshot(&self, name: &str, owner: RoleId) -> Result<()> {
-        let made_at = SystemTime::now();
-        self.ask(|link| KeepSnapshot { link: link.id, name: name.to_owned(), owner, made_at }).await.map(drop)
+    /// Any error but 08007 means that none of it was made.
+    pub async fn change_history(&self, change: HistoryChange) -> Result<()> {
+        let mut requests = 0;
+        let outcome = self.request_change(change, &mut requests).await;
+        outcome.map_err(|error| match requests > 1 || requests == 1 && error == no_leader() {
+            true => SqlError::new(SqlState::TRANSACTION_RESOLUTION_UNKNOWN, "history may or may not have changed")
+                .detail(error.message.clone()),
+            false => error,
+        })
     }
 
-    /// The change must be one that does no harm if it is made twice.
-    pub async fn change_timeline(&self, change: TimelineChange) -> Result<()> {
-        self.ask(|link| ChangeTimeline { link: link.id, change: change.clone() }).await.map(drop)
+    async fn request_change(&self, change: HistoryChange, requests: &mut usize) -> Result<()> {
+        let mut counted = |link: &Link| {
+            *requests += 1;
+            link.id
+        };
+        if version::allows(FormatVersion::V5) {
+            let request = |link: &Link| {
+                let HistoryChange { made_at, kept, dropped, others } = change.clone();
+                ChangeHistory { link: counted(link), made_at, kept, dropped, others }
+            };
+            return self.ask(request).await.map(drop);
+        }
+        // The leader may take only one part at a time, so those that destroy come last.
+        let made_at = change.made_at;
+        for (name, owner) in &change.kept {
+            self.ask(|link| KeepSnapshot { link: counted(link), name: name.clone(), owner: *owner, made_at }).await?;
+        }
+        let changes = change.changes_to(self.snapshot().await?.state().timeline());
+        for change in changes {
+            self.ask(|link| ChangeTimeline { link: counted(link), change: change.clone() }).await?;
+        }
+        Ok(())
     }
 }

@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use admission::{Demand, Recall, Ticket, WorkGrant};
 use coordinator::{
-    Attestation, Caller, Changes, Grant, HeldLocks, LockBatch, LockStatus, ReadPreference, Roster, Route, Transaction,
+    Attestation, Caller, Changes, Grant, HeldLocks, HistoryChange, LockBatch, LockStatus, ReadPreference, Roster,
+    Route, Transaction,
 };
 use futures::future::{BoxFuture, try_join_all};
 use interconnect::Network;
@@ -337,11 +338,21 @@ requests! {
     }
 
     "leader.keep_snapshot": KeepSnapshot { name: String, owner: RoleId, made_at: std::time::SystemTime } -> () = |server, _| {
-        server.leader.keep_snapshot(name, owner, made_at).await
+        server.leader.change_history(HistoryChange { kept: vec![(name, owner)], ..HistoryChange::new(made_at) }).await
     }
 
     "leader.change_timeline": ChangeTimeline { change: protocol::TimelineChange } -> () = |server, _| {
-        server.leader.request_of_timeline(change).await
+        let made_at = std::time::SystemTime::now();
+        server.leader.change_history(HistoryChange { others: vec![change], ..HistoryChange::new(made_at) }).await
+    }
+
+    "leader.change_history": ChangeHistory {
+        made_at: std::time::SystemTime,
+        kept: Vec<(String, RoleId)>,
+        dropped: Vec<(String, std::time::SystemTime)>,
+        others: Vec<protocol::TimelineChange>
+    } -> () = |server, _| {
+        server.leader.change_history(HistoryChange { made_at, kept, dropped, others }).await
     }
 
     /// As with [`Commit`], only the inner result is the outcome.

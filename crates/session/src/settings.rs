@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use model::catalog::{Moment, Catalog, Role};
+use model::catalog::{Catalog, Moment, Role};
 use model::units::{KILOBYTES, MILLISECONDS};
 use model::version::{self, FormatVersion};
 use model::{Result, Rule, RuleSet, SqlError, SqlState};
@@ -523,9 +523,8 @@ pub(crate) fn is_for_superusers(name: &str) -> bool {
     // It chooses what the names in another role's SECURITY DEFINER function mean.
     name.eq_ignore_ascii_case("plpgsql.variable_conflict")
         || name.eq_ignore_ascii_case("temp_file_limit")
-        || definition(name).is_some_and(|definition| {
-            definition.name.starts_with("ledgerline.") && definition.name != AS_OF
-        })
+        || definition(name)
+            .is_some_and(|definition| definition.name.starts_with("ledgerline.") && definition.name != AS_OF)
 }
 
 pub(crate) fn check_allowed(name: &str, is_superuser: bool) -> Result<()> {

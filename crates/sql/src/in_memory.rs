@@ -129,7 +129,9 @@ impl Environment for InMemory {
 
     fn session_function(&self, name: &str, args: &[(Value, Type)]) -> Option<Result<(Value, Type)>> {
         let ty = match (name, args) {
-            ("current_user" | "session_user" | "current_database" | "current_catalog" | "current_schema", []) => Type::Name,
+            ("current_user" | "session_user" | "current_database" | "current_catalog" | "current_schema", []) => {
+                Type::Name
+            }
             ("current_setting", [_] | [_, _]) => Type::Text,
             _ => return None,
         };

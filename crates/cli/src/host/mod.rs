@@ -159,6 +159,7 @@ pub async fn run(options: Options) -> Result<()> {
     secrets::answer_about_certificate(&network, &config, host, &secrets);
     answer_about_versions(&network, &config, &folder)?;
     starvation::answer_about_starvation(&network, &folder);
+    coordinator::serve_clock(&network);
     let witness = coordinator::serve_as_witness(&network, config.digest(), &folder.0);
     witness.with_context(|| format!("cannot read the witness file in {}", folder.0.display()))?;
     let address = config.host_process_address(host);

@@ -40,6 +40,7 @@ use interconnect::{CallError, Network};
 use model::call::Call;
 use model::config::ClusterConfig;
 use model::directory::Directory;
+use model::version::{self, FormatVersion};
 use model::{CommitNumber, CoordinatorId, HostId, Term};
 use openraft::{EmptyNode, SnapshotPolicy, alias};
 use protocol::{Command, Rejection};
@@ -61,6 +62,7 @@ pub use self::rejoin::Continuity;
 pub use self::retired_logs::serve_retired_logs;
 pub use self::scrub::last_scrub;
 use self::store::Store;
+use crate::clock::ClusterClock;
 
 const HEARTBEAT_MS: u64 = 200;
 /// A follower first waits out the leader's lease, which is the longer of these, so it stands after 2.5 to 3 seconds.
@@ -206,7 +208,17 @@ impl Joining {
         let backlog = Backlog::new();
         tokio::spawn(backlog.clone().purge_when_bulky(raft.clone(), applied.clone()));
         tokio::spawn(election::time_elections(peers.clone(), raft.clone(), store.clone()));
-        Ok(ReplicatedLog { peers, store, raft, backlog, departure, applied, continuity })
+        Ok(ReplicatedLog {
+            peers,
+            store,
+            raft,
+            backlog,
+            departure,
+            applied,
+            continuity,
+            clock: Arc::default(),
+            proposing: Arc::default(),
+        })
     }
 }
 
@@ -235,6 +247,9 @@ pub struct ReplicatedLog {
     departure: Departure,
     pub applied: watch::Receiver<Arc<Applied>>,
     pub continuity: Continuity,
+    pub clock: Arc<ClusterClock>,
+    /// Each proposal holds the inner lock for reading, from before it is dated until it has been applied.
+    proposing: Arc<parking_lot::Mutex<Arc<tokio::sync::RwLock<()>>>>,
 }
 
 impl ReplicatedLog {
@@ -274,10 +289,31 @@ impl ReplicatedLog {
         self.backlog.admit(model::codec::encoded_size(command), || self.applied.borrow().log_bytes).await
     }
 
+    pub async fn keep_reading_clocks(&self) -> Infallible {
+        let others = || {
+            let applied = self.applied.borrow().clone();
+            let layout = applied.state.layout();
+            let is_other = |host: &HostId| *host != layout.coordinator_host(self.peers.me);
+            let hosts = layout.host_ids().filter(|_| version::allows(FormatVersion::V5)).filter(is_other);
+            hosts.map(|host| (host, layout.host_process_address(host, &self.peers.config))).collect()
+        };
+        self.clock.keep_reading(&self.peers.network, others).await
+    }
+
+    /// Returns the time of the call, once every entry that this process has given an earlier one has been applied.
+    pub async fn settled_time(&self) -> SystemTime {
+        let time = self.clock.now();
+        let earlier = std::mem::take(&mut *self.proposing.lock());
+        drop(earlier.write().await);
+        time
+    }
+
     /// Appends one entry, and returns what each of its commands did. `None` means that `term` ended first, and that the
     /// entry may or may not be applied.
     pub async fn propose(&self, term: Term, commands: Vec<Command>) -> Option<Vec<Outcome>> {
-        let proposal = Proposal { commands, by: self.peers.me, at: SystemTime::now().max(SystemTime::UNIX_EPOCH) };
+        let proposing = self.proposing.lock().clone();
+        let _until_applied = proposing.read().await;
+        let proposal = Proposal { commands, by: self.peers.me, at: self.clock.now() };
         while self.store.image().term() == term {
             match self.raft.client_write(proposal.clone()).await {
                 // A later leader may have committed it with the help of a process that has moved.

@@ -111,7 +111,8 @@ impl Drift {
     fn is_newly_granted(&self, role: RoleId, object: ObjectId, any_of: Privileges) -> bool {
         let has_whole = |catalog: &Catalog| catalog.privileges(role, object).intersects(any_of);
         let has_column = |catalog: &Catalog, column| catalog.column_privileges(role, object, column).intersects(any_of);
-        let mut columns = self.now.access(object).into_iter().flat_map(|it| &it.columns).map(|(number, _)| Some(*number));
+        let mut columns =
+            self.now.access(object).into_iter().flat_map(|it| &it.columns).map(|(number, _)| Some(*number));
         !has_whole(&self.then)
             && (has_whole(&self.now)
                 || !has_column(&self.now, None)

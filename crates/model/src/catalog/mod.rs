@@ -41,8 +41,6 @@ pub use access::{Access, DefaultScope, Grants, ObjectClass, Privileges};
 pub use comments::{Part, Subject};
 pub use databases::{DATABASE, DATABASE_NAME, Database, TEMPLATE, TEMPLATE_NAME};
 pub use definition::{Definition, RangeEntry, RangeIndex, Term};
-pub use past_rights::PastUse;
-pub use table_copy::CopiedTable;
 pub use drift::{Drift, DroppedAccess};
 pub use external::{External, ExternalRejects};
 pub use index_method::IndexMethod;
@@ -54,6 +52,7 @@ pub use partitions::{
     Bounds, Branch, Member, Partition, PartitionIndex, Partitioning, RangeBound, Split, Strategy, Template,
 };
 pub use past::{Moment, Past};
+pub use past_rights::PastUse;
 pub use policies::{Policy, PolicyCommand, RowSecurity};
 pub use premises::Premise;
 pub use removal::Removal;
@@ -62,6 +61,7 @@ pub use roles::{BOOTSTRAP_ROLE, Role, RoleMembership, Roles, no_such_role};
 pub use routines::{Language, Parameter, ParameterMode, Returns, Routine, SignatureType, Volatility};
 pub use sequences::{Counter, Identity, OwnedSequence, Position, Run, Sequence, SequenceOperation, SequenceOptions};
 pub use spreading::{REJECT_LOG_COLUMNS, Spreading};
+pub use table_copy::CopiedTable;
 pub use translation::Translation;
 
 use imbl::OrdMap;

@@ -108,16 +108,16 @@ impl Drift {
         };
         let is_guard = view.is_none() || lent.is_barrier || reach.asks_who;
         let mut relations = reach.objects.iter().filter(|id| **id != lender && self.then.get(**id).is_some());
-        let problem = if !reach.objects.iter().all(is_unchanged) || reach.objects != Reach::of(&self.now, lender).objects
-        {
-            "It, or something that it uses, has since been dropped or defined otherwise."
-        } else if reach.is_dynamic {
-            "It runs dynamic SQL, which may use what has since been defined otherwise."
-        } else if is_guard && reach.tables_read > 1 && !relations.all(|id| self.may_read_all_of(user, *id)) {
-            "It may choose what to show by other rows, which would be those of that moment."
-        } else {
-            return Ok(());
-        };
+        let problem =
+            if !reach.objects.iter().all(is_unchanged) || reach.objects != Reach::of(&self.now, lender).objects {
+                "It, or something that it uses, has since been dropped or defined otherwise."
+            } else if reach.is_dynamic {
+                "It runs dynamic SQL, which may use what has since been defined otherwise."
+            } else if is_guard && reach.tables_read > 1 && !relations.all(|id| self.may_read_all_of(user, *id)) {
+                "It may choose what to show by other rows, which would be those of that moment."
+            } else {
+                return Ok(());
+            };
         Err(self.denied(lender).detail(problem).hint("Its owner can use it at that moment."))
     }
 

@@ -190,8 +190,10 @@ impl TableCopy<'_> {
             is_retyped |= self.rewrite_columns(Arc::make_mut(&mut definition.terms), index, entry.relation)?;
         }
         for id in definition.routines() {
-            let signature = |it: &Arc<Routine>| (it.parameters.clone(), it.returns.clone(), it.returns_set, it.is_procedure);
-            is_retyped |= self.source.routine(id).map(signature) != self.target.routine(self.object(id)?).map(signature);
+            let signature =
+                |it: &Arc<Routine>| (it.parameters.clone(), it.returns.clone(), it.returns_set, it.is_procedure);
+            is_retyped |=
+                self.source.routine(id).map(signature) != self.target.routine(self.object(id)?).map(signature);
         }
         let entries = Arc::make_mut(&mut definition.range_table).iter_mut().map(|entry| &mut entry.relation);
         for id in entries.chain(Arc::make_mut(&mut definition.dependencies)) {
@@ -222,7 +224,9 @@ impl TableCopy<'_> {
         // The fields of a whole row go by their positions.
         if terms.windows(2).any(|pair| matches!(pair, [Term::Qualifier(of), Term::Sql(_)] if *of == item)) {
             let (old_columns, new_columns) = (old.columns().iter(), new.columns().iter());
-            if old.id() != new.id() && !old_columns.clone().map(|it| &it.name).eq(new_columns.clone().map(|it| &it.name)) {
+            if old.id() != new.id()
+                && !old_columns.clone().map(|it| &it.name).eq(new_columns.clone().map(|it| &it.name))
+            {
                 return Err(self.lacks(&format!("{} with the columns that it had", self.source.describe(relation))));
             }
             is_retyped = !old_columns.map(|it| it.ty).eq(new_columns.map(|it| it.ty));

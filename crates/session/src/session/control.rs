@@ -245,8 +245,8 @@ impl Session {
             "transaction_isolation" | "transaction_read_only" => return self.set_transaction_mode(name, value),
             "role" | "session_authorization" => return self.set_identity(name, value, local).await,
             settings::AS_OF if let Some(text) = value.filter(|text| !text.is_empty()) => {
- return Box::pin(self.set_as_of(text, local)).await;
-}
+                return Box::pin(self.set_as_of(text, local)).await;
+            }
             _ if settings::is_for_superusers(name) => {
                 let view = self.open_transaction().view().await?;
                 settings::check_allowed(name, view.catalog.roles().is_superuser(self.current_role()))?;

@@ -21,10 +21,10 @@ use sql::{Bound, CallResult, Callee, Invocation, Parsed, Statement, Write};
 
 use super::Session;
 use super::history::definer_of_another_moment;
-use crate::settings::AS_OF;
 use super::portals::Names;
 use super::statements::{Outcome, Tag};
 use crate::copy_in::CopySource;
+use crate::settings::AS_OF;
 use crate::system_views::pg_settings::Assignments;
 
 const MAX_NESTING: usize = 200;
@@ -171,7 +171,10 @@ fn write_of(statement: &Statement) -> Option<&Write> {
 }
 
 fn check_owner(Callee { routine, .. }: &Callee, caller: RoleId, view: &ReadView) -> Result<()> {
-    view.drift.as_ref().filter(|_| routine.is_security_definer).map_or(Ok(()), |drift| drift.check_owner(caller, routine.id))
+    view.drift
+        .as_ref()
+        .filter(|_| routine.is_security_definer)
+        .map_or(Ok(()), |drift| drift.check_owner(caller, routine.id))
 }
 
 pub(super) fn output_fields(callee: &Callee) -> Option<Fields> {

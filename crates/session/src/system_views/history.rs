@@ -5,9 +5,9 @@
 //! Invariant: a transaction that makes such a request writes nothing, so it is never half done.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
-use leader::LeaderHandle;
+use leader::{HistoryChange, LeaderHandle};
 use model::Type::{Bool, Interval, Text};
 use model::catalog::{DATABASE, Moment, Privileges, QualifiedName};
 use model::version::{self, FormatVersion};
@@ -54,7 +54,7 @@ pub(crate) const MODULE: Module<Live> = Module {
 #[derive(Clone, PartialEq)]
 enum Request {
     KeepSnapshot(String, RoleId),
-    DropSnapshot(String),
+    DropSnapshot(String, SystemTime),
     Purge(ObjectId),
     Keep(Duration),
 }
@@ -80,19 +80,23 @@ impl PendingHistoryRequests {
     /// Returns notices for the client.
     pub(crate) async fn make(&self, leader: &LeaderHandle, has_written: bool) -> Result<Vec<SqlError>> {
         let requests = std::mem::take(&mut *self.0.lock());
-        if has_written && !requests.is_empty() {
+        if requests.is_empty() {
+            return Ok(Vec::new());
+        }
+        if has_written {
             return Err(Self::refuse_with_writes());
         }
         let mut notices = Vec::new();
+        let mut change = HistoryChange::new(SystemTime::now());
         for request in requests {
             match request {
-                Request::KeepSnapshot(name, owner) => leader.keep_snapshot(&name, owner).await?,
-                Request::DropSnapshot(name) => leader.change_timeline(TimelineChange::DropSnapshot(name)).await?,
-                Request::Keep(keep) => leader.change_timeline(TimelineChange::Keep(keep)).await?,
+                Request::KeepSnapshot(name, owner) => change.kept.push((name, owner)),
+                Request::DropSnapshot(name, made_at) => change.dropped.push((name, made_at)),
+                Request::Keep(keep) => change.others.push(TimelineChange::Keep(keep)),
                 Request::Purge(table) => {
                     let now = leader.snapshot().await?;
                     let storages = leader.storages_ever_of(table, &now).await?;
-                    leader.change_timeline(TimelineChange::Purge { storages, floor: now.commit() }).await?;
+                    change.others.push(TimelineChange::Purge { storages, floor: now.commit() });
                     if now.state().timeline().is_some_and(|timeline| !timeline.snapshots.is_empty()) {
                         let warning = SqlError::new(SqlState::WARNING, "named snapshots keep their rows of the table");
                         notices.push(warning.hint("gp_snapshots lists them."));
@@ -100,6 +104,7 @@ impl PendingHistoryRequests {
                 }
             }
         }
+        leader.change_history(change).await?;
         Ok(notices)
     }
 }
@@ -159,10 +164,11 @@ fn drop_snapshot(live: &Live, args: Args) -> Result<Value> {
     request(live, args, || {
         let name = args.text(0);
         let timeline = live.watcher.timeline().ok_or_else(|| protocol::no_such_snapshot(name))?;
-        if !live.watcher.acts_for(timeline.snapshot(name)?.owner) {
+        let snapshot = timeline.snapshot(name)?;
+        if !live.watcher.acts_for(snapshot.owner) {
             return Err(SqlError::denied(format!("must be owner of snapshot {name}")));
         }
-        Ok(Request::DropSnapshot(name.to_owned()))
+        Ok(Request::DropSnapshot(name.to_owned(), snapshot.made_at))
     })
 }
 

@@ -5,7 +5,10 @@
 
 use std::sync::Arc;
 
-use model::catalog::{Access, Catalog, CatalogChange, CopiedTable, ForeignKey, Moment, Part, PastUse, Privileges, Relation, Subject, Table};
+use model::catalog::{
+    Access, Catalog, CatalogChange, CopiedTable, ForeignKey, Moment, Part, PastUse, Privileges, Relation, Subject,
+    Table,
+};
 use model::version::{self, FormatVersion};
 use model::{ColumnNumber, CommitNumber, LockMode, ObjectId, Result, SqlError, SqlState, StorageId};
 

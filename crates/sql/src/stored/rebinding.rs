@@ -25,7 +25,8 @@ impl Binder<'_> {
             let is_retyped = |definition: &Definition| copied.retyped.contains(definition);
             let misfit = |kind: &str, name: &str, error: SqlError| {
                 let table = &table.name.name;
-                let message = format!("{kind} \"{name}\" of table \"{table}\" no longer fits the types of what it uses");
+                let message =
+                    format!("{kind} \"{name}\" of table \"{table}\" no longer fits the types of what it uses");
                 SqlError::new(SqlState::DATATYPE_MISMATCH, message)
                     .detail(error.message.clone())
                     .hint("Change the type back first.")

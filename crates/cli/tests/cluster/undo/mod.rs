@@ -1,6 +1,7 @@
 //! Old snapshots can be read, cloned and brought back, through compaction, expiry and faults.
 
 mod faults;
+mod gate;
 mod keeping;
 mod rights;
 mod statements;

@@ -1,0 +1,105 @@
+//! The time by which commits are dated, and by which history and the archive expire.
+//!
+//! One wrong date is passed on to later commits, since their dates never fall, and what has expired is gone for good.
+//! So each coordinator keeps reading a few other hosts' clocks, and goes by those while they outvote its own.
+//!
+//! Invariant: no single wrong clock moves this time by more than [`TOLERANCE`], if two others have been read.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use futures::future::join_all;
+use interconnect::Network;
+use model::HostId;
+use model::call::{Address, Call, TrafficClass};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, timeout};
+
+const TOLERANCE: Duration = Duration::from_secs(1);
+const READ_INTERVAL: Duration = Duration::from_millis(250);
+/// A slower answer says too little about when the clock was read.
+const READ_TIMEOUT: Duration = Duration::from_millis(250);
+/// For so long a host that is down still has a vote.
+const READING_LIFE: Duration = Duration::from_secs(3600);
+const HOSTS_READ: usize = 4;
+
+/// Asks a host for its wall clock.
+pub(crate) struct ReadClock;
+
+impl Call for ReadClock {
+    type Reply = SystemTime;
+    const NAME: &'static str = "read_clock";
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
+    const CANCELLABLE: bool = true;
+}
+
+pub fn serve_clock(network: &Network) {
+    network.handle(|ReadClock| std::future::ready(Ok(own_time())));
+}
+
+fn own_time() -> SystemTime {
+    SystemTime::now().max(SystemTime::UNIX_EPOCH)
+}
+
+/// The last reading of each host, and when it came.
+#[derive(Default)]
+pub struct ClusterClock(Mutex<BTreeMap<HostId, (SystemTime, Instant)>>);
+
+impl ClusterClock {
+    pub fn now(&self) -> SystemTime {
+        let readings = self.0.lock();
+        agreed(own_time(), readings.values().map(|(time, read_at)| *time + read_at.elapsed()))
+    }
+
+    /// `others` lists the hosts but this one.
+    pub async fn keep_reading(
+        &self,
+        network: &Arc<Network>,
+        others: impl Fn() -> Vec<(HostId, Address)>,
+    ) -> Infallible {
+        loop {
+            let calls = others().into_iter().take(HOSTS_READ).map(|(host, address)| async move {
+                if let Ok(Ok(time)) = timeout(READ_TIMEOUT, network.call(&address, &ReadClock)).await {
+                    self.0.lock().insert(host, (time, Instant::now()));
+                }
+            });
+            join_all(calls).await;
+            self.0.lock().retain(|_, (_, read_at)| read_at.elapsed() < READING_LIFE);
+            sleep(READ_INTERVAL).await;
+        }
+    }
+}
+
+/// The median, if most clocks agree with it and `own` does not.
+fn agreed(own: SystemTime, others: impl Iterator<Item = SystemTime>) -> SystemTime {
+    let mut times: Vec<_> = others.chain([own]).collect();
+    times.sort_unstable();
+    let median = times[times.len() / 2];
+    let agrees = |time: SystemTime| time.max(median) <= time.min(median) + TOLERANCE;
+    let is_outvoted = !agrees(own) && times.iter().filter(|time| agrees(**time)).count() * 2 > times.len();
+    if is_outvoted { median } else { own }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_majority_that_agrees_outvotes_the_own_clock() {
+        let at = |second: &u64| SystemTime::UNIX_EPOCH + Duration::from_secs(*second);
+        let cases: [(u64, &[u64], u64); 7] = [
+            (900, &[], 900),
+            (900, &[100], 900),
+            (900, &[100, 100], 100),
+            (0, &[100, 100], 100),
+            (101, &[100, 100], 101),
+            (900, &[100, 500], 900),
+            (100, &[100, 900, 900], 100),
+        ];
+        for (own, others, expected) in cases {
+            assert_eq!(agreed(at(&own), others.iter().map(at)), at(&expected), "{own} among {others:?}");
+        }
+    }
+}
