@@ -164,6 +164,11 @@ impl Leader {
         let writers = segments.zip(&shares).filter(|(_, share)| !share.is_empty());
         let writes = writers.map(|(segment, _)| (segment, RoaringBitmap::from([THE_STATEMENT.0]))).collect();
         let changes = Changes { writes, catalog: changes, ..Changes::default() };
+        if replacement.is_some()
+            && let Err(error) = self.save_tail().await
+        {
+            tracing::warn!("the follower's latest history will be lost, since it could not be saved: {error}");
+        }
         let step = RestoreStep::Reach(to.clone());
         let commit = self.commit_step(transaction, follower, step, changes, replacement).await?;
 

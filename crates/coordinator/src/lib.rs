@@ -21,11 +21,12 @@
 //! | `archiving`, `restoring`, `archive_calls` | keep the archive up to date, and fill an empty cluster from one |
 //! | `following`, `promotion`, `rollback` | keep a second site up to date, make it the first, and take a cluster back to its archive |
 //! | `cluster_status` | answers host processes and `ledgerline status` |
+//! | `clock` | tells the time, by other hosts' clocks if they outvote this one's |
 //! | `history` | remembers elections and failovers, for operators |
 //!
 //! A standby reads its own copy of the state through `local_log`, and runs sessions too (see the `leader` crate).
 //!
-//! `raft` lies beneath all of these but `history`, and imports none of the others.
+//! `raft` lies beneath all of these but `clock` and `history`, and imports none of the others.
 //!
 //! The decisions are the `protocol` crate's. This one owns the sockets, clocks and tasks, and runs them all on the
 //! runtime on which it was started, so that busy sessions on another cannot delay a heartbeat.

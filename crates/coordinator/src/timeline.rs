@@ -120,6 +120,16 @@ impl Leader {
         Ok(())
     }
 
+    /// Puts every moment until now in a page, since a commit that replaces the catalog gives up the tail.
+    pub(crate) async fn save_tail(self: &Arc<Self>) -> Result<()> {
+        if self.applied().state.timeline().is_none_or(|timeline| timeline.keep.is_zero()) {
+            return Ok(());
+        }
+        self.begin().commit(Changes::default()).await?;
+        let _one_at_a_time = self.writing_page.lock().await;
+        self.write_page().await
+    }
+
     /// Until a restored catalog is in a page, a DROP cannot be undone. A restore does not fail for want of that.
     pub(crate) async fn await_first_page(self: &Arc<Self>) {
         let _or_else_in_the_background = self.write_page_if_needed().await;

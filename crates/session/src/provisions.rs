@@ -75,9 +75,13 @@ impl Provisions {
         self.past_memory.extend(memory);
     }
 
+    pub fn has_moments(&self) -> bool {
+        !self.pasts.is_empty()
+    }
+
     /// Tells the segments which commits the statement's moments are.
     pub fn add_moments_to(&self, view: &mut ReadView) {
-        if !self.pasts.is_empty() {
+        if self.has_moments() {
             let as_of = view.past_commit();
             let moments = self.pasts.iter().map(|(_, past)| past.commit).collect();
             view.past = Some(Arc::new(PastReads { as_of, moments }));

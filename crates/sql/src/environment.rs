@@ -40,7 +40,7 @@ pub trait Environment {
         None
     }
     /// The table that was last dropped under a name and that `catalog` lacks, the commit that dropped it, and its owner.
-    /// Fails if that drop is the transaction's own.
+    /// The user's own come first. Fails if that drop is the transaction's own.
     fn dropped_table(
         &self,
         _name: &QualifiedName,

@@ -56,6 +56,7 @@ mod prepared_literals;
 mod program_builder;
 mod proposed_keys;
 mod query;
+mod rebinding;
 mod recorder;
 mod refusal;
 mod relation;
@@ -94,13 +95,14 @@ pub use parameters::Parameters;
 pub use past::moment_of;
 pub use prepared_literals::read_literals;
 pub use program_builder::{Label, ProgramBuilder};
+pub use rebinding::check_restored_table;
 pub use routine::{callee_of, column_types, is_borrowed, refuse_row_type};
 pub use scan_of_rows::ScanOfRows;
 pub use statement::{
     Discard, ExplainStyle, Fetch, IfMet, Isolation, KeyChanges, KeyEvent, MatchedBy, ProposedKeys, Reference,
     Reorganize, Reshape, Statement, TableClone, Target, TransactionMode, Validation, Write, WriteVerb,
 };
-pub use stored::{Printer, Reader, check_restored_table};
+pub use stored::{Printer, Reader};
 pub use syntax::{parse, parse_for_client, parse_name, parse_type, without_passwords};
 pub use type_name::ROW_ARRAY_OFFSET;
 pub use variables::{Content, DeclaredType, Letters, NameConflict, Variable, Variables};

@@ -64,6 +64,7 @@ impl FromIterator<(CommitNumber, ObjectId, Access)> for DroppedAccess {
 }
 
 /// How the catalog has moved on since a snapshot.
+#[derive(Clone)]
 pub struct Drift {
     pub then: Catalog,
     pub now: Catalog,

@@ -4,7 +4,10 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use super::{Catalog, Drift, Table};
-use crate::{CommitNumber, ObjectId, Result, SqlError, StorageId};
+use crate::{CommitNumber, ObjectId, Result, SqlError, StorageId, codec};
+
+/// For its name, its grants and its entry among the relations.
+const BYTES_PER_OBJECT: usize = 150;
 
 /// How a statement names an old snapshot.
 #[derive(Clone, Debug, PartialEq)]
@@ -30,6 +33,30 @@ impl Past {
     #[must_use]
     pub fn within(self, database: ObjectId) -> Past {
         Past { catalog: self.catalog.within(database), drift: Arc::new(self.drift.within(database)), ..self }
+    }
+
+    /// The same, with today's copy of each definition that has not changed. Also returns about how many bytes the
+    /// encoding of the rest takes.
+    #[must_use]
+    pub fn sharing_definitions(self) -> (Past, usize) {
+        let Drift { mut then, now, dropped, is_history } = Drift::clone(&self.drift);
+        let mut bytes = then.access.len() * BYTES_PER_OBJECT;
+        bytes += then.comments.values().map(|text| text.len()).sum::<usize>();
+        for (id, old) in self.drift.then.relations.iter() {
+            // Partitions that have other columns are equal all the same.
+            match now.relations.get(id).filter(|new| *new == old && new.columns() == old.columns()) {
+                Some(new) => _ = then.relations.insert(*id, new.clone()),
+                None => bytes += codec::encoded_size(old),
+            }
+        }
+        for (id, old) in &self.drift.then.routines {
+            match now.routines.get(id).filter(|new| *new == old) {
+                Some(new) => _ = then.routines.insert(*id, new.clone()),
+                None => bytes += codec::encoded_size(old),
+            }
+        }
+        let catalog = then.with_rights_of(&now);
+        (Past { catalog, drift: Arc::new(Drift { then, now, dropped, is_history }), ..self }, bytes)
     }
 
     pub fn check_is_kept(&self, table: &Table) -> Result<()> {

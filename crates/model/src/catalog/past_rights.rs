@@ -14,8 +14,10 @@ use std::sync::Arc;
 use super::{Access, Catalog, Definition, Drift, Past, Privileges, Relation, Routine, Term};
 use crate::{ObjectId, Result, RoleId};
 
-/// The functions by which a query can tell who asks, besides `has_table_privilege` and its kin.
-const IDENTITY_FUNCTIONS: [&str; 8] = [
+/// The functions and views by which a query can tell who asks, besides `has_table_privilege` and its kin.
+const IDENTITY_NAMES: [&str; 10] = [
+    "enabled_roles",
+    "applicable_roles",
     "current_user",
     "current_role",
     "session_user",
@@ -102,22 +104,22 @@ impl Drift {
             return Ok(());
         }
         let reach = Reach::of(&self.then, lender);
+        let today = Reach::of(&self.now, lender);
         let is_unchanged = |id: &ObjectId| {
             self.then.routine(*id) == self.now.routine(*id)
                 && self.then.get(*id).map(Relation::query) == self.now.get(*id).map(Relation::query)
         };
-        let is_guard = view.is_none() || lent.is_barrier || reach.asks_who;
+        let is_guard = view.is_none() || lent.is_barrier || today.asks_who;
         let mut relations = reach.objects.iter().filter(|id| **id != lender && self.then.get(**id).is_some());
-        let problem =
-            if !reach.objects.iter().all(is_unchanged) || reach.objects != Reach::of(&self.now, lender).objects {
-                "It, or something that it uses, has since been dropped or defined otherwise."
-            } else if reach.is_dynamic {
-                "It runs dynamic SQL, which may use what has since been defined otherwise."
-            } else if is_guard && reach.tables_read > 1 && !relations.all(|id| self.may_read_all_of(user, *id)) {
-                "It may choose what to show by other rows, which would be those of that moment."
-            } else {
-                return Ok(());
-            };
+        let problem = if !reach.objects.iter().all(is_unchanged) || reach.objects != today.objects {
+            "It, or something that it uses, has since been dropped or defined otherwise."
+        } else if reach.is_dynamic {
+            "It runs dynamic SQL, which may use what has since been defined otherwise."
+        } else if is_guard && reach.tables_read > 1 && !relations.all(|id| self.may_read_all_of(user, *id)) {
+            "It may choose what to show by other rows, which would be those of that moment."
+        } else {
+            return Ok(());
+        };
         Err(self.denied(lender).detail(problem).hint("Its owner can use it at that moment."))
     }
 
@@ -150,7 +152,10 @@ impl Reach {
             let is_new = reach.objects.insert(id);
             match catalog.get(id) {
                 Some(Relation::View(view)) if is_new => pending.extend(reach.note_definition(&view.query)),
-                Some(_) => reach.tables_read += 1,
+                Some(_) => {
+                    reach.tables_read += 1;
+                    reach.asks_who |= !catalog.policies_of(id).is_empty();
+                }
                 None if let Some(routine) = catalog.routine(id).filter(|_| is_new) => {
                     pending.extend(reach.note_routine(catalog, routine));
                 }
@@ -206,5 +211,5 @@ fn words(text: &str) -> impl Iterator<Item = &str> {
 }
 
 fn tells_who_asks(word: &str) -> bool {
-    IDENTITY_FUNCTIONS.contains(&word) || word.starts_with("has_") && word.ends_with("_privilege")
+    IDENTITY_NAMES.contains(&word) || word.starts_with("has_") && word.ends_with("_privilege")
 }

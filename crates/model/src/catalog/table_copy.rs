@@ -190,8 +190,7 @@ impl TableCopy<'_> {
             is_retyped |= self.rewrite_columns(Arc::make_mut(&mut definition.terms), index, entry.relation)?;
         }
         for id in definition.routines() {
-            let signature =
-                |it: &Arc<Routine>| (it.parameters.clone(), it.returns.clone(), it.returns_set, it.is_procedure);
+            let signature = |it: &Arc<Routine>| (it.parameters.clone(), it.returns, it.returns_set, it.is_procedure);
             is_retyped |=
                 self.source.routine(id).map(signature) != self.target.routine(self.object(id)?).map(signature);
         }

@@ -379,6 +379,8 @@ impl ClusterState {
         }
         let commit = self.commit;
         let is_restored = self.replaced_catalog == Some(record.txn);
+        // A follower's later catalogs have the same ids as its earlier ones, so its history keeps its meaning.
+        let is_caught_up = self.version >= FormatVersion::V5 && self.follower().is_some_and(|it| it.progress.shown > 1);
         let timeline = self.timeline.get_or_insert_with(|| Timeline::beginning(CommitNumber(commit.0 - 1), micros(at)));
         let tail = &mut timeline.tail;
         tail.times.push_back(micros(at).max(tail.until()));
@@ -391,7 +393,7 @@ impl ClusterState {
         if is_restored || timeline.tail.bytes() > MAX_TAIL_BYTES {
             timeline.tail.forget_through(commit);
         }
-        if is_restored || timeline.keep.is_zero() {
+        if is_restored && !is_caught_up || timeline.keep.is_zero() {
             self.sweep += u64::from(timeline.raise_floor(commit));
         }
     }

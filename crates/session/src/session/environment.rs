@@ -67,8 +67,11 @@ impl sql::Environment for Environment<'_> {
             return Err(SqlError::new(SqlState::ACTIVE_SQL_TRANSACTION, problem)
                 .hint("ROLLBACK brings it back. To UNDROP an earlier table of that name, rename this one instead."));
         }
-        let mut dropped = self.view.snapshot.state().timeline().into_iter().flat_map(|it| it.dropped_tables(catalog));
-        Ok(dropped.find(|(had, _)| *had == name).map(|(_, it)| (it.id, it.commit, it.access.owner)))
+        let dropped = self.view.snapshot.state().timeline().into_iter().flat_map(|it| it.dropped_tables(catalog));
+        // Otherwise anyone could hide a table from its owner, by dropping another of that name.
+        let is_anothers = |owner| !catalog.roles().has_privileges_of(self.current_role(), owner);
+        let found = dropped.filter(|(had, _)| *had == name).min_by_key(|(_, it)| is_anothers(it.access.owner));
+        Ok(found.map(|(_, it)| (it.id, it.commit, it.access.owner)))
     }
 
     fn is_restricted(&self) -> bool {

@@ -71,7 +71,7 @@ impl Session {
 
     async fn view_at(&self, moment: &Moment, mut view: ReadView) -> Result<ReadView> {
         model::version::require(model::version::FormatVersion::V4, AS_OF)?;
-        let (past, now) = self.find_past(moment, &mut view).await?;
+        let (past, now) = self.find_past(moment, &mut view, false).await?;
         if view.is_fresh {
             view.snapshot = now;
         }
@@ -95,7 +95,7 @@ impl Session {
         provisions: &mut Provisions,
     ) -> Result<()> {
         for moment in shortage.moments() {
-            let (past, _pinned) = self.find_past(moment, view).await?;
+            let (past, _pinned) = self.find_past(moment, view, provisions.has_moments()).await?;
             let memory = view.past_memory.pop();
             if past.commit > view.snapshot.commit() && is_unused && self.routines.scope.callers_view.is_none() {
                 let later = self.open_transaction().view_with(&view.work).await?;
@@ -108,11 +108,22 @@ impl Session {
     }
 
     /// Also returns the present in which it was found.
-    async fn find_past(&self, moment: &Moment, view: &mut ReadView) -> Result<(Arc<Past>, leader::Snapshot)> {
+    async fn find_past(
+        &self,
+        moment: &Moment,
+        view: &mut ReadView,
+        is_one_of_many: bool,
+    ) -> Result<(Arc<Past>, leader::Snapshot)> {
         // Whether a moment is still kept, and who may read it, are questions about the present.
         let now = if view.is_fresh { view.snapshot.clone() } else { self.leader.snapshot().await? };
         let now = self.leader.settle(moment, now).await?;
-        let (past, bytes) = self.leader.past(moment, &now).await?;
+        let (mut past, mut bytes) = self.leader.past(moment, &now).await?;
+        if is_one_of_many && bytes > 0 {
+            let sharing = tokio::task::spawn_blocking(move || past.sharing_definitions());
+            let (shared, unshared_bytes) = sharing.await.map_err(interconnect::task_failed)?;
+            past = shared;
+            bytes = bytes.min(unshared_bytes as u64);
+        }
         view.past_memory.push(Arc::new(self.memory.keep(bytes as usize * MEMORY_PER_BYTE)?));
         Ok((Arc::new(past.within(self.database_id)), now))
     }

@@ -12,7 +12,6 @@ mod implied_casts;
 mod output_names;
 mod print;
 mod query;
-mod rebinding;
 mod record;
 mod writer;
 
@@ -22,7 +21,6 @@ use expr::{Coercion, Expr};
 use model::catalog::{Catalog, Definition, Relation, Table, TableColumn, View, changed_meanwhile};
 use model::{ObjectId, Registry, Result, Type};
 pub use print::{Printer, Reader};
-pub use rebinding::check_restored_table;
 use writer::Writer;
 
 use crate::binder::Binder;

@@ -49,6 +49,13 @@ fn ways_to_hide() -> Vec<(&'static str, String, String)> {
         ("v", view(&format!("AS SELECT secret FROM t WHERE {ASSIGNED}")), unassign()),
         ("v", view("WITH (security_barrier) AS SELECT secret FROM t JOIN assigned USING (id)"), unassign()),
         ("f()", format!("{DEFINER} 'SELECT secret FROM t'"), format!("{DEFINER} 'SELECT left(secret, 1) FROM t'")),
+        (
+            "v",
+            view("AS SELECT secret FROM t JOIN assigned USING (id)")
+                + "; ALTER VIEW v OWNER TO team; GRANT SELECT ON t, assigned TO team
+                    ; ALTER TABLE assigned ENABLE ROW LEVEL SECURITY; CREATE POLICY p ON assigned USING (login = user)",
+            unassign(),
+        ),
         ("f()", format!("{DEFINER} 'SELECT secret FROM t'"), "DROP FUNCTION f".into()),
         ("f()", format!("{DEFINER} 'SELECT secret FROM t'"), "ALTER FUNCTION f SECURITY INVOKER".into()),
         ("f()", format!("{DEFINER} 'SELECT secret FROM t WHERE {ASSIGNED}'"), unassign()),
@@ -154,6 +161,15 @@ async fn what_comes_back_finds_its_columns_by_name_and_is_bound_again() {
     db.run("UNDROP TABLE t").await;
     assert_eq!(clerk.rows("SELECT secret FROM t").await, ["XX00"]);
     assert_eq!(state_of(&db, "INSERT INTO t VALUES (0)").await, "23514");
+}
+
+#[tokio::test]
+async fn anothers_namesake_does_not_keep_an_owner_from_her_dropped_table() {
+    let (_cluster, db, clerk) = with_clerk().await;
+    start_afresh(&db).await;
+    db.run("ALTER TABLE t OWNER TO clerk; DROP TABLE t; CREATE TABLE t (other int)").await;
+    db.run("DROP TABLE t").await;
+    assert_eq!(clerk.value("UNDROP TABLE t; SELECT secret FROM t").await, "XX00");
 }
 
 #[tokio::test]
