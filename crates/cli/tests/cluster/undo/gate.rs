@@ -167,7 +167,8 @@ async fn what_comes_back_finds_its_columns_by_name_and_is_bound_again() {
 async fn anothers_namesake_does_not_keep_an_owner_from_her_dropped_table() {
     let (_cluster, db, clerk) = with_clerk().await;
     start_afresh(&db).await;
-    db.run("ALTER TABLE t OWNER TO clerk; DROP TABLE t; CREATE TABLE t (other int)").await;
+    db.run("ALTER TABLE t OWNER TO clerk").await;
+    db.run("DROP TABLE t; CREATE TABLE t (other int)").await;
     db.run("DROP TABLE t").await;
     assert_eq!(clerk.value("UNDROP TABLE t; SELECT secret FROM t").await, "XX00");
 }
