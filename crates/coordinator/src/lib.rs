@@ -21,11 +21,12 @@
 //! | `archiving`, `restoring`, `archive_calls` | keep the archive up to date, and fill an empty cluster from one |
 //! | `following`, `promotion`, `rollback` | keep a second site up to date, make it the first, and take a cluster back to its archive |
 //! | `cluster_status` | answers host processes and `ledgerline status` |
+//! | `clock` | tells the time, by other hosts' clocks if they outvote this one's |
 //! | `history` | remembers elections and failovers, for operators |
 //!
 //! A standby reads its own copy of the state through `local_log`, and runs sessions too (see the `leader` crate).
 //!
-//! `raft` lies beneath all of these but `history`, and imports none of the others.
+//! `raft` lies beneath all of these but `clock` and `history`, and imports none of the others.
 //!
 //! The decisions are the `protocol` crate's. This one owns the sockets, clocks and tasks, and runs them all on the
 //! runtime on which it was started, so that busy sessions on another cannot delay a heartbeat.
@@ -35,6 +36,7 @@ mod archive_reach;
 mod archiving;
 mod checkups;
 mod clients;
+mod clock;
 mod cluster_status;
 mod compaction;
 mod ddl_pacing;
@@ -70,6 +72,7 @@ pub use archive_calls::{AdvanceRestore, Backup, CancelRestore, PruneArchive, Res
 pub use archive_calls::{PlanRollback, Promote, RestoreMode, RollbackPlan, Unfence};
 pub use archiving::ArchiveStatus;
 pub use clients::ClientLease;
+pub use clock::serve_clock;
 pub use cluster_status::{
     Assignment, AwaitAssignment, CheckWatermark, ClusterStatus, CopyStatus, GetClusterStatus, Roster,
 };
@@ -91,7 +94,7 @@ pub use rebalance::{AllowWritePause, CheckCertificate, CheckMemory, Grow, Replan
 pub use routes::{ReadPreference, Route};
 pub use snapshot::{ABSENCE_GRACE, ReleasableSnapshot, Snapshot};
 pub use spreading::{SpreadingProgress, SpreadingStatus};
-pub use timeline::PAGE_SEGMENT;
+pub use timeline::{HistoryChange, PAGE_SEGMENT};
 pub use transaction::{Changes, Transaction, outcome_unknown};
 pub use version::{HostVersions, PinFolder, RaiseVersion, SupportedVersions};
 pub use vouching::ExcuseHost;

@@ -4,23 +4,27 @@
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
-use coordinator::PAGE_SEGMENT;
+use coordinator::{Changes, HistoryChange, PAGE_SEGMENT};
 use model::catalog::{Catalog, CatalogChange, Drift, Moment, Past, Relation};
-use model::{CommitNumber, ObjectId, Result, Retry, RoleId, SqlError, SqlState, StorageId};
-use protocol::{Page, PageContents, Stretch, Timeline, TimelineChange, micros};
+use model::version::{self, FormatVersion};
+use model::{CommitNumber, ObjectId, Result, Retry, SqlError, SqlState, StorageId};
+use protocol::{Page, PageContents, Stretch, Timeline, micros};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
 
 use crate::handle::RETRY_FOR;
-use crate::locator::RETRY_PAUSE;
-use crate::requests::{ChangeTimeline, KeepSnapshot};
+use crate::link::Link;
+use crate::locator::{RETRY_PAUSE, no_leader};
+use crate::requests::{ChangeHistory, ChangeTimeline, KeepSnapshot};
 use crate::{LeaderHandle, Snapshot};
 
 /// The encodings of the cached pages take at most this much, besides the latest. So do those of the catalogs.
 const CACHE_BYTES: u64 = 4 << 20;
 const MAX_CACHED: usize = 8;
+/// How long a read waits for the leader's clock to reach a moment that has passed by this coordinator's.
+const MAX_CLOCK_WAIT: Duration = Duration::from_secs(10);
 
 /// Its lock is held while a page is read, so that many sessions read it once, and only one is decoded at a time.
 #[derive(Default)]
@@ -64,8 +68,43 @@ fn in_gap() -> SqlError {
     SqlError::history_gone("its definitions were not recorded")
 }
 
+fn in_the_future() -> SqlError {
+    SqlError::new(SqlState::INVALID_PARAMETER_VALUE, "that moment is in the future")
+}
+
 impl LeaderHandle {
-    /// `now` must be no older than the moment. Also returns about how many bytes the encoding of the catalog takes, if
+    /// Returns `now`, or a later snapshot, in which the moment means the commit that it will always mean.
+    ///
+    /// Commits that are under way may have earlier times, and so may those of a later leader whose clock is behind. But
+    /// the timeline's times never fall, so a moment is settled once any commit has a later time. An empty one will do.
+    pub async fn settle(&self, moment: &Moment, mut now: Snapshot) -> Result<Snapshot> {
+        let Moment::Time(time) = *moment else { return Ok(now) };
+        let began = Instant::now();
+        let mut has_committed = false;
+        while let Some(latest) = now.state().timeline().map(|it| it.tail.until()).filter(|latest| *latest <= time) {
+            if time > micros(SystemTime::now()) {
+                return Err(in_the_future());
+            }
+            if has_committed {
+                let behind = Duration::from_micros(time.abs_diff(latest));
+                if behind > MAX_CLOCK_WAIT {
+                    return Err(in_the_future().detail("This coordinator's clock is ahead of the cluster's."));
+                }
+                sleep(behind).await;
+            }
+            has_committed = self.begin().await?.commit(Changes::default()).await.is_ok();
+            if !has_committed {
+                if began.elapsed() > RETRY_FOR {
+                    return Err(no_leader());
+                }
+                sleep(RETRY_PAUSE).await;
+            }
+            now = self.snapshot().await?;
+        }
+        Ok(now)
+    }
+
+    /// `now` must have [settled](Self::settle) the moment. Also returns about how many bytes the encoding of the catalog takes, if
     /// that is not shared with the present one.
     pub async fn past(&self, moment: &Moment, now: &Snapshot) -> Result<(Past, u64)> {
         let timeline = now.state().timeline();
@@ -101,9 +140,6 @@ impl LeaderHandle {
     }
 
     async fn commit_at(&self, time: i64, timeline: &Timeline, now: &Snapshot) -> Result<CommitNumber> {
-        if time > micros(SystemTime::now()) {
-            return Err(SqlError::new(SqlState::INVALID_PARAMETER_VALUE, "that moment is in the future"));
-        }
         if time >= timeline.tail.since {
             return Ok(timeline.tail.commit_at(time));
         }
@@ -203,13 +239,38 @@ impl LeaderHandle {
         Ok(storages.into_iter().collect())
     }
 
-    pub async fn keep_snapshot(&self, name: &str, owner: RoleId) -> Result<()> {
-        let made_at = SystemTime::now();
-        self.ask(|link| KeepSnapshot { link: link.id, name: name.to_owned(), owner, made_at }).await.map(drop)
+    /// Any error but 08007 means that none of it was made.
+    pub async fn change_history(&self, change: HistoryChange) -> Result<()> {
+        let mut requests = 0;
+        let outcome = self.request_change(change, &mut requests).await;
+        outcome.map_err(|error| match requests > 1 || requests == 1 && error == no_leader() {
+            true => SqlError::new(SqlState::TRANSACTION_RESOLUTION_UNKNOWN, "history may or may not have changed")
+                .detail(error.message.clone()),
+            false => error,
+        })
     }
 
-    /// The change must be one that does no harm if it is made twice.
-    pub async fn change_timeline(&self, change: TimelineChange) -> Result<()> {
-        self.ask(|link| ChangeTimeline { link: link.id, change: change.clone() }).await.map(drop)
+    async fn request_change(&self, change: HistoryChange, requests: &mut usize) -> Result<()> {
+        let mut counted = |link: &Link| {
+            *requests += 1;
+            link.id
+        };
+        if version::allows(FormatVersion::V5) {
+            let request = |link: &Link| {
+                let HistoryChange { made_at, kept, dropped, others } = change.clone();
+                ChangeHistory { link: counted(link), made_at, kept, dropped, others }
+            };
+            return self.ask(request).await.map(drop);
+        }
+        // The leader may take only one part at a time, so those that destroy come last.
+        let made_at = change.made_at;
+        for (name, owner) in &change.kept {
+            self.ask(|link| KeepSnapshot { link: counted(link), name: name.clone(), owner: *owner, made_at }).await?;
+        }
+        let changes = change.changes_to(self.snapshot().await?.state().timeline());
+        for change in changes {
+            self.ask(|link| ChangeTimeline { link: counted(link), change: change.clone() }).await?;
+        }
+        Ok(())
     }
 }

@@ -56,6 +56,7 @@ mod prepared_literals;
 mod program_builder;
 mod proposed_keys;
 mod query;
+mod rebinding;
 mod recorder;
 mod refusal;
 mod relation;
@@ -94,6 +95,7 @@ pub use parameters::Parameters;
 pub use past::moment_of;
 pub use prepared_literals::read_literals;
 pub use program_builder::{Label, ProgramBuilder};
+pub use rebinding::check_restored_table;
 pub use routine::{callee_of, column_types, is_borrowed, refuse_row_type};
 pub use scan_of_rows::ScanOfRows;
 pub use statement::{

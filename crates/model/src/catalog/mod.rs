@@ -20,6 +20,7 @@ mod numbering;
 mod own_columns;
 mod partitions;
 mod past;
+mod past_rights;
 mod policies;
 mod premises;
 mod removal;
@@ -51,6 +52,7 @@ pub use partitions::{
     Bounds, Branch, Member, Partition, PartitionIndex, Partitioning, RangeBound, Split, Strategy, Template,
 };
 pub use past::{Moment, Past};
+pub use past_rights::PastUse;
 pub use policies::{Policy, PolicyCommand, RowSecurity};
 pub use premises::Premise;
 pub use removal::Removal;
@@ -59,6 +61,7 @@ pub use roles::{BOOTSTRAP_ROLE, Role, RoleMembership, Roles, no_such_role};
 pub use routines::{Language, Parameter, ParameterMode, Returns, Routine, SignatureType, Volatility};
 pub use sequences::{Counter, Identity, OwnedSequence, Position, Run, Sequence, SequenceOperation, SequenceOptions};
 pub use spreading::{REJECT_LOG_COLUMNS, Spreading};
+pub use table_copy::CopiedTable;
 pub use translation::Translation;
 
 use imbl::OrdMap;
