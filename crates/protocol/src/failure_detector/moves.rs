@@ -13,7 +13,7 @@ use model::catalog::Table;
 use model::{Epoch, HostId};
 
 use super::degraded::DegradedHosts;
-use super::sightings::{Sightings, is_caught_up};
+use super::sightings::{Sightings, has_failing_disk, is_caught_up};
 use crate::{ClusterState, Command, LayoutChange, PlannedMove};
 
 /// A copy that caught up within this time lacks only the commits of that time.
@@ -64,7 +64,7 @@ pub(super) fn due(
     {
         return Vec::new();
     }
-    let mut busy = busy_hosts(now, state, sightings);
+    let mut busy = busy_hosts(now, state, sightings, degraded);
     // How many more homes each host has than it will have. One that has more gives first, which bounds its memory.
     let mut surplus = BTreeMap::<HostId, i32>::new();
     for planned in layout.planned_moves() {
@@ -93,11 +93,27 @@ pub(super) fn due(
 }
 
 /// The hosts of the copies that answer and have no role or are catching up, and the hosts of those copies' primaries.
-fn busy_hosts(now: Duration, state: &ClusterState, sightings: &Sightings) -> BTreeSet<HostId> {
+///
+/// A copy that is kept out of its role, or whose host is leaving, is not being filled. Waiting for it might never end.
+fn busy_hosts(
+    now: Duration,
+    state: &ClusterState,
+    sightings: &Sightings,
+    degraded: &DegradedHosts,
+) -> BTreeSet<HostId> {
     let mut busy = BTreeSet::new();
     for (segment, place) in state.copies() {
         let membership = state.membership(segment);
-        let is_busy = match sightings.answer_at(now, segment, place) {
+        let answer = sightings.answer_at(now, segment, place);
+        let has_role = membership.primary.into_iter().chain(membership.mirror).any(|member| member.place == place);
+        let is_unwanted = [state.draining(), state.layout().retiring()].contains(&Some(place.host))
+            || degraded.has(place.host)
+            || sightings.keeps_dying(now, segment, place)
+            || answer.is_some_and(|(_, report)| has_failing_disk(report));
+        if is_unwanted && !has_role {
+            continue;
+        }
+        let is_busy = match answer {
             Some((process, report)) => !membership.has(process) || !is_caught_up(report, membership),
             // It may be starting, unless it has been silent for so long that its host is probably down.
             None => !sightings.is_silent_for(now, segment, place, super::roles::PRIMARY_SILENCE),
