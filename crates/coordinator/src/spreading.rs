@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use model::catalog::{Spreading, Table};
 use model::version::FormatVersion;
-use model::{ObjectId, SqlError, SqlState, TxnId};
+use model::{LockMode, ObjectId, SqlError, SqlState, TxnId};
 
 use crate::Leader;
 
@@ -72,11 +72,12 @@ impl Leader {
         state.layout().tables_to_spread(state.catalog()).cloned().collect()
     }
 
-    /// The transactions that hold a lock on a table. Those that write to one of its partitions are among them.
-    pub fn lockers_of(&self, table: ObjectId) -> BTreeSet<TxnId> {
+    /// The transactions whose locks may let them write to a table, or to one of its partitions.
+    pub fn writers_of(&self, table: ObjectId) -> BTreeSet<TxnId> {
         let term = self.term();
         let open = self.open.note(term).sequences.into_iter().map(|sequence| TxnId { term, sequence });
-        open.filter(|txn| self.locks.held_by(*txn).iter().any(|(object, _)| object == table.into())).collect()
+        let may_write = |(object, mode)| object == table.into() && mode != LockMode::RowShare;
+        open.filter(|txn| self.locks.held_by(*txn).iter().any(may_write)).collect()
     }
 
     pub fn may_move_rows(&self) -> bool {

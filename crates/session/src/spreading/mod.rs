@@ -2,7 +2,7 @@
 //!
 //! A table goes through the states of [`Spreading`], one table at a time, since it is not co-located with any other meanwhile:
 //!
-//! 1. Under a brief exclusive lock it becomes `Moving`. So each transaction that placed rows the old way has ended.
+//! 1. Under a brief lock against writers it becomes `Moving`. So each transaction that placed rows the old way has ended.
 //! 2. Short transactions delete the rows that belong elsewhere, and insert them there (`partition`).
 //! 3. It becomes `Compacting`, and plans rely on its distribution again.
 //! 4. Its files are rewritten without the rows that left.
@@ -36,7 +36,9 @@ use self::step::{Step, in_use};
 use crate::transaction::Transaction;
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
-/// New writers queue behind a request for an exclusive lock, so it is soon given up. It waits twice as long after a failure.
+/// Unlike `Exclusive`, it admits the writers of tables that refer to this one. They check their keys by its latest state.
+const NO_WRITERS: LockMode = LockMode::ShareRow;
+/// New writers queue behind a request for that lock, so it is soon given up. It waits twice as long after a failure.
 const FIRST_LOCK_TIMEOUT: Duration = Duration::from_millis(250);
 const MAX_LOCK_TIMEOUT: Duration = Duration::from_secs(2);
 /// A table rests for this many times its lock timeout after a failure.
@@ -199,7 +201,7 @@ impl<'a> Mover<'a> {
     /// Fails while a transaction is open that may have been bound before a moving table took its present state.
     fn check_writers_know(&self, table: &Table, memory: &mut Memory) -> Result<()> {
         let state = (table.segments, table.spreading);
-        let mut writers = self.leader.lockers_of(table.id);
+        let mut writers = self.leader.writers_of(table.id);
         if let Some((_, earlier)) = memory.earlier_writers.as_ref().filter(|(known, _)| *known == state) {
             writers.retain(|writer| earlier.contains(writer));
         }
@@ -236,14 +238,14 @@ impl<'a> Mover<'a> {
         let is_incompatible = segments != table.segments || matches!(spreading, Some(Spreading::Moving { .. }));
         let mode = match is_incompatible {
             _ if memory.is_crowded && (spreading.is_some() || !is_incompatible) => LockMode::ShareUpdate,
-            true => LockMode::Exclusive,
+            true => NO_WRITERS,
             false => LockMode::Modify,
         };
         let mut step = self.begin(table)?;
         step.lock_table(mode, self.lock_timeout).await?;
         memory.earlier_writers = None;
         step.commit_on(segments, spreading).await?;
-        memory.earlier_writers = (mode == LockMode::Exclusive).then(|| ((segments, spreading), BTreeSet::new()));
+        memory.earlier_writers = (mode == NO_WRITERS).then(|| ((segments, spreading), BTreeSet::new()));
         Ok(())
     }
 

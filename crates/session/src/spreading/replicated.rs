@@ -9,7 +9,7 @@ use model::{LockMode, Result, Since, SqlError, SqlState};
 use plan::logical::Recent;
 
 use super::step::Step;
-use super::{Mover, REST_FACTOR, queries};
+use super::{Mover, NO_WRITERS, REST_FACTOR, queries};
 
 /// A guess at how many rows are added while the others are copied.
 const LATE_ROWS: u64 = 10_000;
@@ -27,12 +27,12 @@ impl Mover<'_> {
         let late = Some(Recent { since: Since::Commit(view.snapshot.commit()), estimated_rows: LATE_ROWS });
         let copied = step.write(queries::replicate(table, None, to)?, table, view).await?[0];
 
-        let mut locked = step.lock_table(LockMode::Exclusive, self.lock_timeout).await;
+        let mut locked = step.lock_table(NO_WRITERS, self.lock_timeout).await;
         // The copying is worth a few more tries, unless it keeps others waiting.
         for _ in 1..if keeps_updates_out { 1 } else { LOCK_ATTEMPTS } {
             if locked.as_ref().is_err_and(|error| error.state == SqlState::LOCK_NOT_AVAILABLE) {
                 tokio::time::sleep(self.lock_timeout * REST_FACTOR).await;
-                locked = step.lock_table(LockMode::Exclusive, self.lock_timeout).await;
+                locked = step.lock_table(NO_WRITERS, self.lock_timeout).await;
             }
         }
         locked?;
@@ -51,7 +51,9 @@ impl Mover<'_> {
 
     pub(super) async fn drop_copies(&self, table: &Arc<Table>, to: u16) -> Result<()> {
         let mut step = self.begin(table)?;
-        step.lock_table(LockMode::Exclusive, self.lock_timeout).await?;
+        step.lock_table(NO_WRITERS, self.lock_timeout).await?;
+        // This one tells the leader that rows are deleted, so that it frees their space.
+        step.lock_table(LockMode::Modify, self.lock_timeout).await?;
         let view = step.view().await?;
         step.write(queries::drop_copies(table, to)?, table, view).await?;
         step.commit_on(to, None).await
