@@ -130,13 +130,33 @@ impl ClusterFolder {
         // An added host may have heard of a later one before any founder has.
         loop {
             // `up` makes the folder of each host that it adds. One that `gp_add_host` has added may be anywhere.
-            let mut hosts = folders(&cluster.config);
+            let mut hosts = folders(&cluster.widest_config(dir));
             hosts.retain(|(host, folder)| usize::from(host.0) < config.hosts.len() || folder.0.is_dir());
             if hosts.len() <= cluster.hosts.len() {
                 return cluster;
             }
             cluster = ClusterFolder::with_hosts(dir, config.clone(), hosts);
         }
+    }
+
+    /// The configuration by which to look for further hosts in `dir`.
+    ///
+    /// The folders that had heard of the later hosts may have been deleted when they retired, so every host's folder is
+    /// read. That is not done while all the coordinators are here, since a restore leaves later hosts' folders behind.
+    fn widest_config(&self, dir: &Path) -> ClusterConfig {
+        let config = &self.config;
+        let is_here = |host| self.host(host).is_some_and(|folder| folder.belongs_to(config, host));
+        if config.coordinator_ids().all(|id| is_here(config.coordinator_host(id))) {
+            return config.clone();
+        }
+        let known_to = |name: String| {
+            let folder = HostFolder(dir.join(&name));
+            let known = layout_file::read(&folder.0)?.amend(config);
+            folder.belongs_to(&known, known.host_named(&name).ok()?).then_some(known)
+        };
+        let known = names_in(dir).unwrap_or_default().into_iter().filter_map(known_to);
+        let later = known.filter(|known| known.layout_version() > config.layout_version());
+        later.max_by_key(ClusterConfig::layout_version).unwrap_or_else(|| config.clone())
     }
 
     fn with_hosts(dir: &Path, file: ClusterConfig, hosts: Vec<(HostId, HostFolder)>) -> ClusterFolder {

@@ -3,10 +3,12 @@
 use std::path::PathBuf;
 use std::time::SystemTime;
 
+use model::config::ConfigDigest;
 use model::{CoordinatorId, SegmentId};
+use protocol::VersionedLayout;
 
 use crate::folder::{HostFolder, Notes, Process};
-use crate::host::ListProcesses;
+use crate::host::{ListProcesses, OfferLayout};
 
 model::formats! {
     enum Process {
@@ -18,4 +20,5 @@ model::formats! {
     struct Notes { 0 => error: Option<String>, 1 => last_scrub: Option<SystemTime> }
     newtype HostFolder(PathBuf)
     call ListProcesses {}
+    #[since(V5)] call OfferLayout { 0 => config_digest: ConfigDigest, 1 => layout: VersionedLayout }
 }

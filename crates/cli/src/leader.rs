@@ -31,6 +31,17 @@ pub async fn ask<C: Call>(
     ask_until(network, config, question, timeout, Result::ok).await
 }
 
+/// Like [`ask`], but passes over the answers that `accepts` does not, and goes on waiting for another.
+pub async fn ask_for<C: Call>(
+    network: &Arc<Network>,
+    config: &ClusterConfig,
+    question: &C,
+    timeout: Duration,
+    accepts: impl Fn(&C::Reply) -> bool,
+) -> Option<C::Reply> {
+    ask_until(network, config, question, timeout, |outcome| outcome.ok().filter(&accepts)).await
+}
+
 /// Like [`ask`], but `timeout` starts afresh whenever a host says that its coordinator is waiting for a processor.
 pub async fn ask_even_if_starved<C: Call>(
     network: &Arc<Network>,

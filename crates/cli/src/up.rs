@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use archive::Archive;
-use model::config::{COORDINATORS, ClusterConfig};
+use model::config::{COORDINATORS, ClusterConfig, FOUNDING_LAYOUT_VERSION};
 use model::version::FormatVersion;
 use model::{ByteSize, ClusterId, HostId};
 use protocol::{ClusterLayout, Host};
@@ -275,7 +275,7 @@ async fn start_and_wait(dir: &Path, cluster: &ClusterFolder, started: &mut BTree
             if let Some(child) = started.get_mut(host) {
                 check_alive(name, child)?;
             } else if folder.pid_of(Process::Host).is_none() {
-                started.insert(*host, start_host(dir, name, folder)?);
+                started.insert(*host, start_host(dir, &cluster.config, name, folder)?);
             }
         }
         sleep(POLL_INTERVAL).await;
@@ -334,10 +334,16 @@ pub fn make_private(dir: &Path) -> Result<()> {
         .with_context(|| format!("cannot make {} private; name a folder that you own", dir.display()))
 }
 
-pub fn start_host(dir: &Path, name: &str, folder: &HostFolder) -> Result<Child> {
+pub fn start_host(dir: &Path, config: &ClusterConfig, name: &str, folder: &HostFolder) -> Result<Child> {
     let mut command = Command::new(std::env::current_exe()?);
     command.args(["host", "--overcommit", "--join", "--name", name]).arg("--config").arg(dir.join(CONFIG_FILE));
     command.arg("--dir").arg(&folder.0).current_dir("/");
+    if config.layout_version() == FOUNDING_LAYOUT_VERSION {
+        command.arg("--as-founded");
+    } else if read_config(&dir.join(CONFIG_FILE))?.host_named(name).is_err() {
+        let known = config.coordinator_ids().map(|id| config.host(config.coordinator_host(id)));
+        command.args(known.map(|host| format!("--via={}:{}", host.address, host.port)));
+    }
     // It holds none of our caller's pipes, and only says on its own why it could not start.
     command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(Stdio::piped());
     // SAFETY: `setsid` is async-signal-safe. It keeps a closing terminal from taking the host with it.

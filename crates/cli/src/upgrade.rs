@@ -82,7 +82,7 @@ async fn roll(maintenance: &Maintenance, dir: &Path, status: &Status, host: Host
         }
         println!("Restarting {name}.");
         down::stop(&[folder]).await?;
-        started = Some(up::start_host(dir, name, folder)?);
+        started = Some(up::start_host(dir, &maintenance.cluster.config, name, folder)?);
     }
     // A host that does not come back stays drained.
     let obstacles = async || {

@@ -21,7 +21,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use coordinator::{
-    Arrivals, AwaitAssignment, CheckWatermark, GetClusterStatus, HostVersions, PinFolder, Predecessors,
+    Arrivals, Assignment, AwaitAssignment, CheckWatermark, GetClusterStatus, HostVersions, PinFolder, Predecessors,
     SupportedVersions,
 };
 use futures::future::join_all;
@@ -36,6 +36,7 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use self::child::{Arguments, Child};
 use self::discovery::Discovery;
+pub use self::discovery::OfferLayout;
 use self::frozen::Pulse;
 use crate::disks::Disks;
 use crate::folder::{HostFolder, Notes, Process, read_config, secrets_in, write_config};
@@ -67,6 +68,12 @@ pub struct Options {
     /// If the file has no such name, wait until `gp_add_host` has added it to the running cluster
     #[arg(long)]
     join: bool,
+    /// A running host of the cluster, which an empty folder joins instead of ever founding one; may be repeated
+    #[arg(long, value_name = "ADDRESS:PORT", value_parser = discovery::parse_via)]
+    via: Vec<Address>,
+    /// The caller has seen every host's folder, and the layout is still the file's
+    #[arg(long, hide = true)]
+    as_founded: bool,
     /// Where this machine keeps its state
     #[arg(long)]
     dir: PathBuf,
@@ -83,7 +90,8 @@ pub struct Options {
 
 /// Runs until it is told to stop.
 pub async fn run(options: Options) -> Result<()> {
-    let Options { config: config_file, name, join, dir, disks: disk_paths, secrets, overcommit } = options;
+    let Options { config: config_file, name, join, via, as_founded, dir, disks: disk_paths, secrets, overcommit } =
+        options;
     version::join_cluster();
     folder_version::check(&dir)?;
     folder_version::check_served(&dir)?;
@@ -96,10 +104,14 @@ pub async fn run(options: Options) -> Result<()> {
     let connect = || {
         anyhow::Ok(Network::new(secrets::for_host(secrets.clone(), &config_file, &file, &folder)?.credentials(&file)?))
     };
-    if join && layout.is_none() && file.host_named(&name).is_err() {
+    let must_be_told = match file.host_named(&name) {
+        Ok(founder) => !via.is_empty() && !folder.belongs_to(&file, founder),
+        Err(_) => join || !via.is_empty(),
+    };
+    if must_be_told && layout.is_none() {
         let network = connect()?;
         println!("Waiting until the cluster has a host named {name}.");
-        layout = Some(discovery::await_being_added(&network, &file, &name).await);
+        layout = discovery::await_being_added(&network, &file, &via, &name).await;
     }
     if let Err(too_few) = file.check_founding_racks() {
         // Added hosts may make up the rest, and a new disk has not heard of them.
@@ -162,16 +174,19 @@ pub async fn run(options: Options) -> Result<()> {
     let witness = coordinator::serve_as_witness(&network, config.digest(), &folder.0);
     witness.with_context(|| format!("cannot read the witness file in {}", folder.0.display()))?;
     let address = config.host_process_address(host);
+    let may_found = layout.is_none()
+        && !as_founded
+        && config.coordinators_on(host).any(|id| !folder.dir_of(Process::Coordinator(id)).exists());
     let directory = Directory::new(Arc::new(config));
     let coordinator_dirs = std::array::from_fn(|id| folder.dir_of(Process::Coordinator(CoordinatorId(id as u8))));
     coordinator::serve_retired_logs(&network, host, directory.clone(), coordinator_dirs);
-    let discovery = Discovery { network: network.clone(), directory, dir: folder.0.clone() };
-    discovery.serve();
+    let discovery = Discovery::serve(network.clone(), directory.clone(), folder.0.clone());
     network.listen(&address).await.with_context(|| format!("host {name} cannot listen on {address}"))?;
 
     println!("Host {name} is running. Its logs are in {}.", folder.0.join("logs").display());
 
     tokio::spawn(keep_logs_short(folder.clone()));
+    tokio::spawn(discovery::keep_offering(network.clone(), directory, folder.0.clone(), host));
     let predecessors = Predecessors::serve(&network);
     let mut children = Children {
         folder,
@@ -180,8 +195,14 @@ pub async fn run(options: Options) -> Result<()> {
         coordinators: BTreeMap::new(),
         running: BTreeMap::new(),
     };
+    let following = async {
+        if may_found {
+            discovery.look_before_founding().await;
+        }
+        children.follow_the_leader(&discovery, host).await
+    };
     tokio::select! {
-        followed = children.follow_the_leader(&discovery, host) => followed?,
+        followed = following => followed?,
         signalled = told_to_stop() => signalled?,
     }
     tracing::info!("stopping");
@@ -238,6 +259,8 @@ impl Children {
     async fn follow_the_leader(&mut self, discovery: &Discovery, host: HostId) -> Result<()> {
         let Discovery { network, directory, .. } = discovery;
         let mut question = AwaitAssignment { host, config_digest: directory.current().digest(), known: None };
+        let layout_version = |assigned: &Assignment| assigned.layout_version.unwrap_or(FOUNDING_LAYOUT_VERSION);
+        let is_current = |answer: &Option<_>| answer.as_ref().is_none_or(|it| discovery.may_follow(layout_version(it)));
         loop {
             let config = &directory.current();
             self.conform_coordinators(network, config, host).await;
@@ -245,7 +268,9 @@ impl Children {
             // Only news interrupts a deletion, which may first have a long log to read.
             let next_answer = async {
                 loop {
-                    if let Some(answer) = leader::ask(network, config, &question, ASSIGNMENT_TIMEOUT).await {
+                    if let Some(answer) =
+                        leader::ask_for(network, config, &question, ASSIGNMENT_TIMEOUT, is_current).await
+                    {
                         return answer;
                     }
                 }
@@ -263,7 +288,8 @@ impl Children {
                 version::check_served("the leader", assigned.version)?;
                 version::activate(assigned.version)?;
             }
-            self.arrivals.note_confirmed(assigned.layout_version.unwrap_or(FOUNDING_LAYOUT_VERSION));
+            self.arrivals.note_confirmed(layout_version(&assigned));
+            discovery.note_leaders_version(layout_version(&assigned));
             self.conform_to(&assigned.copies).await;
             question.known = Some(assigned);
         }
