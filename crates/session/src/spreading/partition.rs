@@ -41,6 +41,12 @@ impl Window {
         let factor = self.aim.div_duration_f64(took).clamp(0.25, 4.0);
         self.rows = ((self.rows as f64 * factor) as u64).clamp(self.least, Window::MAX_ROWS);
     }
+
+    /// For rows so long that a step has run out of memory.
+    fn narrow(&mut self) {
+        self.rows = self.rows.div_ceil(16);
+        self.least = self.least.min(self.rows);
+    }
 }
 
 /// What the steps so far have shown of a table.
@@ -148,6 +154,10 @@ impl Mover<'_> {
             let counts = match self.move_window(table, partition, strays, start, pacing).await {
                 Err(error) if error.state == SqlState::SERIALIZATION_FAILURE && !locks_first => {
                     pacing.locked_steps_left = LOCKED_STEPS_AFTER_CONFLICT;
+                    continue;
+                }
+                Err(error) if error.state == SqlState::OUT_OF_MEMORY && rows > 1 => {
+                    pacing.window().narrow();
                     continue;
                 }
                 counts => counts?,
