@@ -139,7 +139,7 @@ This is the code of release 0.2.2. An independent review ran the recorded client
 
 **One scene failed.** Its bucket publishes an export's file and then answers 400, so the export gives 58030 although the file is there. Two reviews judged that the scene's fault, since [a store's outright refusal is believed](../bugs/a-refused-export-of-one-object-is-said-to-be-in-doubt.md). It was [replaced later](#da112d48).
 
-The open bugs of the [README](../../docs/known-issues.md) still break P20, P24, P29, P30, P32, P36, P37, P42, P43, P46, P52 and P57. On an upgraded cluster they break P47 too, and until `raise-version` P3, P17, P18, P25 and P33.
+The open bugs of the [README](../../README.md#known-issues) still break P20, P24, P29, P30, P32, P36, P37, P42, P43, P46, P52 and P57. On an upgraded cluster they break P47 too, and until `raise-version` P3, P17, P18, P25 and P33.
 Every other promise held as it did [at be577a22](#be577a22), whose column in [the list](promises-by-commit.md) is the last. A replayed handshake and passwords across a failover were not checked.
 
 The authors made these runs. 880297f2 lacks the last small fixes of routines, exports, cancels and a standby's probes.
@@ -176,7 +176,7 @@ The same check of release 0.2.1, with 49,380 commits and 96 faults, found two br
 ### f85a985a
 
 This is the code of release 0.2.1. The one later change to a source file renames a unit test's call. An independent review ran a release build once under each of these, side by side, at a load of 170 to 360.
-**No row was lost, doubled or wrong, and no new breach was found.** The open bugs of the [README](../../docs/known-issues.md) still break P24, P30, P36, P37, P42, P43, P46, P52 and P61.
+**No row was lost, doubled or wrong, and no new breach was found.** The open bugs of the [README](../../README.md#known-issues) still break P24, P30, P36, P37, P42, P43, P46, P52 and P61.
 On an upgraded cluster they break P47 too, and until `raise-version` P3, P17, P18, P25 and P33. [The list](promises-by-commit.md) has each promise's result.
 
 | Run | Faults | Worst seconds without reads, and commits | Outcome |
@@ -211,7 +211,7 @@ The authors made these runs. The close on 48 hosts with a lost host, `limits.py`
 ### c3e1fb95
 
 This is the code of release 0.2, but for [one fix of the planner's estimates](../bugs/a-standby-plans-without-a-segment-that-has-just-come-up.md), a9f58026. An independent review ran a release build once under each of these, side by side. **No row was lost, doubled or wrong, and no breach was found.**
-The open bugs of the [README](../../docs/known-issues.md) still break P24, P30, P36, P37, P42, P43, P46, P47 and P52. What was staged at 7830c48b was not staged again.
+The open bugs of the [README](../../README.md#known-issues) still break P24, P30, P36, P37, P42, P43, P46, P47 and P52. What was staged at 7830c48b was not staged again.
 
 | Run | Faults | Worst seconds without reads, and commits | Outcome |
 | --- | ---: | ---: | --- |
@@ -240,7 +240,7 @@ The longer runs were made by the authors, on the commits just before it, at a lo
 ### 7830c48b
 
 A release build, checked by an independent review, on a machine at a load of 30 to 130. Each run was made once. [The list](promises-by-commit.md) has each promise's result.
-**No row was lost, doubled or wrong, and no new breach was found.** The open bugs of the [README](../../docs/known-issues.md) still break P24, P30, P36, P37, P42, P43, P46, P47 and P52. Their reproductions were not run here.
+**No row was lost, doubled or wrong, and no new breach was found.** The open bugs of the [README](../../README.md#known-issues) still break P24, P30, P36, P37, P42, P43, P46, P47 and P52. Their reproductions were not run here.
 
 | `faults --clusters 3` | Faults | Worst seconds without reads, and commits | Outcome |
 | --- | ---: | ---: | --- |

@@ -2,7 +2,7 @@
 
 The frozen list, taken from the five promises and from `README.md`, `CHANGELOG.md` and `docs/` at 220bd883. A source such as "keys" is `docs/keys.md`.
 Where a document promises less than those, **the five promises stand**. Weakening a document does not mend a breach. Reproductions are in [`crates/cli/tests/bugs`](../../crates/cli/tests/bugs).
-The last eight columns are what independent reviews found at those commits. [promises.md](fault-checks.md#the-last-results) has the runs, and the [README](../../docs/known-issues.md) lists the bugs that are still open.
+The last eight columns are what independent reviews found at those commits. [promises.md](fault-checks.md#the-last-results) has the runs, and the [README](../../README.md#known-issues) lists the bugs that are still open.
 
 ## Durability and atomicity
 
