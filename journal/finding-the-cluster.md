@@ -6,7 +6,7 @@ The configuration file names only the founders, and a cluster can outlive them a
 
 - The coordinators' hosts offer the layout to every host once a second. A host that is about to start an empty coordinator first waits five seconds for an offer, a later layout or a leader.
 - `--via` names a running host. With it, an empty folder waits for as long as it takes.
-- A host passes over a leader whose layout is older than one that a leader has confirmed. An unconfirmed layout does not count, since it may come from a host that a restore missed.
+- A host passes over a leader whose layout is older than one that a leader has confirmed since the host started. The layout on its disk does not count, since a restore may have missed that host.
 
 ## What lost, by reasoning
 

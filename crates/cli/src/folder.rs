@@ -142,11 +142,11 @@ impl ClusterFolder {
     /// The configuration by which to look for further hosts in `dir`.
     ///
     /// The folders that had heard of the later hosts may have been deleted when they retired, so every host's folder is
-    /// read. That is not done while all the coordinators are here, since a restore leaves later hosts' folders behind.
+    /// read. That is not done while most coordinators are here, since a restore leaves later hosts' folders behind.
     fn widest_config(&self, dir: &Path) -> ClusterConfig {
         let config = &self.config;
         let is_here = |host| self.host(host).is_some_and(|folder| folder.belongs_to(config, host));
-        if config.coordinator_ids().all(|id| is_here(config.coordinator_host(id))) {
+        if config.coordinator_ids().filter(|id| !is_here(config.coordinator_host(*id))).count() <= 1 {
             return config.clone();
         }
         let known_to = |name: String| {

@@ -8,7 +8,7 @@
 //! coordinators' hosts also offer the layout unasked.
 //!
 //! Invariants: a layout is on this host's disk before any of its processes acts on it. No leader is followed whose layout
-//! is older than one that a leader has already confirmed, since its log is not the cluster's.
+//! is older than one that a leader has confirmed to this process, since its log is not the cluster's.
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -60,7 +60,7 @@ pub struct Discovery {
     pub directory: Directory,
     /// The host's folder.
     dir: PathBuf,
-    /// Of the latest layout that a leader is known to have had.
+    /// Of the latest layout that a leader has had since this process began. The one on disk may be from before a restore.
     confirmed_version: AtomicU64,
     offered: watch::Sender<Option<VersionedLayout>>,
 }
@@ -80,7 +80,7 @@ impl Discovery {
             }
             std::future::ready(Ok(()))
         });
-        Discovery { network, directory, dir, confirmed_version: config.layout_version().into(), offered }
+        Discovery { network, directory, dir, confirmed_version: FOUNDING_LAYOUT_VERSION.into(), offered }
     }
 
     /// Whether a leader whose layout has this version can be the cluster's.

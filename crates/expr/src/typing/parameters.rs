@@ -41,7 +41,22 @@ impl ParameterInference {
         })
     }
 
-    /// Runs `bind` as if it came after every other part of the statement.
+    /// Runs `bind` for one SELECT, whose last parts come before whatever follows it.
+    pub fn as_select<T>(bind: impl FnOnce() -> T) -> T {
+        let outer = INFERRED.with_borrow_mut(|types| {
+            types.as_mut().filter(|it| !it.is_in_last_part).map(|it| std::mem::take(&mut it.of_last_parts))
+        });
+        let bound = bind();
+        INFERRED.with_borrow_mut(|types| {
+            let Some((types, outer)) = types.as_mut().zip(outer) else { return };
+            for (number, ty) in std::mem::replace(&mut types.of_last_parts, outer) {
+                types.decided.entry(number).or_insert(ty);
+            }
+        });
+        bound
+    }
+
+    /// Runs `bind` as if it came after every other part of its SELECT.
     pub fn as_last_part<T>(bind: impl FnOnce() -> T) -> T {
         let set = |is_last| {
             INFERRED.with_borrow_mut(|types| {

@@ -60,14 +60,20 @@ fn only_uses_rows(statement: &Statement) -> bool {
     }
 }
 
+/// What a statement that defines nothing relies on, of a relation that it locks.
+///
 /// An index that is no key only says which filters and which order new files should get. Each file records what it has.
-fn without_plain_indexes(relation: &Relation) -> Relation {
+/// The keys of a table that is only referred to are checked at the commit, wherever its rows lie by then.
+fn part_in_use(relation: &Relation, mode: LockMode) -> Relation {
     let mut relation = relation.clone();
     match &mut relation {
         Relation::Table(table) => {
-            let indexes = &mut Arc::make_mut(table).indexes;
-            indexes.retain(|index| index.key.is_some());
-            indexes.iter_mut().for_each(|key| key.is_clustered = false);
+            let table = Arc::make_mut(table);
+            table.indexes.retain(|index| index.key.is_some());
+            table.indexes.iter_mut().for_each(|key| key.is_clustered = false);
+            if mode == LockMode::RowShare {
+                (table.segments, table.spreading) = (0, None);
+            }
         }
         Relation::Partition(partition) => Arc::make_mut(partition).skipped_indexes = Arc::default(),
         Relation::View(_) | Relation::Sequence(_) => {}
@@ -83,8 +89,7 @@ fn is_changed((object, mode): (ObjectId, LockMode), defines: bool, then: &Catalo
             let referrers =
                 |catalog| Catalog::foreign_keys_to(catalog, object).map(|(_, it)| it).filter(|it| it.is_enforced);
             let may_alter = matches!(mode.escalated(), LockMode::Exclusive | LockMode::Modify);
-            let is_same =
-                |new| new == relation || !defines && without_plain_indexes(new) == without_plain_indexes(relation);
+            let is_same = |new| new == relation || !defines && part_in_use(new, mode) == part_in_use(relation, mode);
             !now.get(object).is_some_and(is_same) || may_alter && referrers(then).ne(referrers(now))
         }
         // A schema, or an object that this transaction has made.

@@ -53,7 +53,7 @@ impl Binder<'_> {
     fn ordered_body(&mut self, query: &ast::Query) -> Result<Rows> {
         let ast::Query { body, ordering, .. } = query;
         let rows = match body {
-            ast::Body::Select(select) => return self.select(select, ordering),
+            ast::Body::Select(select) => return expr::ParameterInference::as_select(|| self.select(select, ordering)),
             ast::Body::SetOperations(first, operations) => {
                 self.set_operations(first, operations, set_operation::only_appends(query))?
             }
