@@ -6,4 +6,4 @@
 
 **Fix.** A transfer gets three minutes, and four times as long each time that is not enough. Timing it by its progress was not built: the kernel's buffers take megabytes at once, and then show nothing.
 
-**Test.** The reproduction. **Cost.** A store that hangs in the middle of a transfer is noticed after three minutes or more.
+**Test.** The reproduction. **Cost.** A store that hangs in the middle of a transfer is noticed after three minutes or more. [A single lost request](one-unanswered-upload-stops-the-archive-for-minutes.md) costs 30 s.

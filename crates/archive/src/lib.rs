@@ -37,6 +37,7 @@ mod ownership;
 mod prune;
 mod sealed;
 mod snapshot;
+mod upload;
 mod verify;
 
 pub use calls::{ArchiveEarly, ArchiveFiles, FilesRestored, MeasureHeldBack, PruneFiles, RestoreFiles, RestoredTable};

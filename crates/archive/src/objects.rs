@@ -5,6 +5,7 @@
 //!
 //! A *transfer* is a request with more than a few kilobytes. It may share a slow link with those of every other segment,
 //! and the kernel's buffers hide its progress. So it gets far longer, and longer still each time that is not enough.
+//! In case a bucket has merely lost it, it is now and then made a second time meanwhile.
 //!
 //! Invariant: the requests to one archive that are under way take at most [`MAX_TURNS`] turns, counting those that were
 //! given up on. That bounds the threads and the memory that a hung folder can take.
@@ -21,8 +22,9 @@ use memory::Global;
 use model::config::ArchiveSettings;
 use model::{Result, SqlError, SqlState};
 use object_store::local::LocalFileSystem;
+use object_store::multipart::MultipartStore;
 use object_store::path::Path;
-use object_store::{Error, GetOptions, MultipartUpload, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode};
+use object_store::{Error, GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode};
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::Semaphore;
@@ -33,14 +35,14 @@ use crate::data_files::PART_BYTES;
 const MAX_TURNS: u64 = 32;
 /// A request takes one turn, and another for each so many of its bytes.
 const BYTES_PER_TURN: u64 = 3 << 19;
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
+pub(crate) const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 const MIN_TRANSFER_BYTES: u64 = 16 << 10;
 const MIN_TRANSFER_TIMEOUT: Duration = Duration::from_secs(180);
 const MAX_TRANSFER_TIMEOUT: Duration = Duration::from_hours(3);
 /// How many objects are listed or deleted in one request.
 const PAGE_OBJECTS: usize = 1000;
 
-static RUNTIME: Global<Runtime> = Global::new(|| {
+pub(crate) static RUNTIME: Global<Runtime> = Global::new(|| {
     let runtime = Builder::new_multi_thread().worker_threads(2).thread_name("archive").enable_all().build();
     runtime.expect("a process can start two more threads")
 });
@@ -50,6 +52,8 @@ static OPENED: Mutex<BTreeMap<String, Archive>> = Mutex::new(BTreeMap::new());
 pub struct Archive {
     location: Arc<str>,
     store: Arc<dyn ObjectStore>,
+    /// The same store, if it is a bucket.
+    pub(crate) bucket: Option<Arc<dyn MultipartStore>>,
     root: Path,
     turns: Arc<Semaphore>,
     transfer_timeout: Arc<Mutex<Duration>>,
@@ -63,14 +67,24 @@ impl Archive {
         if let Some(archive) = opened.get(location) {
             return Ok(archive.clone());
         }
-        let (store, root) = store_at(location).map_err(|error| {
+        let archive = Archive::at(location).map_err(|error| {
             SqlError::new(SqlState::INVALID_PARAMETER_VALUE, format!("invalid archive \"{location}\": {error}"))
         })?;
-        let turns = Arc::new(Semaphore::new(MAX_TURNS as usize));
-        let transfer_timeout = Arc::new(Mutex::new(MIN_TRANSFER_TIMEOUT));
-        let archive = Archive { location: location.into(), store, root, turns, transfer_timeout };
         opened.insert(location.to_owned(), archive.clone());
         Ok(archive)
+    }
+
+    fn at(location: &str) -> object_store::Result<Archive> {
+        let (store, bucket, root): (Arc<dyn ObjectStore>, Option<Arc<dyn MultipartStore>>, _) =
+            if let Some((bucket, prefix)) = bucket_and_prefix(location) {
+                let client = Arc::new(buckets::untimed_client(bucket)?);
+                (client.clone(), Some(client), Path::parse(prefix)?)
+            } else {
+                (Arc::new(LocalFileSystem::new().with_fsync(true)), None, Path::from_absolute_path(location)?)
+            };
+        let turns = Arc::new(Semaphore::new(MAX_TURNS as usize));
+        let transfer_timeout = Arc::new(Mutex::new(MIN_TRANSFER_TIMEOUT));
+        Ok(Archive { location: location.into(), store, bucket, root, turns, transfer_timeout })
     }
 
     pub fn location(&self) -> &str {
@@ -86,7 +100,7 @@ impl Archive {
         self.damaged(name, "is missing")
     }
 
-    async fn request<T: Send + 'static, F>(
+    pub(crate) async fn request<T: Send + 'static, F>(
         &self,
         name: &str,
         make: impl FnOnce(Arc<dyn ObjectStore>, Path) -> F,
@@ -98,7 +112,7 @@ impl Archive {
     }
 
     /// Makes a request that carries so many bytes, in either direction.
-    async fn transfer<T: Send + 'static, F>(
+    pub(crate) async fn transfer<T: Send + 'static, F>(
         &self,
         name: &str,
         bytes: u64,
@@ -117,7 +131,7 @@ impl Archive {
                 request.await
             });
             // A request to a bucket can be interrupted, and would otherwise go on taking its share of the link.
-            if bucket_and_prefix(&self.location).is_some() { AbortOnDropHandle::new(task).await } else { task.await }
+            if self.bucket.is_some() { AbortOnDropHandle::new(task).await } else { task.await }
         };
         let is_transfer = bytes >= MIN_TRANSFER_BYTES;
         let limit = if is_transfer { *self.transfer_timeout.lock() } else { REQUEST_TIMEOUT };
@@ -140,6 +154,27 @@ impl Archive {
         };
         // A segment would take IO_ERROR for a failure of its own disk.
         Err(SqlError::new(SqlState::SYSTEM_ERROR, format!("could not access \"{}/{name}\": {problem}", self.location)))
+    }
+
+    /// Awaits a transfer that may be repeated. Each time that its age has doubled, a bucket gets a short second attempt
+    /// beside it. The first is kept, since it may only be slow.
+    pub(crate) async fn insist<T, F: Future<Output = Result<T>>>(&self, attempt: impl Fn() -> F) -> Result<T> {
+        let began = tokio::time::Instant::now();
+        let repeat = async {
+            let mut age = REQUEST_TIMEOUT;
+            loop {
+                tokio::time::sleep_until(began + age).await;
+                if let Ok(Ok(reply)) = tokio::time::timeout(REQUEST_TIMEOUT, Box::pin(attempt())).await {
+                    return reply;
+                }
+                age *= 2;
+            }
+        };
+        tokio::select! {
+            biased;
+            outcome = attempt() => outcome,
+            reply = repeat, if self.bucket.is_some() => Ok(reply),
+        }
     }
 
     /// Does some work on the archive's folder. It does nothing for a bucket.
@@ -169,6 +204,10 @@ impl Archive {
 
     /// Returns a part of an object, or all of it, and the length of the whole.
     pub(crate) async fn get(&self, name: &str, range: Option<Range<u64>>) -> Result<Option<(Bytes, u64)>> {
+        self.insist(|| self.get_once(name, range.clone())).await
+    }
+
+    async fn get_once(&self, name: &str, range: Option<Range<u64>>) -> Result<Option<(Bytes, u64)>> {
         let options = GetOptions { range: range.map(Into::into), ..GetOptions::default() };
         let found = self.request(name, |store, path| async move { if_found(store.get_opts(&path, options).await) });
         let Some(found) = found.await? else { return Ok(None) };
@@ -183,29 +222,23 @@ impl Archive {
     }
 
     pub(crate) async fn put(&self, name: &str, bytes: Bytes) -> Result<()> {
-        self.transfer(
-            name,
-            bytes.len() as u64,
-            |store, path| async move { store.put(&path, bytes.into()).await.map(drop) },
-        )
-        .await
+        self.insist(|| self.put_once(name, bytes.clone(), PutMode::Overwrite)).await.map(drop)
     }
 
     /// Writes an object unless there is one, and returns whether it did. It may return false for its own write, if the
     /// client had to repeat the request.
     pub(crate) async fn create(&self, name: &str, bytes: Bytes) -> Result<bool> {
+        self.insist(|| self.put_once(name, bytes.clone(), PutMode::Create)).await
+    }
+
+    async fn put_once(&self, name: &str, bytes: Bytes, mode: PutMode) -> Result<bool> {
         self.transfer(name, bytes.len() as u64, |store, path| async move {
-            match store.put_opts(&path, bytes.into(), PutMode::Create.into()).await {
-                Err(Error::AlreadyExists { .. }) => Ok(false),
+            match store.put_opts(&path, bytes.into(), mode.clone().into()).await {
+                Err(Error::AlreadyExists { .. }) if mode == PutMode::Create => Ok(false),
                 outcome => outcome.map(|_| true),
             }
         })
         .await
-    }
-
-    pub(crate) async fn begin_upload(&self, name: &str) -> Result<Upload> {
-        let parts = self.request(name, |store, path| async move { store.put_multipart(&path).await }).await?;
-        Ok(Upload { archive: self.clone(), name: name.to_owned(), parts: Arc::new(parts.into()), is_complete: false })
     }
 
     /// The names of the objects and folders at the top.
@@ -259,54 +292,9 @@ fn bucket_and_prefix(location: &str) -> Option<(&str, &str)> {
     location.strip_prefix("s3://").map(|url| url.split_once('/').unwrap_or((url, "")))
 }
 
-fn store_at(location: &str) -> object_store::Result<(Arc<dyn ObjectStore>, Path)> {
-    let Some((bucket, prefix)) = bucket_and_prefix(location) else {
-        return Ok((Arc::new(LocalFileSystem::new().with_fsync(true)), Path::from_absolute_path(location)?));
-    };
-    Ok((Arc::new(buckets::untimed_client(bucket)?), Path::parse(prefix)?))
-}
-
 fn if_found<T>(outcome: object_store::Result<T>) -> object_store::Result<Option<T>> {
     match outcome {
         Err(Error::NotFound { .. }) => Ok(None),
         outcome => outcome.map(Some),
-    }
-}
-
-/// An object that is written in parts, and does not exist until it is complete.
-pub(crate) struct Upload {
-    archive: Archive,
-    name: String,
-    parts: Arc<tokio::sync::Mutex<Box<dyn MultipartUpload>>>,
-    is_complete: bool,
-}
-
-impl Upload {
-    pub async fn append(&mut self, bytes: Bytes) -> Result<()> {
-        let parts = self.parts.clone();
-        self.archive
-            .transfer(
-                &self.name,
-                bytes.len() as u64,
-                |_, _| async move { parts.lock().await.put_part(bytes.into()).await },
-            )
-            .await
-    }
-
-    pub async fn complete(mut self) -> Result<()> {
-        let parts = self.parts.clone();
-        self.archive.request(&self.name, |_, _| async move { parts.lock().await.complete().await }).await?;
-        self.is_complete = true;
-        Ok(())
-    }
-}
-
-impl Drop for Upload {
-    /// The store would keep the parts of an unfinished upload.
-    fn drop(&mut self) {
-        if !self.is_complete {
-            let parts = self.parts.clone();
-            RUNTIME.spawn(async move { tokio::time::timeout(REQUEST_TIMEOUT, parts.lock().await.abort()).await });
-        }
     }
 }

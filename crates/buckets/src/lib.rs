@@ -25,7 +25,7 @@ pub fn client(bucket: &str) -> object_store::Result<Arc<dyn ObjectStore>> {
 }
 
 /// Makes a client whose caller limits each request's time itself.
-pub fn untimed_client(bucket: &str) -> object_store::Result<impl ObjectStore + use<>> {
+pub fn untimed_client(bucket: &str) -> object_store::Result<object_store::aws::AmazonS3> {
     builder(bucket).with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), "1day").build()
 }
 
