@@ -140,7 +140,8 @@ impl Archive {
     /// Whether the file was damaged before it was archived, so that the archive never had more of it.
     pub async fn has_only_remains(&self, segment: SegmentId, file: FileId) -> Result<bool> {
         let name = name_of(segment, file);
-        Ok(self.length_of(&name).await?.is_none() && self.length_of(&(name + DAMAGED_SUFFIX)).await?.is_some())
+        Ok(self.length_unless_lost(&name).await?.is_none()
+            && self.length_unless_lost(&(name + DAMAGED_SUFFIX)).await?.is_some())
     }
 
     /// Reads a file, and fails if a restore of it would.
@@ -159,7 +160,7 @@ impl Archive {
     pub async fn read_remains(&self, segment: SegmentId, file: &FileRecord) -> Result<BoxStream<'_, Result<Bytes>>> {
         let suffix = if self.has_only_remains(segment, file.id).await? { DAMAGED_SUFFIX } else { "" };
         let name = name_of(segment, file.id) + suffix;
-        let length = self.length_of(&name).await?.unwrap_or(0);
+        let length = self.length_unless_lost(&name).await?.unwrap_or(0);
         let read = move |(part, name): (Range<u64>, String)| async move {
             let mut bytes = Vec::new();
             if part.start < length {

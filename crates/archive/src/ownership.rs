@@ -13,6 +13,7 @@ use crate::Archive;
 use crate::sealed::seal;
 
 const MARKER: &str = ArchiveSettings::MARKER;
+const PROBE: &str = "probe";
 
 pub(crate) struct Marker {
     pub cluster: ClusterId,
@@ -34,6 +35,24 @@ impl Archive {
     pub async fn of(cluster: ClusterId, location: &str) -> Result<Archive> {
         let archive = Archive::open(location)?;
         if archive.owner().await? == cluster { Ok(archive) } else { Err(archive.taken()) }
+    }
+
+    /// Fails unless this host can write to the archive.
+    pub async fn check_writable(&self) -> Result<()> {
+        self.put(PROBE, PROBE.into()).await?;
+        let _harmless_if_left = self.delete(PROBE).await;
+        Ok(())
+    }
+
+    /// An object's length, or `None` if it is lost. It fails if the whole archive is away, as when a folder is unmounted.
+    pub(crate) async fn length_unless_lost(&self, name: &str) -> Result<Option<u64>> {
+        if let Some(length) = self.length_of(name).await? {
+            return Ok(Some(length));
+        }
+        self.owner().await?;
+        // The archive may have come back just now, or be about to go.
+        let length = self.length_of(name).await?;
+        self.owner().await.map(|_| length)
     }
 
     /// The error for an archive to which another cluster has written.

@@ -55,7 +55,7 @@ impl Leader {
             let location = self.archive_state().ok().filter(|it| it.error.is_some()).map(|it| it.settings.location);
             let found_before = successor.take();
             if let Some(location) = location
-                && Archive::of(self.log.peers.config.cluster_id, &location).await.is_err_and(|it| is_out_of_reach(&it))
+                && self.try_archive(&location).await.is_err_and(|it| is_out_of_reach(&it))
             {
                 successor = self.standby_that_reaches(&location).await;
             }
@@ -66,12 +66,16 @@ impl Leader {
         }
     }
 
+    async fn try_archive(&self, location: &str) -> Result<()> {
+        Archive::of(self.log.peers.config.cluster_id, location).await?.check_writable().await
+    }
+
     async fn standby_that_reaches(&self, location: &str) -> Option<CoordinatorId> {
         let standby = self.fit_standby().await?;
         self.try_archive_from(self.layout().coordinator_host(standby), location).await.map(|()| standby)
     }
 
-    /// Has a copy on that host archive no commits, which only opens the archive.
+    /// Has a copy on that host archive no commits, which only shows that it can write there.
     async fn try_archive_from(&self, host: HostId, location: &str) -> Option<()> {
         let state = &self.applied().state;
         for (segment, _) in state.copies_on(host) {

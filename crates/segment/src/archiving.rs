@@ -19,6 +19,9 @@ pub async fn archive_files(server: Arc<Server>, call: ArchiveFiles) -> Result<Ve
     // This waits until the copy has applied the whole range.
     SegmentTables::at(&server, call.stamp.clone()).await?;
     let archive = Archive::of(server.store.identity().cluster, &call.location).await?;
+    if call.after == Some(call.stamp.snapshot) {
+        return archive.check_writable().await.map(|()| Vec::new());
+    }
     let put = || archive.put_range(&server.store, &call);
     for _ in 0..MAX_REPAIRS {
         let outcome = put().await;
