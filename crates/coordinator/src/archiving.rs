@@ -239,7 +239,7 @@ impl Leader {
         self.require_current_log().await?;
         // An idle cluster's later records differ in nothing else from those that a copy of it knows.
         let announced = self.archive_state()?.announced;
-        let is_own = |last: &Record| self.has_written(last) && announced.is_none_or(|highest| last.number <= highest);
+        let is_own = |last: &Record| self.has_written(last) && announced.is_none_or(|latest| last.number <= latest);
         if last.as_ref().is_none_or(is_own) { Ok((archive, last)) } else { Err(archive.taken()) }
     }
 

@@ -30,7 +30,7 @@ pub struct ArchiveState {
     /// Why the last attempt failed, if it did.
     pub error: Option<String>,
     pub hold: Option<Hold>,
-    /// The highest number of a record that this cluster has set out to add. It is kept from cluster version 5.
+    /// The number of the record that this cluster last set out to add. It is kept from cluster version 5.
     pub announced: Option<u64>,
 }
 
@@ -194,9 +194,7 @@ impl ClusterState {
             (ArchiveChange::Advance { location, to }, Some(archive)) if archive.settings.location == *location => {
                 archive.advance(*to);
             }
-            (ArchiveChange::Announce(record), Some(archive)) => {
-                archive.announced = archive.announced.max(Some(*record))
-            }
+            (ArchiveChange::Announce(record), Some(archive)) => archive.announced = Some(*record),
             (ArchiveChange::Fail(error), Some(archive)) => archive.error = Some(error.clone()),
             // The archive for which it was proposed has been stopped or replaced.
             _ => {}
