@@ -6,4 +6,4 @@
 
 **Fix.** Up to sixteen go at once, within the same memory, and a small one takes one request.
 
-**Test.** The reproduction. **Cost.** A round that is repeated sends its files of up to 32 KiB again.
+**Test.** The reproduction, which counts the round trips that follow one another. **Cost.** A round that is repeated sends its files of up to 32 KiB again.
