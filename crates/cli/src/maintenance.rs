@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::folder::ClusterFolder;
 use crate::leader;
-use crate::status::{State, Status};
+use crate::status::Status;
 
 const LEADER_TIMEOUT: Duration = Duration::from_secs(60);
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -102,7 +102,11 @@ pub async fn drain(options: &Options, name: &str) -> Result<()> {
 pub async fn undrain(options: &Options, name: &str) -> Result<()> {
     let maintenance = options.open()?;
     maintenance.undrain(maintenance.cluster.config.host_named(name)?).await?;
-    println!("{name} is back at work, and the cluster is healthy.");
+    if maintenance.status().await.damaged_tables.is_empty() {
+        println!("{name} is back at work, and the cluster is healthy.");
+    } else {
+        println!("{name} is back at work. Some tables have damaged files, and `ledgerline status` names them.");
+    }
     Ok(())
 }
 
@@ -129,7 +133,7 @@ impl Maintenance {
         let except = except.map(|host| self.name(host));
         let obstacles = async || {
             let status = self.status().await;
-            let unwell = status.processes.iter().filter(|it| it.state != State::Up && Some(&*it.host) != except);
+            let unwell = status.processes.iter().filter(|it| !it.is_settled() && Some(&*it.host) != except);
             Ok(unwell.map(|process| process.trouble()).chain(status.error.clone()).collect())
         };
         self.wait("the cluster to be healthy", obstacles).await

@@ -146,6 +146,8 @@ pub struct CopyStatus {
     pub is_up: bool,
     /// Whether it is one of two members that both hold all of the segment.
     pub is_in_sync: bool,
+    /// Whether it would be in sync, but for files that are damaged on both members.
+    pub shares_damage: bool,
 }
 
 impl Roster {
@@ -161,6 +163,7 @@ impl Roster {
                 is_member: member_at(state, segment, place).is_some(),
                 is_up: false,
                 is_in_sync: false,
+                shares_damage: false,
             }
         };
         Roster { epoch: state.epoch(), copies: state.copies().map(copy).collect() }
@@ -269,6 +272,8 @@ impl Leader {
             // A copy that answers and has not been promoted lacks commits, and must not pass for a working primary.
             copy.is_primary &= copy.is_member || !copy.is_up;
             copy.is_in_sync = copy.is_member && heartbeats.had_two_whole_copies(at, &applied.state, copy.segment);
+            copy.shares_damage =
+                copy.is_member && !copy.is_in_sync && heartbeats.had_two_equal_copies(at, &applied.state, copy.segment);
         }
         roster
     }

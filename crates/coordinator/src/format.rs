@@ -157,6 +157,7 @@ model::formats! {
         4 => is_member: bool,
         5 => is_up: bool,
         6 => is_in_sync: bool,
+        #[skippable(V5)] 7 => shares_damage: bool,
     }
 
     call Drain { 0 => config_digest: ConfigDigest, 1 => host: HostId }

@@ -129,6 +129,10 @@ impl HeartbeatDriver {
         self.detector.lock().has_two_whole_copies(self.time_of(at), state, segment)
     }
 
+    pub fn had_two_equal_copies(&self, at: Instant, state: &ClusterState, segment: SegmentId) -> bool {
+        self.detector.lock().has_two_equal_copies(self.time_of(at), state, segment)
+    }
+
     pub fn check_watermark(&self, state: &ClusterState, segment: SegmentId, host: HostId, watermark: Watermark) {
         self.detector.lock().check_watermark(state, segment, host, watermark);
     }

@@ -549,6 +549,7 @@ mod tests {
             is_member: true,
             is_up,
             is_in_sync: true,
+            shares_damage: false,
         };
         let copies = SEGMENTS.map(|segment| [copy(segment, true, segment != SegmentId(2)), copy(segment, false, true)]);
         let roster = ready(Ok(Roster { epoch: Epoch(1), copies: copies.concat() }));

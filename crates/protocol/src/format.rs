@@ -159,6 +159,7 @@ model::formats! {
         #[skippable(V4)] 60 => is_disk_busy: bool,
         #[skippable(V4)] 61 => backfill: Option<BackfillProgress>,
         #[skippable(V4)] 70 => has_separate_disk: bool,
+        #[skippable(V5)] 71 => damage_digest: Option<u32>,
     }
 
     struct BackfillProgress { 0 => bytes_left: u64, 1 => bytes_per_second: u64 }

@@ -107,6 +107,8 @@ pub struct Report {
     /// Whether it has damaged files, or has yet to look. It can serve, with the other copy to fall back on, but no
     /// copy should be let go on the strength of it.
     pub is_suspect: bool,
+    /// A digest of the ids of its damaged files, if it is suspect for those alone.
+    pub damage_digest: Option<u32>,
     pub sweep: u64,
     /// How long its own disk has been stuck, full or failing.
     pub disk_stall: Duration,

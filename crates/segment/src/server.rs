@@ -161,6 +161,7 @@ impl Server {
         let epoch = replica.membership().epoch;
         let files = self.store.file_counts();
         let awaits_scrub = files.unverified > 0 && !self.sample_is_sound.load(Ordering::Relaxed);
+        let has_other_doubts = awaits_scrub || self.store.has_damaged_log() || self.store.lacks_history();
         let disk = self.store.files().disk();
         let slowest_flush = disk.slowest_flush_lately();
         Ok(Ok(Report {
@@ -169,7 +170,8 @@ impl Server {
             applied: self.store.applied(),
             durable: self.store.durable(),
             missing_files: files.missing,
-            is_suspect: awaits_scrub || files.damaged > 0 || self.store.has_damaged_log() || self.store.lacks_history(),
+            is_suspect: has_other_doubts || files.damaged > 0,
+            damage_digest: (files.damaged > 0 && !has_other_doubts).then(|| self.store.files().damage_digest()),
             sweep: self.store.sweep(),
             disk_stall: self.store.disk_stall(),
             slow_streak: disk.slow_streak(),

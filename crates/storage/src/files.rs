@@ -163,6 +163,11 @@ impl Files {
         damaged
     }
 
+    /// Is the same on two copies that have the same files damaged.
+    pub fn damage_digest(&self) -> u32 {
+        crc32fast::hash(self.damaged().iter().map(FileId::to_string).collect::<Vec<_>>().join(" ").as_bytes())
+    }
+
     pub fn draft(self: &Arc<Self>) -> io::Result<Draft> {
         let path = self.incoming.join(self.drafts.fetch_add(1, Ordering::Relaxed).to_string());
         let file = self.disk.write(|| File::create_new(&path))?;

@@ -76,7 +76,7 @@ pub struct Status {
     pub hung_load_folders: Vec<String>,
     /// The tables that have a damaged file, and where.
     #[serde(skip_serializing_if = "Vec::is_empty")]
-    damaged_tables: Vec<DamagedTable>,
+    pub damaged_tables: Vec<DamagedTable>,
     #[serde(skip_serializing_if = "Option::is_none")]
     archive: Option<ArchiveReport>,
     #[serde(flatten)]
@@ -92,7 +92,7 @@ pub struct Status {
 }
 
 #[derive(Serialize)]
-struct DamagedTable {
+pub struct DamagedTable {
     table: String,
     segment: SegmentId,
     host: String,
@@ -126,10 +126,17 @@ pub struct ProcessStatus {
     #[serde(skip)]
     has_hung_load_folder: bool,
     #[serde(skip)]
+    shares_damage: bool,
+    #[serde(skip)]
     process: Process,
 }
 
 impl ProcessStatus {
+    /// Whether it is as well as it can get. No waiting mends a file that is damaged on both members.
+    pub fn is_settled(&self) -> bool {
+        self.state == State::Up || (self.state == State::Syncing && self.shares_damage)
+    }
+
     /// Says in a few words why a process that is not up is being waited for.
     pub fn trouble(&self) -> String {
         let state = match self.state {
@@ -348,6 +355,7 @@ fn processes_of(
             error: error.filter(|_| process != Process::Host && matches!(state, State::Silent | State::Down)),
             last_scrub,
             damaged_files: None,
+            shares_damage: false,
             backfill: None,
             health: None,
             process,
@@ -371,7 +379,8 @@ fn processes_of(
         let is_failing = cluster_status.is_some_and(|it| it.failing_copies.contains(&(copy.segment, copy.place)));
         let is_ready = cluster_status.is_some_and(|it| it.ready_copies.contains(&(copy.segment, copy.place)));
         let state = if is_failing && copy.is_up { State::Failing } else { state_of(copy, is_ready) };
-        describe(Process::Segment(copy.segment), if copy.is_primary { "primary" } else { "mirror" }, state)
+        let role = if copy.is_primary { "primary" } else { "mirror" };
+        ProcessStatus { shares_damage: copy.shares_damage, ..describe(Process::Segment(copy.segment), role, state) }
     });
     std::iter::once(describe(Process::Host, "host", State::Up)).chain(coordinators).chain(copies).collect()
 }

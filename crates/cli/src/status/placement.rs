@@ -122,7 +122,7 @@ fn availability(cluster: &ClusterStatus, processes: &[ProcessStatus]) -> Availab
     let layout = &cluster.layout;
     let host_processes = processes.iter().filter(|process| process.process == Process::Host);
     let up = layout.host_ids().zip(host_processes).filter(|(_, process)| process.state == State::Up);
-    let is_whole = |copy: &&CopyStatus| copy.is_up && (copy.is_in_sync || (copy.is_primary && copy.is_member));
+    let is_whole = |copy: &&CopyStatus| copy.is_up && (is_settled(copy) || (copy.is_primary && copy.is_member));
     let host_of = |copy: &CopyStatus| copy.place.host;
     let coordinators = cluster.standbys.iter().chain([&cluster.leader]);
     Availability {
@@ -133,13 +133,17 @@ fn availability(cluster: &ClusterStatus, processes: &[ProcessStatus]) -> Availab
     }
 }
 
+fn is_settled(copy: &CopyStatus) -> bool {
+    copy.is_in_sync || copy.shares_damage
+}
+
 fn is_at_home(copy: &CopyStatus) -> bool {
-    copy.is_in_sync && copy.is_primary == copy.is_preferred
+    is_settled(copy) && copy.is_primary == copy.is_preferred
 }
 
 fn can_no_copy_move(cluster: &ClusterStatus, availability: &Availability) -> bool {
     let has_whole_stand_in = |copies: &[CopyStatus]| {
-        copies.iter().filter(|copy| copy.is_in_sync).count() == 2
+        copies.iter().filter(|copy| is_settled(copy)).count() == 2
             && cluster.layout.homes(copies[0].segment).iter().any(|home| !availability.hosts.contains(&home.host))
     };
     cluster.layout.planned_moves().is_empty()

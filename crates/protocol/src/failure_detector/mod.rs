@@ -326,6 +326,11 @@ impl FailureDetector {
         self.sightings.has_two_whole_members(now, segment, state.membership(segment))
     }
 
+    /// Like [`Self::has_two_whole_copies`], but it passes over files that are damaged on both.
+    pub fn has_two_equal_copies(&self, now: Duration, state: &ClusterState, segment: SegmentId) -> bool {
+        self.sightings.equal_members(now, segment, state.membership(segment)).is_some()
+    }
+
     /// The tables that some primary would like compacted, and where.
     pub fn untidy(&self, state: &ClusterState) -> BTreeMap<StorageId, BTreeSet<SegmentId>> {
         let mut untidy = BTreeMap::<_, BTreeSet<_>>::new();

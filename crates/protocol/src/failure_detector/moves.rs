@@ -82,7 +82,7 @@ pub(super) fn due(
             && surplus[&to] <= 0
             && fit.contains(&to)
             && !degraded.has(to)
-            && sightings.has_two_whole_members(now, segment, membership)
+            && sightings.equal_members(now, segment, membership).is_some()
             && has_slot();
         if is_due {
             busy.extend([source, to]);
@@ -113,8 +113,9 @@ fn busy_hosts(
         if is_unwanted && !has_role {
             continue;
         }
+        let is_settled = || sightings.equal_members(now, segment, membership).is_some();
         let is_busy = match answer {
-            Some((process, report)) => !membership.has(process) || !is_caught_up(report, membership),
+            Some((process, report)) => !membership.has(process) || !(is_caught_up(report, membership) || is_settled()),
             // It may be starting, unless it has been silent for so long that its host is probably down.
             None => !sightings.is_silent_for(now, segment, place, super::roles::PRIMARY_SILENCE),
         };

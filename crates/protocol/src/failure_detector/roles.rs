@@ -1,7 +1,7 @@
 //! Chooses one segment's next step: first a primary that works, then a mirror that works, then a drain, then balance.
 //!
 //! Invariant: a copy is proposed as primary only if it has itself reported that it is whole, and a copy is dropped only
-//! while both members report, in their own epoch, that they are whole.
+//! while both members report, in their own epoch, that they are whole but for files that are damaged on that copy too.
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
@@ -13,7 +13,7 @@ use super::cuts::Cuts;
 use super::degraded::DegradedHosts;
 use super::moves::CatchUp;
 use super::sightings::{
-    Sightings, has_failed_beside, has_failing_disk, has_quick_disk, has_working_disk, is_caught_up,
+    Sightings, has_failed_beside, has_failing_disk, has_quick_disk, has_same_damage, has_working_disk, is_as_good_as,
 };
 use crate::{ClusterState, Command, Member, Membership, Place, Report, RouteTarget, WriteGate};
 
@@ -202,9 +202,7 @@ impl<'a> Roles<'a> {
             let stand_in = self.mirror_candidate(primary, |other| self.is_trusted(other))?;
             return Some(self.reconfigure(Some(primary), Some(stand_in)));
         }
-        if !self.sightings.has_two_whole_members(self.now, self.segment, self.membership()) {
-            return None;
-        }
+        self.sightings.equal_members(self.now, self.segment, self.membership())?;
         self.switch_over(primary, report, mirror)
     }
 
@@ -225,7 +223,7 @@ impl<'a> Roles<'a> {
         let returning = self.answers().find(|(other, others)| {
             !membership.has(*other)
                 && membership.rank(other.place) < membership.rank(mirror.place)
-                && is_caught_up(others, membership)
+                && is_as_good_as(others, report, membership)
                 && self.is_reliable(*other, report)
                 && self.can_appoint(primary, *other)
         });
@@ -237,14 +235,14 @@ impl<'a> Roles<'a> {
             }
             // A mirror that is late to answer may well be whole, so it stays until it is heard or given up on.
             let mirror_stays = is_behind
-                && is_caught_up(self.answer_of(mirror)?, membership)
+                && is_as_good_as(self.answer_of(mirror)?, report, membership)
                 && self.trouble.catch_up.needs_another_round(self.now, membership.epoch);
             return Some(self.reconfigure(Some(primary), Some(if mirror_stays { mirror } else { returning })));
         }
         if membership.rank(mirror.place) == 0 || membership.copies.len() == 2 {
             self.trouble.catch_up = CatchUp::default();
         }
-        if !self.sightings.has_two_whole_members(self.now, self.segment, membership) {
+        if self.sightings.equal_members(self.now, self.segment, membership).is_none() {
             self.trouble.handover_due_since = None;
             return None;
         }
@@ -260,7 +258,9 @@ impl<'a> Roles<'a> {
             self.trouble.handover_due_since = None;
         }
         let place = *membership.copies[2..].iter().find(|place| ![primary.place, mirror.place].contains(place))?;
-        Some(Command::DropCopy { segment: self.segment, epoch: membership.epoch, place })
+        let spare = self.sightings.answer_at(self.now, self.segment, place);
+        let has_no_more = !report.is_suspect || spare.is_some_and(|(_, its)| has_same_damage(its, report));
+        has_no_more.then_some(Command::DropCopy { segment: self.segment, epoch: membership.epoch, place })
     }
 
     /// Whether the primary's commits have waited so long that another mirror is likely to serve them sooner.

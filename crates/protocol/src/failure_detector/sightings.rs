@@ -154,13 +154,20 @@ impl Sightings {
     /// Only reports from this epoch count. A copy may have been made a member on a report that it did not outlive, and
     /// the copy that it replaced may then be the last whole one.
     pub fn has_two_whole_members(&self, now: Duration, segment: SegmentId, membership: &Membership) -> bool {
-        [membership.primary, membership.mirror].iter().all(|member| {
-            let report = member.and_then(|member| self.answer_of(now, segment, member));
-            let report = report.filter(|report| report.epoch == membership.epoch);
-            report.is_some_and(|report| {
-                is_caught_up(report, membership) && report.durable >= membership.base && !has_failing_disk(report)
-            })
-        })
+        self.equal_members(now, segment, membership).is_some_and(|reports| reports.iter().all(|it| !it.is_suspect))
+    }
+
+    /// The members' reports, if both are whole but for files that are damaged on both. Either can then lead.
+    pub fn equal_members(&self, now: Duration, segment: SegmentId, membership: &Membership) -> Option<[&Report; 2]> {
+        let primarys = self.answer_of(now, segment, membership.primary?)?;
+        let mirrors = self.answer_of(now, segment, membership.mirror?)?;
+        let is_fit = |report: &Report, other| {
+            report.epoch == membership.epoch
+                && is_as_good_as(report, other, membership)
+                && report.durable >= membership.base
+                && !has_failing_disk(report)
+        };
+        (is_fit(primarys, mirrors) && is_fit(mirrors, primarys)).then_some([primarys, mirrors])
     }
 
     /// Keeps a copy that answers but does not work out of any role for a while: twice as long each time in a row.
@@ -237,7 +244,20 @@ impl Sightings {
 
 /// Whether a copy has everything from before this epoch. For a member, that is being whole.
 pub(super) fn is_caught_up(report: &Report, membership: &Membership) -> bool {
-    report.applied >= membership.base && report.missing_files == 0 && !report.is_suspect
+    lacks_nothing(report, membership) && !report.is_suspect
+}
+
+/// Whether a copy has caught up, but for files that are damaged on the other too.
+pub(super) fn is_as_good_as(report: &Report, other: &Report, membership: &Membership) -> bool {
+    lacks_nothing(report, membership) && (!report.is_suspect || has_same_damage(report, other))
+}
+
+pub(super) fn has_same_damage(report: &Report, other: &Report) -> bool {
+    report.damage_digest.is_some() && report.damage_digest == other.damage_digest
+}
+
+fn lacks_nothing(report: &Report, membership: &Membership) -> bool {
+    report.applied >= membership.base && report.missing_files == 0
 }
 
 /// Whether it has flushed lately, and always quickly, so as to show up a slow disk. An idle disk does not show up a busy

@@ -270,6 +270,7 @@ impl Process {
             durable: disk.log.applied(),
             missing_files,
             is_suspect: false,
+            damage_digest: None,
             sweep: 0,
             layout_version: self.layout_version,
             disk_stall: self.stuck_since.map_or(Duration::ZERO, |since| context.now - since),

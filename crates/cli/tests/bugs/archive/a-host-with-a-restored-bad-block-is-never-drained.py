@@ -30,8 +30,13 @@ with tempfile.TemporaryDirectory() as folder:
     with rig.Cluster(hosts=3, segments_per_host=1) as new:
         new.command("restore", "--from", f"{folder}/a", "--follow").check_returncode()
         [primary] = new.processes(role="primary", segment=1)
-        try:
-            done = new.command("drain", "--host", primary["host"], timeout=90)
-        except subprocess.TimeoutExpired as expired:
-            rig.verdict(True, f"the drain has not ended: {expired.stdout}")
-        rig.verdict(done.returncode, done.stderr or done.stdout)
+        for command in ("drain", "--host", primary["host"]), ("undrain", "--host", primary["host"]), ("rebalance",):
+            try:
+                done = new.command(*command, timeout=90)
+            except subprocess.TimeoutExpired as expired:
+                rig.verdict(True, f"the {command[0]} has not ended: {expired.stdout}")
+            if done.returncode:
+                rig.verdict(True, done.stderr or done.stdout)
+        would_survive = rig.processes.wait_for(lambda: new.status().get("would_not_survive") == [], 60, every=1)
+        status = new.status()
+        rig.verdict(not would_survive or status["healthy"], f"healthy: {status['healthy']}; it would not survive {status.get('would_not_survive')}")
