@@ -32,8 +32,8 @@ pub fn is_ledgerlines_own(error: &SqlError) -> bool {
     is_of_own_class || error.retry != Retry::Never || matches!(state, "40001" | "58030")
 }
 
-/// The same for the codes that PostgreSQL raises too: a numeric of over 38 digits, or a function or a catalog that is
-/// missing though it has one of the system's names.
+/// The same for the codes that PostgreSQL raises too: a numeric of over 38 digits, or a function, a catalog or a column
+/// that is missing though it has one of the system's names.
 fn may_be_a_limit(error: &SqlError) -> bool {
     let names_the_system = |lead: &str| {
         let is_systems = |name: &str| name.starts_with("pg_") || name.starts_with("information_schema.");
@@ -43,6 +43,11 @@ fn may_be_a_limit(error: &SqlError) -> bool {
         SqlState::NUMERIC_VALUE_OUT_OF_RANGE => error.hint.as_deref() == Some(crate::numeric::LIMIT_HINT),
         SqlState::UNDEFINED_FUNCTION => names_the_system("function "),
         SqlState::UNDEFINED_TABLE => names_the_system("relation \""),
+        SqlState::UNDEFINED_COLUMN => {
+            let spelling = error.message.strip_prefix("column ").and_then(|it| it.strip_suffix(" does not exist"));
+            let name = spelling.and_then(|it| it.trim_matches('"').rsplit('.').next());
+            matches!(name, Some("xmin" | "xmax" | "cmin" | "cmax"))
+        }
         _ => false,
     }
 }

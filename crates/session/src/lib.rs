@@ -19,6 +19,7 @@
 //! | `settings`, `identity` | SET and SHOW, and the session's roles |
 //! | `login`, `parsing`, `copy_in`, `role_changes`, `temporary`, `xact_id` | one step each, which needs no session |
 
+mod absent_settings;
 mod advisory;
 mod client_encoding;
 mod client_statements;

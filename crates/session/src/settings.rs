@@ -345,6 +345,12 @@ impl Settings {
         value.or_else(|| self.own_names.lock().contains(name).then_some("")).ok_or_else(|| unrecognized(name))
     }
 
+    pub(crate) fn users_own(&self) -> BTreeMap<String, String> {
+        let entries = self.startup.iter().chain(&self.session).chain(&self.local);
+        let names = entries.map(|(name, _)| name).filter(|name| is_users_own(name));
+        names.map(|name| (name.clone(), self.text(name).to_owned())).collect()
+    }
+
     pub(crate) fn proper_name(name: &str) -> &str {
         definition(name).map_or(name, |definition| definition.name)
     }
@@ -583,6 +589,9 @@ fn is_identifier(word: &str) -> bool {
 }
 
 fn unrecognized(name: &str) -> SqlError {
+    if crate::absent_settings::contains(name) {
+        return SqlError::unsupported(format!("configuration parameter \"{name}\""));
+    }
     SqlError::new(SqlState::UNDEFINED_OBJECT, format!("unrecognized configuration parameter \"{name}\""))
 }
 

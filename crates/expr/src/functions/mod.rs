@@ -386,11 +386,16 @@ pub(crate) fn is_known_but_absent(name: &str, types: &[Type]) -> bool {
         table_to_xml websearch_to_tsquery";
     match (name, types) {
         ("@?" | "@@", [Type::Jsonb, _]) => true,
+        ("@@", [text, _]) => text.is_string() || *text == Type::Unknown,
+        ("timezone", [_, Type::Time]) | ("timestamptz", [Type::Date, Type::Time]) | ("length", [Type::Bytea, _]) => {
+            true
+        }
         ("~~" | "!~~" | "like_escape", [Type::Bytea | Type::Unknown, Type::Bytea | Type::Unknown]) => true,
         ("~<~" | "~<=~" | "~>=~" | "~>~" | "width_bucket", [_, _]) => true,
         _ => {
             PREFIXES.split(' ').any(|prefix| name.starts_with(prefix))
                 || NAMES.split(' ').any(|absent| absent == name)
+                || include_str!("absent.txt").split_whitespace().any(|absent| absent == name)
                 || is_type_conversion(name)
         }
     }
