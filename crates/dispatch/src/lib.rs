@@ -65,7 +65,7 @@ pub use query::{Dispatch, fields};
 pub use read_view::{ReadView, Work};
 pub use registry::{DURATIONS, QueryRegistry, Total};
 pub use replay::ClientStream;
-pub use rows::{Delivery, Field, Fields, Rows, Spool};
+pub use rows::{Basis, Delivery, Field, Fields, Reading, Rows, Spool};
 pub use sequences::{CurrentValues, OwnSequences, SequenceUser};
 pub use stage::{Stage, StageId, StageReport, StageState, Stages};
 pub use statistics::{Statistics, Storages};

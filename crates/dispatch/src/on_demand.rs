@@ -215,6 +215,12 @@ impl OnDemand {
         self.whole.is_none() && self.error.is_none()
     }
 
+    pub async fn has_input(&mut self) -> Result<bool> {
+        let input = self.input()?;
+        input.wait_for_row().await?;
+        Ok(input.has_row_at_hand() || !self.put_back.is_empty())
+    }
+
     pub fn input(&mut self) -> Result<&mut Rows> {
         if let Some(beneath) = self.unstarted.take() {
             self.input = Some(beneath.stream()?);

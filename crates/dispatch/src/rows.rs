@@ -3,7 +3,9 @@
 //! A [`Spool`] keeps the first rows in memory and the rest on disk, so it can take a result of any size. Whether
 //! it is asked to is the [`Outlet`]'s decision.
 
+use std::any::Any;
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use futures::future::BoxFuture;
 use memory::{Account, OVERSIZE_BYTES, Reservation, SpillFile, SpillReader, SpillWriter};
@@ -120,9 +122,22 @@ impl Delivery<'_> {
     }
 }
 
+/// What a result's rows were computed from, in its session's terms.
+pub type Basis = Arc<dyn Any + Send + Sync>;
+
+/// How far a result's reader has got.
+#[derive(Clone, Default)]
+pub struct Reading {
+    pub rows: u64,
+    /// Whether it has asked for a row, and found none.
+    pub has_ended: bool,
+    pub basis: Option<Basis>,
+}
+
 /// A result, to be read through its session. Dropping it cancels the query.
 pub struct Rows {
     pub fields: Fields,
+    pub reading: Reading,
     /// What is left of the last piece.
     batch: Option<Batch>,
     file: Option<SpillReader>,
@@ -150,7 +165,7 @@ enum RowsState {
 
 impl Rows {
     fn new(fields: Fields, source: RowsState, account: Option<Account>) -> Self {
-        Self { fields, batch: None, file: None, source, held: None, account }
+        Self { fields, reading: Reading::default(), batch: None, file: None, source, held: None, account }
     }
 
     pub fn finished(fields: Fields, spool: Spool) -> Self {
@@ -177,6 +192,7 @@ impl Rows {
     }
 
     async fn spool_rest(&mut self, account: &Account) -> Result<()> {
+        let reading = self.reading.clone();
         let mut spool = Spool::new(account.clone());
         let outcome = loop {
             match self.next(usize::MAX).await {
@@ -187,6 +203,7 @@ impl Rows {
             }
         };
         *self = Self::new(self.fields.clone(), RowsState::Finished(spool, outcome), Some(account.clone()));
+        self.reading = reading;
         Ok(())
     }
 
@@ -219,10 +236,30 @@ impl Rows {
     /// Like [`Rows::next`], but returns at most about `bytes` of rows.
     pub async fn next_slice(&mut self, limit: usize, bytes: usize) -> Result<Option<Batch>> {
         self.fill(limit).await?;
+        self.reading.has_ended = self.batch.is_none();
         let Some(batch) = self.batch.take() else { return Ok(None) };
         let rows = (bytes / (batch.flat_bytes() / batch.rows() + 1)).clamp(1, batch.rows()).min(limit);
         self.batch = Some(batch.slice(rows, batch.rows() - rows));
+        self.reading.rows += rows as u64;
         Ok(Some(batch.slice(0, rows)))
+    }
+
+    /// Whether a row is left. One that would have an effect is not computed, and so is taken to pass its conditions.
+    pub async fn has_more(&mut self) -> Result<bool> {
+        if self.has_row_at_hand() {
+            return Ok(true);
+        }
+        if let RowsState::OnDemand { query, .. } = &mut self.source
+            && query.has_effect()
+        {
+            return query.has_input().await;
+        }
+        self.wait_for_row().await?;
+        Ok(self.has_row_at_hand())
+    }
+
+    pub(crate) fn has_row_at_hand(&self) -> bool {
+        self.batch.as_ref().is_some_and(|batch| batch.rows() > 0)
     }
 
     /// Returns once a row can be read, or the result has ended.
@@ -271,7 +308,7 @@ impl Rows {
                 match query.next(limit).await {
                     Ok(Next::Part(rows)) => *part = Some(Box::new(rows)),
                     Ok(Next::Rest(rows)) => {
-                        *self = rows;
+                        *self = Rows { reading: std::mem::take(&mut self.reading), ..rows };
                         return Ok(self
                             .batch
                             .take()

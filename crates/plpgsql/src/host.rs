@@ -67,6 +67,13 @@ pub trait Host: Send {
     fn start(&mut self, _query: Box<Postponed>) -> BoxFuture<'_, Result<Reply>> {
         unreachable!("a host that postpones a query also starts it")
     }
+    /// Fails if the rows that are left would now be computed otherwise.
+    fn check_basis<'a>(&'a mut self, _: &'a mut Rows) -> BoxFuture<'a, Result<()>> {
+        Box::pin(async { Ok(()) })
+    }
+    fn may_end_transaction(&self) -> bool {
+        false
+    }
     /// Puts in force the settings that reading a row has changed.
     fn adopt_settings(&mut self) -> BoxFuture<'_, Result<()>> {
         Box::pin(async { Ok(()) })

@@ -6,7 +6,7 @@ use memory::Reservation;
 use model::{Result, SqlError, SqlState, Type, Value};
 use sql::Content;
 
-use super::cursor::Cursor;
+use super::cursor::{Cursor, Reader};
 use super::frame::Slot;
 use super::{Flow, Interpreter, on_a_deep_stack};
 use crate::conditions::Exception;
@@ -20,6 +20,7 @@ enum Remaining<'p> {
     While(Option<&'p Expression>),
     Numbers { variable: usize, next: i128, last: i128, step: i128 },
     Rows { targets: Vec<Name>, cursor: Cursor },
+    Cursor { record: Name, variable: usize },
     Elements { target: &'p Name, values: std::vec::IntoIter<Value>, ty: Type, _memory: Reservation },
 }
 
@@ -191,6 +192,7 @@ impl Interpreter<'_> {
         match remaining {
             Remaining::While(_) => return Ok(ending),
             Remaining::Rows { targets, cursor } if !has_run => self.assign_row(&targets, cursor.nulls()).await?,
+            Remaining::Cursor { variable, .. } => self.frame.slots[variable].cursor = None,
             _ => {}
         }
         self.set_found(has_run)?;
@@ -219,12 +221,14 @@ impl Interpreter<'_> {
                 Remaining::Numbers { variable, next, last, step: if *is_reversed { -step } else { step } }
             }
             Iteration::Rows { targets, source } => {
-                Remaining::Rows { targets: targets.clone(), cursor: self.open(source, ON_DEMAND).await? }
+                let mut cursor = self.open(source, ON_DEMAND).await?;
+                cursor.reader = Reader::LoopOverQuery;
+                Remaining::Rows { targets: targets.clone(), cursor }
             }
             Iteration::Cursor { record, cursor } => {
-                let cursor = self.open_bound(cursor).await?;
+                let variable = self.open_variable(cursor, None, Reader::LoopOverCursor).await?;
                 self.frame.declare(record, label, Content::Record(None), Slot::default());
-                Remaining::Rows { targets: vec![vec![record.clone()]], cursor }
+                Remaining::Cursor { record: vec![record.clone()], variable }
             }
             Iteration::Elements { target, array } => {
                 let (value, ty) = self.value(array).await?;
@@ -266,6 +270,11 @@ impl Interpreter<'_> {
             Remaining::Rows { targets, cursor } => {
                 let Some(row) = cursor.fetch(self.host).await? else { return Ok(false) };
                 self.assign_row(targets, row).await?;
+            }
+            Remaining::Cursor { record, variable } => {
+                let cursor = self.frame.slots[*variable].cursor.as_mut().expect("only its loop closes the cursor");
+                let Some(row) = cursor.fetch(self.host).await? else { return Ok(false) };
+                self.assign_row(std::slice::from_ref(record), row).await?;
             }
             Remaining::Elements { target, values, ty, .. } => {
                 let Some(value) = values.next() else { return Ok(false) };

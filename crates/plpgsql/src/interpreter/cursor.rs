@@ -14,7 +14,21 @@ pub(super) struct Cursor {
     /// How many rows the statement gave in all.
     pub count: u64,
     pub is_of_write: bool,
+    pub reader: Reader,
     source: Source,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Reader {
+    Statement,
+    LoopOverQuery,
+    /// The cursor stays open until the loop ends, whatever the body does.
+    LoopOverCursor,
+}
+
+/// Where no transaction can end, PostgreSQL's loop over a query computes ten rows at first, and then fifty at a time.
+fn begins_batch(rows_read: u64) -> bool {
+    rows_read % 50 == 10
 }
 
 enum Source {
@@ -30,13 +44,27 @@ impl Cursor {
         let memory = memory.require(row.iter().map(|(_, value, ..)| value.heap_bytes()).sum())?;
         let (columns, declared, values) =
             row.into_iter().map(|(name, value, ty, it)| ((name, ty), it, value)).collect();
-        Ok(Self { columns, declared, count: 1, is_of_write: false, source: Source::Row(Some((values, memory))) })
+        Ok(Self {
+            columns,
+            declared,
+            count: 1,
+            is_of_write: false,
+            reader: Reader::Statement,
+            source: Source::Row(Some((values, memory))),
+        })
     }
 
     pub fn of_reply(reply: Reply) -> Result<Self> {
         if reply.postponed.is_some() {
             let source = Source::Postponed(reply.postponed);
-            return Ok(Self { columns: Vec::new(), declared: Vec::new(), count: 0, is_of_write: false, source });
+            return Ok(Self {
+                columns: Vec::new(),
+                declared: Vec::new(),
+                count: 0,
+                is_of_write: false,
+                reader: Reader::Statement,
+                source,
+            });
         }
         let no_rows = || SqlError::new(SqlState::SYNTAX_ERROR, "a command that cannot return data was asked for rows");
         let rows = reply.rows.ok_or_else(no_rows)?;
@@ -47,6 +75,7 @@ impl Cursor {
             declared,
             count: reply.count,
             is_of_write: reply.is_of_write,
+            reader: Reader::Statement,
             source: Source::Rows(Box::new(rows)),
         })
     }
@@ -68,6 +97,12 @@ impl Cursor {
             && let Some(query) = query.take()
         {
             *self = Self::of_reply(host.start(query).await?)?;
+        }
+        if let Source::Rows(rows) = &mut self.source
+            && rows.reading.basis.is_some()
+            && (self.reader != Reader::LoopOverQuery || host.may_end_transaction() || begins_batch(rows.reading.rows))
+        {
+            host.check_basis(rows).await?;
         }
         let has_effect = matches!(&self.source, Source::Rows(rows) if rows.has_effect());
         let row = self.next().await?;

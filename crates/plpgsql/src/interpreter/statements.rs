@@ -7,7 +7,7 @@ use model::catalog::{Language, Returns};
 use model::{Notice, Result, Severity, SqlError, SqlState, Subject, Type, Value};
 use sql::{DeclaredType, Parsed};
 
-use super::cursor::Cursor;
+use super::cursor::{Cursor, Reader};
 use super::frame::{Row, convert, literal_of};
 use super::{Flow, Interpreter};
 use crate::conditions::{Exception, state_named};
@@ -81,19 +81,7 @@ impl Interpreter<'_> {
             Statement::Call { statement, targets } => self.call_procedure(statement, targets).await?,
             Statement::Diagnostics { is_stacked, items } => self.diagnostics(*is_stacked, items).await?,
             Statement::Open { cursor, source } => {
-                let (position, _) = self.frame.find(cursor)?;
-                if self.frame.slots[position].cursor.is_some() {
-                    return Err(SqlError::new(
-                        SqlState::DUPLICATE_CURSOR,
-                        format!("cursor \"{}\" already in use", cursor[0]),
-                    ));
-                }
-                let rows = match source {
-                    Some(source) => self.open(source, ON_OPEN).await?,
-                    None => self.open_bound(cursor).await?,
-                };
-                self.frame.slots[position].cursor = Some(rows);
-                self.frame.slots[position].subtransactions_before = self.subtransactions_begun;
+                _ = self.open_variable(cursor, source.as_ref(), Reader::Statement).await?
             }
             Statement::Fetch { cursor, targets } => {
                 let mut rows = self.open_cursor(cursor)?.take().expect("the cursor is open");
@@ -104,14 +92,21 @@ impl Interpreter<'_> {
                 self.note_count(row.is_ok().into())?;
                 self.assign_row(targets, row.unwrap_or_else(|nulls| nulls)).await?;
             }
-            Statement::Close(cursor) => *self.open_cursor(cursor)? = None,
+            Statement::Close(cursor) => {
+                if self.open_cursor(cursor)?.take_if(|rows| rows.reader != Reader::LoopOverCursor).is_none() {
+                    let message = format!("cannot drop pinned portal \"{}\"", cursor.join("."));
+                    return Err(SqlError::new(state_named("invalid_cursor_state")?, message));
+                }
+            }
             Statement::EndTransaction { .. } if self.host.loops_over_writes() > 0 => {
                 let message = "cannot perform transaction commands inside a cursor loop that is not read-only";
                 return Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message));
             }
             Statement::EndTransaction { commits } => {
                 self.host.end_transaction(*commits).await?;
-                self.frame.slots.iter_mut().for_each(|slot| slot.cursor = None);
+                for slot in &mut self.frame.slots {
+                    slot.cursor.take_if(|rows| rows.reader != Reader::LoopOverCursor);
+                }
             }
             Statement::Assert { .. } | Statement::Nothing => {}
             Statement::Block(_) | Statement::Choose { .. } | Statement::Loop { .. } | Statement::Jump { .. } => {
@@ -279,7 +274,28 @@ impl Interpreter<'_> {
         Ok(())
     }
 
-    pub(super) async fn open_bound(&mut self, cursor: &Name) -> Result<Cursor> {
+    /// Returns the variable's position.
+    pub(super) async fn open_variable(
+        &mut self,
+        cursor: &Name,
+        source: Option<&Source>,
+        reader: Reader,
+    ) -> Result<usize> {
+        let (position, _) = self.frame.find(cursor)?;
+        if self.frame.slots[position].cursor.is_some() {
+            return Err(SqlError::new(SqlState::DUPLICATE_CURSOR, format!("cursor \"{}\" already in use", cursor[0])));
+        }
+        let mut rows = match source {
+            Some(source) => self.open(source, ON_OPEN).await?,
+            None => self.open_bound(cursor).await?,
+        };
+        rows.reader = reader;
+        self.frame.slots[position].cursor = Some(rows);
+        self.frame.slots[position].subtransactions_before = self.subtransactions_begun;
+        Ok(position)
+    }
+
+    async fn open_bound(&mut self, cursor: &Name) -> Result<Cursor> {
         let (position, _) = self.frame.find(cursor)?;
         let query = self.frame.slots[position].query.clone();
         let query = query.ok_or_else(|| syntax_error(format!("\"{}\" is not a bound cursor", cursor.join("."))))?;

@@ -26,7 +26,7 @@ pub(super) fn count_advisory_calls(plan: &Logical) -> usize {
 }
 
 /// The calls that are items of the SELECT lists over a single row, in the order in which they are to be made.
-pub(super) fn calls_made_once(plan: &mut Logical, is_wanted: fn(&Expr) -> bool) -> Option<Vec<&mut Expr>> {
+fn calls_made_once(plan: &mut Logical, is_wanted: fn(&Expr) -> bool) -> Option<Vec<&mut Expr>> {
     match plan {
         Logical::Project { input, exprs } => {
             let mut calls = calls_made_once(input, is_wanted)?;
@@ -39,7 +39,7 @@ pub(super) fn calls_made_once(plan: &mut Logical, is_wanted: fn(&Expr) -> bool) 
     }
 }
 
-fn operand(expr: &mut Expr) -> &mut Expr {
+pub(super) fn operand(expr: &mut Expr) -> &mut Expr {
     match expr {
         Expr::Cast { input, .. } | Expr::Not(input) | Expr::IsNull(input) => operand(input),
         _ => expr,

@@ -24,7 +24,10 @@ impl Session {
                 super::on_demand::refuse_effects(&query, "a cursor WITH HOLD in a transaction block")?;
             }
             // It will outlive its transaction, and with it the segments' record of that transaction's own writes.
-            self.keep_rows(query, view).await?
+            let basis = self.basis_of(&query);
+            let mut rows = self.keep_rows(query, view).await?;
+            rows.reading.basis = basis;
+            rows
         } else {
             self.require_block_or_script("DECLARE CURSOR")?;
             let sessions_own = std::mem::replace(&mut self.assignments, assignments.clone());
@@ -213,6 +216,7 @@ impl Session {
 
     async fn fetch_from_cursor(&mut self, Fetch { cursor, rows, skip }: Fetch) -> Result<Outcome> {
         self.adopt_portal(&cursor).await?;
+        Box::pin(self.check_basis_of_cursor(&cursor)).await?;
         let Cursor { rows: source, assignments, has_failed, .. } =
             self.cursors.get_mut(&cursor).ok_or_else(|| no_such_cursor(&cursor))?;
         if *has_failed {

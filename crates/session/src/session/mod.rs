@@ -26,6 +26,7 @@ mod advisory_calls;
 mod attempts;
 mod audit;
 mod commit;
+mod computed_ahead;
 mod control;
 mod databases;
 mod definitions;
@@ -112,6 +113,7 @@ pub struct Session {
     assignments: Assignments,
     /// The settings that the statement relies on, and would not see a change of.
     settings_in_use: Vec<&'static str>,
+    computed_ahead: computed_ahead::ComputedAhead,
     layout_change: PendingLayoutChange,
     history_requests: PendingHistoryRequests,
     /// The moment that this text of `ledgerline.as_of` was found to mean.
@@ -230,6 +232,7 @@ impl Session {
             handle,
             assignments: Assignments::default(),
             settings_in_use: Vec::new(),
+            computed_ahead: Default::default(),
             layout_change: PendingLayoutChange::default(),
             history_requests: PendingHistoryRequests::default(),
             as_of: None,

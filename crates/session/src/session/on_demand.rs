@@ -13,11 +13,15 @@ use crate::provisions::Provisions;
 
 impl Session {
     pub(super) async fn start_on_demand(&mut self, query: Query, view: ReadView) -> Result<Rows> {
-        if query.root.loads().iter().any(|load| load.rejects.is_some()) {
+        let basis = self.basis_of(&query);
+        let mut rows = if query.root.loads().iter().any(|load| load.rejects.is_some()) {
             refuse_effects(&query, "an external table with a reject limit")?;
-            return self.start_query(query, view).await;
-        }
-        self.dispatch(query, view).stream_on_demand()
+            self.start_query(query, view).await?
+        } else {
+            self.dispatch(query, view).stream_on_demand()?
+        };
+        rows.reading.basis = basis;
+        Ok(rows)
     }
 
     /// A volatile function is called, and an advisory lock taken, before its query starts. So a routine's cursor must not

@@ -175,8 +175,9 @@ impl Session {
                 let limited = has_row_limit.then(|| statement.clone().read_on_demand());
                 self.execute(limited.as_ref().unwrap_or(statement), &portal.parameters, client).await?
             }
-            Progress::Reading(rows, tag) => {
+            Progress::Reading(mut rows, tag) => {
                 self.resume_portal(statement).await?;
+                self.guard().run(Box::pin(self.check_basis(&mut rows))).await?;
                 Outcome::Rows(*rows, tag)
             }
             Progress::InCursor(_) | Progress::Done => return Err(cannot_be_run()),

@@ -51,7 +51,7 @@ pub(super) struct Scope {
     /// Set if it may write nothing.
     only_reads: bool,
     /// Set if one call stands for any number of them, so that nothing may vary in it.
-    stands_for_many: bool,
+    pub stands_for_many: bool,
     /// The tables that its callers are about to write, outermost first. PostgreSQL shows a volatile function their first rows.
     half_written: Vec<ObjectId>,
     /// How many of those a volatile function has been called since. Whatever that calls sees their rows too.
@@ -216,7 +216,7 @@ impl Session {
     /// Makes a call that `statement` needs the result of.
     pub(super) async fn call_function(
         &mut self,
-        Invocation { callee, arguments, is_made_once, is_silent, follows_write, earlier_effect, .. }: Invocation,
+        Invocation { callee, arguments, is_made_once, place, is_silent, follows_write, earlier_effect, .. }: Invocation,
         statement: &Statement,
         view: &ReadView,
     ) -> Result<(CallResult, Option<Reservation>)> {
@@ -236,6 +236,9 @@ impl Session {
         let is_volatile = callee.routine.volatility == Volatility::Volatile;
         let mut scope = Scope { may_end_transaction: false, ..self.routines.scope.clone() };
         scope.stands_for_many |= !is_made_once;
+        if !is_made_once && !self.routines.scope.stands_for_many {
+            self.computed_ahead.begin_shared_call(callee.routine.volatility, place);
+        }
         scope.only_reads |= !is_volatile || !is_made_once;
         scope.callers_view = (!is_volatile).then(|| view.clone());
         if let Some(write) = write_of(statement).filter(|write| write.shows_calls_its_rows())
@@ -571,6 +574,14 @@ impl Host for SessionHost<'_> {
         })
     }
 
+    fn check_basis<'a>(&'a mut self, rows: &'a mut Rows) -> BoxFuture<'a, Result<()>> {
+        Box::pin(self.session.guard().run(self.session.check_basis(rows)))
+    }
+
+    fn may_end_transaction(&self) -> bool {
+        self.session.routines.scope.may_end_transaction
+    }
+
     fn adopt_settings(&mut self) -> BoxFuture<'_, Result<()>> {
         self.evaluator = None;
         for assignments in &self.of_cursors {
@@ -614,6 +625,7 @@ impl Host for SessionHost<'_> {
                 ));
             }
             session.guard.check()?;
+            session.settle_bases().await;
             match commits {
                 true => session.commit().await?,
                 false => session.roll_back(),

@@ -1,22 +1,23 @@
 //! Lets a statement see its own changes of the settings that expressions depend on, such as the time zone.
 //!
 //! Those settings travel with the plan, and cannot change while it runs. A function that the session calls beforehand can
-//! change them, and so can a `set_config` that is an item of a SELECT without FROM, which is made beforehand too. Any other
-//! `set_config` fails if it changes a setting that the query uses.
+//! change them, and so can a `set_config` that is an item of a SELECT without FROM, which is made beforehand too, after the
+//! items to its left. Any other `set_config` fails if it changes a setting that the query uses.
 
 use dispatch::ReadView;
 use expr::system::FunctionId;
-use expr::{Column, Expr};
+use expr::{Column, ColumnId, Expr};
 use model::{Result, Type};
 use plan::logical::{Logical, Query};
 use sql::{Bound, Statement};
 
 use super::Session;
-use super::advisory_calls::calls_made_once;
+use super::advisory_calls::operand;
 use crate::system_views::pg_settings::{CURRENT_SETTING, SET_CONFIG, names_passed_to, order_reads_of_one_row};
 
-const TIME_ZONE: &str = "timezone";
-const DATE_STYLE: &str = "datestyle";
+pub(super) const TIME_ZONE: &str = "timezone";
+pub(super) const DATE_STYLE: &str = "datestyle";
+const INTERVAL_STYLE: &str = "intervalstyle";
 const QUOTING: &str = "quote_all_identifiers";
 const SEARCH_PATH: &str = "search_path";
 
@@ -91,7 +92,7 @@ fn is_setting_call(expr: &Expr) -> bool {
     matches!(expr, Expr::SystemFunctionCall { function, .. } if [SET_CONFIG, CURRENT_SETTING].contains(&&*function.name))
 }
 
-fn is_routine_call(expr: &Expr) -> bool {
+pub(super) fn is_routine_call(expr: &Expr) -> bool {
     matches!(expr, Expr::SystemFunctionCall { function, .. } if function.id == FunctionId::ROUTINE)
 }
 
@@ -104,16 +105,76 @@ fn may_hold_moment(ty: Type) -> bool {
 }
 
 /// The settings on which one node of an expression may depend.
-fn settings_of(expr: &Expr) -> &'static [&'static str] {
+pub(super) fn settings_of(expr: &Expr) -> &'static [&'static str] {
     let has_moment = || may_hold_moment(expr.ty()) || expr.children().iter().any(|it| may_hold_moment(it.ty()));
     match expr {
         _ if is_routine_call(expr) => &[TIME_ZONE, DATE_STYLE, QUOTING, SEARCH_PATH],
         _ if uses_search_path(expr) => &[SEARCH_PATH],
         Expr::Call { name, .. } if name == "format" && has_moment() => &[TIME_ZONE, QUOTING],
         Expr::Call { name, .. } if name == "format" || name == "quote_ident" => &[QUOTING],
-        Expr::Call { .. } | Expr::Cast { .. } if has_moment() && !expr.is_immutable() => &[TIME_ZONE, DATE_STYLE],
+        // Such as `now()`, which is the same instant everywhere.
+        Expr::Call { args, .. } if args.is_empty() && expr.ty() == Type::TimestampTz => &[],
+        Expr::Cast { input, to, .. } if input.ty() == Type::Interval && to.is_string() => &[INTERVAL_STYLE],
+        Expr::Call { .. } | Expr::Cast { .. } if has_moment() && !expr.is_immutable() => {
+            let may_read_text = expr.children().iter().any(|it| !may_hold_moment(it.ty()) && it.ty() != Type::Interval);
+            if may_read_text { &[TIME_ZONE, DATE_STYLE] } else { &[TIME_ZONE] }
+        }
         _ => &[],
     }
+}
+
+/// Visits the parts of an expression, and those of the compiled functions that it calls.
+pub(super) fn visit_with_bodies(expr: &Expr, visit: &mut dyn FnMut(&Expr)) {
+    expr.visit(&mut |part| {
+        visit(part);
+        if let Expr::Program { program, .. } = part {
+            program.exprs().for_each(|expr| visit_with_bodies(expr, visit));
+        }
+    });
+}
+
+fn has_part(expr: &Expr, test: &dyn Fn(&Expr) -> bool) -> bool {
+    let mut is_found = false;
+    visit_with_bodies(expr, &mut |part| is_found |= test(part));
+    is_found
+}
+
+fn changes_setting(item: &Expr) -> bool {
+    has_part(item, &|part| matches!(part, Expr::SystemFunctionCall { function, .. } if function.name == SET_CONFIG))
+}
+
+/// What must be computed in turn for each item of a SELECT without FROM to have the settings of its place. `None` if that
+/// cannot be done. `early` are the columns that are read to the left of a change.
+fn parts_in_turn<'a>(
+    plan: &'a mut Logical,
+    early: &[ColumnId],
+    is_affected: &dyn Fn(&Expr) -> bool,
+) -> Option<Vec<&'a mut Expr>> {
+    let (input, exprs) = match plan {
+        Logical::Project { input, exprs } => (input, exprs),
+        // A filter above the calls does not keep them from being made.
+        Logical::Filter { input, .. } => return parts_in_turn(input, early, is_affected).filter(|it| !it.is_empty()),
+        _ => return (*plan == Logical::unit()).then(Vec::new),
+    };
+    let last_change = exprs.iter().rposition(|(_, item)| changes_setting(item)).unwrap_or(0);
+    let mut parts = Vec::new();
+    let mut read_early = Vec::new();
+    for (position, (column, item)) in exprs.iter_mut().enumerate() {
+        let is_read_early = early.contains(&column.id);
+        if position < last_change || is_read_early {
+            read_early.extend(item.columns());
+            if !changes_setting(item) && has_part(item, is_affected) {
+                if is_read_early || item.is_volatile() {
+                    return None;
+                }
+                parts.push(item);
+                continue;
+            }
+        }
+        let call = operand(item);
+        parts.extend(if is_setting_call(call) { vec![call] } else { search_path_calls(call) });
+    }
+    Some(parts_in_turn(input, &read_early, is_affected)?.into_iter().chain(parts).collect())
 }
 
 fn visit_parts(plan: &Logical, mut visit: impl FnMut(&Expr)) {
@@ -128,7 +189,8 @@ fn is_one_select_list(plan: &Logical) -> bool {
 fn settings_in_use(query: &Query) -> Vec<&'static str> {
     let shows_instant = query.outputs.iter().any(|(_, column)| may_hold_instant(column.ty));
     let mut names = Vec::from_iter(shows_instant.then_some(TIME_ZONE));
-    visit_parts(&query.root, |part| names.extend(settings_of(part)));
+    let mut note = |part: &Expr| names.extend(settings_of(part));
+    query.root.visit(&mut |node| node.exprs().into_iter().for_each(|expr| visit_with_bodies(expr, &mut note)));
     names.extend(reads_definitions(query).then_some(SEARCH_PATH));
     names.sort_unstable();
     names.dedup();
@@ -154,8 +216,9 @@ impl Session {
         }
         let in_use = settings_in_use(query);
         let may_be_written = |used: &&str| written.iter().any(|name| name.as_deref().is_none_or(|name| name == *used));
-        if runs_at_once && in_use.iter().any(may_be_written) {
-            self.make_calls_of_one_row(&mut query.root, view).await?;
+        let changing = Vec::from_iter(in_use.iter().copied().filter(may_be_written));
+        if runs_at_once && !changing.is_empty() {
+            self.make_calls_of_one_row(&mut query.root, &changing, view).await?;
         }
         self.settings_in_use = in_use;
         self.settings_in_use.extend(bound.relies_on_search_path.then_some(SEARCH_PATH));
@@ -163,27 +226,26 @@ impl Session {
     }
 
     /// Puts their results in the places of a plan's calls for settings, if all of them can be made beforehand.
-    async fn make_calls_of_one_row(&mut self, root: &mut Logical, view: &ReadView) -> Result<()> {
+    async fn make_calls_of_one_row(&mut self, root: &mut Logical, changing: &[&str], view: &ReadView) -> Result<()> {
         if is_one_select_list(root) {
             order_reads_of_one_row(root)?;
         }
         let mut others = 0;
         visit_parts(root, |part| others += usize::from(is_setting_call(part)));
-        let items = calls_made_once(root, |_| true).unwrap_or_default().into_iter();
-        let calls =
-            Vec::from_iter(items.flat_map(|it| if is_setting_call(it) { vec![it] } else { search_path_calls(it) }));
+        self.memory.guarded(|| sql::read_literals(root, self.context.clone()))?;
+        let is_affected = |part: &Expr| settings_of(part).iter().any(|name| changing.contains(name));
+        let Some(calls) = parts_in_turn(root, &[], &is_affected) else { return Ok(()) };
         calls.iter().for_each(|call| call.visit(&mut |part| others -= usize::from(is_setting_call(part))));
         let needs_query = |call: &Expr| !call.columns().is_empty() || call.moves_sequence() || call.reads_sequence();
         if others > 0 || calls.iter().any(|call| needs_query(call)) {
             return Ok(());
         }
-        let at_start = self.context.clone();
         for call in calls {
             let context = self.context_at(view);
             *call = Expr::Literal(self.memory.guarded(|| expr::evaluate_constant(call, &context))?, call.ty());
             self.adopt_assignments().await?;
             self.follow_settings();
         }
-        self.memory.guarded(|| sql::read_literals(root, at_start))
+        Ok(())
     }
 }
