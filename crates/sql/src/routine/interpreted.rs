@@ -17,7 +17,6 @@ use crate::Statement;
 use crate::binder::Binder;
 use crate::invocation::{CallPlace, CallResult, Invocation};
 use crate::scope::Clause;
-use crate::scope::Clause;
 use crate::syntax::Command;
 
 fn system_call(id: FunctionId, routine: &Routine, is_volatile: bool, args: Vec<Expr>, ty: Type) -> Expr {
