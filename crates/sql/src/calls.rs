@@ -25,7 +25,7 @@ pub(crate) struct Calls {
     /// The tables that the statement has read so far. A partition counts as its table.
     pub tables_read: Vec<ObjectId>,
     /// Those that inlined volatile functions read, each with whether it is read once, as a whole set.
-    pub volatile_reads: Vec<(ObjectId, bool, crate::CallPlace)>,
+    pub volatile_reads: Vec<(ObjectId, bool)>,
     /// How many calls so far were of functions that are declared VOLATILE, whatever their bodies do.
     pub declared_volatile: usize,
     /// The names of all the functions that it calls, without their schemas.

@@ -35,8 +35,6 @@ pub struct Bound {
     pub frozen: Option<Arc<Table>>,
     /// Whether an inlined function reads a table, and should see what the statement's other calls have written.
     pub has_volatile_reads: bool,
-    /// Those tables, each with the place of the call.
-    pub volatile_reads: Vec<(ObjectId, crate::CallPlace)>,
     /// Whether its own `set_config` must not change the search path, since a function that it calls would miss that.
     pub relies_on_search_path: bool,
     /// The names of the functions that it calls, without their schemas.
@@ -144,7 +142,6 @@ impl Definer<'_> {
             vacancy,
             frozen: binder.writes.frozen,
             has_volatile_reads: !binder.calls.volatile_reads.is_empty(),
-            volatile_reads: binder.calls.volatile_reads.iter().map(|&(table, _, place)| (table, place)).collect(),
             called_names: binder.calls.names.into_iter().collect(),
             call: binder.calls.pending.map(Box::new),
         })

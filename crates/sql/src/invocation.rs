@@ -40,7 +40,6 @@ pub struct Invocation {
     pub arguments: Query,
     /// Whether PostgreSQL would make the call exactly once. Otherwise it may have no effect, and nothing may vary in it.
     pub is_made_once: bool,
-    pub place: CallPlace,
     /// Whether its notices are dropped, since no row may need the call and they could quote a hidden value.
     pub is_silent: bool,
     /// Whether the statement has read a WITH query that writes, by the time that it makes the call.
@@ -49,16 +48,6 @@ pub struct Invocation {
     pub output_arguments: Vec<Option<usize>>,
     /// If this is set, the session runs it instead, and meets the call again in the next binding.
     pub earlier_effect: Option<EarlierEffect>,
-}
-
-/// Where a call stands, which decides when PostgreSQL makes it for a cursor.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum CallPlace {
-    /// Such as a function in FROM, or an aggregate's argument.
-    BeforeFirstRow,
-    /// It decides which rows there are.
-    Condition,
-    Output,
 }
 
 /// A call such as `nextval` that stands to the left of an interpreted one, and has not been made.

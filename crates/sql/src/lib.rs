@@ -88,7 +88,7 @@ pub use dispatch::{Bound, bind};
 pub use environment::{Environment, Survey};
 pub use for_update::search_for_locked_rows;
 pub use in_memory::InMemory;
-pub use invocation::{CallPlace, CallResult, Callee, Invocation};
+pub use invocation::{CallResult, Callee, Invocation};
 pub use orphans::Orphans;
 pub use parameters::Parameters;
 pub use past::moment_of;

@@ -70,7 +70,7 @@ impl Session {
     }
 
     pub(super) async fn commit(&mut self) -> Result<()> {
-        Box::pin(self.settle_bases()).await;
+        self.settle_bases();
         if self.transaction.as_ref().is_some_and(Transaction::has_unconfirmed_keys) {
             // A procedure's COMMIT is part of the CALL, whose time is already running.
             if !self.routines.is_running() {

@@ -364,7 +364,7 @@ impl Session {
                 self.open_transaction().check_may_freeze(table)?;
             }
             Box::pin(self.make_setting_calls(&mut bound, &view)).await?;
-            Box::pin(self.note_calls(&bound, &view, work_at_bind.is_some())).await?;
+            self.note_calls(&bound, &view);
             self.notices.extend(bound.notices);
             self.bound_memory = Some(Arc::new(memory));
             self.open_transaction().dropped_at_commit.extend(bound.dropped_at_commit);

@@ -216,7 +216,7 @@ impl Session {
     /// Makes a call that `statement` needs the result of.
     pub(super) async fn call_function(
         &mut self,
-        Invocation { callee, arguments, is_made_once, place, is_silent, follows_write, earlier_effect, .. }: Invocation,
+        Invocation { callee, arguments, is_made_once, is_silent, follows_write, earlier_effect, .. }: Invocation,
         statement: &Statement,
         view: &ReadView,
     ) -> Result<(CallResult, Option<Reservation>)> {
@@ -236,9 +236,8 @@ impl Session {
         let is_volatile = callee.routine.volatility == Volatility::Volatile;
         let mut scope = Scope { may_end_transaction: false, ..self.routines.scope.clone() };
         scope.stands_for_many |= !is_made_once;
-        if !is_made_once && !self.routines.scope.stands_for_many {
-            self.computed_ahead.begin_shared_call(callee.routine.volatility, place);
-        }
+        self.computed_ahead.has_shared_call |=
+            !is_made_once && !callee.routine.returns_set && callee.routine.volatility != Volatility::Immutable;
         scope.only_reads |= !is_volatile || !is_made_once;
         scope.callers_view = (!is_volatile).then(|| view.clone());
         if let Some(write) = write_of(statement).filter(|write| write.shows_calls_its_rows())
@@ -625,7 +624,7 @@ impl Host for SessionHost<'_> {
                 ));
             }
             session.guard.check()?;
-            session.settle_bases().await;
+            session.settle_bases();
             match commits {
                 true => session.commit().await?,
                 false => session.roll_back(),

@@ -211,7 +211,7 @@ impl Binder<'_> {
         };
         let is_written = |table| write.targets.iter().any(|target| target.root == table);
         let may_follow_a_row = |is_read_once: bool| !is_read_once || write.query.root.has_successive_parts();
-        if self.calls.volatile_reads.iter().any(|&(table, once, _)| is_written(table) && may_follow_a_row(once)) {
+        if self.calls.volatile_reads.iter().any(|&(table, once)| is_written(table) && may_follow_a_row(once)) {
             return Err(SqlError::unsupported(
                 "reading a table in a volatile function, while its caller writes that table",
             )
@@ -299,21 +299,13 @@ impl Binder<'_> {
             std::mem::take(&mut self.policies),
         );
         let tables_before = self.calls.tables_read.len();
-        let reads_before = self.calls.volatile_reads.len();
-        let had_pending = self.calls.pending.is_some();
         self.calls.inlining.push(routine.id);
         let rows = self.beyond_row_locks(|binder| binder.apart(|binder| binder.perhaps_unneeded(|it| it.query(query))));
         self.calls.inlining.pop();
         (self.calls.variables, self.calls.made_once, self.views, self.policies) = outer;
-        // The body's own calls are made whenever this one is.
-        let place = self.place_of(call);
-        self.calls.volatile_reads.iter_mut().skip(reads_before).for_each(|read| read.2 = place);
-        self.calls.pending.iter_mut().filter(|_| !had_pending).for_each(|pending| pending.place = place);
         if routine.volatility == Volatility::Volatile {
             let tables = self.calls.tables_read[tables_before..].iter();
-            self.calls
-                .volatile_reads
-                .extend(tables.map(|table| (*table, call.is_made_once && routine.returns_set, place)));
+            self.calls.volatile_reads.extend(tables.map(|table| (*table, call.is_made_once && routine.returns_set)));
         }
         rows
     }

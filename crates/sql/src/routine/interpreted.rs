@@ -15,7 +15,7 @@ use plan::logical::{Logical, Query};
 use super::lookup::{Call, callee_of};
 use crate::Statement;
 use crate::binder::Binder;
-use crate::invocation::{CallPlace, CallResult, Invocation};
+use crate::invocation::{CallResult, Invocation};
 use crate::scope::Clause;
 use crate::syntax::Command;
 
@@ -223,25 +223,7 @@ impl Binder<'_> {
             .then(|| Statement::Query(call.arguments.clone()))
     }
 
-    pub(super) fn place_of(&self, call: &Call) -> CallPlace {
-        let is_constant = call.arguments.iter().all(|argument| self.needs_no_row(argument));
-        let mut levels = self.levels.iter().skip_while(|level| level.clause == Clause::From);
-        match levels.next().map(|level| level.clause) {
-            None if is_constant => CallPlace::BeforeFirstRow,
-            // Such as `(SELECT f())`, which is run once.
-            _ if is_constant && levels.next().is_some_and(|level| level.sources.is_empty()) => {
-                CallPlace::BeforeFirstRow
-            }
-            Some(Clause::Limit | Clause::Offset | Clause::GroupBy | Clause::AggregateArgument | Clause::Filter) => {
-                CallPlace::BeforeFirstRow
-            }
-            None | Some(Clause::Where | Clause::On | Clause::Having) => CallPlace::Condition,
-            Some(_) => CallPlace::Output,
-        }
-    }
-
     pub(super) fn invocation(&mut self, call: Call) -> Result<Invocation> {
-        let place = self.place_of(&call);
         let Call { callee, arguments, is_made_once, output_arguments } = call;
         let arguments = self.query_of(arguments)?;
         let is_silent = !is_made_once && self.may_have_hidden_value();
@@ -250,7 +232,6 @@ impl Binder<'_> {
             callee,
             arguments,
             is_made_once,
-            place,
             is_silent,
             follows_write,
             output_arguments,

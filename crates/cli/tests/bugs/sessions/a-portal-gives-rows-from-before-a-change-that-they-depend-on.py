@@ -1,4 +1,4 @@
-"""A portal's volatile function missed what the transaction wrote after the Bind, or between two Executes, and its dates kept the old zone.
+"""A portal's dates kept the old time zone, though it had changed between two Executes.
 
 Cause: the rows are computed ahead, and Execute did not check that what they depend on is unchanged. A refusal (0A000) passes.
 """
@@ -6,9 +6,11 @@ Cause: the rows are computed ahead, and Execute did not check that what they dep
 import rig
 from _wire import SYNC, Client, bind, execute, parse, query
 
-SETUP = """CREATE TABLE scan AS SELECT timestamptz '2024-01-31 20:00+00' AS at FROM generate_series(1, 2); CREATE TABLE charge (id int);
-    CREATE FUNCTION charges() RETURNS bigint LANGUAGE sql AS 'SELECT count(*) FROM charge'"""
-CHANGES = {"charges()": ("INSERT INTO charge VALUES (1)", "1"), "at::date": ("SET LOCAL TimeZone = 'Asia/Tokyo'", "2024-02-01")}
+SETUP = "CREATE TABLE scan AS SELECT timestamptz '2024-01-31 20:00+00' AS at FROM generate_series(1, 2); SET app.depot = 'north'"
+CHANGES = {
+    "current_setting('app.depot')": ("SET LOCAL app.depot = 'south'", "south"),
+    "at::date": ("SET LOCAL TimeZone = 'Asia/Tokyo'", "2024-02-01"),
+}
 
 with rig.Cluster(hosts=3, segments_per_host=1) as cluster:
     client = Client(cluster)
