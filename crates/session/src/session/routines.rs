@@ -52,7 +52,7 @@ pub(super) struct Scope {
     /// Set if it may write nothing.
     only_reads: bool,
     /// Set if one call stands for any number of them, so that nothing may vary in it.
-    stands_for_many: bool,
+    pub stands_for_many: bool,
     /// The tables that its callers are about to write, outermost first. PostgreSQL shows a volatile function their first rows.
     half_written: Vec<ObjectId>,
     /// How many of those a volatile function has been called since. Whatever that calls sees their rows too.
@@ -240,6 +240,8 @@ impl Session {
         let is_volatile = callee.routine.volatility == Volatility::Volatile;
         let mut scope = Scope { may_end_transaction: false, ..self.routines.scope.clone() };
         scope.stands_for_many |= !is_made_once;
+        self.computed_ahead.has_shared_call |=
+            !is_made_once && !callee.routine.returns_set && callee.routine.volatility != Volatility::Immutable;
         scope.only_reads |= !is_volatile || !is_made_once;
         scope.callers_view = (!is_volatile).then(|| view.clone());
         if let Some(write) = write_of(statement).filter(|write| write.shows_calls_its_rows())
@@ -575,6 +577,14 @@ impl Host for SessionHost<'_> {
         })
     }
 
+    fn check_basis<'a>(&'a mut self, rows: &'a mut Rows) -> BoxFuture<'a, Result<()>> {
+        Box::pin(self.session.guard().run(self.session.check_basis(rows)))
+    }
+
+    fn may_end_transaction(&self) -> bool {
+        self.session.routines.scope.may_end_transaction
+    }
+
     fn adopt_settings(&mut self) -> BoxFuture<'_, Result<()>> {
         self.evaluator = None;
         for assignments in &self.of_cursors {
@@ -618,6 +628,7 @@ impl Host for SessionHost<'_> {
                 ));
             }
             session.guard.check()?;
+            session.settle_bases();
             match commits {
                 true => session.commit().await?,
                 false => session.roll_back(),
