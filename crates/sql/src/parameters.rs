@@ -4,14 +4,10 @@
 //! PostgreSQL reads a statement's clauses, which is not quite the order in which plans are built here.
 
 use expr::{Expr, ParameterInference};
-use model::catalog::TableColumn;
 use model::{Result, SqlError, SqlState, Type, Value};
 
 use crate::binder::Binder;
 use crate::mentions::Mention;
-use crate::scope::Clause;
-use crate::syntax::ast;
-use crate::write::assign;
 
 #[derive(Clone, Copy)]
 pub enum Parameters<'a> {
@@ -73,40 +69,6 @@ impl Binder<'_> {
                 .collect(),
         }
     }
-
-    /// Call before binding one row of VALUES or one SET list. PostgreSQL reads all of its values before it converts any
-    /// to its column's type.
-    pub fn type_assigned_parameters<'e>(
-        &mut self,
-        clause: Clause,
-        assigned: impl Iterator<Item = (&'e ast::Expr, &'e TableColumn)>,
-    ) -> Result<()> {
-        if !self.parameter_uses.is_in_postgres_order {
-            return Ok(());
-        }
-        let mut values = Vec::new();
-        for (written, column) in assigned.filter(|(value, _)| value.kind != ast::ExprKind::Default) {
-            values.push((written, self.in_clause(clause, |binder| binder.scalar(written))?, column));
-        }
-        for (written, value, column) in values {
-            assign(value, column, "expression").map_err(|error| written.blame_value(error))?;
-        }
-        Ok(())
-    }
-}
-
-/// Fails if a value is a parameter that had no type when it was read, and has since taken one that would spoil values of
-/// the column that it goes to. PostgreSQL refuses any two types.
-pub(crate) fn check_parameter_fits(value: &Expr, column: &TableColumn) -> Result<()> {
-    let &Expr::Parameter(number, Type::Unknown) = value else { return Ok(()) };
-    let Some(taken) = ParameterInference::type_of(number) else { return Ok(()) };
-    let wanted = column.ty.unconstrained();
-    let are_alike = taken.is_string() && wanted.is_string() || taken.is_integer() && wanted.is_integer();
-    if are_alike || expr::is_lossless_cast(wanted, taken) || (wanted, taken) == (Type::Date, Type::Timestamp) {
-        return Ok(());
-    }
-    let message = format!("inconsistent types deduced for parameter ${number}");
-    Err(SqlError::new(SqlState::AMBIGUOUS_PARAMETER, message).detail(format!("{taken} versus {wanted}")))
 }
 
 fn index_of(number: i32) -> Option<usize> {

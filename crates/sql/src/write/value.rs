@@ -6,6 +6,7 @@ use model::{Result, SqlError, SqlState};
 
 use crate::binder::Binder;
 use crate::scalar::{coerce_or, round_time};
+use crate::scope::Clause;
 use crate::syntax::ast;
 
 pub(super) fn is_always_generated(table: &Table, position: usize) -> bool {
@@ -18,7 +19,7 @@ pub(super) fn generated_always(message: String, column: &TableColumn) -> SqlErro
 }
 
 pub(crate) fn assign(value: Expr, column: &TableColumn, what: &str) -> Result<Expr> {
-    crate::parameters::check_parameter_fits(&value, column)?;
+    check_parameter_fits(&value, column)?;
     let value = coerce_or(value, column.ty, Coercion::Assignment, |from| {
         let message = format!("column \"{}\" is of type {} but {what} is of type {from}", column.name, column.ty);
         SqlError::new(SqlState::DATATYPE_MISMATCH, message).hint("You will need to rewrite or cast the expression.")
@@ -44,4 +45,40 @@ impl Binder<'_> {
             None => self.default_of(column),
         }
     }
+}
+
+impl Binder<'_> {
+    /// Call before binding one row of VALUES or one SET list. PostgreSQL reads all of its values before it converts any
+    /// to its column's type.
+    pub fn type_assigned_parameters<'e>(
+        &mut self,
+        clause: Clause,
+        assigned: impl Iterator<Item = (&'e ast::Expr, &'e TableColumn)>,
+    ) -> Result<()> {
+        if !self.parameter_uses.is_in_postgres_order {
+            return Ok(());
+        }
+        let mut values = Vec::new();
+        for (written, column) in assigned.filter(|(value, _)| value.kind != ast::ExprKind::Default) {
+            values.push((written, self.in_clause(clause, |binder| binder.scalar(written))?, column));
+        }
+        for (written, value, column) in values {
+            assign(value, column, "expression").map_err(|error| written.blame_value(error))?;
+        }
+        Ok(())
+    }
+}
+
+/// Fails if a value is a parameter that had no type when it was read, and has since taken one that would spoil values of
+/// the column that it goes to. PostgreSQL refuses any two types.
+fn check_parameter_fits(value: &Expr, column: &TableColumn) -> Result<()> {
+    let &Expr::Parameter(number, Type::Unknown) = value else { return Ok(()) };
+    let Some(taken) = expr::ParameterInference::type_of(number) else { return Ok(()) };
+    let wanted = column.ty.unconstrained();
+    let are_alike = taken.is_string() && wanted.is_string() || taken.is_integer() && wanted.is_integer();
+    if are_alike || expr::is_lossless_cast(wanted, taken) || (wanted, taken) == (Type::Date, Type::Timestamp) {
+        return Ok(());
+    }
+    let message = format!("inconsistent types deduced for parameter ${number}");
+    Err(SqlError::new(SqlState::AMBIGUOUS_PARAMETER, message).detail(format!("{taken} versus {wanted}")))
 }
