@@ -2,7 +2,7 @@
 
 use expr::{Coercion, Expr};
 use model::catalog::{Identity, Table, TableColumn};
-use model::{Result, SqlError, SqlState};
+use model::{Result, SqlError, SqlState, Type};
 
 use crate::binder::Binder;
 use crate::scalar::{coerce_or, round_time};
