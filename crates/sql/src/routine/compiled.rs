@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use expr::program::{Action, Handler, Program, Step};
+use expr::program::{Action, Condition, Handler, Program, Step};
 use expr::{Aggregate, AggregateFunction, Column, ColumnId, Expr, Hazard};
 use model::catalog::{Language, Volatility};
 use model::version::{self, FormatVersion};
@@ -49,6 +49,12 @@ fn any_node(plan: &Logical, test: impl Fn(&Logical) -> bool) -> bool {
     let mut found = false;
     plan.visit(&mut |node| found |= test(node));
     found
+}
+
+/// Whether a node can fail otherwise than within an aggregate or a window function, as a sum does that overflows.
+fn can_fail_plainly(node: &Logical) -> bool {
+    node.exprs().into_iter().any(Expr::can_fail)
+        || matches!(node, Logical::Join { .. } | Logical::Series { .. }) && !node.own_errors().is_empty()
 }
 
 /// Whether it means the same in any statement, on any site, however often it is computed.
@@ -145,7 +151,7 @@ impl ProgramBuilder for Builder<'_, '_> {
         let values: Option<Vec<_>> = (0..names.len()).map(|position| as_expression(&rows, position)).collect();
         let later_rows_can_fail = values.is_none()
             && !rows.plan.has_at_most_one_row()
-            && (rows.plan.risks(&[Hazard::Error]) || rows.outputs.iter().any(|(_, it)| it.can_fail()));
+            && (any_node(&rows.plan, can_fail_plainly) || rows.outputs.iter().any(|(_, it)| it.can_fail()));
         let (values, count) = match values {
             Some(values) => (values, Expr::bigint(1)),
             None => self.join_beforehand(rows, counts_two)?,
@@ -181,9 +187,13 @@ impl Builder<'_, '_> {
         Ok(expr::simplify(expr, self.binder.environment.context()))
     }
 
-    /// An expression is taken to raise any error.
+    /// An expression is taken to raise any error. An aggregate's own error counts only for a handler that names it:
+    /// under OTHERS, it fails the statement.
     fn may_catch_error_of(&self, node: &Logical) -> bool {
         self.scope.handlers.iter().flat_map(|handler| &handler.conditions).any(|condition| {
+            if *condition == Condition::Others {
+                return can_fail_plainly(node);
+            }
             node.exprs().into_iter().any(Expr::can_fail)
                 || node.own_errors().into_iter().any(|state| condition.catches(&SqlError::new(state, ""), false))
         })
