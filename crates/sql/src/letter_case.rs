@@ -22,6 +22,11 @@ const MARK: &str = "(collate)";
 const ICU_MARK: &str = "(collate_icu)";
 const ICU_KEY: &str = "(icu_key)";
 
+/// The second argument of a mark that hides those beneath it. It cannot be NULL, which would make the value NULL.
+fn no_collation() -> Expr {
+    Expr::IsNull(Box::new(Expr::TRUE))
+}
+
 #[derive(Default)]
 pub(crate) struct LetterCases {
     /// The first column that was made after the statement named a collation that knows Unicode, if it has.
@@ -58,7 +63,11 @@ impl LetterCases {
     }
 
     pub fn note_stored(&mut self, column: Column) {
-        self.known.extend(self.first_suspect.map(|_| (column.id, Letters::Default)));
+        self.note_as(column, Letters::Default);
+    }
+
+    pub fn note_as(&mut self, column: Column, letters: Letters) {
+        self.known.extend(self.first_suspect.map(|_| (column.id, letters)));
     }
 
     pub fn is_plain(&self, value: &Expr) -> bool {
@@ -70,6 +79,7 @@ impl LetterCases {
         match value {
             _ if check_collatable(value.ty()).is_err() && !value.ty().has_records() => Letters::Default,
             Expr::Call { name, args, .. } if name == MARK && args[1] == Expr::TRUE => Letters::Unicode,
+            Expr::Call { name, args, .. } if name == MARK && args[1] == no_collation() => Letters::Default,
             Expr::Call { name, .. } if name == MARK => Letters::Ascii,
             Expr::Call { name, .. } if name == ICU_MARK => Letters::Icu,
             // A record passes on no collation, but its fields keep theirs.
@@ -194,6 +204,18 @@ impl Binder<'_> {
         }
         // Two marks that disagree leave it in doubt.
         Ok(Expr::Coalesce(vec![collate(Expr::null(value.ty()), "C.utf8")?, collate(value, "C")?]))
+    }
+
+    /// A function's result has the collation of its arguments, whatever marks its body has left in it.
+    pub fn result_under_letters(&mut self, value: Expr, letters: Letters) -> Result<Expr> {
+        match letters {
+            _ if check_collatable(value.ty()).is_err() || self.letter_cases.of(&value) == letters => Ok(value),
+            Letters::Default => expr::call(MARK, vec![value, no_collation()]),
+            Letters::Ascii => expr::call(MARK, vec![value, Expr::FALSE]),
+            // Most columns that are in doubt have no collation, so a result that has none is not refused for their sake.
+            Letters::InDoubt if self.letter_cases.is_plain(&value) => Ok(value),
+            Letters::InDoubt | Letters::Unicode | Letters::Icu => self.under_letters(value, letters),
+        }
     }
 
     pub fn variable(&mut self, position: usize, rest: &[String]) -> Result<Expr> {

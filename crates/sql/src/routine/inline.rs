@@ -186,6 +186,9 @@ impl Binder<'_> {
         self.check_subquery_is_allowed()?;
         let (plan, columns) = self.as_subquery(call, body, false)?;
         let value = self.columns.add(&call.callee.routine.name.name, columns[0].ty);
+        if !value.ty.has_records() {
+            self.letter_cases.note_as(value, call.callee.letters);
+        }
         let plan = plan.project(vec![(value, columns[0].into())]);
         Ok(self.defer_subquery(JoinKind::Single, plan, &[value]).remove(0))
     }

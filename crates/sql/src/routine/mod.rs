@@ -85,10 +85,12 @@ impl Binder<'_> {
         if call.callee.routine.returns_set {
             return self.interpreted_set(call);
         }
-        match self.inline_value(&call)? {
-            Some(value) => Ok(value),
-            None => self.interpreted_value(call),
-        }
+        let letters = call.callee.letters;
+        let value = match self.inline_value(&call)? {
+            Some(value) => value,
+            None => self.interpreted_value(call)?,
+        };
+        self.result_under_letters(value, letters)
     }
 
     /// Binds a call in FROM, unless it is of a built-in function.
