@@ -118,9 +118,14 @@ impl LetterCases {
     /// As [`expr::compare`], under the operands' collation.
     pub fn compare(&self, op: CompareOp, left: Expr, right: Expr) -> Result<Expr> {
         let needs_order = matches!(op, CompareOp::Lt | CompareOp::LtEq | CompareOp::Gt | CompareOp::GtEq);
-        match needs_order && self.orders_by_keys([&left, &right])? {
-            true => expr::compare(op, key_of_text(left)?, key_of_text(right)?),
-            false => expr::compare(op, left, right),
+        if !needs_order || !self.orders_by_keys([&left, &right])? {
+            return expr::compare(op, left, right);
+        }
+        check_has_key(&left).and(check_has_key(&right))?;
+        // The type in which the operands meet decides whether their last blanks count.
+        match expr::compare(op, left, right)? {
+            Expr::Compare(op, left, right) => expr::compare(op, key_of_text(*left)?, key_of_text(*right)?),
+            decided => Ok(decided),
         }
     }
 
@@ -130,7 +135,8 @@ impl LetterCases {
         let call = expr::call(name, args)?;
         let Expr::Call { name, args, .. } = &call else { return Ok(call) };
         if matches!(name.as_str(), "greatest" | "least") && self.orders_by_keys(args)? {
-            return text_of_key(expr::call(name, args.iter().cloned().map(key_of_text).collect::<Result<_>>()?)?);
+            let keys = args.iter().cloned().map(key_with_padding).collect::<Result<_>>()?;
+            return text_of_key(expr::call(name, keys)?, call.ty());
         }
         if !matches!(name.as_str(), "lower" | "upper" | "initcap" | "~~*" | "!~~*") {
             return Ok(call);
@@ -162,18 +168,46 @@ impl LetterCases {
     }
 }
 
+fn check_has_key(text: &Expr) -> Result<()> {
+    refuse(!text.ty().is_string() && text.ty() != Type::Unknown, "ordering arrays or rows under this collation")
+}
+
 pub(crate) fn key_of_text(text: Expr) -> Result<Expr> {
-    refuse(!text.ty().is_string() && text.ty() != Type::Unknown, "ordering arrays or rows under this collation")?;
+    check_has_key(&text)?;
     expr::call(ICU_KEY, vec![text])
 }
 
-pub(crate) fn is_order_key(value: &Expr) -> bool {
-    matches!(value, Expr::Call { name, .. } if name == ICU_KEY)
+/// A key from which [`text_of_key`] gets back the last blanks of a `character` whose type does not tell its length.
+pub(crate) fn key_with_padding(text: Expr) -> Result<Expr> {
+    // This reads the value twice.
+    if text.ty() != Type::Char(None) || text.is_volatile() {
+        return key_of_text(text);
+    }
+    let padded = key_of_text(expr::call("concat", vec![text.clone()])?)?;
+    let ended = expr::call("||", vec![key_of_text(text)?, Expr::Literal(Value::Bytes(vec![0]), Type::Bytea)])?;
+    expr::call("||", vec![ended, padded])
 }
 
-/// Undoes [`LetterCases::order_key`].
-pub(crate) fn text_of_key(key: Expr) -> Result<Expr> {
-    expr::call(ICU_MARK, vec![expr::call("(icu_text)", vec![key])?])
+pub(crate) fn is_order_key(value: &Expr) -> bool {
+    type_behind_key(value).is_some()
+}
+
+/// The type of the value of which this is the key, if it is one.
+pub(crate) fn type_behind_key(key: &Expr) -> Option<Type> {
+    match key {
+        Expr::Call { name, args, .. } if name == ICU_KEY => Some(match &args[0] {
+            Expr::Cast { input, explicit: false, .. } => input.ty(),
+            text => text.ty(),
+        }),
+        _ => None,
+    }
+}
+
+/// Undoes [`LetterCases::order_key`] of a value of that type.
+pub(crate) fn text_of_key(key: Expr, ty: Type) -> Result<Expr> {
+    let text = expr::call("(icu_text)", vec![key])?;
+    let value = if let Type::Char(_) = ty { expr::coerce(text, ty, Coercion::Explicit)? } else { text };
+    expr::call(ICU_MARK, vec![value])
 }
 
 fn is_ascii_constant(value: &Expr) -> bool {

@@ -14,7 +14,7 @@ use super::function::{no_such_function, wrong_use};
 use super::window::Over;
 use super::{check_comparable, coerce_or, comparable, is_null, json, not, resolve_unknown, statistics};
 use crate::binder::Binder;
-use crate::letter_case::{is_order_key, text_of_key};
+use crate::letter_case::{key_with_padding, text_of_key, type_behind_key};
 use crate::refusal::refuse;
 use crate::scope::{Clause, unqualified_fields};
 use crate::syntax::ast::{self, Call};
@@ -158,9 +158,9 @@ impl Request<'_, '_> {
                 return self.ordered_set("percentile_cont", vec![fraction.clone()], key);
             }
             ("min" | "max", [arg]) if self.binder.letter_cases.orders_by_keys([arg])? => {
-                let key = self.binder.letter_cases.order_key(arg.clone())?;
+                let key = key_with_padding(arg.clone())?;
                 let extreme = self.add(if name == "min" { Min } else { Max }, vec![key], Vec::new(), Type::Bytea);
-                return text_of_key(extreme);
+                return text_of_key(extreme, arg.ty());
             }
             ("median", [arg]) => return self.median(arg.clone(), missing),
             _ if json::AGGREGATES.contains(&name) => return self.json_aggregate(name, args, order_by),
@@ -308,12 +308,12 @@ impl Request<'_, '_> {
         args = args.into_iter().map(|fraction| to(fraction, Type::Float8)).collect::<Result<_>>()?;
         let is_padded = key.expr.ty() == Type::Char(None);
         refuse(is_padded && function == AggregateFunction::Mode, "mode of character values of several lengths")?;
-        let is_of_keys = is_order_key(&key.expr);
+        let text_type = type_behind_key(&key.expr);
         let chosen = ignoring_padding(key.expr.clone(), |expr| {
             let ty = expr.ty();
             self.add(function, args, vec![SortKey { expr, ..key }], ty)
         })?;
-        if is_of_keys { text_of_key(chosen) } else { Ok(chosen) }
+        if let Some(ty) = text_type { text_of_key(chosen, ty) } else { Ok(chosen) }
     }
 
     /// An array of percentiles, one for each fraction. They share one sort.
