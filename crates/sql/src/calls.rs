@@ -41,6 +41,8 @@ pub(crate) struct Calls {
     pub closed_in_body: Option<Vec<ClosedCall>>,
     /// The calls in conditions that count as volatile, though their functions only compute or fail.
     pub only_computing: HashSet<Expr>,
+    /// The volatile counts of LIMIT and OFFSET that read no column, but whose queries mention outer ones.
+    pub drawn_counts: Vec<Expr>,
     /// The columns in which the subqueries that stand for calls compute their arguments, each with
     /// the depth of the query that makes the call.
     pub arguments: HashMap<expr::ColumnId, (usize, usize)>,

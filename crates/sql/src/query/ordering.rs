@@ -381,8 +381,8 @@ impl Binder<'_> {
         };
         let offset = count(Clause::Offset, ordering.offset.as_ref())?;
         let limit = count(Clause::Limit, ordering.limit.as_ref())?;
-        let offset = self.with_one_effect(offset)?;
-        let limit = self.with_one_effect(limit)?;
+        let offset = self.computed_once(offset, &plan)?;
+        let limit = self.computed_once(limit, &plan)?;
         let known_offset = self.row_count(&offset, Clause::Offset, SqlState::INVALID_ROW_COUNT_IN_OFFSET)?;
         let known_limit = self.row_count(&limit, Clause::Limit, SqlState::INVALID_ROW_COUNT_IN_LIMIT)?;
         if ordering.with_ties && ordering.limit == Some(ast::ExprKind::Literal(ast::Literal::Null).into()) {
@@ -452,13 +452,28 @@ impl Binder<'_> {
         Logical::UnionAll { columns, inputs: vec![(copy, copied), (extra, nulls)] }
     }
 
-    /// A count that has an effect is left to the running query, as a subquery, so that it is computed once.
-    fn with_one_effect(&mut self, count: Expr) -> Result<Expr> {
-        if !count.has_effect() || !count.columns().is_empty() {
-            return Ok(count);
+    /// Has a volatile count computed once for each run of the query of these rows, by a subquery that mentions the same
+    /// outer columns. One that has no effect, and that depends on no row, is left to be computed while binding.
+    fn computed_once(&mut self, count: Expr, rows: &Logical) -> Result<Expr> {
+        let mut source = Logical::unit();
+        if count.has_effect() {
+            if !count.columns().is_empty() {
+                return Ok(count);
+            }
+        } else {
+            if !makes_volatile_call(&count) || count.columns().is_empty() && rows.free_columns().is_empty() {
+                return Ok(count);
+            }
+            source = self.attach(source, [&count])?;
+            for outer in rows.free_columns() {
+                // Always true.
+                let nulls = expr::call("num_nulls", vec![outer.into()])?;
+                source = source.filter(expr::compare(CompareOp::GtEq, nulls, Expr::bigint(0))?);
+            }
         }
         let value = self.columns.add("count", count.ty());
-        let plan = Box::new(Logical::unit().project(vec![(value, count)]));
+        self.calls.drawn_counts.extend((!count.has_effect() && count.columns().is_empty()).then(|| count.clone()));
+        let plan = Box::new(source.project(vec![(value, count)]));
         self.count_join()?;
         self.deferred.insert(value.id, Deferred::Subquery { kind: JoinKind::Single, plan });
         Ok(value.into())

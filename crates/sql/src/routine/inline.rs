@@ -111,10 +111,14 @@ pub(super) fn only_if(is_called: Expr, value: Expr) -> Expr {
 }
 
 /// Whether two runs may give other rows. A failure is volatile only so that the planner leaves it in its place.
-fn varies(plan: &Logical) -> bool {
+/// The `drawn_counts` of LIMIT and OFFSET are left out, since they see to being computed for each outer row.
+fn varies(plan: &Logical, drawn_counts: &[Expr]) -> bool {
     let mut varies = false;
     let mut note = |part: &Expr| varies |= part.volatile_function().is_some_and(|name| name != FAIL);
-    plan.visit(&mut |node| node.exprs().into_iter().for_each(|expr| expr.visit(&mut note)));
+    plan.visit(&mut |node| match node {
+        Logical::Project { exprs, .. } if exprs.iter().all(|(_, value)| drawn_counts.contains(value)) => {}
+        _ => node.exprs().into_iter().for_each(|expr| expr.visit(&mut note)),
+    });
     varies
 }
 
@@ -379,7 +383,10 @@ impl Binder<'_> {
             plan = arguments.project(stand_ins).filter(is_called).join(JoinKind::Inner, plan, Expr::TRUE);
         }
         // A subquery is computed once for all the rows that have equal arguments.
-        refuse(varies(&plan) && !call.is_made_once, "calling a function that is a volatile query for each row")?;
+        refuse(
+            varies(&plan, &self.calls.drawn_counts) && !call.is_made_once,
+            "calling a function that is a volatile query for each row",
+        )?;
         // The arguments' own columns may be among the outputs, and each column is made in one place.
         let renamed: Vec<_> = columns.iter().map(|it| (self.columns.add_like(*it), Expr::Column(*it))).collect();
         if !is_merged {
