@@ -22,6 +22,11 @@ const MARK: &str = "(collate)";
 const ICU_MARK: &str = "(collate_icu)";
 const ICU_KEY: &str = "(icu_key)";
 
+/// The second argument of a mark that hides those beneath it. It cannot be NULL, which would make the value NULL.
+fn no_collation() -> Expr {
+    Expr::IsNull(Box::new(Expr::TRUE))
+}
+
 #[derive(Default)]
 pub(crate) struct LetterCases {
     /// The first column that was made after the statement named a collation that knows Unicode, if it has.
@@ -58,7 +63,11 @@ impl LetterCases {
     }
 
     pub fn note_stored(&mut self, column: Column) {
-        self.known.extend(self.first_suspect.map(|_| (column.id, Letters::Default)));
+        self.note_as(column, Letters::Default);
+    }
+
+    pub fn note_as(&mut self, column: Column, letters: Letters) {
+        self.known.extend(self.first_suspect.map(|_| (column.id, letters)));
     }
 
     pub fn is_plain(&self, value: &Expr) -> bool {
@@ -70,6 +79,7 @@ impl LetterCases {
         match value {
             _ if check_collatable(value.ty()).is_err() && !value.ty().has_records() => Letters::Default,
             Expr::Call { name, args, .. } if name == MARK && args[1] == Expr::TRUE => Letters::Unicode,
+            Expr::Call { name, args, .. } if name == MARK && args[1] == no_collation() => Letters::Default,
             Expr::Call { name, .. } if name == MARK => Letters::Ascii,
             Expr::Call { name, .. } if name == ICU_MARK => Letters::Icu,
             // A record passes on no collation, but its fields keep theirs.
@@ -108,9 +118,14 @@ impl LetterCases {
     /// As [`expr::compare`], under the operands' collation.
     pub fn compare(&self, op: CompareOp, left: Expr, right: Expr) -> Result<Expr> {
         let needs_order = matches!(op, CompareOp::Lt | CompareOp::LtEq | CompareOp::Gt | CompareOp::GtEq);
-        match needs_order && self.orders_by_keys([&left, &right])? {
-            true => expr::compare(op, key_of_text(left)?, key_of_text(right)?),
-            false => expr::compare(op, left, right),
+        if !needs_order || !self.orders_by_keys([&left, &right])? {
+            return expr::compare(op, left, right);
+        }
+        check_has_key(&left).and(check_has_key(&right))?;
+        // The type in which the operands meet decides whether their last blanks count.
+        match expr::compare(op, left, right)? {
+            Expr::Compare(op, left, right) => expr::compare(op, key_of_text(*left)?, key_of_text(*right)?),
+            decided => Ok(decided),
         }
     }
 
@@ -120,7 +135,8 @@ impl LetterCases {
         let call = expr::call(name, args)?;
         let Expr::Call { name, args, .. } = &call else { return Ok(call) };
         if matches!(name.as_str(), "greatest" | "least") && self.orders_by_keys(args)? {
-            return text_of_key(expr::call(name, args.iter().cloned().map(key_of_text).collect::<Result<_>>()?)?);
+            let keys = args.iter().cloned().map(key_with_padding).collect::<Result<_>>()?;
+            return text_of_key(expr::call(name, keys)?, call.ty());
         }
         if !matches!(name.as_str(), "lower" | "upper" | "initcap" | "~~*" | "!~~*") {
             return Ok(call);
@@ -152,18 +168,46 @@ impl LetterCases {
     }
 }
 
+fn check_has_key(text: &Expr) -> Result<()> {
+    refuse(!text.ty().is_string() && text.ty() != Type::Unknown, "ordering arrays or rows under this collation")
+}
+
 pub(crate) fn key_of_text(text: Expr) -> Result<Expr> {
-    refuse(!text.ty().is_string() && text.ty() != Type::Unknown, "ordering arrays or rows under this collation")?;
+    check_has_key(&text)?;
     expr::call(ICU_KEY, vec![text])
 }
 
-pub(crate) fn is_order_key(value: &Expr) -> bool {
-    matches!(value, Expr::Call { name, .. } if name == ICU_KEY)
+/// A key from which [`text_of_key`] gets back the last blanks of a `character` whose type does not tell its length.
+pub(crate) fn key_with_padding(text: Expr) -> Result<Expr> {
+    // This reads the value twice.
+    if text.ty() != Type::Char(None) || text.is_volatile() {
+        return key_of_text(text);
+    }
+    let padded = key_of_text(expr::call("concat", vec![text.clone()])?)?;
+    let ended = expr::call("||", vec![key_of_text(text)?, Expr::Literal(Value::Bytes(vec![0]), Type::Bytea)])?;
+    expr::call("||", vec![ended, padded])
 }
 
-/// Undoes [`LetterCases::order_key`].
-pub(crate) fn text_of_key(key: Expr) -> Result<Expr> {
-    expr::call(ICU_MARK, vec![expr::call("(icu_text)", vec![key])?])
+pub(crate) fn is_order_key(value: &Expr) -> bool {
+    type_behind_key(value).is_some()
+}
+
+/// The type of the value of which this is the key, if it is one.
+pub(crate) fn type_behind_key(key: &Expr) -> Option<Type> {
+    match key {
+        Expr::Call { name, args, .. } if name == ICU_KEY => Some(match &args[0] {
+            Expr::Cast { input, explicit: false, .. } => input.ty(),
+            text => text.ty(),
+        }),
+        _ => None,
+    }
+}
+
+/// Undoes [`LetterCases::order_key`] of a value of that type.
+pub(crate) fn text_of_key(key: Expr, ty: Type) -> Result<Expr> {
+    let text = expr::call("(icu_text)", vec![key])?;
+    let value = if let Type::Char(_) = ty { expr::coerce(text, ty, Coercion::Explicit)? } else { text };
+    expr::call(ICU_MARK, vec![value])
 }
 
 fn is_ascii_constant(value: &Expr) -> bool {
@@ -194,6 +238,18 @@ impl Binder<'_> {
         }
         // Two marks that disagree leave it in doubt.
         Ok(Expr::Coalesce(vec![collate(Expr::null(value.ty()), "C.utf8")?, collate(value, "C")?]))
+    }
+
+    /// A function's result has the collation of its arguments, whatever marks its body has left in it.
+    pub fn result_under_letters(&mut self, value: Expr, letters: Letters) -> Result<Expr> {
+        match letters {
+            _ if check_collatable(value.ty()).is_err() || self.letter_cases.of(&value) == letters => Ok(value),
+            Letters::Default => expr::call(MARK, vec![value, no_collation()]),
+            Letters::Ascii => expr::call(MARK, vec![value, Expr::FALSE]),
+            // Most columns that are in doubt have no collation, so a result that has none is not refused for their sake.
+            Letters::InDoubt if self.letter_cases.is_plain(&value) => Ok(value),
+            Letters::InDoubt | Letters::Unicode | Letters::Icu => self.under_letters(value, letters),
+        }
     }
 
     pub fn variable(&mut self, position: usize, rest: &[String]) -> Result<Expr> {
