@@ -120,6 +120,7 @@ impl OpenBook {
             outcome = outcome.and(self.write_owners(chunks, writer, owner));
         }
         outcome = outcome.and(self.sync(chunks));
+        let _tried_again_next_time = self.reserve.as_ref().map(Reserve::fill);
         self.is_stalled.store(false, Relaxed);
         outcome
     }
