@@ -40,9 +40,14 @@ async fn a_definers_function_runs_only_at_its_own_moment() {
     define("newer", count).await;
     let second = now(&db).await;
     db.run("SET ROLE clerk").await;
-    for (from, function, to) in
-        [(&*first, "mended", ""), (&first, "mended", &second), (&first, "dropped", ""), ("", "newer", &first)]
-    {
+    for (from, function, to) in [
+        (&*first, "mended", ""),
+        (&first, "mended", &second),
+        (&first, "dropped", ""),
+        ("", "newer", &first),
+        (&second, "newer", ""),
+        (&second, "newer", &first),
+    ] {
         let change = format!("set_config('ledgerline.as_of', '{to}', false)");
         for sql in [format!("SELECT {change}, {function}('')"), format!("SELECT {function}({change})")] {
             db.run(&format!("SET ledgerline.as_of = '{from}'")).await;
