@@ -17,6 +17,7 @@ mod index_method;
 mod keys;
 mod named_partitions;
 mod numbering;
+mod outline;
 mod own_columns;
 mod partitions;
 mod past;

@@ -11,6 +11,7 @@
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 
+use super::outline::{Outline, TABLE, is_of_word};
 use super::{Access, Catalog, Definition, Drift, Past, Privileges, Relation, Routine, Term};
 use crate::{ObjectId, Result, RoleId};
 
@@ -115,7 +116,7 @@ impl Drift {
             "It, or something that it uses, has since been dropped or defined otherwise."
         } else if reach.is_dynamic {
             "It runs dynamic SQL, which may use what has since been defined otherwise."
-        } else if is_guard && reach.tables_read > 1 && !relations.all(|id| self.may_read_all_of(user, *id)) {
+        } else if is_guard && reach.consults_other_rows() && !relations.all(|id| self.may_read_all_of(user, *id)) {
             "It may choose what to show by other rows, which would be those of that moment."
         } else {
             return Ok(());
@@ -141,6 +142,10 @@ struct Reach {
     /// Whatever is read twice counts twice.
     tables_read: usize,
     asks_who: bool,
+    /// Whether it asks anywhere but in the WHERE clause of a table.
+    asks_outside_filter: bool,
+    compares_rows: bool,
+    rereads_with_query: bool,
     is_dynamic: bool,
 }
 
@@ -151,7 +156,7 @@ impl Reach {
         while let Some(id) = pending.pop() {
             let is_new = reach.objects.insert(id);
             match catalog.get(id) {
-                Some(Relation::View(view)) if is_new => pending.extend(reach.note_definition(&view.query)),
+                Some(Relation::View(view)) if is_new => pending.extend(reach.note_definition(catalog, &view.query)),
                 Some(_) => {
                     reach.tables_read += 1;
                     reach.asks_who |= !catalog.policies_of(id).is_empty();
@@ -165,13 +170,31 @@ impl Reach {
         reach
     }
 
+    fn consults_other_rows(&self) -> bool {
+        let consults_itself = self.rereads_with_query || self.compares_rows && self.asks_outside_filter;
+        self.tables_read + usize::from(consults_itself) > 1
+    }
+
+    fn note_outline(&mut self, outline: &Outline, is_table: impl Fn(&str) -> bool) {
+        self.asks_who |= outline.words().any(tells_who_asks);
+        self.asks_outside_filter |= outline.has_outside_filter(tells_who_asks, is_table);
+        self.compares_rows |= outline.compares_rows();
+        self.rereads_with_query |= outline.rereads_with_query();
+    }
+
     /// Returns what it reads and calls.
-    fn note_definition(&mut self, definition: &Definition) -> Vec<ObjectId> {
-        for term in definition.terms.iter() {
-            if let Term::Sql(text) | Term::Name(text) = term {
-                self.asks_who |= words(&text.to_lowercase()).any(tells_who_asks);
+    fn note_definition(&mut self, catalog: &Catalog, definition: &Definition) -> Vec<ObjectId> {
+        let spell = |term: &Term| match term {
+            Term::Sql(text) | Term::Optional(text) => text.to_lowercase(),
+            Term::Name(name) if tells_who_asks(&name.to_lowercase()) => format!(" {}", name.to_lowercase()),
+            Term::Name(name) | Term::Alias(name) => format!(" _{}", name.replace(|letter| !is_of_word(letter), "_")),
+            Term::Relation(item) if definition.entry(*item).is_some_and(|it| has_rows(catalog, it.relation)) => {
+                format!(" {TABLE} ")
             }
-        }
+            _ => " _".to_owned(),
+        };
+        let text: String = definition.terms.iter().map(spell).collect();
+        self.note_outline(&Outline::of(&text), |word| word == TABLE);
         definition.range_table.iter().map(|entry| entry.relation).chain(definition.routines()).collect()
     }
 
@@ -179,12 +202,13 @@ impl Reach {
     fn note_routine(&mut self, catalog: &Catalog, routine: &Arc<Routine>) -> Vec<ObjectId> {
         let body = routine.body.to_lowercase();
         let mut counts = HashMap::<&str, usize>::new();
-        words(&body).for_each(|word| *counts.entry(word).or_default() += 1);
-        self.asks_who |= counts.keys().any(|word| tells_who_asks(word));
+        let outline = Outline::of(&body);
+        outline.words().for_each(|word| *counts.entry(word).or_default() += 1);
         self.is_dynamic |= counts.contains_key("execute") || body.contains("u&\"");
         let relations = catalog.relations().filter(|it| !it.name().is_temporary()).map(|it| (it.id(), it.name()));
         let routines = catalog.routines().filter(|it| !it.name.is_temporary()).map(|it| (it.id, &it.name));
         let mut used = Vec::new();
+        let mut tables = BTreeSet::new();
         for (id, name) in relations.chain(routines) {
             let name = name.name.to_lowercase();
             let mentions = match name.chars().all(is_of_word) {
@@ -192,22 +216,18 @@ impl Reach {
                 false => body.matches(&name.replace('"', "\"\"")).count(),
             };
             used.extend(std::iter::repeat_n(id, mentions.min(2)));
+            tables.extend((mentions > 0 && has_rows(catalog, id)).then_some(name));
         }
+        self.note_outline(&outline, |word| tables.contains(word));
         for default in routine.parameters.iter().filter_map(|parameter| parameter.default.as_ref()) {
-            used.extend(self.note_definition(default));
+            used.extend(self.note_definition(catalog, default));
         }
         used
     }
 }
 
-fn is_of_word(letter: char) -> bool {
-    letter.is_alphanumeric() || letter == '_'
-}
-
-/// It leaves out qualifiers.
-fn words(text: &str) -> impl Iterator<Item = &str> {
-    let pieces = text.split_inclusive(|letter| !is_of_word(letter)).filter(|piece| !piece.ends_with('.'));
-    pieces.map(|piece| piece.trim_end_matches(|letter| !is_of_word(letter)))
+fn has_rows(catalog: &Catalog, id: ObjectId) -> bool {
+    !matches!(catalog.get(id), None | Some(Relation::View(_)))
 }
 
 fn tells_who_asks(word: &str) -> bool {
