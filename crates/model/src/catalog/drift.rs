@@ -20,7 +20,11 @@ use crate::{CommitNumber, ObjectId, Result, RoleId, SqlError};
 ///
 /// It is not stored. A process knows only of the commits that it has applied itself.
 #[derive(Clone, Default)]
-pub struct DroppedAccess(Vector<(CommitNumber, ObjectId, Access)>);
+pub struct DroppedAccess {
+    drops: Vector<(CommitNumber, ObjectId, Access)>,
+    /// The names of the schemas from which tables were dropped. Only history has them.
+    schemas: Vector<(ObjectId, String)>,
+}
 
 impl DroppedAccess {
     /// Notes a commit that led from `before` to `after`.
@@ -37,29 +41,38 @@ impl DroppedAccess {
         });
         let replaced = replaced.filter(|(object, _)| before.access(*object).is_some());
         let gone = before.accesses().chain(replaced).filter(|(object, _)| is_gone(*object) && !is_temporary(*object));
-        self.0.extend(gone.map(|(object, access)| (commit, object, access.clone())));
+        self.drops.extend(gone.map(|(object, access)| (commit, object, access.clone())));
     }
 
     /// No snapshot is older than `horizon`.
     pub fn forget_through(&mut self, horizon: CommitNumber) {
-        while self.0.front().is_some_and(|(commit, ..)| *commit <= horizon) {
-            self.0.pop_front();
+        while self.drops.front().is_some_and(|(commit, ..)| *commit <= horizon) {
+            self.drops.pop_front();
         }
     }
 
     /// If an object comes twice, the later is what it had last.
     pub fn iter(&self) -> impl Iterator<Item = (ObjectId, &Access)> {
-        self.0.iter().map(|(_, object, access)| (*object, access))
+        self.drops.iter().map(|(_, object, access)| (*object, access))
+    }
+
+    #[must_use]
+    pub fn with_schemas(self, schemas: impl Iterator<Item = (ObjectId, String)>) -> Self {
+        Self { schemas: schemas.collect(), ..self }
+    }
+
+    pub(super) fn last_schema_of(&self, table: ObjectId) -> Option<&str> {
+        self.schemas.iter().rev().find(|(dropped, _)| *dropped == table).map(|(_, schema)| schema.as_str())
     }
 
     pub(super) fn last_of(&self, object: ObjectId) -> Option<&Access> {
-        self.0.iter().rev().find(|(_, dropped, _)| *dropped == object).map(|(.., access)| access)
+        self.drops.iter().rev().find(|(_, dropped, _)| *dropped == object).map(|(.., access)| access)
     }
 }
 
 impl FromIterator<(CommitNumber, ObjectId, Access)> for DroppedAccess {
     fn from_iter<I: IntoIterator<Item = (CommitNumber, ObjectId, Access)>>(dropped: I) -> Self {
-        Self(dropped.into_iter().collect())
+        Self { drops: dropped.into_iter().collect(), schemas: Vector::new() }
     }
 }
 
@@ -192,7 +205,7 @@ impl Drift {
     }
 
     /// For an object that is gone, they are those that it gave last.
-    fn privileges_now(&self, role: RoleId, object: ObjectId) -> Result<Privileges> {
+    pub(super) fn privileges_now(&self, role: RoleId, object: ObjectId) -> Result<Privileges> {
         match self.now.access(object).or_else(|| self.dropped.last_of(object)) {
             Some(access) => Ok(self.now.privileges_under(role, access)),
             None if self.now.roles().is_superuser(role) => Ok(Privileges::all()),

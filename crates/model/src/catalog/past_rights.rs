@@ -72,6 +72,9 @@ impl Drift {
         if roles.has_privileges_of(role, last.owner) {
             return Ok(());
         }
+        if self.was_moved_out_of_reach(role, dropped) {
+            return Err(self.denied(dropped.id()).detail("It was moved to another schema before it was dropped."));
+        }
         let needs_no_grant = roles.has_privileges_of(role, RoleId::READ_ALL_DATA)
             || self.now.privileges_under(RoleId::PUBLIC, last).contains(Privileges::SELECT);
         let stands = self.now.find(dropped.name()).map_or(needs_no_grant, |heir| {
@@ -79,7 +82,7 @@ impl Drift {
             let schema = self.now.schema_id(&heir.name().schema);
             // Otherwise a role could confirm its own grant, by making a table of that name.
             (needs_no_grant || owner.is_some_and(|owner| roles.has_privileges_of(owner, last.owner)))
-                && heir.query().map(|it| &it.terms) == dropped.query().map(|it| &it.terms)
+                && self.shows_the_same(dropped, heir)
                 && self.now.may_read_all_of(role, heir.id())
                 && schema.is_some_and(|schema| self.now.privileges(role, schema).contains(Privileges::USAGE))
         });
@@ -89,6 +92,43 @@ impl Drift {
         Err(self
             .denied(dropped.id())
             .detail("It has been dropped, and no relation that has taken its name gives the same right."))
+    }
+
+    /// Whether a table was dropped from another schema than it had, which the role is not known to be allowed to use.
+    fn was_moved_out_of_reach(&self, role: RoleId, dropped: &Relation) -> bool {
+        let old_name = &dropped.name().schema;
+        let Some(name) = self.dropped.last_schema_of(dropped.id()).filter(|it| it != old_name) else { return false };
+        let own = self.schema_of(dropped.id());
+        let may_use = |schema| self.privileges_now(role, schema).is_ok_and(|it| it.contains(Privileges::USAGE));
+        match self.now.schema_id(name) {
+            _ if self.now.roles().has_privileges_of(role, RoleId::READ_ALL_DATA) => false,
+            Some(schema) => Some(schema) != own && !may_use(schema),
+            // If its own schema has lost the old name, it may have had this one.
+            None => self.now.schema_id(old_name) == own && !self.then.schema_id(name).is_some_and(may_use),
+        }
+    }
+
+    /// Whether an heir has the dropped relation's query, if that had one.
+    fn shows_the_same(&self, dropped: &Relation, heir: &Relation) -> bool {
+        let mut pending = vec![(dropped, heir)];
+        let mut seen = BTreeSet::new();
+        while let Some((old, new)) = pending.pop() {
+            if old.query().map(|it| &it.terms) != new.query().map(|it| &it.terms) {
+                return false;
+            }
+            // What a plain view reads is checked when it is read.
+            let queries = old.query().zip(new.query()).filter(|_| !matches!(dropped, Relation::View(_)));
+            for (old, new) in queries.iter().flat_map(|(old, new)| old.range_table.iter().zip(new.range_table.iter())) {
+                match (self.then.get(old.relation), self.now.get(new.relation)) {
+                    (Some(old), Some(new)) if old.id() == new.id() || old.name() == new.name() => {
+                        pending.extend(seen.insert((old.id(), new.id())).then_some((old, new)));
+                    }
+                    (None, None) if old.relation == new.relation => {}
+                    _ => return false,
+                }
+            }
+        }
+        true
     }
 
     /// Fails if an old view or SECURITY DEFINER function might show `user` what it hides today.

@@ -251,7 +251,8 @@ impl Timeline {
     }
 
     pub fn dropped_access(&self) -> DroppedAccess {
-        self.dropped.iter().map(|it| (it.commit, it.id, it.access.clone())).collect()
+        let access: DroppedAccess = self.dropped.iter().map(|it| (it.commit, it.id, it.access.clone())).collect();
+        access.with_schemas(self.dropped.iter().filter_map(|it| Some((it.id, it.table.as_ref()?.schema.clone()))))
     }
 
     pub(super) fn storages(&self) -> impl Iterator<Item = StorageId> {
