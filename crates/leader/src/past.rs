@@ -23,12 +23,27 @@ use crate::{LeaderHandle, Snapshot};
 /// The encodings of the cached pages take at most this much, besides the latest. So do those of the catalogs.
 const CACHE_BYTES: u64 = 4 << 20;
 const MAX_CACHED: usize = 8;
+const MAX_EMPTY_COMMITS: usize = 10_000;
 /// How long a read waits for the leader's clock to reach a moment that has passed by this coordinator's.
 const MAX_CLOCK_WAIT: Duration = Duration::from_secs(10);
 
-/// Its lock is held while a page is read, so that many sessions read it once, and only one is decoded at a time.
 #[derive(Default)]
-pub(crate) struct PastCache(Mutex<Cached>);
+pub(crate) struct PastCache {
+    /// Its lock is held while a page is read, so that many sessions read it once, and only one is decoded at a time.
+    cached: Mutex<Cached>,
+    /// The latest commits that this coordinator made only to settle a moment.
+    empty_commits: parking_lot::Mutex<BTreeSet<CommitNumber>>,
+}
+
+impl PastCache {
+    fn note_empty(&self, commit: Option<CommitNumber>) {
+        let mut commits = self.empty_commits.lock();
+        commits.extend(commit);
+        if commits.len() > MAX_EMPTY_COMMITS {
+            commits.pop_first();
+        }
+    }
+}
 
 #[derive(Default)]
 struct Cached {
@@ -92,7 +107,8 @@ impl LeaderHandle {
                 }
                 sleep(behind).await;
             }
-            has_committed = self.begin().await?.commit(Changes::default()).await.is_ok();
+            let outcome = self.begin().await?.commit_numbered(Changes::default()).await;
+            has_committed = outcome.map(|commit| self.locator.past.note_empty(commit)).is_ok();
             if !has_committed {
                 if began.elapsed() > RETRY_FOR {
                     return Err(no_leader());
@@ -102,6 +118,12 @@ impl LeaderHandle {
             now = self.snapshot().await?;
         }
         Ok(now)
+    }
+
+    /// Whether `later` follows `commit`, with only this coordinator's [empty commits](Self::settle) since.
+    pub fn has_only_settled(&self, commit: CommitNumber, later: CommitNumber) -> bool {
+        let empty = self.locator.past.empty_commits.lock();
+        commit < later && (commit.0..later.0).all(|before| empty.contains(&CommitNumber(before).next()))
     }
 
     /// `now` must have [settled](Self::settle) the moment. Also returns about how many bytes the encoding of the catalog takes, if
@@ -168,7 +190,7 @@ impl LeaderHandle {
         let is_at_end = stretch.ddl().all(|(of, _)| of <= commit);
         let start = timeline.pages.iter().find(|page| page.through == stretch.after);
         let bytes = if is_at_end { bytes } else { start.map_or(0, |page| page.bytes) + stretch.ddl_bytes() };
-        if let Some(catalog) = self.locator.past.0.lock().await.catalogs.get(&made_by) {
+        if let Some(catalog) = self.locator.past.cached.lock().await.catalogs.get(&made_by) {
             return Ok((catalog, bytes));
         }
         let (catalog, stretch) = match start {
@@ -181,14 +203,14 @@ impl LeaderHandle {
             let mut ddl = stretch.ddl().take_while(|(of, _)| *of <= commit);
             ddl.try_fold(catalog, |catalog, (_, changes)| catalog.with(changes))?.without_temporary_schemas()
         };
-        let mut cached = self.locator.past.0.lock().await;
+        let mut cached = self.locator.past.cached.lock().await;
         let catalog = tokio::task::spawn_blocking(replay).await.map_err(interconnect::task_failed)??;
         cached.catalogs.insert(made_by, catalog.clone(), bytes);
         Ok((catalog, bytes))
     }
 
     async fn page(&self, page: &Page, now: &Snapshot) -> Result<Arc<PageContents>> {
-        let mut cached = self.locator.past.0.lock().await;
+        let mut cached = self.locator.past.cached.lock().await;
         if let Some(contents) = cached.pages.get(&page.storage) {
             return Ok(contents);
         }

@@ -118,6 +118,11 @@ impl Session {
         let now = if view.is_fresh { view.snapshot.clone() } else { self.leader.snapshot().await? };
         let now = self.leader.settle(moment, now).await?;
         let (mut past, mut bytes) = self.leader.past(moment, &now).await?;
+        let own = view.snapshot.commit();
+        if !view.is_fresh && matches!(moment, Moment::Time(_)) && self.leader.has_only_settled(own, past.commit) {
+            // The transaction's snapshot lacks that commit, but has the same rows and definitions.
+            (past, bytes) = self.leader.past(&Moment::Commit(own), &now).await?;
+        }
         if is_one_of_many && bytes > 0 {
             let sharing = tokio::task::spawn_blocking(move || past.sharing_definitions());
             let (shared, unshared_bytes) = sharing.await.map_err(interconnect::task_failed)?;
