@@ -50,7 +50,7 @@ impl Session {
     pub(super) fn audit_changes(&mut self, catalog: &Catalog, changes: &[CatalogChange]) -> Result<()> {
         let is_temporary = |name: &String| name.split(['.', ' ']).next() == Some(&self.temp_schema);
         let objects = changes.iter().filter(|change| !matches!(change, CatalogChange::SetCounter(..)));
-        let objects = objects.map(|change| objects_of(change, catalog).unwrap_or_default());
+        let objects = objects.map(|change| objects_of(change, changes, catalog).unwrap_or_default());
         let mut objects = objects.filter(|items| !items.first().is_some_and(is_temporary)).peekable();
         if objects.peek().is_none() {
             return Ok(());
@@ -136,7 +136,7 @@ impl Session {
 }
 
 /// The name of what is changed. Where rights change, it is followed by what they become.
-fn objects_of(change: &CatalogChange, catalog: &Catalog) -> Option<Vec<String>> {
+fn objects_of(change: &CatalogChange, all_changes: &[CatalogChange], catalog: &Catalog) -> Option<Vec<String>> {
     let roles = catalog.roles();
     let spell = |name: &QualifiedName| format!("{}.{}", name.schema, name.name);
     let name_of = |id: ObjectId| {
@@ -149,8 +149,16 @@ fn objects_of(change: &CatalogChange, catalog: &Catalog) -> Option<Vec<String>> 
         let rights = access.acl_items(roles).map(|items| listed(&name, &items));
         [vec![name], rights.unwrap_or_default()].concat()
     };
+    // CREATE ROLE may give the new role members.
+    let group_name = |id| {
+        let new = all_changes.iter().find_map(|change| match change {
+            CatalogChange::CreateRole(role) if role.id == id => Some(role.name.clone()),
+            _ => None,
+        });
+        new.unwrap_or_else(|| roles.name_of(id))
+    };
     let memberships = |role: &Role| {
-        let groups = role.member_of.iter().map(|it| roles.name_of(it.role) + if it.is_admin { "*" } else { "" });
+        let groups = role.member_of.iter().map(|it| group_name(it.role) + if it.is_admin { "*" } else { "" });
         listed(&format!("{} in", role.name), &groups.collect_vec())
     };
     Some(match change {
