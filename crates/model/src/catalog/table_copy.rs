@@ -255,7 +255,12 @@ impl TableCopy<'_> {
         // A table that is attached as a partition takes its parent's numbers, and keeps them if it is detached.
         let parent = |relation: &Relation| relation.as_partition().map(|it| it.table);
         let is_renumbered = old.id() != new.id() || parent(new).is_some_and(|it| Some(it) != parent(old));
-        let may_be_renumbered = namesake.is_some_and(|it| it.number != number && numbered(old, it.number).is_some());
+        // That changes no name and no type, so it does not explain a new name here and another type under the old one.
+        let is_renamed = numbered(new, number)
+            .is_some_and(|is| is.ty == was.ty && old.columns().iter().all(|it| it.name != is.name));
+        let may_be_renumbered = namesake.filter(|it| it.number != number).is_some_and(|it| {
+            numbered(old, it.number).is_some_and(|other| !is_renamed || it.ty == was.ty || it.ty != other.ty)
+        });
         let found = if is_renumbered { namesake } else { numbered(new, number).filter(|_| !may_be_renumbered) };
         found.map(|found| (was, found)).ok_or_else(|| {
             let problem = format!(
@@ -264,7 +269,10 @@ impl TableCopy<'_> {
                 was.name,
                 self.target.describe(new.id())
             );
-            SqlError::new(SqlState::UNDEFINED_COLUMN, problem).hint("FOR SYSTEM_TIME AS OF can still read its rows.")
+            SqlError::new(SqlState::UNDEFINED_COLUMN, problem).hint(match numbered(new, number) {
+                Some(_) if may_be_renumbered => "Another column has taken its name. Rename that one, and try again.",
+                _ => "FOR SYSTEM_TIME AS OF can still read its rows.",
+            })
         })
     }
 
