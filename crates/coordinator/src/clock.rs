@@ -53,6 +53,15 @@ impl ClusterClock {
         agreed(own_time(), readings.values().map(|(time, read_at)| *time + read_at.elapsed()))
     }
 
+    fn note_reading(&self, host: HostId, time: SystemTime) {
+        let mut readings = self.0.lock();
+        let now = Instant::now();
+        let expected = readings.get(&host).map(|(last, read_at)| *last + (now - *read_at));
+        // An answer that was merely slower than the last must not set the time back.
+        let kept = expected.filter(|expected| (time..time + READ_TIMEOUT).contains(expected));
+        readings.insert(host, (kept.unwrap_or(time), now));
+    }
+
     /// `others` lists the hosts but this one.
     pub async fn keep_reading(
         &self,
@@ -62,7 +71,7 @@ impl ClusterClock {
         loop {
             let calls = others().into_iter().take(HOSTS_READ).map(|(host, address)| async move {
                 if let Ok(Ok(time)) = timeout(READ_TIMEOUT, network.call(&address, &ReadClock)).await {
-                    self.0.lock().insert(host, (time, Instant::now()));
+                    self.note_reading(host, time);
                 }
             });
             join_all(calls).await;

@@ -193,7 +193,7 @@ impl QueryRecord {
         let status = QueryStatus {
             id,
             origin,
-            arrived: SystemTime::now(),
+            arrived: model::clock::now(),
             state: QueryState::Planning,
             error: None,
             outline: Arc::default(),

@@ -4,13 +4,13 @@
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use coordinator::{Changes, HistoryChange, PAGE_SEGMENT};
 use model::catalog::{Catalog, CatalogChange, Drift, Moment, Past, Relation};
 use model::version::{self, FormatVersion};
 use model::{CommitNumber, ObjectId, Result, Retry, SqlError, SqlState, StorageId};
-use protocol::{Page, PageContents, Stretch, Timeline, micros};
+use protocol::{Page, PageContents, Stretch, Timeline};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
 
@@ -97,7 +97,7 @@ impl LeaderHandle {
         let began = Instant::now();
         let mut has_committed = false;
         while let Some(latest) = now.state().timeline().map(|it| it.tail.until()).filter(|latest| *latest <= time) {
-            if time > micros(SystemTime::now()) {
+            if time > model::clock::now_micros() {
                 return Err(in_the_future());
             }
             if has_committed {

@@ -6,6 +6,7 @@ pub mod bits;
 mod byte_size;
 pub mod call;
 pub mod catalog;
+pub mod clock;
 pub mod codec;
 pub mod config;
 pub mod copying;

@@ -68,7 +68,7 @@ pub enum CopyKind {
 
 impl Activity {
     pub(crate) fn new() -> Activity {
-        let now = SystemTime::now();
+        let now = model::clock::now();
         Activity {
             database: Arc::default(),
             application_name: String::new(),
@@ -88,7 +88,7 @@ impl Activity {
     }
 
     pub fn begin_statement(&mut self, text: Arc<str>) {
-        let now = SystemTime::now();
+        let now = model::clock::now();
         self.text = text;
         self.query = None;
         self.copy = None;
@@ -100,7 +100,7 @@ impl Activity {
     pub fn become_idle(&mut self, status: TransactionStatus, application_name: &str) {
         application_name[..application_name.floor_char_boundary(NAME_BYTES)].clone_into(&mut self.application_name);
         self.idle = Some(status);
-        self.state_change = SystemTime::now();
+        self.state_change = model::clock::now();
         self.waits_for_lock = false;
         self.copy = None;
     }

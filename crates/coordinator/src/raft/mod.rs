@@ -297,6 +297,8 @@ impl ReplicatedLog {
             let hosts = layout.host_ids().filter(|_| version::allows(FormatVersion::V5)).filter(is_other);
             hosts.map(|host| (host, layout.host_process_address(host, &self.peers.config))).collect()
         };
+        let clock = self.clock.clone();
+        model::clock::set_source(move || clock.now());
         self.clock.keep_reading(&self.peers.network, others).await
     }
 

@@ -1,7 +1,5 @@
 //! Arithmetic on dates, times and intervals; making them from parts; time zones; and the current time.
 
-use std::time::{SystemTime, UNIX_EPOCH};
-
 use arrow::array::ArrayRef;
 use arrow::datatypes::IntervalMonthDayNano;
 use model::Result;
@@ -118,10 +116,7 @@ pub const FUNCTIONS: &[Overload] = &[
     function("statement_timestamp", &[], TimestampTz, |r| ok(r.call.clock.statement_start))
         .stable()
         .means(super::Meaning::StatementStart),
-    function("clock_timestamp", &[], TimestampTz, |_| {
-        ok(SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_micros() as i64)
-    })
-    .volatile(),
+    function("clock_timestamp", &[], TimestampTz, |_| ok(model::clock::now_micros())).volatile(),
     function("current_date", &[], Date, |r| ok(today(r))).stable(),
     function("localtimestamp", &[], Timestamp, |r| ok(r.call.clock.local_now())).stable(),
     function("localtime", &[], Time, |r| ok(r.call.clock.local_now().rem_euclid(DAY))).stable(),

@@ -18,7 +18,7 @@ use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use model::version::{self, FormatVersion};
 use model::{CoordinatorId, Result, SqlError};
@@ -181,7 +181,7 @@ impl Logbook {
             return false;
         }
         let owner = actor.owner();
-        let encoded = model::codec::to_bytes(&Entry { time: SystemTime::now(), actor, event });
+        let encoded = model::codec::to_bytes(&Entry { time: model::clock::now(), actor, event });
         let book = self.book(book);
         memory::charge_to_process(|| {
             let queue = &mut *book.queue.lock();

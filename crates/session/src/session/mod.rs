@@ -65,7 +65,6 @@ mod tids;
 use std::collections::HashMap;
 use std::net::SocketAddr;
 use std::sync::{Arc, Weak};
-use std::time::SystemTime;
 
 use dispatch::{CurrentValues, Fields, OwnSequences, ReadView, Rows};
 use leader::{LeaderHandle, Seat};
@@ -306,7 +305,7 @@ impl Session {
 
     /// The time zone and clock of a statement that would start now.
     pub fn next_context(&self) -> expr::Context {
-        let now = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_micros() as i64);
+        let now = model::clock::now_micros();
         let transaction_start = self.transaction.as_ref().map_or(now, |transaction| transaction.started);
         expr::Context {
             time_zone: self.settings.text("timezone").to_owned(),
