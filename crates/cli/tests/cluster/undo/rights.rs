@@ -40,9 +40,14 @@ async fn a_definers_function_runs_only_at_its_own_moment() {
     define("newer", count).await;
     let second = now(&db).await;
     db.run("SET ROLE clerk").await;
-    for (from, function, to) in
-        [(&*first, "mended", ""), (&first, "mended", &second), (&first, "dropped", ""), ("", "newer", &first)]
-    {
+    for (from, function, to) in [
+        (&*first, "mended", ""),
+        (&first, "mended", &second),
+        (&first, "dropped", ""),
+        ("", "newer", &first),
+        (&second, "newer", ""),
+        (&second, "newer", &first),
+    ] {
         let change = format!("set_config('ledgerline.as_of', '{to}', false)");
         for sql in [format!("SELECT {change}, {function}('')"), format!("SELECT {function}({change})")] {
             db.run(&format!("SET ledgerline.as_of = '{from}'")).await;
@@ -57,6 +62,34 @@ async fn a_definers_function_runs_only_at_its_own_moment() {
     assert_eq!(db.value("SELECT newer('')").await, "10");
     db.run("RESET ledgerline.as_of").await;
     assert_eq!(db.value("SELECT newer('')").await, "10");
+}
+
+#[tokio::test]
+async fn a_guard_of_one_table_is_refused_only_if_it_may_choose_a_row_by_another() {
+    let (_cluster, db) = with_payments(3).await;
+    db.run("CREATE ROLE clerk; CREATE TABLE staff AS SELECT 'clerk' AS login, 1 AS dept, 7 AS pay").await;
+    let cases = [
+        (true, "WITH s AS (SELECT * FROM staff) SELECT s.pay FROM s WHERE s.login = current_user"),
+        (true, "SELECT max(pay) OVER (PARTITION BY dept) FROM staff WHERE login = current_user"),
+        (true, "SELECT max(pay) FROM staff WHERE login = current_user GROUP BY dept HAVING count(*) > 0"),
+        (true, "SELECT max(pay) OVER w FROM staff WINDOW w AS (ORDER BY dept)"),
+        (false, "SELECT max(pay) FROM staff GROUP BY dept HAVING bool_or(login = current_user)"),
+        (false, "SELECT pay FROM (SELECT pay, array_agg(login) OVER () l FROM staff) s WHERE current_user = ANY (l)"),
+        (false, "WITH s (l, d, p) AS MATERIALIZED (TABLE staff) SELECT a.p FROM s a, s b WHERE b.l = current_user"),
+    ];
+    for (n, (_, query)) in cases.iter().enumerate() {
+        db.run(&format!("CREATE VIEW v{n} WITH (security_barrier) AS {query}; GRANT SELECT ON v{n} TO clerk")).await;
+        db.run(&format!("CREATE FUNCTION f{n}() RETURNS int SECURITY DEFINER LANGUAGE sql AS $$ {query} $$")).await;
+    }
+    db.run(&format!("SET ROLE clerk; SET ledgerline.as_of = '{}'", now(&db).await)).await;
+    for (n, (is_allowed, query)) in cases.into_iter().enumerate() {
+        for sql in [format!("TABLE v{n}"), format!("SELECT f{n}()")] {
+            match is_allowed {
+                true => assert_eq!(db.value(&sql).await, "7", "{sql}: {query}"),
+                false => assert_eq!(state_of(&db, &sql).await, "42501", "{sql}: {query}"),
+            }
+        }
+    }
 }
 
 #[tokio::test]
