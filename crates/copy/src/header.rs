@@ -27,8 +27,8 @@ pub fn lacks_folders_columns(start: &[u8], path: &str, options: &CopyOptions) ->
         .is_ok_and(|first| first.len() == stored.len() && !(options.header && first.iter().any(is_in_path)))
 }
 
-/// Fails if a header has a spare field and names every other column, but not one that a folder names. Some field that the
-/// table has no column for would take that one's place.
+/// Fails if a header lacks a column that a folder names, but has a spare field, which would take that one's place. A field
+/// is known to be spare if the header names every other column, or ends in a delimiter.
 pub fn check_no_field_displaces_folder(start: &[u8], path: &str, options: &CopyOptions) -> Result<()> {
     let (in_path, stored): (Vec<_>, Vec<_>) =
         options.column_names.iter().partition(|name| spelling_in_path(path, name).is_some());
@@ -38,7 +38,8 @@ pub fn check_no_field_displaces_folder(start: &[u8], path: &str, options: &CopyO
     let Ok(names) = names_in(start, options) else { return Ok(()) };
     let is_named = |column: &&String| names.iter().any(|name| is_same_name(name, column));
     let Some(column) = in_path.iter().find(|column| !is_named(column)) else { return Ok(()) };
-    if names.len() <= stored.len() || !stored.iter().all(is_named) {
+    let is_spare = stored.iter().all(is_named) || names.last().is_some_and(|name| name.is_empty());
+    if names.len() <= stored.len() || !is_spare {
         return Ok(());
     }
     Err(bad_format(format!("the header has an extra field in the place of column \"{column}\", which a folder names"))

@@ -44,7 +44,8 @@ pub(crate) fn note_freed_and_met_keys(targets: &[Target], finished: &Finished, w
         let recorded = target.recorded_keys.iter().map(|keys| finished.rows_changed_in(&keys.name.name).0);
         let proposed = recorded.chain(listed.map(|values| values.len() as u64)).max().unwrap_or(0);
         let copies = if table.distribution == Distribution::Replicated { table.segments } else { 1 };
-        if proposed > 0 && proposed * u64::from(copies) != inserted {
+        let is_count_shared = targets.iter().filter(|other| other.table.name.name == table.name.name).count() > 1;
+        if proposed > 0 && (is_count_shared || proposed * u64::from(copies) != inserted) {
             written.tables_with_skipped_rows.push(*root);
         }
     }

@@ -1,0 +1,8 @@
+# DO NOTHING dropped a freed key beside another INSERT of its statement
+
+- **Found by** a review of the fix for freed keys.
+- **How it showed.** It did not wait for an open DELETE, and the table was left without the key.
+- **Cause.** It told that no row was dropped by the count of inserted rows, which is kept for each table's name.
+- **Fix.** If two targets share that count, it is taken to have dropped some.
+- **Tests.** The reproduction of this name.
+- **Cost.** Such a statement may wait though it dropped nothing.
