@@ -461,7 +461,10 @@ impl Binder<'_> {
                 return Ok(count);
             }
         } else {
-            if !makes_volatile_call(&count) || count.columns().is_empty() && rows.free_columns().is_empty() {
+            // A program would be refused for a volatile query, even where it runs for one row.
+            if !makes_volatile_call(&count)
+                || count.columns().is_empty() && (self.calls.is_compiling || rows.free_columns().is_empty())
+            {
                 return Ok(count);
             }
             source = self.attach(source, [&count])?;
