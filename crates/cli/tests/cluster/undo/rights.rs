@@ -67,15 +67,15 @@ async fn a_definers_function_runs_only_at_its_own_moment() {
 #[tokio::test]
 async fn a_guard_of_one_table_is_refused_only_if_it_may_choose_a_row_by_another() {
     let (_cluster, db) = with_payments(3).await;
-    db.run("CREATE ROLE clerk; CREATE TABLE staff AS SELECT 'clerk' AS login, 1 AS dept, 7 AS pay").await;
+    db.run("CREATE ROLE clerk; CREATE TABLE staff AS SELECT session_user::text AS login, 1 AS dept, 7 AS pay").await;
     let cases = [
-        (true, "WITH s AS (SELECT * FROM staff) SELECT s.pay FROM s WHERE s.login = current_user"),
-        (true, "SELECT max(pay) OVER (PARTITION BY dept) FROM staff WHERE login = current_user"),
-        (true, "SELECT max(pay) FROM staff WHERE login = current_user GROUP BY dept HAVING count(*) > 0"),
+        (true, "WITH s AS (SELECT * FROM staff) SELECT s.pay FROM s WHERE s.login = session_user"),
+        (true, "SELECT max(pay) OVER (PARTITION BY dept) FROM staff WHERE login = session_user"),
+        (true, "SELECT max(pay) FROM staff WHERE login = session_user GROUP BY dept HAVING count(*) > 0"),
         (true, "SELECT max(pay) OVER w FROM staff WINDOW w AS (ORDER BY dept)"),
-        (false, "SELECT max(pay) FROM staff GROUP BY dept HAVING bool_or(login = current_user)"),
-        (false, "SELECT pay FROM (SELECT pay, array_agg(login) OVER () l FROM staff) s WHERE current_user = ANY (l)"),
-        (false, "WITH s (l, d, p) AS MATERIALIZED (TABLE staff) SELECT a.p FROM s a, s b WHERE b.l = current_user"),
+        (false, "SELECT max(pay) FROM staff GROUP BY dept HAVING bool_or(login = session_user)"),
+        (false, "SELECT pay FROM (SELECT pay, array_agg(login) OVER () l FROM staff) s WHERE session_user = ANY (l)"),
+        (false, "WITH s (l, d, p) AS MATERIALIZED (TABLE staff) SELECT a.p FROM s a, s b WHERE b.l = session_user"),
     ];
     for (n, (_, query)) in cases.iter().enumerate() {
         db.run(&format!("CREATE VIEW v{n} WITH (security_barrier) AS {query}; GRANT SELECT ON v{n} TO clerk")).await;
