@@ -278,7 +278,8 @@ impl TableCopy<'_> {
 
     /// Whether the target has this very object, which is no part of the table.
     fn lives_on(&self, id: ObjectId) -> bool {
-        self.origin != Origin::OtherCluster && !self.ids.contains_key(&id) && self.target.access(id).is_some()
+        let is_in_database = self.target.access(id).is_some_and(|access| self.target.shows_under(access));
+        self.origin != Origin::OtherCluster && !self.ids.contains_key(&id) && is_in_database
     }
 
     /// The id in the target of an object that is copied or lives on, or else of the one that has the same name and kind there.
