@@ -6,6 +6,7 @@ use model::catalog::{Catalog, CatalogChange, CopiedTable, Definition};
 use model::{Result, SqlError, SqlState};
 
 use crate::binder::Binder;
+use crate::relation::Guarded;
 use crate::{InMemory, Parameters};
 
 /// For a restore, which has no session. `target` does not have the table yet.
@@ -38,6 +39,7 @@ impl Binder<'_> {
                 let bound = binder.check_condition(&table, &check.condition, row.clone());
                 bound.map_err(|error| misfit("constraint", &check.name, error))?;
             }
+            binder.policies.push(Guarded { table: relation.id(), role: binder.user() });
             for policy in access.policies() {
                 for condition in policy.definitions().filter(|condition| is_retyped(condition)) {
                     binder.stored_policy(condition, &row).map_err(|error| misfit("policy", &policy.name, error))?;
