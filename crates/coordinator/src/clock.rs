@@ -19,6 +19,8 @@ use tokio::time::{Instant, sleep, timeout};
 
 const TOLERANCE: Duration = Duration::from_secs(1);
 const READ_INTERVAL: Duration = Duration::from_millis(250);
+const START_PERIOD: Duration = Duration::from_secs(10);
+const START_INTERVAL: Duration = Duration::from_millis(10);
 /// A slower answer says too little about when the clock was read.
 const READ_TIMEOUT: Duration = Duration::from_millis(250);
 /// For so long a host that is down still has a vote.
@@ -68,6 +70,8 @@ impl ClusterClock {
         network: &Arc<Network>,
         others: impl Fn() -> Vec<(HostId, Address)>,
     ) -> Infallible {
+        // The hosts and the cluster's version may not be known at first, and until two are read nothing is outvoted.
+        let began = Instant::now();
         loop {
             let calls = others().into_iter().take(HOSTS_READ).map(|(host, address)| async move {
                 if let Ok(Ok(time)) = timeout(READ_TIMEOUT, network.call(&address, &ReadClock)).await {
@@ -76,7 +80,8 @@ impl ClusterClock {
             });
             join_all(calls).await;
             self.0.lock().retain(|_, (_, read_at)| read_at.elapsed() < READING_LIFE);
-            sleep(READ_INTERVAL).await;
+            let is_starting = self.0.lock().len() < 2 && began.elapsed() < START_PERIOD;
+            sleep(if is_starting { START_INTERVAL } else { READ_INTERVAL }).await;
         }
     }
 }
