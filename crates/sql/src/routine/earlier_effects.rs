@@ -1,13 +1,12 @@
 //! Keeps the calls of a statement in the order in which they were written.
 //!
 //! The session makes an interpreted call before the statement runs. So it first makes, in the same way, each call to the
-//! left of that one which changes or reads a sequence, a setting or an advisory lock. And it computes each
-//! expression to the left of a volatile one that depends on a setting, such as the time zone, which the call might change.
+//! left of that one which changes or reads a sequence, a setting or an advisory lock.
 //!
 //! Invariant: each binding of a statement meets those calls in the same order, so a number names one.
 
 use expr::Expr;
-use model::{Result, Type};
+use model::Result;
 
 use crate::binder::Binder;
 use crate::invocation::{CallResult, EarlierEffect};
@@ -24,35 +23,7 @@ pub(super) fn uses_session_state(name: &str) -> bool {
         || name.starts_with("pg_try_advisory_")
 }
 
-fn may_depend_on_setting(part: &Expr) -> bool {
-    let is_of_time = |it: &Expr| {
-        let ty = it.ty().element().unwrap_or(it.ty());
-        matches!(ty, Type::Date | Type::Time | Type::Timestamp | Type::TimestampTz | Type::Interval) || ty.has_records()
-    };
-    match part {
-        Expr::Call { args, .. } if args.is_empty() && part.ty() == Type::TimestampTz => false,
-        Expr::Call { name, .. } if name == "format" || name == "quote_ident" => true,
-        Expr::Call { .. } | Expr::Cast { .. } => {
-            (is_of_time(part) || part.children().into_iter().any(is_of_time)) && !part.is_immutable()
-        }
-        Expr::Program { .. } => !part.is_immutable(),
-        _ => false,
-    }
-}
-
 impl Binder<'_> {
-    /// Takes any expression that has been bound to `value`. Returns its result, if it has been computed.
-    pub fn by_settings_of_its_place(&mut self, node: &ast::Expr, value: Expr) -> Result<Expr> {
-        let depends = |expr: &Expr| {
-            let mut is_found = false;
-            expr.visit(&mut |part| is_found |= may_depend_on_setting(part));
-            is_found
-        };
-        let is_exposed =
-            self.calls.made_once.contains(&node.id()) && (depends(&value) || self.waits_for(&value, depends));
-        if is_exposed { self.as_earlier_effect(value) } else { Ok(value) }
-    }
-
     /// Takes a call of a built-in function that has been bound to `value`. Returns its result, if it has been made.
     pub fn in_order_of_calls(&mut self, call: &ast::Call, value: Expr) -> Result<Expr> {
         let is_effect = uses_session_state(&call.name) && self.is_made_once(call);

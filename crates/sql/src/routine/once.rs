@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 
-use model::catalog::{Catalog, Volatility};
+use model::catalog::Catalog;
 
 use crate::node_id::NodeId;
 use crate::set_functions::returns_set;
@@ -11,7 +11,7 @@ use crate::syntax::{Command, CreateTable, TableContent};
 
 type CallIds = HashSet<NodeId>;
 
-/// Gives the ids of those calls, and of the expressions that are computed before one of a volatile function.
+/// Gives the ids of those calls.
 pub(super) fn calls_made_once(command: &Command, catalog: &Catalog) -> CallIds {
     match command {
         Command::Query(query)
@@ -56,13 +56,11 @@ struct Search<'a> {
     catalog: &'a Catalog,
     found: CallIds,
     names: HashSet<&'a str>,
-    /// The expressions since the last call of a volatile function.
-    earlier: Vec<NodeId>,
 }
 
 impl<'a> Search<'a> {
     fn new(catalog: &'a Catalog) -> Self {
-        Self { catalog, found: CallIds::new(), names: HashSet::new(), earlier: Vec::new() }
+        Self { catalog, found: CallIds::new(), names: HashSet::new() }
     }
 
     fn query(&mut self, query: &'a Query) {
@@ -98,17 +96,12 @@ impl<'a> Search<'a> {
         match &expr.kind {
             ExprKind::Call(call) if call.filter.is_none() => {
                 self.found.insert(call.id());
-                let name = call.name.rsplit('.').next().unwrap_or(&call.name);
-                self.names.insert(name);
-                if self.catalog.routines_named(name).any(|routine| routine.volatility == Volatility::Volatile) {
-                    self.found.extend(self.earlier.drain(..));
-                }
+                self.names.extend(call.name.rsplit('.').next());
             }
             ExprKind::Subquery(query) => self.query(query),
             _ => {}
         }
         always_evaluated(expr).into_iter().for_each(|operand| self.expr(operand));
-        self.earlier.push(expr.id());
     }
 
     /// The innermost calls that may return sets.

@@ -109,7 +109,6 @@ impl Binder<'_> {
         self.modifiers.is_in_choice = was_in_choice;
         let value = long_constant::without_overflow(value.map_err(|error| expr.blame(error))?);
         self.check_object_names(&value, 2)?;
-        let value = self.by_settings_of_its_place(expr, value)?;
         self.note_modifier(expr, &value, stable_values);
         self.record_subquery(expr, &value);
         let value = if self.modifiers.stable_values > stable_values { self.stable_key(expr, value) } else { value };

@@ -1,0 +1,8 @@
+# A collation was lost to the left of a volatile call
+
+- **Found by** a review of the fix for a changed time zone, before it was released.
+- **How it showed.** A formatted text was compared by its bytes.
+- **Cause.** That fix computed such expressions beforehand, one at a time.
+- **Fix.** It was [undone](a-changed-time-zone-reaches-the-expressions-to-its-left.md).
+- **Tests.** The reproduction of this name.
+- **Cost.** The older bug is open again.
