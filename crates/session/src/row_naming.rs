@@ -32,7 +32,12 @@ pub(crate) fn all_freed_keys(table: ObjectId) -> [Lockable; 2] {
 }
 
 /// Notes where a statement has freed keys, and where it has dropped rows because their keys were taken.
-pub(crate) fn note_freed_and_met_keys(targets: &[Target], finished: &Finished, written: &mut Written) {
+pub(crate) fn note_freed_and_met_keys(
+    targets: &[Target],
+    has_writes_in_with: bool,
+    finished: &Finished,
+    written: &mut Written,
+) {
     for target in targets {
         let Target { table, root, .. } = target;
         let (inserted, deleted) = finished.rows_changed_in(&table.name.name);
@@ -44,8 +49,8 @@ pub(crate) fn note_freed_and_met_keys(targets: &[Target], finished: &Finished, w
         let recorded = target.recorded_keys.iter().map(|keys| finished.rows_changed_in(&keys.name.name).0);
         let proposed = recorded.chain(listed.map(|values| values.len() as u64)).max().unwrap_or(0);
         let copies = if table.distribution == Distribution::Replicated { table.segments } else { 1 };
-        let is_count_shared = targets.iter().filter(|other| other.table.name.name == table.name.name).count() > 1;
-        if proposed > 0 && (is_count_shared || proposed * u64::from(copies) != inserted) {
+        // A write in WITH may add its own rows to the table's count.
+        if proposed > 0 && (has_writes_in_with || proposed * u64::from(copies) != inserted) {
             written.tables_with_skipped_rows.push(*root);
         }
     }

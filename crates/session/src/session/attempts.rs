@@ -94,7 +94,7 @@ impl Session {
         let count = if returning { finished.spool.rows_pushed() } else { finished.take_row_count().await? };
         let mut written = Written::default();
         written.add(&finished, count);
-        crate::row_naming::note_freed_and_met_keys(targets, &finished, &mut written);
+        crate::row_naming::note_freed_and_met_keys(targets, has_writes_in_with, &finished, &mut written);
         let counts = match tentative_at {
             Some(snapshot) => {
                 crate::row_naming::add_merge_marks(targets, &finished, &mut written);
