@@ -67,3 +67,22 @@ with tempfile.TemporaryDirectory() as f,Cluster('--load-folder',f) as c,c.connec
  x("insert into u select * from a where id%2=0")
  ms('nothing',"insert into u select * from a on conflict do nothing",N//2)
 ```
+
+## The close
+
+No cost shows in its rate. Host processes, mirrors and standbys peak 2 to 4 MiB higher. All ten runs had nothing wrong, failed or retried, and no process over its cap.
+The commits and method are the same, on a second machine. The queries ran for only 7 to 8 s a run, and 30 million events are not the published 100 million.
+
+```sh
+bench/benchmarks/close.py --rows 30000000 --seed 196 --draw 9196 --decks 20
+```
+
+| Measure | 8069c2e0, runs in order | ca81cd9a, runs in order | Medians | New over old |
+| --- | --- | --- | --- | ---: |
+| Correct queries an hour | 924049; 973077; 996027; 955913; 972594 | 947647; 1004519; 981829; 981840; 921281 | 972594; 981829 | 1.01 |
+| Short queries' p95, ms | 32; 31; 32; 33; 28 | 30; 29; 36; 46; 33 | 32; 33 | 1.03 |
+| The writer's median of 9 commits, ms | 202; 175; 161; 184; 169 | 190; 150; 183; 166; 206 | 175; 183 | 1.05 |
+| The writer's slowest, ms | 350; 329; 225; 368; 314 | 318; 376; 340; 417; 287 | 329; 340 | 1.03 |
+| COPY of 2,991 MB of CSV, s | 9.4; 6.7; 6.6; 6.8; 6.6 | 7.0; 6.6; 7.0; 6.8; 7.0 | 6.7; 7 | 1.04 |
+| A host process's peak, MiB | 26; 27; 27; 27; 27 | 30; 30; 31; 30; 30 | 27; 30 | 1.11 |
+| All processes' peaks, MiB | 1586; 1576; 1640; 1604; 1579 | 1621; 1653; 1589; 1628; 1698 | 1586; 1628 | 1.03 |
