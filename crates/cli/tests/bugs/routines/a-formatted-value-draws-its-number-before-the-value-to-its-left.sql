@@ -1,7 +1,7 @@
 -- Two values of a row draw from a sequence, the first under COALESCE and the second under `format` too, and a VOLATILE
 -- PL/pgSQL function follows. The second draws first, so the numbers are stored the other way round.
 -- Promise: a result equals PostgreSQL's, which computes the values from left to right.
--- Cause: `by_settings_of_its_place` in crates/sql/src/routine/earlier_effects.rs computes the `format` beforehand, effects and all.
+-- Cause: crates/sql/src/routine/earlier_effects.rs computed the `format` beforehand, effects and all.
 -- Control: the first INSERT, which has no call, agrees.
 CREATE SEQUENCE ticket_number;
 CREATE TABLE ticket (outward bigint, back text, office int);

@@ -1,8 +1,8 @@
 -- An INSERT puts a moment in a column of dates, and a later value of the row calls a function that sets the time zone.
 -- The moment is converted in the new zone, so another day is stored.
 -- Promise: a result equals PostgreSQL's, which converts each value before it computes the next.
--- Cause: `by_settings_of_its_place` in crates/sql/src/routine/earlier_effects.rs sees written expressions, but not the cast to the column's type.
--- Control: the first INSERT, which has the cast written out, agrees.
+-- Cause: the session makes the call first, and computes the other values and their casts afterwards.
+-- The first INSERT has the cast written out.
 CREATE TABLE booked (day date, office int);
 CREATE FUNCTION enter_tokyo() RETURNS int LANGUAGE plpgsql AS $$
 BEGIN

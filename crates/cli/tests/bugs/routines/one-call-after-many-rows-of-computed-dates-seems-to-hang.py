@@ -1,7 +1,7 @@
 """An INSERT has 4,000 rows of VALUES with computed dates, and its last row calls a VOLATILE PL/pgSQL function. It seems to hang.
 
 Promise: a statement that ran in the last release still runs.
-Cause: `by_settings_of_its_place` in crates/sql/src/routine/earlier_effects.rs has each date to the left of the call computed by
+Cause: crates/sql/src/routine/earlier_effects.rs had each date to the left of the call computed by
 a query of its own, and the whole statement is bound again after each.
 Control: the same rows, with the call in the first of them.
 """
