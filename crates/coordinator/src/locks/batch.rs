@@ -18,7 +18,7 @@ pub struct LockBatch {
     pub locks: Vec<(Lockable, LockMode)>,
     /// A transaction numbers its batches from one, and releases its rows by those numbers.
     pub number: u64,
-    /// Whether this wait is to fail, rather than another, if they deadlock.
+    /// Whether this wait is to fail, rather than another, if they deadlock. One for [marks](super::marks) goes on.
     pub gives_way: bool,
     /// Set if its session would give up the rows of all batches after this one, to end a deadlock.
     pub spares_rows_after: Option<u64>,

@@ -7,10 +7,12 @@
 //! Invariant: the waits-for graph has no cycle. Only a new wait can close one, so the search runs then, and no timer
 //! is needed. A cycle that exists only because of queue order is broken as in PostgreSQL, by letting a waiter jump
 //! the queue, or pass the [`row_sets`] in it. A compaction that is part of one gives way, and so does a waiter that can spare
-//! the lock by which it is part of it. Any other cycle costs the newest waiter its transaction.
+//! the lock by which it is part of it. A wait for [`marks`] leaves out the holders in the cycle.
+//! Any other cycle costs the newest waiter its transaction.
 
 mod batch;
 mod held;
+mod marks;
 mod row_sets;
 mod rows;
 #[cfg(test)]
@@ -244,6 +246,8 @@ struct Waiter {
     is_of_set: bool,
     /// Whether it waits only for the holders, and not for earlier waiters.
     passes: bool,
+    /// The holders of a mark for which it does not wait.
+    excused: Vec<TxnId>,
 }
 
 type Request = (Ticket, oneshot::Receiver<Result<()>>);
@@ -252,7 +256,10 @@ impl LockTable {
     fn enqueue(&mut self, txn: TxnId, object: Lockable, mode: LockMode) -> Request {
         let (wake, granted) = oneshot::channel();
         let ticket = self.next_ticket();
-        self.join_queue(object, Waiter { txn, mode, ticket, wake: Some(wake), is_of_set: false, passes: false });
+        self.join_queue(
+            object,
+            Waiter { txn, mode, ticket, wake: Some(wake), is_of_set: false, passes: false, excused: Vec::new() },
+        );
         (ticket, granted)
     }
 
@@ -292,9 +299,9 @@ impl LockTable {
 
     /// Ends the cycles that a new wait has closed, by ending that wait if there is no other way.
     fn break_cycles(&mut self, txn: TxnId, ticket: Ticket, object: Lockable) -> Result<()> {
-        while let Some(cycle) = self.cycle_through(txn) {
+        while let Some(cycle) = self.chain_of_waits(txn, txn) {
             let is_reordered = cycle.iter().any(|member| self.jump_queue(*member)) || self.let_one_pass(&cycle);
-            if !is_reordered && !self.fail_one_that_gives_way(&cycle) {
+            if !is_reordered && !self.have_one_give_way(&cycle) {
                 self.leave_queue(txn, ticket, object);
                 return Err(deadlock(&cycle));
             }
@@ -313,8 +320,8 @@ impl LockTable {
         }
     }
 
-    /// Returns whether the cycle had one.
-    fn fail_one_that_gives_way(&mut self, cycle: &[TxnId]) -> bool {
+    /// Returns whether some member of the cycle could.
+    fn have_one_give_way(&mut self, cycle: &[TxnId]) -> bool {
         let waits: Vec<_> = cycle.iter().filter_map(|member| self.wait_of(*member)).collect();
         let waiter = |(object, position): (Lockable, usize)| self.locks[&object].queue[position].txn;
         let can_spare = |wait, wanted| {
@@ -329,8 +336,11 @@ impl LockTable {
         let sparing = pairs.find(|((wanted, _), next)| can_spare(**next, *wanted)).map(|(_, next)| next);
         // CLUSTER keeps its turn when a step fails, and would only close the same cycle again.
         let giving_way = waits.iter().filter(|wait| self.giving_way.contains(&waiter(**wait)));
-        let compaction = giving_way.min_by_key(|(object, _)| !matches!(object, Lockable::Compaction(_)));
-        let Some(&(object, position)) = sparing_rows.or(compaction).or(sparing) else { return false };
+        let giving_way = giving_way.min_by_key(|(object, _)| !matches!(object, Lockable::Compaction(_)));
+        let failing = giving_way.filter(|(object, _)| !is_row(object));
+        let Some(&(object, position)) = sparing_rows.or(failing).or(sparing) else {
+            return giving_way.is_some_and(|&(mark, position)| self.excuse_holders(mark, position));
+        };
         if let Some(txn) = sparing_rows.map(|wait| waiter(*wait)) {
             self.spare_rows.remove(&txn);
         }
@@ -393,22 +403,21 @@ impl LockTable {
         may_jump
     }
 
-    /// A chain of waits that leads from `start` back to it.
-    fn cycle_through(&self, start: TxnId) -> Option<Vec<TxnId>> {
-        let mut reached_from = HashMap::new();
+    /// A chain of waits that leads from `start` to `end`, which is left out.
+    fn chain_of_waits(&self, start: TxnId, end: TxnId) -> Option<Vec<TxnId>> {
+        let mut reached_from = HashMap::from([(start, None)]);
         let mut frontier = VecDeque::from([start]);
         while let Some(txn) = frontier.pop_front() {
             let Some((object, position)) = self.wait_of(txn) else { continue };
             for blocker in self.locks[&object].blockers(position) {
-                if blocker == start || self.partners.get(&blocker) == Some(&start) {
-                    let mut cycle: Vec<_> =
-                        std::iter::successors(Some(txn), |at| reached_from.get(at).copied()).collect();
-                    cycle.reverse();
-                    return Some(cycle);
+                if blocker == end || self.partners.get(&blocker) == Some(&end) {
+                    let mut chain: Vec<_> = std::iter::successors(Some(txn), |at| reached_from[at]).collect();
+                    chain.reverse();
+                    return Some(chain);
                 }
                 reached_from.entry(blocker).or_insert_with(|| {
                     frontier.push_back(blocker);
-                    txn
+                    Some(txn)
                 });
             }
         }
@@ -438,7 +447,7 @@ impl Lock {
         let waiter = &self.queue[position];
         let conflicts = |held: &[LockMode]| held.iter().any(|mode| mode.conflicts_with(waiter.mode));
         let conflicting = self.holders.iter().filter(move |(txn, held)| **txn != waiter.txn && conflicts(held));
-        conflicting.map(|(txn, _)| *txn)
+        conflicting.map(|(txn, _)| *txn).filter(|txn| !waiter.excused.contains(txn))
     }
 
     fn blockers(&self, position: usize) -> impl Iterator<Item = TxnId> {

@@ -35,7 +35,10 @@ impl LockTable {
         }
         let ticket = self.next_ticket();
         for &(row, mode) in rows {
-            self.join_queue(row, Waiter { txn, mode, ticket, wake: None, is_of_set: true, passes: false });
+            self.join_queue(
+                row,
+                Waiter { txn, mode, ticket, wake: None, is_of_set: true, passes: false, excused: Vec::new() },
+            );
         }
         Ok(ticket)
     }
@@ -51,8 +54,9 @@ impl LockTable {
             return Err(withdrawn());
         }
         for &(row, _) in rows {
+            let position = self.locks.get(&row).and_then(|lock| lock.position_of(ticket)).ok_or_else(withdrawn)?;
+            self.recheck_excused(row, position);
             let lock = self.locks.get_mut(&row).ok_or_else(withdrawn)?;
-            let position = lock.position_of(ticket).ok_or_else(withdrawn)?;
             if lock.blockers(position).next().is_some() {
                 let (wake, turn) = oneshot::channel();
                 lock.queue[position].wake = Some(wake);

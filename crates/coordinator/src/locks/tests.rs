@@ -416,3 +416,30 @@ async fn a_dozen_writers_of_hot_rows_starve_no_statement_and_deadlock_only_if_th
         assert!(race_for_hot_rows(seed, false).0 > 0);
     }
 }
+
+fn asks_for_mark(locks: &LockManager, sequence: u64, mode: LockMode) -> RowRequest<'_> {
+    let mark = Lockable::Row { table: ObjectId(7), hash: 1 };
+    let batch =
+        LockBatch { locks: vec![(mark, mode)], number: 1, gives_way: true, spares_rows_after: None, timeout: None };
+    async move { locks.acquire_all(txn(sequence), &batch).await }.boxed()
+}
+
+#[tokio::test]
+async fn a_wait_for_a_mark_leaves_out_only_the_holders_that_are_still_waiting_for_the_asker() {
+    for (holder_waits_first, holder_gives_up) in [(true, true), (true, false), (false, true), (false, false)] {
+        let locks = LockManager::default();
+        holds(&locks, 1, 8, Exclusive);
+        assert!(has_rows(&mut asks_for_mark(&locks, 2, Append)) && has_rows(&mut asks_for_mark(&locks, 3, Append)));
+        let mut holders_wait = holder_waits_first.then(|| waits(&locks, 2, 8, Exclusive));
+        let mut asker = asks_for_mark(&locks, 1, LockMode::Share);
+        assert!(!has_rows(&mut asker));
+        holders_wait.get_or_insert_with(|| waits(&locks, 2, 8, Exclusive));
+        assert!(!has_rows(&mut asker));
+        holders_wait.take_if(|_| holder_gives_up);
+        locks.release_all(txn(3));
+        assert_eq!(has_rows(&mut asker), !holder_gives_up);
+        locks.release_all(txn(2));
+        assert!(!holder_gives_up || has_rows(&mut asker));
+        assert!(!has_rows(&mut asks_for_mark(&locks, 4, Append)), "the asker holds the mark");
+    }
+}

@@ -41,8 +41,12 @@ impl Session {
                 continue;
             }
             // A statement that has turned out to be large waits only for those who have freed keys.
+            let mut needs_all_marks = target.recorded_keys.is_some() && locking.is_repeated();
             if target.recorded_keys.is_some() && !locking.is_repeated() && awaited.insert(target.table.id.into()) {
-                is_stale |= self.await_modifiers(target, view).await?;
+                match self.await_modifiers(target, view).await {
+                    Err(error) if error.state == SqlState::DEADLOCK_DETECTED => needs_all_marks = true,
+                    outcome => is_stale |= has_changed(outcome?, &view.snapshot),
+                }
             }
             let context = self.context_at(view);
             // A key that cannot be computed fails the statement itself, unless it only lacks a call's result so far.
@@ -50,7 +54,7 @@ impl Session {
             let rows = target.proposed.iter().flat_map(names_of).map(|hash| Lockable::Row { table: target.root, hash });
             let mut rows: Vec<_> = rows.map(|row| (row, LockMode::Exclusive)).collect();
             let mut marks = vec![unnamed_freed_keys(target.root)];
-            if rows.len() > MAX_ROW_LOCKS || target.recorded_keys.is_some() && locking.is_repeated() {
+            if rows.len() > MAX_ROW_LOCKS || needs_all_marks {
                 rows.clear();
                 marks = all_freed_keys(target.root).into();
             }
@@ -68,12 +72,12 @@ impl Session {
         Ok(is_stale)
     }
 
-    /// Waits for every open UPDATE and DELETE of a table, unless one of them is waiting for this transaction's rows.
-    async fn await_modifiers(&mut self, target: &Target, view: &ReadView) -> Result<bool> {
+    /// Waits for every open UPDATE and DELETE of a table. Fails with 40P01 if one of them is waiting for this transaction.
+    async fn await_modifiers(&mut self, target: &Target, view: &ReadView) -> Result<Grant> {
         let ancestors =
             view.catalog.ancestors(target.table.id).into_iter().map(|it| (it.into(), LockMode::IntendModify));
         let locks: Vec<_> = ancestors.rev().chain([(target.table.id.into(), LockMode::Modify)]).collect();
-        self.await_holders(&locks, &view.snapshot).await
+        self.await_holders(&locks).await
     }
 
     /// If an attempt has dropped rows, this waits for those who may have freed their keys, unless it `has_awaited_rows`
@@ -98,17 +102,17 @@ impl Session {
     async fn await_marks(&mut self, marks: Vec<Lockable>, snapshot: &Snapshot) -> Result<bool> {
         let mut is_stale = false;
         for mark in marks {
-            is_stale |= self.await_holders(&[(mark, LockMode::Share)], snapshot).await?;
+            is_stale |= has_changed_unless_deadlocked(self.await_holders(&[(mark, LockMode::Share)]).await, snapshot)?;
         }
         Ok(is_stale)
     }
 
-    /// Waits for those who hold a conflicting lock, and returns whether any such has committed since `snapshot`.
-    async fn await_holders(&mut self, locks: &[(Lockable, LockMode)], snapshot: &Snapshot) -> Result<bool> {
+    /// Waits for those who hold a conflicting lock.
+    async fn await_holders(&mut self, locks: &[(Lockable, LockMode)]) -> Result<Grant> {
         loop {
             match self.probe_locks(locks, Wait::GivingWay).await {
                 Err(error) if self.open_transaction().spare_key_locks_after(&error) => {}
-                outcome => return has_changed_unless_deadlocked(outcome, snapshot),
+                outcome => return outcome,
             }
         }
     }
@@ -130,8 +134,8 @@ impl Session {
     }
 }
 
-/// A lock that stands for many keys can deadlock though no key is shared. The holder is then waiting for this transaction,
-/// and so comes after it, and this one need not wait at all.
+/// Judges a wait for marks, which leaves out the holders that are waiting for this transaction. Only a leader of release
+/// 0.3 ends the whole wait with 40P01 instead, though no key need be shared.
 pub(super) fn has_changed_unless_deadlocked(outcome: Result<Grant>, snapshot: &Snapshot) -> Result<bool> {
     match outcome {
         Err(error) if error.state == SqlState::DEADLOCK_DETECTED => Ok(false),

@@ -277,7 +277,13 @@ impl Session {
         }
         let mut is_stale = false;
         if counts(grant) && !written.merge_marks.is_empty() {
-            match self.lock_rows_of_query(&written.merge_marks, Wait::GivingWay).await {
+            let outcome = loop {
+                match self.lock_rows_of_query(&written.merge_marks, Wait::GivingWay).await {
+                    Err(error) if self.open_transaction().spare_key_locks_after(&error) => {}
+                    outcome => break outcome,
+                }
+            };
+            match outcome {
                 Ok(Grant::TooMany) => grant = Grant::TooMany,
                 outcome => is_stale = has_changed_unless_deadlocked(outcome, snapshot)?,
             }
