@@ -30,6 +30,7 @@ use crate::provisions::Provisions;
 use crate::written::Written;
 
 const COLUMNS: &str = "host text, filename text, relname text, bytes bigint, modified_ns bigint, loaded_at timestamptz";
+pub(super) const LOADED_AT_MICROS: &str = "(extract(epoch FROM loaded_at) * 1000000)::pg_catalog.int8";
 /// In nanoseconds.
 const SECOND: i128 = 1_000_000_000;
 
@@ -290,6 +291,11 @@ impl Session {
         if unloaded.is_empty() {
             return Ok((0, 0));
         }
+        if let Some(moment) =
+            log.found.as_ref().filter(|_| log.has_storages).and_then(|it| contents.lone_restore_of(it))
+        {
+            self.check_restored_log(&log.name, moment, &contents, client).await?;
+        }
         // Once this round has committed, the later ones could not tell that the table had been emptied.
         for later in later_rounds.iter().filter(|_| contents.is_empty) {
             self.unloaded_files(copy, log, later, &contents, client).await?;
@@ -386,8 +392,7 @@ impl Session {
         let storages = if log.has_storages { STORAGES_COLUMN.0 } else { "NULL" };
         let restores = log.found.as_deref().map(restores_of).unwrap_or_default();
         let log = &log.name;
-        let loaded_at = "(extract(epoch FROM loaded_at) * 1000000)::pg_catalog.int8";
-        let columns = format!("host, filename, relname, bytes, modified_ns, {storages}, {loaded_at}");
+        let columns = format!("host, filename, relname, bytes, modified_ns, {storages}, {LOADED_AT_MICROS}");
         let query = format!("SELECT {columns} FROM {log} WHERE {wanted}");
         let Outcome::Rows(mut rows, _) = self.run_sql(&query, client).await? else {
             return Err(SqlError::internal("a query returned no result"));
@@ -487,7 +492,7 @@ fn is_wholly_rejected(file: &LoadFile, round: &[LoadFile], written: &Written) ->
     Ok(given.rows == 0)
 }
 
-fn text_of(value: &Value) -> Option<&str> {
+pub(super) fn text_of(value: &Value) -> Option<&str> {
     if let Value::Text(text) = value { Some(text) } else { None }
 }
 

@@ -72,6 +72,11 @@ impl TableContents {
         storages.split(' ').any(|storage| storage.parse().is_ok_and(|id| self.sources.contains(&id)))
     }
 
+    /// The last moment to which the log was restored without the table, if that has rows.
+    pub fn lone_restore_of(&self, log: &Table) -> Option<i64> {
+        restores_of(log).difference(&self.restores).max().copied().filter(|_| !self.is_empty)
+    }
+
     /// Judges the entry of a file that is not empty. `log` are the restores that its log came through.
     pub fn doubt(&self, storages: Option<&str>, loaded_at: i128, log: &Restores) -> Option<Doubt> {
         let of_storage = |storage: &str| self.storages.get(&storage.parse().ok()?);

@@ -54,6 +54,7 @@ mod rejects;
 mod reorganize;
 mod reshape;
 mod resource_groups;
+mod restored_logs;
 mod roles;
 mod routines;
 mod row_locks;
