@@ -116,7 +116,6 @@ pub fn run_coordinator(parent: &Parent, id: CoordinatorId, is_first_of_generatio
     let dir = folder.dir_of(process);
     let sql_port = frontend::SqlPort::new(&config, id, &secrets)?;
     let entry = session::Entry { bootstrap: secrets.superuser_verifier()?, ldap: secrets.ldap(&config)?.map(Arc::new) };
-    let console = console::Console::new(directory.clone(), id, &secrets)?;
     // Separate runtimes, so that no number of busy sessions can hold up a heartbeat, nor of visitors a session.
     let control = runtime(CONTROL_THREAD_NAME, CONTROL_THREADS).build()?;
     let threads = std::thread::available_parallelism()?.get().clamp(2, MAX_SESSION_THREADS);
@@ -125,6 +124,9 @@ pub fn run_coordinator(parent: &Parent, id: CoordinatorId, is_first_of_generatio
         .thread_keep_alive(SPARE_THREAD_KEEP_ALIVE)
         .build()?;
     let visitors = runtime("console", 1).build()?;
+    let visitors_network = visitors.block_on(async { Network::new(credentials.clone()) });
+    let check = crate::status::health_check(directory.clone(), folder.clone(), visitors_network);
+    let console = console::Console::new(directory.clone(), id, &secrets, check)?;
     let page = config.console_address(id);
     let listener = visitors.block_on(listen_for_clients(&page)).with_context(|| format!("cannot listen on {page}"))?;
     visitors.spawn(console.serve(listener));

@@ -2,18 +2,20 @@
 //
 // The password is kept in this module alone, so it goes when the page does, and no browser sends it unasked.
 
-import { figure, make } from "./elements.js";
+import { figure, make, moment } from "./elements.js";
 import { drawMap, summarise } from "./map.js";
-import { endedQueries, failovers, isOpen, openQueries } from "./queries.js";
+import { endedQueries, failovers, isOpen, openQueries, openWork } from "./queries.js";
 import { RECORDS } from "./records.js";
 import { queryDetail } from "./stages.js";
 import { archiveFigures, lockList, moveList } from "./upkeep.js";
 
 const INTERVAL_MS = 2000;
-const PATIENCE_MS = 20_000;
+const TIMEOUT_MS = 20_000;
+const STALE_AFTER_MS = 5000;
 const part = (id) => document.getElementById(id);
 
-let authorization = null;
+/** The headers that log in. */
+let credentials = null;
 let consoles = [];
 /** The chosen query's id, if it has ended and been drawn. */
 let settled = null;
@@ -21,14 +23,23 @@ let settled = null;
 let drawnRecords = null;
 /** Rises with each refresh, so that one that has been overtaken stops. */
 let round = 0;
-let isPressed = false;
+/** The element that the mouse button is down on. */
+let pressed = null;
+/** The timer that marks the figures as old, unless new ones come first. */
+let staleness = null;
+let lastRequest = Promise.resolve();
 
-async function ask(path, method = "GET") {
-  const headers = { "X-Ledgerline-Console": "1", ...(authorization && { Authorization: authorization }) };
-  const signal = AbortSignal.timeout(PATIENCE_MS);
-  const response = await fetch(`/api/${path}`, { method, headers, signal, credentials: "omit" });
-  if (!response.ok) throw Object.assign(new Error(await response.text()), { status: response.status });
-  return response.json();
+/** Requests take turns, since each is a session, and a role may be allowed only one. */
+function ask(path, method = "GET") {
+  const send = async () => {
+    const headers = { "X-Ledgerline-Console": "1", ...credentials };
+    const signal = AbortSignal.timeout(TIMEOUT_MS);
+    const response = await fetch(`/api/${path}`, { method, headers, signal, credentials: "omit" });
+    if (!response.ok) throw Object.assign(new Error(await response.text()), { status: response.status });
+    return response.json();
+  };
+  lastRequest = lastRequest.then(send, send);
+  return lastRequest;
 }
 
 async function refresh() {
@@ -36,31 +47,54 @@ async function refresh() {
   const chosen = /^#(\d+)$/.exec(location.hash)?.[1];
   try {
     if (!document.hidden) {
-      const [overview, detail] = await Promise.all([ask("overview"), chosen && chosen !== settled && ask(`queries/${chosen}`)]);
+      const overview = await ask("overview");
       if (mine !== round) return;
-      // Redrawing would spoil a click or a selection.
-      if (!isPressed && !getSelection().toString()) draw(overview, chosen, detail);
+      draw(overview);
+      const detail = chosen && chosen !== settled && await ask(`queries/${chosen}`);
+      if (mine !== round) return;
+      drawDetail(chosen, detail);
       const records = location.hash.slice(1);
       if (RECORDS.has(records) && records !== drawnRecords) {
         part("records").replaceChildren(make("p.empty", {}, "Reading…"));
+        const readAt = Date.now() / 1000;
         const rows = await ask(`records/${records}`);
         if (mine !== round) return;
-        part("records").replaceChildren(RECORDS.get(records)(rows));
+        const age = make("p.age", {}, `As of ${moment(readAt)} `, make("button", { onclick: readAgain }, "Refresh"));
+        part("records").replaceChildren(age, RECORDS.get(records)(rows));
         drawnRecords = records;
       }
     }
   } catch (error) {
     if (mine !== round) return;
-    if (error.status === 401) return askForLogin(authorization ? error.message : "");
-    showTrouble(error);
+    if (error.status === 401) return askForLogin(credentials ? error.message : "");
+    showTrouble(error.message.trim());
   }
   setTimeout(() => mine === round && refresh(), INTERVAL_MS);
 }
 
-function draw({ user, hosts, processes, queries, history, locks, archive, moves, consoles: urls }, chosen, detail) {
-  const { health: [kind, health], ...summary } = summarise(hosts, processes);
-  const inState = (state) => String(queries.filter((query) => query.state === state).length);
+function readAgain() {
+  drawnRecords = null;
+  if (part("login").hidden) refresh();
+}
+
+/** Redrawing would spoil a click or a selection. A part that is left as it is for that reason says so. */
+function redraw(id, paint) {
+  const element = part(id);
+  const selection = getSelection();
+  const isSelected = !selection.isCollapsed && selection.containsNode(element, true) && element.hasChildNodes();
+  const isHeld = isSelected || element.contains(pressed);
+  element.classList.toggle("paused", isHeld);
+  if (!isHeld) paint(element);
+}
+
+function draw({ user, health, hosts, processes, sessions, queries, history, locks, archive, moves, consoles: urls }) {
+  const { verdict: [kind, verdict], ...summary } = summarise(health, hosts, processes);
+  const open = openWork(queries, sessions);
+  const inState = (state) => String(open.filter((work) => work.state === state).length);
+  const fill = (id, content) => redraw(id, (element) => element.replaceChildren(content));
   consoles = urls;
+  clearTimeout(staleness);
+  staleness = setTimeout(() => showTrouble("the coordinator is slow to answer"), STALE_AFTER_MS);
   document.body.className = "";
   part("trouble").hidden = part("login").hidden = true;
   part("user").hidden = document.querySelector("nav").hidden = false;
@@ -69,64 +103,70 @@ function draw({ user, hosts, processes, queries, history, locks, archive, moves,
   part("records").hidden = tab === "";
   for (const link of document.querySelectorAll("nav a")) link.className = link.hash === tab ? "chosen" : "";
   part("user").textContent = user;
-  part("health").replaceChildren(make(`span.badge.${kind}`, {}, health));
+  part("health").replaceChildren(make(`span.badge.${kind}`, { title: health.troubles.join("\n") }, verdict));
   part("figures").replaceChildren(
     figure("Hosts up", summary.hosts),
     figure("Segments mirrored", summary.mirrored),
     figure("Peak memory, of cap", summary.peak),
     figure("Running", inState("running")),
     figure("Queued", inState("queued")));
-  drawMap(part("map"), hosts, processes);
-  part("open").replaceChildren(openQueries(queries, cancel));
-  part("ended").replaceChildren(endedQueries(queries));
-  part("history").replaceChildren(failovers(history));
-  part("locks").replaceChildren(lockList(locks));
-  part("archive").replaceChildren(archiveFigures(archive));
-  part("moves").replaceChildren(moveList(moves, processes));
-  drawDetail(chosen, detail);
+  redraw("map", (map) => drawMap(map, health, hosts, processes));
+  fill("open", openQueries(open, cancel));
+  fill("ended", endedQueries(queries));
+  fill("history", failovers(history));
+  fill("locks", lockList(locks));
+  fill("archive", archiveFigures(archive));
+  fill("moves", moveList(moves, processes));
 }
 
 function drawDetail(chosen, detail) {
-  const panel = part("detail");
-  panel.hidden = !chosen;
+  part("detail").hidden = !chosen;
   if (!detail) return;
-  const isNew = panel.dataset.query !== chosen;
-  const scrolled = panel.querySelector(".tree")?.scrollLeft ?? 0;
-  panel.dataset.query = chosen;
-  settled = detail.query && isOpen(detail.query) ? null : chosen;
-  if (detail.query) {
-    panel.replaceChildren(...queryDetail(detail.query, detail.nodes));
-    const tree = panel.querySelector(".tree");
-    tree.scrollLeft = isNew ? (tree.scrollWidth - tree.clientWidth) / 2 : scrolled;
-  } else {
-    panel.replaceChildren(make("p.empty", {}, `Query ${chosen} is no longer kept, or is not yours to see.`));
-  }
-  if (isNew) panel.scrollIntoView({ block: "nearest" });
+  const isNew = part("detail").dataset.query !== chosen;
+  if (isNew) part("detail").replaceChildren();
+  redraw("detail", (panel) => {
+    const scrolled = panel.querySelector(".tree")?.scrollLeft ?? 0;
+    panel.dataset.query = chosen;
+    settled = detail.query && !isOpen(detail.query) ? chosen : null;
+    if (detail.query) {
+      panel.replaceChildren(...queryDetail(detail.query, detail.nodes));
+      const tree = panel.querySelector(".tree");
+      tree.scrollLeft = isNew ? (tree.scrollWidth - tree.clientWidth) / 2 : scrolled;
+    } else {
+      const reasons = "it is no longer kept, its coordinator does not answer, or it is not yours to see";
+      panel.replaceChildren(make("p.empty", {}, `Query ${chosen} was not found: ${reasons}.`));
+    }
+    if (isNew) panel.scrollIntoView({ block: "nearest" });
+  });
 }
 
-async function cancel(query) {
+async function cancel({ usename, query, query_id, pid, statement }) {
   // The list moves as queries end, so the click may have landed on another row than was meant.
-  if (!confirm(`Cancel ${query.usename}'s query ${query.query_id}?\n\n${query.query}`)) return;
+  if (!confirm(`Cancel ${usename}'s ${query_id ? `query ${query_id}` : "statement"}?\n\n${query}`)) return;
   try {
-    const { cancelled } = await ask(`queries/${query.query_id}/cancel`, "POST");
-    if (!cancelled) alert("Its session is not waiting for it now: it has ended, or belongs to an idle cursor.");
+    // A procedure outlasts its queries, and a cursor's query outlasts each FETCH.
+    let outcome = statement ? await ask(`sessions/${pid}/${statement}/cancel`, "POST") : {};
+    if (!outcome.cancelled && query_id) outcome = await ask(`queries/${query_id}/cancel`, "POST");
+    const idle = `It belongs to a cursor that nobody is reading. SELECT pg_terminate_backend(${pid}) ends its session.`;
+    if (!outcome.cancelled) alert(outcome.is_idle ? idle : "It has ended, or its coordinator does not answer.");
   } catch (error) {
     alert(error.message);
   }
   refresh();
 }
 
-function showTrouble(error) {
+function showTrouble(reason) {
   const others = consoles.filter((url) => new URL(url).origin !== location.origin);
   const advice = others.length > 0 ? [" The other consoles are at", ...others.map((href) => make("a", { href }, href))] : [];
-  part("trouble").replaceChildren(`No fresh figures: ${error.message.trim()}. Still trying.`, ...advice);
+  part("trouble").replaceChildren(`No fresh figures: ${reason}. Still trying.`, ...advice);
   part("trouble").hidden = false;
   document.body.className = "stale";
 }
 
 function askForLogin(reason) {
   round += 1;
-  authorization = settled = drawnRecords = null;
+  clearTimeout(staleness);
+  credentials = settled = drawnRecords = null;
   for (const id of ["health", "figures", "map", "open", "ended", "history", "detail", "locks", "archive", "moves", "records"]) {
     part(id).replaceChildren();
   }
@@ -140,16 +180,14 @@ part("login").onsubmit = (event) => {
   event.preventDefault();
   const { user, password } = event.target;
   const utf8 = new TextEncoder().encode(`${user.value}:${password.value}`);
-  authorization = `Basic ${btoa(String.fromCharCode(...utf8))}`;
+  credentials = { Authorization: `Basic ${btoa(String.fromCharCode(...utf8))}`, "X-Ledgerline-Colons": user.value.split(":").length - 1 };
   password.value = "";
   getSelection().removeAllRanges();
   refresh();
 };
 part("user").onclick = () => askForLogin("");
-addEventListener("pointerdown", (event) => (isPressed = event.button === 0));
-for (const kind of ["pointerup", "pointercancel"]) addEventListener(kind, () => (isPressed = false));
-addEventListener("hashchange", () => {
-  drawnRecords = null;
-  if (part("login").hidden) refresh();
-});
+addEventListener("pointerdown", (event) => (pressed = event.button === 0 ? event.target : null));
+for (const kind of ["pointerup", "pointercancel"]) addEventListener(kind, () => (pressed = null));
+addEventListener("hashchange", readAgain);
+addEventListener("visibilitychange", () => part("login").hidden && refresh());
 refresh();

@@ -1,4 +1,4 @@
-// The map of hosts and segments, and the cluster's health, from the rows of gp_segment_configuration.
+// The map of hosts and segments, from the rows of gp_segment_configuration. `health` is the verdict of `ledgerline status`.
 
 import { bar, bytes, make, percent } from "./elements.js";
 
@@ -6,24 +6,27 @@ import { bar, bytes, make, percent } from "./elements.js";
 const ROOMY_HOSTS = 8;
 
 const isCoordinator = (process) => process.content < 0;
-const isUp = (process) => process.status === "u";
+const isUp = (process) => process.status === "u" && !process.isFailing;
+const ailment = (process) => (process.isFailing ? "failing" : "down");
 const fullness = (process, column = "memory_bytes") => process[column] / process.memory_cap_bytes;
 
-export function summarise(hosts, processes) {
+export function summarise(health, hosts, processes) {
   const segments = [...Map.groupBy(processes.filter((it) => !isCoordinator(it)), (it) => it.content).values()];
   const unavailable = segments.filter((copies) => !copies.some((it) => it.role === "p" && isUp(it))).length;
   const mirrored = segments.filter((copies) => copies.some((it) => it.mode === "s" && isUp(it))).length;
-  const isHealthy = mirrored === segments.length && processes.every(isUp);
+  const ifHealthy = ["up", health.takes_writes ? "Healthy" : "Healthy, read-only"];
   return {
-    health: unavailable ? ["down", `${unavailable} unavailable`] : isHealthy ? ["up", "Healthy"] : ["syncing", "Degraded"],
+    verdict: unavailable ? ["down", `${unavailable} unavailable`] : health.healthy ? ifHealthy : ["syncing", "Degraded"],
     hosts: `${new Set(processes.filter(isUp).map((it) => it.hostname)).size} of ${hosts.length}`,
     mirrored: `${mirrored} of ${segments.length}`,
     peak: percent(Math.max(...processes.map((it) => fullness(it, "peak_memory_bytes")))),
   };
 }
 
-export function drawMap(map, hosts, processes) {
-  const byHost = Map.groupBy(processes, (process) => process.hostname);
+export function drawMap(map, health, hosts, processes) {
+  const failing = new Set(health.failing.map(({ host, segment }) => `${segment ?? -1} ${host}`));
+  const judged = processes.map((it) => ({ ...it, isFailing: failing.has(`${it.content} ${it.hostname}`) }));
+  const byHost = Map.groupBy(judged, (process) => process.hostname);
   map.className = hosts.length > ROOMY_HOSTS ? "dense" : "roomy";
   map.replaceChildren(...hosts.map((name) => host(name, byHost.get(name) ?? [])));
   // Pointing at a copy picks out the others of its segment.
@@ -51,7 +54,7 @@ function copy(process) {
   const role = process.role === "p" ? "primary" : "mirror";
   const kind = !isUp(process) ? "down" : role === "mirror" && process.mode !== "s" ? "syncing" : role;
   const backfill = process.backfill_progress;
-  const note = backfill != null ? `${percent(backfill)} copied` : isUp(process) ? bytes(process.memory_bytes) : "down";
+  const note = backfill != null ? `${percent(backfill)} copied` : isUp(process) ? bytes(process.memory_bytes) : ailment(process);
   const properties = {
     title: describe(`Segment ${process.content}, ${role}`, process),
     vars: { now: fullness(process), peak: fullness(process, "peak_memory_bytes") },
@@ -65,7 +68,7 @@ function describe(heading, process) {
   const { memory_bytes, peak_memory_bytes, memory_cap_bytes, spill_bytes, backfill_bytes_left } = process;
   return [
     `${heading}, at ${process.address}:${process.port}`,
-    isUp(process) ? `${bytes(memory_bytes)} of ${bytes(memory_cap_bytes)}; at most ${bytes(peak_memory_bytes)}` : "Down",
+    isUp(process) ? `${bytes(memory_bytes)} of ${bytes(memory_cap_bytes)}; at most ${bytes(peak_memory_bytes)}` : `It is ${ailment(process)}`,
     spill_bytes > 0 && `${bytes(spill_bytes)} in spill files`,
     backfill_bytes_left > 0 && `${bytes(backfill_bytes_left)} left to copy`,
   ].filter(Boolean).join("\n");

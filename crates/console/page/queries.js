@@ -1,33 +1,41 @@
-// The lists of queries, from gp_stat_queries, and of failovers, from gp_configuration_history.
+// The lists of queries, from gp_stat_queries and pg_stat_activity, and of failovers, from gp_configuration_history.
 
 import { bar, bytes, duration, make, moment, percent, table } from "./elements.js";
 
 export const isOpen = (query) => ["planning", "queued", "running"].includes(query.state);
 export const stateBadge = ({ state, sqlstate }) => make(`span.badge.${state}`, { title: sqlstate ?? "" }, state);
 
-const ID = ["Query", "id", (query) => make("a", { href: `#${query.query_id}` }, query.query_id)];
+const ID = ["Query", "id", (query) => query.query_id && make("a", { href: `#${query.query_id}` }, query.query_id)];
 const USER = ["User", "user", (query) => query.usename];
 const STATE = ["State", "state", stateBadge];
 const TIME = ["Time", "number", (query) => duration(query.elapsed_ms)];
 const SPILL = ["Spilled", "number", (query) => bytes(query.spill_bytes)];
 const TEXT = ["SQL", "sql", (query) => query.query];
 
-const selectable = (query) => ({
+const selectable = (query) => query.query_id && ({
   className: location.hash === `#${query.query_id}` ? "query chosen" : "query",
   onclick: ({ target }) => target.closest("button") || location.assign(`#${query.query_id}`),
 });
 
+/** The open queries, each with the statement that its session is running, and then the statements that have no open query. */
+export function openWork(queries, sessions) {
+  const statements = new Map(sessions.map(({ pid, statement }) => [pid, statement]));
+  const open = queries.filter(isOpen).map((query) => ({ ...query, statement: statements.get(query.pid) }));
+  const listed = new Set(open.map((query) => query.pid));
+  return [...open, ...sessions.filter((session) => !listed.has(session.pid))];
+}
+
 export function openQueries(queries, cancel) {
   const columns = [
     ID, USER, STATE,
-    ["Progress", "progress", (query) => [bar(query.progress), query.state === "running" && percent(query.progress)]],
+    ["Progress", "progress", (query) => query.query_id && [bar(query.progress), query.state === "running" && percent(query.progress)]],
     TIME,
-    ["Queued", "number", (query) => duration(query.queued_ms)],
+    ["Queued", "number", (query) => duration(query.queued_ms ?? 0)],
     ["Memory", "number", (query) => bytes(query.memory_bytes)],
     SPILL, TEXT,
     ["", "action", (query) => make("button", { onclick: () => cancel(query) }, "Cancel")],
   ];
-  return table(columns, queries.filter(isOpen), { empty: "Nothing is running.", properties: selectable });
+  return table(columns, queries, { empty: "Nothing is running.", properties: selectable });
 }
 
 export function endedQueries(queries) {

@@ -30,7 +30,7 @@ export const RECORDS = new Map(Object.entries({
   audit: (rows) => page("The latest log-ins, definitions and grants", [
     WHEN, USER, DATABASE,
     ["From", "", (row) => row.client_addr],
-    ["Event", "", (row) => row.command ?? row.event],
+    ["Event", "", (row) => [row.command ?? row.event, row.times > 1 && ` (${row.times} times)`]],
     ["Outcome", "", stateBadge],
     ["Objects", "", (row) => row.objects],
     TEXT,

@@ -30,7 +30,7 @@ export function queryDetail(query, nodes) {
           figure("Spilled", bytes(query.spill_bytes)),
           query.attempt > 1 && figure("Attempt", query.attempt),
           query.sqlstate && figure("SQLSTATE", query.sqlstate, "bad")),
-        make("pre", {}, query.query),
+        make("pre", {}, query.query, query.is_cut === "t" && "…"),
         Number(query.segments_heard) < Number(query.segments) &&
           make("p.empty", {}, `These figures are from ${query.segments_heard} of its ${query.segments} segments.`)),
       make("div.tree", {}, nodes.length > 0 && branch(stages.get("0"), stages, longest))),

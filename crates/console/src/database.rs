@@ -3,6 +3,8 @@
 //! Invariant: the console adds nothing to what the visitor gave. Whether that is enough is the SQL port's decision.
 
 use std::io;
+use std::os::fd::AsFd;
+use std::time::Duration;
 
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
@@ -20,8 +22,11 @@ use tokio_util::task::AbortOnDropHandle;
 use trust::{CoordinatorTls, LocalPeer, Secrets};
 
 use crate::routes::Refusal;
+use crate::statements::{APPLICATION_NAME, OWN_DIGESTS};
 
-pub(crate) const APPLICATION_NAME: &str = "ledgerline console";
+/// How many colons the name has. Without this header, Basic takes the first for the name's end.
+const COLONS_HEADER: &str = "x-ledgerline-colons";
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
 const SSL_REQUEST: [u32; 2] = [8, 80877103];
 
 pub(crate) struct Login {
@@ -44,8 +49,9 @@ impl Login {
         let decode = || {
             let text =
                 String::from_utf8(BASE64_STANDARD.decode(given.as_bytes().strip_prefix(b"Basic ")?).ok()?).ok()?;
-            let (user, password) = text.split_once(':').filter(|_| !text.contains('\0'))?;
-            Some(Login { user: user.to_owned(), password: password.to_owned(), peer })
+            let colons = headers.get(COLONS_HEADER).map_or(Some(0), |count| count.to_str().ok()?.parse().ok())?;
+            let (end, _) = text.match_indices(':').nth(colons).filter(|_| !text.contains('\0'))?;
+            Some(Login { user: text[..end].to_owned(), password: text[end + 1..].to_owned(), peer })
         };
         decode().ok_or_else(|| Refusal(StatusCode::UNAUTHORIZED, "the Authorization header is malformed".to_owned()))
     }
@@ -58,6 +64,8 @@ pub(crate) struct Database {
 
 pub(crate) struct Session {
     client: Client,
+    /// A second handle on the connection, which outlasts the driver's.
+    socket: TcpStream,
     _connection: AbortOnDropHandle<Result<(), tokio_postgres::Error>>,
 }
 
@@ -73,6 +81,7 @@ impl Database {
         if let Some(peer) = login.peer {
             peer.declare(&mut socket).await?;
         }
+        let second_handle = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
         let channel = match &self.tls {
             Some(tls) => {
                 socket.write_all(SSL_REQUEST.map(u32::to_be_bytes).as_flattened()).await?;
@@ -84,10 +93,10 @@ impl Database {
         let mut config = tokio_postgres::Config::new();
         config.user(&login.user).password(&login.password).dbname(DATABASE_NAME).application_name(APPLICATION_NAME);
         // The role's own path could put another's functions before the built-in ones.
-        config.options("-c search_path=pg_catalog");
+        config.options(format!("-c search_path=pg_catalog -c {}", *OWN_DIGESTS));
         // The channel is already encrypted, if it is to be.
         let (client, connection) = config.ssl_mode(SslMode::Disable).connect_raw(channel, NoTls).await?;
-        Ok(Session { client, _connection: AbortOnDropHandle::new(tokio::spawn(connection)) })
+        Ok(Session { client, socket: second_handle, _connection: AbortOnDropHandle::new(tokio::spawn(connection)) })
     }
 }
 
@@ -95,6 +104,16 @@ impl Session {
     pub(crate) async fn rows(&self, sql: &str) -> Result<Vec<SimpleQueryRow>, Refusal> {
         let row = |message| if let SimpleQueryMessage::Row(row) = message { Some(row) } else { None };
         Ok(self.client.simple_query(sql).await?.into_iter().filter_map(row).collect())
+    }
+
+    pub(crate) async fn has_row(&self, sql: &str) -> Result<bool, Refusal> {
+        Ok(!self.rows(sql).await?.is_empty())
+    }
+
+    /// Waits for the server to hang up. Until then the session counts against the role's CONNECTION LIMIT.
+    pub(crate) async fn close(mut self) {
+        drop(self.client);
+        let _ = tokio::time::timeout(CLOSE_TIMEOUT, tokio::io::copy(&mut self.socket, &mut tokio::io::sink())).await;
     }
 }
 

@@ -8,15 +8,19 @@
 //! |---|---|
 //! | `routes` | turns away other sites' requests, and answers the rest |
 //! | `database` | logs in as the visitor |
-//! | `api`, `metrics` | the SQL behind the page, and behind `/metrics` |
+//! | `api`, `statements` | the answers to the page, and the SQL behind them |
+//! | `health` | asks what `ledgerline status` would say |
+//! | `metrics` | the SQL behind `/metrics` |
 //!
 //! Invariant: a connection carries one request, and is in a [`PreAuthQueue`] from first to last. So whatever is sent to
 //! this port, it holds a bounded number of sockets, buffers and sessions, each for a bounded time.
 
 mod api;
 mod database;
+mod health;
 mod metrics;
 mod routes;
+mod statements;
 
 use std::convert::Infallible;
 use std::io;
@@ -33,6 +37,8 @@ use tokio_util::either::Either;
 use trust::{LocalPeer, PreAuthQueue, Secrets};
 
 use crate::database::Database;
+use crate::health::Health;
+pub use crate::health::HealthCheck;
 
 const MAX_CONNECTIONS: usize = 128;
 /// Longer than an election and a failover together.
@@ -44,15 +50,17 @@ pub struct Console {
     directory: Directory,
     tls: Option<TlsAcceptor>,
     database: Database,
+    health: Health,
     pre_auth: PreAuthQueue,
 }
 
 impl Console {
-    pub fn new(directory: Directory, me: CoordinatorId, secrets: &Secrets) -> io::Result<Console> {
+    pub fn new(directory: Directory, me: CoordinatorId, secrets: &Secrets, check: HealthCheck) -> io::Result<Console> {
         let config = directory.current();
         Ok(Console {
             tls: config.encrypts_clients().then(|| secrets.acceptor_for_clients()).transpose()?,
             database: Database::new(&config, me, secrets)?,
+            health: Health::new(check),
             pre_auth: PreAuthQueue::new(MAX_CONNECTIONS, TIMEOUT),
             directory,
         })

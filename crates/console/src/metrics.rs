@@ -1,6 +1,7 @@
 //! Metrics in Prometheus's text format, made from the system views at each scrape.
 //!
 //! A [`MetricGroup`] is a query. Its first columns are labels, and each of the rest is one metric. A NULL is no sample.
+//! Functions have their schema, for the reason that [`crate::statements`] gives.
 
 use std::fmt::Write;
 
@@ -13,6 +14,14 @@ struct MetricGroup {
     labels: &'static [(&'static str, &'static str)],
     from: &'static str,
     metrics: &'static [Metric],
+}
+
+impl MetricGroup {
+    fn sql(&self) -> String {
+        let labels = self.labels.iter().map(|label| label.1);
+        let formulas: Vec<_> = labels.chain(self.metrics.iter().map(|metric| metric.1)).collect();
+        format!("SELECT {} FROM pg_catalog.{}", formulas.join(", "), self.from)
+    }
 }
 
 /// Its name, its formula, and what it means. As Prometheus has it, a name that ends in `_total` is a counter's.
@@ -41,15 +50,19 @@ const SOURCES: &[MetricGroup] = &[
     },
     MetricGroup {
         labels: &[("state", "coalesce(state, 'hidden')")],
-        from: "pg_stat_activity WHERE pid <> pg_backend_pid() GROUP BY 1",
-        metrics: &[("sessions", "count(*)", "Clients that are connected.")],
+        from: "pg_stat_activity WHERE pid <> pg_catalog.pg_backend_pid() GROUP BY 1",
+        metrics: &[("sessions", "pg_catalog.count(*)", "Clients that are connected.")],
     },
     MetricGroup {
         labels: &[],
-        from: "gp_stat_queries WHERE pid <> pg_backend_pid()",
+        from: "gp_stat_queries WHERE pid <> pg_catalog.pg_backend_pid()",
         metrics: &[
-            ("queries_queued", "count(*) FILTER (WHERE state = 'queued')", "Queries that wait to be admitted."),
-            ("queries_running", "count(*) FILTER (WHERE state = 'running')", "Queries that are running."),
+            (
+                "queries_queued",
+                "pg_catalog.count(*) FILTER (WHERE state = 'queued')",
+                "Queries that wait to be admitted.",
+            ),
+            ("queries_running", "pg_catalog.count(*) FILTER (WHERE state = 'running')", "Queries that are running."),
         ],
     },
     // Each id is a new series, so only queries that last are given one.
@@ -67,14 +80,22 @@ const SOURCES: &[MetricGroup] = &[
         labels: &[("outcome", "outcome")],
         from: "gp_stat_query_totals GROUP BY 1",
         metrics: &[
-            ("queries_total", "sum(queries)", "Queries that have ended on this leader."),
-            ("queries_queued_seconds_total", "sum(queued_ms) / 1000", "How long they waited to be admitted."),
+            ("queries_total", "pg_catalog.sum(queries)", "Queries that have ended on this leader."),
+            (
+                "queries_queued_seconds_total",
+                "pg_catalog.sum(queued_ms) / 1000",
+                "How long they waited to be admitted.",
+            ),
         ],
     },
     MetricGroup {
         labels: &[("event", "event")],
         from: "gp_configuration_history GROUP BY 1",
-        metrics: &[("last_event_timestamp_seconds", "extract(epoch FROM max(time))", "The latest failover of a kind.")],
+        metrics: &[(
+            "last_event_timestamp_seconds",
+            "extract(epoch FROM pg_catalog.max(time))",
+            "The latest failover of a kind.",
+        )],
     },
     MetricGroup {
         labels: &[],
@@ -112,15 +133,18 @@ const SOURCES: &[MetricGroup] = &[
 ];
 
 const DURATION: &str = "ledgerline_queries_duration_seconds";
-const DURATIONS: &str = "SELECT up_to_seconds, sum(sum(queries)) OVER so_far, sum(sum(elapsed_ms)) OVER so_far / 1000
-    FROM gp_stat_query_totals GROUP BY 1 WINDOW so_far AS (ORDER BY up_to_seconds) ORDER BY 1";
+const DURATIONS: &str = "SELECT up_to_seconds, pg_catalog.sum(pg_catalog.sum(queries)) OVER so_far,
+    pg_catalog.sum(pg_catalog.sum(elapsed_ms)) OVER so_far / 1000
+    FROM pg_catalog.gp_stat_query_totals GROUP BY 1 WINDOW so_far AS (ORDER BY up_to_seconds) ORDER BY 1";
+
+pub(crate) fn statements() -> impl Iterator<Item = String> {
+    SOURCES.iter().map(MetricGroup::sql).chain([DURATIONS.to_owned()])
+}
 
 pub(crate) async fn scrape(session: &Session) -> Result<String, Refusal> {
     let mut text = String::new();
-    for MetricGroup { labels, from, metrics } in SOURCES {
-        let formulas: Vec<_> =
-            labels.iter().map(|label| label.1).chain(metrics.iter().map(|metric| metric.1)).collect();
-        let rows = session.rows(&format!("SELECT {} FROM {from}", formulas.join(", "))).await?;
+    for group @ MetricGroup { labels, metrics, .. } in SOURCES {
+        let rows = session.rows(&group.sql()).await?;
         for (position, (name, _, help)) in metrics.iter().enumerate() {
             let name = format!("ledgerline_{name}");
             introduce(&mut text, &name, if name.ends_with("_total") { "counter" } else { "gauge" }, help);

@@ -17,8 +17,8 @@ use hyper::http::uri::Authority;
 use hyper::{Method, StatusCode};
 use trust::LocalPeer;
 
-use crate::database::Login;
-use crate::{Console, api, metrics};
+use crate::database::{Login, Session};
+use crate::{Console, api, metrics, statements};
 
 const API_HEADER: &str = "x-ledgerline-console";
 const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; \
@@ -77,24 +77,50 @@ impl Console {
         if path.starts_with("/api/") && !request.headers.contains_key(API_HEADER) {
             return Err(Refusal(StatusCode::FORBIDDEN, format!("the API needs the header {API_HEADER}")));
         }
-        let log_in = async || self.database.open(&Login::of(&request.headers, peer)?).await;
-        let json = match (&request.method, &path.split('/').collect::<Vec<_>>()[..]) {
-            (&Method::GET, ["", "metrics"]) => {
-                return Ok(content(metrics::CONTENT_TYPE, metrics::scrape(&log_in().await?).await?));
-            }
-            (&Method::GET, ["", "api", "overview"]) => api::overview(&log_in().await?, &config).await?,
-            (&Method::GET, ["", "api", "queries", id]) if let Ok(id) = id.parse() => {
-                api::query(&log_in().await?, id).await?
-            }
-            (&Method::GET, ["", "api", "records", page]) if let Some(sql) = api::records_query(page) => {
-                api::select(&log_in().await?, &sql).await?
-            }
-            (&Method::POST, ["", "api", "queries", id, "cancel"]) if let Ok(id) = id.parse() => {
-                api::cancel(&log_in().await?, id).await?
-            }
-            _ => return Err(Refusal(StatusCode::NOT_FOUND, "there is no such page".to_owned())),
+        let action =
+            Action::of(request).ok_or_else(|| Refusal(StatusCode::NOT_FOUND, "there is no such page".to_owned()))?;
+        let session = self.database.open(&Login::of(&request.headers, peer)?).await?;
+        let response = self.perform(action, &session).await;
+        session.close().await;
+        response
+    }
+
+    async fn perform(&self, action: Action, session: &Session) -> Result<Response, Refusal> {
+        let json = match action {
+            Action::Metrics => return Ok(content(metrics::CONTENT_TYPE, metrics::scrape(session).await?)),
+            Action::Overview => api::overview(session, &self.directory.current(), &self.health).await?,
+            Action::Query(id) => api::query(session, id).await?,
+            Action::Records(sql) => api::select(session, &sql).await?,
+            Action::CancelQuery(id) => api::cancel_query(session, id).await?,
+            Action::CancelStatement { pid, statement } => api::cancel_statement(session, pid, statement).await?,
         };
         Ok(content("application/json", json.to_string()))
+    }
+}
+
+/// A request that needs a login.
+enum Action {
+    Metrics,
+    Overview,
+    Query(u64),
+    Records(String),
+    CancelQuery(u64),
+    CancelStatement { pid: u32, statement: u64 },
+}
+
+impl Action {
+    fn of(request: &Parts) -> Option<Action> {
+        Some(match (&request.method, &request.uri.path().split('/').collect::<Vec<_>>()[..]) {
+            (&Method::GET, ["", "metrics"]) => Action::Metrics,
+            (&Method::GET, ["", "api", "overview"]) => Action::Overview,
+            (&Method::GET, ["", "api", "queries", id]) => Action::Query(id.parse().ok()?),
+            (&Method::GET, ["", "api", "records", page]) => Action::Records(statements::records(page)?),
+            (&Method::POST, ["", "api", "queries", id, "cancel"]) => Action::CancelQuery(id.parse().ok()?),
+            (&Method::POST, ["", "api", "sessions", pid, statement, "cancel"]) => {
+                Action::CancelStatement { pid: pid.parse().ok()?, statement: statement.parse().ok()? }
+            }
+            _ => return None,
+        })
     }
 }
 

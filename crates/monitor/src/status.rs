@@ -6,8 +6,8 @@ use std::time::Duration;
 use dispatch::QueryState;
 use leader::Event;
 use memory::Broker;
-use model::Result;
 use model::call::{Call, TrafficClass};
+use model::{Result, SqlError, SqlState};
 use segment_api::{GetProcessHealth, ProcessHealth};
 use tokio::time::timeout;
 
@@ -39,7 +39,14 @@ pub struct LiveStatus {
 
 /// Answers [`GetLiveStatus`] and [`GetProcessHealth`] from now on.
 pub(crate) fn serve(monitor: &Arc<Monitor>, broker: Arc<Broker>) {
-    monitor.network.handle(move |GetProcessHealth| std::future::ready(Ok(ProcessHealth::of_this_process(&broker))));
+    let is_unfit = monitor.locator.coordinator().is_found_unfit();
+    monitor.network.handle(move |GetProcessHealth| {
+        // A coordinator that answers this is shown as up, which one that turns its clients away is not.
+        std::future::ready(match *is_unfit.borrow() {
+            true => Err(SqlError::new(SqlState::CANNOT_CONNECT_NOW, "the coordinator takes no clients")),
+            false => Ok(ProcessHealth::of_this_process(&broker)),
+        })
+    });
     let shared = monitor.clone();
     monitor.network.handle(move |GetLiveStatus| live_status(shared.clone()));
 }

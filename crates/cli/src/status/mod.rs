@@ -4,6 +4,7 @@
 //! Each host's folder, or on another machine its host process, knows the pids. A person is also shown a [`LiveStatus`].
 
 mod archive;
+mod console;
 mod placement;
 mod restore;
 mod table;
@@ -25,6 +26,7 @@ use segment_api::{Backfill, ProcessHealth};
 use serde::{Serialize, Serializer};
 
 use self::archive::ArchiveReport;
+pub use self::console::health_check;
 use self::placement::Placement;
 use self::restore::RestoreReport;
 use crate::folder::{ClusterFolder, HostFolder, Notes, Process};
@@ -139,13 +141,17 @@ impl ProcessStatus {
 
     /// Says in a few words why a process that is not up is being waited for.
     pub fn trouble(&self) -> String {
+        let error = self.error.as_ref().map(|error| format!(" ({error})")).unwrap_or_default();
+        self.symptom() + &error
+    }
+
+    fn symptom(&self) -> String {
         let state = match self.state {
             State::Syncing => "is catching up",
             State::Failing => "does not do its work",
             _ => "does not answer",
         };
-        let error = self.error.as_ref().map(|error| format!(" ({error})")).unwrap_or_default();
-        format!("{} on {} {state}{error}", self.process, self.host)
+        format!("{} on {} {state}", self.process, self.host)
     }
 }
 

@@ -3,102 +3,25 @@
 Arguments: the program, and the folder of a healthy cluster of four hosts with one segment each.
 """
 
-import base64
 import http.server
 import json
 import os
 import random
 import re
-import shutil
 import signal
 import socket
-import ssl
-import subprocess
-import sys
 import threading
-import urllib.error
-import urllib.request
-from concurrent.futures import Future
-from pathlib import Path
 from urllib.parse import urlsplit
 
 import psycopg
+from browsing import API, CONSOLE, IS_GUARDED, PASSWORDS, TLS, complaints, connect, in_background, launch, request, status, visit
 from playwright.sync_api import expect, sync_playwright
 from prometheus_client.parser import text_string_to_metric_families
 
-PROGRAM, FOLDER = sys.argv[1], Path(sys.argv[2])
 HOSTILE = "</td><img src=x onerror=window.hacked=1><script>window.hacked=1</script>"
 ENDLESS = f"SELECT '{HOSTILE}', count(*) FROM t a, t b, t c WHERE md5(a.s || b.s || c.s) = ''"
 # Every row goes to one segment, and is sorted on disk there.
 SKEWED = "SELECT max(r) FROM (SELECT rank() OVER (PARTITION BY n / n ORDER BY s) r FROM t) ranked"
-API = {"X-Ledgerline-Console": "1"}
-expect.set_options(timeout=60_000)
-
-
-def status():
-    return json.loads(subprocess.check_output([PROGRAM, "status", "--json", "--dir", FOLDER]))
-
-
-CONSOLE = status()["console"]
-IS_GUARDED = CONSOLE.startswith("https")
-PASSWORDS = {"ledgerline": (FOLDER / "secrets/password").read_text().strip(), "ann": "h\u00fcnter:2", "bob": "b"}
-TLS = ssl.create_default_context(cafile=FOLDER / "secrets/ca.crt")
-
-
-def connect(user):
-    return psycopg.connect(status()["dsn"], user=user, password=PASSWORDS[user], autocommit=True)
-
-
-def in_background(connection, sql):
-    """Its thread does not keep a failed test from ending."""
-    outcome = Future()
-
-    def run():
-        try:
-            outcome.set_result(connection.execute(sql))
-        except psycopg.Error as error:
-            outcome.set_exception(error)
-
-    threading.Thread(target=run, daemon=True).start()
-    return outcome
-
-
-def request(url, user="ledgerline", password=None, method="GET", headers={}):
-    """The status and the body."""
-    if user:
-        login = base64.b64encode(f"{user}:{password or PASSWORDS[user]}".encode()).decode()
-        headers = {"Authorization": f"Basic {login}", **headers}
-    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=TLS))
-    try:
-        with opener.open(urllib.request.Request(url, method=method, headers=headers)) as response:
-            return response.status, response.read().decode()
-    except urllib.error.HTTPError as refusal:
-        return refusal.code, refusal.read().decode()
-
-
-def log_in(page, user, password=None):
-    page.fill("[name=user]", user)
-    page.fill("[name=password]", password or PASSWORDS[user])
-    page.click("#login button")
-
-
-def visit(browser, url, user="ledgerline"):
-    # Chromium does not know the cluster's authority. `request` checks the certificate.
-    page = browser.new_page(ignore_https_errors=True)
-    page.set_default_timeout(60_000)
-    page.on("pageerror", lambda error: complaints.append(error))
-    page.on("request", lambda sent: sent.url.startswith(url) or complaints.append(f"fetched {sent.url}"))
-    page.on("dialog", lambda dialog: dialog.accept())
-    page.goto(url)
-    if not IS_GUARDED and user != "ledgerline":
-        page.click("#user")
-    if IS_GUARDED or user != "ledgerline":
-        log_in(page, user, "wrong")
-        expect(page.locator("#refusal")).to_contain_text("password authentication failed")
-        expect(page.locator(".copy b")).to_have_count(0)
-        log_in(page, user)
-    expect(page.locator("#user")).to_have_text(user)
-    return page
 
 
 def the_map_has_every_copy(page):
@@ -141,7 +64,10 @@ def records_and_locks_are_shown(page, admin):
 def metrics_name_the_query(query_id):
     code, text = request(f"{CONSOLE}/metrics")
     samples = [sample for family in text_string_to_metric_families(text) for sample in family.samples]
-    named = lambda name: [sample for sample in samples if sample.name == f"ledgerline_{name}"]
+
+    def named(name):
+        return [sample for sample in samples if sample.name == f"ledgerline_{name}"]
+
     assert code == 200 and [sample.value for sample in named("process_up")] == [1] * 11, text
     assert [sample.labels["query_id"] for sample in named("query_progress_ratio")] == [query_id], text
     assert named("queries_duration_seconds_count")[0].value == sum(sample.value for sample in named("queries_total")) > 0
@@ -205,10 +131,8 @@ def a_standbys_page_outlives_the_leader(browser, leaders_page):
     assert request(f"{status()['console']}/api/overview", headers=API)[0] == 200
 
 
-complaints = []
 with sync_playwright() as playwright, connect("ledgerline") as admin:
-    chromium = shutil.which("chromium") or sys.exit("Chromium is missing; scripts/test installs it")
-    browser = playwright.chromium.launch(executable_path=chromium)
+    browser = launch(playwright)
     admin.execute("CREATE TABLE t AS SELECT n, md5(n::text) s FROM generate_series(1, 30000) n DISTRIBUTED BY (n)")
     for name in ["ann", "bob"]:
         admin.execute(f"CREATE USER {name} PASSWORD '{PASSWORDS[name]}'; GRANT SELECT ON t TO {name}")
