@@ -258,13 +258,14 @@ impl Joiner<'_> {
         let mut probe = Locator::of_probe_side(self.spec, band)
             .sort_if_scattered(&partition.probe, (&build, chunks), self.memory, self.output)
             .await?;
+        let are_chunks_in_order = build.is_in_order;
         let mut build = build.into_batches().peekable();
         while build.peek().is_some() {
             let (rows, held) = self.load(&mut build).await?;
             let mut extent = Extent::default();
             rows.batches().iter().for_each(|batch| locator.include(batch, &mut extent));
             let table = self.reloading(|| rows.into_table(self.spec, held))?;
-            for stripe in probe.stripes_meeting(&extent)? {
+            for stripe in probe.stripes_meeting(&extent, are_chunks_in_order)? {
                 self.probe_stripe(&table, &mut probe, stripe, false).await?;
             }
             emit_build_rows(self.spec, &table, self.output).await?;

@@ -45,6 +45,8 @@ struct Positions {
     /// Beside a string, it tells only whether the row is before all values, has one, or is after them all.
     numbers: Vec<i64>,
     strings: Option<BinaryArray>,
+    /// Whether the end failed for some row. No row then has a value, though most would have one in another batch.
+    has_failed: bool,
 }
 
 impl Positions {
@@ -76,7 +78,7 @@ pub struct SortedSide {
     file: SpillFile,
     pub stripes: Vec<Stripe>,
     /// Whether the stripes are in the order of their lower ends.
-    is_in_order: bool,
+    pub is_in_order: bool,
     notes: SpillBlocks,
     _held: Reservation,
 }
@@ -105,6 +107,7 @@ impl<'a> Locator<'a> {
         let rows = batch.rows();
         let hashes = hash_comparable_keys(&self.side.keys_of(batch), 0, rows).into_iter().map(|it| it as i64).collect();
         let values = end.and_then(|(end, _)| end.evaluate(&self.side.payload_of(batch)));
+        let has_failed = end.is_some() && values.is_none();
         let numbers = values.as_ref().map_or_else(|| vec![unlimited; rows], |values| values.numbers(|| 0, unlimited));
         let strings =
             end.is_some_and(|(_, is_ranked)| is_ranked).then(|| match values.map(|values| values.key.values) {
@@ -113,7 +116,7 @@ impl<'a> Locator<'a> {
                 }
                 _ => BinaryArray::from_iter_values(std::iter::repeat_n([], rows)),
             });
-        Positions { hashes, numbers, strings }
+        Positions { hashes, numbers, strings, has_failed }
     }
 
     pub fn include(&self, batch: &Batch, extent: &mut Extent) {
@@ -136,9 +139,11 @@ impl<'a> Locator<'a> {
         // Strings that the rows hold already are not carried through the sort a second time.
         let strings_at = ranked.map(|(end, _)| end.string_column.unwrap_or(width + 2));
         let mut sorter = Sorter::ascending([width, width + 1].into_iter().chain(strings_at), memory);
+        let mut is_in_order = true;
         for batch in rows.batches() {
             let batch = batch?;
-            let Positions { hashes, numbers, strings } = self.positions(&batch, self.lower, i64::MIN);
+            let Positions { hashes, numbers, strings, has_failed } = self.positions(&batch, self.lower, i64::MIN);
+            is_in_order &= !has_failed;
             let mut columns = batch.columns().to_vec();
             columns.extend([hashes, numbers].map(|it| Arc::new(Int64Array::from(it)) as ArrayRef));
             let strings = strings.filter(|_| strings_at == Some(columns.len()));
@@ -148,7 +153,7 @@ impl<'a> Locator<'a> {
         }
         let mut sorted = sorter.finish_grouped(0, width)?;
         let batches = std::iter::from_fn(|| sorted.next().transpose());
-        Ok(SortedSide { is_in_order: true, ..self.cut_into_stripes(batches, rows.rows(), memory, output).await? })
+        Ok(SortedSide { is_in_order, ..self.cut_into_stripes(batches, rows.rows(), memory, output).await? })
     }
 
     /// Sorts a probe side, unless each stripe would meet only a few of the build side's `chunks` without that.
@@ -269,14 +274,16 @@ impl SortedSide {
         self.file.reader_at(self.stripes[stripe].position).take(self.stripes[stripe].batches)
     }
 
-    /// The stripes that a chunk meets. Chunks must come in the order of their lower ends.
-    pub fn stripes_meeting(&mut self, chunk: &Extent) -> Result<Vec<usize>> {
+    /// The stripes that a chunk meets. If chunks come in the order of their lower ends, it forgets those that they have passed.
+    pub fn stripes_meeting(&mut self, chunk: &Extent, are_chunks_in_order: bool) -> Result<Vec<usize>> {
         let shortened = chunk.shortened();
         let mut met = Vec::new();
         for (number, stripe) in self.stripes.iter_mut().enumerate().filter(|(_, it)| it.extent.meets(&shortened)) {
             let Some((own, chunk)) = stripe.whole_ends(&self.notes)?.zip(chunk.0.as_ref()) else { continue };
             if own.1 < chunk.0 {
-                stripe.extent = Extent::default();
+                if are_chunks_in_order {
+ stripe.extent = Extent::default();
+}
             } else if own.0 <= chunk.1 {
                 met.push(number);
             } else if self.is_in_order {
