@@ -32,7 +32,7 @@ impl Archive {
     /// Writes a fence unless there is another cluster's, and returns the one that the archive then has. The cluster's
     /// own gets a new time, which asks the old cluster to confirm again that it has stopped.
     pub async fn put_fence(&self, cluster: ClusterId) -> Result<Fence> {
-        let (bytes, _) = seal(&Fence { cluster, at: SystemTime::now() })?;
+        let (bytes, _) = seal(&Fence { cluster, at: model::clock::now() })?;
         if !self.create(FENCE, bytes.clone()).await?
             && self.fence().await?.is_some_and(|fence| fence.cluster == cluster)
         {

@@ -63,7 +63,7 @@ impl Archive {
         }
         let mut leases = self.list("leases");
         while let Some((name, lease)) = leases.try_next().await? {
-            if SystemTime::from(lease.last_modified) + LEASE_TIMEOUT > SystemTime::now() {
+            if SystemTime::from(lease.last_modified) + LEASE_TIMEOUT > model::clock::now() {
                 floor = floor.min(number_in(&name).unwrap_or(floor));
             }
         }
@@ -90,7 +90,7 @@ impl Archive {
         // The store writes a file as NAME#N and then renames it. It lists no such name.
         self.on_folder(move |root| {
             for entry in fs::read_dir(root.join(folder_of(segment))).into_iter().flatten().flatten() {
-                let is_stale = |modified| modified + DRAFT_TIMEOUT < SystemTime::now();
+                let is_stale = |modified| modified + DRAFT_TIMEOUT < model::clock::now();
                 if entry.file_name().to_string_lossy().contains('#')
                     && entry.metadata().and_then(|metadata| metadata.modified()).is_ok_and(is_stale)
                 {

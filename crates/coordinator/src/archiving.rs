@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use archive::{Archive, ArchiveEarly, ArchiveFiles, Base, Increment, ManifestRef, MeasureHeldBack, PruneFiles, Record};
 use futures::future::{join_all, try_join_all};
@@ -78,7 +78,7 @@ impl ArchiveStatus {
         Some(ArchiveStatus {
             settings: archive.settings.clone(),
             last: archive.last,
-            lag: archive.lag(SystemTime::now()),
+            lag: archive.lag(model::clock::now()),
             commits_behind: archive.commits_behind(state.commit()),
             error: archive.error.clone(),
         })
@@ -383,7 +383,11 @@ impl Leader {
             sleep(CHECK_INTERVAL).await;
             let state = &self.applied().state;
             let Some(ArchiveState { settings, hold: Some(hold), .. }) = state.archive() else { continue };
-            let age = hold.commits.front().and_then(|oldest| oldest.at.elapsed().ok()).unwrap_or_default();
+            let age = hold
+                .commits
+                .front()
+                .and_then(|oldest| model::clock::now().duration_since(oldest.at).ok())
+                .unwrap_or_default();
             if age < HOLD_GRACE / 2 {
                 continue;
             }

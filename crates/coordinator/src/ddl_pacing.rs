@@ -9,7 +9,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use model::catalog::CatalogChange;
 use model::{CommitNumber, Result, SqlError, SqlState, codec};
@@ -74,7 +74,7 @@ impl Applicant {
         let Some((archive, hold)) = state.archive().and_then(|it| Some((it, it.hold.as_ref()?))) else { return true };
         // Before the first copy is complete, or after a gap, no moment depends on the hold yet.
         let continues_archive = archive.last.is_some_and(|last| last.through >= hold.after);
-        let is_out_of_order = archive.error.is_some() && archive.lag(SystemTime::now()) >= HOLD_GRACE;
+        let is_out_of_order = archive.error.is_some() && archive.lag(model::clock::now()) >= HOLD_GRACE;
         let limit =
             if self.is_small() { state.max_hold_bytes() - KEPT_FOR_COMMITS_BYTES } else { MAX_RECORD_DDL_BYTES };
         let used = hold.bytes + pending_bytes;

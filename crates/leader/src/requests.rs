@@ -342,7 +342,7 @@ requests! {
     }
 
     "leader.change_timeline": ChangeTimeline { change: protocol::TimelineChange } -> () = |server, _| {
-        let made_at = std::time::SystemTime::now();
+        let made_at = model::clock::now();
         server.leader.change_history(HistoryChange { others: vec![change], ..HistoryChange::new(made_at) }).await
     }
 

@@ -7,7 +7,6 @@
 //! Where there is a directory, half of such names are challenged as its users are, so neither challenge proves anything.
 
 use std::sync::Arc;
-use std::time::SystemTime;
 
 use model::catalog::{Catalog, DATABASE, Privileges, Role, TEMPLATE, TEMPLATE_NAME};
 use model::scram::{Key, Verifier};
@@ -68,7 +67,7 @@ impl Entry {
         {
             return Demand::LdapPassword(Challenge { role: Some(role.clone()), ..decoy }, ldap.clone());
         }
-        let now = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_micros() as i64);
+        let now = model::clock::now_micros();
         let bootstrap_password = (requires_password && role.id == RoleId::BOOTSTRAP).then_some(&self.bootstrap);
         match role.password.as_ref().or(bootstrap_password) {
             None if !requires_password => Demand::Nothing(Login(role.clone())),

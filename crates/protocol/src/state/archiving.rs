@@ -134,6 +134,7 @@ impl ClusterState {
     pub fn restorable_storages(&self) -> Vec<StorageId> {
         let mut storages = super::storages_of(&self.catalog);
         storages.extend(self.staged_ids().map(StorageId));
+        storages.extend(self.restore().into_iter().flat_map(|restore| &restore.kept));
         storages.into_iter().collect()
     }
 

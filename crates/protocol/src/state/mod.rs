@@ -271,11 +271,10 @@ impl ClusterState {
             let dropped = self.dropped.iter().map(|(_, storage)| *storage);
             LiveStorages {
                 sweep: self.sweep,
-                storages: storages_of(&self.catalog)
+                storages: self
+                    .restorable_storages()
                     .into_iter()
                     .chain(dropped)
-                    .chain(self.staged_ids().map(StorageId))
-                    .chain(self.restore().into_iter().flat_map(|restore| restore.kept.iter().copied()))
                     .chain(self.timeline().into_iter().flat_map(Timeline::storages))
                     .collect(),
                 snapshots: self.timeline().map(Timeline::named_commits).unwrap_or_default(),

@@ -2,7 +2,6 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::SystemTime;
 
 use leader::{Change, Event};
 use model::config::COORDINATORS;
@@ -67,14 +66,14 @@ pub(crate) const CLUSTER: Module<Live> = Module {
             event: Text = event.change.kind(),
         }),
         relation!(pg_catalog.gp_stat_archive(12245), |live| for (archive, latest) in live.watcher.archive() => {
-            lag_seconds: Float8 = two_places(archive.lag(SystemTime::now()).as_secs_f64()),
+            lag_seconds: Float8 = two_places(archive.lag(model::clock::now()).as_secs_f64()),
             commits_behind: Int8 = archive.commits_behind(*latest),
             archived_until: TimestampTz = archive.last.map(|last| timestamp(last.until)),
             gaps: Int8 = archive.last.map_or(0, |last| last.gaps),
             is_failing: Bool = archive.error.is_some(),
         }),
         relation!(pg_catalog.gp_stat_follower(12480), |live| for source in Vec::from_iter(live.watcher.view.leader.followed()) => {
-            lag_seconds: Float8 = two_places(source.moment.elapsed().unwrap_or_default().as_secs_f64()),
+            lag_seconds: Float8 = two_places(model::clock::now().duration_since(source.moment).unwrap_or_default().as_secs_f64()),
             shows: TimestampTz = timestamp(source.moment),
             last_commit: Int8 = source.commit.0,
         }),

@@ -87,7 +87,7 @@ impl PendingHistoryRequests {
             return Err(Self::refuse_with_writes());
         }
         let mut notices = Vec::new();
-        let mut change = HistoryChange::new(SystemTime::now());
+        let mut change = HistoryChange::new(model::clock::now());
         for request in requests {
             match request {
                 Request::KeepSnapshot(name, owner) => change.kept.push((name, owner)),

@@ -11,8 +11,9 @@ JOIN = "SELECT count(b.n) FROM item i LEFT JOIN band b ON i.parts <> 0 AND i.cod
 
 with rig.Cluster(hosts=3, segments_per_host=1) as cluster:
     session = cluster.connect()
-    session.execute(f"CREATE TABLE item AS SELECT n, {CODE.format(7919)} AS code, sign(n % 5000)::int AS parts FROM generate_series(1, 20000) n")
-    session.execute(f"CREATE TABLE band AS SELECT n, low, low || 'z' AS high FROM generate_series(1, 20000) n, concat({CODE.format(7907)}) low")
+    rows = "FROM generate_series(1, 20000) n DISTRIBUTED BY (n)"
+    session.execute(f"CREATE TABLE item AS SELECT n, {CODE.format(7919)} AS code, sign(n % 5000)::int AS parts {rows}")
+    session.execute(f"CREATE TABLE band AS SELECT n, {CODE.format(7907)} AS low, {CODE.format(7907)} || 'z' AS high {rows}")
     session.execute("SET ledgerline.force_spill = on")
     if (control := rig.attempt(session, JOIN.format("*"))) != [(19996,)]:
         rig.undecided(f"the control gave {control}")

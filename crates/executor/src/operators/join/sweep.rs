@@ -282,8 +282,8 @@ impl SortedSide {
             let Some((own, chunk)) = stripe.whole_ends(&self.notes)?.zip(chunk.0.as_ref()) else { continue };
             if own.1 < chunk.0 {
                 if are_chunks_in_order {
- stripe.extent = Extent::default();
-}
+                    stripe.extent = Extent::default();
+                }
             } else if own.0 <= chunk.1 {
                 met.push(number);
             } else if self.is_in_order {
