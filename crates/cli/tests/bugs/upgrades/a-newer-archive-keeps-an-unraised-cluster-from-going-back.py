@@ -1,10 +1,11 @@
 """A cluster runs this build at version 4, and restores from or follows the archive of one at version 5, as a second site does once the first has been raised.
-It logs definitions with fields of version 5. If it then goes back to the previous build, no coordinator can read its log, and the cluster has no leader.
+One field of version 5 in that catalog has its coordinators act as if they had been raised, though `status` says 4. They write the new formats and refuse the previous
+build as a peer, so its `upgrade` says that the cluster has no leader.
 
 Promise: docs/upgrading.md: going back "works from any point, because the new build writes only the old formats until you say otherwise".
-Cause: `Archive::find` in crates/archive/src/sealed.rs checks an object's version against the build's, not the cluster's, and neither `Catalog::restored` nor
-`Translation` takes out an index's `method` or a split's `restored_to`.
-Control: with CONTROL=1 the index has the default method. PREVIOUS may name the build of release 0.3.0, which is then started on the folder.
+Cause: decoding a field that is marked `since` calls `version::activate`, in crates/model/src/codec/declare.rs. It does so even for what `Archive::find` reads of
+another cluster, and the standbys then meet the field in the log.
+Control: with CONTROL=1 the index has the default method. PREVIOUS may name the build of release 0.3.0, which is then asked to take the cluster back.
 """
 
 import os
@@ -31,10 +32,11 @@ with (
     if first.command("backup").returncode or second.status()["version"] != 4:
         rig.undecided("there is no backup, or the cluster is not at version 4")
     second.command("restore", "--from", f"{folder}/archive", "--table", "scanned")
-    stored = rig.attempt(second.connect(), "SELECT indexdef FROM pg_indexes WHERE tablename = 'scanned' AND indexdef LIKE '%brin%'")
     if "PREVIOUS" in os.environ:
-        second.command("down")
         second.program = os.environ["PREVIOUS"]
-        started = second.command("up", "--detach")
-        rig.verdict(started.returncode, started.stderr or "the previous build serves")
-    rig.verdict(stored, f"at version 4 it has stored these of version 5: {stored}")
+        went_back = second.command("upgrade")
+        rig.verdict(went_back.returncode, went_back.stderr or "the previous build serves")
+    second.connect().execute("CREATE SCHEMA audited")
+    # Only from version 5 does the name of a chunk end with a role.
+    chunks = [path.name for path in second.dir.glob("*/coordinator-*/logbook/changes/*.*")]
+    rig.verdict(chunks, f"at version {second.status()['version']}, the audit has these chunks of version 5: {chunks}")
