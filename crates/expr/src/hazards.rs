@@ -60,7 +60,7 @@ impl Expr {
         match self {
             Expr::Cast { input, to, .. } => {
                 let is_total = matches!(to, Type::Text | Type::Varchar(None))
-                    || input.ty().is_exact_number() && *to == Type::Float8
+                    || input.ty().is_exact_number() && input.ty() != Type::Numeric && *to == Type::Float8
                     || (input.ty(), *to) == (Type::Timestamp, Type::Date);
                 !is_total && !is_lossless_cast(input.ty(), *to)
             }

@@ -86,7 +86,9 @@ impl Session {
             _ => return Err(SqlError::unsupported("EXPLAIN of this kind of statement")),
         };
         let elapsed = started.elapsed();
-        let fired = finished.reports.iter().fold(finished.planned.fired, |all, (_, report)| all.union(report.fired));
+        // Which rules the operators used depends on the rows that they saw.
+        let reports = finished.reports.iter().filter(|_| !finished.planned.columns.has_hidden_rows);
+        let fired = reports.fold(finished.planned.fired, |all, (_, report)| all.union(report.fired));
         Ok(explanation(&finished.planned, fired, Some((&finished.actuals(), elapsed)), style))
     }
 }
