@@ -56,6 +56,19 @@ impl Expr {
         self.any_node(Expr::can_fail_itself)
     }
 
+    /// The same, but for a mean, and for exact arithmetic that fails only by outgrowing 38 digits.
+    pub fn can_fail_in_postgres(&self) -> bool {
+        self.any_node(|node| match node {
+            Expr::Call { name, ty: Type::Numeric | Type::Decimal { .. }, .. }
+                if ["+", "-", "*", crate::MEAN].contains(&&**name) =>
+            {
+                false
+            }
+            Expr::Cast { input, to: Type::Numeric, .. } if input.ty().is_exact_number() => false,
+            _ => node.can_fail_itself(),
+        })
+    }
+
     fn can_fail_itself(&self) -> bool {
         match self {
             Expr::Cast { input, to, .. } => {

@@ -5,6 +5,10 @@
 //! A value that must reach, or not pass, one of the build side's is followed in the same way. Where a key that
 //! has crossed a motion can be followed no further, an `ApplyFilter` tests it there. A `Prefilter` offers a filter too.
 //!
+//! A filter may let any row pass. Beneath a grouping, a window or an outer join, an unwanted key can so keep only some of
+//! its rows, and give a *phantom*: a row that the query does not have. The filter's join drops it. But nothing beneath
+//! that join may fail for it, so a filter that has passed an operator that can fail goes beneath none of those.
+//!
 //! Invariant: a scan filters by the keys of every site that might join its rows. If the rows will cross a motion,
 //! and each site has only a share of the build side, the sites therefore exchange their filters. If each has all
 //! of the build side they do not, so a higher join's filter may thin that side only if it is the same on every site.
@@ -69,11 +73,12 @@ impl Connector<'_> {
         match &mut node.operator {
             Operator::Join(join) => {
                 for filter in std::mem::take(&mut join.runtime_filters) {
-                    join.runtime_filters.extend(self.land(filter, &join.keys, &mut node.inputs[0], gang, false)?);
+                    let condition = (&join.keys[..], join.residual.as_ref());
+                    join.runtime_filters.extend(self.land(filter, condition, &mut node.inputs[0], gang, false)?);
                 }
             }
             Operator::Prefilter(prefilter) => {
-                match self.land(prefilter.filter.clone(), &prefilter.keys, &mut node.inputs[0], gang, true)? {
+                match self.land(prefilter.filter.clone(), (&prefilter.keys, None), &mut node.inputs[0], gang, true)? {
                     Some(filter) => {
                         let rule = if filter.is_negated { Rule::AntiJoinPrefilter } else { Rule::PredicateTransfer };
                         self.environment.rules().record(rule);
@@ -100,7 +105,7 @@ impl Connector<'_> {
     fn land(
         &mut self,
         mut filter: RuntimeFilter,
-        keys: &[JoinKey],
+        (keys, residual): (&[JoinKey], Option<&Expr>),
         input: &mut Node,
         gang: Gang,
         is_scattered: bool,
@@ -128,8 +133,11 @@ impl Connector<'_> {
             has_crossed: false,
         };
         let key: Option<Vec<_>> = operands.iter().map(|[probe, _]| scanned_for(probe, operands.len())).collect();
+        // A phantom has no partner of an equal key, so the residual is computed for one only beside a filter by a range.
+        let may_fail =
+            keys.iter().map(|key| &key.probe).chain(residual.filter(|_| !is_of_keys)).any(Expr::can_fail_in_postgres);
         match key {
-            Some(key) => descent.follow(input, &key, is_scattered),
+            Some(key) => descent.follow(input, &key, is_scattered, may_fail),
             None if is_of_keys && may_cross && matches!(input.operator, Operator::Motion(_)) => {
                 descent.apply_above(&mut input.inputs[0], operands.iter().map(|[probe, _]| (*probe).clone()).collect());
             }
@@ -188,8 +196,8 @@ impl Descent<'_> {
         node.inputs.push(below);
     }
 
-    /// The parts of `key` are among the node's outputs. They go down only together.
-    fn follow(&mut self, node: &mut Node, key: &[Column], is_past_motion: bool) {
+    /// The parts of `key` are among the node's outputs. They go down only together. `may_fail` is of the operators above.
+    fn follow(&mut self, node: &mut Node, key: &[Column], is_past_motion: bool, may_fail: bool) {
         if let Operator::Scan(scan) = &mut node.operator {
             let filter = (self.id, key.iter().map(|part| part.id).collect());
             if !scan.runtime_filters.contains(&filter) {
@@ -208,12 +216,16 @@ impl Descent<'_> {
             if join.runtime_filters.iter().any(|filter| self.from_whole_builds.contains(&filter.id)));
         let mut has_gone_on = false;
         for (position, first) in sources(node, key[0], key.len()) {
+            if may_fail && makes_phantoms(&node.operator, position) {
+                continue;
+            }
             let source =
                 |part: &Column| sources(node, *part, key.len()).into_iter().find(|(input, _)| *input == position);
             let rest = key[1..].iter().map(|part| Some(source(part)?.1));
             if let Some(key) = [Some(first)].into_iter().chain(rest).collect::<Option<Vec<_>>>() {
                 let crosses = is_motion || (has_whole_build && position == 1);
-                self.follow(&mut node.inputs[position], &key, is_past_motion || crosses);
+                let may_fail = may_fail || can_fail(&node.operator);
+                self.follow(&mut node.inputs[position], &key, is_past_motion || crosses, may_fail);
                 has_gone_on = true;
             }
         }
@@ -221,6 +233,39 @@ impl Descent<'_> {
         if !has_gone_on && is_past_motion && self.is_of_keys && !(self.is_of_dates && has_timestamp) {
             self.apply_above(node, key.iter().map(|&part| part.into()).collect());
         }
+    }
+}
+
+/// Whether the operator outputs rows that it otherwise would not, if some rows of this input are missing.
+fn makes_phantoms(operator: &Operator, position: usize) -> bool {
+    match operator {
+        Operator::Aggregate { aggregates, .. } => !aggregates.is_empty(),
+        Operator::Window(_) | Operator::PiecewiseWindow(_) | Operator::Coarsen(_) | Operator::PartitionTopN(_) => true,
+        Operator::Join(join) => match join.kind {
+            JoinKind::Inner | JoinKind::LeftSemi | JoinKind::RightSemi => false,
+            JoinKind::Right | JoinKind::RightAnti => position == 0,
+            _ => position == 1,
+        },
+        _ => false,
+    }
+}
+
+/// Whether some row could make an operator that a filter passes fail.
+fn can_fail(operator: &Operator) -> bool {
+    let fails = Expr::can_fail_in_postgres;
+    match operator {
+        Operator::Motion(_) | Operator::UnionAll { .. } | Operator::Fetch(_) => false,
+        Operator::Filter(predicate) => fails(predicate),
+        Operator::Project(exprs) => exprs.iter().any(|(_, expr)| fails(expr)),
+        Operator::ApplyFilter { key, .. } => key.iter().any(fails),
+        Operator::Sort { keys, .. } => keys.iter().any(|key| fails(&key.expr)),
+        Operator::Prefilter(prefilter) => prefilter.keys.iter().any(|key| fails(&key.probe)),
+        Operator::Aggregate { aggregates, .. } => aggregates.iter().flat_map(|(_, it)| it.exprs()).any(fails),
+        Operator::Join(join) => {
+            let keys = join.keys.iter().flat_map(|key| [&key.probe, &key.build]);
+            join.kind == JoinKind::Single || keys.chain(&join.residual).any(fails)
+        }
+        _ => true,
     }
 }
 

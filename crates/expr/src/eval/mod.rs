@@ -21,7 +21,7 @@ use arrow::array::*;
 use arrow::buffer::BooleanBuffer;
 use arrow::compute;
 use model::dictionary::{DictionaryValues, TextDictionary};
-use model::{Batch, Layout, Result, Rule, Rules, SqlError, Type, Value};
+use model::{Batch, Layout, Result, Rule, Rules, SqlError, SqlState, Type, Value};
 
 use self::days::PerDay;
 use self::dictionary::PerValue;
@@ -55,8 +55,16 @@ impl Evaluator {
         if batch.rows() == 0 {
             return Ok(BooleanBuffer::new_unset(0));
         }
-        let passed = memory::refusable(|| self.0.roots[0].test(&self.0.on(batch).input()))?;
-        Ok(passed.rows_that_are(true, batch.rows()))
+        match memory::refusable(|| self.0.roots[0].test(&self.0.on(batch).input())) {
+            // The limit on the text that it makes is meant for one row.
+            Err(error) if error.state == SqlState::OUT_OF_MEMORY && batch.rows() > 1 && self.0.may_speculate => {
+                let half = batch.rows() / 2;
+                let first = self.select(&batch.slice(0, half))?;
+                let second = self.select(&batch.slice(half, batch.rows() - half))?;
+                Ok(first.iter().chain(&second).collect())
+            }
+            passed => Ok(passed?.rows_that_are(true, batch.rows())),
+        }
     }
 }
 

@@ -26,12 +26,13 @@ impl Session {
         style: ExplainStyle,
         view: ReadView,
     ) -> Result<Outcome> {
-        // This rule makes a filter of a column's commonest values, which a view may hide, or which may have been deleted.
+        // These rules make a filter of a column's commonest values, which a view may hide, or which may have been deleted.
         let mut disabled = self.settings.disabled_rules();
         if let Some(query) = statement.query()
-            && !self.may_see_window_keys(query, &view).await
+            && !self.may_see_common_keys(query, &view).await
         {
             disabled.insert(Rule::CommonKeyWindowSplit);
+            disabled.insert(Rule::CommonKeyGroupSplit);
         }
         let setting = ("ledgerline.disabled_rules".to_owned(), disabled.to_string());
         let overridden = self.settings_to_change().override_with(&[setting], None);
@@ -40,19 +41,24 @@ impl Session {
         outcome
     }
 
-    async fn may_see_window_keys(&self, query: &Query, view: &ReadView) -> bool {
+    async fn may_see_common_keys(&self, query: &Query, view: &ReadView) -> bool {
         let mut tables = Vec::new();
-        let mut has_window = false;
+        let mut may_split = false;
         query.root.visit(&mut |node| match node {
             Logical::Scan(scan) => tables.push(scan.table.clone()),
-            Logical::Window { .. } => has_window = true,
+            Logical::Window { .. } => may_split = true,
+            Logical::Aggregate { aggregates, .. } => {
+                use expr::AggregateFunction::{Mode, PercentileCont, PercentileDisc};
+                may_split |=
+                    aggregates.iter().any(|(_, it)| matches!(it.function, Mode | PercentileCont | PercentileDisc));
+            }
             _ => {}
         });
         let role = self.current_role();
         if view.catalog.roles().is_superuser(role) {
             return true;
         }
-        if !has_window {
+        if !may_split {
             return false;
         }
         let statistics = &self.warehouse.dispatcher.statistics;

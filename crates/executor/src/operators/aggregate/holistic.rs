@@ -114,8 +114,12 @@ impl Concatenation {
         if values.is_null(row) {
             return Ok(());
         }
-        let delimiter = if self.is_begun && delimiters.is_valid(row) { delimiters.value(row) } else { &[] };
-        let length = self.bytes.len() + delimiter.len() + values.value(row).len();
+        self.add_bytes(if delimiters.is_valid(row) { delimiters.value(row) } else { &[] }, values.value(row))
+    }
+
+    pub fn add_bytes(&mut self, delimiter: &[u8], value: &[u8]) -> Result<()> {
+        let delimiter = if self.is_begun { delimiter } else { &[] };
+        let length = self.bytes.len() + delimiter.len() + value.len();
         if self.layout == Layout::Bytes && length - self.offsets[self.results()] as usize > expr::MAX_ARRAY_BYTES {
             return Err(too_long(length));
         }
@@ -128,7 +132,7 @@ impl Concatenation {
             self.bytes.reserve_exact(capacity - self.bytes.len());
         }
         self.bytes.extend_from_slice(delimiter);
-        self.bytes.extend_from_slice(values.value(row));
+        self.bytes.extend_from_slice(value);
         self.is_begun = true;
         Ok(())
     }

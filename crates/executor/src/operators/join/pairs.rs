@@ -1,9 +1,11 @@
 //! The pairs of rows that a probe considers, a batch at a time.
 
+use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use arrow::array::UInt32Array;
 use hashbrown::HashMap;
+use hashbrown::hash_map::Entry;
 use memory::{Account, Reservation};
 use model::batch::BATCH_ROWS;
 
@@ -58,45 +60,63 @@ impl Candidates {
     }
 }
 
-/// The members of large groups that had no match when this worker last looked. Without it, a right semi or anti
-/// join with a residual would try every pair of a hot key, long after the first few had settled nearly all.
+/// Finds the members of a group that have no match yet. Without it, a right semi or anti join with a residual would try
+/// every pair of a hot key, long after the first few had settled nearly all.
 pub struct Unmatched {
-    /// By the place of the group's members, which the table never moves.
-    groups: HashMap<(usize, usize), Vec<u32>>,
+    /// For each block of a group's members: itself, or a later block before which all have matched.
+    /// A group is known by the place of its members, which the table never moves.
+    skips: HashMap<(usize, usize), Vec<u32>>,
     held: Reservation,
 }
 
 impl Unmatched {
-    /// Smaller groups are simply tried whole.
-    const LARGE_GROUP: usize = 32;
+    const BLOCK: usize = 32;
     const ENTRY_BYTES: usize = 64;
 
     pub fn new(memory: &Account) -> Self {
-        Self { groups: HashMap::new(), held: memory.reservation() }
+        Self { skips: HashMap::new(), held: memory.reservation() }
     }
 
-    /// The most members of a group that can still be without a match.
-    pub fn count(&self, members: &[u32]) -> usize {
-        self.groups.get(&place_of(members)).map_or(members.len(), Vec::len)
-    }
-
-    /// `None` if the group is not tracked, because it is small or because there is no memory for it.
-    pub fn take(&mut self, members: &[u32], matched: &[AtomicBool]) -> Option<Vec<u32>> {
-        if members.len() < Self::LARGE_GROUP {
-            return None;
+    /// Takes some places from the start of `span`, and lists the members there that have no match, a batch at most.
+    pub fn take(&mut self, members: &[u32], span: &mut Range<usize>, matched: &[AtomicBool], open: &mut Vec<u32>) {
+        let is_open = |row: &&u32| !matched[**row as usize].load(Relaxed);
+        let mut skips = (span.len() > 2 * Self::BLOCK).then(|| self.skips_of(members)).flatten();
+        open.clear();
+        while span.start < span.end && open.len() < BATCH_ROWS {
+            let mut block = span.start / Self::BLOCK;
+            if let Some(skips) = &mut skips {
+                block = first_unskipped(skips, block);
+            }
+            let start = (block * Self::BLOCK).clamp(span.start, span.end);
+            span.start = span.end.min((block + 1) * Self::BLOCK);
+            let listed = open.len();
+            open.extend(members[start..span.start].iter().filter(is_open));
+            if let Some(skips) = skips.as_mut().filter(|_| open.len() == listed && span.start - start == Self::BLOCK) {
+                skips[block] += 1;
+            }
         }
-        let mut open = self.groups.remove(&place_of(members)).or_else(|| {
-            let bytes = self.held.size() + size_of_val(members) + Self::ENTRY_BYTES;
-            let is_granted = self.held.try_resize(bytes) || bytes <= CHUNK_BYTES && self.held.require(bytes).is_ok();
-            is_granted.then(|| members.to_vec())
-        })?;
-        open.retain(|&row| !matched[row as usize].load(Relaxed));
-        Some(open)
     }
 
-    pub fn put_back(&mut self, members: &[u32], open: Option<Vec<u32>>) {
-        self.groups.extend(open.map(|open| (place_of(members), open)));
+    /// `None` if there is no memory for them.
+    fn skips_of(&mut self, members: &[u32]) -> Option<&mut Vec<u32>> {
+        let vacant = match self.skips.entry(place_of(members)) {
+            Entry::Occupied(known) => return Some(known.into_mut()),
+            Entry::Vacant(vacant) => vacant,
+        };
+        let last_block = members.len() / Self::BLOCK;
+        let bytes = self.held.size() + size_of::<u32>() * last_block + Self::ENTRY_BYTES;
+        let is_granted = self.held.try_resize(bytes) || bytes <= CHUNK_BYTES && self.held.require(bytes).is_ok();
+        is_granted.then(|| vacant.insert((0..=last_block as u32).collect()))
     }
+}
+
+/// Follows the skips, and halves their path for the next time.
+fn first_unskipped(skips: &mut [u32], mut block: usize) -> usize {
+    while skips[block] as usize != block {
+        skips[block] = skips[skips[block] as usize];
+        block = skips[block] as usize;
+    }
+    block
 }
 
 fn place_of(members: &[u32]) -> (usize, usize) {

@@ -34,8 +34,6 @@ use crate::stream::Output;
 
 /// The loop for each row is no worse once groups are larger than this.
 const LOCKSTEP_ROUNDS: usize = 4;
-/// A span is tried whole if it is so many times shorter than its group's list of unmatched rows.
-const SHORT_SPAN: usize = 4;
 
 /// One worker's.
 pub struct Prober<'a> {
@@ -235,16 +233,19 @@ impl<'a> Prober<'a> {
         let widest_probe_row = self.payload(batch).iter().map(|column| widest_value(column)).sum();
         let mut candidates = Candidates::default();
         if self.settles_build_rows() {
-            // Each probe row meets only those that have no match yet, unless its own span is far shorter.
-            for ((row, span), (_, group)) in spans.iter().zip(whole.unwrap_or(&spans)) {
-                let group = &members[group.clone()];
-                let is_shorter = span.len() * SHORT_SPAN < self.unmatched.count(group);
-                let open = if is_shorter { None } else { self.unmatched.take(group, &self.table.matched) };
-                let mut rest = open.as_deref().unwrap_or(&members[span.clone()]);
-                while let Some(pairs) = candidates.fill(*row, &mut rest) {
-                    self.offer(batch, pairs, widest_probe_row, output).await?;
+            let mut open = Vec::new();
+            for ((row, span), (_, group)) in
+                spans.iter().zip(whole.unwrap_or(&spans)).filter(|(it, _)| !it.1.is_empty())
+            {
+                let mut span = span.start - group.start..span.end - group.start;
+                while !span.is_empty() {
+                    self.unmatched.take(&members[group.clone()], &mut span, &self.table.matched, &mut open);
+                    let mut rest = &open[..];
+                    while let Some(pairs) = candidates.fill(*row, &mut rest) {
+                        self.offer(batch, pairs, widest_probe_row, output).await?;
+                    }
                 }
-                self.unmatched.put_back(group, open);
+                memory::checkpoint();
             }
             return self.offer(batch, candidates.take(), widest_probe_row, output).await;
         }

@@ -12,13 +12,14 @@ use memory::Account;
 use model::{Layout, Result, SqlError, SqlState, Value};
 use plan::{OfValues, WindowCall, WindowFunction};
 
+use super::concatenation::FrameConcatenation;
 use super::frame::{FrameFinder, FrameRule, Spans, Stretch};
 use super::slider::{FrameAggregate, Inputs};
 use crate::operators::aggregate::fold::Signature;
-use crate::operators::aggregate::{Accumulators, Concatenation, GroupIds, Membership, guarded};
-use crate::rowset::key::{Order, as_bytes};
+use crate::operators::aggregate::{Accumulators, GroupIds, Membership, guarded};
+use crate::rowset::key::Order;
 use crate::rowset::projection::Projection;
-use crate::rowset::tape::{Cursor, NOWHERE, Tape};
+use crate::rowset::tape::NOWHERE;
 
 /// What a tape lacks of its one partition, when that is [cut into pieces](super::pieces). A whole partition lacks nothing.
 #[derive(Default)]
@@ -204,8 +205,7 @@ impl Call {
         let aggregate: Option<Box<dyn FrameAggregate>> = match self.function {
             Function::Fold(signature, inputs) => Some(signature.build(inputs)?),
             Function::Concatenation { inputs, value, delimiter } => {
-                let results = Concatenation::new(self.result, memory);
-                Some(Box::new(FrameConcatenation { inputs, value, delimiter, results, cursor: Cursor::default() }))
+                Some(Box::new(FrameConcatenation::new(inputs, [value, delimiter], self.result, memory)))
             }
             Function::OfValues(function, column) => Some(super::values::start(function, column, memory)),
             _ => None,
@@ -356,32 +356,4 @@ fn nth_positions(n: &Int32Array, frames: &[Spans]) -> Result<Vec<usize>> {
         Some(n) => Ok(frames.iter().flat_map(|piece| piece.at(row)).nth(n as usize - 1).unwrap_or(NOWHERE)),
     };
     n.iter().enumerate().map(position).collect()
-}
-
-/// `string_agg` reads each frame whole, for its result is as long as that anyway.
-struct FrameConcatenation {
-    inputs: Inputs,
-    value: usize,
-    delimiter: usize,
-    results: Concatenation,
-    cursor: Cursor<(BinaryArray, BinaryArray, Option<BooleanBuffer>)>,
-}
-
-impl FrameAggregate for FrameConcatenation {
-    fn compute(&mut self, tape: &Tape, pieces: &[Spans]) -> Result<ArrayRef> {
-        for row in 0..pieces[0].starts.len() {
-            for position in pieces.iter().flat_map(|piece| piece.at(row)) {
-                memory::checkpoint();
-                let ((values, delimiters, counted), rows) = self.cursor.seek(tape, position, |block| {
-                    let strings = |column| as_bytes(block.column(column));
-                    Ok((strings(self.value), strings(self.delimiter), self.inputs.counted(block)))
-                })?;
-                if counted.as_ref().is_none_or(|counted| counted.value(position - rows.start)) {
-                    self.results.add(values, delimiters, position - rows.start)?;
-                }
-            }
-            self.results.end_result();
-        }
-        self.results.finish()
-    }
 }

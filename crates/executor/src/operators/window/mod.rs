@@ -6,6 +6,7 @@
 //! partitions in one batch and one partition on disk go through the same code. So do the [`pieces`] of a partition
 //! that many segments share.
 
+mod concatenation;
 mod frame;
 mod function;
 mod pieces;
