@@ -1,6 +1,6 @@
 -- `PERFORM FROM t WHERE ...` sets FOUND though there is no such row, if its function is called for the rows of a query. So this DELETE removes every invoice, and not just the one that is paid.
 -- Promise: routines act as in PostgreSQL, and rows are the same whichever rules are disabled.
--- Cause: `query` in crates/sql/src/routine/compiled.rs, which serves the rule `compiled_functions`, miscounts the rows of a query that has no columns.
+-- Cause: `query` in crates/sql/src/routine/compiled.rs takes a query for one row of plain expressions if each of its outputs is one. That is vacuously true of a query without outputs.
 -- Control: `PERFORM 1 FROM` is right, and so is a call with a constant.
 CREATE TABLE invoice AS SELECT generate_series(1, 3) AS id;
 CREATE TABLE payment AS SELECT 1 AS invoice_id;
