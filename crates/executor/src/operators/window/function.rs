@@ -19,7 +19,7 @@ use crate::operators::aggregate::fold::Signature;
 use crate::operators::aggregate::{Accumulators, GroupIds, Membership, guarded};
 use crate::rowset::key::Order;
 use crate::rowset::projection::Projection;
-use crate::rowset::tape::NOWHERE;
+use crate::rowset::tape::{NOWHERE, Tape};
 
 /// What a tape lacks of its one partition, when that is [cut into pieces](super::pieces). A whole partition lacks nothing.
 #[derive(Default)]
