@@ -16,6 +16,7 @@ use crate::{Environment, MirroredStages, Trace, checkpoints, dataflow, empty_bui
 pub fn finish(
     path: &Path,
     outputs: Vec<Column>,
+    has_hidden_rows: bool,
     environment: &Environment,
 ) -> Result<(Plan, Trace, Option<MirroredStages>)> {
     let mut finisher = Finisher {
@@ -29,7 +30,7 @@ pub fn finish(
     };
     let mut root = finisher.node(path, outputs, Gang::Coordinator)?;
     free_joins::apply(&mut root, &mut finisher.trace, &mut finisher.motions, &mut finisher.nodes, environment)?;
-    runtime_filter::connect(&mut root, &mut finisher.motions, finisher.nodes, environment)?;
+    runtime_filter::connect(&mut root, &mut finisher.motions, finisher.nodes, has_hidden_rows, environment)?;
     finisher.fired.iter().for_each(|rule| environment.rules().record(rule));
     empty_build::mark(&mut root, &mut finisher.motions, environment.rules())?;
     let stages =

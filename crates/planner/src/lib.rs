@@ -48,6 +48,7 @@ mod observed;
 mod outline;
 mod passes;
 mod path;
+mod phantoms;
 mod place;
 mod planned;
 mod recursion_limits;
@@ -131,7 +132,7 @@ pub fn plan_rewritten(query: Rewritten, environment: &Environment) -> Result<Pla
     }
     let census = Census::of(&root);
     let path = place::place(root, &outputs, &mut columns, environment, join::plan)?;
-    let (plan, trace, mirrored_stages) = finish::finish(&path, outputs, environment)?;
+    let (plan, trace, mirrored_stages) = finish::finish(&path, outputs, columns.has_hidden_rows, environment)?;
     validate::validate(&plan)?;
     census.check_placed(&plan.root)?;
     let rules = environment.rules();

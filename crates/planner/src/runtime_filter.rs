@@ -5,10 +5,6 @@
 //! A value that must reach, or not pass, one of the build side's is followed in the same way. Where a key that
 //! has crossed a motion can be followed no further, an `ApplyFilter` tests it there. A `Prefilter` offers a filter too.
 //!
-//! A filter may let any row pass. Beneath a grouping, a window or an outer join, an unwanted key can so keep only some of
-//! its rows, and give a *phantom*: a row that the query does not have. The filter's join drops it. But nothing beneath
-//! that join may fail for it, so a filter that has passed an operator that can fail goes beneath none of those.
-//!
 //! Invariant: a scan filters by the keys of every site that might join its rows. If the rows will cross a motion,
 //! and each site has only a share of the build side, the sites therefore exchange their filters. If each has all
 //! of the build side they do not, so a higher join's filter may thin that side only if it is the same on every site.
@@ -24,6 +20,7 @@ use plan::physical::{
 
 use crate::Environment;
 use crate::finish::MotionIds;
+use crate::phantoms::{Caution, makes_phantoms};
 use crate::scalar::{filtered_column, widened_column};
 
 /// Fewer rows than this are not worth an operator to filter them.
@@ -40,7 +37,13 @@ pub fn most_exchanged_bytes(grid: Grid, tested_rows: f64) -> f64 {
 }
 
 /// `nodes` is the first node id that the plan does not use.
-pub fn connect(root: &mut Node, motions: &mut MotionIds, nodes: u32, environment: &Environment) -> Result<()> {
+pub fn connect(
+    root: &mut Node,
+    motions: &mut MotionIds,
+    nodes: u32,
+    has_hidden_rows: bool,
+    environment: &Environment,
+) -> Result<()> {
     let mut has_partial_copies = false;
     root.visit(&mut |node| {
         if let Operator::Delete { table, .. } = &node.operator {
@@ -48,11 +51,13 @@ pub fn connect(root: &mut Node, motions: &mut MotionIds, nodes: u32, environment
         }
     });
     let from_whole_builds = HashSet::new();
-    Connector { motions, environment, has_partial_copies, nodes, filters: 0, from_whole_builds }
+    let caution = Caution { has_hidden_rows };
+    Connector { motions, environment, caution, has_partial_copies, nodes, filters: 0, from_whole_builds }
         .connect(root, Gang::Coordinator)
 }
 
 struct Connector<'a> {
+    caution: Caution,
     motions: &'a mut MotionIds,
     environment: &'a Environment<'a>,
     /// Whether rows are deleted from a narrow replicated table. A segment without a copy takes an empty build side for
@@ -121,6 +126,7 @@ impl Connector<'_> {
         let operands = filter.basis.operands(keys);
         let is_forced = self.environment.options.exaggeration % 2 == 1;
         let mut descent = Descent {
+            caution: self.caution,
             id: filter.id,
             from_whole_builds: &self.from_whole_builds,
             rules,
@@ -135,7 +141,7 @@ impl Connector<'_> {
         let key: Option<Vec<_>> = operands.iter().map(|[probe, _]| scanned_for(probe, operands.len())).collect();
         // A phantom has no partner of an equal key, so the residual is computed for one only beside a filter by a range.
         let may_fail =
-            keys.iter().map(|key| &key.probe).chain(residual.filter(|_| !is_of_keys)).any(Expr::can_fail_in_postgres);
+            keys.iter().map(|key| &key.probe).chain(residual.filter(|_| !is_of_keys)).any(|it| self.caution.minds(it));
         match key {
             Some(key) => descent.follow(input, &key, is_scattered, may_fail),
             None if is_of_keys && may_cross && matches!(input.operator, Operator::Motion(_)) => {
@@ -165,6 +171,7 @@ impl Connector<'_> {
 }
 
 struct Descent<'a> {
+    caution: Caution,
     id: RuntimeFilterId,
     from_whole_builds: &'a HashSet<RuntimeFilterId>,
     rules: &'a Rules,
@@ -224,7 +231,7 @@ impl Descent<'_> {
             let rest = key[1..].iter().map(|part| Some(source(part)?.1));
             if let Some(key) = [Some(first)].into_iter().chain(rest).collect::<Option<Vec<_>>>() {
                 let crosses = is_motion || (has_whole_build && position == 1);
-                let may_fail = may_fail || can_fail(&node.operator);
+                let may_fail = may_fail || self.caution.minds_operator(&node.operator);
                 self.follow(&mut node.inputs[position], &key, is_past_motion || crosses, may_fail);
                 has_gone_on = true;
             }
@@ -233,39 +240,6 @@ impl Descent<'_> {
         if !has_gone_on && is_past_motion && self.is_of_keys && !(self.is_of_dates && has_timestamp) {
             self.apply_above(node, key.iter().map(|&part| part.into()).collect());
         }
-    }
-}
-
-/// Whether the operator outputs rows that it otherwise would not, if some rows of this input are missing.
-fn makes_phantoms(operator: &Operator, position: usize) -> bool {
-    match operator {
-        Operator::Aggregate { aggregates, .. } => !aggregates.is_empty(),
-        Operator::Window(_) | Operator::PiecewiseWindow(_) | Operator::Coarsen(_) | Operator::PartitionTopN(_) => true,
-        Operator::Join(join) => match join.kind {
-            JoinKind::Inner | JoinKind::LeftSemi | JoinKind::RightSemi => false,
-            JoinKind::Right | JoinKind::RightAnti => position == 0,
-            _ => position == 1,
-        },
-        _ => false,
-    }
-}
-
-/// Whether some row could make an operator that a filter passes fail.
-fn can_fail(operator: &Operator) -> bool {
-    let fails = Expr::can_fail_in_postgres;
-    match operator {
-        Operator::Motion(_) | Operator::UnionAll { .. } | Operator::Fetch(_) => false,
-        Operator::Filter(predicate) => fails(predicate),
-        Operator::Project(exprs) => exprs.iter().any(|(_, expr)| fails(expr)),
-        Operator::ApplyFilter { key, .. } => key.iter().any(fails),
-        Operator::Sort { keys, .. } => keys.iter().any(|key| fails(&key.expr)),
-        Operator::Prefilter(prefilter) => prefilter.keys.iter().any(|key| fails(&key.probe)),
-        Operator::Aggregate { aggregates, .. } => aggregates.iter().flat_map(|(_, it)| it.exprs()).any(fails),
-        Operator::Join(join) => {
-            let keys = join.keys.iter().flat_map(|key| [&key.probe, &key.build]);
-            join.kind == JoinKind::Single || keys.chain(&join.residual).any(fails)
-        }
-        _ => true,
     }
 }
 
