@@ -44,6 +44,7 @@ pub fn account() -> Account {
 pub fn copy_in(types: &[Type], format: CopyFormat) -> CopyIn {
     let column = |(id, &ty)| (Column { id: ColumnId(id), ty }, format!("c{id}"));
     CopyIn {
+        forbids_date_order: false,
         partitions: None,
         hides_values: false,
         line: None,

@@ -54,6 +54,7 @@ fn csv(criterion: &mut Criterion) {
         rejects: None,
         partitions: None,
         hides_values: false,
+        forbids_date_order: false,
         line: None,
     };
     let (mut parser, pieces) = (Parser::new(&copy, &Context::default()).unwrap(), split());

@@ -21,6 +21,7 @@ fn copy_of(columns: &[(&str, Type)], options: &CopyOptions) -> CopyIn {
         rejects: None,
         partitions: None,
         hides_values: false,
+        forbids_date_order: false,
         line: None,
     }
 }

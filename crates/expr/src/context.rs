@@ -34,6 +34,10 @@ pub struct Context {
     /// And these, which each site makes for itself when it starts to run a plan.
     pub sleep: Option<Arc<Sleep>>,
     pub sequences: Option<Arc<dyn Sequences>>,
+    /// The microseconds by which its own clock is behind the cluster's.
+    pub clock_correction: i64,
+    /// Whether a [`ValueReader`](crate::ValueReader) must refuse a text whose reading depends on `is_day_first`.
+    pub forbids_date_order: bool,
 }
 
 /// The sequences, as the session of a query may use them.

@@ -49,7 +49,7 @@ model::formats! {
         #[since(V2)] 4 => is_day_first: bool,
         #[advisory(V3)] 5 => quotes_all_identifiers: bool,
         #[since(V4)] 47 => interval_style: Option<IntervalStyle>,
-        #[since(V4)] 48 => tid_aliases: Option<TidAliases>; system, sleep, sequences
+        #[since(V4)] 48 => tid_aliases: Option<TidAliases>; system, sleep, sequences, clock_correction, forbids_date_order
     }
 
     enum IntervalStyle { 0 => Iso8601, 1 => SqlStandard, 2 => PostgresVerbose }

@@ -113,6 +113,7 @@ model::formats! {
         #[skippable(V3)] 7 => partitions: Option<Box<LoadedPartitions>>,
         #[skippable(V3)] 8 => hides_values: bool,
         #[since(V4)] 12 => line: Option<Column>,
+        #[skippable(V5)] 13 => forbids_date_order: bool,
     }
 
     struct LoadedPartitions { 0 => partitioning: Partitioning, 1 => key: Vec<usize> }

@@ -212,6 +212,8 @@ pub struct CopyIn {
     pub partitions: Option<Box<LoadedPartitions>>,
     /// Whether the files are read by another role's right, so that no error may quote them.
     pub hides_values: bool,
+    /// Whether its reader could otherwise have rows left out by her `DateStyle`, and so learn of their dates.
+    pub forbids_date_order: bool,
     /// One more output, which numbers the rows of a client's stream from 0. A row counts once, however many lines it has.
     pub line: Option<Column>,
 }

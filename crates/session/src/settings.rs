@@ -78,7 +78,7 @@ const fn reported(name: &'static str, default: &'static str, kind: Kind) -> Defi
 
 pub(crate) const DAY_FIRST: &str = "ISO, DMY";
 /// A DateStyle that names only the style of output. It leaves the order of input as it is.
-const SAME_ORDER: &str = "ISO";
+pub(crate) const SAME_ORDER: &str = "ISO";
 
 const DEFINITIONS: &[Definition] = &[
     reported("application_name", "", Kind::Text),

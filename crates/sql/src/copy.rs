@@ -99,6 +99,7 @@ impl Definer<'_> {
             rejects,
             partitions,
             hides_values: false,
+            forbids_date_order: false,
             line,
         };
         let verb = WriteVerb::CopyIn(Box::new(copy.clone()));

@@ -128,6 +128,7 @@ impl Binder<'_> {
             rejects: self.reject_policy(table, external)?,
             partitions: None,
             hides_values,
+            forbids_date_order: hides_values && external.rejects.is_some() && self.environment.has_own_date_order(),
             line: None,
         };
         let named = values.iter().map(|(name, value)| (name.as_str(), value.clone()));

@@ -331,8 +331,10 @@ async fn a_bad_row_is_not_quoted_to_a_role_that_reads_it_by_anothers_right() {
         let quotes_value = async |sql: &str| {
             let error = session.try_rows(sql).await.expect_err(sql);
             let error = error.as_db_error().expect("an error from the server");
-            assert_eq!(error.code().code(), state, "{sql}");
-            [Some(error.message()), error.detail(), error.where_()].iter().flatten().any(|text| text.contains("1980"))
+            let texts = [Some(error.message()), error.detail(), error.where_()];
+            let is_quoted = texts.iter().flatten().any(|text| text.contains("1980"));
+            assert_eq!(error.code().code(), if name == "limited" && !is_quoted { "42501" } else { state }, "{sql}");
+            is_quoted
         };
         assert!(!quotes_value(&format!("TABLE {name}_masked")).await, "{name}");
         assert!(!quotes_value(&format!("SELECT {name}_count()")).await, "{name}");

@@ -46,7 +46,7 @@ pub fn split_files(local: &SiteContext, node: &Node, files: &[LoadFile], options
 }
 
 pub fn parse(local: &SiteContext, node: &Node, copy: &CopyIn, mut input: Rows) -> Result<Rows> {
-    let mut parser = Parser::new(copy, &local.context)?;
+    let mut parser = Parser::new(copy, &context_for(copy, &local.context))?;
     let folders = FolderCheck::of(copy, &local.context);
     let has_lines = copy.line.is_some();
     let outputs = outputs(node, copy)?;
@@ -84,7 +84,7 @@ pub fn read_parquet(local: &SiteContext, node: &Node, files: &[LoadFile], copy: 
     let outputs = outputs(node, copy)?;
     let Setup { context, memory, .. } = local.setup(node, 1);
     let folders = FolderCheck::of(copy, &context);
-    let shared = Arc::new((folder, copy.clone(), context, memory.clone()));
+    let shared = Arc::new((folder, copy.clone(), context_for(copy, &context), memory.clone()));
     let mut rejects = Rejects::new(local, node, copy)?;
     let wanted = local.tasks.wanted.clone();
     let bytes_read = local.file_bytes.clone();
@@ -119,6 +119,10 @@ pub fn read_parquet(local: &SiteContext, node: &Node, files: &[LoadFile], copy: 
         rejects.map_or(Ok(()), Rejects::finish)
     });
     Ok(without_hidden_values(rows, copy))
+}
+
+fn context_for(copy: &CopyIn, context: &expr::Context) -> expr::Context {
+    expr::Context { forbids_date_order: copy.forbids_date_order, ..context.clone() }
 }
 
 /// A view may leave out the column that is at fault, and its reader can put one at fault by her `DateStyle`.

@@ -116,7 +116,7 @@ pub fn key_of(expr: Expr) -> Expr {
 
 /// Whether it is a text such as `01/02/2024`, which `DateStyle` decides how to read.
 fn depends_on_date_order(value: &Value, from: Type, to: Type) -> bool {
-    matches!(to.element().unwrap_or(to), Type::Date | Type::Timestamp | Type::TimestampTz)
+    crate::ValueReader::heeds_date_order(to)
         && from.element().unwrap_or(from).layout() == model::Layout::Text
         && !matches!(value, Value::Text(text) if text.bytes().take_while(u8::is_ascii_digit).count() > 2)
         && is_read_otherwise_by(&Clock { is_day_first: true, ..Clock::default() }, value, from, to)

@@ -65,11 +65,30 @@ pub struct ValueReader {
     ty: Type,
     format: Format,
     clock: Clock,
+    /// The same with the other order of day and month, if both must read a text alike.
+    other_order: Option<Box<Clock>>,
 }
 
 impl ValueReader {
     pub fn new(ty: Type, format: Format, context: &Context) -> Result<Self> {
-        Ok(Self { builder: Builder::new(ty, 0), ty, format, clock: Clock::new(context)? })
+        let clock = Clock::new(context)?;
+        let other_order = (context.forbids_date_order && Self::heeds_date_order(ty))
+            .then(|| Box::new(Clock { is_day_first: !clock.is_day_first, ..clock.clone() }));
+        Ok(Self { builder: Builder::new(ty, 0), ty, format, clock, other_order })
+    }
+
+    /// Whether `DateStyle` has a part in how a type's text is read.
+    pub fn heeds_date_order(ty: Type) -> bool {
+        matches!(ty.element().unwrap_or(ty), Type::Date | Type::Timestamp | Type::TimestampTz)
+    }
+
+    fn check_needs_no_order(&self, text: &str) -> Result<()> {
+        let read = |clock| text::read(text, self.ty, clock).and_then(|cell| cell.into_value(self.ty)).ok();
+        if self.other_order.as_deref().is_some_and(|other| read(other) != read(&self.clock)) {
+            return Err(SqlError::denied("dates that may be hidden cannot be read by this session's DateStyle")
+                .hint("Use the database's DateStyle, or give the database that of its files with ALTER DATABASE."));
+        }
+        Ok(())
     }
 
     pub fn push(&mut self, value: Option<&[u8]>) -> Result<()> {
@@ -101,7 +120,10 @@ impl ValueReader {
             Type::Text | Type::Varchar(None) => self.builder.push_text(text),
             ty => match plain::read(text.as_bytes(), ty) {
                 Some(value) => self.builder.push_int(value),
-                None => self.builder.push(&text::read(text, ty, &self.clock)?),
+                None => {
+                    self.check_needs_no_order(text)?;
+                    self.builder.push(&text::read(text, ty, &self.clock)?)
+                }
             },
         }
     }

@@ -6,8 +6,8 @@
 
 use std::collections::HashMap;
 
-use expr::{Aggregate, AggregateFunction, CompareOp, Expr};
-use model::{Rule, Rules, Value};
+use expr::{Aggregate, AggregateFunction, CompareOp, Expr, ValueReader};
+use model::{Rule, Rules, Type, Value};
 use plan::logical::{CopyIn, CteId, JoinKind, Logical};
 use plan::{CopyOrigin, WindowCall, WindowFunction};
 
@@ -226,6 +226,11 @@ impl Pruner<'_> {
                 let kept: Vec<bool> = copy.columns.iter().map(|(column, _)| wanted.contains(&column.id)).collect();
                 retain_positions(&mut copy.second_digits, &kept);
                 retain_positions(&mut copy.columns, &kept);
+            }
+            // Whether the query fails must not tell of a date that a view leaves out.
+            Logical::CopyIn(CopyIn { hides_values: true, rejects: None, columns, .. }) => {
+                let unwanted = columns.iter_mut().map(|(column, _)| column).filter(|it| !wanted.contains(&it.id));
+                unwanted.filter(|it| ValueReader::heeds_date_order(it.ty)).for_each(|date| date.ty = Type::Text);
             }
             Logical::CopyIn(_)
             | Logical::Series { .. }

@@ -9,8 +9,10 @@ use model::{ObjectId, Result, RoleId, SqlError, SqlState, Type, Value};
 use system::IntoValue;
 
 use super::Session;
+use super::setting_calls::DATE_STYLE;
 use crate::provisions::Supply;
 use crate::settings::{self, SERVER_VERSION, Settings};
+use crate::settings::{DAY_FIRST, SAME_ORDER};
 use crate::transaction::Transaction;
 use crate::xact_id;
 
@@ -80,6 +82,16 @@ impl sql::Environment for Environment<'_> {
 
     fn callers_of_definers(&self) -> &[RoleId] {
         &self.session.routines.scope.callers_of_definers
+    }
+
+    fn has_own_date_order(&self) -> bool {
+        let catalog = self.catalog();
+        let running = self.session.routines.running().iter().filter_map(|id| catalog.routine(*id));
+        let of_definers = running.filter(|routine| routine.is_security_definer).flat_map(|routine| &routine.settings);
+        let of_database = catalog.database(self.session.database_id).into_iter().flat_map(|it| &it.settings);
+        let mut given = of_database.chain(of_definers);
+        let style = given.rfind(|(name, value)| name == DATE_STYLE && value != SAME_ORDER);
+        style.is_some_and(|(_, value)| value == DAY_FIRST) != self.context().is_day_first
     }
 
     fn body_owner(&self) -> Option<RoleId> {
