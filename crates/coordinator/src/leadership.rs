@@ -114,6 +114,11 @@ impl Coordinator {
         self.log.get().map(|log| log.read(|state| state.commit()))
     }
 
+    /// As of the last entry that it has applied. `None` until this coordinator has joined the others.
+    pub fn applied_catalog(&self) -> Option<model::catalog::Catalog> {
+        self.log.get().map(|log| log.read(|state| state.catalog().clone()))
+    }
+
     /// The state of an elected coordinator that cannot serve until the hosts have acted on a move.
     pub(crate) fn state_if_stalled_by_move(&self) -> Option<protocol::ClusterState> {
         self.log.get().filter(|log| log.log.is_stalled_by_move()).map(|log| log.read(Clone::clone))

@@ -343,6 +343,7 @@ crate::formats! {
         11 => settings: Vec<(String, String)>,
         #[since(V4)] 14 => bypasses_row_security: bool,
         #[since(V4)] 20 => resource_group: Option<RoleId>,
+        #[since(V5)] 21 => sponsor: Option<RoleId>,
     }
 
     struct RoleMembership { 0 => role: RoleId, 1 => grantor: RoleId, 2 => is_admin: bool }

@@ -52,6 +52,8 @@ pub struct Role {
     pub connection_limit: Option<u32>,
     /// `None` means one of the built-in groups.
     pub resource_group: Option<RoleId>,
+    /// The role whose share of the logbook it divides: its creator or that one's sponsor, unless a superuser made it.
+    pub sponsor: Option<RoleId>,
     pub password: Option<Verifier>,
     /// When the password stops working, in microseconds since 1970.
     pub valid_until: Option<i64>,
@@ -82,6 +84,7 @@ impl Role {
             bypasses_row_security: false,
             connection_limit: None,
             resource_group: None,
+            sponsor: None,
             password: None,
             valid_until: None,
             member_of: Vec::new(),

@@ -4,13 +4,15 @@
 //! Every other copy is a prefix of that one, so two copies are compared by their lengths alone.
 //!
 //! Invariant: the listed length of a chunk ends at a frame's end, and all the chunks together fit in the book's room.
-//! A chunk has one owner's entries, and room is taken only from the owner who has the most of it.
+//! A chunk has one owner's entries, and each owner is part of one *share*. Room is taken only from the largest share,
+//! and there from the owner who has the most.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, DirBuilder, File, OpenOptions};
 use std::io;
 use std::os::unix::fs::{DirBuilderExt, FileExt};
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::SystemTime;
 
 use itertools::Itertools;
@@ -78,9 +80,13 @@ pub(super) fn split_frames(bytes: &[u8]) -> (Vec<&[u8]>, usize) {
     (bodies, bytes.len() - rest.len())
 }
 
+/// Gives the owner after whom an owner's share is named.
+pub(super) type ShareOf = Arc<dyn Fn(Owner) -> Owner + Send + Sync>;
+
 pub(super) struct Chunks {
     folder: PathBuf,
     room: u64,
+    share_of: ShareOf,
     pub lengths: BTreeMap<ChunkId, u64>,
     /// Each owner's newest that has been removed for room. Neither it nor an older one is taken again.
     removed: BTreeMap<Owner, ChunkId>,
@@ -89,13 +95,22 @@ pub(super) struct Chunks {
 }
 
 impl Chunks {
-    pub fn open(folder: PathBuf, room: u64) -> Chunks {
-        let mut chunks =
-            Chunks { folder, room, lengths: BTreeMap::new(), removed: BTreeMap::new(), unsynced: BTreeSet::new() };
+    pub fn open(folder: PathBuf, room: u64, share_of: ShareOf) -> Chunks {
+        let mut chunks = Chunks {
+            folder,
+            room,
+            share_of,
+            lengths: BTreeMap::new(),
+            removed: BTreeMap::new(),
+            unsynced: BTreeSet::new(),
+        };
         for file in fs::read_dir(&chunks.folder).into_iter().flatten().flatten() {
             if let Some(id) = file.file_name().to_str().and_then(ChunkId::from_file_name) {
                 chunks.lengths.insert(id, u64::MAX);
                 chunks.read(id);
+                if file.metadata().is_ok_and(|it| it.len() == 0) {
+                    chunks.remove_if_empty(id);
+                }
             }
         }
         chunks
@@ -145,15 +160,25 @@ impl Chunks {
         }
         DirBuilder::new().recursive(true).mode(0o700).create(&self.folder)?;
         let file = OpenOptions::new().write(true).create(true).truncate(false).open(self.path_of(id))?;
-        self.lengths.entry(id).or_default();
-        self.make_room()?;
-        file.write_all_at(frames, offset)?;
+        if let Err(error) = file.write_all_at(frames, offset) {
+            self.remove_if_empty(id);
+            return Err(error);
+        }
         self.unsynced.insert(self.path_of(id));
         if offset == 0 {
             self.unsynced.extend(self.folder.ancestors().take(3).map(PathBuf::from));
         }
-        self.lengths.entry(id).and_modify(|length| *length = end);
+        self.lengths.insert(id, end);
         self.make_room()
+    }
+
+    /// A chunk without entries must not take room from those that have some.
+    fn remove_if_empty(&mut self, id: ChunkId) {
+        if self.length_of(id) == 0 {
+            self.lengths.remove(&id);
+            self.unsynced.remove(&self.path_of(id));
+            let _or_else_at_the_next_start = fs::remove_file(self.path_of(id));
+        }
     }
 
     /// Otherwise a power cut could take the record of a definition that was then committed.
@@ -175,13 +200,17 @@ impl Chunks {
         Ok(())
     }
 
-    /// If the book is too large, the oldest chunk of the owner who has the most.
+    /// If the book is too large, the oldest chunk of the owner who has the most of the largest share.
     fn next_to_remove(&self) -> Option<ChunkId> {
         let charges = || self.lengths.iter().map(|(id, length)| (id.owner, MIN_CHARGE.max(*length)));
         if charges().map(|(_, charge)| charge).sum::<u64>() <= self.room {
             return None;
         }
-        let (largest, _) = charges().into_grouping_map().sum().into_iter().max_by_key(|&(owner, sum)| (sum, owner))?;
+        let owners = charges().into_grouping_map().sum();
+        let shares = owners.into_iter().into_group_map_by(|(owner, _)| (self.share_of)(*owner));
+        let total = |owners: &[(Owner, u64)]| owners.iter().map(|(_, sum)| sum).sum::<u64>();
+        let (_, owners) = shares.into_iter().max_by_key(|(share, owners)| (total(owners), *share))?;
+        let (largest, _) = owners.into_iter().max_by_key(|&(owner, sum)| (sum, owner))?;
         self.lengths.keys().copied().find(|id| id.owner == largest)
     }
 }
@@ -193,7 +222,7 @@ mod tests {
     #[test]
     fn the_oldest_chunks_make_room_and_are_not_taken_again() {
         let folder = tempfile::tempdir().unwrap();
-        let mut chunks = Chunks::open(folder.path().into(), 3 * MIN_CHARGE);
+        let mut chunks = Chunks::open(folder.path().into(), 3 * MIN_CHARGE, Arc::new(|owner| owner));
         let mut ids = Vec::new();
         for _ in 0..5 {
             let id = chunks.new_id(CoordinatorId(0), None);
@@ -208,7 +237,7 @@ mod tests {
     #[test]
     fn a_flood_removes_only_its_owners_chunks_even_after_a_restart() {
         let folder = tempfile::tempdir().unwrap();
-        let open = || Chunks::open(folder.path().into(), 5 * MIN_CHARGE);
+        let open = || Chunks::open(folder.path().into(), 5 * MIN_CHARGE, Arc::new(|owner| owner));
         let add = |role: Option<u32>| {
             let id = open().new_id(CoordinatorId(0), role.map(model::RoleId));
             open().append(id, 0, &frame(b"entries")).unwrap();
@@ -220,9 +249,21 @@ mod tests {
     }
 
     #[test]
+    fn many_owners_of_one_share_displace_only_each_other() {
+        let folder = tempfile::tempdir().unwrap();
+        let share_of = |owner: Owner| owner.map(|role| model::RoleId(role.0.min(100)));
+        let mut chunks = Chunks::open(folder.path().into(), 7 * MIN_CHARGE, Arc::new(share_of));
+        for role in [7, 7, 7].into_iter().chain(100..120) {
+            let id = chunks.new_id(CoordinatorId(0), Some(model::RoleId(role)));
+            chunks.append(id, 0, &frame(b"entries")).unwrap();
+        }
+        assert!(chunks.lengths.keys().map(|id| id.owner.unwrap().0).eq([7, 7, 7, 100, 101, 102, 103]));
+    }
+
+    #[test]
     fn damage_to_any_byte_cuts_a_chunk_at_that_frame_and_another_copy_mends_it() {
         let folder = tempfile::tempdir().unwrap();
-        let open = || Chunks::open(folder.path().into(), MIN_CHARGE);
+        let open = || Chunks::open(folder.path().into(), MIN_CHARGE, Arc::new(|owner| owner));
         let id = open().new_id(CoordinatorId(1), None);
         let first = frame(b"first");
         let whole = [first.clone(), frame(b"second")].concat();

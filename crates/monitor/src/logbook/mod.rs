@@ -5,7 +5,7 @@
 //! So each has the whole, and [`reading`] merges the entries of all writers and roles by time.
 //!
 //! Invariant: a book takes at most [`BOOK_BYTES`] of a coordinator's disk, and a role loses entries for room only
-//! while no other has more of that book.
+//! while no other share has more of that book, and no other role more of its share.
 
 pub(crate) mod chunks;
 pub(crate) mod copies;
@@ -20,12 +20,13 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use model::catalog::Roles;
 use model::version::{self, FormatVersion};
-use model::{CoordinatorId, Result, SqlError};
+use model::{CoordinatorId, Result, RoleId, SqlError};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
 
-use self::chunks::{ChunkId, Chunks};
+use self::chunks::{ChunkId, Chunks, ShareOf};
 use self::entry::Owner;
 pub use self::entry::{Action, ActionKind, Actor, Book, Entry, Event, Execution, Outcome, RecordedQuery};
 use self::queue::Queue;
@@ -55,6 +56,7 @@ pub struct Logbook {
 struct OpenBook {
     folder: PathBuf,
     reserve: Option<Reserve>,
+    share_of: ShareOf,
     chunks: OnceLock<Mutex<Chunks>>,
     /// Held by whoever has a thread for `chunks`, so that a disk that hangs takes only one.
     turn: Arc<tokio::sync::Mutex<()>>,
@@ -75,9 +77,15 @@ struct OpenBook {
 impl Logbook {
     /// Writes the books, and keeps up with the other coordinators', from now on.
     pub(crate) fn start(folder: &Path, others: OtherCoordinators) -> Arc<Logbook> {
+        let locator = others.locator.clone();
+        let share_of: ShareOf = Arc::new(move |owner| match locator.coordinator().applied_catalog() {
+            Some(catalog) => owner.map(|role| share_of(catalog.roles(), role)),
+            None => owner,
+        });
         let open = |book: Book| OpenBook {
             folder: folder.join(book.folder_name()),
             reserve: (book == Book::Changes).then(|| Reserve(folder.join("reserve"))),
+            share_of: share_of.clone(),
             chunks: OnceLock::new(),
             turn: Arc::default(),
             queue: Mutex::default(),
@@ -104,10 +112,16 @@ impl Logbook {
     }
 }
 
+/// Nobody but a superuser gains a share by making a role, or by dropping one.
+fn share_of(roles: &Roles, role: RoleId) -> RoleId {
+    roles.get(role).map_or(RoleId::PUBLIC, |role| role.sponsor.unwrap_or(role.id))
+}
+
 impl OpenBook {
     /// It blocks. The first call checks every file.
     fn chunks(&self) -> MutexGuard<'_, Chunks> {
-        self.chunks.get_or_init(|| Mutex::new(Chunks::open(self.folder.clone(), BOOK_BYTES))).lock()
+        let open = || Mutex::new(Chunks::open(self.folder.clone(), BOOK_BYTES, self.share_of.clone()));
+        self.chunks.get_or_init(open).lock()
     }
 
     fn write_queued(&self, chunks: &mut Chunks, writer: CoordinatorId) -> Result<()> {

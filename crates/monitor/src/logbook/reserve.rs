@@ -5,7 +5,11 @@ use std::io::{self, Write};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::PathBuf;
 
+use nix::sys::statvfs::fstatvfs;
+
 const BYTES: u64 = 1 << 20;
+/// The last room on a disk is left to the Raft log, without which no DROP can commit either.
+const LEFT_FREE_BYTES: u64 = 2 << 20;
 /// What a write may need besides its own bytes.
 const SLACK_BYTES: u64 = 16 << 10;
 
@@ -23,16 +27,19 @@ impl Reserve {
         }
     }
 
-    /// Sets aside what is missing, as far as the disk has room.
+    /// Sets aside what is missing, as far as the disk has room to spare.
     pub fn fill(&self) -> io::Result<()> {
         let missing = BYTES.saturating_sub(self.held());
         if missing == 0 {
             return Ok(());
         }
+        let mut file = self.open()?;
+        let space = fstatvfs(&file)?;
+        let spare = (space.blocks_available() * space.fragment_size()).saturating_sub(LEFT_FREE_BYTES);
         // Zeros would take no room on a file system that compresses.
-        let mut filling = vec![0u8; missing as usize];
+        let mut filling = vec![0u8; missing.min(spare) as usize];
         rand::fill(&mut filling[..]);
-        self.open()?.write_all(&filling)
+        file.write_all(&filling)
     }
 
     fn held(&self) -> u64 {

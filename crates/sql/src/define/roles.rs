@@ -43,7 +43,9 @@ impl Definer<'_> {
         self.require_may_create_roles("create role")?;
         check_not_reserved(name)?;
         let id = self.environment.fresh_role()?;
-        let mut role = Role { can_log_in: is_user, ..Role::new(id, name) };
+        let creator = self.catalog.roles().get(self.user()).filter(|_| version::allows(FormatVersion::V5));
+        let sponsor = creator.filter(|it| !it.is_superuser).map(|it| it.sponsor.unwrap_or(it.id));
+        let mut role = Role { can_log_in: is_user, sponsor, ..Role::new(id, name) };
         options.iter().try_for_each(|option| self.apply_option(&mut role, option))?;
         self.require_superuser_if(role.is_superuser, "create superusers")?;
         self.require_superuser_if(role.bypasses_row_security, "create bypassrls users")?;
