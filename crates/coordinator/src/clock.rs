@@ -14,10 +14,10 @@ use futures::future::join_all;
 use interconnect::Network;
 use model::HostId;
 use model::call::{Address, Call, TrafficClass};
+use model::clock::TOLERANCE;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
-const TOLERANCE: Duration = Duration::from_secs(1);
 const READ_INTERVAL: Duration = Duration::from_millis(250);
 const START_PERIOD: Duration = Duration::from_secs(10);
 const START_INTERVAL: Duration = Duration::from_millis(10);
@@ -64,7 +64,7 @@ impl ClusterClock {
         readings.insert(host, (kept.unwrap_or(time), now));
     }
 
-    /// `others` lists the hosts but this one.
+    /// `others` lists the [`hosts_to_read`].
     pub async fn keep_reading(
         &self,
         network: &Arc<Network>,
@@ -73,7 +73,7 @@ impl ClusterClock {
         // The hosts and the cluster's version may not be known at first, and until two are read nothing is outvoted.
         let began = Instant::now();
         loop {
-            let calls = others().into_iter().take(HOSTS_READ).map(|(host, address)| async move {
+            let calls = others().into_iter().map(|(host, address)| async move {
                 if let Ok(Ok(time)) = timeout(READ_TIMEOUT, network.call(&address, &ReadClock)).await {
                     self.note_reading(host, time);
                 }
@@ -84,6 +84,18 @@ impl ClusterClock {
             sleep(if is_starting { START_INTERVAL } else { READ_INTERVAL }).await;
         }
     }
+}
+
+/// Takes each host with its rack. Neighbours' clocks may be wrong together, so no rack gets a majority of the votes.
+pub(crate) fn hosts_to_read(own: HostId, hosts: &[(HostId, Option<&str>)]) -> Vec<HostId> {
+    let mut groups = BTreeMap::<_, Vec<HostId>>::new();
+    for (position, &(host, rack)) in hosts.iter().enumerate() {
+        let stretch = rack.is_none().then_some(position * (HOSTS_READ + 1) / hosts.len());
+        groups.entry((rack, stretch)).or_default().push(host);
+    }
+    groups.values_mut().for_each(|group| group.sort_by_key(|host| *host != own));
+    let in_turn = (0..HOSTS_READ / 2).flat_map(|rank| groups.values().filter_map(move |group| group.get(rank)));
+    in_turn.copied().filter(|host| *host != own).take(HOSTS_READ).collect()
 }
 
 /// The median, if most clocks agree with it and `own` does not.
@@ -99,6 +111,15 @@ fn agreed(own: SystemTime, others: impl Iterator<Item = SystemTime>) -> SystemTi
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn no_rack_has_three_of_the_five_votes() {
+        let hosts: Vec<_> = (0..9).map(|n| (HostId(n), Some(["a", "b", "c"][usize::from(n) / 3]))).collect();
+        assert_eq!(hosts_to_read(HostId(2), &hosts), [3, 6, 0, 4].map(HostId));
+        let hosts: Vec<_> = (0..9).map(|n| (HostId(n), None)).collect();
+        assert_eq!(hosts_to_read(HostId(1), &hosts), [2, 4, 6, 8].map(HostId));
+        assert_eq!(hosts_to_read(HostId(1), &hosts[..3]), [0, 2].map(HostId));
+    }
 
     #[test]
     fn only_a_majority_that_agrees_outvotes_the_own_clock() {

@@ -183,7 +183,7 @@ impl Attempt<'_> {
         let statement = self.view.next_statement();
         let mut calls = self.send(&job, statement, &participants, meter)?;
 
-        let own_job = Job { plan: own_plan, plan_bytes: own_memory.size(), ..job };
+        let own_job = Job { plan: own_plan, plan_bytes: own_memory.size(), sent_at: None, ..job };
         // From here on, the executor accounts for this copy of the plan.
         drop(own_memory);
         let mut spool = Spool::new(self.memory.clone());
@@ -393,6 +393,7 @@ impl Attempt<'_> {
         let segments = participants.iter().map(|(segment, route)| (Site::Segment(segment), route.address.clone()));
         Job {
             query,
+            sent_at: Some(model::clock::now_micros()),
             tuning: self.tuning.for_plan(&plan),
             terms: Some(ServiceTerms { short_work, is_write: executor::is_write(&plan), ..self.terms }),
             stage_mirroring: self.stage_mirroring(query, &plan, participants),

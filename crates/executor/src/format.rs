@@ -32,6 +32,7 @@ model::formats! {
         #[advisory(V4)] 20 => terms: Option<ServiceTerms>,
         #[since(V4)] 30 => weights: Vec<u8>,
         #[since(V4)] 31 => stage_mirroring: Option<Arc<StageMirroring>>,
+        #[skippable(V5)] 32 => sent_at: Option<i64>,
     }
 
     struct RowNaming { 0 => tables: Vec<NamedTable>, 1 => is_tentative: bool, 2 => only_names: bool }

@@ -23,6 +23,8 @@ pub const MIN_SHORT_WORK: Duration = Duration::from_millis(25);
 #[derive(Clone, Debug)]
 pub struct Job {
     pub query: QueryId,
+    /// When it was sent, by the cluster's time, in microseconds since 1970.
+    pub sent_at: Option<i64>,
     pub plan: Arc<Plan>,
     /// The memory that the plan takes.
     pub plan_bytes: usize,

@@ -75,6 +75,7 @@ pub(crate) struct Clock {
     pub sleep: Option<Arc<Sleep>>,
     pub transaction_start: i64,
     pub statement_start: i64,
+    pub correction: i64,
     pub system: Option<Arc<dyn System>>,
     pub sequences: Option<Arc<dyn Sequences>>,
 }
@@ -96,6 +97,7 @@ impl Clock {
             rules,
             transaction_start,
             statement_start,
+            correction: context.clock_correction,
             system,
             sleep,
             sequences,

@@ -1,7 +1,10 @@
 //! The time that SQL is told. Users name moments of the past by it, so it must be the one by which commits are dated.
 
 use std::sync::OnceLock;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
+
+/// A clock that is no further from the others is taken to be right.
+pub const TOLERANCE: Duration = Duration::from_secs(1);
 
 static SOURCE: OnceLock<Box<dyn Fn() -> SystemTime + Send + Sync>> = OnceLock::new();
 
@@ -13,6 +16,12 @@ pub fn now() -> SystemTime {
 /// The same, in microseconds since 1970.
 pub fn now_micros() -> i64 {
     now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_micros() as i64
+}
+
+/// The microseconds to add to this process's time, if it is not close to a better one that has just been read.
+pub fn correction_to(better_micros: i64) -> i64 {
+    let difference = better_micros.saturating_sub(now_micros());
+    if Duration::from_micros(difference.unsigned_abs()) > TOLERANCE { difference } else { 0 }
 }
 
 /// Only the first call in a process counts.

@@ -62,7 +62,7 @@ pub use self::rejoin::Continuity;
 pub use self::retired_logs::serve_retired_logs;
 pub use self::scrub::last_scrub;
 use self::store::Store;
-use crate::clock::ClusterClock;
+use crate::clock::{ClusterClock, hosts_to_read};
 
 const HEARTBEAT_MS: u64 = 200;
 /// A follower first waits out the leader's lease, which is the longer of these, so it stands after 2.5 to 3 seconds.
@@ -293,8 +293,9 @@ impl ReplicatedLog {
         let others = || {
             let applied = self.applied.borrow().clone();
             let layout = applied.state.layout();
-            let is_other = |host: &HostId| *host != layout.coordinator_host(self.peers.me);
-            let hosts = layout.host_ids().filter(|_| version::allows(FormatVersion::V5)).filter(is_other);
+            let racks: Vec<_> = layout.host_ids().map(|host| (host, layout.rack_of(host))).collect();
+            let hosts = hosts_to_read(layout.coordinator_host(self.peers.me), &racks);
+            let hosts = hosts.into_iter().filter(|_| version::allows(FormatVersion::V5));
             hosts.map(|host| (host, layout.host_process_address(host, &self.peers.config))).collect()
         };
         let clock = self.clock.clone();

@@ -115,6 +115,7 @@ impl Executor {
     /// Runs this site's share of a job. Dropping the future cancels it, promptly, and frees all that it held.
     pub async fn run(&self, job: Job, role: Role) -> Result<JobReport> {
         let mirrorer = Mirrorer::of(&job, &self.stage_copies);
+        let clock_correction = job.sent_at.map_or(0, model::clock::correction_to);
         let Job { query, plan, plan_bytes, minimum, most_workers, routes, context, tuning, terms, weights, .. } = job;
         let checkpoints =
             if let Role::Coordinator { checkpoints, .. } = &role { checkpoints.clone() } else { Arc::default() };
@@ -163,7 +164,7 @@ impl Executor {
             };
             Arc::new(client) as _
         });
-        let context = Context { sleep: Some(sleep.clone()), sequences, rules, ..context };
+        let context = Context { sleep: Some(sleep.clone()), sequences, rules, clock_correction, ..context };
         let local = SiteContext {
             here,
             grid: plan.grid,

@@ -81,6 +81,7 @@ impl Cluster {
 
     pub fn job(&self, query: QueryId, plan: Plan, tuning: Tuning) -> Job {
         Job {
+            sent_at: None,
             terms: None,
             weights: Vec::new(),
             stage_mirroring: None,

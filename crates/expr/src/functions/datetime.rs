@@ -116,7 +116,10 @@ pub const FUNCTIONS: &[Overload] = &[
     function("statement_timestamp", &[], TimestampTz, |r| ok(r.call.clock.statement_start))
         .stable()
         .means(super::Meaning::StatementStart),
-    function("clock_timestamp", &[], TimestampTz, |_| ok(model::clock::now_micros())).volatile(),
+    function("clock_timestamp", &[], TimestampTz, |r| {
+        ok(model::clock::now_micros().saturating_add(r.call.clock.correction))
+    })
+    .volatile(),
     function("current_date", &[], Date, |r| ok(today(r))).stable(),
     function("localtimestamp", &[], Timestamp, |r| ok(r.call.clock.local_now())).stable(),
     function("localtime", &[], Time, |r| ok(r.call.clock.local_now().rem_euclid(DAY))).stable(),
