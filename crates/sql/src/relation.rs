@@ -351,6 +351,7 @@ pub(crate) fn empty_table(id: ObjectId, name: QualifiedName, storage: StorageId)
         indexes: Vec::new(),
         materialized: None,
         log_of: None,
+        has_first_numbers: version::allows(FormatVersion::V5),
         foreign_keys: Vec::new(),
         sequences: Vec::new(),
         has_default_distribution: false,

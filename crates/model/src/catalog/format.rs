@@ -125,6 +125,7 @@ crate::formats! {
         #[since(V2)] 14 => materialized: Option<Materialized>,
         #[since(V3)] 15 => log_of: Option<ObjectId>,
         #[since(V4)] 18 => spreading: Option<Spreading>,
+        #[since(V5)] 19 => has_first_numbers: bool,
     }
 
     enum Spreading { 0 => Pinned, 1 => Moving { 0 => from: u16, 1 => to: u16 }, 2 => Compacting }

@@ -106,6 +106,9 @@ pub struct Table {
     pub materialized: Option<Materialized>,
     /// Set if a load created it to log that table's rejected rows. It then follows the table, whoever renames that.
     pub log_of: Option<ObjectId>,
+    /// Whether each column is known to have always had its number. A table that was once a partition may have taken
+    /// its parent's, and below cluster version 5 that left no trace.
+    pub has_first_numbers: bool,
 }
 
 #[derive(Clone, Debug, PartialEq)]

@@ -68,6 +68,7 @@ impl Catalog {
         let root = self.root_table(partition.table)?;
         let partitioning = root.partitioning.subtree(partition.id)?;
         let mut table = Table { id: partition.id, name: partition.name.clone(), partitioning, ..Table::clone(root) };
+        table.has_first_numbers = false;
         if let Some(own) = &partition.own {
             table.columns = own.applied_to(&root.columns);
         }

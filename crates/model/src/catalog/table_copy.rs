@@ -202,7 +202,13 @@ impl TableCopy<'_> {
             match term {
                 Term::Routine(id) => *id = self.object(*id)?,
                 Term::Constant(Value::Int(oid), Type::Reg(Registry::Role)) => {
-                    *oid = self.role(RoleId(*oid as u32)).ok_or_else(|| self.lacks("a role"))?.0.into();
+                    let role = RoleId(*oid as u32);
+                    *oid = self
+                        .role(role)
+                        .or_else(|| self.namesake_of(role))
+                        .ok_or_else(|| self.lacks("a role"))?
+                        .0
+                        .into();
                 }
                 Term::Constant(Value::Int(oid), Type::Reg(_)) => *oid = self.object(ObjectId(*oid as u32))?.0.into(),
                 _ => {}
@@ -258,7 +264,8 @@ impl TableCopy<'_> {
         // That changes no name and no type, so it does not explain a new name here and another type under the old one.
         let is_renamed = numbered(new, number)
             .is_some_and(|is| is.ty == was.ty && old.columns().iter().all(|it| it.name != is.name));
-        let may_be_renumbered = namesake.filter(|it| it.number != number).is_some_and(|it| {
+        let has_first_numbers = new.as_table().is_some_and(|table| table.has_first_numbers);
+        let may_be_renumbered = namesake.filter(|it| it.number != number && !has_first_numbers).is_some_and(|it| {
             numbered(old, it.number).is_some_and(|other| !is_renamed || it.ty == was.ty || it.ty != other.ty)
         });
         let found = if is_renumbered { namesake } else { numbered(new, number).filter(|_| !may_be_renumbered) };
@@ -359,7 +366,11 @@ impl TableCopy<'_> {
         if id == RoleId::PUBLIC || (self.origin != Origin::OtherCluster && self.target.roles().get(id).is_some()) {
             return Some(id);
         }
-        Some(self.target.roles().find(&self.source.roles().get(id)?.name)?.id)
+        self.namesake_of(id).filter(|_| self.origin == Origin::OtherCluster)
+    }
+
+    fn namesake_of(&self, role: RoleId) -> Option<RoleId> {
+        Some(self.target.roles().find(&self.source.roles().get(role)?.name)?.id)
     }
 
     /// The first superuser stands in for an owner who is gone, and grants to roles that are gone are left out.
@@ -373,7 +384,10 @@ impl TableCopy<'_> {
         let mut policies = access.policies().to_vec();
         for policy in &mut policies {
             policy.id = self.object(policy.id)?;
-            policy.roles = policy.roles.iter().filter_map(|role| self.role(*role)).collect();
+            // A role that has been made anew gains nothing by its name, but what restricted that still does.
+            let restricted = |role| self.namesake_of(role).filter(|_| policy.is_restrictive);
+            policy.roles =
+                policy.roles.iter().filter_map(|&role| self.role(role).or_else(|| restricted(role))).collect();
             policy.definitions_mut().try_for_each(|definition| self.rewrite(definition))?;
         }
         policies.retain(|policy| !policy.roles.is_empty());

@@ -570,6 +570,7 @@ mod tests {
             indexes: Vec::new(),
             materialized: None,
             log_of: None,
+            has_first_numbers: false,
             external: None,
             foreign_keys: Vec::new(),
             sequences: Vec::new(),
