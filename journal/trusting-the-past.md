@@ -14,6 +14,15 @@ A table's grants and policies of today can be applied to its old rows. A view's 
 | Refuse if the consulted tables have changed since | Lost. Nothing says which table holds the entitlements, and the other one always changes. |
 | Refuse what has been redefined, and guards that read several tables | Chosen. A guard is a barrier view, a SECURITY DEFINER function, or a view that can tell who asks. |
 
+One table can hold both the entitlements and what they guard. To tell when a guard uses it so:
+
+| Option | Outcome |
+| --- | --- |
+| Look for OVER, HAVING and a WITH query that is read twice | Built first, and lost. It missed an aggregating subquery, a CASE, a loop and a second call. |
+| Refuse every guard that aggregates | Lost. Sums of one's own rows are the commonest guarded report. |
+| Inspect the bound plan | Lost. Who asks is a constant by then, and a PL/pgSQL body has no one plan. |
+| Follow each value's origin through the syntax | Chosen. Every kind of node must say what it does with a value of several rows. |
+
 A plain view that treats all readers alike still shows the old rows of all its tables.
 
 A dropped table's last grants could have been made revocable, but a REVOKE names only what exists. So the relation that has the name today must confirm them.

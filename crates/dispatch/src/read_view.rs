@@ -102,6 +102,7 @@ impl ReadView {
     pub fn may_read(&self, role: RoleId, table: ObjectId) -> bool {
         self.catalog.may_read_all_of(role, table)
             && self.drift.as_ref().is_none_or(|drift| drift.check_right(role, table, Privileges::SELECT).is_ok())
+            && self.as_of.as_ref().is_none_or(|past| past.is_kept(table))
     }
 
     /// Each attempt at a statement has its own number, so whatever a failed attempt wrote is never seen.

@@ -25,6 +25,7 @@ use crate::messages::{
 use crate::outcomes::{Outcomes, TxnStatus};
 use crate::probes::ProbeTarget;
 use crate::state::layout_changes::LayoutChange;
+use crate::state::timeline::Misdated;
 use crate::state::{ArchiveChange, ArchiveState, Archived, DatedCommit, Hold};
 use crate::state::{ClusterState, Command, CommitRecord, Rejection, Segment};
 use crate::state::{FinishedRestore, Restore, RestoreChange, RestoreProgress, RestoreSource, RestoreStep, TableChoice};
@@ -328,6 +329,7 @@ model::formats! {
         8 => shed_at: Option<SystemTime>,
         9 => since: i64,
         10 => released_before: CommitNumber,
+        #[since(V5)] 11 => misdated: Vector<Misdated>,
     }
 
     struct Stretch {
@@ -357,7 +359,10 @@ model::formats! {
         2 => id: model::ObjectId,
         3 => access: model::catalog::Access,
         4 => table: Option<QualifiedName>,
+        #[since(V5)] 5 => schema: Option<model::ObjectId>,
     }
+
+    struct Misdated { 0 => from: i64, 1 => through: i64, 2 => given: i64 }
 
     enum TimelineChange {
         0 => Keep(0 => keep: Duration),

@@ -8,7 +8,7 @@ use model::catalog::{Catalog, Drift, Moment, Past, QualifiedName, Routine};
 use model::scram::Salt;
 use model::{CommitNumber, ObjectId, Result, RoleId, SqlError, Type, Value};
 
-use crate::{Callee, ProgramBuilder};
+use crate::{BodyPart, Callee, ProgramBuilder};
 
 /// What a routine's own body may do, apart from what it calls.
 #[derive(Default)]
@@ -22,6 +22,8 @@ pub struct Survey {
     /// The names in it that stand before a parenthesis, and the others. A qualified name counts as its parts.
     pub called: HashSet<String>,
     pub named: HashSet<String>,
+    /// All its statements and expressions, in no order.
+    pub parts: Vec<BodyPart>,
 }
 
 pub trait Environment {

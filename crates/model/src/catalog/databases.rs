@@ -96,6 +96,11 @@ impl Catalog {
         self.access(object)?.database
     }
 
+    /// The schema of a relation, in whichever database that is.
+    pub fn schema_holding(&self, relation: ObjectId) -> Option<ObjectId> {
+        self.schema_in(self.database_of(relation), &self.get(relation)?.name().schema)
+    }
+
     pub(super) fn schema_in(&self, database: Option<ObjectId>, name: &str) -> Option<ObjectId> {
         let schemas = if let Some(id) = database { &self.namespaces.get(&id)?.schemas } else { &self.schemas };
         schemas.get(name).copied()

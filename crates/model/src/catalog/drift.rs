@@ -12,7 +12,8 @@ use std::sync::Arc;
 use imbl::Vector;
 
 use super::{
-    Access, Catalog, CatalogChange, Definition, Privileges, Relation, Routine, TableColumn, changed_meanwhile,
+    Access, Catalog, CatalogChange, Choices, Definition, PolicyCommand, Privileges, Relation, Routine, TableColumn,
+    changed_meanwhile,
 };
 use crate::{CommitNumber, ObjectId, Result, RoleId, SqlError};
 
@@ -22,8 +23,16 @@ use crate::{CommitNumber, ObjectId, Result, RoleId, SqlError};
 #[derive(Clone, Default)]
 pub struct DroppedAccess {
     drops: Vector<(CommitNumber, ObjectId, Access)>,
-    /// The names of the schemas from which tables were dropped. Only history has them.
-    schemas: Vector<(ObjectId, String)>,
+    /// Only history has them.
+    schemas: Vector<(ObjectId, LastSchema)>,
+}
+
+/// The schema from which a relation was dropped.
+#[derive(Clone)]
+pub enum LastSchema {
+    Known(ObjectId),
+    /// All that was kept of a table's below cluster version 5.
+    Named(String),
 }
 
 impl DroppedAccess {
@@ -57,12 +66,12 @@ impl DroppedAccess {
     }
 
     #[must_use]
-    pub fn with_schemas(self, schemas: impl Iterator<Item = (ObjectId, String)>) -> Self {
+    pub fn with_schemas(self, schemas: impl Iterator<Item = (ObjectId, LastSchema)>) -> Self {
         Self { schemas: schemas.collect(), ..self }
     }
 
-    pub(super) fn last_schema_of(&self, table: ObjectId) -> Option<&str> {
-        self.schemas.iter().rev().find(|(dropped, _)| *dropped == table).map(|(_, schema)| schema.as_str())
+    pub(super) fn last_schema_of(&self, relation: ObjectId) -> Option<&LastSchema> {
+        self.schemas.iter().rev().find(|(dropped, _)| *dropped == relation).map(|(_, schema)| schema)
     }
 
     pub(super) fn last_of(&self, object: ObjectId) -> Option<&Access> {
@@ -103,7 +112,7 @@ impl Drift {
         if let (true, Some(dropped), Some(last)) = (self.is_history, self.then.get(object), last) {
             self.check_last_grant(role, dropped, last)?;
         }
-        let mut is_new = self.is_newly_granted(role, object, any_of);
+        let mut is_new = self.is_newly_granted(role, object, any_of) || self.may_see_more_rows(role, object);
         if let Some(schema) = self.schema_of(object) {
             let could_use = self.then.privileges(role, schema).contains(Privileges::USAGE);
             let can_use = self.privileges_now(role, schema)?.contains(Privileges::USAGE);
@@ -133,11 +142,33 @@ impl Drift {
                 || columns.any(|column| has_column(&self.now, column) && !has_column(&self.then, column)))
     }
 
+    /// Whether today's policies may let a role see a row that the old ones hid.
+    fn may_see_more_rows(&self, role: RoleId, table: ObjectId) -> bool {
+        if !self.then.limits_rows(role, table) {
+            return false;
+        }
+        let conditions = |catalog: &Catalog, is_restrictive: bool| -> HashSet<Definition> {
+            let applies = |to: &RoleId| *to == RoleId::PUBLIC || catalog.roles().has_privileges_of(role, *to);
+            let policies = catalog.policies_of(table).iter().filter(|it| it.is_restrictive == is_restrictive);
+            let of_reads = policies.filter(|it| matches!(it.command, PolicyCommand::All | PolicyCommand::Select));
+            of_reads.filter(|it| it.roles.iter().any(applies)).filter_map(|it| it.using.clone()).collect()
+        };
+        let permissive = conditions(&self.now, false);
+        let restrictive = conditions(&self.now, true);
+        // A condition may ask for the role's memberships, and in history it reads other tables as they are today.
+        let reads_present = |condition: &Definition| self.is_history && condition.objects().next().is_some();
+        !self.now.limits_rows(role, table)
+            || !permissive.is_subset(&conditions(&self.then, false))
+            || !restrictive.is_superset(&conditions(&self.then, true))
+            || !self.then.roles().inherited_by(role).is_superset(&self.now.roles().inherited_by(role))
+            || permissive.iter().chain(&restrictive).any(reads_present)
+    }
+
     /// Fails if the old text of a view or of a SECURITY DEFINER function would run with rights that it never had, or
     /// may not lend them to `user`.
-    pub fn check_owner(&self, user: RoleId, object: ObjectId) -> Result<()> {
+    pub fn check_owner(&self, user: RoleId, object: ObjectId, choices: impl FnOnce() -> Result<Choices>) -> Result<()> {
         if self.is_history {
-            self.check_hides_as_much(user, object)?;
+            self.check_hides_as_much(user, object, choices)?;
         }
         let Some(owner) = self.then.access(object).map(|access| access.owner) else { return Ok(()) };
         let has_gained = |on: ObjectId| !self.then.privileges(owner, on).contains(self.now.privileges(owner, on));

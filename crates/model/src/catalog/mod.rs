@@ -17,7 +17,6 @@ mod index_method;
 mod keys;
 mod named_partitions;
 mod numbering;
-mod outline;
 mod own_columns;
 mod partitions;
 mod past;
@@ -42,7 +41,7 @@ pub use access::{Access, DefaultScope, Grants, ObjectClass, Privileges};
 pub use comments::{Part, Subject};
 pub use databases::{DATABASE, DATABASE_NAME, Database, TEMPLATE, TEMPLATE_NAME};
 pub use definition::{Definition, RangeEntry, RangeIndex, Term};
-pub use drift::{Drift, DroppedAccess};
+pub use drift::{Drift, DroppedAccess, LastSchema};
 pub use external::{External, ExternalRejects};
 pub use index_method::IndexMethod;
 pub use keys::{Constraint, ForeignKey, ForeignKeyOptions, Key, KeyKind, ReferentialAction, Timing};
@@ -53,7 +52,7 @@ pub use partitions::{
     Bounds, Branch, Member, Partition, PartitionIndex, Partitioning, RangeBound, Split, Strategy, Template,
 };
 pub use past::{Moment, Past};
-pub use past_rights::PastUse;
+pub use past_rights::{Choices, PastUse};
 pub use policies::{Policy, PolicyCommand, RowSecurity};
 pub use premises::Premise;
 pub use removal::Removal;

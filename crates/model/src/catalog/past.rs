@@ -65,4 +65,9 @@ impl Past {
         }
         Ok(())
     }
+
+    pub fn is_kept(&self, relation: crate::ObjectId) -> bool {
+        let table = self.catalog.get(relation).and_then(|relation| self.catalog.table_of(relation));
+        table.is_none_or(|table| self.check_is_kept(&table).is_ok())
+    }
 }

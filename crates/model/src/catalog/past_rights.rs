@@ -8,26 +8,22 @@
 //!
 //! Invariant: what cannot be shown to be allowed today is refused.
 
-use std::collections::{BTreeSet, HashMap};
-use std::sync::Arc;
+use std::collections::{BTreeSet, HashSet};
 
-use super::outline::{Outline, TABLE, is_of_word};
-use super::{Access, Catalog, Definition, Drift, Past, Privileges, Relation, Routine, Term};
+use super::{Access, Catalog, Definition, Drift, LastSchema, Past, Privileges, Relation, Routine};
 use crate::{ObjectId, Result, RoleId};
 
-/// The functions and views by which a query can tell who asks, besides `has_table_privilege` and its kin.
-const IDENTITY_NAMES: [&str; 10] = [
-    "enabled_roles",
-    "applicable_roles",
-    "current_user",
-    "current_role",
-    "session_user",
-    "user",
-    "current_setting",
-    "pg_has_role",
-    "inet_client_addr",
-    "pg_backend_pid",
-];
+/// How a view or a routine, with all that it uses, chooses what it shows.
+#[derive(Default)]
+pub struct Choices {
+    /// How many times it reads stored rows.
+    pub reads: usize,
+    pub asks_who: bool,
+    /// Whether a value that comes of several rows may decide what is shown.
+    pub goes_by_other_rows: bool,
+    /// Whether it uses a system view or function with its owner's rights. Those show and change the present.
+    pub lends_system: bool,
+}
 
 /// What a use of an old table does about the rows and columns that its role may not see.
 #[derive(Clone, Copy, PartialEq)]
@@ -94,14 +90,18 @@ impl Drift {
             .detail("It has been dropped, and no relation that has taken its name gives the same right."))
     }
 
-    /// Whether a table was dropped from another schema than it had, which the role is not known to be allowed to use.
+    /// Whether a relation was dropped from another schema than it had, which the role is not known to be allowed to use.
     fn was_moved_out_of_reach(&self, role: RoleId, dropped: &Relation) -> bool {
         let old_name = &dropped.name().schema;
-        let Some(name) = self.dropped.last_schema_of(dropped.id()).filter(|it| it != old_name) else { return false };
         let own = self.schema_of(dropped.id());
         let may_use = |schema| self.privileges_now(role, schema).is_ok_and(|it| it.contains(Privileges::USAGE));
+        let name = match self.dropped.last_schema_of(dropped.id()) {
+            _ if self.now.roles().has_privileges_of(role, RoleId::READ_ALL_DATA) => return false,
+            Some(&LastSchema::Known(schema)) => return Some(schema) != own && !may_use(schema),
+            Some(LastSchema::Named(name)) if name != old_name => name,
+            _ => return false,
+        };
         match self.now.schema_id(name) {
-            _ if self.now.roles().has_privileges_of(role, RoleId::READ_ALL_DATA) => false,
             Some(schema) => Some(schema) != own && !may_use(schema),
             // If its own schema has lost the old name, it may have had this one.
             None => self.now.schema_id(old_name) == own && !self.then.schema_id(name).is_some_and(may_use),
@@ -132,7 +132,12 @@ impl Drift {
     }
 
     /// Fails if an old view or SECURITY DEFINER function might show `user` what it hides today.
-    pub(super) fn check_hides_as_much(&self, user: RoleId, lender: ObjectId) -> Result<()> {
+    pub(super) fn check_hides_as_much(
+        &self,
+        user: RoleId,
+        lender: ObjectId,
+        choices: impl FnOnce() -> Result<Choices>,
+    ) -> Result<()> {
         let last = self.now.access(lender).or_else(|| self.dropped.last_of(lender));
         let Some(lent) = self.now.access(lender).or_else(|| self.then.access(lender)) else { return Ok(()) };
         let is_owner = |access: &Access| self.now.roles().has_privileges_of(user, access.owner);
@@ -150,16 +155,28 @@ impl Drift {
             self.then.routine(*id) == self.now.routine(*id)
                 && self.then.get(*id).map(Relation::query) == self.now.get(*id).map(Relation::query)
         };
-        let is_guard = view.is_none() || lent.is_barrier || today.asks_who;
         let mut relations = reach.objects.iter().filter(|id| **id != lender && self.then.get(**id).is_some());
         let problem = if !reach.objects.iter().all(is_unchanged) || reach.objects != today.objects {
             "It, or something that it uses, has since been dropped or defined otherwise."
         } else if reach.is_dynamic {
             "It runs dynamic SQL, which may use what has since been defined otherwise."
-        } else if is_guard && reach.consults_other_rows() && !relations.all(|id| self.may_read_all_of(user, *id)) {
-            "It may choose what to show by other rows, which would be those of that moment."
         } else {
-            return Ok(());
+            let Choices { reads, asks_who, goes_by_other_rows, lends_system } = choices()?;
+            let is_guard = view.is_none() || lent.is_barrier || asks_who;
+            // A policy judges each row by itself, but those that it lets through may choose among another table's.
+            let has_policy = today.objects.iter().any(|id| !self.now.policies_of(*id).is_empty());
+            let consults_other_rows = match reads {
+                0 => false,
+                1 => is_guard && goes_by_other_rows,
+                _ => is_guard || has_policy,
+            };
+            if view.is_none() && lends_system && reads > 0 {
+                "It may guard a system view or function by rows, which would be those of that moment."
+            } else if consults_other_rows && !relations.all(|id| self.may_read_all_of(user, *id)) {
+                "It may choose what to show by other rows, which would be those of that moment."
+            } else {
+                return Ok(());
+            }
         };
         Err(self.denied(lender).detail(problem).hint("Its owner can use it at that moment."))
     }
@@ -179,13 +196,6 @@ impl Drift {
 #[derive(Default)]
 struct Reach {
     objects: BTreeSet<ObjectId>,
-    /// Whatever is read twice counts twice.
-    tables_read: usize,
-    asks_who: bool,
-    /// Whether it asks anywhere but in the WHERE clause of a table.
-    asks_outside_filter: bool,
-    compares_rows: bool,
-    rereads_with_query: bool,
     is_dynamic: bool,
 }
 
@@ -194,82 +204,41 @@ impl Reach {
         let mut reach = Reach::default();
         let mut pending = vec![start];
         while let Some(id) = pending.pop() {
-            let is_new = reach.objects.insert(id);
-            match catalog.get(id) {
-                Some(Relation::View(view)) if is_new => pending.extend(reach.note_definition(catalog, &view.query)),
-                Some(_) => {
-                    reach.tables_read += 1;
-                    reach.asks_who |= !catalog.policies_of(id).is_empty();
-                }
-                None if let Some(routine) = catalog.routine(id).filter(|_| is_new) => {
-                    pending.extend(reach.note_routine(catalog, routine));
-                }
-                None => {}
+            if !reach.objects.insert(id) {
+                continue;
+            }
+            if let Some(Relation::View(view)) = catalog.get(id) {
+                pending.extend(used_by(&view.query));
+            } else if let Some(routine) = catalog.routine(id) {
+                pending.extend(reach.note_routine(catalog, routine));
             }
         }
         reach
     }
 
-    fn consults_other_rows(&self) -> bool {
-        let consults_itself = self.rereads_with_query || self.compares_rows && self.asks_outside_filter;
-        self.tables_read + usize::from(consults_itself) > 1
-    }
-
-    fn note_outline(&mut self, outline: &Outline, is_table: impl Fn(&str) -> bool) {
-        self.asks_who |= outline.words().any(tells_who_asks);
-        self.asks_outside_filter |= outline.has_outside_filter(tells_who_asks, is_table);
-        self.compares_rows |= outline.compares_rows();
-        self.rereads_with_query |= outline.rereads_with_query();
-    }
-
-    /// Returns what it reads and calls.
-    fn note_definition(&mut self, catalog: &Catalog, definition: &Definition) -> Vec<ObjectId> {
-        let spell = |term: &Term| match term {
-            Term::Sql(text) | Term::Optional(text) => text.to_lowercase(),
-            Term::Name(name) if tells_who_asks(&name.to_lowercase()) => format!(" {}", name.to_lowercase()),
-            Term::Name(name) | Term::Alias(name) => format!(" _{}", name.replace(|letter| !is_of_word(letter), "_")),
-            Term::Relation(item) if definition.entry(*item).is_some_and(|it| has_rows(catalog, it.relation)) => {
-                format!(" {TABLE} ")
-            }
-            _ => " _".to_owned(),
-        };
-        let text: String = definition.terms.iter().map(spell).collect();
-        self.note_outline(&Outline::of(&text), |word| word == TABLE);
-        definition.range_table.iter().map(|entry| entry.relation).chain(definition.routines()).collect()
-    }
-
     /// A body is only text, so it is taken to use everything, in any schema, whose name occurs in it.
-    fn note_routine(&mut self, catalog: &Catalog, routine: &Arc<Routine>) -> Vec<ObjectId> {
+    fn note_routine(&mut self, catalog: &Catalog, routine: &Routine) -> Vec<ObjectId> {
         let body = routine.body.to_lowercase();
-        let mut counts = HashMap::<&str, usize>::new();
-        let outline = Outline::of(&body);
-        outline.words().for_each(|word| *counts.entry(word).or_default() += 1);
-        self.is_dynamic |= counts.contains_key("execute") || body.contains("u&\"");
-        let relations = catalog.relations().filter(|it| !it.name().is_temporary()).map(|it| (it.id(), it.name()));
-        let routines = catalog.routines().filter(|it| !it.name.is_temporary()).map(|it| (it.id, &it.name));
-        let mut used = Vec::new();
-        let mut tables = BTreeSet::new();
-        for (id, name) in relations.chain(routines) {
-            let name = name.name.to_lowercase();
-            let mentions = match name.chars().all(is_of_word) {
-                true => counts.get(name.as_str()).copied().unwrap_or(0),
-                false => body.matches(&name.replace('"', "\"\"")).count(),
-            };
-            used.extend(std::iter::repeat_n(id, mentions.min(2)));
-            tables.extend((mentions > 0 && has_rows(catalog, id)).then_some(name));
-        }
-        self.note_outline(&outline, |word| tables.contains(word));
-        for default in routine.parameters.iter().filter_map(|parameter| parameter.default.as_ref()) {
-            used.extend(self.note_definition(catalog, default));
-        }
-        used
+        let unqualifying = body.split_inclusive(ends_word).filter(|piece| !piece.ends_with('.'));
+        let words: HashSet<_> = unqualifying.map(|piece| piece.trim_end_matches(ends_word)).collect();
+        self.is_dynamic |= words.contains("execute") || body.contains("u&\"");
+        let occurs = |name: String| match name.contains(ends_word) {
+            true => body.contains(&name.replace('"', "\"\"")),
+            false => words.contains(name.as_str()),
+        };
+        let relations = catalog.relations().map(|it| (it.id(), it.name()));
+        let all = relations.chain(catalog.routines().map(|it| (it.id, &it.name)));
+        let named = all.filter(|(_, name)| !name.is_temporary() && occurs(name.name.to_lowercase()));
+        let defaults = routine.parameters.iter().filter_map(|parameter| parameter.default.as_ref());
+        named.map(|(id, _)| id).chain(defaults.flat_map(used_by)).collect()
     }
 }
 
-fn has_rows(catalog: &Catalog, id: ObjectId) -> bool {
-    !matches!(catalog.get(id), None | Some(Relation::View(_)))
+/// What it reads and calls.
+fn used_by(definition: &Definition) -> impl Iterator<Item = ObjectId> {
+    definition.range_table.iter().map(|entry| entry.relation).chain(definition.routines())
 }
 
-fn tells_who_asks(word: &str) -> bool {
-    IDENTITY_NAMES.contains(&word) || word.starts_with("has_") && word.ends_with("_privilege")
+fn ends_word(letter: char) -> bool {
+    !letter.is_alphanumeric() && letter != '_'
 }

@@ -11,7 +11,7 @@ use std::ops::Deref;
 use std::time::{Duration, SystemTime};
 
 use imbl::{OrdMap, Vector};
-use model::catalog::{Access, Catalog, CatalogChange, DroppedAccess, QualifiedName, Relation};
+use model::catalog::{Access, Catalog, CatalogChange, DroppedAccess, LastSchema, QualifiedName, Relation};
 use model::version::FormatVersion;
 use model::{CommitNumber, ObjectId, RoleId, SqlError, SqlState, StorageId, codec};
 
@@ -30,6 +30,9 @@ const MAX_PAGES: usize = 4096;
 const MAX_SNAPSHOTS: usize = 1000;
 const MAX_PURGED: usize = 50_000;
 const MAX_DROPPED: usize = 10_000;
+const MAX_MISDATED: usize = 100;
+/// In microseconds. A clock that is no further behind the timeline is one that a reader can wait for.
+const MAX_CLOCK_LAG: i64 = 10_000_000;
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Timeline {
@@ -51,6 +54,17 @@ pub struct Timeline {
     pub shed_at: Option<SystemTime>,
     /// Transactions must let go of their snapshots of earlier commits, and read them as history.
     pub released_before: CommitNumber,
+    /// Oldest first. They are kept from cluster version 5.
+    pub(crate) misdated: Vector<Misdated>,
+}
+
+/// Commits that were all given a much later time than the clocks showed, because times never fall.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) struct Misdated {
+    /// The least and the greatest time that the clocks showed.
+    pub from: i64,
+    pub through: i64,
+    pub given: i64,
 }
 
 /// Consecutive commits. Times are in microseconds since 1970, as their leaders proposed them, and never fall.
@@ -107,6 +121,8 @@ pub struct DroppedObject {
     pub access: Access,
     /// Its name, if it was a table that can be brought back.
     pub table: Option<QualifiedName>,
+    /// The schema that it was in, if it was a relation. It is kept from cluster version 5.
+    pub(crate) schema: Option<ObjectId>,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -206,6 +222,28 @@ impl Timeline {
             dropped,
             shed_at,
             released_before,
+            misdated: Vector::new(),
+        }
+    }
+
+    /// Whether commits that were made before a time may be dated after it. `now` is what the clocks show.
+    pub fn is_misdated(&self, time: i64, now: i64) -> bool {
+        self.misdated.iter().any(|it| {
+            let is_still_behind = now < it.given - MAX_CLOCK_LAG;
+            it.from <= time && (time <= it.through || is_still_behind && time <= now)
+        })
+    }
+
+    /// Takes the time that the clocks showed for the latest commit.
+    fn note_clock(&mut self, shown: i64) {
+        let given = self.tail.until();
+        if let Some(last) = self.misdated.back_mut().filter(|last| last.given == given) {
+            *last = Misdated { from: last.from.min(shown), through: last.through.max(shown), given };
+        } else if shown < given - MAX_CLOCK_LAG {
+            self.misdated.push_back(Misdated { from: shown, through: shown, given });
+        }
+        if self.misdated.len() > MAX_MISDATED {
+            self.misdated.pop_front();
         }
     }
 
@@ -252,7 +290,10 @@ impl Timeline {
 
     pub fn dropped_access(&self) -> DroppedAccess {
         let access: DroppedAccess = self.dropped.iter().map(|it| (it.commit, it.id, it.access.clone())).collect();
-        access.with_schemas(self.dropped.iter().filter_map(|it| Some((it.id, it.table.as_ref()?.schema.clone()))))
+        access.with_schemas(self.dropped.iter().filter_map(|it| {
+            let named = || it.table.as_ref().map(|name| LastSchema::Named(name.schema.clone()));
+            Some((it.id, it.schema.map(LastSchema::Known).or_else(named)?))
+        }))
     }
 
     pub(super) fn storages(&self) -> impl Iterator<Item = StorageId> {
@@ -296,7 +337,14 @@ impl Timeline {
         before != (self.pages.len(), self.purged.len())
     }
 
-    fn note_drops(&mut self, commit: CommitNumber, before: &Catalog, changes: &[CatalogChange], after: &Catalog) {
+    fn note_drops(
+        &mut self,
+        commit: CommitNumber,
+        before: &Catalog,
+        changes: &[CatalogChange],
+        after: &Catalog,
+        version: FormatVersion,
+    ) {
         let mut gone = DroppedAccess::default();
         gone.note(commit, before, changes, after);
         // A table may have thousands of partitions, and a temporary schema has no history.
@@ -308,7 +356,9 @@ impl Timeline {
         for (id, access) in gone.iter().filter(|(id, _)| !is_minor(*id)) {
             let table = before.get(id).and_then(Relation::as_table);
             let table = table.filter(|it| it.external.is_none() && it.materialized.is_none()).map(|it| it.name.clone());
-            self.dropped.push_back(DroppedObject { commit, at: self.tail.until(), id, access: access.clone(), table });
+            let schema = before.schema_holding(id).filter(|_| version >= FormatVersion::V5);
+            let access = access.clone();
+            self.dropped.push_back(DroppedObject { commit, at: self.tail.until(), id, access, table, schema });
         }
         while self.dropped.len() > MAX_DROPPED {
             self.dropped.pop_front();
@@ -372,6 +422,11 @@ impl ClusterState {
         self.timeline().map(|timeline| HistoryOrder { sweep: self.sweep, floor: timeline.floor })
     }
 
+    /// Whether the latest commit, whose record this is, changed no row and no definition.
+    pub fn was_empty(&self, record: &CommitRecord) -> bool {
+        record.segments.is_empty() && record.catalog.is_empty() && self.replaced_catalog != Some(record.txn)
+    }
+
     /// Adds the latest commit to the timeline. It must be called once for each, as soon as that is applied. `before` is
     /// the catalog that it changed, if it has DDL.
     pub fn extend_timeline(&mut self, at: SystemTime, record: &CommitRecord, before: Option<&Catalog>) {
@@ -388,11 +443,18 @@ impl ClusterState {
         if let Some(before) = before {
             tail.ddl_bytes += codec::encoded_size(&record.catalog);
             tail.ddl.push_back((commit, record.catalog.clone()));
-            timeline.note_drops(commit, before, &record.catalog, &self.catalog);
+            timeline.note_drops(commit, before, &record.catalog, &self.catalog, self.version);
+        }
+        if self.version >= FormatVersion::V5 {
+            timeline.note_clock(micros(at));
         }
         // No list of changes describes the last commit of a restore.
         if is_restored || timeline.tail.bytes() > MAX_TAIL_BYTES {
             timeline.tail.forget_through(commit);
+        }
+        // Later tables of the same names may have been dropped unseen, and UNDROP must give the last.
+        if is_restored && is_caught_up {
+            timeline.dropped.iter_mut().for_each(|dropped| dropped.table = None);
         }
         if is_restored && !is_caught_up || timeline.keep.is_zero() {
             self.sweep += u64::from(timeline.raise_floor(commit));

@@ -170,13 +170,6 @@ fn write_of(statement: &Statement) -> Option<&Write> {
     }
 }
 
-fn check_owner(Callee { routine, .. }: &Callee, caller: RoleId, view: &ReadView) -> Result<()> {
-    view.drift
-        .as_ref()
-        .filter(|_| routine.is_security_definer)
-        .map_or(Ok(()), |drift| drift.check_owner(caller, routine.id))
-}
-
 pub(super) fn output_fields(callee: &Callee) -> Option<Fields> {
     let field = |(name, ty): &(String, Type)| Field {
         name: name.clone(),
@@ -189,6 +182,12 @@ pub(super) fn output_fields(callee: &Callee) -> Option<Fields> {
 }
 
 impl Session {
+    fn check_definer(&self, Callee { routine, .. }: &Callee, view: &ReadView) -> Result<()> {
+        let Some(drift) = view.drift.as_ref().filter(|_| routine.is_security_definer) else { return Ok(()) };
+        let choices = || sql::choices_of(&drift.then, routine.id, &|routine| self.routines.runtime.survey(routine));
+        drift.check_owner(self.current_role(), routine.id, choices)
+    }
+
     /// CALL or DO.
     pub(super) async fn call_procedure(&mut self, parsed: &Parsed, parameters: &[(Value, Type)]) -> Result<Reply> {
         let (Statement::Call(invocation), Some(view)) = self.guard().run(self.resolve(parsed, parameters)).await?
@@ -199,7 +198,7 @@ impl Session {
         let Invocation { callee, arguments, output_arguments, .. } = *invocation;
         let arguments = self.guard().run(self.arguments(arguments, &view)).await?;
         let scope = Scope { may_end_transaction: self.may_procedure_commit(), ..self.routines.scope.clone() };
-        check_owner(&callee, self.current_role(), &view)?;
+        self.check_definer(&callee, &view)?;
         let catalog = view.catalog.clone();
         let as_of = view.as_of_commit();
         // Its snapshot would keep every replaced file on the disk for as long as the procedure runs.
@@ -225,7 +224,7 @@ impl Session {
         view: &ReadView,
     ) -> Result<(CallResult, Option<Reservation>)> {
         self.guard.check()?;
-        check_owner(&callee, self.current_role(), view)?;
+        self.check_definer(&callee, view)?;
         if let Some(mut effect) = earlier_effect {
             self.make_advisory_calls(&mut effect.query.root, view).await?;
             let result = self.only_row(effect.query, view).await?.remove(0);

@@ -45,7 +45,7 @@ const MISSING: [&str; 3] = ["xmlagg", "bit_xor", "range_agg"];
 const MAX_GROUPING_ARGUMENTS: usize = 31;
 const MAX_FRACTIONS: usize = 1001;
 
-pub(super) fn is_aggregate(name: &str) -> bool {
+pub(crate) fn is_aggregate(name: &str) -> bool {
     [&PLAIN[..], &ORDERED_SET, &MISSING, &json::AGGREGATES, &statistics::OF_ONE, &statistics::OF_TWO]
         .iter()
         .any(|names| names.contains(&name))

@@ -1,6 +1,6 @@
 //! Expressions. Which operator, function or cast applies is for `expr` to say; this turns syntax into calls of it.
 
-mod aggregate;
+pub(crate) mod aggregate;
 mod array;
 mod borrowed;
 mod comparison;

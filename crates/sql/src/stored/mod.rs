@@ -59,7 +59,7 @@ pub(crate) fn pinned_routine(name: &str) -> Option<ObjectId> {
 }
 
 /// It is the pretty form, in which a long sum does not nest too deeply for the grammar.
-fn exact_sql(catalog: &Catalog, definition: &Definition, checked: &[TableColumn]) -> Result<String> {
+pub(crate) fn exact_sql(catalog: &Catalog, definition: &Definition, checked: &[TableColumn]) -> Result<String> {
     Printer { catalog, reader: &Exact, is_pretty: true }.print(definition, checked)
 }
 

@@ -6,6 +6,8 @@ const ASSIGNED: &str = "id IN (SELECT id FROM assigned WHERE login = session_use
 const DEFINER: &str = "CREATE OR REPLACE FUNCTION f() RETURNS TABLE (secret text) SECURITY DEFINER LANGUAGE sql AS";
 const MASK: &str = "CREATE OR REPLACE FUNCTION mask(text) RETURNS text LANGUAGE sql AS";
 const REBUILD: &str = "CREATE TABLE new AS TABLE t; DROP TABLE t; ALTER TABLE new RENAME TO t";
+const REOPEN: &str = "DROP SCHEMA vault CASCADE; COMMIT; CREATE SCHEMA vault; GRANT USAGE ON SCHEMA vault TO clerk";
+const ATTACH: &str = "CREATE TABLE whole (LIKE t) PARTITION BY LIST (id); ALTER TABLE whole ATTACH PARTITION t DEFAULT";
 const GRANT: &str = "GRANT SELECT ON t TO clerk";
 
 /// What the clerk reads, how she comes to see the secret in it, and how that is then ended.
@@ -13,6 +15,7 @@ fn ways_to_hide() -> Vec<(&'static str, String, String)> {
     let view = |rest: &str| format!("CREATE OR REPLACE VIEW v {rest}; GRANT SELECT ON v TO clerk");
     let policy = "ALTER TABLE t ENABLE ROW LEVEL SECURITY";
     let masked = "AS SELECT 'masked' AS secret FROM t";
+    let public = |relation: &str| format!("GRANT SELECT ON {relation} TO PUBLIC");
     let unassign = || "DELETE FROM assigned".to_owned();
     vec![
         ("t", GRANT.into(), "REVOKE ALL ON t FROM clerk".into()),
@@ -33,6 +36,39 @@ fn ways_to_hide() -> Vec<(&'static str, String, String)> {
         ("t", GRANT.into(), format!("{REBUILD}; GRANT SELECT (id) ON t TO clerk")),
         ("t", GRANT.into(), format!("{REBUILD}; {GRANT}; {policy}")),
         ("t", GRANT.into(), format!("DROP TABLE t; CREATE VIEW t AS SELECT 'masked' AS secret; {GRANT}")),
+        ("t", GRANT.into(), "REVOKE USAGE ON SCHEMA books FROM clerk".into()),
+        ("t", GRANT.into(), "ALTER TABLE t SET SCHEMA vault".into()),
+        ("t", public("t"), format!("ALTER TABLE t SET SCHEMA vault; COMMIT; {REOPEN}")),
+        ("t", "GRANT SELECT ON t TO team; GRANT team TO clerk".into(), "ALTER ROLE clerk NOINHERIT".into()),
+        ("t", format!("{policy}; ALTER TABLE t OWNER TO clerk"), "ALTER TABLE t FORCE ROW LEVEL SECURITY".into()),
+        (
+            "t",
+            format!("{GRANT}; {policy}; CREATE POLICY p ON t USING (true)"),
+            "ALTER POLICY p ON t USING (id = 2)".into(),
+        ),
+        ("t", format!("{ATTACH}; {GRANT}"), "REVOKE ALL ON t FROM clerk".into()),
+        ("whole", format!("{ATTACH}; GRANT SELECT ON whole TO clerk"), "REVOKE ALL ON whole FROM clerk".into()),
+        ("m", format!("CREATE MATERIALIZED VIEW m AS TABLE t; {}", public("m")), "REVOKE ALL ON m FROM PUBLIC".into()),
+        (
+            "m",
+            format!("CREATE MATERIALIZED VIEW m AS TABLE t; {}", public("m")),
+            "ALTER MATERIALIZED VIEW m SET SCHEMA vault; COMMIT; DROP MATERIALIZED VIEW vault.m".into(),
+        ),
+        ("v", view("AS SELECT secret FROM t"), "REVOKE ALL ON v FROM clerk".into()),
+        ("v", view("AS SELECT secret FROM t"), "ALTER VIEW v SET SCHEMA vault".into()),
+        (
+            "v",
+            view("AS SELECT secret FROM t") + "; ALTER VIEW v OWNER TO team; GRANT SELECT ON t TO team",
+            "REVOKE ALL ON t FROM team".into(),
+        ),
+        (
+            "v",
+            format!("CREATE VIEW v AS SELECT 'XX00' AS secret; {}", public("v")),
+            "ALTER VIEW v SET SCHEMA vault; COMMIT; DROP VIEW vault.v".into(),
+        ),
+        ("f()", format!("{DEFINER} 'SELECT secret FROM t'"), "REVOKE ALL ON FUNCTION f FROM PUBLIC".into()),
+        ("f()", format!("{DEFINER} 'SELECT secret FROM t'"), "ALTER FUNCTION f OWNER TO team".into()),
+        ("f()", format!("{DEFINER} 'SELECT secret FROM t'"), "ALTER FUNCTION f SET SCHEMA vault".into()),
         ("v", view("AS SELECT secret FROM t"), view(masked)),
         ("v", view("AS SELECT secret FROM t"), format!("DROP VIEW v; {}", view(masked))),
         ("v", view("AS SELECT secret FROM t"), "ALTER VIEW v SET (security_invoker)".into()),
@@ -63,7 +99,8 @@ fn ways_to_hide() -> Vec<(&'static str, String, String)> {
 }
 
 /// Each gives the secret, if it gives a row or a count of rows.
-fn ways_to_read(source: &str, moment: &str) -> [String; 7] {
+fn ways_to_read(source: &str, moment: &str) -> [String; 11] {
+    let source = format!("books.{source}");
     let in_the_past = |query: &str| format!("SET LOCAL ledgerline.as_of = '{moment}'; {query}");
     let old = format!("{source} FOR SYSTEM_TIME AS OF '{moment}'");
     [
@@ -72,8 +109,15 @@ fn ways_to_read(source: &str, moment: &str) -> [String; 7] {
         in_the_past("SELECT 'XX00' FROM pg_stats WHERE tablename = 't' AND attname = 'secret'"),
         in_the_past("SELECT 'XX00' FROM pg_class WHERE relname = 't' AND reltuples > 0"),
         in_the_past("SELECT 'XX00' FROM gp_table_size WHERE relname = 't'"),
+        in_the_past(&format!("DECLARE c CURSOR FOR SELECT secret FROM {source}; FETCH c")),
+        format!(
+            "CREATE OR REPLACE FUNCTION pg_temp.old() RETURNS text LANGUAGE plpgsql SET ledgerline.as_of = '{moment}'
+            AS 'BEGIN RETURN (SELECT secret FROM {source}); END'; SELECT pg_temp.old()"
+        ),
         format!("SELECT secret FROM {old}"),
-        format!("CREATE TABLE twin CLONE {old}; SELECT secret FROM twin"),
+        format!("SELECT old::text FROM {old} AS old"),
+        format!("CREATE TEMP TABLE copied AS SELECT * FROM {old}; TABLE copied; DROP TABLE copied"),
+        format!("CREATE TABLE twin CLONE {old}; SELECT secret FROM twin; DROP TABLE twin"),
     ]
 }
 
@@ -91,7 +135,8 @@ async fn with_clerk() -> (Cluster, Session, Session) {
 }
 
 async fn start_afresh(db: &Session) {
-    db.run("DROP SCHEMA IF EXISTS books CASCADE; CREATE SCHEMA books; GRANT ALL ON SCHEMA books TO clerk").await;
+    db.run("DROP SCHEMA IF EXISTS books, vault CASCADE; CREATE SCHEMA books; CREATE SCHEMA vault").await;
+    db.run("GRANT ALL ON SCHEMA books TO clerk; REVOKE team FROM clerk; ALTER ROLE clerk INHERIT").await;
     db.run("CREATE TABLE t AS SELECT 1 AS id, 'XX00' AS secret").await;
     db.run("CREATE TABLE assigned AS SELECT 1 AS id, 'clerk' AS login; GRANT SELECT ON assigned TO clerk").await;
 }
@@ -105,10 +150,24 @@ async fn no_way_of_reading_the_past_shows_what_is_hidden_today() {
         let today = format!("SELECT secret FROM {source}");
         assert!(shows_secret(&clerk, &today).await, "{show}");
         let moment = now(&db).await;
+        db.run("SELECT ledgerline.keep_snapshot('kept')").await;
         db.run(&hide).await;
-        for read in ways_to_read(source, &moment).iter().chain([&today]) {
-            assert!(!shows_secret(&clerk, read).await, "{show}\n{hide}\n{read}");
+        for read in [&moment, "kept"].into_iter().flat_map(|moment| ways_to_read(source, moment)).chain([today]) {
+            assert!(!shows_secret(&clerk, &read).await, "{show}\n{hide}\n{read}");
         }
+        db.run("SELECT ledgerline.drop_snapshot('kept')").await;
+    }
+}
+
+#[tokio::test]
+async fn every_way_of_reading_the_past_shows_what_is_not_hidden() {
+    let (_cluster, db, clerk) = with_clerk().await;
+    start_afresh(&db).await;
+    db.run(&format!("{GRANT}; ANALYZE t")).await;
+    let moment = now(&db).await;
+    db.run("SELECT ledgerline.keep_snapshot('kept')").await;
+    for read in [&moment, "kept"].into_iter().flat_map(|moment| ways_to_read("t", moment)) {
+        assert!(shows_secret(&clerk, &read).await, "{read}: {:?}", clerk.try_rows(&read).await);
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod faults;
 mod gate;
+mod guards;
 mod keeping;
 mod rights;
 mod statements;
