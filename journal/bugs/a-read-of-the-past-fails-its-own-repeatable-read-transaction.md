@@ -5,4 +5,4 @@
 - **Cause:** The empty commit that settled the first moment counted as one that the snapshot lacks.
 - **Fix:** A coordinator remembers its last 10,000 empty commits. If only those follow the snapshot, the moment is read at the snapshot's commit.
 - **Test:** `bugs/past/a-read-of-the-past-fails-its-own-repeatable-read-transaction.py`.
-- **Cost:** None. Another coordinator's empty commit still gives 40001, as any commit of another session does.
+- **Cost:** None. [Other coordinators' empty commits](another-coordinators-read-of-the-past-fails-a-repeatable-read-transaction.md) came later.

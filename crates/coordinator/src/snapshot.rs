@@ -174,6 +174,12 @@ impl Snapshot {
         Drift { then, now: self.catalog().clone(), dropped: self.0.applied.dropped_access.clone(), is_history: false }
     }
 
+    /// Whether `later` follows `commit`, and is known to have the same rows and definitions.
+    pub fn has_only_empty_commits(&self, commit: CommitNumber, later: CommitNumber) -> bool {
+        let empty = &self.0.applied.empty_commits;
+        commit < later && (commit.0..later.0).all(|before| empty.contains(&CommitNumber(before).next()))
+    }
+
     pub fn releasable(&self) -> ReleasableSnapshot {
         let slot = Arc::new(Mutex::new(Some(self.clone())));
         self.0.pins.1.lock().push(Arc::downgrade(&slot));

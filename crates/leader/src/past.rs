@@ -23,7 +23,6 @@ use crate::{LeaderHandle, Snapshot};
 /// The encodings of the cached pages take at most this much, besides the latest. So do those of the catalogs.
 const CACHE_BYTES: u64 = 4 << 20;
 const MAX_CACHED: usize = 8;
-const MAX_EMPTY_COMMITS: usize = 10_000;
 /// How long a read waits for the leader's clock to reach a moment that has passed by this coordinator's.
 const MAX_CLOCK_WAIT: Duration = Duration::from_secs(10);
 
@@ -31,18 +30,6 @@ const MAX_CLOCK_WAIT: Duration = Duration::from_secs(10);
 pub(crate) struct PastCache {
     /// Its lock is held while a page is read, so that many sessions read it once, and only one is decoded at a time.
     cached: Mutex<Cached>,
-    /// The latest commits that this coordinator made only to settle a moment.
-    empty_commits: parking_lot::Mutex<BTreeSet<CommitNumber>>,
-}
-
-impl PastCache {
-    fn note_empty(&self, commit: Option<CommitNumber>) {
-        let mut commits = self.empty_commits.lock();
-        commits.extend(commit);
-        if commits.len() > MAX_EMPTY_COMMITS {
-            commits.pop_first();
-        }
-    }
 }
 
 #[derive(Default)]
@@ -107,8 +94,7 @@ impl LeaderHandle {
                 }
                 sleep(behind).await;
             }
-            let outcome = self.begin().await?.commit_numbered(Changes::default()).await;
-            has_committed = outcome.map(|commit| self.locator.past.note_empty(commit)).is_ok();
+            has_committed = self.begin().await?.commit(Changes::default()).await.is_ok();
             if !has_committed {
                 if began.elapsed() > RETRY_FOR {
                     return Err(no_leader());
@@ -118,12 +104,6 @@ impl LeaderHandle {
             now = self.snapshot().await?;
         }
         Ok(now)
-    }
-
-    /// Whether `later` follows `commit`, with only this coordinator's [empty commits](Self::settle) since.
-    pub fn has_only_settled(&self, commit: CommitNumber, later: CommitNumber) -> bool {
-        let empty = self.locator.past.empty_commits.lock();
-        commit < later && (commit.0..later.0).all(|before| empty.contains(&CommitNumber(before).next()))
     }
 
     /// `now` must have [settled](Self::settle) the moment. Also returns about how many bytes the encoding of the catalog takes, if
@@ -162,6 +142,10 @@ impl LeaderHandle {
     }
 
     async fn commit_at(&self, time: i64, timeline: &Timeline, now: &Snapshot) -> Result<CommitNumber> {
+        if timeline.is_misdated(time, model::clock::now_micros()) {
+            return Err(SqlError::history_gone("the clocks had been set back, and its commits have later dates")
+                .hint("Named snapshots and UNDROP do not go by the clocks."));
+        }
         if time >= timeline.tail.since {
             return Ok(timeline.tail.commit_at(time));
         }

@@ -291,12 +291,7 @@ impl Transaction {
 
     /// Returns once the changes are on both copies of every segment touched, and the decision is in the log.
     /// 08007 means that the outcome is unknown; any other error, that it was rolled back.
-    pub fn commit(self, changes: Changes) -> impl Future<Output = Result<()>> {
-        self.commit_numbered(changes).map(|outcome| outcome.map(drop))
-    }
-
-    /// Also returns the commit's number, unless the reply was lost.
-    pub(crate) async fn commit_numbered(mut self, changes: Changes) -> Result<Option<CommitNumber>> {
+    pub async fn commit(mut self, changes: Changes) -> Result<()> {
         self.await_releases().await?;
         let changed_rows = std::mem::take(&mut self.changed_rows).into_iter().collect();
         let reply = self.link.call(Commit { link: self.link.id, txn: self.id, changes, changed_rows }).await;
@@ -304,12 +299,12 @@ impl Transaction {
         self.lease = None;
         let doubt = match reply {
             Ok(Err(error)) if error.state == SqlState::TRANSACTION_RESOLUTION_UNKNOWN => error,
-            Ok(outcome) => return outcome.map(Some),
+            Ok(outcome) => return outcome.map(drop),
             Err(CallError::NotSent(_)) => return Err(transaction_lost()),
             Err(CallError::Lost(_) | CallError::Refused(_)) => outcome_unknown(self.id),
         };
         match timeout(RESOLUTION_TIMEOUT, self.await_outcome()).await {
-            Ok(Ok(TxnStatus::Committed)) => Ok(None),
+            Ok(Ok(TxnStatus::Committed)) => Ok(()),
             Ok(Ok(TxnStatus::Aborted)) => Err(transaction_lost()),
             _ => Err(doubt),
         }

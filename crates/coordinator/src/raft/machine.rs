@@ -10,9 +10,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
-use model::Term;
+use imbl::OrdSet;
 use model::catalog::DroppedAccess;
 use model::config::Generations;
+use model::{CommitNumber, Term};
 use openraft::alias::SnapshotOf;
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::{EntryPayload, LogIdOptionExt, RaftSnapshotBuilder, Snapshot, StoredMembership, alias};
@@ -25,6 +26,8 @@ use super::store::{Change, Image, Store, StoredSnapshot};
 use super::{LogId, Outcome, Proposal, SnapshotMeta, Types};
 use crate::History;
 
+const MAX_EMPTY_COMMITS: usize = 10_000;
+
 /// The state as of one entry. Cloning is cheap.
 #[derive(Clone)]
 pub struct Applied {
@@ -33,13 +36,22 @@ pub struct Applied {
     pub state: ClusterState,
     pub history: History,
     pub dropped_access: DroppedAccess,
+    /// The latest of the commits that this process has applied and that changed nothing.
+    pub(crate) empty_commits: OrdSet<CommitNumber>,
     /// The size of the entries that this process has applied since it started.
     pub(super) log_bytes: usize,
 }
 
 impl Applied {
     fn starting_from((state, history): (ClusterState, History)) -> Applied {
-        Applied { term: Term(0), state, history, dropped_access: DroppedAccess::default(), log_bytes: 0 }
+        Applied {
+            term: Term(0),
+            state,
+            history,
+            dropped_access: DroppedAccess::default(),
+            empty_commits: OrdSet::new(),
+            log_bytes: 0,
+        }
     }
 
     fn apply(&mut self, Proposal { commands, by, at }: &Proposal) -> Vec<Outcome> {
@@ -66,6 +78,7 @@ impl Applied {
                 if self.state.commit() > last_commit {
                     self.state.date_commit(*at, &record.catalog);
                     self.state.extend_timeline(*at, record, before.as_ref());
+                    self.empty_commits.extend(self.state.was_empty(record).then(|| self.state.commit()));
                 }
                 outcome
             }
@@ -73,6 +86,9 @@ impl Applied {
         };
         let outcomes = commands.iter().map(apply).collect();
         self.dropped_access.forget_through(self.state.horizon());
+        while self.empty_commits.len() > MAX_EMPTY_COMMITS {
+            self.empty_commits.remove_min();
+        }
         outcomes
     }
 }
@@ -110,7 +126,7 @@ impl Machine {
         let log_bytes = self.applied.borrow().log_bytes;
         let (state, history) = decode(&snapshot.state)?;
         let dropped_access = self.applied.borrow().dropped_access.clone();
-        self.publish(Applied { term, state, history, dropped_access, log_bytes })?;
+        self.publish(Applied { term, state, history, dropped_access, empty_commits: OrdSet::new(), log_bytes })?;
         self.meta = snapshot.meta.clone();
         Ok(())
     }

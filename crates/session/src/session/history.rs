@@ -119,7 +119,7 @@ impl Session {
         let now = self.leader.settle(moment, now).await?;
         let (mut past, mut bytes) = self.leader.past(moment, &now).await?;
         let own = view.snapshot.commit();
-        if !view.is_fresh && matches!(moment, Moment::Time(_)) && self.leader.has_only_settled(own, past.commit) {
+        if !view.is_fresh && matches!(moment, Moment::Time(_)) && now.has_only_empty_commits(own, past.commit) {
             // The transaction's snapshot lacks that commit, but has the same rows and definitions.
             (past, bytes) = self.leader.past(&Moment::Commit(own), &now).await?;
         }
