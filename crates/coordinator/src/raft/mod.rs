@@ -294,8 +294,11 @@ impl ReplicatedLog {
             let applied = self.applied.borrow().clone();
             let layout = applied.state.layout();
             let racks: Vec<_> = layout.host_ids().map(|host| (host, layout.rack_of(host))).collect();
-            let hosts = hosts_to_read(layout.coordinator_host(self.peers.me), &racks);
-            let hosts = hosts.into_iter().filter(|_| version::allows(FormatVersion::V5));
+            // There are no hosts until the log's first entries are applied.
+            if racks.is_empty() || !version::allows(FormatVersion::V5) {
+                return Vec::new();
+            }
+            let hosts = hosts_to_read(layout.coordinator_host(self.peers.me), &racks).into_iter();
             hosts.map(|host| (host, layout.host_process_address(host, &self.peers.config))).collect()
         };
         let clock = self.clock.clone();
