@@ -33,7 +33,7 @@ pub trait FileBytes: Send + Sync {
 
 /// Tells a block's sound bytes from damaged ones.
 #[derive(Clone, Copy)]
-pub struct BlockChecksum(u32);
+pub struct BlockChecksum(pub(crate) u32);
 
 impl BlockChecksum {
     pub fn of(bytes: &[u8]) -> BlockChecksum {

@@ -71,6 +71,7 @@ pub struct Server {
     pub untidy: Mutex<Vec<StorageId>>,
     pub old_files: OldFiles,
     pub damaged: Mutex<Vec<StorageId>>,
+    pub damage_digest: Mutex<Option<u32>>,
 }
 
 impl Server {
@@ -118,6 +119,7 @@ impl Server {
             untidy,
             old_files: OldFiles::new(config.scrub_rate(place.host)),
             damaged: Mutex::default(),
+            damage_digest: Mutex::default(),
         }))
     }
 
@@ -171,7 +173,7 @@ impl Server {
             durable: self.store.durable(),
             missing_files: files.missing,
             is_suspect: has_other_doubts || files.damaged > 0,
-            damage_digest: (files.damaged > 0 && !has_other_doubts).then(|| self.store.files().damage_digest()),
+            damage_digest: self.damage_digest.lock().filter(|_| files.damaged > 0 && !has_other_doubts),
             sweep: self.store.sweep(),
             disk_stall: self.store.disk_stall(),
             slow_streak: disk.slow_streak(),

@@ -246,8 +246,9 @@ async fn tidy(server: &Arc<Server>) -> Result<Infallible> {
             }
         }
         let store = server.store.clone();
-        let (untidy, mut damaged) =
-            blocking(move || store.tidy().map(|()| (store.untidy(), store.damaged_storages()))).await?;
+        let tidy = move || store.tidy().map(|()| (store.untidy(), store.damaged_storages(), store.damage_digest()));
+        let (untidy, mut damaged, damage_digest) = blocking(tidy).await?;
+        *server.damage_digest.lock() = damage_digest;
         let shared = server.clone();
         let old = blocking(move || Ok(shared.old_files.storage_to_report(&shared.store))).await?;
         let old = old.filter(|storage| !untidy.contains(storage));

@@ -13,12 +13,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
-use columnar::{BlockChecksum, Deleted, FileBytes, VisibleFile};
+use columnar::{BlockChecksum, FileBytes};
 use memory::{DiskWork, FileRange, watched};
 use model::{Result, SqlError, SqlState};
 use nix::fcntl::{OFlag, PosixFadviseAdvice, posix_fadvise};
 use parking_lot::Mutex;
 
+use crate::mending::Loss;
 use crate::{Disk, FileId, FileRecord, UndoLog, disk};
 
 const MAX_OPEN_FILES: usize = 256;
@@ -49,6 +50,7 @@ pub struct Files {
     incoming: PathBuf,
     /// The files that are on the disk, each with its length and its condition.
     present: Mutex<HashMap<FileId, (u64, Condition)>>,
+    losses: Mutex<HashMap<FileId, Loss>>,
     /// Rises after any file has stopped being sound.
     doubts: AtomicU64,
     /// Each descriptor, and whether it has been used since [`Files::close_idle`] was last called.
@@ -57,7 +59,7 @@ pub struct Files {
     drafts: AtomicU64,
     trial_reads: AtomicU64,
     disk: Disk,
-    other_copy: OtherCopy,
+    pub(crate) other_copy: OtherCopy,
     undo_log: UndoLog,
 }
 
@@ -87,6 +89,7 @@ impl Files {
             dir,
             incoming,
             present: Mutex::new(present),
+            losses: Mutex::default(),
             doubts: AtomicU64::new(0),
             open: Mutex::default(),
             forgotten_descriptors: AtomicU64::new(0),
@@ -129,18 +132,6 @@ impl Files {
         is_sound
     }
 
-    /// Replaces a damaged file by one that is made of its sound blocks and those of other copies, which may be damaged too.
-    pub fn mend(self: &Arc<Self>, record: &Arc<FileRecord>) -> Result<()> {
-        let file =
-            VisibleFile { summary: record.summary.clone(), bytes: self.reader(record), deleted: Deleted::default() };
-        let mut draft = self.draft()?;
-        file.read_sound_blocks(|bytes| Ok(draft.append(bytes)?))?;
-        if (draft.length(), draft.checksum()) != (record.length, record.checksum) {
-            return Err(SqlError::corrupted(format!("the blocks of file {} do not make it whole", record.id)));
-        }
-        Ok(draft.publish(record.id)?)
-    }
-
     /// Verifies a file like [`Files::verify`], but calls `pace` after each read. It bypasses the page cache, because
     /// cached pages would hide damage on the disk and because queries need the cache's room.
     pub(crate) fn scrub(&self, record: &FileRecord, pace: &mut dyn FnMut(u64)) {
@@ -163,9 +154,12 @@ impl Files {
         damaged
     }
 
-    /// Is the same on two copies that have the same files damaged.
-    pub fn damage_digest(&self) -> u32 {
-        crc32fast::hash(self.damaged().iter().map(FileId::to_string).collect::<Vec<_>>().join(" ").as_bytes())
+    pub(crate) fn loss(&self, id: FileId) -> Option<Loss> {
+        self.losses.lock().get(&id).copied()
+    }
+
+    pub(crate) fn note_loss(&self, id: FileId, loss: Loss) {
+        self.losses.lock().insert(id, loss);
     }
 
     pub fn draft(self: &Arc<Self>) -> io::Result<Draft> {
@@ -289,6 +283,7 @@ impl Files {
 
     pub(crate) fn remove(&self, id: FileId) {
         self.present.lock().remove(&id);
+        self.losses.lock().remove(&id);
         if let Err(error) = fs::remove_file(self.path(id)) {
             tracing::warn!(file = %id, %error, "could not remove a file");
         }
@@ -441,7 +436,7 @@ impl Draft {
         self.publish_as(record.id, if is_sound { Condition::Sound } else { Condition::Damaged })
     }
 
-    fn publish_as(self, id: FileId, condition: Condition) -> io::Result<()> {
+    pub(crate) fn publish_as(self, id: FileId, condition: Condition) -> io::Result<()> {
         // Without this, a power cut could leave the name on a file that lacks its bytes.
         self.files.disk.flush(&self.file)?;
         self.files.disk.write(|| fs::rename(&self.path, self.files.path(id)))?;
@@ -453,6 +448,7 @@ impl Draft {
             }
             return Err(error);
         }
+        self.files.losses.lock().remove(&id);
         self.files.present.lock().insert(id, (self.length, condition));
         if condition == Condition::Damaged {
             self.files.doubts.fetch_add(1, Ordering::SeqCst);

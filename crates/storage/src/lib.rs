@@ -34,6 +34,7 @@ mod log_damage;
 mod log_writer;
 mod long_records;
 mod manifest;
+mod mending;
 mod moves;
 mod past;
 mod permutation;
