@@ -34,6 +34,7 @@ mod log;
 mod manifests;
 mod objects;
 mod ownership;
+mod pinned_folder;
 mod prune;
 mod sealed;
 mod snapshot;

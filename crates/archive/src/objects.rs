@@ -232,10 +232,11 @@ impl Archive {
     }
 
     async fn put_once(&self, name: &str, bytes: Bytes, mode: PutMode) -> Result<bool> {
+        let destination = self.destination_of(name).await?;
         self.transfer(name, bytes.len() as u64, |store, path| async move {
-            match store.put_opts(&path, bytes.into(), mode.clone().into()).await {
+            match store.put_opts(&destination.path(path), bytes.into(), mode.clone().into()).await {
                 Err(Error::AlreadyExists { .. }) if mode == PutMode::Create => Ok(false),
-                outcome => outcome.map(|_| true),
+                outcome => outcome.map(|_| true).map_err(|error| destination.explain(error)),
             }
         })
         .await

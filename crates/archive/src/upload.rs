@@ -11,6 +11,7 @@ use tokio::sync::Mutex;
 
 use crate::Archive;
 use crate::objects::{REQUEST_TIMEOUT, RUNTIME};
+use crate::pinned_folder::Destination;
 
 pub(crate) struct Upload {
     archive: Archive,
@@ -22,7 +23,7 @@ pub(crate) struct Upload {
 }
 
 enum Target {
-    Folder(Mutex<Box<dyn MultipartUpload>>),
+    Folder(Mutex<Box<dyn MultipartUpload>>, Destination),
     /// Its parts have numbers, so one can be sent twice.
     Bucket(Arc<dyn MultipartStore>, Path, MultipartId),
 }
@@ -30,8 +31,12 @@ enum Target {
 impl Archive {
     pub(crate) async fn begin_upload(&self, name: &str) -> Result<Upload> {
         let bucket = self.bucket.clone();
+        let destination = self.destination_of(name).await?;
         let begin = self.request(name, |store, path| async move {
-            let Some(bucket) = bucket else { return Ok(Target::Folder(store.put_multipart(&path).await?.into())) };
+            let Some(bucket) = bucket else {
+                let parts = store.put_multipart(&destination.path(path)).await;
+                return Ok(Target::Folder(parts.map_err(|error| destination.explain(error))?.into(), destination));
+            };
             let id = bucket.create_multipart(&path).await?;
             Ok(Target::Bucket(bucket, path, id))
         });
@@ -52,7 +57,7 @@ impl Upload {
         let number = self.receipts.len();
         let send = self.archive.transfer(&self.name, bytes.len() as u64, |_, _| async move {
             match &*target {
-                Target::Folder(parts) => parts.lock().await.put_part(bytes.into()).await.map(|()| None),
+                Target::Folder(parts, _) => parts.lock().await.put_part(bytes.into()).await.map(|()| None),
                 Target::Bucket(bucket, path, id) => bucket.put_part(path, id, number, bytes.into()).await.map(Some),
             }
         });
@@ -64,7 +69,7 @@ impl Upload {
         let receipts = std::mem::take(&mut self.receipts);
         let complete = self.archive.request(&self.name, |_, _| async move {
             match &*target {
-                Target::Folder(parts) => parts.lock().await.complete().await,
+                Target::Folder(parts, to) => parts.lock().await.complete().await.map_err(|error| to.explain(error)),
                 Target::Bucket(bucket, path, id) => bucket.complete_multipart(path, id, receipts).await,
             }
         });
@@ -81,7 +86,7 @@ impl Drop for Upload {
             let target = self.target.clone();
             let abort = async move {
                 match &*target {
-                    Target::Folder(parts) => parts.lock().await.abort().await,
+                    Target::Folder(parts, _) => parts.lock().await.abort().await,
                     Target::Bucket(bucket, path, id) => bucket.abort_multipart(path, id).await,
                 }
             };
