@@ -115,7 +115,9 @@ impl Archive {
 
     pub(crate) async fn find_record(&self, number: u64) -> Result<Option<Record>> {
         let name = record_name(number);
-        match self.find::<Record>(&name, None).await? {
+        // A process that decodes a later form takes its own cluster to have been raised. All contents are found by records.
+        let admit = |version| model::version::require(version, "reading this archive");
+        match self.find_if::<Record>(&name, None, admit).await? {
             Some(record) if record.number != number => Err(self.damaged(&name, "holds another record")),
             found => Ok(found),
         }

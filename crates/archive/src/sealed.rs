@@ -42,6 +42,16 @@ impl Archive {
         name: &str,
         checksum: Option<u64>,
     ) -> Result<Option<T>> {
+        self.find_if(name, checksum, |_| Ok(())).await
+    }
+
+    /// Like [`Archive::find`], but `admit` may refuse the object's version before anything is decoded.
+    pub(crate) async fn find_if<T: Format + Send + 'static>(
+        &self,
+        name: &str,
+        checksum: Option<u64>,
+        admit: fn(FormatVersion) -> Result<()>,
+    ) -> Result<Option<T>> {
         let Some((bytes, _)) = self.get(name, None).await? else { return Ok(None) };
         let archive = self.clone();
         let name = name.to_owned();
@@ -50,6 +60,7 @@ impl Archive {
                 unseal(&bytes, checksum).ok_or_else(|| archive.damaged(&name, "fails its checksum"))?;
             let subject = format!("\"{}/{name}\"", archive.location());
             version::check(&subject, version)?;
+            admit(version)?;
             codec::from_bytes(value)
                 .map(Some)
                 .map_err(|error| error.into_sql_error(&format!("cannot decode {subject}")))
