@@ -103,14 +103,28 @@ impl Leader {
         };
         settings.validate()?;
         self.log.peers.config.check_archive_is_private(&settings.location)?;
-        Archive::open(&settings.location)?.claim(self.log.peers.config.cluster_id).await?;
+        let archive = Archive::open(&settings.location)?;
+        archive.claim(self.log.peers.config.cluster_id).await?;
         let has_moved = settings.location != present.location;
+        let left_at = if has_moved { self.record_left_in(&archive).await? } else { None };
         self.note(ArchiveChange::Configure { settings, at: self.log.clock.now() }).await?;
         if has_moved {
             self.archiver.replaced.notify_waiters();
         }
+        if let Some(number) = left_at {
+            self.note(ArchiveChange::Announce(number)).await?;
+        }
         self.archiver.wake.notify_one();
         Ok(())
+    }
+
+    /// The last record of an archive to which the cluster returns, if it announced that before it had its present one.
+    async fn record_left_in(&self, archive: &Archive) -> Result<Option<u64>> {
+        let last = archive.last_record(None).await?;
+        let moved_by = self.applied().state.archive_set_by();
+        let is_own =
+            |last: &Record| last.version >= FormatVersion::V5 && self.has_written(last) && Some(last.until) <= moved_by;
+        Ok(last.filter(is_own).map(|last| last.number))
     }
 
     pub(crate) async fn stop_archive(&self, _: StopArchive) -> Result<()> {
@@ -239,7 +253,9 @@ impl Leader {
         self.require_current_log().await?;
         // An idle cluster's later records differ in nothing else from those that a copy of it knows.
         let announced = self.archive_state()?.announced;
-        let is_own = |last: &Record| self.has_written(last) && announced.is_none_or(|latest| last.number <= latest);
+        let is_expected =
+            |last: &Record| announced.map_or(last.version < FormatVersion::V5, |latest| last.number <= latest);
+        let is_own = |last: &Record| self.has_written(last) && is_expected(last);
         if last.as_ref().is_none_or(is_own) { Ok((archive, last)) } else { Err(archive.taken()) }
     }
 

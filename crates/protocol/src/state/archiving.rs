@@ -124,6 +124,11 @@ impl ClusterState {
         self.archive.as_ref().map(|archive| &archive.settings)
     }
 
+    /// A moment at which the latest archive had been set already.
+    pub fn archive_set_by(&self) -> Option<SystemTime> {
+        self.archive.as_ref().and_then(|archive| archive.last.map(|last| last.until).or(archive.behind_since))
+    }
+
     /// Lowers a horizon to what the archive's hold allows.
     pub fn held_horizon(&self, horizon: CommitNumber) -> CommitNumber {
         let hold = self.archive().and_then(|archive| archive.hold.as_ref());
