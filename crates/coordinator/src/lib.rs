@@ -59,6 +59,7 @@ mod restoring;
 mod rollback;
 mod roster_file;
 mod routes;
+mod second_founding;
 mod snapshot;
 mod spreading;
 mod succession;
