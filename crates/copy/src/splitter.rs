@@ -24,7 +24,10 @@ pub const PIECE_BYTES: usize = 256 << 10;
 /// A piece has a cost for each column, so after one with fewer rows than this the next is [`WIDE_PIECE_BYTES`] long.
 const MIN_PIECE_ROWS: usize = 512;
 const WIDE_PIECE_BYTES: usize = 2 * PIECE_BYTES;
-const MAX_ROW_BYTES: usize = 8 << 20;
+/// Each of a segment's workers may be cutting a file.
+const MAX_FILE_ROW_BYTES: usize = 8 << 20;
+/// A piece of a client's stream, which may be a dump, must fit in one batch of a motion.
+const MAX_STREAM_ROW_BYTES: usize = 31 << 20;
 /// Data that is one line, with the fields of so many rows, is taken for rows whose ends were not found.
 const MIN_ROWS_IN_ONE_LINE: usize = 8;
 
@@ -96,13 +99,14 @@ impl Splitter {
         let piece = self.cut(false)?;
         let is_wide = piece.is_some() && ((self.line - first_line) as usize) < MIN_PIECE_ROWS;
         let least = if is_wide { WIDE_PIECE_BYTES } else { PIECE_BYTES };
-        if self.pending.len() > MAX_ROW_BYTES {
+        let limit = if self.file.is_some() { MAX_FILE_ROW_BYTES } else { MAX_STREAM_ROW_BYTES };
+        if self.pending.len() > limit {
             return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, "row is too big")
-                .detail(format!("A row of COPY data may take up to {MAX_ROW_BYTES} bytes."))
+                .detail(format!("A row of COPY data may take up to {limit} bytes."))
                 .hint("Look for a quote that is never closed, or split the value over several rows.")
                 .context(format!("{}, line {}", place(None, self.file.as_deref()), self.line)));
         }
-        self.cut_at = (self.pending.len() * 2).clamp(least, MAX_ROW_BYTES + 1);
+        self.cut_at = (self.pending.len() * 2).clamp(least, limit + 1);
         Ok(piece)
     }
 
