@@ -1,4 +1,7 @@
-"""A trial with both sets of clients on a cluster that has racks and an archive. A host retires amid the faults, and then moments are restored."""
+"""A trial with both sets of clients on a cluster that has racks and an archive.
+
+A host retires amid the faults, and the archive fails in several ways while the clients go on with their writes and their DDL. Then moments are restored.
+"""
 
 import argparse
 import bisect
@@ -9,6 +12,7 @@ import subprocess
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 from pathlib import Path
 from random import Random
 
@@ -26,6 +30,9 @@ RETIRING = "h6"
 # These faults of the repertoire suit any number of hosts.
 FAULTS = ["kill_process", "pause_process", "kill_host", "pause_host", "cut_host", "lose_rack", "lose_disk_after_commit", "kill_everything", "flurry"]
 RETIREMENTS = ["alive", "dead", "as the leader dies"]
+OUTAGES = ["vanished", "vanished as the leader dies", "read-only", "read-only for the leader"]
+# Longer than the time between two of the archive's rounds.
+OUTAGE_SECONDS = 12
 # Hosts, and segments on each: fewer segments than were archived, as many, and more.
 SHAPES = [(3, 1), (7, 1), (4, 2)]
 MOMENTS = 9
@@ -57,6 +64,25 @@ class ArchiveFault(Fault):
         self.rig.names.remove(RETIRING)
         self.rig.racks = [[host for host in rack if host != RETIRING] for rack in RACKS]
 
+    def fail_archive(self, how: str) -> None:
+        archive = self.rig.disk("archive")
+        leader = self.host("leader")
+        with ExitStack() as outage:
+            if how.startswith("vanished"):
+                outage.callback(archive.rename(self.rig.disk("unmounted")).rename, archive)
+            else:
+                # A leader that cannot write there may hand over.
+                self.hit(self.having("coordinator"))
+                for host in self.rig.names if how == "read-only" else [leader]:
+                    enter = ["nsenter", "--mount", f"--target={self.rig.supervisors[host].pid}"]
+                    subprocess.run([*enter, "mount", "--bind", "-o", "ro", archive, archive], check=True)
+                    outage.callback(subprocess.run, [*enter, "umount", "--lazy", archive], check=True)
+            began = now()
+            time.sleep(OUTAGE_SECONDS)
+            if how.endswith("the leader dies"):
+                self.lose_hosts([leader], "killed")
+            self.line["archive_outage"] = [began, now()]
+
     def lose_site_after_backup(self) -> None:
         """Keeps the archive as it was when every host died, just after `backup` returned."""
         self.is_multiple()
@@ -74,13 +100,14 @@ def read_clocks(archive: Path, readings: list[Target]) -> None:
 
 
 def choose_targets(rig: Rig, readings: list[Target], faults: list[Line], record: list[Line], random: Random) -> list[Target]:
-    """Moments are taken in turn from anywhere, from the start of a fault, and from just after a commit was acknowledged."""
+    """Moments are taken in turn from anywhere, from the start of a fault, and from just after a commit was acknowledged. Each outage of the archive adds one."""
     first = faults[0]["at"]
     last = faults[-1]["healthy"]
     acknowledgements = [line["ended"] for line in record if line.get("tag") == "COMMIT" and first < line["ended"] < last]
     moments: list[float] = []
     while len(moments) < MOMENTS:
         moments += [random.uniform(first, last), random.choice(faults)["at"] + random.uniform(0, 3), random.choice(acknowledgements)]
+    moments += [random.uniform(*fault["archive_outage"]) for fault in faults if "archive_outage" in fault]
     targets = [readings[bisect.bisect(readings, min(moment, last), key=lambda reading: reading.earliest)] for moment in moments]
     return targets + [Target(rig.disk(SITE_COPY), fault["at"], fault["site_lost"]) for fault in faults if "site_lost" in fault]
 
@@ -89,6 +116,9 @@ def run(args: argparse.Namespace, folder: str, seed: str, plan: list[list[str]])
     random = Random(f"{seed} archive")
     for card in (["retire", random.choice(RETIREMENTS)], ["lose_site_after_backup"]):
         plan.insert(random.randint(0, len(plan)), card)
+    places = Random(f"{seed} outages")
+    for how in OUTAGES:
+        plan.insert(places.randint(0, len(plan)), ["fail_archive", how])
     archive = Path(folder, "disks", "archive")
     rig = Rig(args.ledgerline, folder, segments_per_host=1, has_load_folder=True, racks=RACKS, settings=f'archive = "{archive}"\n')
     readings: list[Target] = []
