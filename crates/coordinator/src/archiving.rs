@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use archive::{Archive, ArchiveEarly, ArchiveFiles, Base, Increment, ManifestRef, MeasureHeldBack, PruneFiles, Record};
 use futures::future::{join_all, try_join_all};
@@ -78,7 +78,7 @@ impl ArchiveStatus {
         Some(ArchiveStatus {
             settings: archive.settings.clone(),
             last: archive.last,
-            lag: archive.lag(SystemTime::now()),
+            lag: archive.lag(model::clock::now()),
             commits_behind: archive.commits_behind(state.commit()),
             error: archive.error.clone(),
         })
@@ -103,14 +103,28 @@ impl Leader {
         };
         settings.validate()?;
         self.log.peers.config.check_archive_is_private(&settings.location)?;
-        Archive::open(&settings.location)?.claim(self.log.peers.config.cluster_id).await?;
+        let archive = Archive::open(&settings.location)?;
+        archive.claim(self.log.peers.config.cluster_id).await?;
         let has_moved = settings.location != present.location;
+        let left_at = if has_moved { self.record_left_in(&archive).await? } else { None };
         self.note(ArchiveChange::Configure { settings, at: self.log.clock.now() }).await?;
         if has_moved {
             self.archiver.replaced.notify_waiters();
         }
+        if let Some(number) = left_at {
+            self.note(ArchiveChange::Announce(number)).await?;
+        }
         self.archiver.wake.notify_one();
         Ok(())
+    }
+
+    /// The last record of an archive to which the cluster returns, if it announced that before it had its present one.
+    async fn record_left_in(&self, archive: &Archive) -> Result<Option<u64>> {
+        let last = archive.last_record(None).await?;
+        let moved_by = self.applied().state.archive_set_by();
+        let is_own =
+            |last: &Record| last.version >= FormatVersion::V5 && self.has_written(last) && Some(last.until) <= moved_by;
+        Ok(last.filter(is_own).map(|last| last.number))
     }
 
     pub(crate) async fn stop_archive(&self, _: StopArchive) -> Result<()> {
@@ -239,7 +253,9 @@ impl Leader {
         self.require_current_log().await?;
         // An idle cluster's later records differ in nothing else from those that a copy of it knows.
         let announced = self.archive_state()?.announced;
-        let is_own = |last: &Record| self.has_written(last) && announced.is_none_or(|latest| last.number <= latest);
+        let is_expected =
+            |last: &Record| announced.map_or(last.version < FormatVersion::V5, |latest| last.number <= latest);
+        let is_own = |last: &Record| self.has_written(last) && is_expected(last);
         if last.as_ref().is_none_or(is_own) { Ok((archive, last)) } else { Err(archive.taken()) }
     }
 
@@ -383,7 +399,11 @@ impl Leader {
             sleep(CHECK_INTERVAL).await;
             let state = &self.applied().state;
             let Some(ArchiveState { settings, hold: Some(hold), .. }) = state.archive() else { continue };
-            let age = hold.commits.front().and_then(|oldest| oldest.at.elapsed().ok()).unwrap_or_default();
+            let age = hold
+                .commits
+                .front()
+                .and_then(|oldest| model::clock::now().duration_since(oldest.at).ok())
+                .unwrap_or_default();
             if age < HOLD_GRACE / 2 {
                 continue;
             }
