@@ -39,8 +39,8 @@ mod server;
 mod transaction;
 
 pub use coordinator::{
-    Change, Changes, Coordinator, CopyStatus, Event, Grant, HeldLocks, HistoryChange, Leader, Leadership, LockStatus,
-    MAX_ROW_LOCKS, ReadPreference, Route,
+    Change, Changes, Coordinator, CopyStatus, Event, FREED_KEYS_MARK, Grant, HeldLocks, HistoryChange, Leader,
+    Leadership, LockStatus, MAX_ROW_LOCKS, ReadPreference, Route,
 };
 pub use exports::Export;
 pub use handle::{Admitted, LeaderHandle, ReleasableSnapshot, Seat, Snapshot};

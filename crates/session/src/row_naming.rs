@@ -8,6 +8,7 @@
 
 use dispatch::Finished;
 use executor::{LockKey, NamedTable};
+use leader::FREED_KEYS_MARK;
 use model::catalog::{Distribution, Index, Table, Timing};
 use model::{ColumnNumber, LockMode, Lockable, ObjectId, Result};
 use sql::{IfMet, MatchedBy, ProposedKeys, Target};
@@ -17,9 +18,8 @@ use crate::written::Written;
 /// In a table without a key, rows are told apart by their distribution key and so many of their first columns.
 const NAMING_COLUMNS: usize = 16;
 /// The names of a table's marks. That of a column is its number.
-const BY_KEY_MARK: u64 = 1 << 16;
-const FREED_KEYS_MARK: u64 = BY_KEY_MARK + 1;
-const NAMED_FREED_KEYS_MARK: u64 = BY_KEY_MARK + 2;
+const BY_KEY_MARK: u64 = FREED_KEYS_MARK - 1;
+const NAMED_FREED_KEYS_MARK: u64 = FREED_KEYS_MARK + 1;
 
 /// The mark of those who may have freed keys of a table without locking them.
 pub(crate) fn unnamed_freed_keys(table: ObjectId) -> Lockable {
@@ -167,7 +167,7 @@ fn unnamed(table: &Table, root: ObjectId) -> NamedTable {
     NamedTable { root, storages, old: Vec::new(), new: Vec::new() }
 }
 
-fn by_key(table: &Table, key: &Index) -> LockKey {
+pub(crate) fn by_key(table: &Table, key: &Index) -> LockKey {
     by_columns(table, &key.columns, !key.nulls_are_equal())
 }
 

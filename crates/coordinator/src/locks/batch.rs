@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use model::{CommitNumber, LockMode, Lockable, Result, TxnId};
 
-use super::rows::is_mark;
+use super::rows::{MAX_ROW_LOCKS, is_mark};
 use super::{LockManager, is_row};
 
 #[derive(Clone, Debug)]
@@ -77,13 +77,13 @@ impl LockManager {
     }
 
     fn reserve_rows(&self, txn: TxnId, batch: &LockBatch) -> bool {
-        let rows = || batch.locks.iter().map(|(object, _)| *object).filter(is_row);
+        let rows = || batch.locks.iter().copied().filter(|(object, _)| is_row(object));
         let mut table = self.table.lock();
-        // A single mark may be all that stands for rows which were too many.
-        let is_one_mark = matches!(batch.locks[..], [(_, mode)] if is_mark(mode));
-        let has_room = is_one_mark || table.rows.has_room(txn, rows());
+        // Marks are what a transaction falls back on when its rows are too many.
+        let are_marks = batch.locks.len() <= MAX_ROW_LOCKS && rows().all(|(_, mode)| is_mark(mode));
+        let has_room = are_marks || table.rows.has_room(txn, rows().map(|(row, _)| row));
         if has_room {
-            rows().for_each(|row| table.rows.add(txn, row, batch.number));
+            rows().for_each(|(row, mode)| table.rows.add(txn, row, mode, batch.number));
         }
         has_room
     }

@@ -10,6 +10,9 @@ use model::{Lockable, TxnId};
 
 use super::LockTable;
 
+/// The name of the mark of those who have freed a table's keys without locking them.
+pub const FREED_KEYS_MARK: u64 = (1 << 16) + 1;
+
 impl LockTable {
     /// Excuses the holders that are waiting for this waiter. Returns whether that took away any wait.
     pub(super) fn excuse_holders(&mut self, mark: Lockable, position: usize) -> bool {

@@ -27,6 +27,7 @@ use tokio::sync::oneshot;
 
 pub use self::batch::{Grant, LockBatch};
 pub use self::held::{HeldLocks, LockHolders, LockStatus};
+pub use self::marks::FREED_KEYS_MARK;
 pub use self::rows::MAX_ROW_LOCKS;
 use self::rows::{LockedRows, RecentCommits};
 
@@ -175,16 +176,17 @@ impl LockManager {
     pub fn release_since(&self, txn: TxnId, kept: &HeldLocks, kept_batches: u64) {
         let mut table = self.table.lock();
         let objects = table.objects_of.remove(&txn).into_iter().flatten().filter(|it| !is_row(it));
-        for object in objects.chain(table.rows.remove_after(txn, kept_batches)) {
+        let objects = objects.map(|object| (object, kept.modes_of(object).to_vec()));
+        for (object, kept_modes) in objects.chain(table.rows.remove_after(txn, kept_batches)) {
             let mut is_kept = false;
             table.update(object, |lock| {
                 let mut modes = lock.holders.remove(&txn).unwrap_or_default();
-                modes.retain(|mode| kept.0.get(&object).is_some_and(|kept| kept.contains(mode)));
+                modes.retain(|mode| kept_modes.contains(mode));
                 is_kept = !modes.is_empty();
                 lock.holders.extend(is_kept.then_some((txn, modes)));
                 lock.queue.retain(|waiter| waiter.txn != txn);
             });
-            if is_kept {
+            if is_kept && !is_row(&object) {
                 table.objects_of.entry(txn).or_default().insert(object);
             }
         }
@@ -334,9 +336,15 @@ impl LockTable {
         let sparing_rows =
             pairs.clone().find(|((wanted, _), next)| can_spare_row(waiter(**next), *wanted)).map(|(_, next)| next);
         let sparing = pairs.find(|((wanted, _), next)| can_spare(**next, *wanted)).map(|(_, next)| next);
-        // CLUSTER keeps its turn when a step fails, and would only close the same cycle again.
         let giving_way = waits.iter().filter(|wait| self.giving_way.contains(&waiter(**wait)));
-        let giving_way = giving_way.min_by_key(|(object, _)| !matches!(object, Lockable::Compaction(_)));
+        let giving_way = giving_way.min_by_key(|(object, _)| match object {
+            // CLUSTER keeps its turn when a step fails, and would only close the same cycle again.
+            Lockable::Compaction(_) => 0,
+            // Its waiter has no way to find out whether it shares a key with the holder.
+            Lockable::Row { hash: FREED_KEYS_MARK, .. } => 3,
+            Lockable::Row { .. } => 2,
+            _ => 1,
+        });
         let failing = giving_way.filter(|(object, _)| !is_row(object));
         let Some(&(object, position)) = sparing_rows.or(failing).or(sparing) else {
             return giving_way.is_some_and(|&(mark, position)| self.excuse_holders(mark, position));

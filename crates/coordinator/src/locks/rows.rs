@@ -4,7 +4,8 @@
 //! that a transaction did, such as removing a key. Any number may hold one in the same mode, and the two modes conflict.
 //!
 //! Invariant: both take bounded memory. A transaction is refused more row locks than fit, and a change that has been
-//! forgotten is reported as later than it was, never as earlier.
+//! forgotten is reported as later than it was, never as earlier. Marks always fit: a session holds many only while it
+//! asks about them, or while it has a foreign key's lock to itself.
 
 use std::collections::HashMap;
 use std::hash::Hash;
@@ -28,8 +29,8 @@ pub(super) struct LockedRows {
 }
 
 struct LockedRow {
-    /// The number of the first batch that asked for it.
-    batch: u64,
+    /// Each with the number of the first batch that asked for it.
+    modes: Vec<(LockMode, u64)>,
     /// Its last change, as known when the lock was granted. There can be no later one, but that may be forgotten.
     changed_at: Option<CommitNumber>,
 }
@@ -42,11 +43,14 @@ impl LockedRows {
         new == 0 || total <= FEW_ROW_LOCKS || (total <= MAX_ROW_LOCKS && self.count + new <= MAX_ROW_LOCKS_IN_ALL)
     }
 
-    pub fn add(&mut self, txn: TxnId, row: Lockable, batch: u64) {
-        self.of.entry(txn).or_default().entry(row).or_insert_with(|| {
+    pub fn add(&mut self, txn: TxnId, row: Lockable, mode: LockMode, batch: u64) {
+        let locked = self.of.entry(txn).or_default().entry(row).or_insert_with(|| {
             self.count += 1;
-            LockedRow { batch, changed_at: None }
+            LockedRow { modes: vec![(mode, batch)], changed_at: None }
         });
+        if locked.modes.iter().all(|(asked, _)| *asked != mode) {
+            locked.modes.push((mode, batch));
+        }
     }
 
     /// The last change to a row whose lock the transaction has been granted.
@@ -60,24 +64,31 @@ impl LockedRows {
     }
 
     pub fn batch_of(&self, txn: TxnId, row: Lockable) -> Option<u64> {
-        Some(self.of.get(&txn)?.get(&row)?.batch)
+        self.of.get(&txn)?.get(&row)?.modes.iter().map(|(_, batch)| *batch).min()
     }
 
     pub fn of(&self, txn: TxnId) -> impl Iterator<Item = Lockable> {
         self.of.get(&txn).into_iter().flat_map(HashMap::keys).copied()
     }
 
-    /// Returns the rows that only later batches asked for.
-    pub fn remove_after(&mut self, txn: TxnId, batch: u64) -> Vec<Lockable> {
+    /// Forgets what only later batches asked for. Returns those rows, each with the modes that are left of it.
+    pub fn remove_after(&mut self, txn: TxnId, batch: u64) -> Vec<(Lockable, Vec<LockMode>)> {
         let Some(rows) = self.of.get_mut(&txn) else { return Vec::new() };
-        let removed: Vec<_> = rows.extract_if(|_, row| row.batch > batch).map(|(row, _)| row).collect();
-        self.count -= removed.len();
+        let mut weakened = Vec::new();
+        self.count -= rows.len();
+        rows.retain(|row, LockedRow { modes, .. }| {
+            if modes.extract_if(.., |(_, first)| *first > batch).count() > 0 {
+                weakened.push((*row, modes.iter().map(|(mode, _)| *mode).collect()));
+            }
+            !modes.is_empty()
+        });
+        self.count += rows.len();
         if rows.is_empty() {
             self.of.remove(&txn);
-        } else if removed.len() > rows.len() {
+        } else if weakened.len() > rows.len() {
             rows.shrink_to_fit();
         }
-        removed
+        weakened
     }
 }
 

@@ -443,3 +443,38 @@ async fn a_wait_for_a_mark_leaves_out_only_the_holders_that_are_still_waiting_fo
         assert!(!has_rows(&mut asks_for_mark(&locks, 4, Append)), "the asker holds the mark");
     }
 }
+
+fn batch_of_rows(hashes: std::ops::Range<u64>, mode: LockMode, number: u64) -> LockBatch {
+    let locks = hashes.map(|hash| (Lockable::Row { table: ObjectId(7), hash }, mode)).collect();
+    LockBatch { locks, number, gives_way: false, spares_rows_after: None, timeout: None }
+}
+
+#[tokio::test]
+async fn a_release_leaves_a_mark_in_the_mode_that_it_had_before() {
+    for (first, second) in [(Append, LockMode::Share), (LockMode::Share, Append)] {
+        let locks = LockManager::default();
+        locks.acquire_all(txn(1), &batch_of_rows(1..2, first, 1)).await.unwrap();
+        locks.acquire_all(txn(1), &batch_of_rows(1..2, second, 2)).await.unwrap();
+        let mut other = asks_for_mark(&locks, 2, first);
+        assert!(!has_rows(&mut other));
+        locks.release_since(txn(1), &HeldLocks::default(), 1);
+        assert!(has_rows(&mut other));
+        locks.release_all(txn(2));
+        let mut rival = asks_for_mark(&locks, 3, second);
+        assert!(!has_rows(&mut rival));
+        locks.release_all(txn(1));
+        assert!(has_rows(&mut rival));
+    }
+}
+
+#[tokio::test]
+async fn there_is_room_for_marks_when_there_is_none_for_rows() {
+    let locks = LockManager::default();
+    let full = MAX_ROW_LOCKS as u64;
+    locks.acquire_all(txn(1), &batch_of_rows(0..full, Exclusive, 1)).await.unwrap();
+    for (mode, has_room) in [(Exclusive, false), (Append, true), (LockMode::Share, true)] {
+        let grant = locks.acquire_all(txn(1), &batch_of_rows(full..full + 100, mode, 2)).await.unwrap();
+        assert_eq!(grant != Grant::TooMany, has_room);
+        locks.release_since(txn(1), &HeldLocks::default(), 1);
+    }
+}
