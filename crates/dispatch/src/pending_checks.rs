@@ -1,8 +1,9 @@
 //! What a transaction has yet to check about keys. It is part of its work, so a rollback to a savepoint restores it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
-use model::catalog::Timing;
+use model::catalog::{Table, Timing};
 use model::{CommitNumber, ObjectId};
 use plan::logical::Recent;
 
@@ -12,6 +13,8 @@ pub struct PendingChecks {
     pub keys: BTreeMap<ObjectId, UnconfirmedKeys>,
     /// The same for foreign keys, each by its table's id and its own.
     pub foreign_keys: BTreeMap<(ObjectId, ObjectId), UnconfirmedForeignKey>,
+    /// The table that each of those refers to, as it was when the transaction first stored a reference.
+    pub first_parents: BTreeMap<(ObjectId, ObjectId), Arc<Table>>,
     /// It has changed rows there without locking their keys. Deleting its own versions of those locks none either.
     pub tables_with_unnamed_rows: BTreeSet<ObjectId>,
     /// What SET CONSTRAINTS ALL last said.

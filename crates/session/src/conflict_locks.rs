@@ -29,6 +29,8 @@ pub(crate) struct ConflictLocks {
     pub has_given_up_foreign_keys: bool,
     /// Those under which a last check has been made, and which so must be kept.
     pub kept: BTreeSet<ObjectId>,
+    /// Whether this statement has not waited for one that has freed keys and locked them, since that one is waiting for it.
+    pub has_passed_freed_keys: bool,
 }
 
 impl ConflictLocks {

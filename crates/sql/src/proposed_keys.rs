@@ -7,12 +7,13 @@
 use std::sync::Arc;
 
 use expr::{Column, Expr};
-use model::catalog::{Distribution, Index, Table};
+use model::catalog::{Distribution, Index, Table, TableColumn};
 use model::version::{self, FormatVersion};
-use model::{ColumnNumber, StorageId};
-use plan::logical::Logical;
+use model::{ColumnNumber, Result, Since, StatementNumber, StorageId};
+use plan::Columns;
+use plan::logical::{Logical, Query, Recent};
 
-use crate::assertion::of_key;
+use crate::assertion::{of_key, scan};
 use crate::binder::Binder;
 use crate::relation::empty_table;
 use crate::write::NewRows;
@@ -64,6 +65,14 @@ impl Binder<'_> {
         values.iter_mut().flatten().try_for_each(|value| self.prepared_literals.read(value)).ok()?;
         Some(values)
     }
+}
+
+/// The values that one statement has recorded in the columns of a key.
+pub fn recorded_values(recorded: &Arc<Table>, key: &[TableColumn], statement: StatementNumber) -> Result<Query> {
+    let mut columns = Columns::default();
+    let among = Recent { since: Since::OnlyStatement(statement), estimated_rows: 1 };
+    let (root, values) = scan(recorded, key, Some(among), None, &mut columns)?;
+    Ok(Query { root, outputs: key.iter().map(|column| column.name.clone()).zip(values).collect(), columns })
 }
 
 fn values_of(plan: &Logical, value: &Expr) -> Option<Vec<Expr>> {

@@ -90,6 +90,7 @@ impl Session {
             outcome => outcome?,
         };
         let tentative_at = locking.is_tentative().then(|| dispatch.view.snapshot.clone());
+        let read_at = dispatch.view.snapshot.commit();
         drop(dispatch);
         let count = if returning { finished.spool.rows_pushed() } else { finished.take_row_count().await? };
         let mut written = Written::default();
@@ -102,6 +103,7 @@ impl Session {
             }
             None => Box::pin(self.lock_new_keys(&mut written)).await.map(|()| true)?,
         };
+        let counts = counts && Box::pin(self.check_passed_keys(targets, &written, read_at, locking)).await?;
         Ok(counts.then_some(Counted { finished, written, drafts }))
     }
 

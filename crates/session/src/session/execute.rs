@@ -172,7 +172,7 @@ impl Session {
                 super::portals::check_result_type(prepared.fields.as_ref(), self.fields_of(&statement).as_ref())?;
             }
             match (statement, view) {
-                (Statement::Write(write), Some(view)) if locking.is_tentative() => {
+                (Statement::Write(write), Some(view)) if locking.may_run_again() => {
                     if let Some((outcome, _)) = Box::pin(self.try_to_write(write, view, &mut locking)).await? {
                         return Ok(outcome);
                     }

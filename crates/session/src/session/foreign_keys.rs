@@ -42,6 +42,7 @@ pub(super) struct Agenda {
     /// As in PostgreSQL, older foreign keys act first. Deletes come before updates, which may take over their keys.
     actions: BTreeMap<(StatementNumber, KeyEvent, ObjectId), KeyChanges>,
     checks: Checks,
+    parents: BTreeMap<ReferenceId, Arc<Table>>,
     /// The changes that SET DEFAULT acts on. That the default was itself one of their keys is never deferred.
     resets: Vec<KeyChanges>,
 }
@@ -54,6 +55,7 @@ impl Agenda {
             changed_tables: BTreeSet::new(),
             actions: BTreeMap::new(),
             checks: Checks::new(),
+            parents: BTreeMap::new(),
             resets: Vec::new(),
         }
     }
@@ -64,6 +66,7 @@ impl Agenda {
         let rows = Some(Recent { since: Since::Statement(first), estimated_rows });
         self.changed_tables.insert(target.root);
         for reference in &target.references {
+            self.parents.entry(reference.id()).or_insert_with(|| reference.parent.clone());
             let due = UnconfirmedForeignKey { new_rows: rows, ..Default::default() };
             self.checks.entry(reference.id()).or_default().add(due);
         }
@@ -149,6 +152,9 @@ impl Session {
         }
         if agenda.checks.is_empty() {
             return Ok(());
+        }
+        for (id, parent) in agenda.parents {
+            self.pending_checks().first_parents.entry(id).or_insert(parent);
         }
         // A statement that is about to commit need check only once.
         let has_locks = self.commits_next();

@@ -7,12 +7,13 @@ use std::collections::BTreeSet;
 
 use dispatch::ReadView;
 use leader::{Grant, MAX_ROW_LOCKS, Snapshot, Wait};
-use model::{LockMode, Lockable, Result, SqlState};
+use model::{CommitNumber, LockMode, Lockable, Result, SqlError, SqlState};
 use sql::{Statement, Target};
 
 use super::Session;
 use super::row_locks::Locking;
-use crate::row_naming::{all_freed_keys, proposed_names, unnamed_freed_keys};
+use super::takeovers::KEYS_AT_ONCE;
+use crate::row_naming::{all_freed_keys, by_key, proposed_names, unnamed_freed_keys};
 use crate::written::Written;
 
 fn targets_of(statement: &Statement) -> &[Target] {
@@ -48,11 +49,7 @@ impl Session {
                     outcome => is_stale |= has_changed(outcome?, &view.snapshot),
                 }
             }
-            let context = self.context_at(view);
-            // A key that cannot be computed fails the statement itself, unless it only lacks a call's result so far.
-            let names_of = |keys| self.memory.guarded(|| proposed_names(target, keys, &context)).unwrap_or_default();
-            let rows = target.proposed.iter().flat_map(names_of).map(|hash| Lockable::Row { table: target.root, hash });
-            let mut rows: Vec<_> = rows.map(|row| (row, LockMode::Exclusive)).collect();
+            let mut rows = self.locks_of_constant_keys(target, view);
             let mut marks = vec![unnamed_freed_keys(target.root)];
             if rows.len() > MAX_ROW_LOCKS || needs_all_marks {
                 rows.clear();
@@ -60,7 +57,17 @@ impl Session {
             }
             rows.retain(|(row, _)| awaited.insert(*row));
             if !rows.is_empty() {
-                is_stale |= has_changed(self.probe_locks(&rows, Wait::InTurn).await?, &view.snapshot);
+                let grant = self.probe_locks(&rows, Wait::InTurn).await?;
+                if grant != Grant::TooMany {
+                    is_stale |= has_changed(grant, &view.snapshot);
+                } else if awaited.insert(key_lock.into())
+                    && self.probe_as_marks(&rows, Wait::InTurn).await? != Grant::TooMany
+                {
+                    // Only once, since each binding may propose other keys.
+                    is_stale = true;
+                } else {
+                    marks = all_freed_keys(target.root).into();
+                }
             }
             marks.retain(|mark| awaited.insert(*mark));
             is_stale |= self.await_marks(marks, &view.snapshot).await?;
@@ -72,12 +79,96 @@ impl Session {
         Ok(is_stale)
     }
 
+    fn locks_of_constant_keys(&mut self, target: &Target, view: &ReadView) -> Vec<(Lockable, LockMode)> {
+        let context = self.context_at(view);
+        // A key that cannot be computed fails the statement itself, unless it only lacks a call's result so far.
+        let names_of = |keys| self.memory.guarded(|| proposed_names(target, keys, &context)).unwrap_or_default();
+        let rows = target.proposed.iter().flat_map(names_of).map(|hash| Lockable::Row { table: target.root, hash });
+        rows.map(|row| (row, LockMode::Exclusive)).collect()
+    }
+
+    /// Asks for rows as marks, for which only a leader of release 0.3 may lack room. It does not hear of their last change.
+    async fn probe_as_marks(&mut self, rows: &[(Lockable, LockMode)], wait: Wait) -> Result<Grant> {
+        let marks: Vec<_> = rows.iter().map(|(row, _)| (*row, LockMode::Share)).collect();
+        self.probe_locks(&marks, wait).await
+    }
+
+    /// If an attempt has left out of its wait one who has freed keys, this waits for each key that it proposed,
+    /// and so deadlocks only if one is shared. Returns whether the attempt still counts.
+    pub(super) async fn check_passed_keys(
+        &mut self,
+        targets: &[Target],
+        written: &Written,
+        read_at: CommitNumber,
+        locking: &mut Locking,
+    ) -> Result<bool> {
+        if !std::mem::take(&mut self.open_transaction().conflict_locks.has_passed_freed_keys) {
+            return Ok(true);
+        }
+        for target in targets.iter().filter(|target| written.tables_with_skipped_rows.contains(&target.root)) {
+            if !self.await_each_proposed_key(target, written, read_at).await? {
+                continue;
+            }
+            if !self.open_transaction().has_fixed_snapshot() && locking.give_up_attempt() {
+                return Ok(false);
+            }
+            let message = "could not serialize access due to concurrent update";
+            return Err(SqlError::new(SqlState::SERIALIZATION_FAILURE, message).hint("Run the transaction again."));
+        }
+        Ok(true)
+    }
+
+    /// Returns whether one of them may have changed since `read_at`.
+    async fn await_each_proposed_key(
+        &mut self,
+        target: &Target,
+        written: &Written,
+        read_at: CommitNumber,
+    ) -> Result<bool> {
+        // The view must have the keys that the attempt recorded, though that is not yet part of the transaction.
+        let transaction = self.open_transaction();
+        let before = transaction.work.clone();
+        transaction.record_write(written, target.table.storages().collect(), 0);
+        let work = std::mem::replace(&mut transaction.work, before);
+        let view = ReadView { work, ..transaction.latest_view().await? };
+        let mut is_stale = false;
+        for rows in self.locks_of_constant_keys(target, &view).chunks(KEYS_AT_ONCE) {
+            is_stale |= self.await_rows(rows, read_at).await?;
+        }
+        let Some((recorded, statement)) = target.recorded_keys.as_ref().zip(written.first_statement()) else {
+            return Ok(is_stale);
+        };
+        for key in target.table.keys().filter(|key| target.conflict_keys.contains(&key.id)) {
+            let naming = by_key(&target.table, key);
+            let mut keys = self.rows_of(sql::recorded_values(recorded, &naming.columns, statement)?, &view).await?;
+            while let Some(rows) = self.next_locks(target.root, &naming, &mut keys, LockMode::Exclusive).await? {
+                is_stale |= self.await_rows(&rows, read_at).await?;
+            }
+        }
+        Ok(is_stale)
+    }
+
+    /// The same for a few rows, whether or not there is room to lock them.
+    async fn await_rows(&mut self, rows: &[(Lockable, LockMode)], read_at: CommitNumber) -> Result<bool> {
+        if let Grant::Granted { changed_at, .. } = self.probe_locks(rows, Wait::InTurn).await? {
+            return Ok(changed_at > read_at);
+        }
+        let is_held = self.probe_as_marks(rows, Wait::Never).await? == Grant::TimedOut;
+        if is_held {
+            self.probe_as_marks(rows, Wait::InTurn).await?;
+        }
+        Ok(is_held)
+    }
+
     /// Waits for every open UPDATE and DELETE of a table. Fails with 40P01 if one of them is waiting for this transaction.
     async fn await_modifiers(&mut self, target: &Target, view: &ReadView) -> Result<Grant> {
         let ancestors =
             view.catalog.ancestors(target.table.id).into_iter().map(|it| (it.into(), LockMode::IntendModify));
         let locks: Vec<_> = ancestors.rev().chain([(target.table.id.into(), LockMode::Modify)]).collect();
-        self.await_holders(&locks).await
+        let kept = self.open_transaction().locks();
+        let outcome = self.lock_giving_way(&locks).await;
+        self.open_transaction().writer().await?.release_locks_since(&kept);
+        outcome
     }
 
     /// If an attempt has dropped rows, this waits for those who may have freed their keys, unless it `has_awaited_rows`
@@ -98,19 +189,32 @@ impl Session {
         self.await_marks(marks, snapshot).await
     }
 
-    /// One at a time, since the leader always has room for a single mark.
+    /// One at a time, so that a wait for one keeps nobody from another.
     async fn await_marks(&mut self, marks: Vec<Lockable>, snapshot: &Snapshot) -> Result<bool> {
         let mut is_stale = false;
         for mark in marks {
-            is_stale |= has_changed_unless_deadlocked(self.await_holders(&[(mark, LockMode::Share)]).await, snapshot)?;
+            let kept = self.open_transaction().locks();
+            let outcome = self.share_mark(mark).await;
+            self.open_transaction().writer().await?.release_locks_since(&kept);
+            is_stale |= has_changed_unless_deadlocked(outcome, snapshot)?;
         }
         Ok(is_stale)
     }
 
-    /// Waits for those who hold a conflicting lock.
-    async fn await_holders(&mut self, locks: &[(Lockable, LockMode)]) -> Result<Grant> {
+    async fn share_mark(&mut self, mark: Lockable) -> Result<Grant> {
+        let lock = [(mark, LockMode::Share)];
+        let grant = self.lock_giving_way(&lock).await?;
+        if matches!(mark, Lockable::Row { table, .. } if mark != unnamed_freed_keys(table)) {
+            // Only a holder that the wait has left out can be in the way now.
+            let is_held = self.lock_all(&lock, Wait::Never).await? == Grant::TimedOut;
+            self.open_transaction().conflict_locks.has_passed_freed_keys |= is_held;
+        }
+        Ok(grant)
+    }
+
+    async fn lock_giving_way(&mut self, locks: &[(Lockable, LockMode)]) -> Result<Grant> {
         loop {
-            match self.probe_locks(locks, Wait::GivingWay).await {
+            match self.lock_all(locks, Wait::GivingWay).await {
                 Err(error) if self.open_transaction().spare_key_locks_after(&error) => {}
                 outcome => return outcome,
             }

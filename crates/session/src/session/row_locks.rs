@@ -53,6 +53,17 @@ impl Locking {
         self.failed_attempts > 0
     }
 
+    pub fn may_run_again(&self) -> bool {
+        self.is_tentative() || self.is_repeated()
+    }
+
+    /// Gives up an attempt that had its locks. Returns whether the statement may run again.
+    pub fn give_up_attempt(&mut self) -> bool {
+        let is_repeatable = self.may_run_again();
+        self.failed_attempts += 1;
+        is_repeatable && self.failed_attempts < MAX_ATTEMPTS
+    }
+
     /// For `ledgerline.force_retries`. Returns whether the attempt is to be thrown away.
     pub fn give_up_first_attempt(&mut self) -> bool {
         self.is_tentative() && !std::mem::replace(&mut self.was_forced_to_retry, true)

@@ -4,7 +4,7 @@
 //! second to commit only if the key is then absent. Here it fails if the key has been stored again.
 //!
 //! - A *referrer* cannot tell a new holder of a key from an update of the old one. So whoever removes keys marks their
-//!   values at the leader as it commits, and a referrer asks about those of its keys whose row is new.
+//!   values at the leader as it commits, and a referrer asks about those of its keys whose row or partition is new.
 //! - A *remover* looks for rows that others have stored since, and that refer to a key which it has removed and stored again.
 //!
 //! Both go by which rows others have stored, and a write can make such a row the transaction's own. So each write to
@@ -16,6 +16,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use dispatch::{Delivery, ReadView, Rows, UnconfirmedForeignKey, Work};
+use executor::LockKey;
 use expr::Expr;
 use leader::{Grant, MAX_ROW_LOCKS, Snapshot, Wait};
 use model::catalog::ReferentialAction;
@@ -27,7 +28,7 @@ use super::Session;
 use crate::row_naming;
 
 /// The leader is asked about so many keys at a time.
-const KEYS_AT_ONCE: usize = 1000;
+pub(super) const KEYS_AT_ONCE: usize = 1000;
 
 /// A snapshot's place among the commits. A leader remembers only those of its own term.
 #[derive(Clone, Copy)]
@@ -126,16 +127,22 @@ impl Session {
             return Ok(false);
         }
         let key = reference.key()?.id;
-        if !self.may_have_committed(parent.key_lock().unwrap_or(key), LockMode::Modify, since, view).await? {
-            return Ok(true);
+        let mut queries = Vec::new();
+        if self.may_have_committed(parent.key_lock().unwrap_or(key), LockMode::Modify, since, view).await? {
+            queries.push(reference.keys_with_late_holders(rows, since.commit)?);
         }
-        let mut keys = self.rows_of(reference.keys_with_late_holders(rows, since.commit)?, view).await?;
-        while let Some(mut marks) = self.next_marks(reference, &mut keys, LockMode::Share).await? {
-            // A commit is in snapshots a moment before it is noted, so this must wait for one that is in flight.
-            marks.push((Lockable::UnlockedRows(key), LockMode::Share));
-            let grant = self.probe_locks(&marks, Wait::InTurn).await?;
-            if !is_unchanged(grant, since, view) {
-                return Err(reference.key_was_taken_over());
+        if let Some(earlier) = view.work.pending_checks.first_parents.get(&reference.id()) {
+            queries.extend(reference.keys_in_new_partitions(rows, earlier)?);
+        }
+        for query in queries {
+            let mut keys = self.rows_of(query, view).await?;
+            while let Some(mut marks) = self.next_marks(reference, &mut keys, LockMode::Share).await? {
+                // A commit is in snapshots a moment before it is noted, so this must wait for one that is in flight.
+                marks.push((Lockable::UnlockedRows(key), LockMode::Share));
+                let grant = self.probe_locks(&marks, Wait::InTurn).await?;
+                if !is_unchanged(grant, since, view) {
+                    return Err(reference.key_was_taken_over());
+                }
             }
         }
         Ok(true)
@@ -211,14 +218,25 @@ impl Session {
         keys: &mut Rows,
         mode: LockMode,
     ) -> Result<Option<Vec<(Lockable, LockMode)>>> {
-        let Some(batch) = keys.next(KEYS_AT_ONCE).await? else { return Ok(None) };
         let key = reference.key()?;
         let naming = row_naming::by_columns(&reference.parent, &key.columns, false);
+        self.next_locks(key.id, &naming, keys, mode).await
+    }
+
+    /// The locks that are named by the next few rows of `keys`.
+    pub(super) async fn next_locks(
+        &mut self,
+        table: ObjectId,
+        naming: &LockKey,
+        keys: &mut Rows,
+        mode: LockMode,
+    ) -> Result<Option<Vec<(Lockable, LockMode)>>> {
+        let Some(batch) = keys.next(KEYS_AT_ONCE).await? else { return Ok(None) };
         let mut marks = Vec::new();
         for row in 0..batch.rows() {
             let values = batch.row(row).into_iter().zip(&naming.columns).map(|(value, it)| Expr::Literal(value, it.ty));
             let name = self.memory.guarded(|| naming.name_of(values, &self.context))?;
-            marks.extend(name.map(|hash| (Lockable::Row { table: key.id, hash }, mode)));
+            marks.extend(name.map(|hash| (Lockable::Row { table, hash }, mode)));
         }
         Ok(Some(marks))
     }
@@ -245,7 +263,7 @@ impl Session {
         grant
     }
 
-    async fn rows_of(&mut self, mut query: Query, view: &ReadView) -> Result<Rows> {
+    pub(super) async fn rows_of(&mut self, mut query: Query, view: &ReadView) -> Result<Rows> {
         query.columns.has_hidden_rows = true;
         let fields = dispatch::fields(&query);
         Ok(self.dispatch(query, view.clone()).run(&Delivery::Keep, None).await?.take_rows(fields))

@@ -3,6 +3,7 @@
 //! The [checks](super::checks) go by value, and so pass for a reference that was meant for the key's former holder.
 //! The session decides from these queries whether there is one.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use expr::{Aggregate, Column, CompareOp, Expr};
@@ -53,9 +54,24 @@ impl Reference {
 
     /// In the same order, the keys that the `written` rows refer to and whose holder may have come after a commit.
     pub fn keys_with_late_holders(&self, written: Recent, since: CommitNumber) -> Result<Query> {
+        self.keys_held_by(&self.parent, stored_since(since), written)
+    }
+
+    /// The same for the holders in partitions that an `earlier` form of the referenced table lacked, however old their rows.
+    pub fn keys_in_new_partitions(&self, written: Recent, earlier: &Table) -> Result<Option<Query>> {
+        let known: BTreeSet<_> = earlier.partitioning.partitions.iter().map(|it| it.first_storage()).collect();
+        if self.parent.partitioning.partitions.iter().all(|it| known.contains(&it.first_storage())) {
+            return Ok(None);
+        }
+        let mut gained = Table::clone(&self.parent);
+        gained.partitioning.partitions.retain(|it| !known.contains(&it.first_storage()));
+        self.keys_held_by(&Arc::new(gained), None, written).map(Some)
+    }
+
+    fn keys_held_by(&self, parent: &Arc<Table>, among: Option<Recent>, written: Recent) -> Result<Query> {
         let mut columns = Columns::default();
         let referenced = &self.foreign.referenced;
-        let holders = read(&self.parent, referenced, stored_since(since), &mut columns)?;
+        let holders = read(parent, referenced, among, &mut columns)?;
         let referrers = read(&self.child, &self.foreign.columns, Some(written), &mut columns)?;
         let (plan, values) = join(JoinKind::Semi, holders, referrers)?;
         let positions = self.key()?.columns.iter().filter_map(|number| referenced.iter().position(|it| it == number));
