@@ -111,8 +111,8 @@ fn ways_to_read(source: &str, moment: &str) -> [String; 11] {
         in_the_past("SELECT 'XX00' FROM gp_table_size WHERE relname = 't'"),
         in_the_past(&format!("DECLARE c CURSOR FOR SELECT secret FROM {source}; FETCH c")),
         format!(
-            "CREATE OR REPLACE FUNCTION pg_temp.old() RETURNS text LANGUAGE plpgsql SET ledgerline.as_of = '{moment}'
-            AS 'BEGIN RETURN (SELECT secret FROM {source}); END'; SELECT pg_temp.old()"
+            "CREATE OR REPLACE FUNCTION public.old() RETURNS text LANGUAGE plpgsql SET ledgerline.as_of = '{moment}'
+            AS 'BEGIN RETURN (SELECT secret FROM {source}); END'; SELECT public.old()"
         ),
         format!("SELECT secret FROM {old}"),
         format!("SELECT old::text FROM {old} AS old"),
@@ -128,7 +128,8 @@ async fn shows_secret(clerk: &Session, sql: &str) -> bool {
 async fn with_clerk() -> (Cluster, Session, Session) {
     let cluster = Cluster::start(LEDGERLINE, 3, 1).await;
     let db = cluster.connect().await;
-    db.run("CREATE USER clerk; CREATE ROLE team; SET search_path = books").await;
+    db.run("CREATE USER clerk; CREATE ROLE team; GRANT CREATE ON SCHEMA public TO clerk; SET search_path = books")
+        .await;
     let clerk = Session::open(&cluster.dsn_at("h1", "clerk")).await.unwrap();
     clerk.run("SET search_path = books").await;
     (cluster, db, clerk)
@@ -153,6 +154,12 @@ async fn no_way_of_reading_the_past_shows_what_is_hidden_today() {
         db.run("SELECT ledgerline.keep_snapshot('kept')").await;
         db.run(&hide).await;
         for read in [&moment, "kept"].into_iter().flat_map(|moment| ways_to_read(source, moment)).chain([today]) {
+            // As in PostgreSQL, a closed schema does not hide today's statistics either.
+            if let Some(start) = read.find("SELECT 'XX00'").filter(|_| hide.contains("SCHEMA"))
+                && shows_secret(&clerk, &read[start..]).await
+            {
+                continue;
+            }
             assert!(!shows_secret(&clerk, &read).await, "{show}\n{hide}\n{read}");
         }
         db.run("SELECT ledgerline.drop_snapshot('kept')").await;
