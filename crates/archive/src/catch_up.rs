@@ -1,29 +1,35 @@
 //! Finds the way from the snapshot that a follower shows to a later one.
 //!
-//! The way is normally the next records' increments. After a gap, or if those are gone, it starts from the latest base,
-//! and the follower compares that snapshot with its own files.
+//! The way is normally the next records' increments. After a gap, or if those are gone, it starts from a base, and the
+//! follower compares that snapshot with its own files.
 //!
-//! Invariant: a catch-up ends at the end of a record, and never at an earlier commit than it began at.
+//! A catch-up is one commit of the follower, and UNDROP gives a table as of the commit before its drop. So from cluster
+//! version 5 a catch-up ends before each commit that drops a table, even within a record. The next one reads that record's
+//! manifests again, and passes over the changes that the follower has.
+//!
+//! Invariant: a catch-up never ends at an earlier commit than it began at, and has a record's moment only at its end.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use columnar::RowSet;
 use futures::TryStreamExt;
 use memory::PageFile;
-use model::catalog::{Catalog, CatalogChange};
-use model::{Result, SegmentId, StorageId, codec};
-use protocol::RestoreSource;
+use model::catalog::{Catalog, CatalogChange, Relation};
+use model::version::{self, FormatVersion};
+use model::{CommitNumber, Result, SegmentId, SqlState, StorageId, codec};
+use protocol::{DEFAULT_KEEP, DatedCommit, RestoreSource, TableDrop};
 use storage::{FileChange, FileEvent, FileId, FileRecord};
 
 use crate::log::{LATEST, record_name};
 use crate::manifests::add_deletes;
 use crate::sealed::blocking;
-use crate::{Archive, ArchivedSnapshot, ManifestRef};
+use crate::{Archive, ArchivedSnapshot, FollowFiles, ManifestRef, Record};
 
 /// A catch-up is one transaction, and a failure wastes it. So it covers at most five minutes of a busy cluster.
 const MAX_RECORDS: u64 = 30;
-/// It ends with the record that takes its DDL past this, since all of that is in memory.
+/// It ends before the commit that takes its DDL past this, since all of that is in memory.
 const MAX_DDL_BYTES: usize = 4 << 20;
 
 pub struct CatchUp {
@@ -31,10 +37,76 @@ pub struct CatchUp {
     /// The archive's catalog at the end, temporary tables included.
     pub catalog: Catalog,
     pub manifests: Vec<ManifestRef>,
-    /// The DDL that leads there. `None` if the manifests begin with a base.
+    /// Whether the manifests begin with a base.
+    pub is_whole: bool,
+    /// The DDL that leads there. `None` if the way passes over commits.
     pub ddl: Option<Vec<CatalogChange>>,
-    /// Whether a storage that the DDL brings into the catalog may have files from before.
+    /// Whether a storage that the DDL brings into the catalog may have files from before the manifests.
     pub may_lack_files: bool,
+    /// For how long the archive's cluster kept history, if it says.
+    pub keep_history: Option<Duration>,
+    /// The storages that were purged on the way, each with the oldest commit of which it kept a snapshot.
+    pub purges: Vec<(StorageId, CommitNumber)>,
+    /// The tables that were dropped on the way. `None` unless the archive names them all.
+    pub drops: Option<Vec<TableDrop>>,
+}
+
+impl CatchUp {
+    fn new(to: RestoreSource, catalog: Catalog) -> CatchUp {
+        CatchUp {
+            to,
+            catalog,
+            manifests: Vec::new(),
+            is_whole: false,
+            ddl: None,
+            may_lack_files: false,
+            keep_history: None,
+            purges: Vec::new(),
+            drops: Some(Vec::new()),
+        }
+    }
+
+    /// Takes what a record says of history, up to the way's end. The follower has had the purges up to `serial` that
+    /// were made by commit `from`.
+    fn note_history(&mut self, record: &Record, from: CommitNumber, serial: Option<u64>) {
+        if record.version >= FormatVersion::V5 {
+            self.keep_history = Some(record.keep_history.unwrap_or(DEFAULT_KEEP));
+        }
+        if record.history.as_ref().is_none_or(|update| update.drops_after > from) {
+            self.drops = None;
+        }
+        let Some(update) = &record.history else { return };
+        let end = self.to.commit;
+        if let Some(drops) = &mut self.drops {
+            drops.extend(update.drops.iter().filter(|it| from < it.commit && it.commit <= end).cloned());
+        }
+        for (storage, purge) in &update.purges {
+            let is_new = purge.floor > from || serial.map_or(purge.floor == from, |serial| purge.serial > serial);
+            self.purges.extend((is_new && purge.floor <= end).then_some((*storage, purge.floor)));
+        }
+    }
+}
+
+impl Record {
+    /// Its own snapshot, in the same archive as `other`.
+    fn end(&self, other: &RestoreSource) -> RestoreSource {
+        RestoreSource {
+            moment: self.until,
+            base: self.last_base,
+            record: self.number,
+            commit: self.through,
+            ..other.clone()
+        }
+    }
+}
+
+/// Whether it drops a table that UNDROP could bring back.
+fn drops_table(commit: &DatedCommit, before: &Catalog) -> bool {
+    let mut dropped = commit.catalog.iter().filter_map(|change| match change {
+        CatalogChange::Drop(id) => before.get(*id).and_then(Relation::as_table),
+        _ => None,
+    });
+    dropped.any(|table| !table.name.is_temporary() && table.external.is_none() && table.materialized.is_none())
 }
 
 /// What some manifests together did to one file.
@@ -48,65 +120,130 @@ pub struct NetChange {
 impl Archive {
     /// Returns `None` if the archive ends at `from`. `known` is the catalog of the catch-up that ended there, if at hand.
     pub async fn catch_up(&self, from: &RestoreSource, known: Option<Catalog>) -> Result<Option<CatchUp>> {
-        // A record that was lost is written anew under the same number, and then ends at a later snapshot.
         let reached = self.find_record(from.record).await?;
-        if reached.is_some_and(|record| (record.through, record.until) != (from.commit, from.moment)) {
-            return self.catch_up_from_base(from).await;
-        }
-        if self.read::<u64>(LATEST, None).await? == from.record && self.find_record(from.record + 1).await?.is_none() {
-            return Ok(None);
-        }
-        let catalog = match known {
-            Some(catalog) => catalog,
-            None => self.replay(from).await?.catalog,
+        let is_at_end = |record: &Record| (record.through, record.until) == (from.commit, from.moment);
+        let has_commit = |record: &Record| {
+            record.increment.as_ref().is_some_and(|it| (it.after..=record.through).contains(&from.commit))
         };
-        let may_lack_files = self.record(from.record).await?.has_staged;
-        let mut way = CatchUp { to: from.clone(), catalog, manifests: Vec::new(), ddl: None, may_lack_files };
-        let mut ddl_bytes = 0;
-        while way.to.record < from.record + MAX_RECORDS
-            && ddl_bytes < MAX_DDL_BYTES
-            && let Some(record) = self.find_record(way.to.record + 1).await?
-            && let Some(increment) = record.increment.filter(|increment| increment.after == way.to.commit)
-        {
-            way.catalog = self.catalog_after(way.catalog, record.number, &increment, record.through).await?;
-            ddl_bytes += increment.commits.iter().map(|commit| codec::encoded_size(&commit.catalog)).sum::<usize>();
-            way.manifests.extend(increment.manifests);
-            way.ddl.get_or_insert_default().extend(increment.commits.into_iter().flat_map(|commit| commit.catalog));
-            way.to = RestoreSource {
-                moment: record.until,
-                base: record.last_base,
-                record: record.number,
-                commit: record.through,
-                ..way.to
-            };
+        let (finished, next) = match reached {
+            Some(record) if is_at_end(&record) => (Some(record), self.find_record(from.record + 1).await?),
+            Some(record) if has_commit(&record) => (self.find_record(from.record - 1).await?, Some(record)),
+            // A record that was lost is written anew under the same number, and then ends at a later snapshot.
+            Some(_) => return self.catch_up_from_base(from).await,
+            None => (None, self.find_record(from.record + 1).await?),
+        };
+        match (finished, next) {
+            (_, None) if self.is_last(from.record).await? => Ok(None),
+            (Some(finished), Some(next)) if has_commit(&next) => {
+                let catalog = match known {
+                    Some(catalog) => catalog,
+                    None => self.replay(from).await?.catalog,
+                };
+                self.take_increments(from, catalog, finished, next).await.map(Some)
+            }
+            (_, Some(next)) if next.base.is_some() => self.skip_to(from, next.end(from)).await.map(Some),
+            _ => self.catch_up_from_base(from).await,
         }
-        if way.ddl.is_some() { Ok(Some(way)) } else { self.catch_up_from_base(from).await }
+    }
+
+    /// Whether a record whose successor was not found was then the last, rather than the last before some that are gone.
+    async fn is_last(&self, record: u64) -> Result<bool> {
+        Ok(self.read::<u64>(LATEST, None).await? == record || self.find_record(record + 1).await?.is_some())
+    }
+
+    /// `finished` is the last record of which the follower has all, and `next` is the one after it.
+    async fn take_increments(
+        &self,
+        from: &RestoreSource,
+        catalog: Catalog,
+        mut finished: Record,
+        mut next: Record,
+    ) -> Result<CatchUp> {
+        // The segments of an earlier build take all that a manifest has.
+        let may_end_early = version::allows(FormatVersion::V5);
+        let mut way = CatchUp { may_lack_files: finished.has_staged, ..CatchUp::new(from.clone(), catalog) };
+        let serial = finished.history.as_ref().map_or(0, |update| update.serial);
+        let mut ddl = Vec::new();
+        let mut ddl_bytes = 0;
+        loop {
+            let increment = self.increment_after(&next, finished.through)?;
+            for commit in increment.commits.iter().filter(|commit| commit.number > from.commit) {
+                ddl_bytes += codec::encoded_size(&commit.catalog);
+                let must_be_first = ddl_bytes > MAX_DDL_BYTES || drops_table(commit, &way.catalog);
+                if may_end_early && must_be_first && way.to.commit > from.commit {
+                    break;
+                }
+                way.catalog = self.catalog_after(way.catalog, next.number, std::slice::from_ref(commit)).await?;
+                ddl.extend_from_slice(&commit.catalog);
+                way.to = RestoreSource {
+                    moment: commit.at.max(way.to.moment).min(next.until - Duration::from_micros(1)),
+                    base: finished.last_base,
+                    record: next.number,
+                    commit: commit.number,
+                    ..way.to
+                };
+            }
+            let is_finished = way.to.commit == next.through;
+            if is_finished {
+                way.to = next.end(from);
+            }
+            if way.to.record == next.number {
+                way.manifests.extend(&increment.manifests);
+                let was_begun = next.number == from.record;
+                way.note_history(&next, from.commit, Some(if was_begun { u64::MAX } else { serial }));
+            }
+            if !is_finished || ddl_bytes > MAX_DDL_BYTES || next.number >= from.record + MAX_RECORDS {
+                break;
+            }
+            let later = self.find_record(next.number + 1).await?;
+            let Some(later) = later.filter(|later| self.increment_after(later, next.through).is_ok()) else { break };
+            finished = std::mem::replace(&mut next, later);
+        }
+        Ok(CatchUp { ddl: Some(ddl), ..way })
     }
 
     /// Like [`Archive::catch_up`], but needs nothing from before the latest base.
     pub async fn catch_up_from_base(&self, from: &RestoreSource) -> Result<Option<CatchUp>> {
         let to = self.locate(None).await?;
+        if to == *from { Ok(None) } else { self.skip_to(from, to).await.map(Some) }
+    }
+
+    /// The way to the end of a record, past the commits before it.
+    async fn skip_to(&self, from: &RestoreSource, to: RestoreSource) -> Result<CatchUp> {
         if to.commit < from.commit {
             return Err(self.damaged(&record_name(to.record), "is its last record, but the follower has later commits"));
         }
-        if to == *from {
-            return Ok(None);
-        }
+        let reached = match self.find_record(from.record).await {
+            Err(error) if error.state == SqlState::DATA_CORRUPTED => None,
+            found => found?.filter(|record| record.until == from.moment),
+        };
+        let serial = reached.and_then(|record| record.history).map(|update| update.serial);
         let ArchivedSnapshot { catalog, manifests } = self.replay(&to).await?;
-        Ok(Some(CatchUp { to, catalog, manifests, ddl: None, may_lack_files: false }))
+        let mut records = self.records(to.base..=to.record);
+        let mut way = CatchUp { manifests, is_whole: true, ..CatchUp::new(to, catalog) };
+        while let Some(record) = records.try_next().await? {
+            way.note_history(&record, from.commit, serial);
+        }
+        Ok(way)
     }
 
-    /// Sums up manifests, for the wanted storages of each segment. A file that came and went is left out.
+    /// The same way, with the manifests of all the files at its end.
+    pub async fn with_all_files(&self, way: CatchUp) -> Result<CatchUp> {
+        Ok(CatchUp { manifests: self.replay(&way.to).await?.manifests, is_whole: true, may_lack_files: false, ..way })
+    }
+
+    /// Sums up a call's manifests as far as its commit, for the wanted storages of each segment.
     pub async fn net_changes(
         &self,
-        manifests: &[ManifestRef],
+        call: &FollowFiles,
         is_wanted: impl Fn(SegmentId, StorageId) -> bool,
         pages: &Arc<PageFile>,
     ) -> Result<BTreeMap<StorageId, BTreeMap<FileId, NetChange>>> {
+        let is_whole = call.is_whole;
         let mut net = BTreeMap::<_, BTreeMap<_, _>>::new();
-        let mut manifests = self.manifests(manifests);
+        let mut manifests = self.manifests(&call.manifests);
         while let Some((ManifestRef { segment, .. }, mut changes)) = manifests.try_next().await? {
-            changes.retain(|change| is_wanted(segment, change.storage));
+            changes.retain(|change| change.commit <= call.source.commit && is_wanted(segment, change.storage));
             let pages = pages.clone();
             net = blocking(move || {
                 for FileChange { storage, file, event, .. } in changes {
@@ -119,7 +256,8 @@ impl Archive {
                             change.added = Some(record);
                         }
                         FileEvent::RowsDeleted(rows) => add_deletes(&mut change.deleted, rows, &pages)?,
-                        FileEvent::Removed if change.added.is_some() => _ = files.remove(&file),
+                        // Otherwise the follower may have taken the file from these very manifests, and must be told.
+                        FileEvent::Removed if is_whole && change.added.is_some() => _ = files.remove(&file),
                         FileEvent::Removed => change.is_removed = true,
                     }
                 }

@@ -14,7 +14,7 @@ use futures::{StreamExt, TryStreamExt};
 use model::catalog::Catalog;
 use model::version::FormatVersion;
 use model::{ClusterId, CommitNumber, Result, SqlError, SqlState, TxnId};
-use protocol::{Archived, DatedCommit, OpenTransactions};
+use protocol::{Archived, DatedCommit, HistoryUpdate, OpenTransactions};
 
 use crate::sealed::{blocking, seal};
 use crate::{Archive, ManifestRef};
@@ -43,6 +43,8 @@ pub struct Record {
     pub has_staged: bool,
     /// For how long the cluster kept history, unless that was the default.
     pub keep_history: Option<Duration>,
+    /// From cluster version 5. With a base it has all that the cluster remembers, and otherwise what is new.
+    pub history: Option<HistoryUpdate>,
 }
 
 #[derive(Clone, Debug)]

@@ -4,12 +4,12 @@ use std::time::SystemTime;
 
 use futures::TryStreamExt;
 use model::catalog::Catalog;
-use model::{CommitNumber, Result, SqlError, SqlState};
-use protocol::RestoreSource;
+use model::{Result, SqlError, SqlState};
+use protocol::{DatedCommit, RestoreSource};
 
 use crate::log::record_name;
 use crate::sealed::blocking;
-use crate::{Archive, Increment, ManifestRef, Record, printed};
+use crate::{Archive, ManifestRef, Record, printed};
 
 pub struct ArchivedSnapshot {
     pub catalog: Catalog,
@@ -73,28 +73,38 @@ impl Archive {
     /// Like [`Archive::snapshot`], with the whole catalog, to which later DDL applies.
     pub(crate) async fn replay(&self, source: &RestoreSource) -> Result<ArchivedSnapshot> {
         let (base, mut through) = self.base(source.base).await?;
+        // A record that was lost is written anew under the same number, with another snapshot.
+        let rewritten = |record| self.damaged(&record_name(record), &format!("no longer has commit {}", source.commit));
+        if source.commit < through {
+            return Err(rewritten(source.base));
+        }
         let mut catalog = self.catalog(source.base, &base).await?;
         let mut manifests = base.manifests;
         let mut records = self.records(source.base + 1..=source.record);
         while let Some(record) = records.try_next().await? {
             let increment = self.increment_after(&record, through)?;
-            catalog = self.catalog_after(catalog, record.number, increment, source.commit).await?;
+            let taken = increment.commits.partition_point(|commit| commit.number <= source.commit);
+            catalog = self.catalog_after(catalog, record.number, &increment.commits[..taken]).await?;
             manifests.extend(&increment.manifests);
             through = record.through;
+        }
+        if source.commit > through {
+            return Err(rewritten(source.record));
         }
         Ok(ArchivedSnapshot { catalog, manifests })
     }
 
-    /// Applies the DDL of an increment's commits, up to `through`.
+    /// Applies the DDL of some of a record's commits.
     pub(crate) async fn catalog_after(
         &self,
         catalog: Catalog,
         record: u64,
-        increment: &Increment,
-        through: CommitNumber,
+        commits: &[DatedCommit],
     ) -> Result<Catalog> {
-        let mut commits = increment.commits.clone();
-        commits.retain(|commit| commit.number <= through && !commit.catalog.is_empty());
+        let commits: Vec<_> = commits.iter().filter(|commit| !commit.catalog.is_empty()).cloned().collect();
+        if commits.is_empty() {
+            return Ok(catalog);
+        }
         let applied =
             blocking(move || commits.iter().try_fold(catalog, |catalog, commit| catalog.with(&commit.catalog)));
         applied.await.map_err(|error| self.damaged(&record_name(record), &format!("does not fit the catalog: {error}")))

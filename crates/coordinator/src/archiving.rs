@@ -310,6 +310,8 @@ impl Leader {
             base = Some(Base { catalog_checksum, manifests, open });
         }
 
+        let last_update = last.and_then(|last| Some((last.through, last.history.as_ref()?.serial)));
+        let history = state.history_update(last_update.filter(|_| base.is_none()));
         let record = Record {
             number,
             writer: self.txn_id(self.term(), 0),
@@ -322,6 +324,7 @@ impl Leader {
             base,
             fenced_by: state.fenced_by(),
             keep_history: state.timeline().and_then(Timeline::chosen_keep),
+            history,
             has_staged: state.restore().is_some_and(|restore| restore.table.is_some()),
         };
         let archived = record.summary();

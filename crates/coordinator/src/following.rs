@@ -1,7 +1,7 @@
 //! Keeps a follower up with the archive that it was restored from.
 //!
-//! Each *catch-up* is one transaction, with all the rows and definitions that some records changed. So every snapshot of
-//! the follower is the one at the end of some record.
+//! Each *catch-up* is one transaction, with all the rows and definitions that some commits changed. So every snapshot of
+//! the follower is one that the archive's cluster had.
 //!
 //! Invariant: the follower's position moves with that transaction's commit record, so any leader goes on from there.
 
@@ -13,20 +13,20 @@ use std::time::Duration;
 use archive::{Archive, CatchUp, FollowFiles, ManifestRef};
 use futures::future::try_join_all;
 use model::catalog::{Catalog, CatalogChange, Distribution, Table, Translation};
+use model::version::FormatVersion;
 use model::{CommitNumber, OwnWrites, Result, SegmentId, SqlError, SqlState, StorageId, codec};
 use parking_lot::Mutex;
-use protocol::{ClusterState, Restore, RestoreSource, RestoreStep};
+use protocol::{ClusterState, Command, Restore, RestoreChange, RestoreSource, RestoreStep, TimelineChange};
 use roaring::RoaringBitmap;
 use tokio::time::sleep;
 
+use crate::raft::MAX_DDL_BYTES;
 use crate::restoring::{THE_STATEMENT, refusal};
 use crate::{Changes, Leader, RestoreReport};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// A catch-up that failed for a lasting reason may have fetched much in vain.
 const RETRY_INTERVAL: Duration = Duration::from_secs(5);
-/// More DDL than this might not fit in a commit record, so the whole catalog is replaced instead.
-const MAX_DDL_BYTES: usize = 4 << 20;
 
 #[derive(Default)]
 pub(crate) struct Follower {
@@ -93,7 +93,7 @@ impl Leader {
                 None => Ok(None),
             };
             match take(archive.catch_up(from, catalog).await).await {
-                // What lies in between has been pruned or damaged, or does not tell all.
+                // What lies in between has been pruned or damaged.
                 Err(error) if error.state == SqlState::DATA_CORRUPTED => {
                     tracing::info!(%error, "catching up from the archive's latest base");
                     take(archive.catch_up_from_base(from).await).await
@@ -117,24 +117,33 @@ impl Leader {
         archive: &Archive,
         follower: &Restore,
         present: &Catalog,
-        way: CatchUp,
+        mut way: CatchUp,
     ) -> Result<(RestoreSource, Catalog)> {
         let translation = follower.translation().ok_or_else(|| SqlError::internal("the restore does not follow"))?;
-        let CatchUp { to, catalog, manifests, ddl, may_lack_files } = way;
-        let storages = storages_where(&catalog, |table| !table.name.is_temporary());
-        if may_lack_files {
+        let storages = storages_where(&way.catalog, |table| !table.name.is_temporary());
+        if way.may_lack_files {
             let followed = storages_where(present, |_| true);
+            // A restored table may have files that the follower passed over.
             if storages.iter().any(|storage| followed.binary_search(&translation.storage(*storage)).is_err()) {
-                return Err(SqlError::corrupted("a restored table may have files that the follower passed over"));
+                way = archive.with_all_files(way).await?;
             }
         }
-        let is_whole = ddl.is_none();
-        let catalogs = (present.clone(), catalog.clone());
+        let ddl = way.ddl.take();
+        let skips_commits = ddl.is_none();
+        let catalogs = (present.clone(), way.catalog.clone());
         let redefinition = tokio::task::spawn_blocking(move || redefine(translation, &catalogs.0, ddl, &catalogs.1));
         let (changes, replacement) = redefinition.await.map_err(interconnect::task_failed)??;
+        let misses_drops = skips_commits || replacement.is_some();
+        let purged = self.follow_history(&way, follower.source.commit, translation, misses_drops).await?;
+        if !changes.is_empty() {
+            self.await_first_page().await;
+        }
+        let CatchUp { to, catalog, manifests, is_whole, .. } = way;
         let replicated = storages_where(&catalog, |table| table.distribution == Distribution::Replicated);
 
-        self.take_lease(archive, &to).await;
+        if (to.base, to.record) != (follower.source.base, follower.source.record) {
+            self.take_lease(archive, &to).await;
+        }
         let transaction = self.begin();
         transaction.wait_out_drain().await;
         let txn = transaction.id();
@@ -169,7 +178,7 @@ impl Leader {
         {
             tracing::warn!("the follower's latest history will be lost, since it could not be saved: {error}");
         }
-        let step = RestoreStep::Reach(to.clone());
+        let step = RestoreStep::Reach(to.clone(), purged);
         let commit = self.commit_step(transaction, follower, step, changes, replacement).await?;
 
         let is_live = |storage| storages.binary_search(&translation.storage(storage)).is_ok();
@@ -178,6 +187,38 @@ impl Leader {
             self.end_lease(&follower.source).await;
         }
         Ok((to, catalog))
+    }
+
+    /// Readies the follower's history for a way that begins at `from`. Returns the storages that its commit must purge.
+    async fn follow_history(
+        &self,
+        way: &CatchUp,
+        from: CommitNumber,
+        translation: Translation,
+        misses_drops: bool,
+    ) -> Result<Vec<StorageId>> {
+        let state = &self.applied().state;
+        let Some(timeline) = state.timeline().filter(|_| state.version() >= FormatVersion::V5) else {
+            return Ok(Vec::new());
+        };
+        if let Some(keep) = way.keep_history.filter(|keep| *keep != timeline.keep) {
+            self.append(Command::Timeline(TimelineChange::Keep(keep))).await?;
+        }
+        let superseded = if misses_drops { timeline.superseded_by(way.drops.as_deref()) } else { Vec::new() };
+        if !superseded.is_empty() {
+            self.append(Command::Timeline(TimelineChange::BarUndrop(superseded))).await?;
+        }
+        // A purge that spared the snapshot which the follower shows is made before the commit, and spares it here too.
+        let mut before_commit = Vec::new();
+        let mut with_commit = Vec::new();
+        for &(storage, floor) in &way.purges {
+            let purged = if floor <= from { &mut before_commit } else { &mut with_commit };
+            purged.push(translation.storage(storage));
+        }
+        if !before_commit.is_empty() {
+            self.append(Command::Restore(RestoreChange::Purge(before_commit))).await?;
+        }
+        Ok(with_commit)
     }
 }
 

@@ -21,10 +21,11 @@ use crate::restoring::refusal;
 use crate::{Changes, Leader, Promote};
 
 const MAX_LOSS: Duration = Duration::from_secs(60);
-/// With two of this and of the next, and one wait for the final record, a promotion stays within a minute.
+/// With two of this and of the next, and one of each wait, a promotion stays within a minute.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(15);
 const FENCE_TIMEOUT: Duration = Duration::from_secs(8);
 const FINAL_RECORD_WAIT: Duration = Duration::from_secs(5);
+const PAGE_WAIT: Duration = Duration::from_secs(5);
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const FENCE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -75,6 +76,7 @@ impl Leader {
             unless_accepted(is_final.map(drop).map_err(|error| error.context("the fence has been written")))?;
         }
 
+        let _or_else_in_the_background = timeout(PAGE_WAIT, self.await_first_page()).await;
         let state = &self.applied().state;
         let follower = state.follower().ok_or_else(|| SqlError::interrupted("the cluster was promoted meanwhile"))?;
         self.reserve_ids_of(state.catalog());
@@ -121,6 +123,7 @@ impl Leader {
                     let source = leader.report_following().await?.source;
                     let last = open(&source).await?.record(source.record).await?;
                     let is_final = last.fenced_by == Some(leader.log.peers.config.cluster_id)
+                        && source.commit == last.through
                         && fenced_after.is_some_and(|end| last.number > end);
                     if is_final || Instant::now() >= deadline {
                         return Ok(is_final);

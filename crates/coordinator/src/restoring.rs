@@ -308,7 +308,7 @@ impl Leader {
             }
             None => {
                 let step = match restore.translation() {
-                    Some(_) => RestoreStep::Reach(restore.source.clone()),
+                    Some(_) => RestoreStep::Reach(restore.source.clone(), Vec::new()),
                     None => RestoreStep::Finish { run },
                 };
                 if call.mode != RestoreMode::Rollback

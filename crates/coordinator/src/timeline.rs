@@ -10,6 +10,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
+use model::version::FormatVersion;
 use model::{CommitNumber, OwnWrites, Result, RoleId, SegmentId, SqlError, StatementNumber, StorageId, codec};
 use protocol::{
     Command, Page, PageContents, ReadPage, Rejection, Stretch, Timeline, TimelineChange, WritePage, micros,
@@ -31,6 +32,9 @@ const RELEASE_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 const FLOOR_STEPS: u32 = 1000;
 /// After the clock has leapt, or the cluster has been down, history ages at most so many times as fast as time passes.
 const MAX_AGING_RATE: i64 = 10;
+/// How far history has aged is logged once in each step of the floor, within these bounds.
+const MIN_AGING_STEP: Duration = Duration::from_secs(5);
+const MAX_AGING_STEP: Duration = Duration::from_secs(600);
 
 /// All that one transaction asks of history. It does no harm if it is made twice.
 #[derive(Clone)]
@@ -58,6 +62,15 @@ impl HistoryChange {
 
 fn has_snapshot(timeline: Option<&Timeline>, name: &str, made_at: SystemTime) -> bool {
     timeline.and_then(|it| it.snapshots.get(name)).is_some_and(|it| micros(it.made_at) == micros(made_at))
+}
+
+/// The time from which a new leader goes on aging history. The last commit's will not do, since it may follow a leap.
+fn aged_to(timeline: &Timeline) -> i64 {
+    match (timeline.aged_to, timeline.since) {
+        (0, 0) => timeline.tail.until(),
+        (0, since) => timeline.tail.until().min(since.saturating_add(timeline.keep.as_micros() as i64)),
+        (logged, since) => logged.max(since),
+    }
 }
 
 impl LocalLog {
@@ -240,15 +253,22 @@ impl Leader {
     async fn expire_history(self: &Arc<Self>) -> Infallible {
         let mut looked_at: Option<Instant> = None;
         let mut last_shed = None;
-        let last_commit = self.applied().state.timeline().map(|timeline| timeline.tail.until());
-        let mut limit = last_commit.filter(|time| *time > 0).unwrap_or_else(|| micros(self.log.clock.now()));
+        let aged_to = self.applied().state.timeline().map(aged_to);
+        let mut limit = aged_to.filter(|time| *time > 0).unwrap_or_else(|| micros(self.log.clock.now()));
         loop {
             let began = Instant::now();
             sleep(CHECK_INTERVAL).await;
             let now = micros(self.log.clock.now()).min(limit + MAX_AGING_RATE * began.elapsed().as_micros() as i64);
             limit = limit.max(now);
             let state = &self.applied().state;
-            let Some(timeline) = state.timeline().filter(|timeline| !timeline.keep.is_zero()) else { continue };
+            let Some(timeline) = state.timeline().filter(|timeline| !timeline.keep.is_zero()) else {
+                limit = micros(self.log.clock.now());
+                continue;
+            };
+            let step = (timeline.keep / FLOOR_STEPS).clamp(MIN_AGING_STEP, MAX_AGING_STEP);
+            if state.version() >= FormatVersion::V5 && now - timeline.aged_to >= step.as_micros() as i64 {
+                let _tried_again_soon = self.change_timeline(vec![TimelineChange::AgeTo(now)]).await;
+            }
             let (by_one, by_both) = self.heartbeats.shed_floors(state);
             let has_shed = by_one > last_shed;
             last_shed = last_shed.max(by_one);

@@ -24,6 +24,7 @@ use crate::messages::{
 };
 use crate::outcomes::{Outcomes, TxnStatus};
 use crate::probes::ProbeTarget;
+use crate::state::history_update::{HistoryUpdate, TableDrop};
 use crate::state::layout_changes::LayoutChange;
 use crate::state::timeline::Misdated;
 use crate::state::{ArchiveChange, ArchiveState, Archived, DatedCommit, Hold};
@@ -292,7 +293,7 @@ model::formats! {
     enum RestoreStep {
         0 => Advance(0 => progress: RestoreProgress),
         1 => Finish { 0 => run: u64 },
-        2 => Reach(0 => source: RestoreSource),
+        2 => Reach(0 => source: RestoreSource, #[since(V5)] 1 => purged: Vec<StorageId>),
         3 => Promote { 0 => has_fenced: bool, 1 => is_lossless: bool },
         4 => Clear,
     }
@@ -310,6 +311,7 @@ model::formats! {
         2 => Announce { 0 => txn: TxnId, 1 => from: RestoreProgress, 2 => step: RestoreStep, 3 => catalog_parts: usize },
         3 => Cancel,
         4 => Fenced,
+        #[since(V5)] 5 => Purge(0 => storages: Vec<StorageId>),
     }
 
     #[since(V4)] call CloneStorages { 0 => pairs: Vec<(StorageId, StorageId)>, 1 => stamp: SegmentStamp }
@@ -330,6 +332,7 @@ model::formats! {
         9 => since: i64,
         10 => released_before: CommitNumber,
         #[since(V5)] 11 => misdated: Vector<Misdated>,
+        #[since(V5)] 12 => aged_to: i64,
     }
 
     struct Stretch {
@@ -349,7 +352,7 @@ model::formats! {
         5 => bytes: u64,
     }
 
-    struct Purge { 0 => floor: CommitNumber, 1 => was_dropped: bool }
+    struct Purge { 0 => floor: CommitNumber, 1 => was_dropped: bool, #[since(V5)] 2 => serial: u64 }
     struct PageContents { 0 => stretch: Stretch, 1 => catalog: Catalog }
     struct NamedSnapshot { 0 => page: Page, 1 => owner: model::RoleId, 2 => made_at: SystemTime }
 
@@ -364,6 +367,15 @@ model::formats! {
 
     struct Misdated { 0 => from: i64, 1 => through: i64, 2 => given: i64 }
 
+    struct HistoryUpdate {
+        0 => serial: u64,
+        1 => purges: Vec<(StorageId, Purge)>,
+        2 => drops_after: CommitNumber,
+        3 => drops: Vec<TableDrop>,
+    }
+
+    struct TableDrop { 0 => commit: CommitNumber, 1 => id: model::ObjectId, 2 => name: QualifiedName }
+
     enum TimelineChange {
         0 => Keep(0 => keep: Duration),
         1 => Expire { 0 => floor: CommitNumber, 1 => since: i64, 2 => shed_at: Option<SystemTime> },
@@ -372,6 +384,8 @@ model::formats! {
         4 => DropSnapshot(0 => name: String),
         6 => ReleaseBefore(0 => commit: CommitNumber),
         5 => Purge { 0 => storages: Vec<StorageId>, 1 => floor: CommitNumber },
+        #[since(V5)] 7 => AgeTo(0 => time: i64),
+        #[since(V5)] 8 => BarUndrop(0 => tables: Vec<model::ObjectId>),
     }
 
     custom CommitRecord {}

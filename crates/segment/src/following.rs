@@ -26,7 +26,7 @@ pub async fn follow_files(server: Arc<Server>, call: FollowFiles) -> Result<Vec<
         call.storages.binary_search(&storage).is_ok()
             && (from == server.segment || call.replicated.binary_search(&storage).is_err())
     };
-    let mut changes = downloader.archive.net_changes(&call.manifests, is_wanted, server.store.pages()).await?;
+    let mut changes = downloader.archive.net_changes(&call, is_wanted, server.store.pages()).await?;
     if call.is_whole {
         call.storages.iter().for_each(|storage| _ = changes.entry(*storage).or_default());
     }

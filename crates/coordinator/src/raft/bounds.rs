@@ -19,7 +19,7 @@ use tokio::sync::watch;
 use super::format::entry_size;
 use super::{Applied, Entry};
 
-const MAX_DDL_BYTES: usize = 8 << 20;
+pub const MAX_DDL_BYTES: usize = 8 << 20;
 /// For a transaction that makes the catalog no larger, such as one that truncates many partitioned tables.
 pub(super) const MAX_RECORD_BYTES: usize = 16 << 20;
 const BYTES_PER_STORAGE_ID: usize = 9;

@@ -47,7 +47,7 @@ use protocol::{Command, Rejection};
 use tokio::sync::{Notify, SemaphorePermit, SetOnce, watch};
 
 use self::backlog::Backlog;
-pub use self::bounds::Room;
+pub use self::bounds::{MAX_DDL_BYTES, Room};
 pub use self::confirm::{Attestation, Verdict};
 use self::departure::Departure;
 use self::disk::Disk;

@@ -105,7 +105,8 @@ pub enum RestoreStep {
         run: u64,
     },
     /// Has a follower show this snapshot. The catalog that has been logged, if any, replaces the present one.
-    Reach(RestoreSource),
+    /// The same commit purges these storages, so that no grant which followed a purge is ever seen without it.
+    Reach(RestoreSource, Vec<StorageId>),
     Promote {
         has_fenced: bool,
         is_lossless: bool,
@@ -156,6 +157,8 @@ pub enum RestoreChange {
     Cancel,
     /// The fence that a promotion could not write is in the archive.
     Fenced,
+    /// The cluster that is followed has purged what these storages held before the snapshot that is shown.
+    Purge(Vec<StorageId>),
 }
 
 impl ClusterState {
@@ -240,6 +243,7 @@ impl ClusterState {
                 restore.catalog.truncate(catalog_parts);
                 restore.announced = Some((txn, step));
             }
+            (RestoreChange::Purge(storages), Some(_)) => self.purge_for_follower(storages),
             (RestoreChange::Cancel, Some(_)) => {
                 self.discard_history_of(self.staged_ids());
                 self.restore = None;
@@ -248,6 +252,14 @@ impl ClusterState {
             _ => return Err(Rejection::Superseded),
         }
         Ok(())
+    }
+
+    /// The storages that a transaction's commit is to purge.
+    pub(super) fn announced_purges(&self, txn: TxnId) -> Vec<StorageId> {
+        match self.restore().and_then(|restore| restore.announced.as_ref()) {
+            Some((announced, RestoreStep::Reach(_, purged))) if *announced == txn => purged.clone(),
+            _ => Vec::new(),
+        }
     }
 
     /// Takes the step for which a commit was announced, and returns the catalog that replaces the present one, if any.
@@ -267,7 +279,7 @@ impl ClusterState {
         let step = step.clone();
         let mut restore = restore.clone();
         let catalog = match step {
-            RestoreStep::Finish { .. } | RestoreStep::Reach(_) if !restore.catalog.is_empty() => {
+            RestoreStep::Finish { .. } | RestoreStep::Reach(..) if !restore.catalog.is_empty() => {
                 let decoded = codec::from_own_bytes(&std::mem::take(&mut restore.catalog).concat());
                 Some(decoded.map_err(|error| error.into_sql_error("cannot decode the catalog"))?)
             }
@@ -284,7 +296,7 @@ impl ClusterState {
         let unfinished = match step {
             RestoreStep::Advance(progress) => Some(Restore { progress, ..restore }),
             RestoreStep::Clear => Some(restore),
-            RestoreStep::Reach(source) => {
+            RestoreStep::Reach(source, _) => {
                 let progress = RestoreProgress { shown: restore.progress.shown + 1, ..RestoreProgress::default() };
                 Some(Restore { source, progress, kept: Vec::new(), ..restore })
             }

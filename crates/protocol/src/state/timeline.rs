@@ -18,7 +18,7 @@ use model::{CommitNumber, ObjectId, RoleId, SqlError, SqlState, StorageId, codec
 use super::{ClusterState, CommitRecord, Rejection, require};
 use crate::HistoryOrder;
 
-const DEFAULT_KEEP: Duration = Duration::from_secs(7 * 24 * 3600);
+pub const DEFAULT_KEEP: Duration = Duration::from_secs(7 * 24 * 3600);
 const BYTES_PER_TIME: usize = 9;
 /// A page is due at this size of the tail, which is 32 hours of a commit each second.
 const PAGE_BYTES: usize = 1 << 20;
@@ -29,7 +29,7 @@ const MAX_TAIL_BYTES: usize = 10 << 20;
 const MAX_PAGES: usize = 4096;
 const MAX_SNAPSHOTS: usize = 1000;
 const MAX_PURGED: usize = 50_000;
-const MAX_DROPPED: usize = 10_000;
+pub(super) const MAX_DROPPED: usize = 10_000;
 const MAX_MISDATED: usize = 100;
 /// In microseconds. A clock that is no further behind the timeline is one that a reader can wait for.
 const MAX_CLOCK_LAG: i64 = 10_000_000;
@@ -54,6 +54,8 @@ pub struct Timeline {
     pub shed_at: Option<SystemTime>,
     /// Transactions must let go of their snapshots of earlier commits, and read them as history.
     pub released_before: CommitNumber,
+    /// About the time by which history last expired. It trails clocks that have leapt. Zero below cluster version 5.
+    pub aged_to: i64,
     /// Oldest first. They are kept from cluster version 5.
     pub(crate) misdated: Vector<Misdated>,
 }
@@ -110,6 +112,8 @@ pub struct Purge {
     /// Whether no table had the storage by then. The copies do not know just when it was dropped, so they are told to
     /// keep no unnamed snapshot of it at all.
     pub(crate) was_dropped: bool,
+    /// Rises from each purge to the next, from cluster version 5. Zero if followers are not told of it.
+    pub serial: u64,
 }
 
 /// Something that has left the catalog, with the owner and the grants that it had last.
@@ -134,6 +138,9 @@ pub enum TimelineChange {
         shed_at: Option<SystemTime>,
     },
     ReleaseBefore(CommitNumber),
+    AgeTo(i64),
+    /// These dropped tables can no longer be brought back.
+    BarUndrop(Vec<ObjectId>),
     Stage(StorageId),
     /// Adds the staged page, whose rows have been committed.
     Seal {
@@ -222,6 +229,7 @@ impl Timeline {
             dropped,
             shed_at,
             released_before,
+            aged_to: 0,
             misdated: Vector::new(),
         }
     }
@@ -401,7 +409,7 @@ impl ClusterState {
 
     /// Keeps no history of storages that no table ever had. If they are too many to list, they expire as others do.
     pub(super) fn discard_history_of(&mut self, storages: std::ops::Range<u64>) {
-        let purge = Purge { floor: self.commit, was_dropped: true };
+        let purge = Purge { floor: self.commit, was_dropped: true, serial: 0 };
         if let Some(timeline) = &mut self.timeline
             && (storages.end - storages.start) as usize + timeline.purged.len() <= MAX_PURGED / 2
         {
@@ -452,10 +460,6 @@ impl ClusterState {
         if is_restored || timeline.tail.bytes() > MAX_TAIL_BYTES {
             timeline.tail.forget_through(commit);
         }
-        // Later tables of the same names may have been dropped unseen, and UNDROP must give the last.
-        if is_restored && is_caught_up {
-            timeline.dropped.iter_mut().for_each(|dropped| dropped.table = None);
-        }
         if is_restored && !is_caught_up || timeline.keep.is_zero() {
             self.sweep += u64::from(timeline.raise_floor(commit));
         }
@@ -478,6 +482,14 @@ impl ClusterState {
                 timeline.released_before = timeline.released_before.max(commit);
                 must_sweep = false;
             }
+            TimelineChange::AgeTo(time) => {
+                timeline.aged_to = time;
+                must_sweep = false;
+            }
+            TimelineChange::BarUndrop(tables) => {
+                timeline.bar_undrop(tables);
+                must_sweep = false;
+            }
             TimelineChange::Stage(storage) => must_sweep = timeline.staged.replace(storage).is_some(),
             TimelineChange::Seal { page, name } => {
                 // Otherwise a copy may have let go of some of it.
@@ -490,6 +502,9 @@ impl ClusterState {
                 for storage in storages {
                     let purge = timeline.purged.entry(storage).or_default();
                     purge.floor = floor.min(self.commit).max(purge.floor);
+                    if self.version >= FormatVersion::V5 {
+                        purge.serial = self.sweep + 1;
+                    }
                     let is_dropped_later =
                         || self.dropped.iter().rev().take_while(|it| it.0 > floor).any(|it| it.1 == storage);
                     purge.was_dropped = !live.contains(&storage) && !is_dropped_later();

@@ -1,5 +1,6 @@
 //! The archive, and restores from it, against a folder and against a real S3-compatible server.
 
+mod followed_history;
 mod following;
 mod lost_records;
 mod moments;

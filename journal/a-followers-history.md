@@ -1,0 +1,37 @@
+# A follower's history
+
+A follower makes one commit of many of the first site's, and its history is made of its own commits. Tests of recovery showed what that lost:
+UNDROP gave a table without its last rows, or an older table of the name, and a purge never arrived.
+
+## Drops
+
+| Option | Outcome |
+| --- | --- |
+| Refuse the UNDROP of a table that changed in the catch-up that dropped it | The archive has the rows, and a table that is fed is the one most often missed. |
+| Fetch the doomed table's files in a commit of their own | That shows a snapshot which the first site never had. |
+| One commit for each of the first site's | A follower could not keep up with small writes. |
+| **End a catch-up before each commit that drops a table** | Chosen. Manifests already give each change its commit. |
+
+The next catch-up reads the same record's manifests from their start, and passes over what the follower has. A lower bound on commits was the first plan,
+but `restore --table` adds files before the commit that gives them to a table, and those would have been lost.
+
+A catch-up also ends before its DDL passes 4 MiB, so that only a single transaction of over 8 MiB replaces the whole catalog. A restored table no longer makes the follower
+skip to the archive's end, and after a gap it goes on from the first base, and not from the latest. Each of these hid drops that the archive had.
+
+## Gaps
+
+A table that was dropped during a gap is refused, since its last rows are nowhere. The question is which *earlier* drops still count as the last of their names.
+
+| Option | Outcome |
+| --- | --- |
+| None, if the catalog was replaced | It refuses too much, and misses a table that came and went within the gap, which leaves the catalog as it was. |
+| Look for ids that were used up | It misses a table that was undropped, changed and dropped again. |
+| **The record lists the first site's drops** | Chosen. If the list may be incomplete, or the archive is of version 4, every earlier drop is refused. |
+
+## Purges
+
+A purge has a serial number, since its commit does not say which record first saw it, and making it twice would remove later moments.
+It is made by the catch-up's own commit record. Made before, it would spare the old values; made after, a crash could leave a later grant without it.
+
+Not followed: history that the first site gives up for lack of room, a `keep_history` that is lowered and raised again within one catch-up, and a purge that the first site
+has itself forgotten by the end of a gap.
