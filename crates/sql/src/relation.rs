@@ -304,10 +304,7 @@ impl Binder<'_> {
             let message = format!("infinite recursion detected in rules for relation \"{}\"", view.name.name);
             return Err(SqlError::new(SqlState::INVALID_OBJECT_DEFINITION, message));
         }
-        if let Some(drift) = self.environment.drift() {
-            let choices = || crate::choices_of(&drift.then, view.id, &|routine| self.environment.survey(routine));
-            drift.check_owner(self.user(), view.id, choices)?;
-        }
+        self.check_old_view(view.id)?;
         let query = self.stored_query(&view.query)?;
         self.views.push(view.clone());
         let bind = |binder: &mut Self| binder.query(&query).and_then(|rows| binder.materialize(rows));

@@ -21,7 +21,8 @@ use model::catalog::{Catalog, Choices, Relation, Routine};
 use model::{ObjectId, Result, SqlState};
 
 use self::origin::{Origin, Rows, Span};
-use crate::environment::Survey;
+use crate::binder::Binder;
+use crate::environment::{BodyPart, Repetition, Survey};
 use crate::stored::exact_sql;
 use crate::syntax::{Command, parse_expr, parse_query};
 use crate::{Parsed, Statement};
@@ -46,27 +47,6 @@ const PUBLIC_RELATIONS: [&str; 13] = [
 /// Those that tell only who asks.
 const IDENTITY_RELATIONS: [&str; 2] = ["enabled_roles", "applicable_roles"];
 
-/// A statement or an expression of a routine's body, and what becomes of its result.
-#[derive(Default)]
-pub struct BodyPart {
-    /// `None` for what a cursor or GET DIAGNOSTICS gives.
-    pub source: Option<Parsed>,
-    /// The names of the variables that take it, with their labels and fields.
-    pub targets: Vec<String>,
-    /// Whether it decides what runs next.
-    pub is_condition: bool,
-    pub repetition: Repetition,
-}
-
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Repetition {
-    #[default]
-    Once,
-    InLoop,
-    /// It runs for each row of a query, so it can carry something from one row to the next.
-    ForEachRow,
-}
-
 type Surveyor<'a> = &'a dyn Fn(&Arc<Routine>) -> Result<Survey>;
 
 /// `object` is a view or a routine.
@@ -85,6 +65,14 @@ pub fn choices_of(catalog: &Catalog, object: ObjectId, survey: Surveyor) -> Resu
         tracer.routine(routine, Origin::default())?;
     }
     Ok(tracer.found)
+}
+
+impl Binder<'_> {
+    /// Fails if an old view may not lend its owner's rights to the user.
+    pub fn check_old_view(&self, view: ObjectId) -> Result<()> {
+        let Some(drift) = self.environment.drift() else { return Ok(()) };
+        drift.check_owner(self.user(), view, || choices_of(&drift.then, view, &|it| self.environment.survey(it)))
+    }
 }
 
 struct Tracer<'a> {
