@@ -8,7 +8,8 @@ use model::{CoordinatorId, SegmentId};
 use protocol::VersionedLayout;
 
 use crate::folder::{HostFolder, Notes, Process};
-use crate::host::{ListProcesses, OfferLayout};
+use crate::host::OfferLayout;
+use crate::list_processes::ListProcesses;
 
 model::formats! {
     enum Process {

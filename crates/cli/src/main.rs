@@ -17,6 +17,7 @@ mod hang_up;
 mod host;
 mod layout_file;
 mod leader;
+mod list_processes;
 mod log_writer;
 mod maintenance;
 mod raise_version;

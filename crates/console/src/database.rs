@@ -22,7 +22,7 @@ use tokio_util::task::AbortOnDropHandle;
 use trust::{CoordinatorTls, LocalPeer, Secrets};
 
 use crate::routes::Refusal;
-use crate::statements::{APPLICATION_NAME, OWN_DIGESTS};
+use crate::statements::{APPLICATION_NAME, own_digests};
 
 /// How many colons the name has. Without this header, Basic takes the first for the name's end.
 const COLONS_HEADER: &str = "x-ledgerline-colons";
@@ -93,7 +93,7 @@ impl Database {
         let mut config = tokio_postgres::Config::new();
         config.user(&login.user).password(&login.password).dbname(DATABASE_NAME).application_name(APPLICATION_NAME);
         // The role's own path could put another's functions before the built-in ones.
-        config.options(format!("-c search_path=pg_catalog -c {}", *OWN_DIGESTS));
+        config.options(format!("-c search_path=pg_catalog -c {}", own_digests()));
         // The channel is already encrypted, if it is to be.
         let (client, connection) = config.ssl_mode(SslMode::Disable).connect_raw(channel, NoTls).await?;
         Ok(Session { client, socket: second_handle, _connection: AbortOnDropHandle::new(tokio::spawn(connection)) })

@@ -5,8 +5,6 @@
 //!
 //! Invariant: nothing of a visitor's but a number is ever put into a statement, and every answer is of bounded size.
 
-use std::sync::LazyLock;
-
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use md5::{Digest, Md5};
@@ -21,14 +19,14 @@ pub(crate) const ARCHIVE: &str =
     "SELECT *, extract(epoch FROM archived_until) AS until FROM pg_catalog.gp_stat_archive";
 
 /// The setting that lists the digests of the console's statements. No statement could hold its own digest.
-pub(crate) static OWN_DIGESTS: LazyLock<String> = LazyLock::new(|| {
+pub(crate) fn own_digests() -> String {
     let fixed = [USER, PROCESSES, ARCHIVE].map(String::from);
     let composed = [queries(), active_sessions(), failovers(), locks(), moves(), query(0), nodes(0), is_open(0)];
     let records = ["statements", "totals", "audit"].into_iter().filter_map(records);
     let all = fixed.into_iter().chain(composed).chain(records).chain(crate::metrics::statements());
     let digests: Vec<_> = all.map(|sql| BASE64_STANDARD.encode(Md5::digest(sql))).collect();
     format!("console.statements={}", digests.join(","))
-});
+}
 
 /// A condition on a column named `query`.
 const IS_NOT_OWN: &str =

@@ -40,6 +40,7 @@ pub use self::discovery::OfferLayout;
 use self::frozen::Pulse;
 use crate::disks::Disks;
 use crate::folder::{HostFolder, Notes, Process, read_config, secrets_in, write_config};
+use crate::list_processes::ListProcesses;
 use crate::server::{CONTROL_THREAD_NAME, SESSION_THREAD_NAME};
 use crate::{folder_version, layout_file, leader, log_writer, secrets};
 
@@ -47,15 +48,6 @@ use crate::{folder_version, layout_file, leader, log_writer, secrets};
 const ASSIGNMENT_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_DELETION_AFTER: Duration = Duration::from_secs(2);
 const LOOK_AT_LOGS_EVERY: Duration = Duration::from_secs(2);
-
-/// Lets `status` on one machine show the processes of another.
-pub struct ListProcesses;
-
-impl Call for ListProcesses {
-    type Reply = (HostFolder, Vec<(Process, u32)>, Vec<(Process, Notes)>);
-    const NAME: &'static str = "list_processes";
-    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
-}
 
 #[derive(clap::Args)]
 pub struct Options {

@@ -30,8 +30,8 @@ pub use self::console::health_check;
 use self::placement::Placement;
 use self::restore::RestoreReport;
 use crate::folder::{ClusterFolder, HostFolder, Notes, Process};
-use crate::host::ListProcesses;
 use crate::leader;
+use crate::list_processes::ListProcesses;
 
 const LEADER_TIMEOUT: Duration = Duration::from_secs(3);
 /// The leader calls every copy before it answers, and its answer lists them all.
