@@ -4,6 +4,7 @@ use std::collections::{HashMap, VecDeque};
 use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Instant;
 
 use memory::{Account, Reservation};
 use model::catalog::Routine;
@@ -78,9 +79,19 @@ impl Notices {
 
     /// Forgets all but the first `count`. The others are accounted for until [`Self::take`].
     pub fn truncate(&self, count: usize) {
+        self.split_off(count);
+    }
+
+    /// Like [`Self::truncate`], but returns the others.
+    pub fn split_off(&self, count: usize) -> Vec<Notice> {
         let mut kept = self.kept.lock();
         kept.is_full &= kept.notices.len() <= count;
-        kept.notices.truncate(count);
+        let count = count.min(kept.notices.len());
+        kept.notices.split_off(count)
+    }
+
+    pub fn is_silent(&self) -> bool {
+        self.kept.lock().is_silent
     }
 
     /// While silent, it drops what it is given. Returns whether it was. [`Self::take`] ends a silence that was abandoned.
@@ -107,6 +118,8 @@ pub struct Runtime {
     pub notices: Arc<Notices>,
     guard: Guard,
     is_abandoned: AtomicBool,
+    /// When the session gives up the call that it is making, which no row may need.
+    trial_end: Mutex<Option<Instant>>,
     programs: Mutex<HashMap<usize, Arc<Compiled>>>,
     /// The hashes of the errors that RAISE made last. An error that passes through a statement has no room to say so.
     raised: Mutex<VecDeque<u64>>,
@@ -117,15 +130,20 @@ pub struct Runtime {
 
 impl Runtime {
     pub fn new(memory: Account, notices: Arc<Notices>, guard: Guard) -> Arc<Self> {
-        let (is_abandoned, programs, raised, shutdowns, hasher) = Default::default();
-        Arc::new(Self { memory, notices, guard, is_abandoned, programs, raised, shutdowns, hasher })
+        let (is_abandoned, trial_end, programs, raised, shutdowns, hasher) = Default::default();
+        Arc::new(Self { memory, notices, guard, is_abandoned, trial_end, programs, raised, shutdowns, hasher })
     }
 
     /// That of the session's next statement.
     pub fn successor(&self, memory: Account, guard: Guard) -> Arc<Self> {
-        let (is_abandoned, programs, raised) = Default::default();
+        let (is_abandoned, trial_end, programs, raised) = Default::default();
         let (notices, shutdowns, hasher) = (self.notices.clone(), self.shutdowns.clone(), self.hasher.clone());
-        Arc::new(Self { memory, notices, guard, is_abandoned, programs, raised, shutdowns, hasher })
+        Arc::new(Self { memory, notices, guard, is_abandoned, trial_end, programs, raised, shutdowns, hasher })
+    }
+
+    /// Past that time, the session's routines stop with 57014. Returns the time that this replaces.
+    pub fn end_trial_at(&self, end: Option<Instant>) -> Option<Instant> {
+        std::mem::replace(&mut self.trial_end.lock(), end)
     }
 
     pub fn note_raised(&self, error: &SqlError) {
@@ -177,9 +195,13 @@ impl Runtime {
     /// timeout nor the cancel of a later one is meant for them.
     pub(crate) fn watch<T>(&self, work: impl FnOnce() -> T) -> T {
         let is_watched = memory::is_watched();
+        let trial_end = *self.trial_end.lock();
         let check = || match self.is_abandoned.load(Relaxed) {
             true => Err(SqlError::new(SqlState::QUERY_CANCELED, "the statement was abandoned")),
             false if is_watched => Ok(()),
+            false if trial_end.is_some_and(|end| Instant::now() >= end) => {
+                Err(SqlError::new(SqlState::QUERY_CANCELED, "the call was given up"))
+            }
             false => self.guard.check(),
         };
         memory::watching(&check, work)

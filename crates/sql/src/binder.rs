@@ -280,6 +280,7 @@ impl<'a> Binder<'a> {
             Expr::Literal(value, _) => Ok(Some(value.clone())),
             _ if !varies => {
                 self.record_evaluation(expr)?;
+                self.calls.has_volatile_constant |= expr.is_volatile();
                 let mut expr = expr.clone();
                 self.prepared_literals.read(&mut expr)?;
                 self.evaluate_constant(expr).map(Some).map_err(|error| self.without_hidden_values(error))

@@ -3,13 +3,28 @@
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
-use expr::Expr;
+use expr::{Column, Expr};
 use model::ObjectId;
 
 use crate::invocation::{CallResult, EarlierEffect, Invocation};
 use crate::mentions::ClosedCall;
 use crate::node_id::NodeId;
 use crate::variables::Variables;
+
+pub(crate) const TIME_SETTINGS: [&str; 3] = ["timezone", "datestyle", "intervalstyle"];
+
+/// Names the column of a volatile LIMIT or OFFSET that sees to being computed for each outer row, and its copies.
+pub(crate) const DRAWN_COUNT: &str = "(volatile count)";
+
+/// The row for which a volatile function is called, while its body is bound. A volatile count mentions a column that
+/// stands for that row, so that it is computed anew for each, whatever the arguments are.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(crate) enum CallingRow {
+    #[default]
+    None,
+    Unmentioned,
+    Mentioned(Column),
+}
 
 #[derive(Default)]
 pub(crate) struct Calls {
@@ -41,8 +56,11 @@ pub(crate) struct Calls {
     pub closed_in_body: Option<Vec<ClosedCall>>,
     /// The calls in conditions that count as volatile, though their functions only compute or fail.
     pub only_computing: HashSet<Expr>,
-    /// The volatile counts of LIMIT and OFFSET that read no column, but whose queries mention outer ones.
-    pub drawn_counts: Vec<Expr>,
+    pub calling_row: CallingRow,
+    /// The columns that stand for such rows, and that no plan makes yet.
+    pub unmade_rows: Vec<Column>,
+    /// Whether something volatile was computed while binding, and is a constant of the plan.
+    pub has_volatile_constant: bool,
     /// The columns in which the subqueries that stand for calls compute their arguments, each with
     /// the depth of the query that makes the call.
     pub arguments: HashMap<expr::ColumnId, (usize, usize)>,
@@ -54,6 +72,8 @@ pub(crate) struct Calls {
     /// The steps of all the programs so far.
     pub program_steps: usize,
     pub has_any: bool,
+    /// Whether a `set_config` so far changes how times are read or written.
+    pub sets_time_style: bool,
     /// Whether a `set_config` so far may change the search path.
     pub may_set_path: bool,
     /// Whether one names that setting by a constant.

@@ -35,6 +35,8 @@ pub struct Bound {
     pub frozen: Option<Arc<Table>>,
     /// Whether an inlined function reads a table, and should see what the statement's other calls have written.
     pub has_volatile_reads: bool,
+    /// Whether one of its constants, such as an OFFSET, may have another value the next time that it is bound.
+    pub has_volatile_constant: bool,
     /// Whether its own `set_config` must not change the search path, since a function that it calls would miss that.
     pub relies_on_search_path: bool,
     /// The names of the functions that it calls, without their schemas.
@@ -142,6 +144,7 @@ impl Definer<'_> {
             vacancy,
             frozen: binder.writes.frozen,
             has_volatile_reads: !binder.calls.volatile_reads.is_empty(),
+            has_volatile_constant: binder.calls.has_volatile_constant,
             called_names: binder.calls.names.into_iter().collect(),
             call: binder.calls.pending.map(Box::new),
         })

@@ -40,6 +40,8 @@ pub struct Invocation {
     pub arguments: Query,
     /// Whether PostgreSQL would make the call exactly once. Otherwise it may have no effect, and nothing may vary in it.
     pub is_made_once: bool,
+    /// Whether it can be given up in the middle of a statement, and leave nothing behind.
+    pub may_be_abandoned: bool,
     /// Whether its notices are dropped, since no row may need the call and they could quote a hidden value.
     pub is_silent: bool,
     /// Whether the statement has read a WITH query that writes, by the time that it makes the call.

@@ -1,7 +1,7 @@
 //! Gives the dates and times that are written in a prepared statement the values that they had when it was prepared.
 //!
 //! A prepared statement is bound again each time that it runs. If reading a quoted literal needs the time zone, the order
-//! of a date's parts or the clock, `expr` leaves a cast of the untyped text. Those casts are evaluated here, as of
+//! of a date's parts, the style of intervals or the clock, `expr` leaves a cast of the untyped text. Those casts are evaluated here, as of
 //! PREPARE. The literals in the body of an inlined function are not the statement's, and are left alone.
 
 use std::collections::HashSet;
@@ -28,7 +28,8 @@ impl PreparedLiterals {
     /// Notes a quoted literal of the statement's own text, which is being bound in the context `now`.
     pub fn note(&mut self, text: &str, now: &Context) {
         let Some(then) = &self.context else { return };
-        if then.time_zone != now.time_zone || then.is_day_first != now.is_day_first || may_mention_present(text) {
+        let has_other_style = then.is_day_first != now.is_day_first || then.interval_style != now.interval_style;
+        if then.time_zone != now.time_zone || has_other_style || may_mention_present(text) {
             self.texts.insert(text.to_owned());
         }
     }
@@ -45,8 +46,8 @@ impl PreparedLiterals {
             let Expr::Cast { input, to, .. } = part else { return None };
             let Expr::Literal(Value::Text(text), Type::Unknown) = &**input else { return None };
             let element = to.element().unwrap_or(*to);
-            let is_moment = matches!(element, Type::Date | Type::Time | Type::Timestamp | Type::TimestampTz);
-            if !is_moment || !self.texts.contains(text) {
+            let is_of_time = matches!(element, Type::Date | Type::Time | Type::Timestamp | Type::TimestampTz | Type::Interval);
+            if !is_of_time || !self.texts.contains(text) {
                 return None;
             }
             let value = expr::evaluate_constant(part, context).map_err(|error| outcome = Err(error)).ok()?;

@@ -207,6 +207,9 @@ impl Interpreter<'_> {
         if cursor.count > 1 {
             return Err(SqlError::new(SqlState::CARDINALITY_VIOLATION, "query returned more than one row"));
         }
+        if !expression.is_simple_expression() {
+            self.row_count = cursor.count;
+        }
         let (_, value, ty, _) = cursor.next().await?.unwrap_or_else(|| cursor.nulls()).remove(0);
         Ok((value, ty))
     }

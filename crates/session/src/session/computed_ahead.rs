@@ -10,7 +10,7 @@ use std::sync::{Arc, OnceLock, Weak};
 
 use dispatch::{ReadView, Rows};
 use expr::Expr;
-use model::{Result, SqlError, Value};
+use model::{Result, SqlError, Type, Value};
 use plan::logical::{Logical, Query};
 use sql::Bound;
 
@@ -118,6 +118,8 @@ impl Session {
                 Some(Expr::Literal(Value::Text(name), _)) => note(&name.to_lowercase(), reach),
                 _ => reads_any = true,
             },
+            // PostgreSQL reads a literal once, with its statement.
+            Expr::Cast { input, .. } if matches!(**input, Expr::Literal(_, Type::Unknown)) => {}
             _ => {
                 reads_any |= may_read_settings && is_routine_call(part);
                 settings_of(part).iter().for_each(|name| note(name, reach));

@@ -13,6 +13,7 @@ use system::{Asker, Registry, Snapshot};
 use super::environment::Environment;
 use super::row_locks::{Locking, lock_timed_out};
 use super::statements::{Outcome, verb_name};
+use super::unneeded_calls::UnneededCalls;
 use super::{ENTRY_BYTES, Prepared, Session, TempSchema};
 use crate::copy_in::CopySource;
 use crate::parsing::Script;
@@ -38,6 +39,7 @@ struct Called {
     is_final: bool,
     /// What RAISE made in those that failed. The statement fails with one only if a row needs that call.
     raised: Vec<SqlError>,
+    unneeded: UnneededCalls,
     memory: Vec<Reservation>,
 }
 
@@ -251,9 +253,23 @@ impl Session {
                     view.txn = self.open_transaction().id();
                     continue;
                 }
-                (bound, None) => bound?,
+                (bound, None) => {
+                    if let Some(called) = called.as_mut().filter(|called| called.unneeded.has_any()) {
+                        let mut view = view.clone();
+                        provisions.add_moments_to(&mut view);
+                        let bound = bound.as_ref().ok().map(|(bound, _)| bound);
+                        if let Some(parsed) = Box::pin(self.take_back_needed_call(&mut called.unneeded, bound, &view)).await? {
+                            called.parsed = parsed;
+                            continue;
+                        }
+                    }
+                    bound?
+                }
             };
             self.routines.check_allows_bound(&bound)?;
+            if bound.has_volatile_constant && self.routines.scope.stands_for_many {
+                return Err(SqlError::unsupported("a volatile count in a function that is called for each row"));
+            }
             pg_settings::order_reads(&mut bound.statement)?;
             if bound.locks_rows {
                 if self.routines.scope.callers_view.is_some() {
@@ -331,12 +347,14 @@ impl Session {
                     view: view.clone(),
                     is_final: false,
                     raised: Vec::new(),
+                    unneeded: UnneededCalls::default(),
                     memory: Vec::new(),
                 });
                 called.locks = std::mem::take(&mut bound.locks);
                 called.is_final |= call.is_made_once && call.callee.routine.volatility == Volatility::Volatile;
                 let locks_before = bound.has_volatile_reads.then(|| self.open_transaction().locks());
-                let (result, memory) = Box::pin(self.call_function(*call, &bound.statement, &called.view)).await?;
+                let statement = (&called.parsed, &bound.statement);
+                let (result, memory) = Box::pin(self.call_or_put_off(*call, statement, &called.view, &mut called.unneeded)).await?;
                 if let sql::CallResult::Failed(error) = &result
                     && self.routines.runtime.was_raised(error)
                 {

@@ -8,6 +8,7 @@
 //! | `statements` | does what each kind of statement says |
 //! | `attempts`, `row_locks` | run a write, lock its rows, and decide whether it must run again |
 //! | `routines` | runs functions and procedures, whose statements go through the same steps |
+//! | `unneeded_calls` | puts off a call that takes long or reports, until a row is known to need it |
 //! | `frames` | runs a function, a REFRESH or a check as the right role, with the right settings |
 //! | `portals` | holds the protocol's portals, and keeps cursors from going on past rows that were lost |
 //! | `explain`, `advisory_calls` | do so for EXPLAIN, and for a SELECT that takes or frees advisory locks |
@@ -62,6 +63,7 @@ mod setting_calls;
 mod statements;
 mod takeovers;
 mod tids;
+mod unneeded_calls;
 
 use std::collections::HashMap;
 use std::net::SocketAddr;

@@ -104,6 +104,14 @@ fn may_hold_moment(ty: Type) -> bool {
     may_hold_instant(ty) || matches!(ty.element().unwrap_or(ty), Type::Date | Type::Time | Type::Timestamp)
 }
 
+/// Whether it may read a date from a text, and so depend on the order of day and month. Dates are always written in one way.
+fn may_read_date(expr: &Expr) -> bool {
+    const READ_NO_DATE: [&str; 4] = ["date_trunc", "make_timestamptz", "timezone", "to_timestamp"];
+    may_hold_moment(expr.ty())
+        && !matches!(expr, Expr::Call { name, .. } if READ_NO_DATE.contains(&&**name))
+        && expr.children().iter().any(|it| !may_hold_moment(it.ty()) && it.ty() != Type::Interval)
+}
+
 /// The settings on which one node of an expression may depend.
 pub(super) fn settings_of(expr: &Expr) -> &'static [&'static str] {
     let has_moment = || may_hold_moment(expr.ty()) || expr.children().iter().any(|it| may_hold_moment(it.ty()));
@@ -112,12 +120,13 @@ pub(super) fn settings_of(expr: &Expr) -> &'static [&'static str] {
         _ if uses_search_path(expr) => &[SEARCH_PATH],
         Expr::Call { name, .. } if name == "format" && has_moment() => &[TIME_ZONE, QUOTING],
         Expr::Call { name, .. } if name == "format" || name == "quote_ident" => &[QUOTING],
+        Expr::Call { name, args, .. } if name == "to_char" && !may_hold_instant(args[0].ty()) => &[],
+        Expr::Call { name, .. } if name == "to_date" => &[],
         // Such as `now()`, which is the same instant everywhere.
         Expr::Call { args, .. } if args.is_empty() && expr.ty() == Type::TimestampTz => &[],
         Expr::Cast { input, to, .. } if input.ty() == Type::Interval && to.is_string() => &[INTERVAL_STYLE],
         Expr::Call { .. } | Expr::Cast { .. } if has_moment() && !expr.is_immutable() => {
-            let may_read_text = expr.children().iter().any(|it| !may_hold_moment(it.ty()) && it.ty() != Type::Interval);
-            if may_read_text { &[TIME_ZONE, DATE_STYLE] } else { &[TIME_ZONE] }
+            if may_read_date(expr) { &[TIME_ZONE, DATE_STYLE] } else { &[TIME_ZONE] }
         }
         _ => &[],
     }
@@ -133,7 +142,7 @@ pub(super) fn visit_with_bodies(expr: &Expr, visit: &mut dyn FnMut(&Expr)) {
     });
 }
 
-fn has_part(expr: &Expr, test: &dyn Fn(&Expr) -> bool) -> bool {
+pub(super) fn has_part(expr: &Expr, test: &dyn Fn(&Expr) -> bool) -> bool {
     let mut is_found = false;
     visit_with_bodies(expr, &mut |part| is_found |= test(part));
     is_found

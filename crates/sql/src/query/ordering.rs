@@ -461,21 +461,22 @@ impl Binder<'_> {
                 return Ok(count);
             }
         } else {
-            // A program would be refused for a volatile query, even where it runs for one row.
-            if !makes_volatile_call(&count)
-                || count.columns().is_empty() && (self.calls.is_compiling || rows.free_columns().is_empty())
-            {
+            if !makes_volatile_call(&count) {
+                return Ok(count);
+            }
+            let outer_columns = Vec::from_iter(rows.free_columns().into_iter().chain(self.calling_row()));
+            if count.columns().is_empty() && outer_columns.is_empty() {
                 return Ok(count);
             }
             source = self.attach(source, [&count])?;
-            for outer in rows.free_columns() {
+            for outer in outer_columns {
                 // Always true.
                 let nulls = expr::call("num_nulls", vec![outer.into()])?;
                 source = source.filter(expr::compare(CompareOp::GtEq, nulls, Expr::bigint(0))?);
             }
         }
-        let value = self.columns.add("count", count.ty());
-        self.calls.drawn_counts.extend((!count.has_effect() && count.columns().is_empty()).then(|| count.clone()));
+        let is_drawn = !count.has_effect() && (count.columns().is_empty() || self.calling_row().is_some());
+        let value = self.columns.add(if is_drawn { crate::calls::DRAWN_COUNT } else { "count" }, count.ty());
         let plan = Box::new(source.project(vec![(value, count)]));
         self.count_join()?;
         self.deferred.insert(value.id, Deferred::Subquery { kind: JoinKind::Single, plan });

@@ -19,6 +19,7 @@ use super::joined_queries::JoinedQuery;
 use super::lookup::Call;
 use crate::Parsed;
 use crate::binder::Binder;
+use crate::calls::CallingRow;
 use crate::program_builder::{Label, ProgramBuilder, QueryRow, StepScope};
 use crate::query::Rows;
 use crate::refusal::refuse;
@@ -204,7 +205,10 @@ impl Builder<'_, '_> {
         refuse(self.scope.is_in_loop, "a query in a program's loop")?;
         let outputs = rows.outputs.iter().map(|(name, value)| (name.as_str(), value.clone()));
         let (mut plan, mut columns) = self.binder.project(rows.plan, outputs)?;
-        refuse(any_node(&plan, |node| !node.exprs().into_iter().all(is_portable_in_query)), "this query in a program")?;
+        let is_fit = |node: &Logical| {
+            node.exprs().into_iter().all(|it| is_portable_in_query(it) || self.binder.is_drawn_count(node) && !it.needs_coordinator())
+        };
+        refuse(any_node(&plan, |node| !is_fit(node)), "this query in a program")?;
         let needs_guard = plan.risks(Hazard::GUARDED);
         refuse(
             any_node(&plan, |node| self.may_catch_error_of(node)),
@@ -325,6 +329,9 @@ impl Binder<'_> {
             let mut trial = self.describing();
             trial.calls.is_trial = true;
             trial.calls.inlining = self.calls.inlining.clone();
+            if self.calls.calling_row != CallingRow::None {
+                trial.calls.calling_row = CallingRow::Unmentioned;
+            }
             trial.calls.program_steps = self.calls.program_steps;
             let stand_in = |argument: &Expr| trial.columns.add("argument", argument.ty()).into();
             let arguments = call.arguments.iter().map(stand_in).collect();

@@ -111,13 +111,14 @@ pub(super) fn only_if(is_called: Expr, value: Expr) -> Expr {
 }
 
 /// Whether two runs may give other rows. A failure is volatile only so that the planner leaves it in its place.
-/// The `drawn_counts` of LIMIT and OFFSET are left out, since they see to being computed for each outer row.
-fn varies(plan: &Logical, drawn_counts: &[Expr]) -> bool {
+/// The volatile counts of LIMIT and OFFSET are left out, since they see to being computed for each outer row.
+fn varies(plan: &Logical, binder: &Binder) -> bool {
     let mut varies = false;
     let mut note = |part: &Expr| varies |= part.volatile_function().is_some_and(|name| name != FAIL);
-    plan.visit(&mut |node| match node {
-        Logical::Project { exprs, .. } if exprs.iter().all(|(_, value)| drawn_counts.contains(value)) => {}
-        _ => node.exprs().into_iter().for_each(|expr| expr.visit(&mut note)),
+    plan.visit(&mut |node| {
+        if !binder.is_drawn_count(node) {
+            node.exprs().into_iter().for_each(|expr| expr.visit(&mut note));
+        }
     });
     varies
 }
@@ -161,8 +162,9 @@ impl Binder<'_> {
         }
         if let Some(value) = value {
             let routine = &call.callee.routine;
-            let is_closed =
-                has_grouping_sets && stays_a_call(call, &value, &closed, self.modifiers.stable_values > stable_values);
+            let has_stable_value = self.modifiers.stable_values > stable_values;
+            let is_closed = has_grouping_sets
+                && (!query.is_simple_expression() || stays_a_call(call, &value, &closed, has_stable_value));
             let value = only_if(body.is_called, value);
             for part in closed.iter_mut().flat_map(|it| it.arguments.iter_mut().chain([&mut it.value])) {
                 part.replace(&mut |it| {
@@ -277,7 +279,8 @@ impl Binder<'_> {
         for (parameter, argument) in routine.inputs().zip(&call.arguments) {
             let mut value = self.copy_of(argument)?;
             let is_constant = value.columns().is_empty() && !value.is_volatile();
-            if !is_constant && (value.as_column().is_none() || self.has_deferred(&value)) {
+            // The body may group by one of two parameters that are given the same column.
+            if !is_constant && (value.as_column().is_none() || self.has_deferred(&value) || values.contains(&value)) {
                 let column = self.columns.add(&parameter.name, value.ty());
                 body.stand_ins.push((column, std::mem::replace(&mut value, column.into())));
             }
@@ -384,7 +387,7 @@ impl Binder<'_> {
         }
         // A subquery is computed once for all the rows that have equal arguments.
         refuse(
-            varies(&plan, &self.calls.drawn_counts) && !call.is_made_once,
+            varies(&plan, self) && !call.is_made_once,
             "calling a function that is a volatile query for each row",
         )?;
         // The arguments' own columns may be among the outputs, and each column is made in one place.

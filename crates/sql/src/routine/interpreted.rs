@@ -9,7 +9,7 @@ use std::sync::Arc;
 use expr::system::{FunctionId, SystemFunction};
 use expr::{Column, Expr};
 use model::catalog::{Language, QualifiedName, Returns, Routine, Volatility};
-use model::{ObjectId, Result, SqlError, Type, Value};
+use model::{ObjectId, Result, SqlError, SqlState, Type, Value};
 use plan::logical::{Logical, Query};
 
 use super::lookup::{Call, callee_of};
@@ -34,7 +34,9 @@ fn failure(routine: &Routine, error: &SqlError, ty: Type) -> Expr {
     let [detail, hint, context] =
         [&error.detail, &error.hint, &error.context].map(|it| it.as_deref().unwrap_or_default());
     let args = [error.state.as_str(), &error.message, detail, hint, context].map(text).into();
-    system_call(FunctionId::FAILURE, routine, routine.volatility == Volatility::Volatile, args, ty)
+    // A refusal stands for a call that was put off, whose result would have been a constant.
+    let is_volatile = routine.volatility == Volatility::Volatile && error.state != SqlState::FEATURE_NOT_SUPPORTED;
+    system_call(FunctionId::FAILURE, routine, is_volatile, args, ty)
 }
 
 fn needs_constant_arguments(call: &Call) -> SqlError {
@@ -64,6 +66,15 @@ impl Binder<'_> {
     pub(super) fn interpreted_value(&mut self, call: Call) -> Result<Expr> {
         let ty = call.callee.columns[0].1;
         self.modifiers.stable_values += usize::from(call.callee.routine.volatility != Volatility::Immutable);
+        // Made beforehand, it would miss a change that only the plan makes.
+        if self.calls.sets_time_style
+            && !call.is_made_once
+            && call.callee.routine.volatility != Volatility::Immutable
+            && self.has_constant_arguments(&call)
+            && let Some(value) = self.compiled_value(&call, false)?
+        {
+            return Ok(value);
+        }
         Ok(match self.result_of(&call)? {
             CallResult::Rows(rows) => {
                 let value = Expr::Literal(rows.first().map_or(Value::Null, |row| row[0].clone()), ty);
@@ -228,8 +239,10 @@ impl Binder<'_> {
         let arguments = self.query_of(arguments)?;
         let is_silent = !is_made_once && self.may_have_hidden_value();
         let follows_write = self.writes.has_read_one_in_with;
+        let may_be_abandoned = !is_made_once && self.only_reads(&callee.routine)?;
         Ok(Invocation {
             callee,
+            may_be_abandoned,
             arguments,
             is_made_once,
             is_silent,

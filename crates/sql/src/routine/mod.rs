@@ -5,6 +5,7 @@
 //! [interpreted](interpreted) on the coordinator.
 
 mod borrowed;
+mod calling_row;
 mod compiled;
 mod earlier_effects;
 mod inline;
@@ -12,6 +13,7 @@ mod interpreted;
 mod joined_queries;
 mod lookup;
 mod once;
+mod operands;
 mod volatility;
 
 pub use borrowed::is_borrowed;
@@ -86,10 +88,10 @@ impl Binder<'_> {
             return self.interpreted_set(call);
         }
         let letters = call.callee.letters;
-        let value = match self.inline_value(&call)? {
-            Some(value) => value,
-            None => self.interpreted_value(call)?,
-        };
+        let value = self.for_calling_row(call, |binder, call| match binder.inline_value(&call)? {
+            Some(value) => Ok(value),
+            None => binder.interpreted_value(call),
+        })?;
         self.result_under_letters(value, letters)
     }
 

@@ -41,6 +41,11 @@ impl Binder<'_> {
         Ok(!self.survey_with_callees(routine, varies)?.has_effect)
     }
 
+    /// Whether its statements only read, and take no lock.
+    pub(super) fn only_reads(&self, routine: &Arc<Routine>) -> Result<bool> {
+        Ok(!self.survey_with_callees(routine, |_| false)?.has_effect)
+    }
+
     /// Whether it names a function that [changes state](Expr::changes_state).
     pub(super) fn may_change_state(&self, routine: &Arc<Routine>) -> Result<bool> {
         let called = self.survey_with_callees(routine, |_| false)?.called;

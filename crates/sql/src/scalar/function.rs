@@ -261,6 +261,8 @@ impl Binder<'_> {
                 let is_path =
                     matches!(setting, Expr::Literal(Value::Text(name), _) if name.eq_ignore_ascii_case("search_path"));
                 self.calls.sets_path |= is_path;
+                self.calls.sets_time_style |= matches!(setting, Expr::Literal(Value::Text(name), _)
+                    if crate::calls::TIME_SETTINGS.contains(&name.to_lowercase().as_str()));
                 self.calls.may_set_path |= is_path || !matches!(setting, Expr::Literal(Value::Text(_), _));
             }
             // It is otherwise a constant, which would miss the change.
