@@ -8,7 +8,7 @@ use model::catalog::{Catalog, Drift, Moment, Past, QualifiedName, Routine};
 use model::scram::Salt;
 use model::{CommitNumber, ObjectId, Result, RoleId, SqlError, Type, Value};
 
-use crate::{Callee, ProgramBuilder};
+use crate::{BodyPart, Callee, ProgramBuilder};
 
 /// What a routine's own body may do, apart from what it calls.
 #[derive(Default)]
@@ -22,6 +22,8 @@ pub struct Survey {
     /// The names in it that stand before a parenthesis, and the others. A qualified name counts as its parts.
     pub called: HashSet<String>,
     pub named: HashSet<String>,
+    /// All its statements and expressions, in no order.
+    pub parts: Vec<BodyPart>,
 }
 
 pub trait Environment {
@@ -55,6 +57,10 @@ pub trait Environment {
     /// The role that called each SECURITY DEFINER function within which the statement is run.
     fn callers_of_definers(&self) -> &[RoleId] {
         &[]
+    }
+    /// Whether the order of day and month is not the database's, and no SECURITY DEFINER function has set it.
+    fn has_own_date_order(&self) -> bool {
+        false
     }
     /// The owner of the routine in whose body the statement stands, if it stands in one.
     fn body_owner(&self) -> Option<RoleId> {
