@@ -1,9 +1,20 @@
 # Volatile calls in cursors
 
-**Problem.** A volatile function in a cursor reads its tables on the cursor's view, so it misses what the transaction writes between fetches. A loop that fetched each order with the credit left spent 180 of 100. This is still open.
+**Problem.** A volatile function in a cursor read its tables on the cursor's view, so it missed what the transaction wrote between fetches. A loop that fetched each order with the credit left spent 180 of 100.
 
-**Tried.** The result carried the tables that its volatile functions read, and a fetch failed with 0A000 once the transaction had written one. Calls that PostgreSQL makes before the first row were exempt. That turned the wrong answer into a refusal.
+| Option | Outcome |
+| --- | --- |
+| Refuse a fetch once the transaction has written a table that the function reads | Built and withdrawn. Functions are volatile by default, so it refused a loop that reads `balance(id)` for each account and posts interest to that account alone, which was right. |
+| Run the whole query again | Not built. Rows without an order cannot be resumed. |
+| Make every such call at its fetch | Not built. A loop that writes other tables would pay a query for each row, in place of one join. |
+| Compute ahead, and compute again at the fetch only after such a write | Chosen. |
 
-**Why it was withdrawn.** The check was by table, and functions are volatile by default. So it refused a loop that reads `balance(id)` for each account and posts interest to that account alone, which is right without it.
+The query gives the inputs of those outputs as hidden columns: the columns, variables, aggregates, subqueries and stable calls in them. A fetch puts its rows' inputs in a VALUES list, and selects the outputs from that.
+As in PostgreSQL, a loop over a query in a function takes ten rows and then fifty at a time, and all that are left are computed at once when the transaction ends. Here that happens at the next fetch.
 
-**Left to try.** Make the call at the fetch, on that moment's view. Running the whole query again will not do, since rows without an order cannot be resumed.
+**Left.** These still go by the cursor's view:
+
+- a call in WHERE, a subquery, a view, a set operation or a query without FROM;
+- an output that has a CASE or the like and also a subquery or a stable call, that has a set-returning call or uses a sequence, or that stands between two `*`;
+- a portal of the protocol;
+- other sessions' commits, until the transaction has written those tables itself.

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use dispatch::{ReadView, Rows};
+use dispatch::{Basis, ReadView, Rows};
 use futures::future::BoxFuture;
 use model::{Notice, Result, SqlError, Type, Value};
 use sql::Parsed;
@@ -37,6 +37,8 @@ pub struct Reply {
     pub is_of_write: bool,
     /// Stands in place of the rows, and only [`ON_OPEN`].
     pub postponed: Option<Box<Postponed>>,
+    /// Set if the rows end in so many hidden columns, from which [`Host::compute_late`] computes some of the others.
+    pub late_calls: Option<(Basis, usize)>,
     /// See [`sql::Invocation::output_arguments`].
     pub output_arguments: Vec<Option<usize>>,
 }
@@ -48,6 +50,10 @@ pub trait Host: Send {
     fn evaluator(&mut self) -> BoxFuture<'_, Result<Arc<Evaluator>>>;
     /// Whether a statement sees what the routine's earlier ones have defined. Otherwise all have the caller's catalog.
     fn sees_new_definitions(&self) -> bool {
+        false
+    }
+    /// Whether the call is made by a running query, rather than by the session.
+    fn serves_query(&self) -> bool {
         false
     }
     /// A query may be stopped once it has given `most_rows`. With zero, it runs to its end and its rows are only counted.
@@ -70,6 +76,15 @@ pub trait Host: Send {
     /// Fails if the rows that are left would now be computed otherwise.
     fn check_basis<'a>(&'a mut self, _: &'a mut Rows) -> BoxFuture<'a, Result<()>> {
         Box::pin(async { Ok(()) })
+    }
+    /// If the volatile calls of a result would now give other values, takes at least `wanted` of its rows, and gives them with those.
+    fn compute_late<'a>(
+        &'a mut self,
+        _calls: Basis,
+        _: &'a mut Rows,
+        _wanted: u64,
+    ) -> BoxFuture<'a, Result<Option<Rows>>> {
+        Box::pin(async { Ok(None) })
     }
     fn may_end_transaction(&self) -> bool {
         false

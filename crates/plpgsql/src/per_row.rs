@@ -162,6 +162,10 @@ impl Host for RowHost {
         &self.evaluator.runtime
     }
 
+    fn serves_query(&self) -> bool {
+        self.evaluator.tentative.is_none()
+    }
+
     fn settings(&self) -> Settings {
         self.evaluator.facts.settings
     }

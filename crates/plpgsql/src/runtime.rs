@@ -146,6 +146,13 @@ impl Runtime {
         std::mem::replace(&mut self.trial_end.lock(), end)
     }
 
+    pub(crate) fn check_trial(&self) -> Result<()> {
+        match *self.trial_end.lock() {
+            Some(end) if Instant::now() >= end => Err(SqlError::new(SqlState::QUERY_CANCELED, "the call was given up")),
+            _ => Ok(()),
+        }
+    }
+
     pub fn note_raised(&self, error: &SqlError) {
         let note = |raised: &mut VecDeque<u64>| {
             raised.truncate(MAX_REMEMBERED_RAISES - 1);
@@ -195,13 +202,9 @@ impl Runtime {
     /// timeout nor the cancel of a later one is meant for them.
     pub(crate) fn watch<T>(&self, work: impl FnOnce() -> T) -> T {
         let is_watched = memory::is_watched();
-        let trial_end = *self.trial_end.lock();
         let check = || match self.is_abandoned.load(Relaxed) {
             true => Err(SqlError::new(SqlState::QUERY_CANCELED, "the statement was abandoned")),
             false if is_watched => Ok(()),
-            false if trial_end.is_some_and(|end| Instant::now() >= end) => {
-                Err(SqlError::new(SqlState::QUERY_CANCELED, "the call was given up"))
-            }
             false => self.guard.check(),
         };
         memory::watching(&check, work)

@@ -211,6 +211,8 @@ pub(crate) struct Settings {
     session: BTreeMap<String, String>,
     /// SET LOCAL, until the transaction ends.
     local: BTreeMap<String, String>,
+    /// How many of the running functions will restore each setting. As in PostgreSQL, none does after a plain SET of it.
+    overrides: BTreeMap<String, usize>,
     /// The names of users' own settings that were ever set. They then read as empty, so no rollback forgets one.
     own_names: Arc<Mutex<BTreeSet<String>>>,
     /// The same three layers, of who the session is.
@@ -280,6 +282,9 @@ impl Settings {
                 .hint(format!("Together they may take {} KiB.", MAX_BYTES >> 10)));
         }
         self.local.remove(name);
+        if !local {
+            self.overrides.remove(name);
+        }
         if local { &mut self.local } else { &mut self.session }.insert(name.to_owned(), value);
         if name == AS_OF {
             let moment = if is_reset { self.startup_moment.clone() } else { PinnedMoment::default() };
@@ -315,6 +320,7 @@ impl Settings {
         let moment = settings.iter().any(|(name, _)| name == AS_OF).then(|| std::mem::take(&mut self.local_moment));
         let replace = |(name, value): &(String, String)| {
             self.remember(name);
+            *self.overrides.entry(name.clone()).or_default() += 1;
             (name.clone(), self.local.insert(name.clone(), self.completed(name, value.clone())))
         };
         Overridden { settings: settings.iter().map(replace).collect(), identity, moment }
@@ -326,10 +332,14 @@ impl Settings {
     }
 
     pub(crate) fn restore(&mut self, Overridden { settings, identity, moment }: Overridden) {
-        if let Some(earlier) = moment {
+        if let Some(earlier) = moment.filter(|_| self.overrides.contains_key(AS_OF)) {
             self.local_moment = earlier;
         }
         for (name, earlier) in settings.into_iter().rev() {
+            let Some(count) = self.overrides.remove(&name) else { continue };
+            if count > 1 {
+                self.overrides.insert(name.clone(), count - 1);
+            }
             match earlier {
                 Some(value) => self.local.insert(name, value),
                 None => self.local.remove(&name),
@@ -348,6 +358,7 @@ impl Settings {
 
     pub(crate) fn reset_all(&mut self) {
         self.session.clear();
+        self.overrides.clear();
         self.local.clear();
     }
 

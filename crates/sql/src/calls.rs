@@ -4,9 +4,10 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use expr::{Column, Expr};
-use model::ObjectId;
+use model::{ObjectId, Value};
 
-use crate::invocation::{CallResult, EarlierEffect, Invocation};
+use crate::command::HiddenOutputs;
+use crate::invocation::{CallResult, EarlierEffect, Invocation, Place};
 use crate::mentions::ClosedCall;
 use crate::node_id::NodeId;
 use crate::variables::Variables;
@@ -50,6 +51,12 @@ pub(crate) struct Calls {
     /// How many calls so far could be an [`EarlierEffect`], and the first of them that has no result.
     pub effects: usize,
     pub first_effect: Option<EarlierEffect>,
+    /// The statement's own expressions that PostgreSQL would compute exactly once.
+    pub computed_once: HashSet<NodeId>,
+    /// Those so far that depend on a setting, with the results that the session has given, or else with their values.
+    pub computed: HashMap<Place, Value>,
+    pub uncomputed: Vec<(Place, Expr)>,
+    pub hidden_outputs: Option<Arc<HiddenOutputs>>,
     /// The functions that are being inlined, outermost first.
     pub inlining: Vec<ObjectId>,
     /// Those of the body that is being inlined, if it becomes part of an expression of a query with grouping sets.
@@ -72,6 +79,8 @@ pub(crate) struct Calls {
     /// The steps of all the programs so far.
     pub program_steps: usize,
     pub has_any: bool,
+    /// Whether there has been a `set_config` so far.
+    pub sets_any: bool,
     /// Whether a `set_config` so far changes how times are read or written.
     pub sets_time_style: bool,
     /// Whether a `set_config` so far may change the search path.

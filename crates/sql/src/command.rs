@@ -1,13 +1,15 @@
 //! Statements as they were written, before their names are looked up.
 
+use std::collections::HashMap;
 use std::fmt;
 use std::sync::Arc;
 
 use model::catalog::{ForeignKeyOptions, Identity, IndexMethod, Key, ObjectClass, Privileges, Timing};
-use model::{LockMode, ObjectId, Position, RoleId, SqlError, Type};
+use model::{LockMode, ObjectId, Position, RoleId, SqlError, Type, Value};
 
 use crate::database_command::DatabaseAction;
-use crate::invocation::CallResult;
+use crate::invocation::{CallResult, EarlierValues, Place};
+use crate::node_id::NodeId;
 use crate::partition_command::PartitionCommand;
 use crate::policy_command::PolicyStatement;
 use crate::routine_command::{CreateRoutine, RoutineAlteration, RoutineName};
@@ -535,6 +537,8 @@ pub struct Parsed {
     pub(crate) variables: Option<Arc<Variables>>,
     /// What its calls have given so far, in the order in which binding meets them.
     pub(crate) results: Vec<CallResult>,
+    pub(crate) earlier_values: HashMap<Place, Value>,
+    pub(crate) hidden_outputs: Option<Arc<HiddenOutputs>>,
     /// The time zone and clock by which its literals are read, if it was prepared.
     pub(crate) prepared_in: Option<Arc<expr::Context>>,
     /// Set if no more of its rows will be read.
@@ -545,6 +549,12 @@ pub struct Parsed {
     pub is_read_on_demand: bool,
     /// Set if a client sent it.
     pub summary: Option<Arc<Summary>>,
+}
+
+/// Outputs that a SELECT gives after those that were written.
+pub(crate) struct HiddenOutputs {
+    pub select: NodeId,
+    pub values: Vec<ast::Expr>,
 }
 
 /// A statement's text as it may be recorded: short, and without secrets.
@@ -566,6 +576,8 @@ impl Parsed {
             command: Arc::new(command),
             variables: None,
             results: Vec::new(),
+            earlier_values: HashMap::new(),
+            hidden_outputs: None,
             prepared_in: None,
             most_rows: None,
             feed_rows: None,
@@ -629,6 +641,11 @@ impl Parsed {
     /// Gives the result of the call that its last binding asked for.
     pub fn add_result(&mut self, result: CallResult) {
         self.results.push(result);
+    }
+
+    /// Gives the row of the values that its last binding asked for.
+    pub fn add_earlier_values(&mut self, asked: EarlierValues, row: Vec<Value>) {
+        self.earlier_values.extend(asked.places.into_iter().zip(row));
     }
 
     /// Whether it is CALL or DO.

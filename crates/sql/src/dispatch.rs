@@ -51,7 +51,8 @@ impl Bound {
         let procedure = if let Statement::Call(call) = &self.statement { Some(call) } else { None };
         let calls = self.call.iter().chain(procedure);
         let effects = calls.clone().flat_map(|call| &call.earlier_effect).map(|effect| &effect.query);
-        self.statement.query().into_iter().chain(calls.map(|call| &call.arguments)).chain(effects)
+        let values = calls.clone().flat_map(|call| &call.earlier_values).map(|values| &values.query);
+        self.statement.query().into_iter().chain(calls.map(|call| &call.arguments)).chain(effects).chain(values)
     }
 }
 

@@ -10,6 +10,7 @@ use model::catalog::{Returns, Routine};
 use model::{SqlError, Type, Value};
 use plan::logical::Query;
 
+use crate::node_id::NodeId;
 use crate::variables::Letters;
 
 /// A routine, with the types that one call of it has chosen.
@@ -40,6 +41,8 @@ pub struct Invocation {
     pub arguments: Query,
     /// Whether PostgreSQL would make the call exactly once. Otherwise it may have no effect, and nothing may vary in it.
     pub is_made_once: bool,
+    /// Whether it stands for a volatile call in each row of a FROM clause.
+    pub is_for_rows: bool,
     /// Whether it can be given up in the middle of a statement, and leave nothing behind.
     pub may_be_abandoned: bool,
     /// Whether its notices are dropped, since no row may need the call and they could quote a hidden value.
@@ -50,6 +53,26 @@ pub struct Invocation {
     pub output_arguments: Vec<Option<usize>>,
     /// If this is set, the session runs it instead, and meets the call again in the next binding.
     pub earlier_effect: Option<EarlierEffect>,
+    /// The same holds for these, which come before that effect.
+    pub earlier_values: Option<EarlierValues>,
+}
+
+/// The expressions to the left of a call that depend on a setting which it may change.
+#[derive(Clone, Debug)]
+pub struct EarlierValues {
+    pub(crate) places: Vec<Place>,
+    /// Gives one row, with a value for each.
+    pub query: Query,
+}
+
+/// Names an expression in every binding of its statement.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) enum Place {
+    Written(NodeId),
+    /// The same, cast to the type of the column that it is stored in.
+    Assigned(NodeId),
+    /// The default of the column at this position, in an INSERT of one row.
+    Default(usize),
 }
 
 /// A call such as `nextval` that stands to the left of an interpreted one, and has not been made.

@@ -46,7 +46,8 @@ impl PreparedLiterals {
             let Expr::Cast { input, to, .. } = part else { return None };
             let Expr::Literal(Value::Text(text), Type::Unknown) = &**input else { return None };
             let element = to.element().unwrap_or(*to);
-            let is_of_time = matches!(element, Type::Date | Type::Time | Type::Timestamp | Type::TimestampTz | Type::Interval);
+            let is_of_time =
+                matches!(element, Type::Date | Type::Time | Type::Timestamp | Type::TimestampTz | Type::Interval);
             if !is_of_time || !self.texts.contains(text) {
                 return None;
             }

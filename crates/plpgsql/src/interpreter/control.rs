@@ -32,6 +32,9 @@ impl Interpreter<'_> {
     fn steps<'s, 'p: 's>(&'s mut self, steps: &'p [Step]) -> BoxFuture<'s, Outcome<'p>> {
         on_a_deep_stack(self.memory(), async move {
             self.host.runtime().watch(memory::pause)?;
+            if !self.host.serves_query() {
+                self.host.runtime().check_trial()?;
+            }
             for step in steps {
                 match self.step(&step.statement).await {
                     Ok(Flow::Next) => {}

@@ -1,6 +1,6 @@
 //! The rows of a statement, one at a time.
 
-use dispatch::Rows;
+use dispatch::{Basis, Rows};
 use memory::{Account, Reservation};
 use model::{Result, SqlError, SqlState, Type, Value};
 use sql::DeclaredType;
@@ -16,6 +16,15 @@ pub(super) struct Cursor {
     pub is_of_write: bool,
     pub reader: Reader,
     source: Source,
+    late: Option<Box<Late>>,
+}
+
+/// See [`Reply::late_calls`].
+struct Late {
+    calls: Basis,
+    /// They come before the source's own rows.
+    recomputed: Option<Rows>,
+    rows_read: u64,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -27,8 +36,11 @@ pub(super) enum Reader {
 }
 
 /// Where no transaction can end, PostgreSQL's loop over a query computes ten rows at first, and then fifty at a time.
+const FIRST_BATCH_ROWS: u64 = 10;
+const BATCH_ROWS: u64 = 50;
+
 fn begins_batch(rows_read: u64) -> bool {
-    rows_read % 50 == 10
+    rows_read % BATCH_ROWS == FIRST_BATCH_ROWS
 }
 
 enum Source {
@@ -51,6 +63,7 @@ impl Cursor {
             is_of_write: false,
             reader: Reader::Statement,
             source: Source::Row(Some((values, memory))),
+            late: None,
         })
     }
 
@@ -64,12 +77,15 @@ impl Cursor {
                 is_of_write: false,
                 reader: Reader::Statement,
                 source,
+                late: None,
             });
         }
         let no_rows = || SqlError::new(SqlState::SYNTAX_ERROR, "a command that cannot return data was asked for rows");
         let rows = reply.rows.ok_or_else(no_rows)?;
-        let columns = rows.fields.iter().map(|field| (field.name.clone(), field.ty)).collect();
-        let declared = rows.fields.iter().map(|field| DeclaredType::of_column(field.ty, field.modifier)).collect();
+        let (calls, hidden) = reply.late_calls.unzip();
+        let fields = &rows.fields[..rows.fields.len() - hidden.unwrap_or(0)];
+        let columns = fields.iter().map(|field| (field.name.clone(), field.ty)).collect();
+        let declared = fields.iter().map(|field| DeclaredType::of_column(field.ty, field.modifier)).collect();
         Ok(Self {
             columns,
             declared,
@@ -77,6 +93,7 @@ impl Cursor {
             is_of_write: reply.is_of_write,
             reader: Reader::Statement,
             source: Source::Rows(Box::new(rows)),
+            late: calls.map(|calls| Box::new(Late { calls, recomputed: None, rows_read: 0 })),
         })
     }
 
@@ -104,12 +121,37 @@ impl Cursor {
         {
             host.check_basis(rows).await?;
         }
+        if let Some(values) = self.next_recomputed(host).await? {
+            return Ok(Some(self.named(values)));
+        }
         let has_effect = matches!(&self.source, Source::Rows(rows) if rows.has_effect());
         let row = self.next().await?;
         if has_effect {
             host.adopt_settings().await?;
         }
         Ok(row)
+    }
+
+    /// `None` if the source's own next row stands.
+    async fn next_recomputed(&mut self, host: &mut dyn Host) -> Result<Option<Vec<Value>>> {
+        let (Some(late), Source::Rows(rows)) = (&mut self.late, &mut self.source) else { return Ok(None) };
+        let wanted = match late.rows_read {
+            _ if self.reader != Reader::LoopOverQuery || host.may_end_transaction() => 1,
+            0 => FIRST_BATCH_ROWS,
+            read if begins_batch(read) => BATCH_ROWS,
+            _ => 0,
+        };
+        late.rows_read += 1;
+        if let Some(recomputed) = &mut late.recomputed
+            && !recomputed.has_more().await?
+        {
+            late.recomputed = None;
+        }
+        if late.recomputed.is_none() && wanted > 0 {
+            late.recomputed = host.compute_late(late.calls.clone(), rows, wanted).await?;
+        }
+        let Some(recomputed) = &mut late.recomputed else { return Ok(None) };
+        Ok(recomputed.next(1).await?.map(|batch| batch.row(0)))
     }
 
     /// What a target gets when there is no row.

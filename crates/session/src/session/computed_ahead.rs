@@ -25,6 +25,7 @@ pub(super) struct ComputedAhead {
     /// Those of the statement that was bound last.
     calls: Calls,
     unsettled: Vec<Weak<Basis>>,
+    pub late_calls: super::late_outputs::Unsettled,
 }
 
 /// What a statement's functions depend on, as far as its plan does not show it.
@@ -150,6 +151,7 @@ impl Session {
 
     /// Comes before the end of a transaction that a result may outlive.
     pub(super) fn settle_bases(&mut self) {
+        self.settle_late_calls();
         for basis in std::mem::take(&mut self.computed_ahead.unsettled) {
             if let Some(basis) = basis.upgrade() {
                 let change = self.change_of(&basis);

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use dispatch::{ReadView, Rows, Spool};
 use model::catalog::Relation;
-use model::{Result, SqlError, SqlState};
+use model::{Batch, Result, SqlError, SqlState};
 use monitor::TransactionStatus as Status;
 use plan::logical::Query;
 use sql::{Discard, Fetch, Isolation, Statement, TransactionMode};
@@ -38,8 +38,19 @@ impl Session {
         let _memory = self.memory.keep(ENTRY_BYTES)?;
         let held_since = hold.then_some(self.transactions_ended);
         let savepoints_before = self.savepoints_made;
-        self.cursors
-            .insert(name, Cursor { rows, held_since, savepoints_before, assignments, has_failed: false, _memory });
+        self.cursors.insert(
+            name,
+            Cursor {
+                rows,
+                late_calls: None,
+                recomputed: None,
+                held_since,
+                savepoints_before,
+                assignments,
+                has_failed: false,
+                _memory,
+            },
+        );
         done("DECLARE CURSOR")
     }
 
@@ -217,31 +228,58 @@ impl Session {
     async fn fetch_from_cursor(&mut self, Fetch { cursor, rows, skip }: Fetch) -> Result<Outcome> {
         self.adopt_portal(&cursor).await?;
         Box::pin(self.check_basis_of_cursor(&cursor)).await?;
-        let Cursor { rows: source, assignments, has_failed, .. } =
-            self.cursors.get_mut(&cursor).ok_or_else(|| no_such_cursor(&cursor))?;
-        if *has_failed {
+        if self.cursor(&cursor)?.has_failed {
             let message = format!("portal \"{cursor}\" cannot be run");
             return Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
                 .detail("An earlier FETCH failed, and may have lost some of its rows."));
         }
-        self.fetching = Some(cursor);
+        let fields = self.cursor_fields(&cursor).unwrap_or_default();
+        let shown = Vec::from_iter(0..fields.len());
+        self.fetching = Some(cursor.clone());
         let wanted = rows.unwrap_or(u64::MAX);
         let mut count = 0;
         let mut spool = Spool::new(self.memory.clone());
         while count < wanted
-            && let Some(batch) = source.next((wanted - count) as usize).await?
+            && let Some(batch) = Box::pin(self.next_of_cursor(&cursor, wanted - count)).await?
         {
             count += batch.rows() as u64;
             if !skip {
-                spool.push(batch)?;
+                spool.push(batch.project(&shown))?;
             }
         }
-        let assigned = std::mem::take(&mut *assignments.lock());
+        let assigned = std::mem::take(&mut *self.cursor(&cursor)?.assignments.lock());
         self.assignments.lock().extend(assigned);
         Ok(match skip {
             true => Outcome::Done(Tag::Counted("MOVE").spell(count)),
-            false => Outcome::Rows(Rows::finished(source.fields.clone(), spool), Tag::Counted("FETCH")),
+            false => Outcome::Rows(Rows::finished(fields, spool), Tag::Counted("FETCH")),
         })
+    }
+
+    pub(super) fn cursor(&mut self, name: &str) -> Result<&mut Cursor> {
+        self.cursors.get_mut(name).ok_or_else(|| no_such_cursor(name))
+    }
+
+    async fn next_of_cursor(&mut self, name: &str, wanted: u64) -> Result<Option<Batch>> {
+        let cursor = self.cursor(name)?;
+        if let Some(recomputed) = &mut cursor.recomputed
+            && let Some(batch) = recomputed.next(wanted as usize).await?
+        {
+            return Ok(Some(batch));
+        }
+        if let Some(calls) = cursor.late_calls.clone() {
+            let none = Rows::finished(cursor.rows.fields.clone(), Spool::new(self.memory.clone()));
+            // The calls run statements of their own. If one fails or is abandoned, the cursor must not go on.
+            self.cursor(name)?.has_failed = true;
+            let mut rows = std::mem::replace(&mut self.cursor(name)?.rows, none);
+            let recomputed = self.compute_late(&calls, &mut rows, wanted).await?;
+            self.fetching = Some(name.to_owned());
+            let cursor = self.cursor(name)?;
+            cursor.rows = rows;
+            cursor.recomputed = recomputed;
+            cursor.has_failed = false;
+        }
+        let cursor = self.cursor(name)?;
+        cursor.recomputed.as_mut().unwrap_or(&mut cursor.rows).next(wanted as usize).await
     }
 
     pub(super) async fn set(&mut self, name: &str, value: Option<&str>, local: bool) -> Result<()> {

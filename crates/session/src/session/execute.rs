@@ -162,6 +162,8 @@ impl Session {
             let view = self.view_for(parsed).await?;
             return Box::pin(self.run_restricted(self.current_role(), parsed, view, client)).await;
         }
+        let late = if parsed.is_query() { None } else { Box::pin(self.with_late_calls(parsed, parameters)).await? };
+        let parsed = late.as_ref().map_or(parsed, |(_, with_inputs)| with_inputs);
         let mut locking = self.locking_by_rows();
         let (statement, view) = loop {
             let before = self.before_attempt();
@@ -197,6 +199,11 @@ impl Session {
             }
             Some(view) => match statement {
                 Statement::Query(query) => self.select(query, view, parsed.is_read_on_demand).await,
+                Statement::Declare { cursor, query, hold } if let Some((calls, _)) = &late => {
+                    let outcome = Box::pin(self.declare(cursor.clone(), query, hold, view)).await?;
+                    self.cursor(&cursor)?.late_calls = Some(calls.clone());
+                    Ok(outcome)
+                }
                 statement => self.run_on_tables(statement, view, client).await,
             },
             None => self.run_on_session(statement).await,
@@ -258,7 +265,9 @@ impl Session {
                         let mut view = view.clone();
                         provisions.add_moments_to(&mut view);
                         let bound = bound.as_ref().ok().map(|(bound, _)| bound);
-                        if let Some(parsed) = Box::pin(self.take_back_needed_call(&mut called.unneeded, bound, &view)).await? {
+                        if let Some(parsed) =
+                            Box::pin(self.take_back_needed_call(&mut called.unneeded, bound, &view)).await?
+                        {
                             called.parsed = parsed;
                             continue;
                         }
@@ -267,7 +276,7 @@ impl Session {
                 }
             };
             self.routines.check_allows_bound(&bound)?;
-            if bound.has_volatile_constant && self.routines.scope.stands_for_many {
+            if bound.has_volatile_constant && self.routines.scope.is_for_rows {
                 return Err(SqlError::unsupported("a volatile count in a function that is called for each row"));
             }
             pg_settings::order_reads(&mut bound.statement)?;
@@ -337,7 +346,7 @@ impl Session {
                 called = called.filter(|called| called.is_final).map(|called| Called { view: view.clone(), ..called });
                 continue;
             }
-            if let Some(call) = bound.call.take() {
+            if let Some(mut call) = bound.call.take() {
                 let settings = self.settings.clone();
                 let called = called.get_or_insert_with(|| Called {
                     // Its literals keep their values, though a call may change the time zone.
@@ -351,10 +360,17 @@ impl Session {
                     memory: Vec::new(),
                 });
                 called.locks = std::mem::take(&mut bound.locks);
+                if let Some(values) = call.earlier_values.take() {
+                    let row = Box::pin(self.arguments(values.query.clone(), &called.view)).await?;
+                    called.memory.push(self.memory.require(row.iter().map(Value::heap_bytes).sum())?);
+                    called.parsed.add_earlier_values(values, row);
+                    continue;
+                }
                 called.is_final |= call.is_made_once && call.callee.routine.volatility == Volatility::Volatile;
                 let locks_before = bound.has_volatile_reads.then(|| self.open_transaction().locks());
                 let statement = (&called.parsed, &bound.statement);
-                let (result, memory) = Box::pin(self.call_or_put_off(*call, statement, &called.view, &mut called.unneeded)).await?;
+                let (result, memory) =
+                    Box::pin(self.call_or_put_off(*call, statement, &called.view, &mut called.unneeded)).await?;
                 if let sql::CallResult::Failed(error) = &result
                     && self.routines.runtime.was_raised(error)
                 {

@@ -240,6 +240,8 @@ impl Session {
         check_result_type(Some(&fields), Some(&rows.fields))?;
         let cursor = Cursor {
             rows,
+            late_calls: None,
+            recomputed: None,
             held_since: None,
             savepoints_before,
             assignments: self.assignments.clone(),
@@ -309,6 +311,7 @@ impl Session {
     /// The columns of a cursor or a portal.
     pub fn cursor_fields(&self, name: &str) -> Option<Fields> {
         match self.cursors.get(name) {
+            Some(Cursor { rows, late_calls: Some(calls), .. }) => Some(calls.without_hidden(&rows.fields)),
             Some(cursor) => Some(cursor.rows.fields.clone()),
             None => self.portals.get(name)?.start.fields.clone(),
         }

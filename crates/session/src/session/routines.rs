@@ -53,6 +53,8 @@ pub(super) struct Scope {
     only_reads: bool,
     /// Set if one call stands for any number of them, so that nothing may vary in it.
     pub stands_for_many: bool,
+    /// Set if those are volatile calls in the rows of a FROM clause.
+    pub is_for_rows: bool,
     /// The tables that its callers are about to write, outermost first. PostgreSQL shows a volatile function their first rows.
     half_written: Vec<ObjectId>,
     /// How many of those a volatile function has been called since. Whatever that calls sees their rows too.
@@ -219,7 +221,7 @@ impl Session {
     /// Makes a call that `statement` needs the result of.
     pub(super) async fn call_function(
         &mut self,
-        Invocation { callee, arguments, is_made_once, is_silent, follows_write, earlier_effect, .. }: Invocation,
+        Invocation { callee, arguments, is_made_once, is_for_rows, is_silent, follows_write, earlier_effect, .. }: Invocation,
         statement: &Statement,
         view: &ReadView,
     ) -> Result<(CallResult, Option<Reservation>)> {
@@ -239,6 +241,7 @@ impl Session {
         let is_volatile = callee.routine.volatility == Volatility::Volatile;
         let mut scope = Scope { may_end_transaction: false, ..self.routines.scope.clone() };
         scope.stands_for_many |= !is_made_once;
+        scope.is_for_rows |= is_for_rows;
         self.computed_ahead.has_shared_call |=
             !is_made_once && !callee.routine.returns_set && callee.routine.volatility != Volatility::Immutable;
         scope.only_reads |= !is_volatile || !is_made_once;
@@ -303,7 +306,7 @@ impl Session {
         Ok(after)
     }
 
-    async fn arguments(&mut self, query: Query, view: &ReadView) -> Result<Vec<Value>> {
+    pub(super) async fn arguments(&mut self, query: Query, view: &ReadView) -> Result<Vec<Value>> {
         let context = self.context_at(view);
         if let Some(values) = self.memory.guarded(|| plpgsql::constant_row(&query, &context, true))? {
             return Ok(values);
@@ -435,10 +438,14 @@ impl Session {
                     return Ok(Reply { postponed: Some(query), ..Reply::default() });
                 }
                 let most_rows = if most_rows == ON_OPEN { ON_DEMAND } else { most_rows };
+                let is_cursor = most_rows == ON_DEMAND && parsed.is_query();
+                let late = if is_cursor { Box::pin(self.with_late_calls(parsed, parameters)).await? } else { None };
+                let parsed = late.as_ref().map_or(parsed, |(_, with_inputs)| with_inputs);
                 let on_demand = (most_rows == ON_DEMAND).then(|| parsed.clone().read_on_demand());
                 let parsed = on_demand.as_ref().unwrap_or(parsed);
                 let outcome = self.execute_unguarded(parsed, parameters, &mut NoClient).await?;
-                self.reply_to(outcome, most_rows).await
+                let late_calls = late.map(|(calls, _)| (calls.clone() as dispatch::Basis, calls.hidden_columns()));
+                Ok(Reply { late_calls, ..self.reply_to(outcome, most_rows).await? })
             };
             guard.run(run).await
         };
@@ -578,6 +585,18 @@ impl Host for SessionHost<'_> {
 
     fn check_basis<'a>(&'a mut self, rows: &'a mut Rows) -> BoxFuture<'a, Result<()>> {
         Box::pin(self.session.guard().run(self.session.check_basis(rows)))
+    }
+
+    fn compute_late<'a>(
+        &'a mut self,
+        calls: dispatch::Basis,
+        rows: &'a mut Rows,
+        wanted: u64,
+    ) -> BoxFuture<'a, Result<Option<Rows>>> {
+        Box::pin(async move {
+            let calls = calls.downcast_ref().expect("the session made the reply");
+            self.session.guard().run(self.session.compute_late(calls, rows, wanted)).await
+        })
     }
 
     fn may_end_transaction(&self) -> bool {

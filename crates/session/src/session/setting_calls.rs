@@ -126,7 +126,11 @@ pub(super) fn settings_of(expr: &Expr) -> &'static [&'static str] {
         Expr::Call { args, .. } if args.is_empty() && expr.ty() == Type::TimestampTz => &[],
         Expr::Cast { input, to, .. } if input.ty() == Type::Interval && to.is_string() => &[INTERVAL_STYLE],
         Expr::Call { .. } | Expr::Cast { .. } if has_moment() && !expr.is_immutable() => {
-            if may_read_date(expr) { &[TIME_ZONE, DATE_STYLE] } else { &[TIME_ZONE] }
+            if may_read_date(expr) {
+                &[TIME_ZONE, DATE_STYLE]
+            } else {
+                &[TIME_ZONE]
+            }
         }
         _ => &[],
     }

@@ -65,9 +65,15 @@ fn is_repeatable(plan: &Logical) -> bool {
     plan.visit(&mut |node| match node {
         Logical::With { cte, .. } => defined.push(*cte),
         Logical::CteScan { cte, .. } => read.push(*cte),
-        Logical::Recursive { .. } | Logical::SystemScan(_) | Logical::CopyIn(_) | Logical::Limit { .. } => may_differ = true,
+        Logical::Recursive { .. } | Logical::SystemScan(_) | Logical::CopyIn(_) | Logical::Limit { .. } => {
+            may_differ = true
+        }
         Logical::Insert { .. } | Logical::Delete { .. } => may_differ = true,
-        _ => may_differ |= node.exprs().into_iter().any(|expr| expr.is_volatile() || super::setting_calls::has_part(expr, &super::setting_calls::is_routine_call)),
+        _ => {
+            may_differ |= node.exprs().into_iter().any(|expr| {
+                expr.is_volatile() || super::setting_calls::has_part(expr, &super::setting_calls::is_routine_call)
+            })
+        }
     });
     !may_differ && read.iter().all(|cte| defined.contains(cte)) && plan.free_columns().is_empty()
 }
@@ -124,7 +130,9 @@ impl Session {
         let outcome = self.call_until(end, call, statement, view).await;
         self.routines.runtime.end_trial_at(None);
         match outcome {
-            Err(error) if error.state == SqlState::QUERY_CANCELED && Instant::now() >= end => self.guard.check().map(|()| None),
+            Err(error) if error.state == SqlState::QUERY_CANCELED && Instant::now() >= end => {
+                self.guard.check().map(|()| None)
+            }
             outcome => outcome,
         }
     }
@@ -140,7 +148,8 @@ impl Session {
             return self.call_function(call, statement, view).await.map(Some);
         }
         self.adopt_assignments().await?;
-        let before = (self.routines.scope.clone(), self.settings.clone(), self.assignments.clone(), self.context.clone());
+        let before =
+            (self.routines.scope.clone(), self.settings.clone(), self.assignments.clone(), self.context.clone());
         let savepoints = self.open_transaction().savepoints.len();
         let was_silent = self.routines.notices.is_silent();
         if let Ok(outcome) = tokio::time::timeout_at(end.into(), self.call_function(call, statement, view)).await {
@@ -162,17 +171,22 @@ impl Session {
         view: &ReadView,
     ) -> Result<Option<Parsed>> {
         let needed = match bound.filter(|bound| self.routines.check_allows_bound(bound).is_ok()) {
-            Some(Bound { call: Some(call), .. }) if !call.is_made_once && call.earlier_effect.is_none() => return Ok(None),
+            Some(Bound { call: Some(call), .. }) if !call.is_made_once && call.earlier_effect.is_none() => {
+                return Ok(None);
+            }
             Some(Bound { call: None, statement, .. }) => match self.probe(statement, view).await {
                 Ok(true) => return Ok(None),
                 Ok(false) => None,
                 Err(error) if error.state == SqlState::QUERY_CANCELED => return Err(error),
-                Err(error) => (0..calls.put_off.len()).find(|it| error.message == PUT_OFF && error.detail == failure(*it).detail),
+                Err(error) => {
+                    (0..calls.put_off.len()).find(|it| error.message == PUT_OFF && error.detail == failure(*it).detail)
+                }
             },
             _ => None,
         };
         calls.are_all_needed |= needed.is_none();
-        let PutOff { mut parsed, notices_before, outcome } = calls.put_off.split_off(needed.unwrap_or(0)).swap_remove(0);
+        let PutOff { mut parsed, notices_before, outcome } =
+            calls.put_off.split_off(needed.unwrap_or(0)).swap_remove(0);
         self.routines.notices.truncate(notices_before);
         match outcome {
             Some((result @ CallResult::Rows(_), notices)) => {
@@ -191,7 +205,14 @@ impl Session {
             return Ok(false);
         }
         let Some(query) = statement.query() else { return Ok(false) };
-        let parts = parts_to_probe(&query.root).unwrap_or_default();
+        // An UPDATE computes its new rows from those that it has deleted.
+        let mut root = query.root.clone();
+        root.visit_mut(&mut |node| {
+            if let Logical::Delete { input, .. } = node {
+                *node = input.take();
+            }
+        });
+        let parts = parts_to_probe(&root).unwrap_or_default();
         for part in &parts {
             let outputs = part.outputs().into_iter().map(|column| (String::new(), column)).collect();
             let probe = Query { root: Logical::clone(part), outputs, columns: query.columns.clone() };

@@ -71,7 +71,13 @@ impl Binder<'_> {
             }
             expr::ParameterInference::as_last_part(|| binder.define_windows(&select.windows))?;
             let doubtful_values = binder.doubtful_values();
-            let (outputs, modifiers) = binder.select_list(&select.outputs)?;
+            let (mut outputs, mut modifiers) = binder.select_list(&select.outputs)?;
+            if let Some(hidden) = binder.calls.hidden_outputs.clone().filter(|it| it.select == select.id()) {
+                for value in &hidden.values {
+                    outputs.push(("?hidden?".to_owned(), binder.output(value, outputs.len())?));
+                    modifiers.push((None, None));
+                }
+            }
             if is_where_late {
                 plan = binder.where_clause(plan, select.condition.as_ref())?;
             }

@@ -11,7 +11,11 @@ use crate::calls::{CallingRow, DRAWN_COUNT};
 
 impl Binder<'_> {
     /// Binds a call in an expression.
-    pub(super) fn for_calling_row<T>(&mut self, call: Call, bind: impl FnOnce(&mut Self, Call) -> Result<T>) -> Result<T> {
+    pub(super) fn for_calling_row<T>(
+        &mut self,
+        call: Call,
+        bind: impl FnOnce(&mut Self, Call) -> Result<T>,
+    ) -> Result<T> {
         let is_volatile = call.callee.routine.volatility == Volatility::Volatile;
         if !is_volatile || call.is_made_once || self.calls.calling_row != CallingRow::None {
             return bind(self, call);

@@ -52,6 +52,10 @@ fn any_node(plan: &Logical, test: impl Fn(&Logical) -> bool) -> bool {
     found
 }
 
+fn is_one_select_list(plan: &Logical) -> bool {
+    !any_node(plan, |node| !matches!(node, Logical::Project { .. }) && *node != Logical::unit())
+}
+
 /// Whether a node can fail otherwise than within an aggregate or a window function, as a sum does that overflows.
 fn can_fail_plainly(node: &Logical) -> bool {
     node.exprs().into_iter().any(Expr::can_fail)
@@ -150,6 +154,8 @@ impl ProgramBuilder for Builder<'_, '_> {
         let types: Vec<_> = rows.outputs.iter().map(|(_, value)| declared(self.binder, value)).collect();
         let names: Vec<_> = rows.outputs.iter().map(|(name, _)| name.clone()).collect();
         let values: Option<Vec<_>> = (0..names.len()).map(|position| as_expression(&rows, position)).collect();
+        // A query may have no outputs, and still has its count.
+        let values = values.filter(|_| is_one_select_list(&rows.plan));
         let later_rows_can_fail = values.is_none()
             && !rows.plan.has_at_most_one_row()
             && (any_node(&rows.plan, can_fail_plainly) || rows.outputs.iter().any(|(_, it)| it.can_fail()));
@@ -206,7 +212,9 @@ impl Builder<'_, '_> {
         let outputs = rows.outputs.iter().map(|(name, value)| (name.as_str(), value.clone()));
         let (mut plan, mut columns) = self.binder.project(rows.plan, outputs)?;
         let is_fit = |node: &Logical| {
-            node.exprs().into_iter().all(|it| is_portable_in_query(it) || self.binder.is_drawn_count(node) && !it.needs_coordinator())
+            node.exprs()
+                .into_iter()
+                .all(|it| is_portable_in_query(it) || self.binder.is_drawn_count(node) && !it.needs_coordinator())
         };
         refuse(any_node(&plan, |node| !is_fit(node)), "this query in a program")?;
         let needs_guard = plan.risks(Hazard::GUARDED);

@@ -386,10 +386,7 @@ impl Binder<'_> {
             plan = arguments.project(stand_ins).filter(is_called).join(JoinKind::Inner, plan, Expr::TRUE);
         }
         // A subquery is computed once for all the rows that have equal arguments.
-        refuse(
-            varies(&plan, self) && !call.is_made_once,
-            "calling a function that is a volatile query for each row",
-        )?;
+        refuse(varies(&plan, self) && !call.is_made_once, "calling a function that is a volatile query for each row")?;
         // The arguments' own columns may be among the outputs, and each column is made in one place.
         let renamed: Vec<_> = columns.iter().map(|it| (self.columns.add_like(*it), Expr::Column(*it))).collect();
         if !is_merged {

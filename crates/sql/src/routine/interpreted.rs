@@ -15,6 +15,7 @@ use plan::logical::{Logical, Query};
 use super::lookup::{Call, callee_of};
 use crate::Statement;
 use crate::binder::Binder;
+use crate::calls::CallingRow;
 use crate::invocation::{CallResult, Invocation};
 use crate::scope::Clause;
 use crate::syntax::Command;
@@ -218,8 +219,9 @@ impl Binder<'_> {
             let call = Call { callee, arguments, is_made_once: *is_made_once, output_arguments: Vec::new() };
             // The arguments' subqueries may be needed again, if the call turns out to vary.
             let deferred = self.deferred.clone();
+            let earlier_values = self.values_before(&call)?;
             let earlier_effect = self.calls.first_effect.take();
-            self.calls.pending = Some(Invocation { earlier_effect, ..self.invocation(call)? });
+            self.calls.pending = Some(Invocation { earlier_effect, earlier_values, ..self.invocation(call)? });
             self.deferred = deferred;
         }
         Ok(CallResult::Rows(Arc::default()))
@@ -242,6 +244,8 @@ impl Binder<'_> {
         let may_be_abandoned = !is_made_once && self.only_reads(&callee.routine)?;
         Ok(Invocation {
             callee,
+            is_for_rows: self.calls.calling_row != CallingRow::None
+                && self.levels.iter().any(|it| !it.sources.is_empty()),
             may_be_abandoned,
             arguments,
             is_made_once,
@@ -249,6 +253,7 @@ impl Binder<'_> {
             follows_write,
             output_arguments,
             earlier_effect: None,
+            earlier_values: None,
         })
     }
 

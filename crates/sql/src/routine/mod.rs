@@ -8,9 +8,11 @@ mod borrowed;
 mod calling_row;
 mod compiled;
 mod earlier_effects;
+mod earlier_values;
 mod inline;
 mod interpreted;
 mod joined_queries;
+mod late_outputs;
 mod lookup;
 mod once;
 mod operands;
@@ -18,6 +20,7 @@ mod volatility;
 
 pub use borrowed::is_borrowed;
 use expr::{Column, Expr};
+pub use late_outputs::LateOutputs;
 pub(crate) use lookup::as_column;
 pub use lookup::{callee_of, column_types, refuse_row_type};
 use model::catalog::{Returns, Volatility};
@@ -42,6 +45,11 @@ impl Binder<'_> {
         if self.catalog.routines().next().is_some() {
             self.calls.made_once = once::calls_made_once(parsed.command(), &self.catalog);
             self.calls.are_made_first = self.environment.runs_calls();
+            if self.calls.are_made_first {
+                self.calls.computed_once = once::expressions_computed_once(parsed.command(), &self.catalog);
+                self.calls.computed.clone_from(&parsed.earlier_values);
+            }
+            self.calls.hidden_outputs.clone_from(&parsed.hidden_outputs);
             self.calls.results = parsed.results.iter().rev().cloned().collect();
         }
     }

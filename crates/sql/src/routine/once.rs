@@ -13,22 +13,9 @@ type CallIds = HashSet<NodeId>;
 
 /// Gives the ids of those calls.
 pub(super) fn calls_made_once(command: &Command, catalog: &Catalog) -> CallIds {
-    match command {
-        Command::Query(query)
-        | Command::CreateTable(CreateTable { content: TableContent::Query { query, with_data: true, .. }, .. }) => {
-            calls_in_body(query, catalog)
-        }
-        Command::Write(write) if let WriteAction::Insert { rows: Some(query), .. } = &write.action => {
-            calls_in_body(query, catalog)
-        }
-        Command::Call(call) => {
-            let mut search = Search::new(catalog);
-            call.args.iter().for_each(|arg| search.expr(arg));
-            search.found
-        }
-        Command::Explain { command, analyze: true, .. } => calls_made_once(command, catalog),
-        _ => CallIds::new(),
-    }
+    let mut search = Search::new(catalog);
+    search.command(command);
+    search.found
 }
 
 /// The same for a query that is itself run once.
@@ -52,15 +39,38 @@ pub(super) fn names_called_once<'a>(query: &'a Query, catalog: &'a Catalog) -> H
     search.names
 }
 
+/// The ids of the expressions that are computed exactly once.
+pub(super) fn expressions_computed_once(command: &Command, catalog: &Catalog) -> HashSet<NodeId> {
+    let mut search = Search::new(catalog);
+    search.command(command);
+    search.expressions.into_iter().collect()
+}
+
 struct Search<'a> {
     catalog: &'a Catalog,
     found: CallIds,
     names: HashSet<&'a str>,
+    expressions: Vec<NodeId>,
 }
 
 impl<'a> Search<'a> {
     fn new(catalog: &'a Catalog) -> Self {
-        Self { catalog, found: CallIds::new(), names: HashSet::new() }
+        Self { catalog, found: CallIds::new(), names: HashSet::new(), expressions: Vec::new() }
+    }
+
+    fn command(&mut self, command: &'a Command) {
+        match command {
+            Command::Query(query)
+            | Command::CreateTable(CreateTable {
+                content: TableContent::Query { query, with_data: true, .. }, ..
+            }) => self.query(query),
+            Command::Write(write) if let WriteAction::Insert { rows: Some(query), .. } = &write.action => {
+                self.query(query)
+            }
+            Command::Call(call) => call.args.iter().for_each(|arg| self.expr(arg)),
+            Command::Explain { command, analyze: true, .. } => self.command(command),
+            _ => {}
+        }
     }
 
     fn query(&mut self, query: &'a Query) {
@@ -93,6 +103,7 @@ impl<'a> Search<'a> {
     }
 
     fn expr(&mut self, expr: &'a Expr) {
+        self.expressions.extend((!matches!(expr.kind, ExprKind::Literal(_))).then(|| expr.id()));
         match &expr.kind {
             ExprKind::Call(call) if call.filter.is_none() => {
                 self.found.insert(call.id());

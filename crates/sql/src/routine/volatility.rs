@@ -13,6 +13,7 @@ use model::{LockMode, Result, SqlState, Type};
 use super::earlier_effects::{uses_sequence, uses_session_state};
 use super::once::names_called_once;
 use crate::binder::Binder;
+use crate::calls::TIME_SETTINGS;
 use crate::environment::Survey;
 use crate::scope::Clause;
 use crate::syntax::ast;
@@ -39,6 +40,14 @@ impl Binder<'_> {
     pub(super) fn only_computes(&self, routine: &Arc<Routine>) -> Result<bool> {
         let varies = |name: &str| name != "current_setting" && self.may_name_volatile(name);
         Ok(!self.survey_with_callees(routine, varies)?.has_effect)
+    }
+
+    /// Whether it may change a setting on which the value of an expression depends.
+    pub(super) fn may_change_settings(&self, routine: &Arc<Routine>) -> Result<bool> {
+        let Survey { called, named, .. } = self.survey_with_callees(routine, |_| false)?;
+        let has_any = |words: &[&str]| words.iter().any(|word| named.contains(*word) || called.contains(*word));
+        let names_setting = has_any(&TIME_SETTINGS) || has_any(&["zone", "quote_all_identifiers"]);
+        Ok(has_any(&["set_config", "execute", "reset"]) || has_any(&["set"]) && names_setting)
     }
 
     /// Whether its statements only read, and take no lock.
@@ -69,7 +78,11 @@ impl Binder<'_> {
     }
 
     /// Here a call counts as an effect if its name passes a test, or if its routine has a default, which could be any call.
-    fn survey_with_callees(&self, routine: &Arc<Routine>, is_effect: impl Fn(&str) -> bool) -> Result<Survey> {
+    pub(super) fn survey_with_callees(
+        &self,
+        routine: &Arc<Routine>,
+        is_effect: impl Fn(&str) -> bool,
+    ) -> Result<Survey> {
         let mut all = Survey::default();
         let mut pending = vec![routine];
         while let Some(routine) = pending.pop() {

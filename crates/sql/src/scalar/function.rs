@@ -260,6 +260,7 @@ impl Binder<'_> {
             ("set_config", [setting, ..]) => {
                 let is_path =
                     matches!(setting, Expr::Literal(Value::Text(name), _) if name.eq_ignore_ascii_case("search_path"));
+                self.calls.sets_any = true;
                 self.calls.sets_path |= is_path;
                 self.calls.sets_time_style |= matches!(setting, Expr::Literal(Value::Text(name), _)
                     if crate::calls::TIME_SETTINGS.contains(&name.to_lowercase().as_str()));

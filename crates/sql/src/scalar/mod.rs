@@ -23,6 +23,7 @@ pub(crate) use record::is_expansion;
 
 use crate::binder::Binder;
 use crate::blame::blame_mismatch;
+use crate::invocation::Place;
 use crate::mentions::Mention;
 use crate::scope::Clause;
 use crate::syntax::{ast, syntax_error};
@@ -105,9 +106,12 @@ impl Binder<'_> {
         let stable_values = self.modifiers.stable_values;
         let was_in_choice = self.modifiers.is_in_choice;
         self.modifiers.is_in_choice |= crate::modifiers::is_choice(expr);
-        let value = self.nested(|binder| binder.record_scalar(expr, |binder| binder.scalar_node(expr)));
+        let value = self.by_settings_of(Place::Written(expr.id()), |binder| {
+            let value = binder.nested(|binder| binder.record_scalar(expr, |binder| binder.scalar_node(expr)));
+            value.map(long_constant::without_overflow)
+        });
         self.modifiers.is_in_choice = was_in_choice;
-        let value = long_constant::without_overflow(value.map_err(|error| expr.blame(error))?);
+        let value = value.map_err(|error| expr.blame(error))?;
         self.check_object_names(&value, 2)?;
         self.note_modifier(expr, &value, stable_values);
         self.record_subquery(expr, &value);

@@ -123,7 +123,9 @@ impl Binder<'_> {
             let Some(deferred) = self.deferred.remove(&id) else { continue };
             plan = self.nested(|binder| binder.attach(plan, deferred.exprs()))?;
             plan = match deferred {
-                Deferred::Subquery { kind, plan: subquery } => self.as_calling_rows(plan, &subquery)?.join(kind, *subquery, Expr::TRUE),
+                Deferred::Subquery { kind, plan: subquery } => {
+                    self.as_calling_rows(plan, &subquery)?.join(kind, *subquery, Expr::TRUE)
+                }
                 Deferred::Alongside(_) => plan,
                 Deferred::Computed(column, expr) => plan.extend(vec![(column, expr)]),
             };

@@ -12,6 +12,7 @@ use plan::{RowOrder, WindowFunction};
 use super::value::{assign, generated_always, is_always_generated};
 use crate::binder::Binder;
 use crate::feed::FeedRow;
+use crate::invocation::Place;
 use crate::query::Rows;
 use crate::scalar::is_expansion;
 use crate::scope::{Clause, Level};
@@ -175,7 +176,10 @@ impl Binder<'_> {
     ) -> Result<Expr> {
         let is_taken = value.kind != ast::ExprKind::Default && takes_value(table, position, overriding)?;
         let default = ast::ExprKind::Default.into();
-        self.assigned(if is_taken { value } else { &default }, table, &table.columns[position])
+        let value = if is_taken { value } else { &default };
+        self.by_settings_of(Place::Assigned(value.id()), |binder| {
+            binder.assigned(value, table, &table.columns[position])
+        })
     }
 
     /// Binds the only row of VALUES and the defaults between its values in the order of the table's columns, which is
@@ -194,7 +198,12 @@ impl Binder<'_> {
             for position in 0..end {
                 let default = ast::ExprKind::Default.into();
                 let written = written.get(&position).copied().unwrap_or(&default);
-                bound.insert(position, binder.value_in_turn(table, position, columns.overriding, written)?);
+                let bind = |binder: &mut Self| binder.value_in_turn(table, position, columns.overriding, written);
+                let value = match written.kind {
+                    ast::ExprKind::Default => binder.by_settings_of(Place::Default(position), bind),
+                    _ => bind(binder),
+                };
+                bound.insert(position, value?);
             }
             Ok(bound)
         })
