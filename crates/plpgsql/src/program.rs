@@ -185,7 +185,7 @@ pub(crate) struct Into {
 pub(crate) enum Iteration {
     Forever,
     While(Expression),
-    Range { variable: String, from: Expression, to: Expression, by: Option<Expression>, is_reversed: bool },
+    Range { variable: String, from: Expression, to: Box<Expression>, by: Option<Expression>, is_reversed: bool },
     Rows { targets: Vec<Name>, source: Source },
     Cursor { record: String, cursor: Name },
     Elements { target: Name, array: Expression },

@@ -208,7 +208,7 @@ fn iteration(tokens: &mut Tokens) -> Result<Iteration> {
         tokens.expect("..")?;
         let to = tokens.expression(&["by", "loop"])?;
         let by = tokens.eat("by").then(|| tokens.expression(&["loop"])).transpose()?;
-        return Ok(Iteration::Range { variable: only_target()?, from, to, by, is_reversed });
+        return Ok(Iteration::Range { variable: only_target()?, from, to: Box::new(to), by, is_reversed });
     }
     if tokens.as_name(&(tokens.position..tokens.find(&["loop"])?)).is_some() {
         return Ok(Iteration::Cursor { record: only_target()?, cursor: tokens.name()? });

@@ -71,8 +71,13 @@ fn may_name(key: &Expr, output: &Output, slot: Slot, index: usize) -> bool {
 }
 
 impl Binder<'_> {
-    fn routines_called_by<'s>(&'s self, expr: &'s Expr) -> impl Iterator<Item = &'s Arc<Routine>> {
-        called_name(expr).into_iter().flat_map(|name| self.catalog.routines_named(name))
+    /// A name that cannot be looked up fails when its statement is bound.
+    fn routines_called_by(&self, expr: &Expr) -> impl Iterator<Item = Arc<Routine>> + use<> {
+        let candidates = match &expr.kind {
+            ExprKind::Call(call) if !call.is_built_in => self.candidate_routines(&call.name).unwrap_or_default(),
+            _ => Vec::new(),
+        };
+        candidates.into_iter().map(|(routine, _)| routine)
     }
 
     fn is_input(&self, expr: &Expr) -> bool {
@@ -147,7 +152,7 @@ impl LateOutputs {
                     continue;
                 }
                 for routine in binder.routines_called_by(part).filter(|it| it.volatility == Volatility::Volatile) {
-                    is_late |= late.note_reads(&binder, routine)?;
+                    is_late |= late.note_reads(&binder, &routine)?;
                 }
                 pending.extend(part.operands_mut());
             }
