@@ -48,11 +48,14 @@ impl Session {
         let fields = self.fields_of(&statement).unwrap_or_default();
         match statement {
             Statement::Begin { tag, mode } => {
-                if std::mem::replace(&mut self.open_transaction().is_explicit, true) {
+                if self.open_transaction().is_explicit {
                     let message = "there is already a transaction in progress";
                     self.notices.push(SqlError::new(SqlState::ACTIVE_SQL_TRANSACTION, message));
                 }
-                self.open_transaction().set_mode(mode).and(done(tag))
+                // A BEGIN that fails opens no block.
+                self.open_transaction().set_mode(mode)?;
+                self.open_transaction().is_explicit = true;
+                done(tag)
             }
             Statement::SetTransaction(mode) => self.open_transaction().set_mode(mode).and(done("SET")),
             Statement::ImportSnapshot(name) => self.import_snapshot(&name).await.and(done("SET")),
