@@ -206,6 +206,8 @@ impl Conversation {
     }
 
     async fn simple_query(&mut self, sql: &str) -> Result<()> {
+        // As in PostgreSQL, a query string takes the place of the unnamed statement.
+        self.session.deallocate("");
         let script = self.session.parse(sql).await?;
         let statements = &script.statements;
         if statements.is_empty() {
