@@ -27,6 +27,10 @@ fn exactly<const N: usize>(bytes: &[u8], ty: Type) -> Result<[u8; N]> {
 pub fn read(bytes: &[u8], ty: Type) -> Result<Cell<'_>> {
     Ok(match ty {
         Type::InternalChar if bytes == [0] => "".into(),
+        Type::Name if bytes.len() > model::MAX_NAME_BYTES => {
+            return Err(SqlError::new(SqlState::NAME_TOO_LONG, "identifier too long")
+                .detail(format!("A name holds at most {} bytes.", model::MAX_NAME_BYTES)));
+        }
         Type::Unknown
         | Type::Text
         | Type::Varchar(_)
