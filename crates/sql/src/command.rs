@@ -617,13 +617,26 @@ impl Parsed {
     /// As in PostgreSQL, PREPARE reads the literals of a statement that has a query, and not those of a definition.
     #[must_use]
     pub fn prepared_in(self, context: &expr::Context) -> Self {
-        let has_query = match self.command() {
+        let has_query = self.has_query();
+        let prepared_in = self.prepared_in.or_else(|| has_query.then(|| Arc::new(context.clone())));
+        Self { prepared_in, ..self }
+    }
+
+    /// Whether PostgreSQL looks up its names when it is prepared, and not only when it runs.
+    pub(crate) fn has_query(&self) -> bool {
+        match self.command() {
             Command::CreateTable(create) => matches!(create.content, TableContent::Query { .. }),
             Command::Call(_) | Command::Declare { .. } | Command::Explain { .. } => true,
             _ => self.is_query_or_write(),
-        };
-        let prepared_in = self.prepared_in.or_else(|| has_query.then(|| Arc::new(context.clone())));
-        Self { prepared_in, ..self }
+        }
+    }
+
+    /// Whether it can be prepared though binding it gives this error. It returns no rows, and the statements that run
+    /// before it may yet make what it needs, or drop what is in its way.
+    pub fn is_prepared_despite(&self, error: &SqlError) -> bool {
+        let is_lasting =
+            matches!(error.state, model::SqlState::FEATURE_NOT_SUPPORTED | model::SqlState::UNDEFINED_PARAMETER);
+        !is_lasting && !self.has_query() && !matches!(self.command(), Command::Execute { .. } | Command::Refused(_))
     }
 
     /// Gives the result of the call that its last binding asked for.

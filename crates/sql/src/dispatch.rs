@@ -170,7 +170,7 @@ impl Definer<'_> {
             Command::Session(statement) => Statement::clone(statement),
             Command::Explain { command, analyze, style } => {
                 let statement = Box::new(self.command(command)?);
-                if statement.query().is_none() && statement.as_owner().is_none() {
+                if statement.query().is_none() && statement.as_owner().is_none() && !self.is_describing() {
                     return Err(SqlError::unsupported("EXPLAIN of a statement without a plan"));
                 }
                 if !analyze {

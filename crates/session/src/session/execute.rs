@@ -96,15 +96,18 @@ impl Session {
                 self.begin_statement(None)?;
                 let mut view = self.view_for(parsed).await?;
                 let mut provisions = Provisions::default();
-                let (bound, _memory) = loop {
+                loop {
                     match self.bind(parsed, &view, Parameters::Types(types), &provisions) {
                         (_, Some(shortage)) if !shortage.moments().is_empty() => {
                             Box::pin(self.fetch_moments(&shortage, &mut view, true, &mut provisions)).await?;
                         }
-                        (bound, _) => break bound?,
+                        (Err(error), _) if parsed.is_prepared_despite(&error) => break (types.to_vec(), None),
+                        (bound, _) => {
+                            let (bound, _memory) = bound?;
+                            break (bound.parameter_types, self.fields_of(&bound.statement));
+                        }
                     }
-                };
-                (bound.parameter_types, self.fields_of(&bound.statement))
+                }
             }
         };
         let statement = statement.map(|parsed| parsed.prepared_in(&self.context));

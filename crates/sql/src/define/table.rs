@@ -103,8 +103,15 @@ impl Definer<'_> {
                 "ON COMMIT can only be used on temporary tables",
             ));
         }
-        let name = self.place(name, *temporary).map_err(|error| blame(*position, error))?;
         let tag = if matches!(content, TableContent::Query { .. }) { "CREATE TABLE AS" } else { "CREATE TABLE" };
+        // The table's name need only be free when the statement runs.
+        if let TableContent::Query { query, .. } = content
+            && self.is_describing()
+        {
+            self.writes.are_allowed_in_with = true;
+            return self.query(query).map(|_| self.defined(tag));
+        }
+        let name = self.place(name, *temporary).map_err(|error| blame(*position, error))?;
         if *if_not_exists && self.catalog.is_name_taken(&name) {
             self.notice(SqlState::DUPLICATE_TABLE, format!("relation \"{}\" already exists, skipping", name.name));
             return Ok(self.defined(tag));
