@@ -8,6 +8,7 @@ use model::{Result, SqlError, SqlState, Type, Value};
 
 use crate::binder::Binder;
 use crate::mentions::Mention;
+use crate::syntax::ast;
 
 #[derive(Clone, Copy)]
 pub enum Parameters<'a> {
@@ -58,6 +59,18 @@ impl Binder<'_> {
                 Ok(Expr::Parameter(index as u16 + 1, known_type(given, index).unwrap_or(Type::Unknown)))
             }
         }
+    }
+
+    /// JDBC sends such an argument for each output of a routine. As in PostgreSQL, it is no argument of a function, and
+    /// an untyped one of a procedure.
+    pub fn is_void_parameter(&self, argument: &ast::Expr) -> bool {
+        let ast::ExprKind::Parameter(number) = argument.kind else { return false };
+        let is_clients = self.calls.variables.list.is_empty() && self.calls.inlining.is_empty();
+        let ty = index_of(number).filter(|_| is_clients).and_then(|index| match self.parameters {
+            Parameters::Types(given) => given_type(given, index),
+            Parameters::Values(values) => values.get(index).map(|(_, ty)| *ty),
+        });
+        ty == Some(Type::Void)
     }
 
     /// The types that parameters were given or took.

@@ -336,6 +336,9 @@ impl Binder<'_> {
         let mut names = Vec::new();
         let mut values = Vec::new();
         for arg in args {
+            if !is_procedure && self.is_void_parameter(arg) {
+                continue;
+            }
             let (name, value) = match &arg.kind {
                 ast::ExprKind::NamedArgument(name, value) => (Some(name.as_str()), &**value),
                 _ if names.iter().any(Option::is_some) => {
@@ -344,7 +347,7 @@ impl Binder<'_> {
                 _ => (None, arg),
             };
             names.push(name);
-            values.push(self.scalar(value)?);
+            values.push(if self.is_void_parameter(value) { Expr::null(Type::Unknown) } else { self.scalar(value)? });
         }
         let types: Vec<_> = values.iter().map(Expr::ty).collect();
         let candidates = self.candidate_routines(name)?.into_iter();

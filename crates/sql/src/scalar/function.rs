@@ -160,7 +160,7 @@ impl Binder<'_> {
                 )?;
                 Ok([first, rest].concat())
             }
-            _ => self.scalars(args),
+            _ => self.scalars(args.iter().filter(|arg| !self.is_void_parameter(arg)).collect_vec()),
         }
     }
 
