@@ -39,7 +39,10 @@ impl Field {
     /// The type modifier that a client is told. A computed value has none, since its scale may depend on what the
     /// statement's calls and parameters turn out to be, and a driver would round to it.
     pub fn described_modifier(&self) -> i32 {
-        self.modifier.map_or(self.ty.unconstrained(), |(ty, _)| ty).modifier()
+        match self.modifier {
+            Some((Type::Time | Type::Timestamp | Type::TimestampTz, Some(second_digits))) => second_digits.into(),
+            modifier => modifier.map_or(self.ty.unconstrained(), |(ty, _)| ty).modifier(),
+        }
     }
 }
 
