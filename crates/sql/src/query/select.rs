@@ -86,6 +86,7 @@ impl Binder<'_> {
             if let Some(error) = binder.level().window_error.take() {
                 return Err(error);
             }
+            expr::ParameterInference::as_last_part(|| binder.bind_unused_windows(&select.windows))?;
             binder.record_used_windows(select);
             let grouping_keys = group_by.iter().flat_map(|it| it.exprs().cloned());
             sort_windows(binder.level(), targets.sort_keys().into_iter().chain(grouping_keys).collect());

@@ -75,6 +75,28 @@ impl Binder<'_> {
         Ok(())
     }
 
+    /// A window that no call uses is not computed. But an aggregate in its keys groups a query.
+    pub fn bind_unused_windows(&mut self, definitions: &[(String, ast::Window)]) -> Result<()> {
+        let calls = |binder: &Self| -> usize {
+            binder.levels.iter().map(|level| level.aggregates.len() + level.groupings.len()).sum()
+        };
+        let mut bound = self.level().used_windows.clone();
+        for (name, window) in definitions.iter().rev() {
+            if bound.contains(name) {
+                bound.extend(window.base.clone());
+                continue;
+            }
+            let calls_before = calls(self);
+            for key in window.partition_by.iter().chain(window.order_by.iter().map(|key| &key.expr)) {
+                self.in_clause(Clause::WindowDefinition, |binder| binder.scalar(key).and_then(comparable))?;
+            }
+            if calls(self) > calls_before {
+                self.level().used_windows.push(name.clone());
+            }
+        }
+        Ok(())
+    }
+
     fn check_frame(&mut self, frame: &ast::Frame, sort_keys: usize) -> Result<()> {
         check_sort_keys(frame, sort_keys)?;
         offsets(frame).try_for_each(|offset| self.without_variables(Clause::FrameOffset, offset, Ok).map(drop))

@@ -160,7 +160,7 @@ impl Writer {
         self.clause("\n QUALIFY ", qualify.as_ref())
     }
 
-    /// A window that no call uses, even through another, was never bound and is left out.
+    /// A window that no call uses, even through another, is left out unless its keys change the rows.
     fn window_clause(&mut self, select: &ast::Select) -> Result<()> {
         let notes = self.recorded.clone();
         let mut used: HashSet<&String> = recorded(&notes.used_windows, select.id())?.iter().collect();
