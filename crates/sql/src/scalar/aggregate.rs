@@ -201,17 +201,27 @@ impl Request<'_, '_> {
     fn listagg(&mut self, args: &[Expr], order_by: Vec<SortKey>) -> Result<Expr> {
         let ([value] | [value, _]) = args else { return Err(no_such_function("listagg", args)) };
         let delimiter = args.get(1).cloned().unwrap_or_else(|| super::literal::quoted(","));
-        let has_spellings = !expr::equal_means_same(value.ty()) || value.ty() == Type::Jsonb;
-        if !(self.distinct && has_spellings && value.ty().element().is_none() && delimiter.columns().is_empty()) {
-            let text = expr::coerce(value.clone(), Type::Text, Coercion::Explicit)?;
-            return self.plain("string_agg", vec![text, delimiter], order_by);
+        let has_spellings = !expr::equal_means_same(value.ty()) || expr::needs_key(value.ty());
+        let as_text = |value: &Expr| expr::coerce(value.clone(), Type::Text, Coercion::Explicit);
+        if !(self.distinct && has_spellings) {
+            return self.plain("string_agg", vec![as_text(value)?, delimiter], order_by);
         }
-        // `1.0` and `1.00` are one value, so they become text only afterwards. No such text is empty.
-        let empty = Expr::Literal(Value::Text(String::new()), Type::Text);
+        let value = self.binder.evaluated_once(value.clone());
+        let text = as_text(&value)?;
+        // `1.0` and `1.00` are one value. So each text is collected with its delimiter, and the keys tell the pairs apart.
         let delimiter = coerce_or(delimiter, Type::Text, Coercion::Implicit, |_| no_such_function("listagg", args))?;
-        let values = self.plain("array_agg", vec![value.clone()], order_by)?;
-        let list = expr::call("array_to_string", vec![values, Expr::Coalesce(vec![delimiter, empty.clone()])])?;
-        expr::call("nullif", vec![list, empty])
+        let delimiter = self.binder.evaluated_once(delimiter);
+        let keys = [value, delimiter.clone()].map(|expr| SortKey { expr, descending: false, nulls_first: false });
+        let order_by = order_by.into_iter().chain(keys).map(SortKey::by_key).collect();
+        let nothing = expr::empty_array(Type::TEXT_ARRAY);
+        let branches = vec![(is_null(text.clone()), nothing.clone())];
+        let pair = Expr::Case { branches, otherwise: Box::new(expr::call("array", vec![delimiter, text])?) };
+        let parts = self.add(AggregateFunction::ArrayAgg, vec![pair, nothing], order_by, Type::TEXT_ARRAY);
+        let [second, last] = [2, i32::MAX].map(|place| Expr::Literal(Value::Int(place.into()), Type::Int4));
+        let has_no_value = is_null(expr::call("subscript", vec![parts.clone(), second.clone()])?);
+        let parts = expr::call("slice", vec![parts, second, last])?;
+        let list = expr::call("array_to_string", vec![parts, Expr::Literal(Value::Text(String::new()), Type::Text)])?;
+        Ok(Expr::Case { branches: vec![(has_no_value, Expr::null(Type::Text))], otherwise: Box::new(list) })
     }
 
     fn average(&mut self, value: Expr) -> Result<Expr> {
