@@ -121,6 +121,7 @@ pub fn fields(query: &Query) -> Fields {
             origin: origin(column.id),
             row_type: query.columns.row_types.get(&column.id).copied(),
             modifier: query.columns.modifier(*column),
+            letters: query.columns.letters_of(*column),
         })
         .collect()
 }

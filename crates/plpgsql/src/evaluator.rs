@@ -109,7 +109,9 @@ impl Evaluator {
                 return Ok(None);
             };
             let Some(values) = constant_row(&query, context, self.tentative.is_none())? else { return Ok(None) };
-            let declared = |column: Column| DeclaredType::of_column(column.ty, query.columns.modifier(column));
+            let declared = |column: Column| {
+                DeclaredType::of_column(column.ty, query.columns.modifier(column), query.columns.letters_of(column))
+            };
             let outputs = query.outputs.into_iter().zip(values);
             Ok(Some(outputs.map(|((name, it), value)| (name, value, it.ty, declared(it))).collect()))
         });

@@ -4,12 +4,12 @@
 //! As in PostgreSQL, a collation passes
 //! from a text to whatever text is made of it. COLLATE leaves a mark in the expression, and the calls that care look for it.
 //!
-//! Invariant: a call is refused if its collation is in doubt, as it is for a column that an aggregate or a UNION has made.
+//! Invariant: a call is refused if its collation is in doubt, as it is where two meet, or for a column that was never noted.
 
 use std::collections::HashMap;
 
 use expr::{Coercion, Column, ColumnId, CompareOp, Expr};
-use model::{Result, SqlError, Type, Value};
+use model::{ObjectId, Result, SqlError, Type, Value};
 
 use crate::binder::Binder;
 use crate::mentions::Mention;
@@ -33,6 +33,8 @@ pub(crate) struct LetterCases {
     first_suspect: Option<ColumnId>,
     known: HashMap<ColumnId, Letters>,
     has_named_icu: bool,
+    /// The relations for whose [collations](crate::column_collations) the query is being bound.
+    pub sought: Vec<ObjectId>,
 }
 
 impl LetterCases {
@@ -57,9 +59,20 @@ impl LetterCases {
     }
 
     pub fn note(&mut self, column: Column, value: &Expr) {
+        self.note_all(column, [value]);
+    }
+
+    /// Notes a column that is made of all these values, as that of an aggregate or a UNION is.
+    pub fn note_all<'e>(&mut self, column: Column, values: impl IntoIterator<Item = &'e Expr>) {
         if self.may_be_unicode() {
-            self.known.insert(column.id, self.of(value));
+            self.known.insert(column.id, self.of_all(values.into_iter()));
         }
+    }
+
+    /// The collation that an output gives to another statement, unless that knows only bytes.
+    pub fn passed_on_by(&self, output: Column) -> Option<Letters> {
+        let output = output.into();
+        (!self.is_plain(&output)).then(|| self.of(&output))
     }
 
     pub fn note_stored(&mut self, column: Column) {
@@ -74,7 +87,7 @@ impl LetterCases {
         matches!(self.of(value), Letters::Default | Letters::Ascii)
     }
 
-    fn of(&self, value: &Expr) -> Letters {
+    pub fn of(&self, value: &Expr) -> Letters {
         let Some(first_suspect) = self.first_suspect else { return Letters::Default };
         match value {
             _ if check_collatable(value.ty()).is_err() && !value.ty().has_records() => Letters::Default,
@@ -84,8 +97,9 @@ impl LetterCases {
             Expr::Call { name, .. } if name == ICU_MARK => Letters::Icu,
             // A record passes on no collation, but its fields keep theirs.
             Expr::Call { name, args, .. } if name == "(field)" && !self.is_plain(&args[0]) => Letters::InDoubt,
+            Expr::Column(column) if let Some(letters) = self.known.get(&column.id) => *letters,
             Expr::Column(column) if column.id < first_suspect => Letters::Default,
-            Expr::Column(column) => self.known.get(&column.id).copied().unwrap_or(Letters::InDoubt),
+            Expr::Column(_) => Letters::InDoubt,
             Expr::Call { name, args, .. } if name == "(field)" || name == "(row)" => self.of_all(args.iter()),
             _ => self.of_all(
                 value.children().into_iter().filter(|part| !part.ty().has_records() || value.ty().has_records()),
@@ -256,9 +270,32 @@ impl Binder<'_> {
         self.mention(|| Mention::Variable(position, rest.to_vec()));
         let variables = self.calls.variables.clone();
         let value = self.copy_of(variables.value(position, rest)?)?;
+        let field = rest.first().map_or(Ok(0), |field| variables.field_position(position, field))?;
+        self.read_variable(value, position, field)
+    }
+
+    /// The value of a variable or of a record's field, as the statement sees it.
+    pub fn read_variable(&mut self, value: Expr, position: usize, field: usize) -> Result<Expr> {
         let value = self.with_present_names(value)?;
-        // The fields of a record have the collations of their columns.
-        self.under_letters(value, if rest.is_empty() { variables.letters } else { Letters::Default })
+        match self.calls.variables.list[position].types.get(field).and_then(|declared| declared.letters) {
+            Some(letters) => self.under_inherited_letters(value, letters),
+            None => self.under_letters(value, self.calls.variables.letters),
+        }
+    }
+
+    /// For a collation that comes from another statement. If that is in doubt, so is the order.
+    fn under_inherited_letters(&mut self, value: Expr, letters: Letters) -> Result<Expr> {
+        self.letter_cases.has_named_icu |= letters == Letters::InDoubt;
+        self.under_letters(value, letters)
+    }
+
+    /// Gives the columns of a FROM item the collations that its definition has given them.
+    pub fn give_letters(&mut self, columns: impl Iterator<Item = (Column, Letters)>) -> Result<()> {
+        for (column, letters) in columns {
+            let marked = self.under_inherited_letters(Expr::null(column.ty), letters)?;
+            self.letter_cases.note(column, &marked);
+        }
+        Ok(())
     }
 
     /// A table's column keeps no collation, so it would come to answer otherwise than PostgreSQL's.

@@ -19,6 +19,7 @@ mod binder;
 mod blame;
 mod branches;
 mod calls;
+mod column_collations;
 mod column_names;
 mod column_rights;
 mod command;

@@ -181,6 +181,7 @@ impl Binder<'_> {
     fn system_scan(&mut self, heading: &Heading, alias: Option<&str>) -> (Logical, Source) {
         let field = |&(name, ty): &(&str, Type)| {
             let column = self.columns.add(format!("{}.{name}", alias.unwrap_or(heading.name)), ty);
+            self.letter_cases.note_stored(column);
             Field { name: name.to_owned(), column }
         };
         let fields: Vec<_> = heading.columns.iter().map(field).collect();
@@ -214,6 +215,10 @@ impl Binder<'_> {
                     self.denial = self.environment.as_of().and_then(|past| past.check_is_kept(&table).err());
                 }
                 let (scan, source) = self.scan(&table, alias);
+                if table.materialized.is_some() {
+                    let letters = self.letters_of_columns(relation)?;
+                    self.give_letters(source.fields.iter().map(|field| field.column).zip(letters))?;
+                }
                 (self.visible_rows(scan, table.id)?, source)
             }
             Relation::Sequence(sequence) => self.read_sequence(sequence.id)?,

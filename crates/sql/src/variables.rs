@@ -2,12 +2,15 @@
 
 use expr::{ColumnId, Expr};
 use model::{Result, SqlError, SqlState, Type};
+pub use plan::Letters;
 
 /// The type of a variable.
 #[derive(Clone, Copy)]
 pub struct DeclaredType {
     pub ty: Type,
     pub second_digits: Option<u8>,
+    /// The collation of the column that it comes from. Any other variable has that of the call.
+    pub letters: Option<Letters>,
 }
 
 #[derive(Clone, Default)]
@@ -17,7 +20,7 @@ pub struct Variables {
     /// How many of the first are also known as `$1`, `$2` and so on.
     pub numbered: usize,
     pub on_conflict: NameConflict,
-    /// As in PostgreSQL, every text variable has the collation of the call's arguments.
+    /// As in PostgreSQL, a text variable has the collation of the call's arguments, unless its type gives it one.
     pub letters: Letters,
     /// Whether earlier statements of the routine may have renamed what a `regclass` stands for, or hidden its name.
     pub may_have_stale_names: bool,
@@ -50,24 +53,6 @@ pub enum NameConflict {
     Error,
     UseColumn,
     UseVariable,
-}
-
-/// The letters that have cases under a collation.
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
-pub enum Letters {
-    /// No collation was named, so any that this meets wins.
-    #[default]
-    Default,
-    Ascii,
-    Unicode,
-    InDoubt,
-    /// "und-x-icu", which changes the order of texts too.
-    Icu,
-}
-
-impl Letters {
-    /// Each is at the position of its number.
-    pub const ALL: [Self; 5] = [Self::Default, Self::Ascii, Self::Unicode, Self::InDoubt, Self::Icu];
 }
 
 impl Variables {

@@ -69,7 +69,8 @@ impl Cursor {
         let no_rows = || SqlError::new(SqlState::SYNTAX_ERROR, "a command that cannot return data was asked for rows");
         let rows = reply.rows.ok_or_else(no_rows)?;
         let columns = rows.fields.iter().map(|field| (field.name.clone(), field.ty)).collect();
-        let declared = rows.fields.iter().map(|field| DeclaredType::of_column(field.ty, field.modifier)).collect();
+        let declared =
+            rows.fields.iter().map(|field| DeclaredType::of_column(field.ty, field.modifier, field.letters)).collect();
         Ok(Self {
             columns,
             declared,

@@ -15,7 +15,15 @@ type Actuals = std::collections::HashMap<plan::physical::NodeId, NodeActuals>;
 
 pub(super) fn fields(style: ExplainStyle) -> Fields {
     let ty = if style.is_json { Type::Json } else { Type::Text };
-    [Field { name: "QUERY PLAN".to_owned(), ty, origin: None, row_type: None, modifier: None }].into()
+    [Field {
+        name: "QUERY PLAN".to_owned(),
+        ty,
+        origin: None,
+        row_type: None,
+        modifier: None,
+        letters: sql::Letters::Default,
+    }]
+    .into()
 }
 
 impl Session {

@@ -64,7 +64,14 @@ pub(super) fn done(tag: &str) -> Result<Outcome> {
 fn text_fields(names: &[&str]) -> Fields {
     names
         .iter()
-        .map(|&name| Field { name: name.to_owned(), ty: Type::Text, origin: None, row_type: None, modifier: None })
+        .map(|&name| Field {
+            name: name.to_owned(),
+            ty: Type::Text,
+            origin: None,
+            row_type: None,
+            modifier: None,
+            letters: sql::Letters::Default,
+        })
         .collect()
 }
 

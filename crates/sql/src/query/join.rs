@@ -113,6 +113,7 @@ impl Binder<'_> {
             let column =
                 value.as_column().filter(|side| self.columns.modifier(*side) == modifier).unwrap_or_else(|| {
                     let column = self.columns.add(name, value.ty());
+                    self.letter_cases.note(column, &value);
                     self.columns.set_modifier(column, modifier);
                     self.level().merged_columns.insert(column.id, value.clone());
                     computed.push((column, value));

@@ -113,6 +113,7 @@ impl Binder<'_> {
     pub fn elements(&mut self, array: Expr) -> Result<(Column, Set)> {
         let ty = array.ty().element().ok_or_else(|| SqlError::internal("only an array has elements"))?;
         let column = self.columns.add("unnest", ty);
+        self.letter_cases.note(column, &array);
         Ok((column, Set::Elements(column, self.evaluated_once(array))))
     }
 

@@ -144,7 +144,7 @@ impl ProgramBuilder for Builder<'_, '_> {
         let outputs = outputs.into_iter().map(|(name, value)| Ok((name, resolve_unknown(value)?)));
         let rows = Rows { plan, outputs: outputs.collect::<Result<_>>()? };
         let declared = |binder: &mut Binder, value: &Expr| {
-            crate::DeclaredType::of_column(value.ty(), binder.modifier_of_column(value))
+            crate::DeclaredType::of_column(value.ty(), binder.modifier_of_column(value), binder.letter_cases.of(value))
         };
         let types: Vec<_> = rows.outputs.iter().map(|(_, value)| declared(self.binder, value)).collect();
         let names: Vec<_> = rows.outputs.iter().map(|(name, _)| name.clone()).collect();
@@ -255,6 +255,7 @@ impl Builder<'_, '_> {
             let value =
                 input.map_or_else(|| self.call_so_far(Some(variable.into())), |(_, value)| Ok(value.clone()))?;
             let column = self.binder.columns.add_like(variable);
+            self.binder.letter_cases.note_stored(column);
             computed.push((column, value));
             plan.visit_mut(&mut |node| {
                 for expr in node.exprs_mut() {

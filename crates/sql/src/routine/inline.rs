@@ -279,6 +279,7 @@ impl Binder<'_> {
             let is_constant = value.columns().is_empty() && !value.is_volatile();
             if !is_constant && (value.as_column().is_none() || self.has_deferred(&value)) {
                 let column = self.columns.add(&parameter.name, value.ty());
+                self.letter_cases.note(column, &value);
                 body.stand_ins.push((column, std::mem::replace(&mut value, column.into())));
             }
             if routine.is_strict && !matches!(&value, Expr::Literal(literal, _) if *literal != Value::Null) {

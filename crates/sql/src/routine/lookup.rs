@@ -47,17 +47,21 @@ struct Candidate {
 
 impl DeclaredType {
     pub fn plain(ty: Type) -> Self {
-        Self { ty, second_digits: None }
+        Self { ty, second_digits: None, letters: None }
     }
 
     /// That of a query's column.
-    pub fn of_column(ty: Type, modifier: Option<plan::Modifier>) -> Self {
+    pub fn of_column(ty: Type, modifier: Option<plan::Modifier>, letters: Letters) -> Self {
         let (ty, second_digits) = modifier.unwrap_or((ty.unconstrained(), None));
-        Self { ty, second_digits }
+        Self { ty, second_digits, letters: Some(letters) }
     }
 
     pub fn parse(text: &str) -> Result<Self> {
-        crate::syntax::parse_named_type(text).map(|named| Self { ty: named.ty, second_digits: named.second_digits })
+        crate::syntax::parse_named_type(text).map(|named| Self {
+            ty: named.ty,
+            second_digits: named.second_digits,
+            letters: None,
+        })
     }
 
     /// Casts as an assignment does.
@@ -70,8 +74,10 @@ impl DeclaredType {
 pub fn column_types(environment: &dyn Environment, name: &[String]) -> Result<Vec<(String, DeclaredType)>> {
     let binder = Binder::new(environment, Parameters::Values(&[]));
     let relation = binder.find_relation(name)?.ok_or_else(|| no_such_relation(name))?;
-    let declared = |it: &TableColumn| (it.name.clone(), DeclaredType { ty: it.ty, second_digits: it.second_digits });
-    Ok(relation.own_columns().iter().map(declared).collect())
+    let declared = |(it, letters): (&TableColumn, Letters)| {
+        (it.name.clone(), DeclaredType { ty: it.ty, second_digits: it.second_digits, letters: Some(letters) })
+    };
+    Ok(relation.own_columns().iter().zip(binder.letters_of_columns(&relation)?).map(declared).collect())
 }
 
 /// Turns the error for an unknown type into a refusal, if it is a relation's row type.

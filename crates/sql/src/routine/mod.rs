@@ -147,8 +147,10 @@ impl Binder<'_> {
                 let names = call.callee.columns.iter().map(named).collect();
                 let inlined = if with_ordinality { None } else { self.inline_rows(&call)? };
                 let row_type = call.callee.routine.row_type();
+                let letters = self.letters_of_result(&call.callee)?;
                 let (plan, mut columns) = inlined.map_or_else(|| self.interpreted_rows(call), Ok)?;
                 let plan = self.as_declared(plan, &mut columns, row_type)?;
+                self.give_letters(columns.iter().copied().zip(letters))?;
                 (plan, columns, names)
             }
         };
@@ -217,11 +219,13 @@ impl Binder<'_> {
     }
 
     /// The fields of `name.*`, if that is a record.
-    pub fn record_fields(&self, name: &[String]) -> Result<Option<Vec<(String, Expr)>>> {
+    pub fn record_fields(&mut self, name: &[String]) -> Result<Option<Vec<(String, Expr)>>> {
         match self.calls.variables.find(name).filter(|_| !self.is_in_stored_text() && self.source(name).is_err()) {
             Some((position, [])) => {
-                let fields = self.calls.variables.fields(position)?.iter().cloned();
-                fields.map(|(name, value)| Ok((name, self.with_present_names(value)?))).collect::<Result<_>>().map(Some)
+                let variables = self.calls.variables.clone();
+                let fields = variables.fields(position)?.iter().cloned().enumerate();
+                let read = |(field, (name, value))| Ok((name, self.read_variable(value, position, field)?));
+                fields.map(read).collect::<Result<_>>().map(Some)
             }
             _ => Ok(None),
         }

@@ -82,8 +82,12 @@ impl Request<'_, '_> {
                 let aggregates = &mut self.binder.levels[*level].aggregates;
                 let existing = aggregates.iter().find(|(_, other)| *other == aggregate).map(|(column, _)| *column);
                 Expr::Column(existing.filter(|_| may_be_shared).unwrap_or_else(|| {
-                    aggregates.push((self.binder.columns.add(name, ty), aggregate));
-                    aggregates[aggregates.len() - 1].0
+                    let column = self.binder.columns.add(name, ty);
+                    let gives_key = matches!(function, AggregateFunction::Mode | AggregateFunction::PercentileDisc);
+                    let keys = aggregate.order_by.iter().filter(|_| gives_key).map(|key| &key.expr);
+                    self.binder.letter_cases.note_all(column, aggregate.args.iter().chain(keys));
+                    aggregates.push((column, aggregate));
+                    column
                 }))
             }
         }

@@ -60,6 +60,7 @@ impl Binder<'_> {
         let [column] = columns[..] else { return Err(syntax_error("subquery must return only one column")) };
         let aggregate = array_agg(column.into(), false, Vec::new())?;
         let array = self.columns.add("array", aggregate.ty);
+        self.letter_cases.note(array, &column.into());
         let plan = plan.aggregate(Vec::new(), vec![(array, aggregate)]);
         let value = self.defer_subquery(JoinKind::Single, plan, &[array]).remove(0);
         Ok(Expr::Coalesce(vec![value, expr::empty_array(array.ty)]))

@@ -224,6 +224,7 @@ impl Binder<'_> {
         let column = self.columns.add(name, ty);
         let alone = Window { calls: vec![(column, call.clone())], ..Window::default() };
         let may_be_shared = self.may_share_call(alone.exprs());
+        self.letter_cases.note_all(column, alone.exprs());
         let windows = &mut self.level().windows;
         match windows
             .iter_mut()

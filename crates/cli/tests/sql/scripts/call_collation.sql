@@ -21,5 +21,4 @@ SELECT has_digits('a1' COLLATE "C.utf8");
 SELECT * FROM cities_like('év%' COLLATE "C.utf8");
 SELECT * FROM cities_like('év%');
 SELECT same(max(name COLLATE "C.utf8")) FROM city;
--- expect: 0A000
 SELECT folded(max(name COLLATE "C.utf8")) FROM city;

@@ -27,7 +27,6 @@ CREATE TABLE folded AS SELECT lower(s COLLATE "C.utf8") COLLATE "default" AS s F
 SELECT upper(s) FROM folded;
 -- expect: 0A000
 CREATE TABLE collated AS SELECT lower(s COLLATE "C.utf8") AS s FROM notes;
--- expect: 0A000
 SELECT upper(max(s COLLATE "C.utf8")) FROM notes;
 -- expect: 0A000
 SELECT s COLLATE "C.utf8" ~* 'é' FROM notes;

@@ -1,0 +1,75 @@
+//! The collations of the columns of a relation, and of a function's result.
+//!
+//! The catalog keeps none. A table's columns have the default, and those of a view or a materialized view are found by
+//! binding its stored query.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+
+use model::catalog::{Definition, Relation, Returns, Term, View};
+use model::{Result, SqlState};
+
+use crate::binder::Binder;
+use crate::invocation::Callee;
+use crate::type_name::knows_unicode;
+use crate::variables::Letters;
+
+impl Binder<'_> {
+    /// One for each column.
+    pub fn letters_of_columns(&self, relation: &Relation) -> Result<Vec<Letters>> {
+        let columns = relation.own_columns();
+        // A view may call a function that returns the view's own rows.
+        let is_sought = self.letter_cases.sought.contains(&relation.id());
+        let Some(query) = relation.query().filter(|query| !is_sought && self.leads_to_unicode(query)) else {
+            return Ok(vec![Letters::Default; columns.len()]);
+        };
+        let view =
+            View { id: relation.id(), name: relation.name().clone(), columns: columns.to_vec(), query: query.clone() };
+        let mut binder = self.describing();
+        binder.letter_cases.sought = [&self.letter_cases.sought[..], &[view.id]].concat();
+        // No function's body has a part in the collation of its result.
+        binder.calls.are_only_defined = true;
+        match binder.nested(|binder| binder.expand_view(&Arc::new(view))) {
+            Ok((_, fields)) => Ok(fields
+                .iter()
+                .map(|field| binder.letter_cases.passed_on_by(field.column).unwrap_or_default())
+                .collect()),
+            // The stored rows can still be read, by whatever needs no collation.
+            Err(error) if matches!(error.state, SqlState::FEATURE_NOT_SUPPORTED | SqlState::INSUFFICIENT_PRIVILEGE) => {
+                Ok(vec![Letters::InDoubt; columns.len()])
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    /// One for each column that a call has in FROM.
+    pub fn letters_of_result(&self, callee: &Callee) -> Result<Vec<Letters>> {
+        if let Returns::Row(id) = callee.routine.returns
+            && let Some(relation) = self.catalog.get(id)
+        {
+            return self.letters_of_columns(relation);
+        }
+        let letters = match callee.letters {
+            letters if !callee.returns_row() => letters,
+            // Of several outputs, only those that are polymorphic have the collation of the call.
+            Letters::Unicode | Letters::Icu | Letters::InDoubt if callee.element.is_some() => Letters::InDoubt,
+            _ => Letters::Default,
+        };
+        Ok(vec![letters; callee.columns.len()])
+    }
+
+    /// Whether a collation that knows Unicode is named by the query, or by any whose columns it can read.
+    fn leads_to_unicode(&self, query: &Definition) -> bool {
+        let mut pending = vec![query];
+        let mut seen = HashSet::new();
+        while let Some(query) = pending.pop() {
+            if query.terms.iter().any(|term| matches!(term, Term::Name(name) if knows_unicode(name))) {
+                return true;
+            }
+            let row_types = query.routines().filter_map(|id| self.catalog.routine(id)?.row_type());
+            let unseen = query.relations().chain(row_types).filter(|id| seen.insert(*id));
+            pending.extend(unseen.filter_map(|id| self.catalog.get(id)?.query()));
+        }
+        false
+    }
+}
