@@ -37,6 +37,7 @@ mod feed;
 mod for_update;
 mod foreign_key_hints;
 mod foreign_keys;
+mod guards;
 mod in_memory;
 mod interval_fields;
 mod invocation;
@@ -89,6 +90,7 @@ pub use define::inherited_keys::{inherited_key_id, inherited_keys};
 pub use dispatch::{Bound, bind};
 pub use environment::{Environment, Survey};
 pub use for_update::search_for_locked_rows;
+pub use guards::{BodyPart, Repetition, choices_of};
 pub use in_memory::InMemory;
 pub use invocation::{CallResult, Callee, Invocation};
 pub use orphans::Orphans;
@@ -97,7 +99,7 @@ pub use past::moment_of;
 pub use prepared_literals::read_literals;
 pub use program_builder::{Label, ProgramBuilder};
 pub use rebinding::check_restored_table;
-pub use routine::{callee_of, column_types, is_borrowed, refuse_row_type};
+pub use routine::{LateOutputs, callee_of, column_types, is_borrowed, refuse_row_type};
 pub use scan_of_rows::ScanOfRows;
 pub use statement::{
     Discard, ExplainStyle, Fetch, IfMet, Isolation, KeyChanges, KeyEvent, MatchedBy, ProposedKeys, Reference,

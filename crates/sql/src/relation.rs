@@ -309,7 +309,10 @@ impl Binder<'_> {
             let message = format!("infinite recursion detected in rules for relation \"{}\"", view.name.name);
             return Err(SqlError::new(SqlState::INVALID_OBJECT_DEFINITION, message));
         }
-        self.environment.drift().map_or(Ok(()), |drift| drift.check_owner(self.user(), view.id))?;
+        if let Some(drift) = self.environment.drift() {
+            let choices = || crate::choices_of(&drift.then, view.id, &|routine| self.environment.survey(routine));
+            drift.check_owner(self.user(), view.id, choices)?;
+        }
         let query = self.stored_query(&view.query)?;
         self.views.push(view.clone());
         let bind = |binder: &mut Self| binder.query(&query).and_then(|rows| binder.materialize(rows));
@@ -356,6 +359,7 @@ pub(crate) fn empty_table(id: ObjectId, name: QualifiedName, storage: StorageId)
         indexes: Vec::new(),
         materialized: None,
         log_of: None,
+        has_first_numbers: version::allows(FormatVersion::V5),
         foreign_keys: Vec::new(),
         sequences: Vec::new(),
         has_default_distribution: false,

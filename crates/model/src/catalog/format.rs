@@ -125,6 +125,7 @@ crate::formats! {
         #[since(V2)] 14 => materialized: Option<Materialized>,
         #[since(V3)] 15 => log_of: Option<ObjectId>,
         #[since(V4)] 18 => spreading: Option<Spreading>,
+        #[since(V5)] 19 => has_first_numbers: bool,
     }
 
     enum Spreading { 0 => Pinned, 1 => Moving { 0 => from: u16, 1 => to: u16 }, 2 => Compacting }
@@ -343,6 +344,7 @@ crate::formats! {
         11 => settings: Vec<(String, String)>,
         #[since(V4)] 14 => bypasses_row_security: bool,
         #[since(V4)] 20 => resource_group: Option<RoleId>,
+        #[since(V5)] 21 => sponsor: Option<RoleId>,
     }
 
     struct RoleMembership { 0 => role: RoleId, 1 => grantor: RoleId, 2 => is_admin: bool }
