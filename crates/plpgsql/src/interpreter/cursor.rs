@@ -85,7 +85,8 @@ impl Cursor {
         let (calls, hidden) = reply.late_calls.unzip();
         let fields = &rows.fields[..rows.fields.len() - hidden.unwrap_or(0)];
         let columns = fields.iter().map(|field| (field.name.clone(), field.ty)).collect();
-        let declared = fields.iter().map(|field| DeclaredType::of_column(field.ty, field.modifier)).collect();
+        let declared =
+            fields.iter().map(|field| DeclaredType::of_column(field.ty, field.modifier, field.letters)).collect();
         Ok(Self {
             columns,
             declared,

@@ -282,6 +282,7 @@ impl Binder<'_> {
             // The body may group by one of two parameters that are given the same column.
             if !is_constant && (value.as_column().is_none() || self.has_deferred(&value) || values.contains(&value)) {
                 let column = self.columns.add(&parameter.name, value.ty());
+                self.letter_cases.note(column, &value);
                 body.stand_ins.push((column, std::mem::replace(&mut value, column.into())));
             }
             if routine.is_strict && !matches!(&value, Expr::Literal(literal, _) if *literal != Value::Null) {
