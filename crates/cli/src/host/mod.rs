@@ -39,7 +39,7 @@ use self::discovery::Discovery;
 pub use self::discovery::OfferLayout;
 use self::frozen::Pulse;
 use crate::disks::Disks;
-use crate::folder::{HostFolder, Notes, Process, read_config, secrets_in, write_config};
+use crate::folder::{HostFolder, Process, read_config, secrets_in, write_config};
 use crate::list_processes::ListProcesses;
 use crate::server::{CONTROL_THREAD_NAME, SESSION_THREAD_NAME};
 use crate::{folder_version, layout_file, leader, log_writer, secrets};
