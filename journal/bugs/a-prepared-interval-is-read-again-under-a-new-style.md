@@ -4,5 +4,5 @@
 - **How it showed.** `interval '-1 2:03:04'` in a prepared statement changed its value after `SET intervalstyle = sql_standard`.
 - **Cause.** Only dates and times were read as of PREPARE.
 - **Fix.** So are intervals.
-- **Tests.** `routine_settings_and_counts.sql`.
+- **Tests.** The reproduction of this name.
 - **Cost.** None.

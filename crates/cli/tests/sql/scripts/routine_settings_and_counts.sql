@@ -34,11 +34,3 @@ CALL nested();
 SHOW timezone;
 COMMIT;
 RESET timezone;
-
--- PREPARE reads an interval.
-PREPARE span AS SELECT extract(epoch FROM interval '-1 2:03:04'), extract(epoch FROM ('{-1 2:03:04}'::interval[])[1]);
-SET intervalstyle = sql_standard;
-EXECUTE span;
-PREPARE standard_span AS SELECT extract(epoch FROM interval '-1 2:03:04'), extract(epoch FROM interval '-1 2:03:04' day to second);
-RESET intervalstyle;
-EXECUTE standard_span;
