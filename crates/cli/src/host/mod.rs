@@ -26,7 +26,7 @@ use coordinator::{
 };
 use futures::future::join_all;
 use interconnect::Network;
-use model::call::{Address, Call, TrafficClass};
+use model::call::Address;
 use model::config::{ClusterConfig, FOUNDING_LAYOUT_VERSION};
 use model::directory::Directory;
 use model::{CoordinatorId, HostId, SegmentId, Slot, SqlError, version};
