@@ -41,6 +41,45 @@ pub fn array_elements(array: &[u8], ty: Type) -> impl Iterator<Item = Value> {
     Elements::of(array, ty).values()
 }
 
+/// An element's position in an array, counted from 0, and the byte at which it starts.
+#[derive(Clone, Copy, Default)]
+pub struct ElementPlace {
+    position: usize,
+    start: usize,
+}
+
+impl ElementPlace {
+    /// Replaces an element of the array that this is a place in, or adds it after as many NULLs as it takes. The walk
+    /// starts here if it can, so a loop that keeps the place which is returned fills an array in one pass.
+    /// `account` is told the new size before anything changes.
+    pub fn assign(
+        self,
+        array: &mut Vec<u8>,
+        ty: Type,
+        position: usize,
+        value: &Value,
+        account: impl FnOnce(usize) -> Result<()>,
+    ) -> Result<Self> {
+        let from = if self.position <= position { self } else { Self::default() };
+        let mut rest = Elements::of(&array[from.start..], ty);
+        let distance = position - from.position;
+        let gap = distance - rest.by_ref().take(distance).count();
+        let start = array.len() - rest.bytes().len();
+        let replaced = rest.next().map_or(0, <[u8]>::len);
+        let mut element = Vec::new();
+        push_value(value, element_of(ty).layout(), &mut element);
+        let size = array.len() - replaced + gap + element.len();
+        check_size(size)?;
+        // It grows by an eighth, since its spare room is not accounted for.
+        if size > array.capacity() {
+            array.reserve_exact(size + size / 8 - array.len());
+        }
+        account(size)?;
+        array.splice(start..start + replaced, std::iter::repeat_n(ABSENT, gap).chain(element));
+        Ok(Self { position, start: start + gap })
+    }
+}
+
 pub(crate) fn element_of(ty: Type) -> Type {
     ty.element().unwrap_or(Type::Unknown)
 }

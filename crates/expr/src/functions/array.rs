@@ -11,6 +11,7 @@ use model::{Layout, Result, Type};
 
 use super::call::{Call, Row};
 use super::string::Needle;
+use super::value_index::{ValueIndex, offset_in};
 use super::{ANY, ANY_ARRAY, Meaning, Overload, WRITTEN, function, ok, writer};
 use crate::array::{self, Elements, element_of, is_null};
 use crate::value_formats::array::numbered_fields;
@@ -35,7 +36,7 @@ pub const FUNCTIONS: &[Overload] = &[
     function("array_key", &[ANY_ARRAY], Bytea, |r| ok(array::key(r.bytes(0), r.ty(0))?)),
     function("(key)", &[ANY], Bytea, |r| ok(array::key(r.bytes(0), r.ty(0))?))
         .infallible_if(|args, _| args[0].ty() == Type::Jsonb),
-    function("cardinality", &[ANY_ARRAY], Int4, |r| ok(elements(r, 0).count())).infallible().ignores_subscripts(),
+    function("cardinality", &[ANY_ARRAY], Int4, |r| ok(length(r))).infallible().ignores_subscripts(),
     function("array_ndims", &[ANY_ARRAY], Int4, |r| ok(bounds(r).map(|_| 1))).infallible(),
     function("array_dims", &[ANY_ARRAY], Text, |r| ok(bounds(r).map(|(lower, upper)| format!("[{lower}:{upper}]")))),
     function("array_lower", &[ANY_ARRAY, Int4], Int4, |r| ok(bounds(r).map(|(lower, _)| lower))).infallible(),
@@ -149,7 +150,7 @@ fn joined<'a>(parts: impl IntoIterator<Item = &'a [u8]>) -> Result<Cell<'static>
 /// Those of the dimension that the second argument names. An empty array has no dimensions, but an empty vector has.
 fn bounds(r: Row) -> Option<(i64, i64)> {
     let lower = r.ty(0).lower_bound();
-    let length = elements(r, 0).count() as i64;
+    let length = length(r) as i64;
     (r.int_or(1, 1) == 1 && (length > 0 || lower == 0)).then_some((lower, lower + length - 1))
 }
 
@@ -172,8 +173,24 @@ fn arrays_of_integers(call: &Call, args: &[Datum]) -> Option<ArrayRef> {
     Some(Arc::new(BinaryArray::new(OffsetBuffer::new(ends.into()), bytes.into(), None)))
 }
 
+/// Where each element of the first argument starts, if it has an index.
+#[inline]
+fn starts(r: Row) -> Option<Arc<ValueIndex>> {
+    r.index(
+        || elements(r, 0).count(),
+        |starts| starts.extend(elements(r, 0).map(|element| offset_in(r.bytes(0), element))),
+    )
+}
+
+fn length(r: Row) -> usize {
+    starts(r).map_or_else(|| elements(r, 0).count(), |index| index.offsets.len())
+}
+
 fn subscript(r: Row<'_>) -> Result<Cell<'_>> {
-    let element = usize::try_from(r.int(1) - r.ty(0).lower_bound()).ok().and_then(|skip| elements(r, 0).nth(skip));
+    let element = usize::try_from(r.int(1) - r.ty(0).lower_bound()).ok().and_then(|skip| match starts(r) {
+        Some(index) => Elements::of(&r.bytes(0)[*index.offsets.get(skip)? as usize..], r.ty(0)).next(),
+        None => elements(r, 0).nth(skip),
+    });
     Ok(element.map_or(Cell::Null, |element| array::cell(element, r.call.ty)))
 }
 

@@ -9,6 +9,7 @@ use memory::CacheRoom;
 use model::{Interval, Layout, Numeric, Result, Rule, SqlError, Type};
 use parking_lot::Mutex;
 
+use super::value_index::{LastValue, ValueIndex};
 use super::{Definition, Overload};
 use crate::Expr;
 use crate::array::TEXT_GROWTH;
@@ -25,6 +26,7 @@ pub struct Call {
     pub clock: Clock,
     is_literal: Vec<bool>,
     compiled: OnceLock<Cache>,
+    last_value: LastValue,
 }
 
 /// How long a call keeps what it has compiled from its literal arguments.
@@ -62,7 +64,15 @@ impl Call {
         let is_literal = args.iter().map(|arg| matches!(arg, Expr::Literal(..))).collect();
         let argument_types = args.iter().map(Expr::ty).collect();
         let clock = clock.clone();
-        Self { overload, argument_types, ty, clock, is_literal, compiled: OnceLock::new() }
+        Self {
+            overload,
+            argument_types,
+            ty,
+            clock,
+            is_literal,
+            compiled: OnceLock::new(),
+            last_value: LastValue::default(),
+        }
     }
 
     pub fn is_cast(&self) -> bool {
@@ -203,6 +213,16 @@ impl<'a> Row<'a> {
 
     pub fn ty(self, position: usize) -> Type {
         self.args[position].ty
+    }
+
+    /// An index of the first argument, if that is a long value which many rows share. See [`LastValue::index`].
+    #[inline]
+    pub(super) fn index(
+        self,
+        count: impl FnOnce() -> usize,
+        fill: impl FnOnce(&mut Vec<u32>),
+    ) -> Option<Arc<ValueIndex>> {
+        self.call.last_value.index(&self.args[0], self.row, count, fill)
     }
 
     pub fn style(self) -> crate::context::Style<'a> {

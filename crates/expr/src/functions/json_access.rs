@@ -5,9 +5,10 @@ use model::{Result, Type};
 
 use super::call::Row;
 use super::json_arguments::{document, node, texts};
+use super::value_index::offset_in;
 use super::{Overload, WRITTEN, function, ok, writer};
 use crate::json::containment::contains;
-use crate::json::{Kind, Node, deeper, index_in};
+use crate::json::{Kind, Member, Node, deeper, index_in};
 use crate::vector::cell::{Cell, Written, append};
 
 const TEXTS: Type = Type::TEXT_ARRAY;
@@ -35,9 +36,9 @@ pub const FUNCTIONS: &[Overload] = &[
     function("jsonb_array_length", &[Jsonb], Int4, length),
     function("@> jsonb_contains", &[Jsonb, Jsonb], Bool, |r| ok(contains(node(r, 0), node(r, 1))?)),
     function("<@ jsonb_contained", &[Jsonb, Jsonb], Bool, |r| ok(contains(node(r, 1), node(r, 0))?)),
-    function("? jsonb_exists", &[Jsonb, Text], Bool, |r| ok(has(node(r, 0), r.bytes(1)))).infallible(),
-    function("?| jsonb_exists_any", &[Jsonb, TEXTS], Bool, |r| ok(sought(r)?.any(|key| has(node(r, 0), key)))),
-    function("?& jsonb_exists_all", &[Jsonb, TEXTS], Bool, |r| ok(sought(r)?.all(|key| has(node(r, 0), key)))),
+    function("? jsonb_exists", &[Jsonb, Text], Bool, |r| ok(has(r, r.bytes(1)))).infallible(),
+    function("?| jsonb_exists_any", &[Jsonb, TEXTS], Bool, |r| ok(sought(r)?.any(|key| has(r, key)))),
+    function("?& jsonb_exists_all", &[Jsonb, TEXTS], Bool, |r| ok(sought(r)?.all(|key| has(r, key)))),
 ];
 
 /// Appends what was found, as JSON or as text, whichever the function gives.
@@ -50,16 +51,55 @@ fn write_found(r: Row, found: Option<Node>, out: &mut Vec<u8>) -> Result<Written
     }
 }
 
+/// The value that the first argument, a `jsonb`, has for a key. Its index has the bounds of each member, in the keys' order.
+#[inline]
+fn value_of<'a>(r: Row<'a>, key: &[u8]) -> Option<Node<'a>> {
+    let whole = node(r, 0);
+    let member = |&[start, end]: &[u32; 2]| Member(&r.bytes(0)[start as usize..end as usize]);
+    let key_of = |bounds: &[u32; 2]| member(bounds).key().ok();
+    let fill = |offsets: &mut Vec<u32>| {
+        offsets.extend(whole.members().flat_map(|member| bounds_of(r, member.source())));
+        offsets.as_chunks_mut().0.sort_unstable_by_key(|bounds| {
+            memory::preemption_point();
+            key_of(bounds)
+        });
+    };
+    let index = if whole.kind() == Kind::Object { r.index(|| 2 * whole.members().count(), fill) } else { None };
+    let Some(index) = index else { return whole.values_of(key).next() };
+    let (members, _) = index.offsets.as_chunks();
+    let found = members.binary_search_by(|bounds| key_of(bounds).as_deref().cmp(&Some(key))).ok()?;
+    Some(member(&members[found]).value())
+}
+
+/// As [`Node::element`] of the first argument. Its index has the bounds of each element.
+#[inline]
+fn element_at(r: Row<'_>, position: i64) -> Option<Node<'_>> {
+    let whole = node(r, 0);
+    let fill =
+        |offsets: &mut Vec<u32>| offsets.extend(whole.elements().flat_map(|element| bounds_of(r, element.source())));
+    let index = if whole.kind() == Kind::Array { r.index(|| 2 * whole.elements().count(), fill) } else { None };
+    let Some(index) = index else { return whole.element(position) };
+    let (elements, _) = index.offsets.as_chunks();
+    let position = if position < 0 { position + elements.len() as i64 } else { position };
+    let &[start, end] = elements.get(usize::try_from(position).ok()?)?;
+    Some(Node::new(&r.bytes(0)[start as usize..end as usize]))
+}
+
+fn bounds_of(r: Row, part: &[u8]) -> [u32; 2] {
+    let start = offset_in(r.bytes(0), part);
+    [start, start + part.len() as u32]
+}
+
 /// Of the members of a `json` that have the key, the last counts.
 fn field(r: Row, out: &mut Vec<u8>) -> Result<Written> {
-    let mut values = document(r)?.values_of(r.bytes(1));
-    write_found(r, if r.ty(0) == Jsonb { values.next() } else { values.last() }, out)
+    let key = r.bytes(1);
+    write_found(r, if r.ty(0) == Jsonb { value_of(r, key) } else { document(r)?.values_of(key).last() }, out)
 }
 
 fn element(r: Row, out: &mut Vec<u8>) -> Result<Written> {
     let whole = document(r)?;
     let is_own_element = r.ty(0) == Jsonb && whole.kind().is_scalar() && matches!(r.int(1), 0 | -1);
-    write_found(r, if is_own_element { Some(whole) } else { whole.element(r.int(1)) }, out)
+    write_found(r, if is_own_element { Some(whole) } else { element_at(r, r.int(1)) }, out)
 }
 
 fn at_path(r: Row, out: &mut Vec<u8>) -> Result<Written> {
@@ -76,7 +116,16 @@ fn at_steps(r: Row, out: &mut Vec<u8>) -> Result<Written> {
 fn follow<'a>(r: Row<'a>, mut path: impl Iterator<Item = &'a [u8]> + Clone, out: &mut Vec<u8>) -> Result<Written> {
     let whole = document(r)?;
     let found = match r.ty(0) {
-        Jsonb => path.try_fold(whole, |node, step| children_at(node, step).next()),
+        Jsonb => {
+            let first = match path.next() {
+                Some(step) if whole.kind() == Kind::Array => {
+                    index_in(step).and_then(|position| element_at(r, position))
+                }
+                Some(step) => value_of(r, step),
+                None => Some(whole),
+            };
+            first.and_then(|first| path.try_fold(first, |node, step| children_at(node, step).next()))
+        }
         _ => last_at(whole, path, 0)?,
     };
     write_found(r, found, out)
@@ -106,8 +155,8 @@ fn length(r: Row) -> Result<Cell> {
 }
 
 /// Whether it has this key, or this string as an element.
-fn has(node: Node, text: &[u8]) -> bool {
-    node.values_of(text).next().is_some() || node.elements_or_scalar().any(|element| element.is_string(text))
+fn has(r: Row, text: &[u8]) -> bool {
+    value_of(r, text).is_some() || node(r, 0).elements_or_scalar().any(|element| element.is_string(text))
 }
 
 /// The keys that are each sought through the whole value, if that is not more work than one row may take.

@@ -40,6 +40,7 @@ mod sequences;
 mod string;
 mod submatch;
 mod unicode;
+mod value_index;
 
 use arrow::array::ArrayRef;
 use hashbrown::HashMap;

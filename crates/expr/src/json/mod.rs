@@ -155,7 +155,7 @@ impl<'a> Node<'a> {
 
 /// A key, a colon and a value.
 #[derive(Clone, Copy)]
-pub struct Member<'a>(&'a [u8]);
+pub struct Member<'a>(pub &'a [u8]);
 
 impl<'a> Member<'a> {
     pub fn source(self) -> &'a [u8] {

@@ -270,6 +270,15 @@ impl View {
         }
     }
 
+    /// What [`Self::bytes`] gives parts of.
+    pub fn buffer(&self) -> &arrow::buffer::Buffer {
+        match &self.source {
+            CellValues::Bytes(values) => values.values(),
+            CellValues::Text(values) | CellValues::Dictionary(_, values) => values.values(),
+            _ => self.mismatch(),
+        }
+    }
+
     pub fn cell(&self, row: usize) -> Cell<'_> {
         match self.ty {
             _ if self.is_null(row) => Cell::Null,

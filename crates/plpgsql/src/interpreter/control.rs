@@ -247,7 +247,7 @@ impl Interpreter<'_> {
     }
 
     /// An array's elements take many times what the array does.
-    pub(super) fn elements(&self, array: &[u8], ty: Type) -> Result<(Vec<Value>, Reservation)> {
+    fn elements(&self, array: &[u8], ty: Type) -> Result<(Vec<Value>, Reservation)> {
         let count = expr::array_elements(array, ty).count();
         let memory = self.memory().require(count * size_of::<Value>() + array.len())?;
         let values = self.memory().guarded(|| {

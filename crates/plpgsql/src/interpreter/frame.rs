@@ -26,6 +26,8 @@ pub(super) struct Slot {
     pub subtransactions_before: u64,
     /// What its value takes.
     pub bytes: usize,
+    /// The field whose element was assigned last, and where that is. It is forgotten when the value is replaced.
+    pub last_element: Option<(usize, expr::ElementPlace)>,
 }
 
 pub(super) struct Frame {
@@ -96,11 +98,6 @@ impl Frame {
         self.variables.find_target(name)
     }
 
-    pub fn value(&self, name: &[String]) -> Result<Typed> {
-        let (position, rest) = self.find(name)?;
-        self.variables.value(position, rest).map(literal_of)
-    }
-
     /// The position of the record that a name means, if it means one.
     pub fn record(&self, name: &[String]) -> Option<usize> {
         let (position, rest) = self.variables.find(name)?;
@@ -125,6 +122,7 @@ impl Frame {
         );
         self.memory.require(self.memory.size() - self.slots[position].bytes + bytes)?;
         self.slots[position].bytes = bytes;
+        self.slots[position].last_element = None;
         Arc::make_mut(&mut self.variables).list[position].content = content;
         Ok(())
     }
@@ -155,6 +153,37 @@ impl Frame {
         let mut fields = self.variables.fields(position)?.to_vec();
         fields[field].1 = value;
         self.put(position, Content::Record(Some(fields)))
+    }
+
+    /// Changes an array where it is. The value has the type of its elements.
+    pub fn assign_element(&mut self, name: &[String], subscript: i64, value: &Value) -> Result<()> {
+        let (position, rest) = self.find(name)?;
+        self.check_is_variable(position)?;
+        let field = rest.first().map_or(Ok(0), |field| self.variables.field_position(position, field))?;
+        let variable = match &mut Arc::make_mut(&mut self.variables).list[position].content {
+            Content::Scalar(variable) => Some(variable),
+            Content::Record(fields) => fields.as_mut().map(|fields| &mut fields[field].1),
+            Content::Alias(_) => None,
+        };
+        let Some(Expr::Literal(array, ty)) = variable else { unreachable!("the caller has found an array") };
+        let mut first = Vec::new();
+        let bytes = if let Value::Bytes(bytes) = array { bytes } else { &mut first };
+        // Any other subscript would move the array's lower bound.
+        let element = usize::try_from(subscript - ty.lower_bound()).ok().filter(|it| *it == 0 || !bytes.is_empty());
+        let element = element.ok_or_else(|| SqlError::unsupported("an array whose first subscript is not 1"))?;
+        let slot = &mut self.slots[position];
+        let last = slot.last_element.filter(|(of, _)| *of == field).unwrap_or_default().1;
+        let before = bytes.len();
+        let account = |after| {
+            self.memory.require(self.memory.size() - before + after)?;
+            slot.bytes = slot.bytes - before + after;
+            Ok(())
+        };
+        slot.last_element = Some((field, last.assign(bytes, *ty, element, value, account)?));
+        if array.is_null() {
+            *array = Value::Bytes(first);
+        }
+        Ok(())
     }
 
     /// Gives a row to a record, or its fields to a list of variables. Those that it lacks become NULL.

@@ -125,27 +125,11 @@ impl Interpreter<'_> {
     async fn assign_element(&mut self, target: &Name, index: &Expression, value: &Expression) -> Result<()> {
         let null = || SqlError::new(SqlState::NULL_VALUE_NOT_ALLOWED, "array subscript in assignment must not be null");
         let index = self.value_as(index, Type::Int4).await?.as_int().ok_or_else(null)?;
-        let (array, ty) = self.memory().guarded(|| self.frame.value(target))?;
+        let (position, rest) = self.frame.find(target)?;
+        let ty = self.frame.variables.value(position, rest)?.ty();
         let element = ty.element().ok_or_else(|| SqlError::unsupported(format!("assigning to a subscript of {ty}")))?;
         let value = self.value_as(value, element).await?;
-        let (mut elements, mut memory) = match &array {
-            Value::Bytes(bytes) => self.elements(bytes, ty)?,
-            _ => (Vec::new(), self.memory().reservation()),
-        };
-        // Any other subscript would move the array's lower bound.
-        if index < 1 || elements.is_empty() && index > 1 {
-            return Err(SqlError::unsupported("an array whose first subscript is not 1"));
-        }
-        let added = (index as usize).saturating_sub(elements.len());
-        memory.require(memory.size() + added * size_of::<Value>())?;
-        let array = self.memory().guarded(move || {
-            elements.reserve_exact(added);
-            elements.resize(elements.len() + added, Value::Null);
-            elements[index as usize - 1] = value;
-            Ok(expr::array_value(ty, &elements))
-        })?;
-        drop(memory);
-        self.assign(target, (array, ty)).await
+        self.memory().guarded(|| self.frame.assign_element(target, index as i64, &value))
     }
 
     async fn returned_row(&mut self, Returned { value, name }: &Returned) -> Result<Row> {

@@ -53,10 +53,10 @@ END $$;
 SELECT declared(2);
 SELECT lower(declared(id)) FROM depot ORDER BY id;
 SELECT declared(id) FROM kept ORDER BY word;
--- A table's column has the default, whatever the collation of the call.
+-- A plain column has the default, whatever the collation of the call.
 CREATE FUNCTION of_table(given text) RETURNS text LANGUAGE plpgsql AS $$
-DECLARE n depot.name%TYPE := given; t text := given;
-BEGIN RETURN (n < 'M') || ' ' || (t < 'M'); END $$;
+DECLARE n depot.name%TYPE; t text := given;
+BEGIN SELECT name INTO n FROM depot WHERE id = 2; RETURN (n < 'M') || ' ' || (t < 'M'); END $$;
 SELECT of_table('Århus' COLLATE "und-x-icu");
 
 CREATE FUNCTION as_rows() RETURNS SETOF worded LANGUAGE sql AS 'SELECT * FROM depot';

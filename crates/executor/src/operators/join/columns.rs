@@ -188,6 +188,8 @@ impl BuildColumn {
                 let keys = UInt32Array::new(rows.values().clone(), take_nulls(array.nulls(), rows));
                 Ok(TextDictionary::new(keys, values)?.into_array())
             }
+            // A subquery's long array fills a batch by itself, and is shared with each row and not copied.
+            Self::Plain(array) if array.len() == 1 && rows.len() == 1 && rows.is_valid(0) => Ok(array.clone()),
             Self::Plain(array) => take(array, rows),
             Self::Narrow { codes, nulls, meaning } => {
                 let nulls = take_nulls(nulls.as_ref(), rows);
