@@ -20,6 +20,7 @@ use plan::physical::{
 
 use crate::Environment;
 use crate::finish::MotionIds;
+use crate::phantoms::{Caution, makes_phantoms};
 use crate::scalar::{filtered_column, widened_column};
 
 /// Fewer rows than this are not worth an operator to filter them.
@@ -36,7 +37,13 @@ pub fn most_exchanged_bytes(grid: Grid, tested_rows: f64) -> f64 {
 }
 
 /// `nodes` is the first node id that the plan does not use.
-pub fn connect(root: &mut Node, motions: &mut MotionIds, nodes: u32, environment: &Environment) -> Result<()> {
+pub fn connect(
+    root: &mut Node,
+    motions: &mut MotionIds,
+    nodes: u32,
+    has_hidden_rows: bool,
+    environment: &Environment,
+) -> Result<()> {
     let mut has_partial_copies = false;
     root.visit(&mut |node| {
         if let Operator::Delete { table, .. } = &node.operator {
@@ -44,11 +51,13 @@ pub fn connect(root: &mut Node, motions: &mut MotionIds, nodes: u32, environment
         }
     });
     let from_whole_builds = HashSet::new();
-    Connector { motions, environment, has_partial_copies, nodes, filters: 0, from_whole_builds }
+    let caution = Caution { has_hidden_rows };
+    Connector { motions, environment, caution, has_partial_copies, nodes, filters: 0, from_whole_builds }
         .connect(root, Gang::Coordinator)
 }
 
 struct Connector<'a> {
+    caution: Caution,
     motions: &'a mut MotionIds,
     environment: &'a Environment<'a>,
     /// Whether rows are deleted from a narrow replicated table. A segment without a copy takes an empty build side for
@@ -69,11 +78,12 @@ impl Connector<'_> {
         match &mut node.operator {
             Operator::Join(join) => {
                 for filter in std::mem::take(&mut join.runtime_filters) {
-                    join.runtime_filters.extend(self.land(filter, &join.keys, &mut node.inputs[0], gang, false)?);
+                    let condition = (&join.keys[..], join.residual.as_ref());
+                    join.runtime_filters.extend(self.land(filter, condition, &mut node.inputs[0], gang, false)?);
                 }
             }
             Operator::Prefilter(prefilter) => {
-                match self.land(prefilter.filter.clone(), &prefilter.keys, &mut node.inputs[0], gang, true)? {
+                match self.land(prefilter.filter.clone(), (&prefilter.keys, None), &mut node.inputs[0], gang, true)? {
                     Some(filter) => {
                         let rule = if filter.is_negated { Rule::AntiJoinPrefilter } else { Rule::PredicateTransfer };
                         self.environment.rules().record(rule);
@@ -100,7 +110,7 @@ impl Connector<'_> {
     fn land(
         &mut self,
         mut filter: RuntimeFilter,
-        keys: &[JoinKey],
+        (keys, residual): (&[JoinKey], Option<&Expr>),
         input: &mut Node,
         gang: Gang,
         is_scattered: bool,
@@ -116,6 +126,7 @@ impl Connector<'_> {
         let operands = filter.basis.operands(keys);
         let is_forced = self.environment.options.exaggeration % 2 == 1;
         let mut descent = Descent {
+            caution: self.caution,
             id: filter.id,
             from_whole_builds: &self.from_whole_builds,
             rules,
@@ -128,8 +139,11 @@ impl Connector<'_> {
             has_crossed: false,
         };
         let key: Option<Vec<_>> = operands.iter().map(|[probe, _]| scanned_for(probe, operands.len())).collect();
+        // A phantom has no partner of an equal key, so the residual is computed for one only beside a filter by a range.
+        let may_fail =
+            keys.iter().map(|key| &key.probe).chain(residual.filter(|_| !is_of_keys)).any(|it| self.caution.minds(it));
         match key {
-            Some(key) => descent.follow(input, &key, is_scattered),
+            Some(key) => descent.follow(input, &key, is_scattered, may_fail),
             None if is_of_keys && may_cross && matches!(input.operator, Operator::Motion(_)) => {
                 descent.apply_above(&mut input.inputs[0], operands.iter().map(|[probe, _]| (*probe).clone()).collect());
             }
@@ -157,6 +171,7 @@ impl Connector<'_> {
 }
 
 struct Descent<'a> {
+    caution: Caution,
     id: RuntimeFilterId,
     from_whole_builds: &'a HashSet<RuntimeFilterId>,
     rules: &'a Rules,
@@ -188,8 +203,8 @@ impl Descent<'_> {
         node.inputs.push(below);
     }
 
-    /// The parts of `key` are among the node's outputs. They go down only together.
-    fn follow(&mut self, node: &mut Node, key: &[Column], is_past_motion: bool) {
+    /// The parts of `key` are among the node's outputs. They go down only together. `may_fail` is of the operators above.
+    fn follow(&mut self, node: &mut Node, key: &[Column], is_past_motion: bool, may_fail: bool) {
         if let Operator::Scan(scan) = &mut node.operator {
             let filter = (self.id, key.iter().map(|part| part.id).collect());
             if !scan.runtime_filters.contains(&filter) {
@@ -208,12 +223,16 @@ impl Descent<'_> {
             if join.runtime_filters.iter().any(|filter| self.from_whole_builds.contains(&filter.id)));
         let mut has_gone_on = false;
         for (position, first) in sources(node, key[0], key.len()) {
+            if may_fail && makes_phantoms(&node.operator, position) {
+                continue;
+            }
             let source =
                 |part: &Column| sources(node, *part, key.len()).into_iter().find(|(input, _)| *input == position);
             let rest = key[1..].iter().map(|part| Some(source(part)?.1));
             if let Some(key) = [Some(first)].into_iter().chain(rest).collect::<Option<Vec<_>>>() {
                 let crosses = is_motion || (has_whole_build && position == 1);
-                self.follow(&mut node.inputs[position], &key, is_past_motion || crosses);
+                let may_fail = may_fail || self.caution.minds_operator(&node.operator);
+                self.follow(&mut node.inputs[position], &key, is_past_motion || crosses, may_fail);
                 has_gone_on = true;
             }
         }

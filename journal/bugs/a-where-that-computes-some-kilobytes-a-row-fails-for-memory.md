@@ -1,0 +1,9 @@
+# A WHERE that computed some kilobytes a row failed for memory
+
+- **Found by** an independent test of queries.
+- **How it showed.** `WHERE repeat(s, 300) LIKE ...` gave 53200 on an idle cluster.
+- **Cause.** The limit on one row's text was applied to a scan's whole batch. Each operator had to cut its batches by itself, and the scan did not.
+- **Fix.** `Evaluator::select` halves a batch that is too much, whoever calls it.
+- **Tests.** The reproduction of this name.
+- **Cost.** None.
+- **Still open.** Its ASOF JOIN now answers, but by comparing every pair, which took 300 s on a busy machine. That part has become `an-asof-join-on-some-computed-kilobytes-compares-every-pair.py`.
