@@ -19,6 +19,7 @@ mod binder;
 mod blame;
 mod branches;
 mod calls;
+mod column_collations;
 mod column_names;
 mod column_rights;
 mod command;
@@ -87,9 +88,9 @@ pub use command::Summary;
 pub use database_command::Vacancy;
 pub use define::inherited_keys::{inherited_key_id, inherited_keys};
 pub use dispatch::{Bound, bind};
-pub use environment::{Environment, Survey};
+pub use environment::{BodyPart, Environment, Repetition, Survey};
 pub use for_update::search_for_locked_rows;
-pub use guards::{BodyPart, Repetition, choices_of};
+pub use guards::choices_of;
 pub use in_memory::InMemory;
 pub use invocation::{CallResult, Callee, Invocation};
 pub use orphans::Orphans;
@@ -99,7 +100,7 @@ pub use prepared_literals::read_literals;
 pub use program_builder::{Label, ProgramBuilder};
 pub use proposed_keys::recorded_values;
 pub use rebinding::check_restored_table;
-pub use routine::{callee_of, column_types, is_borrowed, refuse_row_type};
+pub use routine::{LateOutputs, callee_of, column_types, is_borrowed, refuse_row_type};
 pub use scan_of_rows::ScanOfRows;
 pub use statement::{
     Discard, ExplainStyle, Fetch, IfMet, Isolation, KeyChanges, KeyEvent, MatchedBy, ProposedKeys, Reference,

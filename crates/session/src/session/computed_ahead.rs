@@ -10,7 +10,7 @@ use std::sync::{Arc, OnceLock, Weak};
 
 use dispatch::{ReadView, Rows};
 use expr::Expr;
-use model::{Result, SqlError, Value};
+use model::{Result, SqlError, Type, Value};
 use plan::logical::{Logical, Query};
 use sql::Bound;
 
@@ -25,6 +25,7 @@ pub(super) struct ComputedAhead {
     /// Those of the statement that was bound last.
     calls: Calls,
     unsettled: Vec<Weak<Basis>>,
+    pub late_calls: super::late_outputs::Unsettled,
 }
 
 /// What a statement's functions depend on, as far as its plan does not show it.
@@ -118,6 +119,8 @@ impl Session {
                 Some(Expr::Literal(Value::Text(name), _)) => note(&name.to_lowercase(), reach),
                 _ => reads_any = true,
             },
+            // PostgreSQL reads a literal once, with its statement.
+            Expr::Cast { input, .. } if matches!(**input, Expr::Literal(_, Type::Unknown)) => {}
             _ => {
                 reads_any |= may_read_settings && is_routine_call(part);
                 settings_of(part).iter().for_each(|name| note(name, reach));
@@ -148,6 +151,7 @@ impl Session {
 
     /// Comes before the end of a transaction that a result may outlive.
     pub(super) fn settle_bases(&mut self) {
+        self.settle_late_calls();
         for basis in std::mem::take(&mut self.computed_ahead.unsettled) {
             if let Some(basis) = basis.upgrade() {
                 let change = self.change_of(&basis);

@@ -71,7 +71,13 @@ impl Binder<'_> {
             }
             expr::ParameterInference::as_last_part(|| binder.define_windows(&select.windows))?;
             let doubtful_values = binder.doubtful_values();
-            let (outputs, modifiers) = binder.select_list(&select.outputs)?;
+            let (mut outputs, mut modifiers) = binder.select_list(&select.outputs)?;
+            if let Some(hidden) = binder.calls.hidden_outputs.clone().filter(|it| it.select == select.id()) {
+                for value in &hidden.values {
+                    outputs.push(("?hidden?".to_owned(), binder.output(value, outputs.len())?));
+                    modifiers.push((None, None));
+                }
+            }
             if is_where_late {
                 plan = binder.where_clause(plan, select.condition.as_ref())?;
             }
@@ -86,6 +92,7 @@ impl Binder<'_> {
             if let Some(error) = binder.level().window_error.take() {
                 return Err(error);
             }
+            expr::ParameterInference::as_last_part(|| binder.bind_unused_windows(&select.windows))?;
             binder.record_used_windows(select);
             let grouping_keys = group_by.iter().flat_map(|it| it.exprs().cloned());
             sort_windows(binder.level(), targets.sort_keys().into_iter().chain(grouping_keys).collect());

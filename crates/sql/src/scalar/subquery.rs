@@ -48,6 +48,7 @@ impl Binder<'_> {
         let renamed: Vec<_> =
             fields.iter().map(|field| (self.columns.add(&field.name, field.column.ty), field.column.into())).collect();
         let columns: Vec<Column> = renamed.iter().map(|(column, _)| *column).collect();
+        renamed.iter().for_each(|(column, value)| self.letter_cases.note(*column, value));
         Ok(self.defer_subquery(JoinKind::Single, plan.project(renamed), &columns))
     }
 
@@ -79,6 +80,7 @@ impl Binder<'_> {
             return expr;
         }
         let column = self.columns.add("?column?", expr.ty());
+        self.letter_cases.note(column, &expr);
         self.deferred.insert(column.id, Deferred::Computed(column, expr));
         column.into()
     }
@@ -123,7 +125,9 @@ impl Binder<'_> {
             let Some(deferred) = self.deferred.remove(&id) else { continue };
             plan = self.nested(|binder| binder.attach(plan, deferred.exprs()))?;
             plan = match deferred {
-                Deferred::Subquery { kind, plan: subquery } => plan.join(kind, *subquery, Expr::TRUE),
+                Deferred::Subquery { kind, plan: subquery } => {
+                    self.as_calling_rows(plan, &subquery)?.join(kind, *subquery, Expr::TRUE)
+                }
                 Deferred::Alongside(_) => plan,
                 Deferred::Computed(column, expr) => plan.extend(vec![(column, expr)]),
             };
