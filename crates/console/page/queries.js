@@ -17,12 +17,11 @@ const selectable = (query) => query.query_id && ({
   onclick: ({ target }) => target.closest("button") || location.assign(`#${query.query_id}`),
 });
 
-/** The open queries, each with the statement that its session is running, and then the statements that have no open query. */
+/** The open queries, each with the statement that reads it, and then the statements that read no open query. */
 export function openWork(queries, sessions) {
-  const statements = new Map(sessions.map(({ pid, statement }) => [pid, statement]));
-  const open = queries.filter(isOpen).map((query) => ({ ...query, statement: statements.get(query.pid) }));
-  const listed = new Set(open.map((query) => query.pid));
-  return [...open, ...sessions.filter((session) => !listed.has(session.pid))];
+  const reads = (session, query) => session.pid === query.pid && (session.query === query.query || session.is_fetch === "t");
+  const open = queries.filter(isOpen).map((query) => ({ ...query, statement: sessions.find((it) => reads(it, query))?.statement }));
+  return [...open, ...sessions.filter((session) => !open.some((query) => reads(session, query)))];
 }
 
 export function openQueries(queries, cancel) {

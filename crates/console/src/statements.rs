@@ -56,10 +56,12 @@ pub(crate) fn queries() -> String {
 /// When a session's statement began, in microseconds. With the pid, it names the statement.
 const STATEMENT: &str = "(1000000 * extract(epoch FROM query_start))::bigint";
 
+const FETCH: &str = r"^\s*(fetch|move)";
+
 /// A statement that waits for a lock, or computes in a routine, has no open query.
 pub(crate) fn active_sessions() -> String {
     format!(
-        "SELECT pid, {STATEMENT} AS statement, usename, {} AS query,
+        "SELECT pid, {STATEMENT} AS statement, usename, {} AS query, query ~* '{FETCH}' AS is_fetch,
                 CASE wait_event_type WHEN 'Lock' THEN 'waiting' ELSE 'running' END AS state,
                 greatest(0, 1000 * extract(epoch FROM pg_catalog.now() - query_start)) AS elapsed_ms
          FROM pg_catalog.pg_stat_activity WHERE state = 'active' AND {} ORDER BY query_start LIMIT {MAX_QUERIES}",
@@ -141,14 +143,14 @@ pub(crate) fn is_open(id: u64) -> String {
     format!("SELECT 1 FROM pg_catalog.gp_stat_queries WHERE query_end IS NULL AND query_id = {id}")
 }
 
-/// Cancels the statement that began a query, or any that its session runs while it is open, such as a FETCH.
+/// Cancels the statement that began a query, or one that reads its rows while it is open.
 /// So a late click does not cancel whatever that session runs next.
 pub(crate) fn cancel_query(id: u64) -> String {
     format!(
         "SELECT pg_catalog.pg_cancel_backend(pid)
          FROM pg_catalog.pg_stat_activity session JOIN pg_catalog.gp_stat_queries target USING (pid)
-         WHERE session.state = 'active' AND (target.query_end IS NULL OR target.query_start >= session.query_start)
-           AND target.query_id = {id}"
+         WHERE session.state = 'active' AND target.query_id = {id} AND (target.query_start >= session.query_start
+            OR target.query_end IS NULL AND (session.query = target.query OR session.query ~* '{FETCH}'))"
     )
 }
 

@@ -42,6 +42,8 @@ pub struct FollowerStatus {
     pub source: RestoreSource,
     /// Why the last catch-up failed, if it did.
     pub error: Option<String>,
+    /// The cluster's time. A leader of an earlier build does not give it.
+    pub now: Option<std::time::SystemTime>,
 }
 
 impl Leader {
@@ -57,7 +59,11 @@ impl Leader {
     }
 
     pub(crate) fn follower_status(&self, state: &ClusterState) -> Option<FollowerStatus> {
-        Some(FollowerStatus { source: state.follower()?.source.clone(), error: self.follower.error.lock().clone() })
+        Some(FollowerStatus {
+            source: state.follower()?.source.clone(),
+            error: self.follower.error.lock().clone(),
+            now: Some(self.log.clock.now()),
+        })
     }
 
     /// The latest catch-up, and how many rows came or went in each storage since the last call, for the planner.

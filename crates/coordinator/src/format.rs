@@ -132,7 +132,7 @@ model::formats! {
     #[since(V4)] call Promote { 0 => accepts_loss: bool }
     #[since(V4)] call PlanRollback {}
     struct RollbackPlan { 0 => source: RestoreSource, 1 => lost: Vec<SegmentId>, 2 => later_commits: u64, 3 => named_snapshots: Vec<String> }
-    struct FollowerStatus { 0 => source: RestoreSource, 1 => error: Option<String> }
+    struct FollowerStatus { 0 => source: RestoreSource, 1 => error: Option<String>, #[advisory(V5)] 2 => now: Option<std::time::SystemTime> }
     #[since(V4)] call CancelRestore {}
 
     struct RestoreReport {

@@ -288,7 +288,7 @@ impl Leader {
                 tracing::warn!("a disk is short of room, and a copy has given up its oldest history");
             }
             if has_shed || floor > timeline.floor {
-                let change = TimelineChange::Expire { floor, since, shed_at: has_shed.then(SystemTime::now) };
+                let change = TimelineChange::Expire { floor, since, shed_at: has_shed.then(model::clock::now) };
                 let _tried_again_later = self.change_timeline(vec![change]).await;
             }
         }

@@ -5,7 +5,7 @@
 //! that join may fail for it, so a filter that has passed an operator that can fail goes beneath none of those.
 
 use expr::{Aggregate, Expr, Hazard};
-use plan::physical::{JoinKind, Operator};
+use plan::physical::{JoinKey, JoinKind, Operator};
 
 /// Whether the operator outputs rows that it otherwise would not, if some rows of this input are missing.
 pub fn makes_phantoms(operator: &Operator, position: usize) -> bool {
@@ -33,6 +33,11 @@ impl Caution {
         if self.has_hidden_rows { !expr.is_leakproof() } else { expr.can_fail_in_postgres() }
     }
 
+    /// For the keys of the input at this position.
+    pub fn minds_keys(self, keys: &[JoinKey], position: usize) -> bool {
+        keys.iter().any(|key| self.minds([&key.probe, &key.build][position]))
+    }
+
     fn minds_aggregate(self, aggregate: &Aggregate) -> bool {
         aggregate.exprs().any(|it| self.minds(it)) || self.has_hidden_rows && aggregate.risks_itself(&[Hazard::Leak])
     }
@@ -46,7 +51,7 @@ impl Caution {
             Operator::Project(exprs) => exprs.iter().any(|(_, expr)| fails(expr)),
             Operator::ApplyFilter { key, .. } => key.iter().any(fails),
             Operator::Sort { keys, .. } => keys.iter().any(|key| fails(&key.expr)),
-            Operator::Prefilter(prefilter) => prefilter.keys.iter().any(|key| fails(&key.probe)),
+            Operator::Prefilter(prefilter) => self.minds_keys(&prefilter.keys, 0),
             Operator::Aggregate { aggregates, .. } => aggregates.iter().any(|(_, it)| self.minds_aggregate(it)),
             Operator::Join(join) => {
                 let keys = join.keys.iter().flat_map(|key| [&key.probe, &key.build]);

@@ -52,8 +52,11 @@ pub fn connect(
     });
     let from_whole_builds = HashSet::new();
     let caution = Caution { has_hidden_rows };
-    Connector { motions, environment, caution, has_partial_copies, nodes, filters: 0, from_whole_builds }
-        .connect(root, Gang::Coordinator)
+    Connector { motions, environment, caution, has_partial_copies, nodes, filters: 0, from_whole_builds }.connect(
+        root,
+        Gang::Coordinator,
+        false,
+    )
 }
 
 struct Connector<'a> {
@@ -70,20 +73,35 @@ struct Connector<'a> {
 }
 
 impl Connector<'_> {
-    fn connect(&mut self, node: &mut Node, gang: Gang) -> Result<()> {
+    /// `may_fail` is of the operators above, as far as the keys of the nearest join. That drops the phantoms of a `Prefilter`.
+    fn connect(&mut self, node: &mut Node, gang: Gang, may_fail: bool) -> Result<()> {
         // Lower joins go first, so that a scan tries its filters in the order that the search found best.
         for (position, input) in node.inputs.iter_mut().enumerate() {
-            self.connect(input, node.operator.input_gang(position, gang))?;
+            let may_fail = match &node.operator {
+                Operator::Join(join) => self.caution.minds_keys(&join.keys, position),
+                other => may_fail || self.caution.minds_operator(other),
+            };
+            self.connect(input, node.operator.input_gang(position, gang), may_fail)?;
         }
         match &mut node.operator {
             Operator::Join(join) => {
                 for filter in std::mem::take(&mut join.runtime_filters) {
-                    let condition = (&join.keys[..], join.residual.as_ref());
-                    join.runtime_filters.extend(self.land(filter, condition, &mut node.inputs[0], gang, false)?);
+                    // A phantom has no partner of an equal key, so only a range can bring one to the residual.
+                    let residual = join.residual.as_ref().filter(|_| !matches!(filter.basis, FilterBasis::Keys(_)));
+                    let may_fail =
+                        self.caution.minds_keys(&join.keys, 0) || residual.is_some_and(|it| self.caution.minds(it));
+                    join.runtime_filters.extend(self.land(
+                        filter,
+                        &join.keys,
+                        &mut node.inputs[0],
+                        gang,
+                        false,
+                        may_fail,
+                    )?);
                 }
             }
             Operator::Prefilter(prefilter) => {
-                match self.land(prefilter.filter.clone(), (&prefilter.keys, None), &mut node.inputs[0], gang, true)? {
+                match self.land(prefilter.filter.clone(), &prefilter.keys, &mut node.inputs[0], gang, true, may_fail)? {
                     Some(filter) => {
                         let rule = if filter.is_negated { Rule::AntiJoinPrefilter } else { Rule::PredicateTransfer };
                         self.environment.rules().record(rule);
@@ -110,10 +128,11 @@ impl Connector<'_> {
     fn land(
         &mut self,
         mut filter: RuntimeFilter,
-        (keys, residual): (&[JoinKey], Option<&Expr>),
+        keys: &[JoinKey],
         input: &mut Node,
         gang: Gang,
         is_scattered: bool,
+        may_fail: bool,
     ) -> Result<Option<RuntimeFilter>> {
         // A site that does not run the join would have no filter to use.
         let may_cross = gang == Gang::All && !self.has_partial_copies;
@@ -139,9 +158,6 @@ impl Connector<'_> {
             has_crossed: false,
         };
         let key: Option<Vec<_>> = operands.iter().map(|[probe, _]| scanned_for(probe, operands.len())).collect();
-        // A phantom has no partner of an equal key, so the residual is computed for one only beside a filter by a range.
-        let may_fail =
-            keys.iter().map(|key| &key.probe).chain(residual.filter(|_| !is_of_keys)).any(|it| self.caution.minds(it));
         match key {
             Some(key) => descent.follow(input, &key, is_scattered, may_fail),
             None if is_of_keys && may_cross && matches!(input.operator, Operator::Motion(_)) => {

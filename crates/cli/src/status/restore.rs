@@ -34,8 +34,13 @@ struct Following {
 
 impl RestoreReport {
     pub fn new(status: &ClusterStatus) -> RestoreReport {
-        let following = status.follower.clone().map(|FollowerStatus { source, error }| Following {
-            lag_seconds: source.moment.elapsed().unwrap_or_default().as_millis() as f64 / 1000.0,
+        let following = status.follower.clone().map(|FollowerStatus { source, error, now }| Following {
+            lag_seconds: now
+                .unwrap_or_else(model::clock::now)
+                .duration_since(source.moment)
+                .unwrap_or_default()
+                .as_millis() as f64
+                / 1000.0,
             shows: printed(source.moment),
             last_commit: source.commit.0,
             location: source.location,
