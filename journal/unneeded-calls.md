@@ -10,4 +10,12 @@
 
 The time decides only how the answer is reached, and not what it is. A call is given up between its steps, or within a statement if its body only reads.
 
-**Left.** The first run must compute the same rows as the second. So the call is still made if a volatile expression, an interpreted function, a LIMIT, a recursion or a system view lies beneath it or in the same list, if it is in RETURNING, if it returns a set, if the query fails anyway, or if the statement also has a call that may write.
+**Bounds.** At first nothing bounded these first runs, or probes. Twenty needed calls with notices took 4.6 s instead of 0.3 s, since each probe finds one and the later ones are then made again. A probe beneath a LIMIT read every row.
+
+| Option | Outcome |
+| --- | --- |
+| Keep the later calls' results, by function and arguments | Not built. There would still be a probe for each call. |
+| Never probe beneath a LIMIT or for a cursor | Not built. An endless call that no row needs would hang there again. |
+| Stop once four calls were needed, and limit the time of a probe that may compute more than its statement | Chosen. Such a probe takes turns with a call that was given up, for 1 s, 4 s, 16 s and so on. If only notices are at stake it has 0.2 s, and within a routine, which may loop, it is left out. |
+
+**Left.** Past those bounds every call is made. The first run must compute the same rows as the second. So the call is still made if a volatile expression, an interpreted function, a LIMIT, a recursion or a system view lies beneath it or in the same list, if it is in RETURNING, if it returns a set, if the query fails anyway, or if the statement also has a call that may write.

@@ -4,6 +4,9 @@
 //! does either is *put off*: the statement is bound with a failure in its place, and is *probed*, which is to run its
 //! query and throw the rows away. If the probe meets that failure, or cannot tell, the call counts after all.
 //!
+//! All of this may cost only a small multiple of the statement and its calls. So there are few probes, and one that may
+//! compute more than the statement would takes turns with the calls that were given up, under a growing time limit.
+//!
 //! Invariant: a statement runs with such a failure in its plan only once a probe on the same view has not met it.
 
 use std::time::{Duration, Instant};
@@ -21,6 +24,12 @@ use super::Session;
 
 /// A call that has run for so long is given up, until it is known to be needed.
 const TRIAL_TIME: Duration = Duration::from_secs(1);
+/// By this factor that time grows whenever a probe too has used it up.
+const TRIAL_GROWTH: u32 = 4;
+/// How long a client's statement may compute rows that it might not read, only to spare the client some notices.
+const TIME_FOR_NOTICES: Duration = Duration::from_millis(200);
+/// Each call that turns out to be needed has the later ones made again. After so many, all count as needed.
+const MAX_NEEDED_CALLS: usize = 4;
 const PUT_OFF: &str = "a row needs a call that no row needed when the query was first run";
 
 type Outcome = (CallResult, Option<Reservation>);
@@ -33,6 +42,42 @@ pub(super) struct UnneededCalls {
     is_next_needed: bool,
     /// Set once a probe could not tell, or a call has been made that must not be made again.
     are_all_needed: bool,
+    /// How many probes have met a call, and how many have run out of time.
+    needed_calls: usize,
+    timeouts: u32,
+}
+
+/// What a probe has found out about the calls that were put off.
+enum Finding {
+    NoneIsNeeded,
+    Needed(usize),
+    OutOfTime,
+    Unknown,
+}
+
+/// How much of a plan's result its statement is sure to compute.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Demand {
+    Nothing,
+    FirstRows,
+    All,
+}
+
+impl Demand {
+    fn on_inputs_of(self, plan: &Logical) -> Self {
+        match plan {
+            Logical::Insert { .. } => Self::All,
+            Logical::Sort { .. } | Logical::Aggregate { .. } if self != Self::Nothing => Self::All,
+            Logical::Limit { limit, .. } if *limit != Some(0) => self.min(Self::FirstRows),
+            Logical::Project { input, exprs }
+                if input.outputs().iter().all(|it| exprs.iter().any(|(_, expr)| expr.columns().contains(&it.id))) =>
+            {
+                self
+            }
+            // A filter or a join may be pushed into its input.
+            _ => Self::Nothing,
+        }
+    }
 }
 
 struct PutOff {
@@ -79,13 +124,14 @@ fn is_repeatable(plan: &Logical) -> bool {
 }
 
 /// The largest repeatable parts of a plan that between them have all of its failures, if there are such parts.
-fn parts_to_probe(plan: &Logical) -> Option<Vec<&Logical>> {
+fn parts_to_probe(plan: &Logical, demand: Demand) -> Option<Vec<(&Logical, Demand)>> {
     let mut has_failure = false;
     plan.visit(&mut |node| has_failure |= has_own_failure(node));
+    let on_inputs = demand.on_inputs_of(plan);
     if !has_failure || is_repeatable(plan) {
-        return Some(Vec::from_iter(has_failure.then_some(plan)));
+        return Some(Vec::from_iter(has_failure.then_some((plan, demand.max(on_inputs)))));
     }
-    let parts: Vec<_> = plan.inputs().into_iter().map(parts_to_probe).collect::<Option<_>>()?;
+    let parts: Vec<_> = plan.inputs().into_iter().map(|it| parts_to_probe(it, on_inputs)).collect::<Option<_>>()?;
     (!has_own_failure(plan)).then(|| parts.concat())
 }
 
@@ -105,7 +151,7 @@ impl Session {
         // PostgreSQL too makes such a call while it plans.
         let may_report = call.callee.routine.volatility == Volatility::Immutable;
         let notices_before = self.routines.notices.count();
-        let outcome = match Box::pin(self.try_call(call, statement, view)).await? {
+        let outcome = match Box::pin(self.try_call(calls.trial_time(), call, statement, view)).await? {
             Some(outcome @ (CallResult::Varies, _)) => {
                 self.routines.notices.truncate(notices_before);
                 return Ok(outcome);
@@ -121,8 +167,14 @@ impl Session {
     }
 
     /// `None` if the call was given up.
-    async fn try_call(&mut self, call: Invocation, statement: &Statement, view: &ReadView) -> Result<Option<Outcome>> {
-        let end = Instant::now() + TRIAL_TIME;
+    async fn try_call(
+        &mut self,
+        time: Duration,
+        call: Invocation,
+        statement: &Statement,
+        view: &ReadView,
+    ) -> Result<Option<Outcome>> {
+        let end = Instant::now() + time;
         if let outer @ Some(_) = self.routines.runtime.end_trial_at(Some(end)) {
             self.routines.runtime.end_trial_at(outer);
             return self.call_function(call, statement, view).await.map(Some);
@@ -170,23 +222,31 @@ impl Session {
         bound: Option<&Bound>,
         view: &ReadView,
     ) -> Result<Option<Parsed>> {
-        let needed = match bound.filter(|bound| self.routines.check_allows_bound(bound).is_ok()) {
+        let finding = match bound.filter(|bound| self.routines.check_allows_bound(bound).is_ok()) {
             Some(Bound { call: Some(call), .. }) if !call.is_made_once && call.earlier_effect.is_none() => {
                 return Ok(None);
             }
-            Some(Bound { call: None, statement, .. }) => match self.probe(statement, view).await {
-                Ok(true) => return Ok(None),
-                Ok(false) => None,
-                Err(error) if error.state == SqlState::QUERY_CANCELED => return Err(error),
-                Err(error) => {
-                    (0..calls.put_off.len()).find(|it| error.message == PUT_OFF && error.detail == failure(*it).detail)
-                }
-            },
-            _ => None,
+            Some(Bound { call: None, statement, .. }) => self.probe(calls, statement, view).await?,
+            _ => Finding::Unknown,
         };
-        calls.are_all_needed |= needed.is_none();
+        let (position, is_needed) = match finding {
+            Finding::NoneIsNeeded => return Ok(None),
+            Finding::Needed(position) => {
+                calls.needed_calls += 1;
+                (position, true)
+            }
+            Finding::OutOfTime if let Some(position) = calls.first_given_up() => {
+                calls.timeouts += 1;
+                (position, false)
+            }
+            Finding::OutOfTime | Finding::Unknown => {
+                calls.are_all_needed = true;
+                (0, true)
+            }
+        };
+        calls.are_all_needed |= calls.needed_calls == MAX_NEEDED_CALLS;
         let PutOff { mut parsed, notices_before, outcome } =
-            calls.put_off.split_off(needed.unwrap_or(0)).swap_remove(0);
+            calls.put_off.split_off(if calls.are_all_needed { 0 } else { position }).swap_remove(0);
         self.routines.notices.truncate(notices_before);
         match outcome {
             Some((result @ CallResult::Rows(_), notices)) => {
@@ -194,17 +254,19 @@ impl Session {
                 parsed.add_result(result);
             }
             // One that failed is made again too, so that a handler can tell whether RAISE made its error.
-            _ => calls.is_next_needed = true,
+            _ => calls.is_next_needed = is_needed,
         }
         Ok(Some(parsed))
     }
 
-    /// Whether it is certain that no row meets a failure.
-    async fn probe(&mut self, statement: &Statement, view: &ReadView) -> Result<bool> {
-        if !matches!(statement, Statement::Query(_) | Statement::Write(_) | Statement::Declare { .. }) {
-            return Ok(false);
-        }
-        let Some(query) = statement.query() else { return Ok(false) };
+    async fn probe(&mut self, calls: &UnneededCalls, statement: &Statement, view: &ReadView) -> Result<Finding> {
+        let demand = match statement {
+            Statement::Query(_) if calls.put_off[0].parsed.is_read_on_demand => Demand::FirstRows,
+            Statement::Declare { .. } => Demand::FirstRows,
+            Statement::Query(_) | Statement::Write(_) => Demand::All,
+            _ => return Ok(Finding::Unknown),
+        };
+        let Some(query) = statement.query() else { return Ok(Finding::Unknown) };
         // An UPDATE computes its new rows from those that it has deleted.
         let mut root = query.root.clone();
         root.visit_mut(&mut |node| {
@@ -212,18 +274,44 @@ impl Session {
                 *node = input.take();
             }
         });
-        let parts = parts_to_probe(&root).unwrap_or_default();
-        for part in &parts {
+        let parts = parts_to_probe(&root, demand).unwrap_or_default();
+        for &(part, demand) in &parts {
+            let time = match demand {
+                Demand::All => Duration::MAX,
+                _ if calls.first_given_up().is_some() => calls.trial_time(),
+                // A loop would spend that time again and again.
+                _ if self.routines.is_running() => return Ok(Finding::Unknown),
+                _ => TIME_FOR_NOTICES,
+            };
             let outputs = part.outputs().into_iter().map(|column| (String::new(), column)).collect();
             let probe = Query { root: Logical::clone(part), outputs, columns: query.columns.clone() };
-            self.dispatch(probe, view.clone()).run(&Delivery::Discard, None).await?;
+            let dispatch = self.dispatch(probe, view.clone());
+            match tokio::time::timeout(time, dispatch.run(&Delivery::Discard, None)).await {
+                Ok(Ok(_)) => {}
+                Ok(Err(error)) if error.state == SqlState::QUERY_CANCELED => return Err(error),
+                Ok(Err(error)) => return Ok(calls.position_of(&error).map_or(Finding::Unknown, Finding::Needed)),
+                Err(_) => return Ok(Finding::OutOfTime),
+            }
         }
-        Ok(!parts.is_empty())
+        Ok(if parts.is_empty() { Finding::Unknown } else { Finding::NoneIsNeeded })
     }
 }
 
 impl UnneededCalls {
     pub fn has_any(&self) -> bool {
         !self.put_off.is_empty()
+    }
+
+    fn trial_time(&self) -> Duration {
+        TRIAL_TIME * TRIAL_GROWTH.saturating_pow(self.timeouts)
+    }
+
+    fn first_given_up(&self) -> Option<usize> {
+        self.put_off.iter().position(|call| call.outcome.is_none())
+    }
+
+    /// The call that this error stands for.
+    fn position_of(&self, error: &SqlError) -> Option<usize> {
+        (0..self.put_off.len()).find(|it| error.message == PUT_OFF && error.detail == failure(*it).detail)
     }
 }

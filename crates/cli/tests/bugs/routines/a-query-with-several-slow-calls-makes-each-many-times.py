@@ -5,8 +5,6 @@ Cause: a probe finds one needed call. `take_back_needed_call` then forgets all l
 Control: the same calls without the notice.
 """
 
-import time
-
 import rig
 
 CALLS = 60
@@ -20,12 +18,16 @@ with rig.Cluster(hosts=3, segments_per_host=1) as cluster:
             RETURN (SELECT count(*) FROM sale WHERE id > n);
         END $$""")
 
+    def queries_so_far():
+        return connection.execute("SELECT sum(queries) FROM gp_stat_query_totals").fetchone()[0]
+
     def report(reports):
-        start = time.monotonic()
+        before = queries_so_far()
         calls = ", ".join(f"figure({n}, {reports})" for n in range(CALLS))
-        return rig.attempt(connection, f"SELECT {calls} FROM sale WHERE id = 1"), time.monotonic() - start
+        return rig.attempt(connection, f"SELECT {calls} FROM sale WHERE id = 1"), queries_so_far() - before
 
     expected, quiet = report(False)
-    connection.execute(f"SET statement_timeout = {round(2000 + 8000 * quiet)}")
+    if quiet < CALLS:
+        rig.undecided(f"only {quiet} queries of the control were counted")
     got, loud = report(True)
-    rig.verdict(got != expected, f"{quiet:.1f} s without notices; with them, {got!s:.20} after {loud:.1f} s")
+    rig.verdict(got != expected or loud > 8 * quiet, f"{quiet} queries without notices; with them {loud}: {got!s:.20}")
