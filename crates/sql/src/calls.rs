@@ -56,6 +56,8 @@ pub(crate) struct Calls {
     /// Those so far that depend on a setting, with the results that the session has given, or else with their values.
     pub computed: HashMap<Place, Value>,
     pub uncomputed: Vec<(Place, Expr)>,
+    /// Each value that such a result has replaced so far, with that result.
+    pub replaced: Vec<(Expr, Expr)>,
     pub hidden_outputs: Option<Arc<HiddenOutputs>>,
     /// The functions that are being inlined, outermost first.
     pub inlining: Vec<ObjectId>,
@@ -66,6 +68,10 @@ pub(crate) struct Calls {
     pub calling_row: CallingRow,
     /// The columns that stand for such rows, and that no plan makes yet.
     pub unmade_rows: Vec<Column>,
+    /// Whether a column's default is being bound for the rows that are to take it.
+    pub is_in_column_default: bool,
+    /// Whether the calls in such defaults are left to the session, even if they have volatile counts.
+    pub calls_defaults_first: bool,
     /// Whether something volatile was computed while binding, and is a constant of the plan.
     pub has_volatile_constant: bool,
     /// The columns in which the subqueries that stand for calls compute their arguments, each with

@@ -198,7 +198,7 @@ impl Binder<'_> {
     }
 
     /// Whether they differ only in which of equal subqueries they use.
-    pub(super) fn means_the_same(&mut self, key: &Expr, other: &Expr) -> bool {
+    pub fn means_the_same(&mut self, key: &Expr, other: &Expr) -> bool {
         if key.ty() != other.ty() || std::mem::discriminant(key) != std::mem::discriminant(other) {
             return false;
         }

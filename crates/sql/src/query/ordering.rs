@@ -226,7 +226,9 @@ impl Binder<'_> {
             None => {
                 let (expr, mentions) = self.with_mentions(|binder| binder.scalar(item))?;
                 let has_subquery = self.has_deferred(&expr);
+                let as_output = self.with_earlier_values(&expr);
                 let is_it = |(target, existing): (usize, &Expr)| match has_subquery {
+                    _ if as_output.as_ref() == Some(existing) => true,
                     true => *existing == expr || self.means_the_same(existing, &expr),
                     false => *existing == expr && self.level().mentions.is_of_target(target, &mentions),
                 };

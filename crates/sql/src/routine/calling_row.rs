@@ -1,13 +1,17 @@
 //! Has a volatile LIMIT or OFFSET in a function computed for each [`CallingRow`].
 
-use expr::Column;
+use expr::{Column, Expr};
 use model::catalog::Volatility;
-use model::{Result, Type};
+use model::{Result, SqlState, Type};
 use plan::logical::Logical;
 
 use super::lookup::Call;
+use super::once::names_called_first;
+use crate::Parsed;
 use crate::binder::Binder;
 use crate::calls::{CallingRow, DRAWN_COUNT};
+use crate::scope::{Clause, Level};
+use crate::syntax::{Command, ast};
 
 impl Binder<'_> {
     /// Binds a call in an expression.
@@ -26,6 +30,48 @@ impl Binder<'_> {
             self.calls.unmade_rows.push(column);
         }
         bound
+    }
+
+    /// One draw is enough for one row. And a subquery would not see what a call before the statement had written.
+    pub(super) fn calls_defaults_first(&self, parsed: &Parsed) -> bool {
+        let Command::Write(write) = parsed.command() else { return false };
+        let ast::WriteAction::Insert { rows, .. } = &write.action else { return false };
+        let has_one_row = rows.as_ref().is_none_or(|it| matches!(&it.body, ast::Body::Values(rows) if rows.len() == 1));
+        has_one_row && parsed.feed_rows.is_none()
+            || names_called_first(parsed.command(), &self.catalog)
+                .flat_map(|name| self.catalog.routines_named(name))
+                .any(|it| it.volatility == Volatility::Volatile && !matches!(self.only_reads(it), Ok(true)))
+    }
+
+    /// A call in a column's default becomes a subquery only if it has a volatile count, since nothing else could draw
+    /// that for each row.
+    pub(super) fn drawn_default(&mut self, call: &Call) -> Result<Option<Expr>> {
+        if !self.calls.is_in_column_default
+            || self.calls.calls_defaults_first
+            || self.level().clause != Clause::Default
+            || call.callee.routine.volatility != Volatility::Volatile
+        {
+            return Ok(None);
+        }
+        let mut trial = self.describing();
+        let stand_ins = call.arguments.iter().map(|it| trial.columns.add("argument", it.ty()).into()).collect();
+        match trial.body_for_each_row(call, stand_ins) {
+            Ok(Some(_)) if !trial.calls.unmade_rows.is_empty() && trial.denial.is_none() && !trial.locks_rows => {
+                self.body_for_each_row(call, call.arguments.clone())
+            }
+            Err(error) if error.state == SqlState::OUT_OF_MEMORY => Err(error),
+            _ => Ok(None),
+        }
+    }
+
+    fn body_for_each_row(&mut self, call: &Call, arguments: Vec<Expr>) -> Result<Option<Expr>> {
+        let call = Call { callee: call.callee.clone(), arguments, is_made_once: false, output_arguments: Vec::new() };
+        self.in_level(Level { clause: Clause::Values, ..Level::default() }, |binder| {
+            binder.for_calling_row(call, |binder, call| match binder.inline_value(&call)? {
+                Some(value) => Ok(Some(value)),
+                None => binder.compiled_value(&call, true),
+            })
+        })
     }
 
     /// The column that stands for the calling row, if there is such a row.

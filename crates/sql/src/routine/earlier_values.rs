@@ -48,7 +48,9 @@ impl Binder<'_> {
             let result = Expr::Literal(result.clone(), value.ty());
             self.modifiers.stable_values += 1;
             self.calls.uncomputed.truncate(before);
-            return self.result_under_letters(result, self.letter_cases.of_all([&value].into_iter()));
+            let result = self.result_under_letters(result, self.letter_cases.of_all([&value].into_iter()))?;
+            self.calls.replaced.push((value, result.clone()));
+            return Ok(result);
         }
         let has = |test: fn(&Expr) -> bool| test(&value) || self.waits_for(&value, test);
         if !has(may_depend_on_setting) {
@@ -63,6 +65,21 @@ impl Binder<'_> {
             self.calls.uncomputed.push((place, value.clone()));
         }
         Ok(value)
+    }
+
+    /// A sort key as it would have been bound among the outputs, if that is otherwise.
+    pub fn with_earlier_values(&mut self, key: &Expr) -> Option<Expr> {
+        let mut output = key.clone();
+        let replaced = self.calls.replaced.clone();
+        // A value may hold the results of others, which were computed before an earlier call.
+        for _ in &replaced {
+            output.replace(&mut |part| {
+                let mut is_it =
+                    |value: &Expr| part == value || self.has_deferred(value) && self.means_the_same(value, part);
+                replaced.iter().find(|(value, _)| is_it(value)).map(|(_, result)| result.clone())
+            });
+        }
+        (output != *key).then_some(output)
     }
 
     /// What must be computed before the call that is about to become the pending one.

@@ -48,6 +48,7 @@ impl Binder<'_> {
             if self.calls.are_made_first {
                 self.calls.computed_once = once::expressions_computed_once(parsed.command(), &self.catalog);
                 self.calls.computed.clone_from(&parsed.earlier_values);
+                self.calls.calls_defaults_first = self.calls_defaults_first(parsed);
             }
             self.calls.hidden_outputs.clone_from(&parsed.hidden_outputs);
             self.calls.results = parsed.results.iter().rev().cloned().collect();
@@ -96,6 +97,9 @@ impl Binder<'_> {
             return self.interpreted_set(call);
         }
         let letters = call.callee.letters;
+        if let Some(value) = self.drawn_default(&call)? {
+            return self.result_under_letters(value, letters);
+        }
         let value = self.for_calling_row(call, |binder, call| match binder.inline_value(&call)? {
             Some(value) => Ok(value),
             None => binder.interpreted_value(call),

@@ -39,6 +39,13 @@ pub(super) fn names_called_once<'a>(query: &'a Query, catalog: &'a Catalog) -> H
     search.names
 }
 
+/// The same for a statement, with the calls in FROM.
+pub(super) fn names_called_first<'a>(command: &'a Command, catalog: &'a Catalog) -> impl Iterator<Item = &'a str> {
+    let mut search = Search::new(catalog);
+    search.command(command);
+    search.names.into_iter().chain(search.names_in_from)
+}
+
 /// The ids of the expressions that are computed exactly once.
 pub(super) fn expressions_computed_once(command: &Command, catalog: &Catalog) -> HashSet<NodeId> {
     let mut search = Search::new(catalog);
@@ -50,12 +57,19 @@ struct Search<'a> {
     catalog: &'a Catalog,
     found: CallIds,
     names: HashSet<&'a str>,
+    names_in_from: Vec<&'a str>,
     expressions: Vec<NodeId>,
 }
 
 impl<'a> Search<'a> {
     fn new(catalog: &'a Catalog) -> Self {
-        Self { catalog, found: CallIds::new(), names: HashSet::new(), expressions: Vec::new() }
+        Self {
+            catalog,
+            found: CallIds::new(),
+            names: HashSet::new(),
+            names_in_from: Vec::new(),
+            expressions: Vec::new(),
+        }
     }
 
     fn command(&mut self, command: &'a Command) {
@@ -93,6 +107,7 @@ impl<'a> Search<'a> {
                     }
                     [FromItem { source: FromSource::Function(function), .. }] => {
                         self.found.insert(function.id());
+                        self.names_in_from.extend(function.name.rsplit('.').next());
                         function.args.iter().for_each(|arg| self.expr(arg));
                     }
                     _ => {}

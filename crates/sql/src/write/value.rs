@@ -42,7 +42,12 @@ impl Binder<'_> {
         // Only a partition can have a default for an identity column.
         match table.identity(column.number).filter(|_| column.default.is_none()) {
             Some((sequence, _)) => assign(self.next_identity(sequence)?, column, "expression"),
-            None => self.default_of(column),
+            None => {
+                let outer = std::mem::replace(&mut self.calls.is_in_column_default, true);
+                let default = self.default_of(column);
+                self.calls.is_in_column_default = outer;
+                default
+            }
         }
     }
 }
