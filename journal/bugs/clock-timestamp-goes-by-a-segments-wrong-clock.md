@@ -5,4 +5,4 @@
 - **Cause:** Only coordinators corrected their clocks.
 - **Fix:** A job says when it was sent. A segment whose clock is over a second from that corrects it for the job.
 - **Test:** `bugs/past/clock-timestamp-goes-by-a-segments-wrong-clock.py`.
-- **Cost:** A field that an earlier build skips. A job that takes over a second to arrive gives times that are early by as much, but never before its statement began.
+- **Cost:** A field that an earlier build skips. A clock that is ahead is corrected [only past a minute](clock-timestamp-is-behind-on-a-segment-that-got-its-job-late.md).

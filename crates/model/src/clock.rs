@@ -5,6 +5,8 @@ use std::time::{Duration, SystemTime};
 
 /// A clock that is no further from the others is taken to be right.
 pub const TOLERANCE: Duration = Duration::from_secs(1);
+/// A late message looks like a clock that is ahead. A process that was held up for longer has lost its role.
+const MAX_DELAY: Duration = Duration::from_secs(60);
 
 static SOURCE: OnceLock<Box<dyn Fn() -> SystemTime + Send + Sync>> = OnceLock::new();
 
@@ -18,10 +20,11 @@ pub fn now_micros() -> i64 {
     now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_micros() as i64
 }
 
-/// The microseconds to add to this process's time, if it is not close to a better one that has just been read.
+/// The microseconds to add to this process's time, if it is not close to a better one that a message has brought.
 pub fn correction_to(better_micros: i64) -> i64 {
     let difference = better_micros.saturating_sub(now_micros());
-    if Duration::from_micros(difference.unsigned_abs()) > TOLERANCE { difference } else { 0 }
+    let tolerance = if difference < 0 { MAX_DELAY } else { TOLERANCE };
+    if Duration::from_micros(difference.unsigned_abs()) > tolerance { difference } else { 0 }
 }
 
 /// Only the first call in a process counts.

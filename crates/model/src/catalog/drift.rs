@@ -13,7 +13,7 @@ use imbl::Vector;
 
 use super::{
     Access, Catalog, CatalogChange, Choices, Definition, PolicyCommand, Privileges, Relation, Routine, TableColumn,
-    changed_meanwhile,
+    Term, changed_meanwhile,
 };
 use crate::{CommitNumber, ObjectId, Result, RoleId, SqlError};
 
@@ -95,6 +95,20 @@ pub struct Drift {
     pub is_history: bool,
 }
 
+/// Whether it calls a routine, or names a system view or function. Those answer by today's roles and grants.
+fn may_ask_for_rights(condition: &Definition) -> bool {
+    let is_of_system = |word: &str| {
+        word != "pg_catalog"
+            && ["pg_", "gp_", "has_", "information_schema"].iter().any(|prefix| word.starts_with(prefix))
+    };
+    condition.terms.iter().any(|term| match term {
+        Term::Sql(text) | Term::Name(text) => {
+            text.split(|it: char| !it.is_alphanumeric() && it != '_').any(is_of_system)
+        }
+        term => matches!(term, Term::Routine(_)),
+    })
+}
+
 impl Drift {
     /// Takes a right that [`Catalog::with_rights_of`] gives, and fails unless it holds for the old definition.
     pub fn check_right(&self, role: RoleId, object: ObjectId, any_of: Privileges) -> Result<()> {
@@ -155,8 +169,10 @@ impl Drift {
         };
         let permissive = conditions(&self.now, false);
         let restrictive = conditions(&self.now, true);
-        // A condition may ask for the role's memberships, and in history it reads other tables as they are today.
-        let reads_present = |condition: &Definition| self.is_history && condition.objects().next().is_some();
+        // A condition may ask for today's rights, and in history it reads other tables as they are today.
+        let reads_present = |condition: &Definition| {
+            may_ask_for_rights(condition) || self.is_history && condition.objects().next().is_some()
+        };
         !self.now.limits_rows(role, table)
             || !permissive.is_subset(&conditions(&self.then, false))
             || !restrictive.is_superset(&conditions(&self.then, true))

@@ -242,6 +242,9 @@ impl Tracer<'_> {
         let earlier_reads = self.found.reads;
         let rows = match part.source.as_ref().map(Parsed::command) {
             None => Rows::uniform(self.frame.variables.values().copied().chain([Origin::of(*together)]).collect()),
+            Some(Command::Query(query)) if !part.targets.is_empty() && !query.ordering.order_by.is_empty() => {
+                self.query(query)?.picked()
+            }
             Some(Command::Query(query)) => self.query(query)?,
             Some(Command::Call(call)) => Rows::uniform(self.call(call)?),
             Some(Command::Session(statement)) if matches!(**statement, Statement::Set { .. }) => Rows::default(),

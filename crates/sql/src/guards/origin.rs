@@ -71,6 +71,16 @@ impl Rows {
         Rows { alias: Some(alias.name.clone()), ..self }
     }
 
+    /// Only the first few are kept, so the others have had a part in each value.
+    #[must_use]
+    pub fn picked(mut self) -> Rows {
+        let columns = self.columns.iter_mut().flatten().map(|(_, origin)| origin);
+        for origin in columns.chain([&mut self.whole]).filter(|origin| origin.span != Span::NoRow) {
+            origin.span = origin.span.max(self.together);
+        }
+        self
+    }
+
     /// The origin of all that a name may mean here.
     pub fn origin_of(&self, path: &[String]) -> Origin {
         let Some(columns) = &self.columns else { return self.whole };

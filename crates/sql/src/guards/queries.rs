@@ -34,7 +34,8 @@ impl Tracer<'_> {
         let counts = self.conditions(ordering.offset.iter().chain(&ordering.limit))?;
         rows.together = rows.together.max(Rows::uniform(counts).together);
         self.frame.with_queries.truncate(outer_queries);
-        Ok(rows)
+        let has_distinct_on = matches!(body, Body::Select(select) if matches!(select.distinct, Some(Distinct::On(_))));
+        Ok(if has_distinct_on || ordering.offset.is_some() || ordering.limit.is_some() { rows.picked() } else { rows })
     }
 
     /// Rows that are computed from one outer row are no more than that, even together.
