@@ -1,13 +1,15 @@
 //! Statements as they were written, before their names are looked up.
 
+use std::collections::HashMap;
 use std::fmt;
 use std::sync::Arc;
 
 use model::catalog::{ForeignKeyOptions, Identity, IndexMethod, Key, ObjectClass, Privileges, Timing};
-use model::{LockMode, ObjectId, Position, RoleId, SqlError, Type};
+use model::{LockMode, ObjectId, Position, RoleId, SqlError, Type, Value};
 
 use crate::database_command::DatabaseAction;
-use crate::invocation::CallResult;
+use crate::invocation::{CallResult, EarlierValues, Place};
+use crate::node_id::NodeId;
 use crate::partition_command::PartitionCommand;
 use crate::policy_command::PolicyStatement;
 use crate::routine_command::{CreateRoutine, RoutineAlteration, RoutineName};
@@ -535,6 +537,8 @@ pub struct Parsed {
     pub(crate) variables: Option<Arc<Variables>>,
     /// What its calls have given so far, in the order in which binding meets them.
     pub(crate) results: Vec<CallResult>,
+    pub(crate) earlier_values: HashMap<Place, Value>,
+    pub(crate) hidden_outputs: Option<Arc<HiddenOutputs>>,
     /// The time zone and clock by which its literals are read, if it was prepared.
     pub(crate) prepared_in: Option<Arc<expr::Context>>,
     /// Set if no more of its rows will be read.
@@ -545,6 +549,12 @@ pub struct Parsed {
     pub is_read_on_demand: bool,
     /// Set if a client sent it.
     pub summary: Option<Arc<Summary>>,
+}
+
+/// Outputs that a SELECT gives after those that were written.
+pub(crate) struct HiddenOutputs {
+    pub select: NodeId,
+    pub values: Vec<ast::Expr>,
 }
 
 /// A statement's text as it may be recorded: short, and without secrets.
@@ -566,6 +576,8 @@ impl Parsed {
             command: Arc::new(command),
             variables: None,
             results: Vec::new(),
+            earlier_values: HashMap::new(),
+            hidden_outputs: None,
             prepared_in: None,
             most_rows: None,
             feed_rows: None,
@@ -617,18 +629,36 @@ impl Parsed {
     /// As in PostgreSQL, PREPARE reads the literals of a statement that has a query, and not those of a definition.
     #[must_use]
     pub fn prepared_in(self, context: &expr::Context) -> Self {
-        let has_query = match self.command() {
+        let has_query = self.has_query();
+        let prepared_in = self.prepared_in.or_else(|| has_query.then(|| Arc::new(context.clone())));
+        Self { prepared_in, ..self }
+    }
+
+    /// Whether PostgreSQL looks up its names when it is prepared, and not only when it runs.
+    pub(crate) fn has_query(&self) -> bool {
+        match self.command() {
             Command::CreateTable(create) => matches!(create.content, TableContent::Query { .. }),
             Command::Call(_) | Command::Declare { .. } | Command::Explain { .. } => true,
             _ => self.is_query_or_write(),
-        };
-        let prepared_in = self.prepared_in.or_else(|| has_query.then(|| Arc::new(context.clone())));
-        Self { prepared_in, ..self }
+        }
+    }
+
+    /// Whether it can be prepared though binding it gives this error. It returns no rows, and the statements that run
+    /// before it may yet make what it needs, or drop what is in its way.
+    pub fn is_prepared_despite(&self, error: &SqlError) -> bool {
+        let is_lasting =
+            matches!(error.state, model::SqlState::FEATURE_NOT_SUPPORTED | model::SqlState::UNDEFINED_PARAMETER);
+        !is_lasting && !self.has_query() && !matches!(self.command(), Command::Execute { .. } | Command::Refused(_))
     }
 
     /// Gives the result of the call that its last binding asked for.
     pub fn add_result(&mut self, result: CallResult) {
         self.results.push(result);
+    }
+
+    /// Gives the row of the values that its last binding asked for.
+    pub fn add_earlier_values(&mut self, asked: EarlierValues, row: Vec<Value>) {
+        self.earlier_values.extend(asked.places.into_iter().zip(row));
     }
 
     /// Whether it is CALL or DO.

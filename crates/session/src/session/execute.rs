@@ -13,6 +13,7 @@ use system::{Asker, Registry, Snapshot};
 use super::environment::Environment;
 use super::row_locks::{Locking, lock_timed_out};
 use super::statements::{Outcome, verb_name};
+use super::unneeded_calls::UnneededCalls;
 use super::{ENTRY_BYTES, Prepared, Session, TempSchema};
 use crate::copy_in::CopySource;
 use crate::parsing::Script;
@@ -38,6 +39,7 @@ struct Called {
     is_final: bool,
     /// What RAISE made in those that failed. The statement fails with one only if a row needs that call.
     raised: Vec<SqlError>,
+    unneeded: UnneededCalls,
     memory: Vec<Reservation>,
 }
 
@@ -96,15 +98,18 @@ impl Session {
                 self.begin_statement(None)?;
                 let mut view = self.view_for(parsed).await?;
                 let mut provisions = Provisions::default();
-                let (bound, _memory) = loop {
+                loop {
                     match self.bind(parsed, &view, Parameters::Types(types), &provisions) {
                         (_, Some(shortage)) if !shortage.moments().is_empty() => {
                             Box::pin(self.fetch_moments(&shortage, &mut view, true, &mut provisions)).await?;
                         }
-                        (bound, _) => break bound?,
+                        (Err(error), _) if parsed.is_prepared_despite(&error) => break (types.to_vec(), None),
+                        (bound, _) => {
+                            let (bound, _memory) = bound?;
+                            break (bound.parameter_types, self.fields_of(&bound.statement));
+                        }
                     }
-                };
-                (bound.parameter_types, self.fields_of(&bound.statement))
+                }
             }
         };
         let statement = statement.map(|parsed| parsed.prepared_in(&self.context));
@@ -160,6 +165,8 @@ impl Session {
             let view = self.view_for(parsed).await?;
             return Box::pin(self.run_restricted(self.current_role(), parsed, view, client)).await;
         }
+        let late = if parsed.is_query() { None } else { Box::pin(self.with_late_calls(parsed, parameters)).await? };
+        let parsed = late.as_ref().map_or(parsed, |(_, with_inputs)| with_inputs);
         let mut locking = self.locking_by_rows();
         let (statement, view) = loop {
             let before = self.before_attempt();
@@ -195,6 +202,11 @@ impl Session {
             }
             Some(view) => match statement {
                 Statement::Query(query) => self.select(query, view, parsed.is_read_on_demand).await,
+                Statement::Declare { cursor, query, hold } if let Some((calls, _)) = &late => {
+                    let outcome = Box::pin(self.declare(cursor.clone(), query, hold, view)).await?;
+                    self.cursor(&cursor)?.late_calls = Some(calls.clone());
+                    Ok(outcome)
+                }
                 statement => self.run_on_tables(statement, view, client).await,
             },
             None => self.run_on_session(statement).await,
@@ -251,9 +263,25 @@ impl Session {
                     view.txn = self.open_transaction().id();
                     continue;
                 }
-                (bound, None) => bound?,
+                (bound, None) => {
+                    if let Some(called) = called.as_mut().filter(|called| called.unneeded.has_any()) {
+                        let mut view = view.clone();
+                        provisions.add_moments_to(&mut view);
+                        let bound = bound.as_ref().ok().map(|(bound, _)| bound);
+                        if let Some(parsed) =
+                            Box::pin(self.take_back_needed_call(&mut called.unneeded, bound, &view)).await?
+                        {
+                            called.parsed = parsed;
+                            continue;
+                        }
+                    }
+                    bound?
+                }
             };
             self.routines.check_allows_bound(&bound)?;
+            if bound.has_volatile_constant && self.routines.scope.is_for_rows {
+                return Err(SqlError::unsupported("a volatile count in a function that is called for each row"));
+            }
             pg_settings::order_reads(&mut bound.statement)?;
             if bound.locks_rows {
                 if self.routines.scope.callers_view.is_some() {
@@ -321,7 +349,7 @@ impl Session {
                 called = called.filter(|called| called.is_final).map(|called| Called { view: view.clone(), ..called });
                 continue;
             }
-            if let Some(call) = bound.call.take() {
+            if let Some(mut call) = bound.call.take() {
                 let settings = self.settings.clone();
                 let called = called.get_or_insert_with(|| Called {
                     // Its literals keep their values, though a call may change the time zone.
@@ -331,12 +359,21 @@ impl Session {
                     view: view.clone(),
                     is_final: false,
                     raised: Vec::new(),
+                    unneeded: UnneededCalls::default(),
                     memory: Vec::new(),
                 });
                 called.locks = std::mem::take(&mut bound.locks);
+                if let Some(values) = call.earlier_values.take() {
+                    let row = Box::pin(self.arguments(values.query.clone(), &called.view)).await?;
+                    called.memory.push(self.memory.require(row.iter().map(Value::heap_bytes).sum())?);
+                    called.parsed.add_earlier_values(values, row);
+                    continue;
+                }
                 called.is_final |= call.is_made_once && call.callee.routine.volatility == Volatility::Volatile;
                 let locks_before = bound.has_volatile_reads.then(|| self.open_transaction().locks());
-                let (result, memory) = Box::pin(self.call_function(*call, &bound.statement, &called.view)).await?;
+                let statement = (&called.parsed, &bound.statement);
+                let (result, memory) =
+                    Box::pin(self.call_or_put_off(*call, statement, &called.view, &mut called.unneeded)).await?;
                 if let sql::CallResult::Failed(error) = &result
                     && self.routines.runtime.was_raised(error)
                 {

@@ -19,6 +19,7 @@ use super::joined_queries::JoinedQuery;
 use super::lookup::Call;
 use crate::Parsed;
 use crate::binder::Binder;
+use crate::calls::CallingRow;
 use crate::program_builder::{Label, ProgramBuilder, QueryRow, StepScope};
 use crate::query::Rows;
 use crate::refusal::refuse;
@@ -49,6 +50,10 @@ fn any_node(plan: &Logical, test: impl Fn(&Logical) -> bool) -> bool {
     let mut found = false;
     plan.visit(&mut |node| found |= test(node));
     found
+}
+
+fn is_one_select_list(plan: &Logical) -> bool {
+    !any_node(plan, |node| !matches!(node, Logical::Project { .. }) && *node != Logical::unit())
 }
 
 /// Whether a node can fail otherwise than within an aggregate or a window function, as a sum does that overflows.
@@ -144,11 +149,13 @@ impl ProgramBuilder for Builder<'_, '_> {
         let outputs = outputs.into_iter().map(|(name, value)| Ok((name, resolve_unknown(value)?)));
         let rows = Rows { plan, outputs: outputs.collect::<Result<_>>()? };
         let declared = |binder: &mut Binder, value: &Expr| {
-            crate::DeclaredType::of_column(value.ty(), binder.modifier_of_column(value))
+            crate::DeclaredType::of_column(value.ty(), binder.modifier_of_column(value), binder.letter_cases.of(value))
         };
         let types: Vec<_> = rows.outputs.iter().map(|(_, value)| declared(self.binder, value)).collect();
         let names: Vec<_> = rows.outputs.iter().map(|(name, _)| name.clone()).collect();
         let values: Option<Vec<_>> = (0..names.len()).map(|position| as_expression(&rows, position)).collect();
+        // A query may have no outputs, and still has its count.
+        let values = values.filter(|_| is_one_select_list(&rows.plan));
         let later_rows_can_fail = values.is_none()
             && !rows.plan.has_at_most_one_row()
             && (any_node(&rows.plan, can_fail_plainly) || rows.outputs.iter().any(|(_, it)| it.can_fail()));
@@ -204,7 +211,12 @@ impl Builder<'_, '_> {
         refuse(self.scope.is_in_loop, "a query in a program's loop")?;
         let outputs = rows.outputs.iter().map(|(name, value)| (name.as_str(), value.clone()));
         let (mut plan, mut columns) = self.binder.project(rows.plan, outputs)?;
-        refuse(any_node(&plan, |node| !node.exprs().into_iter().all(is_portable_in_query)), "this query in a program")?;
+        let is_fit = |node: &Logical| {
+            node.exprs()
+                .into_iter()
+                .all(|it| is_portable_in_query(it) || self.binder.is_drawn_count(node) && !it.needs_coordinator())
+        };
+        refuse(any_node(&plan, |node| !is_fit(node)), "this query in a program")?;
         let needs_guard = plan.risks(Hazard::GUARDED);
         refuse(
             any_node(&plan, |node| self.may_catch_error_of(node)),
@@ -255,6 +267,7 @@ impl Builder<'_, '_> {
             let value =
                 input.map_or_else(|| self.call_so_far(Some(variable.into())), |(_, value)| Ok(value.clone()))?;
             let column = self.binder.columns.add_like(variable);
+            self.binder.letter_cases.note_stored(column);
             computed.push((column, value));
             plan.visit_mut(&mut |node| {
                 for expr in node.exprs_mut() {
@@ -325,6 +338,9 @@ impl Binder<'_> {
             let mut trial = self.describing();
             trial.calls.is_trial = true;
             trial.calls.inlining = self.calls.inlining.clone();
+            if self.calls.calling_row != CallingRow::None {
+                trial.calls.calling_row = CallingRow::Unmentioned;
+            }
             trial.calls.program_steps = self.calls.program_steps;
             let stand_in = |argument: &Expr| trial.columns.add("argument", argument.ty()).into();
             let arguments = call.arguments.iter().map(stand_in).collect();

@@ -9,12 +9,13 @@ use std::sync::Arc;
 use expr::system::{FunctionId, SystemFunction};
 use expr::{Column, Expr};
 use model::catalog::{Language, QualifiedName, Returns, Routine, Volatility};
-use model::{ObjectId, Result, SqlError, Type, Value};
+use model::{ObjectId, Result, SqlError, SqlState, Type, Value};
 use plan::logical::{Logical, Query};
 
 use super::lookup::{Call, callee_of};
 use crate::Statement;
 use crate::binder::Binder;
+use crate::calls::CallingRow;
 use crate::invocation::{CallResult, Invocation};
 use crate::scope::Clause;
 use crate::syntax::Command;
@@ -34,7 +35,9 @@ fn failure(routine: &Routine, error: &SqlError, ty: Type) -> Expr {
     let [detail, hint, context] =
         [&error.detail, &error.hint, &error.context].map(|it| it.as_deref().unwrap_or_default());
     let args = [error.state.as_str(), &error.message, detail, hint, context].map(text).into();
-    system_call(FunctionId::FAILURE, routine, routine.volatility == Volatility::Volatile, args, ty)
+    // A refusal stands for a call that was put off, whose result would have been a constant.
+    let is_volatile = routine.volatility == Volatility::Volatile && error.state != SqlState::FEATURE_NOT_SUPPORTED;
+    system_call(FunctionId::FAILURE, routine, is_volatile, args, ty)
 }
 
 fn needs_constant_arguments(call: &Call) -> SqlError {
@@ -64,6 +67,15 @@ impl Binder<'_> {
     pub(super) fn interpreted_value(&mut self, call: Call) -> Result<Expr> {
         let ty = call.callee.columns[0].1;
         self.modifiers.stable_values += usize::from(call.callee.routine.volatility != Volatility::Immutable);
+        // Made beforehand, it would miss a change that only the plan makes.
+        if self.calls.sets_time_style
+            && !call.is_made_once
+            && call.callee.routine.volatility != Volatility::Immutable
+            && self.has_constant_arguments(&call)
+            && let Some(value) = self.compiled_value(&call, false)?
+        {
+            return Ok(value);
+        }
         Ok(match self.result_of(&call)? {
             CallResult::Rows(rows) => {
                 let value = Expr::Literal(rows.first().map_or(Value::Null, |row| row[0].clone()), ty);
@@ -207,8 +219,9 @@ impl Binder<'_> {
             let call = Call { callee, arguments, is_made_once: *is_made_once, output_arguments: Vec::new() };
             // The arguments' subqueries may be needed again, if the call turns out to vary.
             let deferred = self.deferred.clone();
+            let earlier_values = self.values_before(&call)?;
             let earlier_effect = self.calls.first_effect.take();
-            self.calls.pending = Some(Invocation { earlier_effect, ..self.invocation(call)? });
+            self.calls.pending = Some(Invocation { earlier_effect, earlier_values, ..self.invocation(call)? });
             self.deferred = deferred;
         }
         Ok(CallResult::Rows(Arc::default()))
@@ -228,14 +241,19 @@ impl Binder<'_> {
         let arguments = self.query_of(arguments)?;
         let is_silent = !is_made_once && self.may_have_hidden_value();
         let follows_write = self.writes.has_read_one_in_with;
+        let may_be_abandoned = !is_made_once && self.only_reads(&callee.routine)?;
         Ok(Invocation {
             callee,
+            is_for_rows: self.calls.calling_row != CallingRow::None
+                && self.levels.iter().any(|it| !it.sources.is_empty()),
+            may_be_abandoned,
             arguments,
             is_made_once,
             is_silent,
             follows_write,
             output_arguments,
             earlier_effect: None,
+            earlier_values: None,
         })
     }
 

@@ -5,17 +5,22 @@
 //! [interpreted](interpreted) on the coordinator.
 
 mod borrowed;
+mod calling_row;
 mod compiled;
 mod earlier_effects;
+mod earlier_values;
 mod inline;
 mod interpreted;
 mod joined_queries;
+mod late_outputs;
 mod lookup;
 mod once;
+mod operands;
 mod volatility;
 
 pub use borrowed::is_borrowed;
 use expr::{Column, Expr};
+pub use late_outputs::LateOutputs;
 pub(crate) use lookup::as_column;
 pub use lookup::{callee_of, column_types, refuse_row_type};
 use model::catalog::{Returns, Volatility};
@@ -40,6 +45,11 @@ impl Binder<'_> {
         if self.catalog.routines().next().is_some() {
             self.calls.made_once = once::calls_made_once(parsed.command(), &self.catalog);
             self.calls.are_made_first = self.environment.runs_calls();
+            if self.calls.are_made_first {
+                self.calls.computed_once = once::expressions_computed_once(parsed.command(), &self.catalog);
+                self.calls.computed.clone_from(&parsed.earlier_values);
+            }
+            self.calls.hidden_outputs.clone_from(&parsed.hidden_outputs);
             self.calls.results = parsed.results.iter().rev().cloned().collect();
         }
     }
@@ -86,10 +96,10 @@ impl Binder<'_> {
             return self.interpreted_set(call);
         }
         let letters = call.callee.letters;
-        let value = match self.inline_value(&call)? {
-            Some(value) => value,
-            None => self.interpreted_value(call)?,
-        };
+        let value = self.for_calling_row(call, |binder, call| match binder.inline_value(&call)? {
+            Some(value) => Ok(value),
+            None => binder.interpreted_value(call),
+        })?;
         self.result_under_letters(value, letters)
     }
 
@@ -147,8 +157,10 @@ impl Binder<'_> {
                 let names = call.callee.columns.iter().map(named).collect();
                 let inlined = if with_ordinality { None } else { self.inline_rows(&call)? };
                 let row_type = call.callee.routine.row_type();
+                let letters = self.letters_of_result(&call.callee)?;
                 let (plan, mut columns) = inlined.map_or_else(|| self.interpreted_rows(call), Ok)?;
                 let plan = self.as_declared(plan, &mut columns, row_type)?;
+                self.give_letters(columns.iter().copied().zip(letters))?;
                 (plan, columns, names)
             }
         };
@@ -217,11 +229,13 @@ impl Binder<'_> {
     }
 
     /// The fields of `name.*`, if that is a record.
-    pub fn record_fields(&self, name: &[String]) -> Result<Option<Vec<(String, Expr)>>> {
+    pub fn record_fields(&mut self, name: &[String]) -> Result<Option<Vec<(String, Expr)>>> {
         match self.calls.variables.find(name).filter(|_| !self.is_in_stored_text() && self.source(name).is_err()) {
             Some((position, [])) => {
-                let fields = self.calls.variables.fields(position)?.iter().cloned();
-                fields.map(|(name, value)| Ok((name, self.with_present_names(value)?))).collect::<Result<_>>().map(Some)
+                let variables = self.calls.variables.clone();
+                let fields = variables.fields(position)?.iter().cloned().enumerate();
+                let read = |(field, (name, value))| Ok((name, self.read_variable(value, position, field)?));
+                fields.map(read).collect::<Result<_>>().map(Some)
             }
             _ => Ok(None),
         }
