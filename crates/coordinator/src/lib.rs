@@ -16,6 +16,7 @@
 //! | `layout` | adds and retires hosts, and moves homes and coordinators |
 //! | `rebalance` | plans for racks and for retiring a host, and moves the coordinators that must |
 //! | `version` | raises the cluster version |
+//! | `tid_aliases` | numbers the aliases of `ctid`s |
 //! | `routes` | says where a segment's primary is, and when it has been lost |
 //! | `compaction` | has untidy tables rewritten, as ordinary transactions |
 //! | `archiving`, `restoring`, `archive_calls` | keep the archive up to date, and fill an empty cluster from one |
@@ -63,6 +64,7 @@ mod second_founding;
 mod snapshot;
 mod spreading;
 mod succession;
+mod tid_aliases;
 mod timeline;
 mod transaction;
 mod version;
@@ -95,6 +97,7 @@ pub use rebalance::{AllowWritePause, CheckCertificate, CheckMemory, Grow, Replan
 pub use routes::{ReadPreference, Route};
 pub use snapshot::{ABSENCE_GRACE, ReleasableSnapshot, Snapshot};
 pub use spreading::{SpreadingProgress, SpreadingStatus};
+pub use tid_aliases::AliasNumbering;
 pub use timeline::{HistoryChange, PAGE_SEGMENT};
 pub use transaction::{Changes, Transaction, outcome_unknown};
 pub use version::{HostVersions, PinFolder, RaiseVersion, SupportedVersions};

@@ -318,8 +318,12 @@ impl LeaderHandle {
     }
 
     /// The first of so many numbers for aliases of `ctid`s, which no other session is given. It needs cluster version 4.
-    pub async fn number_aliases(&self, count: u32) -> Result<u32> {
-        Ok(self.ask(|link| NumberAliases { link: link.id, count }).await?.0)
+    /// `None` once the cluster has used them up.
+    pub async fn number_aliases(&self, count: u32) -> Result<Option<u32>> {
+        match self.ask(|link| NumberAliases { link: link.id, count }).await {
+            Err(error) if error.state == SqlState::SEQUENCE_GENERATOR_LIMIT_EXCEEDED => Ok(None),
+            reply => Ok(Some(reply?.0)),
+        }
     }
 
     // Queries.

@@ -285,7 +285,9 @@ requests! {
         })
     }
 
-    "leader.number_aliases": NumberAliases { count: u32 } -> u32 = |server, _| { Ok(server.tid_aliases.take(count)) }
+    "leader.number_aliases": NumberAliases { count: u32 } -> u32 = |server, _| {
+        server.tid_aliases.take(&server.leader, count).await
+    }
 
     /// Only the inner result is the commit's outcome. After any other error, that is unknown.
     "leader.commit": Commit { txn: TxnId, changes: Changes, changed_rows: Vec<(StorageId, u64)> }

@@ -9,11 +9,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use admission::Admission;
-use coordinator::{ABSENCE_GRACE, Leader, LocalLog, Transaction};
+use coordinator::{ABSENCE_GRACE, AliasNumbering, Leader, LocalLog, Transaction};
 use futures::future::join_all;
 use model::catalog::Role;
 use model::config::COORDINATORS;
-use model::tid::AliasNumbering;
 use model::{CoordinatorId, HostId, Result, SegmentId, SqlError, SqlState, TxnId};
 use parking_lot::Mutex;
 use tokio::sync::RwLock;
@@ -99,7 +98,7 @@ impl Server {
         let counters = Arc::new(Counters::new(leader.clone(), log.clone()));
         let unclaimed = Mutex::new(leader.take_inherited_locks());
         Server {
-            tid_aliases: AliasNumbering::of(leader.term()),
+            tid_aliases: AliasNumbering::default(),
             leader,
             log,
             admission,

@@ -4,18 +4,19 @@
 //! compacted or moved leaves its name to no other. That takes 128 bits, but PostgreSQL's clients hold a `tid` in 48: a
 //! block and an offset. So a client is given a *short* one, whose block is an alias that its session remembers.
 //!
-//! Invariant: the leader [numbers](AliasNumbering) the aliases of all sessions, and a session refuses one that is not its own.
+//! Invariant: the leader gives each alias to one session, and a session refuses one that is not its own.
 
 use std::fmt;
-use std::sync::atomic::{AtomicU32, Ordering};
 
-use crate::{Result, SegmentId, SqlError, SqlState, Term};
+use crate::{Result, SegmentId, SqlError, SqlState};
 
 /// DuckDB reads both parts as signed numbers, and to PostgreSQL an offset of zero means no row.
 const ROWS_PER_BLOCK: u32 = i16::MAX as u32;
 /// So many blocks hold rows, and as many lie before them. A table's `relpages` seldom reaches them, so of the ranges into
 /// which a client cuts a parallel scan, all but the last are ruled out without a read.
 const BLOCKS: u32 = 1 << 30;
+/// How many aliases a cluster has, for its whole life.
+pub const ALIAS_NUMBERS: u32 = BLOCKS;
 /// Enough for two billion rows.
 const MAX_ALIASES: usize = 1 << 16;
 /// 2⁶⁴ divided by the golden ratio. Its first multiples are spread evenly, however many are taken.
@@ -43,8 +44,8 @@ impl Tid {
 
     /// A file's blocks begin at a scattered place, so that as a rule its rows sort together.
     pub fn of_row(segment: SegmentId, file: u64, row: u32) -> Tid {
-        let scattered = (file.wrapping_mul(SCATTER).rotate_left(32) ^ u64::from(segment.0)).wrapping_mul(SCATTER);
-        let block = BLOCKS + ((scattered >> 34) as u32 + row / ROWS_PER_BLOCK) % BLOCKS;
+        let first = scattered(file.wrapping_mul(SCATTER).rotate_left(32) ^ u64::from(segment.0));
+        let block = BLOCKS + (first + row / ROWS_PER_BLOCK) % BLOCKS;
         Tid { block, offset: (row % ROWS_PER_BLOCK) as u16 + 1, segment: segment.0 + 1, file }
     }
 
@@ -91,21 +92,9 @@ impl fmt::Display for Tid {
     }
 }
 
-/// One term's count of aliases, which wraps around at 2³⁰.
-///
-/// It is not stored, because a follower cannot commit. Instead each term begins at another place. Of any *n* terms in a
-/// row, no two begin within 2³⁰ / 3*n* of each other.
-pub struct AliasNumbering(AtomicU32);
-
-impl AliasNumbering {
-    pub fn of(term: Term) -> Self {
-        Self(AtomicU32::new((term.0.wrapping_mul(SCATTER) >> 34) as u32))
-    }
-
-    /// The first of so many numbers in a row.
-    pub fn take(&self, count: u32) -> u32 {
-        self.0.fetch_add(count, Ordering::Relaxed) % BLOCKS
-    }
+/// A number below 2³⁰. Of any *n* seeds in a row, no two come within 2³⁰ / 3*n* of each other.
+pub fn scattered(seed: u64) -> u32 {
+    (seed.wrapping_mul(SCATTER) >> 34) as u32
 }
 
 /// The blocks whose rows one client has been shown, by their aliases. Cheap to clone.
@@ -115,7 +104,8 @@ pub struct TidAliases(imbl::OrdMap<u32, (u32, u16, u64)>);
 crate::declare_format!(newtype TidAliases(imbl::OrdMap<u32, (u32, u16, u64)>));
 
 impl TidAliases {
-    /// Makes the block's alias of a number that the leader gave out, unless that has come round and is in use.
+    /// Makes the block's alias of a number that the leader gave out, unless that is in use. Below cluster version 5, numbers
+    /// come round.
     pub fn add(&mut self, block: Tid, number: u32) -> Result<Option<u32>> {
         if self.0.len() == MAX_ALIASES {
             let message = format!("a session may be shown the ctid of rows in at most {MAX_ALIASES} blocks");
@@ -146,11 +136,10 @@ mod tests {
 
     #[test]
     fn an_alias_names_nothing_in_another_session_though_the_blocks_have_one_number() {
-        let numbering = AliasNumbering::of(Term(1));
         let first = Tid::of_row(SegmentId(3), 7, 40_000);
         let [(one, short), (other, _)] = [first, Tid { file: 8, ..first }].map(|tid| {
             let mut aliases = TidAliases::default();
-            let alias = aliases.add(tid.block(), numbering.take(1)).unwrap().unwrap();
+            let alias = aliases.add(tid.block(), tid.file as u32).unwrap().unwrap();
             (aliases, tid.shortened(alias))
         });
         assert_eq!(one.expand(short), Ok(first));
@@ -160,7 +149,7 @@ mod tests {
     #[test]
     fn terms_number_their_aliases_far_apart() {
         for terms in [2, 10, 145, 1000] {
-            let mut starts: Vec<_> = (0..terms).map(|term| AliasNumbering::of(Term(5 + term)).take(0)).collect();
+            let mut starts: Vec<_> = (0..terms).map(|term| scattered(5 + term)).collect();
             starts.sort();
             starts.push(starts[0] + BLOCKS);
             assert!(starts.windows(2).all(|pair| pair[1] - pair[0] > BLOCKS / (3 * terms as u32)));

@@ -233,6 +233,7 @@ model::formats! {
         #[since(V4)] 45 => Archive(0 => change: ArchiveChange),
         #[since(V4)] 46 => Restore(0 => change: RestoreChange),
         #[since(V4)] 47 => Timeline(0 => change: TimelineChange),
+        #[since(V5)] 48 => ReserveTidAliases { 0 => from: u32, 1 => to: u32 },
     }
 
     struct ArchiveState {
@@ -429,6 +430,7 @@ model::formats! {
         #[since(V4)] 71 => promotion: Option<Arc<Promotion>>,
         #[since(V4)] 72 => fenced_by: Option<ClusterId>,
         #[since(V4)] 48 => timeline: Option<Timeline>,
+        #[since(V5)] 49 => reserved_tid_aliases: u32,
     }
 }
 

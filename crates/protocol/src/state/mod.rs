@@ -85,6 +85,11 @@ pub enum Command {
     Archive(ArchiveChange),
     Restore(RestoreChange),
     Timeline(TimelineChange),
+    /// Gives the leader these numbers for aliases of `ctid`s, if they are the next.
+    ReserveTidAliases {
+        from: u32,
+        to: u32,
+    },
 }
 
 /// The log entry that commits a transaction. Apart from any DDL it takes a few dozen bytes, whether the transaction
@@ -146,6 +151,7 @@ pub struct ClusterState {
     /// The follower whose fence the cluster has found in its archive.
     pub(crate) fenced_by: Option<model::ClusterId>,
     pub(crate) timeline: Option<Timeline>,
+    pub(crate) reserved_tid_aliases: u32,
 }
 
 impl ClusterState {
@@ -181,6 +187,11 @@ impl ClusterState {
     /// The cluster version, which never falls.
     pub fn version(&self) -> FormatVersion {
         self.version
+    }
+
+    /// How many numbers for aliases of `ctid`s have ever been reserved. It never falls.
+    pub fn reserved_tid_aliases(&self) -> u32 {
+        self.reserved_tid_aliases
     }
 
     pub fn draining(&self) -> Option<HostId> {
@@ -353,6 +364,10 @@ impl ClusterState {
             Command::BeginTerm { term: begun, nonce } => {
                 require(begun == term)?;
                 self.lineage.insert(term, TermRecord { term, nonce, last_commit: self.commit });
+            }
+            Command::ReserveTidAliases { from, to } => {
+                require(from == self.reserved_tid_aliases && from < to)?;
+                self.reserved_tid_aliases = to;
             }
             Command::Drain(host) => require(*self.draining.get_or_insert(host) == host)?,
             Command::Undrain(host) => self.draining = self.draining.filter(|draining| *draining != host),

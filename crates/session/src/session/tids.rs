@@ -62,11 +62,14 @@ impl Session {
         loop {
             let blocks = self.with_shown_tids(|shown| shown.blocks_without_alias(column));
             if blocks.is_empty() {
-                return Ok(self.with_shown_tids(|shown| shown.shorten(column)));
+                break;
             }
-            let first_number = self.guard().run(self.leader.number_aliases(blocks.len() as u32)).await?;
+            let numbering = self.leader.number_aliases(blocks.len() as u32);
+            // With no alias left, the rest are shown whole. To use one again would let an old `ctid` name another row.
+            let Some(first_number) = self.guard().run(numbering).await? else { break };
             self.with_shown_tids(|shown| shown.add(blocks, first_number))?;
         }
+        Ok(self.with_shown_tids(|shown| shown.shorten(column)))
     }
 
     fn with_shown_tids<T>(&self, work: impl FnOnce(&mut ShownTids) -> T) -> T {
