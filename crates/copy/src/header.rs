@@ -27,23 +27,75 @@ pub fn lacks_folders_columns(start: &[u8], path: &str, options: &CopyOptions) ->
         .is_ok_and(|first| first.len() == stored.len() && !(options.header && first.iter().any(is_in_path)))
 }
 
-/// Fails if a header lacks a column that a folder names, but has a spare field, which would take that one's place. A field
-/// is known to be spare if the header names every other column, or ends in a delimiter.
-pub fn check_no_field_displaces_folder(start: &[u8], path: &str, options: &CopyOptions) -> Result<()> {
-    let (in_path, stored): (Vec<_>, Vec<_>) =
-        options.column_names.iter().partition(|name| spelling_in_path(path, name).is_some());
-    if !options.header || in_path.is_empty() || stored.is_empty() {
-        return Ok(());
+/// A field that stands in the place of a column which a folder names, though the header calls it something else.
+///
+/// It may be that column, or a spare field of a file that lacks the column. The two readings agree for as long as it
+/// repeats the folder's value.
+pub struct DoubtfulField {
+    position: usize,
+    name: String,
+    column: String,
+    /// `None` is NULL.
+    in_folder: Option<Vec<u8>>,
+}
+
+impl DoubtfulField {
+    /// Fails if a spare field would shift the others, or is only a delimiter at the header's end.
+    pub fn all_in_header(start: &[u8], path: &str, options: &CopyOptions) -> Result<Vec<Self>> {
+        let columns = &options.column_names;
+        let (in_path, stored): (Vec<_>, Vec<_>) =
+            columns.iter().partition(|name| spelling_in_path(path, name).is_some());
+        if !options.header || in_path.is_empty() || stored.is_empty() {
+            return Ok(Vec::new());
+        }
+        let Ok(names) = names_in(start, options) else { return Ok(Vec::new()) };
+        let is_named = |column: &&String| names.iter().any(|name| is_same_name(name, column));
+        let Some(unnamed) = in_path.iter().find(|column| !is_named(column)) else { return Ok(Vec::new()) };
+        let may_be_spare = stored.iter().all(is_named) || names.last().is_some_and(|name| name.is_empty());
+        if names.len() <= stored.len() || !may_be_spare {
+            return Ok(Vec::new());
+        }
+        let doubtful = |(position, (name, column)): (usize, (&String, &String))| {
+            let in_folder = spelling_in_path(path, column).filter(|_| !name.is_empty())?;
+            Some(Self { position, name: name.clone(), column: column.clone(), in_folder })
+        };
+        let misnamed = names.iter().zip(columns).enumerate().filter(|(_, (name, column))| !is_same_name(name, column));
+        misnamed.map(doubtful).collect::<Option<_>>().filter(|_| names.len() == columns.len()).ok_or_else(|| {
+            bad_format(format!(
+                "the header has an extra field in the place of column \"{unnamed}\", which a folder names"
+            ))
+            .hint("Remove that field, or give it the column's name. A delimiter at the end of each line makes one.")
+        })
     }
-    let Ok(names) = names_in(start, options) else { return Ok(()) };
-    let is_named = |column: &&String| names.iter().any(|name| is_same_name(name, column));
-    let Some(column) = in_path.iter().find(|column| !is_named(column)) else { return Ok(()) };
-    let is_spare = stored.iter().all(is_named) || names.last().is_some_and(|name| name.is_empty());
-    if names.len() <= stored.len() || !is_spare {
-        return Ok(());
+
+    /// Fails unless the row has the folder's value. A malformed row is left to the parser.
+    pub fn check(&self, row: &[u8], options: &CopyOptions) -> Result<()> {
+        let Ok(values) = fields::first_row(row, options) else { return Ok(()) };
+        if values.len() != options.column_names.len() && !options.fills_missing_fields {
+            return Ok(());
+        }
+        let value = to_utf8(values.get(self.position).map_or(&[], Vec::as_slice), options.encoding);
+        let agrees = match &self.in_folder {
+            Some(spelling) => without_padding(spelling) == without_padding(&value),
+            None => fields::first_row(options.null.as_bytes(), options).is_ok_and(|null| null[0] == *value),
+        };
+        if agrees {
+            return Ok(());
+        }
+        let Self { name, column, .. } = self;
+        Err(bad_format(format!("cannot tell whether field \"{name}\" is column \"{column}\", which a folder names"))
+            .detail("The field stands in that column's place, but a row's value there is not the folder's.")
+            .hint("Remove that field, or give it the column's name in the header."))
     }
-    Err(bad_format(format!("the header has an extra field in the place of column \"{column}\", which a folder names"))
-        .hint("Remove that field, or give it the column's name. A delimiter at the end of each line makes one."))
+}
+
+/// Folders are often named as `month=03` is, so that they sort.
+fn without_padding(value: &[u8]) -> &[u8] {
+    let mut rest = value.trim_ascii();
+    while let [b'0', b'0'..=b'9', ..] = rest {
+        rest = &rest[1..];
+    }
+    rest
 }
 
 /// Tells whether a file without a header lacks its folders' columns, where any one row may be bad. Each row has a vote.

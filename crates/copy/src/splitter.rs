@@ -12,7 +12,7 @@ use memory::{Account, Reservation};
 use model::{Batch, Result, SqlError, SqlState};
 use plan::{CopyFormat, CopyOptions, LoadFile};
 
-use crate::header::WidthVote;
+use crate::header::{DoubtfulField, WidthVote};
 use crate::json_lines::{self, Keys};
 use crate::not_text::check_is_text;
 use crate::piece::{Piece, numbered_from, place};
@@ -50,6 +50,7 @@ pub struct Splitter {
     /// Whether the file lacks the columns that its folders name. It is known once the first line is whole.
     uses_folders: Option<bool>,
     vote: Option<WidthVote>,
+    doubtful_fields: Vec<DoubtfulField>,
     /// `None` until the start of the data has been looked at.
     had_byte_order_mark: Option<bool>,
 }
@@ -77,6 +78,7 @@ impl Splitter {
             uses_crlf: None,
             uses_folders: None,
             vote: None,
+            doubtful_fields: Vec::new(),
             had_byte_order_mark: None,
         }
     }
@@ -174,7 +176,7 @@ impl Splitter {
         if let (None, None, Some(file)) = (self.uses_folders, &self.vote, &self.file)
             && (is_final || !matches!(text_row(&self.pending, &self.options), Extent::Incomplete))
         {
-            header::check_no_field_displaces_folder(&self.pending, file, &self.options)?;
+            self.doubtful_fields = DoubtfulField::all_in_header(&self.pending, file, &self.options)?;
             self.uses_folders = Some(header::lacks_folders_columns(&self.pending, file, &self.options));
         }
         if self.awaits_header && !self.skip_header(is_final)? {
@@ -219,6 +221,10 @@ impl Splitter {
             let rows = rows_of(Piece { file: None, first_line: self.line, bytes: &piece }, &self.options);
             vote.count(rows.map(|(row, _)| row.bytes), &self.options);
             self.uses_folders.get_or_insert(vote.lacks_folders_columns());
+        }
+        for field in &self.doubtful_fields {
+            let mut rows = rows_of(Piece { file: None, first_line: self.line, bytes: &piece }, &self.options);
+            rows.try_for_each(|(row, _)| field.check(row.bytes, &self.options))?;
         }
         self.check_line_ends(&piece)?;
         self.check_marker_end(marker_is_crlf)?;
