@@ -3,6 +3,8 @@
 //! A spill file has no name, so the kernel frees it when its last descriptor closes: after success, error,
 //! cancel and crash alike. It is a run of blocks, each a length, a checksum and a [`packing`] of one batch.
 //! [`SpillBlocks`] is such a file whose blocks are read in any order. [`SpillPages`] is for the rare operator that has to change what it has written.
+//!
+//! Invariant: where a file ends is known from memory, and zeros are no block. So a file that is cut short or zeroed is an error.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -63,11 +65,19 @@ struct Contents {
     flat_bytes: u64,
 }
 
+/// It covers the length too, because the CRC of an empty body alone is zero.
+fn checksum(body: &[u8]) -> [u8; 4] {
+    let mut hasher = crc32fast::Hasher::new();
+    hasher.update(&(body.len() as u32).to_le_bytes());
+    hasher.update(body);
+    hasher.finalize().to_le_bytes()
+}
+
 /// Fills in the header at the start of a block.
 fn seal(block: &mut [u8]) {
     let (header, body) = block.split_at_mut(HEADER_BYTES);
     header[..4].copy_from_slice(&(body.len() as u32).to_le_bytes());
-    header[4..].copy_from_slice(&crc32fast::hash(body).to_le_bytes());
+    header[4..].copy_from_slice(&checksum(body));
 }
 
 fn body_length(header: &[u8]) -> usize {
@@ -77,7 +87,7 @@ fn body_length(header: &[u8]) -> usize {
 /// Splits what follows a header into its block's body, checked, and the rest.
 fn unseal<'a>(header: &[u8], bytes: &'a [u8]) -> Result<(&'a [u8], &'a [u8])> {
     (bytes.split_at_checked(body_length(header)))
-        .filter(|(body, _)| crc32fast::hash(body).to_le_bytes() == header[4..])
+        .filter(|(body, _)| checksum(body) == header[4..])
         .ok_or_else(|| SqlError::corrupted("a temporary file failed its checksum"))
 }
 
@@ -171,8 +181,8 @@ impl SpillReader {
         if self.header.is_none() {
             file.read_on_from(&mut header, self.offset)?;
         }
-        let length = body_length(&header);
         let start = self.offset + HEADER_BYTES as u64;
+        let length = body_length(&header).min((self.contents.bytes - start) as usize);
         crate::make_room(length)?;
         let mut block = vec![0; (length + HEADER_BYTES).min((self.contents.bytes - start) as usize)];
         file.read_on_from(&mut block, start)?;
@@ -290,6 +300,7 @@ pub struct SpillPages {
 
 impl SpillPages {
     const PAGE_BYTES: usize = 1024;
+    const PAGES_PER_WRITE: usize = 16;
     /// The most that a page holds.
     pub const CAPACITY: usize = Self::PAGE_BYTES - HEADER_BYTES;
 
@@ -298,8 +309,12 @@ impl SpillPages {
         let length = pages * Self::PAGE_BYTES as u64;
         file.grow_to(length)?;
         meter.spilled.fetch_add(length, Relaxed);
-        // Zeroes are the header of an empty page.
-        file.write_at(&[0], length.saturating_sub(1))?;
+        let mut empty = [0; Self::PAGE_BYTES];
+        seal(&mut empty[..HEADER_BYTES]);
+        let run = empty.repeat(Self::PAGES_PER_WRITE);
+        for start in (0..length).step_by(run.len()) {
+            file.write_at(&run[..run.len().min((length - start) as usize)], start)?;
+        }
         Ok(Self { file })
     }
 
@@ -344,6 +359,47 @@ mod tests {
         assert!(area.used() > 0);
         drop(file);
         assert_eq!(area.used(), 0);
+    }
+
+    #[test]
+    fn a_page_is_empty_until_it_is_written_and_an_error_once_it_is_zeroed() {
+        let mut pages = Account::standalone(0).spill_pages(37).unwrap();
+        assert!((0..37).all(|page| pages.read(page).unwrap().is_empty()));
+        pages.write(0, b"rows").unwrap();
+        assert_eq!(pages.read(0).unwrap(), b"rows");
+        pages.file.write_at(&[0; SpillPages::PAGE_BYTES], 0).unwrap();
+        assert_eq!(pages.read(0).unwrap_err().state, SqlState::DATA_CORRUPTED);
+    }
+
+    #[test]
+    fn a_header_of_all_zeros_or_all_ones_is_an_error() {
+        let account = Account::standalone(0);
+        for header in [[0; HEADER_BYTES], [0xff; HEADER_BYTES]] {
+            let mut queue = account.spill_queue().unwrap();
+            queue.push(b"rows").unwrap();
+            queue.blocks.file.write_at(&header, 0).unwrap();
+            assert_eq!(queue.blocks.read(0..queue.bytes()).err().unwrap().state, SqlState::DATA_CORRUPTED);
+            assert_eq!(queue.pop().unwrap_err().state, SqlState::DATA_CORRUPTED);
+
+            let file = spill(&account, 0..2);
+            file.0.file.as_ref().unwrap().write_at(&header, 0).unwrap();
+            assert_eq!(file.reader().next().unwrap().unwrap_err().state, SqlState::DATA_CORRUPTED);
+        }
+    }
+
+    #[test]
+    fn a_file_that_lacks_its_last_block_is_an_error() {
+        let account = Account::standalone(0);
+        let short = spill(&account, 0..1);
+        let file = SpillFile(Arc::new(Contents { file: short.0.file.clone(), bytes: 2 * short.0.bytes, ..*short.0 }));
+        assert!(file.reader().nth(1).unwrap().is_err());
+
+        let mut queue = account.spill_queue().unwrap();
+        queue.push(b"").unwrap();
+        queue.unread.end *= 2;
+        assert_eq!(queue.pop(), Ok(Some(Vec::new())));
+        assert!(queue.pop().is_err());
+        assert!(account.spill_pages(2).unwrap().read(2).is_err());
     }
 
     #[test]
