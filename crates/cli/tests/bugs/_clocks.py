@@ -3,6 +3,7 @@
 import struct
 import subprocess
 import tempfile
+import time
 from pathlib import Path
 
 import rig
@@ -43,3 +44,13 @@ class Cluster(rig.Cluster):
             for process in self.processes(host=host):
                 file.seek(4 * process["pid"])
                 file.write(struct.pack("i", seconds_ahead))
+
+    def set_all_clocks(self, seconds_ahead):
+        """For a cluster of three hosts, and a leap of some hours or more. Returns once every coordinator goes by the new time."""
+        hosts = "h0", "h1", "h2"
+        for host in hosts:
+            self.set_clock(host, seconds_ahead)
+        for host in hosts:
+            with self.connect(on=host) as session:
+                while abs(session.execute("SELECT now()").fetchone()[0].timestamp() - time.time() - seconds_ahead) > 3600:
+                    time.sleep(0.1)
