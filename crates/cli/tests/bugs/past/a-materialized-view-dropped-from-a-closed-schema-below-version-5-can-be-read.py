@@ -6,20 +6,10 @@ Cause: below version 5 the timeline keeps the last schema only of tables, since 
 Control: the read is refused between the move and the DROP.
 """
 
-import subprocess
-from pathlib import Path
-
+import _unraised
 import rig
 
-
-class Unraised(rig.Cluster):
-    def up(self):
-        subprocess.run(["tar", "-xJf", Path(__file__).parents[2] / "releases/0.3/cluster.tar.xz", "-C", self.dir], check=True)
-        self.options = []
-        super().up()
-
-
-with Unraised() as cluster:
+with _unraised.Cluster() as cluster:
     db, clerk = cluster.connect(), cluster.connect()
     db.execute("CREATE ROLE outsider; CREATE SCHEMA vault; CREATE TABLE card AS SELECT '4111' AS number")
     db.execute("CREATE MATERIALIZED VIEW cards AS TABLE card; GRANT SELECT ON cards TO PUBLIC")
@@ -30,7 +20,6 @@ with Unraised() as cluster:
         rig.undecided(f"the control gave {control}")
     db.execute("DROP MATERIALIZED VIEW vault.cards")
     before = rig.attempt(clerk, "TABLE cards")
-    if not rig.processes.wait_for(lambda: cluster.command("raise-version").returncode == 0, 120, every=0.5):
-        rig.undecided("the version was not raised")
+    cluster.raise_version()
     after = rig.attempt(clerk, "TABLE cards")
     rig.verdict([("4111",)] in (before, after), f"the role saw {before} at version 4, and {after} once that was raised")

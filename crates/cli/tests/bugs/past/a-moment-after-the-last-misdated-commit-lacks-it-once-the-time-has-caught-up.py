@@ -8,7 +8,6 @@ Control: with CONTROL=1 the clocks are right for both commits, and the moment ha
 """
 
 import os
-import time
 
 import _clocks
 import rig
