@@ -38,6 +38,8 @@ class Machines:
 
     def __init__(self, program: str | Path, folder: Path, names: Sequence[str]) -> None:
         self.program = program
+        # The hosts that run another program than that.
+        self.programs: dict[str, str | Path] = {}
         self.dir = folder
         self.file = folder / "cluster.toml"
         self.numbers = {name: number for number, name in enumerate(names, start=1)}
@@ -86,7 +88,7 @@ class Machines:
         self.password = (self.dir / "secrets/password").read_text().strip()
 
     def start_host(self, name: str, *options: str, prefix: Sequence[str] = ()) -> None:
-        words: list[str | Path] = [self.program, "host", "--config", self.file, "--name", name, "--dir", self.disk(name), *options]
+        words: list[str | Path] = [self.programs.get(name, self.program), "host", "--config", self.file, "--name", name, "--dir", self.disk(name), *options]
         # In the caller's session, a paused host would be hung up on when whoever started the caller exits.
         with open(self.dir / f"{name}.out", "a") as output:
             self.hosts[name] = subprocess.Popen([*self.on(name), *prefix, *words], stdout=output, stderr=output, start_new_session=True)

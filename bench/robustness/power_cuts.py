@@ -18,7 +18,7 @@ sys.path.append(str(Path(__file__).resolve().parents[1]))
 
 from faults.repertoire import WHOSE, Fault
 from faults.rig import HOSTS, PRIVATE_NAMESPACES, Rig, Stuck, paused, sh, wait_for
-from faults.trial import conclude
+from faults.trial import conclude, inflict_all
 from harness.power import PoweredDisk
 from promises.check import is_acknowledged
 from promises.clients import Recording, now
@@ -67,13 +67,7 @@ def run(args, folder):
     rig, random, faults, problems = PoweredRig(args.ledgerline, folder, disks_in_memory=False), Random(args.seed), [], []
     with Recording(rig.dsn, rig.folder / "record.jsonl", args.seed) as recording:
         try:
-            for number in range(args.cuts):
-                fault = PowerCut(rig, recording, random, rig.await_health())
-                faults.append(fault.line)
-                fault.inflict("power_cut", VICTIMS[number % len(VICTIMS)])
-                rig.await_health()
-                fault.await_service()
-                fault.line["healthy"] = now()
+            inflict_all(rig, recording, random, [["power_cut", VICTIMS[number % len(VICTIMS)]] for number in range(args.cuts)], faults, kind=PowerCut)
         except Stuck as stuck:
             problems.append(f"after {faults[-1]['what']}: {stuck}")
     conclude(rig, recording, faults, problems := problems + rig.stop())

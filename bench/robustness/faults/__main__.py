@@ -12,6 +12,7 @@
     python bench/robustness/faults --archive                        # racks and features, on seven hosts with an archive, which is then restored
     python bench/robustness/faults --follower                       # features, and a second site that is read and killed, and then promoted
     python bench/robustness/faults --growth                         # features, and each fault strikes while a host is being added or retired
+    python bench/robustness/faults --maintenance [--old-build OLD]  # features, and drains and moves, alone and with a fault; each drain upgrades
     python bench/robustness/faults --soak 60
     python bench/robustness/faults --close '--rows 100000000 --decks 10'
 
@@ -34,11 +35,13 @@ from random import Random
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
 sys.path.append(str(Path(__file__).resolve().parents[2]))
 
-from faults import close, repertoire, soak, stalls, trial, with_archive, with_audit, with_features, with_follower, with_growth, with_policies, with_undo
+from faults import close, repertoire, soak, stalls, trial
+from faults import with_archive, with_audit, with_features, with_follower, with_growth, with_maintenance, with_policies, with_undo
 from faults.rig import HOSTS, PRIVATE_NAMESPACES, set_aside
 from servers import RELEASE_BUILD
 
 MAX_SEGMENTS_WITHOUT_RELAYS = 32
+MISSED = "(missed its moment)"
 
 
 def deal(args):
@@ -50,7 +53,7 @@ def deal(args):
         deck = [card for card in deck if card[0] not in repertoire.BEYOND_THE_SOAK]
     if args.archive:
         deck = [card for card in deck if card[0] in with_archive.FAULTS]
-    if args.growth:
+    if args.growth or args.maintenance:
         deck = [card for card in deck if card[0] in with_growth.FAULTS]
     if args.undo or args.audit or args.policies:
         deck = [card for card in deck if card[0] in with_undo.FAULTS]
@@ -77,14 +80,15 @@ def report(folders, in_detail):
         peaks |= Counter(verdict["peaks"])
         problems += [f"{folder.name}: {problem}" for problem in verdict["problems"]]
         for fault, reads, writes in verdict["outages"]:
-            name = "(missed its moment)" if fault.get("missed") else fault["what"]
+            name = MISSED if fault.get("missed") else fault["what"]
             outages[name if in_detail else name.partition(":")[0]].append((reads, writes, fault.get("healthy", fault["until"]) - fault["until"]))
     print(f"{'median and worst, in seconds':48}{'times':>6}{'no reads':>14}{'no commits':>14}{'to health':>14}")
     for name, figures in sorted(outages.items()):
         print(f"{name:48}{len(figures):6}", *(f"{statistics.median(each):7.1f}{max(each):6.1f}" for each in zip(*figures)))
     print(", ".join(f"{count} {what}" for what, count in sorted(tally.items())))
     print("peak MiB:", ", ".join(f"{role} {peak >> 20}" for role, peak in peaks.items()))
-    print(*problems, f"{sum(map(len, outages.values()))} faults, {len(problems)} problems", sep="\n")
+    struck = sum(len(figures) for name, figures in outages.items() if name != MISSED)
+    print(*problems, f"{struck} faults, {len(problems)} problems", sep="\n")
     return not problems
 
 
@@ -123,6 +127,8 @@ parser.add_argument("--features", action="store_true", help="with the clients of
 parser.add_argument("--archive", action="store_true", help="with racks, features and an archive; retire a host, and end by restoring random moments")
 parser.add_argument("--follower", action="store_true", help="with features and an archive, which a second site follows until it is promoted")
 parser.add_argument("--growth", action="store_true", help="with features; add or retire a host before each fault")
+parser.add_argument("--maintenance", action="store_true", help="with features; each fault strikes in a drain or a move")
+parser.add_argument("--old-build", type=os.path.abspath, help="for --maintenance: begin with this program, and end upgraded and raised")
 parser.add_argument("--audit", action="store_true", help="with features, and a client whose definitions must be audited and whose ctids must hold")
 parser.add_argument("--undo", action="store_true", help="with features, and a client that reads, clones, drops and brings back the past")
 parser.add_argument("--policies", action="store_true", help="with features, and clients of changing policies and of new databases")
@@ -134,12 +140,14 @@ parser.add_argument("--trial", help=argparse.SUPPRESS)
 arguments = parser.parse_args()
 if (arguments.racks or arguments.archive) and (arguments.soak or arguments.close or arguments.stalls):
     parser.error("--racks and --archive cannot be combined with --soak, --close or --stalls")
-if (arguments.growth or arguments.follower) and (arguments.racks or arguments.archive):
-    parser.error("--growth and --follower cannot be combined with --racks or --archive")
+if (arguments.growth or arguments.follower or arguments.maintenance) and (arguments.racks or arguments.archive):
+    parser.error("--growth, --follower and --maintenance cannot be combined with --racks or --archive")
+if arguments.old_build and not arguments.maintenance:
+    parser.error("--old-build needs --maintenance")
 if arguments.soak:
     arguments.clusters = 1
 if arguments.trial:
-    kinds = {"soak": soak, "close": close, "stalls": stalls, "archive": with_archive, "growth": with_growth}
+    kinds = {"soak": soak, "close": close, "stalls": stalls, "archive": with_archive, "growth": with_growth, "maintenance": with_maintenance}
     kinds |= {"audit": with_audit, "follower": with_follower, "policies": with_policies, "undo": with_undo, "features": with_features}
     kind = next((module for option, module in kinds.items() if getattr(arguments, option)), trial)
     kind.run(arguments, *json.loads(arguments.trial))

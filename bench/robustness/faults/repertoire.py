@@ -16,6 +16,7 @@ from promises.check import PROMISED_RECOVERY, is_acknowledged, is_served, patien
 from promises.clients import now
 
 from .file_server import FileServer
+from .replicated import read_copies
 from .rig import HOSTS, PORT, RESULT_PORT, Stuck, address, kill, paused, thread_states, traced, wait_for
 
 # Who is held, on entering which system call, on which of its files.
@@ -135,6 +136,9 @@ def size_of(path):
 class Fault:
     """`line` is its entry in the list of faults that `promises check` reads."""
 
+    # How often one that misses its moment is dealt, before the run fails for it.
+    MAX_TRIES = 12
+
     def __init__(self, rig, recording, random, status, may_be_brief=True):
         self.rig, self.recording, self.random, self.processes = rig, recording, random, status["processes"]
         self.segment, self.may_be_brief = random.choice(rig.segments), may_be_brief
@@ -194,6 +198,8 @@ class Fault:
         """Once the fault is undone. Returns the healthy cluster's status."""
         self.rig.await_health()
         self.await_service()
+        self.await_everyone(since=self.line["until"])
+        self.line["copies"] = read_copies(self.rig.dsn)
         status = self.rig.await_health()
         self.line["healthy"] = now()
         return status
@@ -203,7 +209,10 @@ class Fault:
         if self.may_be_brief and self.random.random() < 0.2:
             time.sleep(self.random.uniform(0, 5))
         else:
+            since = now()
             self.await_service()
+            # A client of a coordinator that hangs can only wait out its own timeout. `do_no_work` lasts for that too.
+            self.await_everyone(since, unless_via=self.line["drops"])
             # A deposed leader gets time to be asked something that it could answer from the past.
             time.sleep(self.random.uniform(0, 2) + 3 * (not self.line["spares_readers"] or "hits_leader" in self.line))
             time.sleep(max(0, self.line["at"] + at_least - now()))
@@ -319,10 +328,9 @@ class Fault:
             time.sleep(0.5)
 
     @contextmanager
-    def serving_everyone(self, workload):
-        """Holds each client's wait to the promised time."""
+    def under(self, workload):
         has_writers = workload == "with writers"
-        self.line |= {"serves_everyone": True, "is_without_writers": not has_writers}
+        self.line["is_without_writers"] = not has_writers
         if not has_writers:
             self.recording.writers_rest.set()
             wait_for(lambda: all(line["op"] not in ("write", "acquire", "settle") for line in list(self.recording.in_flight.values())), 30)
@@ -332,14 +340,20 @@ class Fault:
         finally:
             self.recording.writers_rest.clear()
 
-    def await_everyone(self):
-        since, clients = now(), patient_clients(self.recording.lines, not self.line["is_without_writers"])
-        served = lambda: {line["client"] for line in self.recording.lines[-5000:] if line["began"] > since and is_served(line)}
-        wait_for(lambda: clients <= served(), PROMISED_RECOVERY + 1, every=0.5)
+    def await_everyone(self, since=None, unless_via=()):
+        """It gives up only after the promised time, so that a client which is stuck shows in the record."""
+        since = since or now()
+        waiting = patient_clients(self.recording.lines, with_writers=not self.recording.writers_rest.is_set())
+
+        def is_everyone_served():
+            waiting.difference_update(line["client"] for line in self.recording.lines[-5000:] if line["ended"] > since and is_served(line))
+            return all(self.recording.in_flight.get(client, {}).get("via") in unless_via for client in waiting)
+
+        wait_for(is_everyone_served, PROMISED_RECOVERY + 1, every=0.2)
 
     def do_no_work(self, workload, fault, is_mended=lambda: False):
         """A host answers heartbeats and does no work. That lasts until every client has been served since it was found out."""
-        with self.serving_everyone(workload), fault:
+        with self.under(workload), fault:
             time.sleep(IDLE_HOST_SECONDS)
             self.await_everyone()
             self.require_unhealthy(is_mended)
@@ -412,7 +426,7 @@ class Fault:
             status = self.rig.status()
             return not status["healthy"] and all(it["host"] != host for it in status["processes"] if it["role"] in ("coordinator", "primary"))
 
-        with self.serving_everyone(workload), fault:
+        with self.under(workload), fault:
             if not wait_for(is_relieved, PROMISED_RECOVERY, every=0.5):
                 raise Stuck(f"{host} has no new connections, and keeps a role")
             self.await_everyone()
@@ -503,7 +517,7 @@ class Fault:
         logs = [log for host in HOSTS for log in self.rig.disk(host).glob("logs/*.log")]
         victim = self.hit(self.having("primary"))
         pids = set(self.rig.pids(*HOSTS)) - {victim["pid"]}
-        with self.serving_everyone(workload), traced(pids, "write,writev", "delay_enter=300s", *logs) as entered:
+        with self.under(workload), traced(pids, "write,writev", "delay_enter=300s", *logs) as entered:
             time.sleep(2)
             with paused(victim["pid"]):
                 time.sleep(IDLE_HOST_SECONDS)
@@ -515,7 +529,7 @@ class Fault:
         with psycopg.connect(self.rig.dsn, autocommit=True) as session:
             session.execute(f"CREATE TABLE IF NOT EXISTS browsed AS SELECT n FROM generate_series(1, {CURSOR_ROWS}) n DISTRIBUTED BY (n)")
             session.execute(f"SET statement_timeout = '{PROMISED_RECOVERY}s'; SET ledgerline.disabled_rules = 'mirror_reads'")
-            with self.serving_everyone(workload):
+            with self.under(workload):
                 session.execute("BEGIN; DECLARE c CURSOR FOR SELECT n, md5(n::text), md5((-n)::text) FROM browsed; MOVE 10 IN c")
                 time.sleep(2)
                 kill(self.hit(self.having("primary"))["pid"])

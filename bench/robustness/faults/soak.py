@@ -22,7 +22,7 @@ from types import SimpleNamespace
 from workloads import closebench
 import psycopg
 from promises.check import judge
-from promises.clients import Recording
+from promises.clients import Recording, now
 
 from .repertoire import needs_load_folder
 from .rig import HOSTS, Rig, Stuck
@@ -40,8 +40,12 @@ SECONDS_BETWEEN_LOADS = 10
 REST_SECONDS = 8
 # One coordinator's four books, as docs/history.md gives them.
 MAX_LOGBOOK_MIB = 4 * 256
+# The files that hold their entries, for `find`.
+CHUNK = r".*/logbook/[-a-z]+/[0-9]+-[0-9]+-[0-9]+\.[0-9]+"
+ENTRIES = "SELECT (SELECT count(*) FROM gp_query_history) + (SELECT count(*) FROM gp_audit_log)"
 # How much the last third's median may exceed the first's: by a factor, and then by an amount.
 CREEP = {"memory MiB": (1.25, 16), "descriptors": (1.25, 16), "threads": (1.25, 8), "disk MiB": (1.25, 0), "files": (1.5, 0), "CPU seconds": (1.25, 0)}
+CREEP["logbook bytes an entry"] = CREEP["disk MiB"]
 
 
 class Loads(closebench.Books):
@@ -55,6 +59,7 @@ class Office:
 
     def __init__(self, rig):
         self.rig, self.answers, self.tally, self.problems = rig, {}, Counter(), []
+        self.served = defaultdict(list)
         self.closebench("--via", "sql", "load")
         self.connect("public").execute("CREATE SCHEMA loads")
         options = SimpleNamespace(workload=Path(closebench.__file__).with_name("kestrel"), rows=ROWS, seed=1, draw=1, single_node=False)
@@ -93,6 +98,7 @@ class Office:
             client = closebench.Client(lambda: self.connect(schema), time.monotonic())
             while not done.is_set():
                 self.note([answer := client.attempt({"name": work.__name__, "class": schema}, work)])
+                self.served[f"{schema} {work.__name__}"].append(now())
                 waits.append(answer["ended"] - answer["began"])
                 done.wait(period - waits[-1])
 
@@ -143,8 +149,10 @@ def measure(rig, office):
     whole = {"CPU seconds": processor_seconds(pids) - before, "seconds": seconds, "writer's median": statistics.median(waits)}
     time.sleep(REST_SECONDS)
     # These two grow by design, up to limits that an hour does not reach.
-    sizes = file_kib(rig.folder / "disks", "!", "-path", "*/logs/*", "!", "-path", "*/logbook/*")
-    logbook = max(sum(file_kib(disk, "-path", "*/logbook/*")) for disk in (rig.folder / "disks").iterdir())
+    sizes = file_kib(rig.folder / "disks", "!", "-path", "*/logs/*", "!", "-regex", CHUNK)
+    logbook = max(sum(file_kib(disk, "-regex", CHUNK)) for disk in (rig.folder / "disks").iterdir())
+    with office.connect("public") as connection:
+        whole["logbook bytes an entry"] = logbook * 1024 / connection.execute(ENTRIES).fetchone()[0]
     figures = {"the cluster": whole | {"disk MiB": sum(sizes) / 1024, "files": len(sizes), "logbook MiB": logbook / 1024}}
     if logbook / 1024 > MAX_LOGBOOK_MIB:
         office.problems.append(f"a logbook has {logbook // 1024} MiB")
@@ -207,7 +215,7 @@ def run(args, folder, seed, plan):
                 with meanwhile(office.keep_analysing, *office.bookkeeping([]), *office.loading()):
                     inflict_all(rig, recording, random, cards, faults)
             (rig.folder / f"faults-{len(rounds)}.jsonl").write_text("".join(json.dumps(fault) + "\n" for fault in faults))
-            verdict = judge(recording.lines, faults)
+            verdict = judge(recording.lines, faults, office.served)
             office.tally += verdict.tally
             office.problems += verdict.problems()
             outages += verdict.outages

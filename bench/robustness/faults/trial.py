@@ -24,13 +24,25 @@ def copies_are_equal(rig, segment):
         return len(contents) == 2 and contents[0] and contents[0] == contents[1]
 
 
+def problems_of_the_copies(rig):
+    unequal = [segment for segment in rig.segments if not wait_for(lambda: copies_are_equal(rig, segment), 30, every=0.5)]
+    problems = [f"the copies of segment {segment} hold different files" for segment in unequal]
+    with psycopg.connect(rig.dsn) as connection:
+        if connection.execute("SELECT count(DISTINCT n), count(*) FROM ballast WHERE hash = md5(n::text)").fetchone() != (BALLAST_ROWS,) * 2:
+            problems.append("the ballast has changed")
+    return problems
+
+
 def inflict_all(rig, recording, random, plan, faults, may_be_brief=True, kind=Fault):
     status = rig.await_health()
     for name, *arguments in plan:
-        fault = kind(rig, recording, random, status, may_be_brief)
-        faults.append(fault.line)
-        fault.inflict(name, *arguments)
-        status = fault.await_recovery()
+        for _ in range(kind.MAX_TRIES):
+            fault = kind(rig, recording, random, status, may_be_brief)
+            faults.append(fault.line)
+            fault.inflict(name, *arguments)
+            status = fault.await_recovery()
+            if not fault.line.get("missed"):
+                break
 
 
 def conclude(rig, recording, faults, problems, other_tally=()):
@@ -67,10 +79,4 @@ def run(args, folder, seed, plan):
             inflict_all(rig, recording, Random(seed), [*plan, ["lose_every_primary"]], faults)
         except Stuck as stuck:
             problems.append(f"after {faults[-1]['what']}: {stuck}")
-    if not problems:
-        unequal = [segment for segment in rig.segments if not wait_for(lambda: copies_are_equal(rig, segment), 30, every=0.5)]
-        problems += [f"the copies of segment {segment} hold different files" for segment in unequal]
-        with psycopg.connect(rig.dsn) as connection:
-            if connection.execute("SELECT count(DISTINCT n), count(*) FROM ballast WHERE hash = md5(n::text)").fetchone() != (BALLAST_ROWS,) * 2:
-                problems.append("the ballast has changed")
-    conclude(rig, recording, faults, problems + rig.stop())
+    conclude(rig, recording, faults, (problems or problems_of_the_copies(rig)) + rig.stop())

@@ -51,6 +51,7 @@ class ArchiveFault(Fault):
     def retire(self, how: str) -> None:
         """The host's disk is emptied as soon as the command returns."""
         self.hit_host(RETIRING)
+        self.line["moves_rows"] = True
         if how == "dead":
             self.rig.kill_hosts(RETIRING)
         with ThreadPoolExecutor() as threads:

@@ -24,6 +24,9 @@ MISPLACED = "SELECT count(*), count(*) FILTER (WHERE ballast.gp_segment_id <> tw
 
 
 class GrowthFault(Fault):
+    # The plan counts on each host being added or retired once.
+    MAX_TRIES = 1
+
     def command(self, verb: str, *options: str) -> None:
         """Any host's folder will do, and a fault may have emptied one."""
         for host in HOSTS * 2:
@@ -59,6 +62,7 @@ class GrowthFault(Fault):
         return status if is_moving and status["healthy"] else None
 
     def resize(self, change: Callable[[], None], fault: tuple[str, ...]) -> None:
+        self.line["moves_rows"] = True
         self.command("rebalance", f"--throttle={THROTTLE_PERCENT}")
         with ThreadPoolExecutor() as threads:
             changed = threads.submit(change)

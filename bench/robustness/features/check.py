@@ -148,6 +148,13 @@ def may_close_a_cycle(line, other):
     return is_beside and "rearrange_partitions" in (line["kind"], other["kind"])
 
 
+def may_conflict(line, other):
+    """Only two changes of definitions can, or REPEATABLE READ and another writer of its table or its foreign key."""
+    kinds = {line["kind"], other["kind"]}
+    shares_rows = len(kinds) == 1 or kinds == {"add_children", "delete_parent"}
+    return kinds <= {"rearrange_partitions", "alter_online"} or shares_rows and line.get("isolation") == "REPEATABLE READ"
+
+
 def check_failures(record, faults, verdict):
     """Takes out the errors that these features may give, and holds the rest to the contract."""
     exporters = {line["exported"]: line for line in record if "exported" in line}
@@ -173,7 +180,7 @@ def check_failures(record, faults, verdict):
 
     check_errors([with_its_cause(line) for line in record if "error" in line and not is_excused(line)], faults, verdict)
     unexplained = [line for line in record if not may_have_missed_a_child(line, record)]
-    check_rollbacks(unexplained, faults, verdict, lambda line: line["kind"] in ("rearrange_partitions", "alter_online"))
+    check_rollbacks(unexplained, faults, verdict, may_conflict, has_effects=lambda line: line.get("how") in ("nextval", "setval", "set_config"))
     for line in record:
         if "gave_up" in line and all(it["spares_readers"] and line["via"] not in it["drops"] for it in faults_during(line)):
             verdict.breach("no statement hangs on a coordinator that is well", line, line.get("at", line["op"]))

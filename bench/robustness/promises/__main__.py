@@ -2,6 +2,7 @@
 
     python bench/robustness/promises record --dsn "$DSN" --seconds 300 record.jsonl     # meanwhile, break things
     python bench/robustness/promises check record.jsonl [--faults faults.jsonl]
+    python bench/robustness/promises plant FOLDER/cluster-0                             # of `faults --keep FOLDER`
 
 It knows nothing of the cluster but its DSN, and causes no faults. `check.py` describes the list of faults, which adds
 the promises that depend on what was hit. SIGTERM ends a recording early, and properly.
@@ -16,6 +17,7 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
 
+from promises import planted
 from promises.check import judge
 from promises.clients import Recording
 
@@ -30,10 +32,17 @@ def record(args):
     return 0
 
 
-def check(args):
-    def lines(path):
-        return [json.loads(line) for line in Path(path).read_text().splitlines()]
+def lines(path):
+    return [json.loads(line) for line in Path(path).read_text().splitlines()]
 
+
+def plant(args):
+    wrong = planted.misjudged(lines(args.folder / "record.jsonl"), lines(args.folder / "faults.jsonl"))
+    print(*wrong, f"{len(planted.ERRORS)} errors planted, {len(wrong)} misjudged", sep="\n")
+    return 1 if wrong else 0
+
+
+def check(args):
     verdict = judge(lines(args.record), args.faults and lines(args.faults))
     print(verdict.report())
     return 1 if verdict.breaches else 0
@@ -51,5 +60,8 @@ checking = commands.add_parser("check", help="exits with 1 if a promise was brok
 checking.add_argument("record")
 checking.add_argument("--faults")
 checking.set_defaults(run=check)
+planting = commands.add_parser("plant", help="exits with 1 unless each error that it plants in a sound record is found")
+planting.add_argument("folder", type=Path)
+planting.set_defaults(run=plant)
 arguments = parser.parse_args()
 sys.exit(arguments.run(arguments))

@@ -14,8 +14,10 @@ which began while its own coordinator was in some fault's `drops`, since that ma
 may stop, in seconds: 60 if absent, and null if service is not promised until the fault is undone. `read_limit` may be shorter. If such a fault
 began as a single failure, `single_until` is when that ended, and the 60 seconds apply until then. With
 `"refuses": {"segment": 3, "from": 2.0, "to": 8.0}`, both copies of that segment were down for that time. Only a
-fault with `"fills_a_disk": true` explains a 53100. With `"serves_everyone": true`, each client that has every coordinator's address
-and waits patiently must be served within 60 s. With `"is_without_writers": true`, only readers were at work until `until`.
+fault with `"fills_a_disk": true` explains a 53100. With `"is_without_writers": true`, only readers were at work until `until`.
+`"is_planned": true` is an operator's command with no failure beside it, and explains no rollback. One that `missed` its moment must be
+followed by the same fault. `copies` has, for each replicated table, the count and checksum of each segment's copy after the fault.
+`"moves_rows": true` says that tables change their width, which may roll back a REPEATABLE READ writer.
 """
 
 import bisect
@@ -265,18 +267,40 @@ def check_errors(record, faults, verdict):
             verdict.breach("a session ends only with its own coordinator", line, f"{code} {message}")
 
 
-def check_rollbacks(record, faults, verdict, defines):
-    """Only REPEATABLE READ and a change of definitions can conflict with another write. `defines` tells the latter."""
+def is_near(fault, line):
+    return fault["at"] <= line["ended"] and line["began"] <= fault.get("healthy", fault["until"] + AFTERMATH)
+
+
+def check_rollbacks(record, faults, verdict, may_conflict, has_effects=lambda line: False):
+    """A transaction outlasts one failure, unless that takes its coordinator or the leader, who has its locks.
+
+    The other exceptions are those of docs/protocol.md: a statement without BEGIN, other than a COPY, and one that `has_effects`.
+    """
     writes = [line for line in record if line["op"] == "write"]
 
-    def may_conflict(line, other):
-        is_beside = other["client"] != line["client"] and other["began"] <= line["ended"] and line["began"] <= other["ended"]
-        return is_beside and (line.get("isolation") == "REPEATABLE READ" or defines(line) and defines(other))
+    def is_beside(line, other):
+        is_in_doubt = not is_acknowledged(other) and not is_rolled_back(other)
+        return other is not line and other["began"] <= line["ended"] and line["began"] <= other["ended"] + AFTERMATH * is_in_doubt
 
-    for line in (line for line in writes if code_of(line) == "40001" and faults is not None):
-        is_near = lambda fault: fault["at"] <= line["ended"] and line["began"] <= fault.get("healthy", fault["until"] + AFTERMATH)
-        if not any(map(is_near, faults)) and not any(may_conflict(line, other) for other in writes):
+    def explains(fault, line):
+        is_mirrored = "isolation" in line or line.get("by_copy")
+        is_hit = not fault.get("spares_readers") or fault.get("hits_leader") or line["via"] in fault.get("drops", [])
+        meets_a_move = fault.get("moves_rows") and line.get("isolation") == "REPEATABLE READ"
+        return meets_a_move or not fault.get("is_planned") and (is_hit or not is_mirrored or has_effects(line))
+
+    for line in (line for line in writes if code_of(line) in ("40001", "57P03") and faults is not None):
+        near = [fault for fault in faults if is_near(fault, line)]
+        if code_of(line) == "40001" and any(is_beside(line, other) and may_conflict(line, other) for other in writes):
+            continue
+        if not near:
             verdict.breach("nothing is rolled back without a fault or a conflict", line, line["error"]["message"])
+        elif sum(not fault.get("is_planned") for fault in near) < 2 and not any(explains(fault, line) for fault in near):
+            verdict.breach("a transaction outlasts a drain, a move or one failure", line, f"{near[0]['what']}: {line['error']['message']}")
+
+
+def both_define(line, other):
+    """No two writers change the same row, so only their definitions can conflict."""
+    return {line["writer"], other["writer"]} == {books.DEFINER, rights.REGISTRAR}
 
 
 def check_refusals(record, faults, verdict):
@@ -326,17 +350,44 @@ def is_served(line):
     return line["op"] in ("read", "stream", "write") and "error" not in line
 
 
-def check_waits(record, faults, verdict):
-    """An outage ends with the luckiest client's answer. Under these faults the others may still be stuck."""
-    for fault in (fault for fault in faults or [] if fault.get("serves_everyone")):
-        for client in patient_clients(record, not fault.get("is_without_writers")):
-            served = (line["ended"] for line in record if line["client"] == client and is_served(line))
-            moments = [fault["at"], *(at for at in served if fault["at"] < at < fault["until"]), fault["until"]]
-            if (wait := max(to - last for last, to in itertools.pairwise(moments))) > PROMISED_RECOVERY:
-                verdict.breach("every client is served in time", fault, f"{client} waited for {wait:.1f} s")
+def longest_wait(served, fault, until, is_writer):
+    """From the start of a fault to `until`, but for the time in which service is not promised."""
+    if fault.get("limit", PROMISED_RECOVERY) is None:
+        spans = [(fault["at"], fault.get("single_until", fault["at"])), (fault["until"], until)]
+    else:
+        spans = [(fault["until" if is_writer and fault.get("is_without_writers") else "at"], until)]
+    return max(to - last for start, end in spans for last, to in itertools.pairwise([start, *(at for at in served if start < at < end), end]))
 
 
-def judge(record, faults=None):
+def check_waits(record, faults, verdict, other_writers):
+    """An outage ends with the luckiest client's answer, and the others may still be stuck."""
+    served = {client: [] for client in patient_clients(record, with_writers=True)}
+    for line in record:
+        if line["client"] in served and is_served(line):
+            served[line["client"]].append(line["ended"])
+    readers = patient_clients(record, with_writers=False)
+    for fault, (client, moments) in itertools.product(faults or [], (served | other_writers).items()):
+        wait = longest_wait(sorted(moments), fault, fault.get("healthy", fault["until"]), client not in readers)
+        if wait > PROMISED_RECOVERY:
+            verdict.breach("every client is served in time", fault, f"{client} waited for {wait:.1f} s")
+
+
+def check_misses(faults, verdict):
+    for fault, following in itertools.pairwise([*faults, {}]):
+        if fault.get("missed") and following.get("what") != fault["what"]:
+            verdict.breach("every fault strikes", fault, "it missed its moment, so nothing was tested")
+
+
+def check_copies(faults, verdict):
+    for fault in faults:
+        for table, copies in fault.get("copies", {}).items():
+            verdict.tally["copies of replicated tables compared"] += len(copies)
+            if any(copy != copies[0] for copy in copies):
+                verdict.breach("all copies of a replicated table are equal", fault, f"{table} has the counts and checksums {copies}")
+
+
+def judge(record, faults=None, other_writers=None):
+    """`other_writers` has, for clients that are not in the record, the moments at which each was served."""
     verdict, writes = Verdict(), Writes(record)
     for line in record:
         outcome = "abandoned" if "gave_up" in line else code_of(line) or "disconnected" if "error" in line else "ok"
@@ -354,8 +405,10 @@ def judge(record, faults=None):
     check_streams(record, verdict)
     check_residents(record, verdict)
     check_errors(record, faults, verdict)
-    check_rollbacks(record, faults, verdict, lambda line: line["writer"] in (books.DEFINER, rights.REGISTRAR))
+    check_rollbacks(record, faults, verdict, both_define)
     check_refusals(record, faults, verdict)
     check_outages(record, faults, verdict)
-    check_waits(record, faults, verdict)
+    check_waits(record, faults, verdict, other_writers or {})
+    check_misses(faults or [], verdict)
+    check_copies(faults or [], verdict)
     return verdict

@@ -175,9 +175,9 @@ class Client:
     def append(self, writer):
         """Without BEGIN there is no id to ask about, so only reads can tell what became of these."""
         for serial in self.turns(0.3, writes=True):
-            with self.operation("write", writer=writer, serial=serial, kind="autocommit", effects={}, counts=[]) as line:
+            with self.operation("write", writer=writer, serial=serial, kind="autocommit", by_copy=serial % 2 == 1, effects={}, counts=[]) as line:
                 line["commit_sent"] = now()
-                self.send(books.journal_entry(writer, serial, self.recording.journal_lines, by_copy=serial % 2), line)
+                self.send(books.journal_entry(writer, serial, self.recording.journal_lines, by_copy=line["by_copy"]), line)
                 line["tag"] = "COMMIT"
 
     def everything(self):
