@@ -1,6 +1,6 @@
 """Staged failures in which something could wait for ever, or be rolled back for nothing. Each has a cluster of its own.
 
-The random faults judge only whether *some* client is served, and their clients give up by themselves. These follow one
+The clients of the random faults give up by themselves. These follow one
 client, which has no time-out and no keepalive of its own.
 """
 
