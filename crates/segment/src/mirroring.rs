@@ -37,8 +37,8 @@ const CHUNKS_THAT_ARE_PROGRESS: u64 = 8;
 /// More than a connection's own checks and a few small calls amount to.
 const BYTES_THAT_ARE_DELIVERY: u64 = 16 << 10;
 const RETRY_AFTER: Duration = Duration::from_millis(50);
-/// The leader takes a role from a copy whose disk has been full for 5 s, if the other member has room.
-const FULL_DISK_TIMEOUT: Duration = Duration::from_secs(10);
+/// The leader takes a role from a copy whose disk has been full or failing for 5 s, if the other member's is not.
+const BAD_DISK_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a mirror may lack the memory for a write set before its transaction fails. The leader waits for longer before
 /// it takes the mirror for stalled, which would hold up every other commit.
 const FULL_MEMORY_TIMEOUT: Duration = Duration::from_secs(2);
@@ -137,13 +137,18 @@ pub fn take_offer(server: &Server, offer: Offer) -> Result<()> {
 ///
 /// Data files leave the last of a disk to the logs, so a write that has no data files did not fill the disk on which it
 /// fails. It waits for the leader to replace that copy. A load fails at once, since only its rollback may make room.
+/// Any write waits so if the disk has failed: the mirror has its work, and commits it once it has taken over.
 pub async fn prepare(server: Arc<Server>, call: Prepare) -> Result<Vote> {
     check_segment(server.segment, call.segment)?;
+    let is_the_disks_fault = |error: &SqlError| match error.state {
+        SqlState::DISK_FULL => !server.store.has_data_files(call.txn),
+        state => state == SqlState::IO_ERROR,
+    };
     match try_to_prepare(&server, &call).await {
-        Err(error) if error.state == SqlState::DISK_FULL && !server.store.has_data_files(call.txn) => {
+        Err(error) if is_the_disks_fault(&error) => {
             let mut changes = server.replica.subscribe();
             let next_epoch = changes.wait_for(|replica| replica.membership().epoch != call.epoch);
-            timeout(FULL_DISK_TIMEOUT, next_epoch).await.map(|_| Vote::Superseded).map_err(|_| error)
+            timeout(BAD_DISK_TIMEOUT, next_epoch).await.map(|_| Vote::Superseded).map_err(|_| error)
         }
         // Whatever went wrong, the next primary may do better.
         Err(_) if server.replica.borrow().membership().epoch != call.epoch => Ok(Vote::Superseded),
