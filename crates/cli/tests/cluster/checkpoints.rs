@@ -17,31 +17,42 @@ async fn progress(observer: &Session) -> Option<(u64, u64)> {
     Some((attempt.parse().unwrap(), rows.parse().unwrap()))
 }
 
-/// Fails the host that has no coordinator once half of `t` has been read.
+/// Fails the host that has no coordinator once half of `t` has been read: without handovers of scans, and then with them.
 async fn lose_a_host_halfway(settings: &str, query: &str, expected: &[&str], fail: impl Fn(&Processes)) {
+    for may_hand_over in [false, true] {
+        lose_a_host(may_hand_over, settings, query, expected, &fail).await;
+    }
+}
+
+async fn lose_a_host(may_hand_over: bool, settings: &str, query: &str, expected: &[&str], fail: impl Fn(&Processes)) {
     let cluster = Cluster::start(LEDGERLINE, 4, 1).await;
     let session = cluster.connect().await;
     let rows = format!("SELECT n, n % 1000 AS k, md5(n::text) AS hash FROM generate_series(1, {ROWS}) n");
     session.run(&format!("SET ledgerline.file_rows = 500; CREATE TABLE t AS {rows} DISTRIBUTED BY (n)")).await;
     session.run("CREATE TABLE d AS SELECT n AS k, n % 2 AS parity FROM generate_series(0, 999) n").await;
     session.run(&format!("SET ledgerline.round_milliseconds = 5; {settings}")).await;
-    // On a busy machine a handover would begin another attempt, perhaps without the host that is to fail.
-    let disabled = session.value("SHOW ledgerline.disabled_rules").await;
-    session.run(&format!("SET ledgerline.disabled_rules = 'scan_handover, {disabled}'")).await;
+    if !may_hand_over {
+        let disabled = session.value("SHOW ledgerline.disabled_rules").await;
+        session.run(&format!("SET ledgerline.disabled_rules = 'scan_handover, {disabled}'")).await;
+    }
     let observer = cluster.connect().await;
     let host = cluster.status().await.on_host("h3");
 
     // A held cursor waits for every segment's report.
     let declare = format!("DECLARE c CURSOR WITH HOLD FOR {query}");
+    // A handover begins another attempt, which counts its rows anew, so the host then fails at once.
+    let is_due = |&(attempt, rows): &(u64, u64)| rows > ROWS / 2 || (may_hand_over && attempt > 1);
     let failure = async {
-        eventually("half is read", async || progress(&observer).await.filter(|(_, rows)| *rows > ROWS / 2)).await;
+        let (_, rows) = eventually("half is read", async || progress(&observer).await.filter(is_due)).await;
         fail(&host);
+        rows
     };
-    tokio::join!(session.run(&declare), failure);
+    let (_, rows_read_before) = tokio::join!(session.run(&declare), failure);
 
     assert_eq!(session.rows("FETCH ALL FROM c").await, expected);
     let (attempt, rows_read_again) = progress(&observer).await.unwrap();
-    assert!(attempt > 1 && rows_read_again < ROWS * 9 / 10, "attempt {attempt} read {rows_read_again} rows");
+    let has_kept_work = rows_read_again < ROWS * 9 / 10 || rows_read_before <= ROWS / 2;
+    assert!(attempt > 1 && has_kept_work, "attempt {attempt} read {rows_read_again} rows");
 }
 
 #[tokio::test]

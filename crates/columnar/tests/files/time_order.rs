@@ -82,12 +82,14 @@ fn late_rows_no_longer_widen_every_zone() {
 }
 
 #[test]
-fn blocks_from_workers_that_drifted_apart_lie_together() {
+fn blocks_from_workers_that_drifted_apart_lie_together_even_without_memory_to_sort_rows() {
     let day = |block: i64| block / 4 + block % 4 * 5;
     let rows: Vec<Row> = (0..80 * 4096).map(|row| dated(day(row / 4096), noise(row))).collect();
     let encodings = Encodings { bloom_filters: false, ..Encodings::default() };
     let options = WriteOptions { encodings, may_reorder: true, ..WriteOptions::default() };
-    let in_order = write_batches_with(&DATED, batches_of(&DATED, &rows), &options, &account());
+    // A writer leaves 20 MiB for compression.
+    let memory = Account::standalone((20 + 8) << 20);
+    let in_order = write_batches_with(&DATED, batches_of(&DATED, &rows), &options, &memory);
     let as_they_came = read_days(16, 18, &write(&DATED, &rows));
     assert_eq!(as_they_came.2, 12);
     assert_eq!(read_days(16, 18, &in_order), (as_they_came.0, as_they_came.1, 1));
