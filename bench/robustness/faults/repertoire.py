@@ -15,8 +15,8 @@ from promises.books import LARGE_BATCH
 from promises.check import PROMISED_RECOVERY, is_acknowledged, is_served, patient_clients
 from promises.clients import now
 
+from .aftermath import read_aftermath
 from .file_server import FileServer
-from .replicated import read_copies
 from .rig import HOSTS, PORT, RESULT_PORT, Stuck, address, kill, paused, thread_states, traced, wait_for
 
 # Who is held, on entering which system call, on which of its files.
@@ -143,7 +143,7 @@ class Fault:
         self.rig, self.recording, self.random, self.processes = rig, recording, random, status["processes"]
         self.segment, self.may_be_brief = random.choice(rig.segments), may_be_brief
         self.line = {"at": now(), "on": [], "spares_readers": True, "drops": []}
-        self.is_outright = False
+        self.is_outright, self.term = False, status.get("term")
 
     def inflict(self, name, *arguments):
         self.line["what"] = f"{name.replace('_', ' ')}: {', '.join(arguments)}".rstrip(": ")
@@ -199,8 +199,9 @@ class Fault:
         self.rig.await_health()
         self.await_service()
         self.await_everyone(since=self.line["until"])
-        self.line["copies"] = read_copies(self.rig.dsn)
+        self.line |= read_aftermath(self.rig.dsn, self.line["at"])
         status = self.rig.await_health()
+        self.line["has_election"] = status["term"] != self.term
         self.line["healthy"] = now()
         return status
 

@@ -17,7 +17,8 @@ began as a single failure, `single_until` is when that ended, and the 60 seconds
 fault with `"fills_a_disk": true` explains a 53100. With `"is_without_writers": true`, only readers were at work until `until`.
 `"is_planned": true` is an operator's command with no failure beside it, and explains no rollback. One that `missed` its moment must be
 followed by the same fault. `copies` has, for each replicated table, the count and checksum of each segment's copy after the fault.
-`"moves_rows": true` says that tables change their width, which may roll back a REPEATABLE READ writer.
+`"moves_rows": true` says that tables change their width, which may roll back a REPEATABLE READ writer. `has_election` and
+`role_changes`, which are from gp_configuration_history, tell of the further failures that a starved machine may add to the one that was dealt.
 """
 
 import bisect
@@ -271,6 +272,14 @@ def is_near(fault, line):
     return fault["at"] <= line["ended"] and line["began"] <= fault.get("healthy", fault["until"] + AFTERMATH)
 
 
+def lost_mirror_then_primary(fault, line):
+    """A new mirror gets a transaction's work only with its next statement."""
+    changes = [(at, re.match(r"segment (\d+) on .*: became (\w+)", what)) for at, what in fault.get("role_changes", [])]
+    during = [(at, *change.groups()) for at, change in changes if change and line["began"] <= at <= line["ended"]]
+    pairs = itertools.combinations(during, 2)
+    return any(at < later and segment == other and roles + then == ["mirror", "primary"] for (at, segment, *roles), (later, other, *then) in pairs)
+
+
 def check_rollbacks(record, faults, verdict, may_conflict, has_effects=lambda line: False):
     """A transaction outlasts one failure, unless that takes its coordinator or the leader, who has its locks.
 
@@ -284,9 +293,9 @@ def check_rollbacks(record, faults, verdict, may_conflict, has_effects=lambda li
 
     def explains(fault, line):
         is_mirrored = "isolation" in line or line.get("by_copy")
-        is_hit = not fault.get("spares_readers") or fault.get("hits_leader") or line["via"] in fault.get("drops", [])
+        is_hit = not fault.get("spares_readers") or fault.get("hits_leader") or fault.get("has_election") or line["via"] in fault.get("drops", [])
         meets_a_move = fault.get("moves_rows") and line.get("isolation") == "REPEATABLE READ"
-        return meets_a_move or not fault.get("is_planned") and (is_hit or not is_mirrored or has_effects(line))
+        return meets_a_move or not fault.get("is_planned") and (is_hit or not is_mirrored or has_effects(line) or lost_mirror_then_primary(fault, line))
 
     for line in (line for line in writes if code_of(line) in ("40001", "57P03") and faults is not None):
         near = [fault for fault in faults if is_near(fault, line)]
