@@ -181,6 +181,7 @@ impl Binder<'_> {
     fn system_scan(&mut self, heading: &Heading, alias: Option<&str>) -> (Logical, Source) {
         let field = |&(name, ty): &(&str, Type)| {
             let column = self.columns.add(format!("{}.{name}", alias.unwrap_or(heading.name)), ty);
+            self.letter_cases.note_stored(column);
             Field { name: name.to_owned(), column }
         };
         let fields: Vec<_> = heading.columns.iter().map(field).collect();
@@ -214,6 +215,10 @@ impl Binder<'_> {
                     self.denial = self.environment.as_of().and_then(|past| past.check_is_kept(&table).err());
                 }
                 let (scan, source) = self.scan(&table, alias);
+                if table.materialized.is_some() {
+                    let letters = self.letters_of_columns(relation)?;
+                    self.give_letters(source.fields.iter().map(|field| field.column).zip(letters))?;
+                }
                 (self.visible_rows(scan, table.id)?, source)
             }
             Relation::Sequence(sequence) => self.read_sequence(sequence.id)?,
@@ -304,7 +309,7 @@ impl Binder<'_> {
             let message = format!("infinite recursion detected in rules for relation \"{}\"", view.name.name);
             return Err(SqlError::new(SqlState::INVALID_OBJECT_DEFINITION, message));
         }
-        self.environment.drift().map_or(Ok(()), |drift| drift.check_owner(self.user(), view.id))?;
+        self.check_old_view(view.id)?;
         let query = self.stored_query(&view.query)?;
         self.views.push(view.clone());
         let bind = |binder: &mut Self| binder.query(&query).and_then(|rows| binder.materialize(rows));
@@ -351,6 +356,7 @@ pub(crate) fn empty_table(id: ObjectId, name: QualifiedName, storage: StorageId)
         indexes: Vec::new(),
         materialized: None,
         log_of: None,
+        has_first_numbers: version::allows(FormatVersion::V5),
         foreign_keys: Vec::new(),
         sequences: Vec::new(),
         has_default_distribution: false,

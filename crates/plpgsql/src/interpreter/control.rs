@@ -32,6 +32,9 @@ impl Interpreter<'_> {
     fn steps<'s, 'p: 's>(&'s mut self, steps: &'p [Step]) -> BoxFuture<'s, Outcome<'p>> {
         on_a_deep_stack(self.memory(), async move {
             self.host.runtime().watch(memory::pause)?;
+            if !self.host.serves_query() {
+                self.host.runtime().check_trial()?;
+            }
             for step in steps {
                 match self.step(&step.statement).await {
                     Ok(Flow::Next) => {}
@@ -244,7 +247,7 @@ impl Interpreter<'_> {
     }
 
     /// An array's elements take many times what the array does.
-    pub(super) fn elements(&self, array: &[u8], ty: Type) -> Result<(Vec<Value>, Reservation)> {
+    fn elements(&self, array: &[u8], ty: Type) -> Result<(Vec<Value>, Reservation)> {
         let count = expr::array_elements(array, ty).count();
         let memory = self.memory().require(count * size_of::<Value>() + array.len())?;
         let values = self.memory().guarded(|| {

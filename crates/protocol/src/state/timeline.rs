@@ -11,14 +11,14 @@ use std::ops::Deref;
 use std::time::{Duration, SystemTime};
 
 use imbl::{OrdMap, Vector};
-use model::catalog::{Access, Catalog, CatalogChange, DroppedAccess, QualifiedName, Relation};
+use model::catalog::{Access, Catalog, CatalogChange, DroppedAccess, LastSchema, QualifiedName, Relation};
 use model::version::FormatVersion;
 use model::{CommitNumber, ObjectId, RoleId, SqlError, SqlState, StorageId, codec};
 
 use super::{ClusterState, CommitRecord, Rejection, require};
 use crate::HistoryOrder;
 
-const DEFAULT_KEEP: Duration = Duration::from_secs(7 * 24 * 3600);
+pub const DEFAULT_KEEP: Duration = Duration::from_secs(7 * 24 * 3600);
 const BYTES_PER_TIME: usize = 9;
 /// A page is due at this size of the tail, which is 32 hours of a commit each second.
 const PAGE_BYTES: usize = 1 << 20;
@@ -29,7 +29,10 @@ const MAX_TAIL_BYTES: usize = 10 << 20;
 const MAX_PAGES: usize = 4096;
 const MAX_SNAPSHOTS: usize = 1000;
 const MAX_PURGED: usize = 50_000;
-const MAX_DROPPED: usize = 10_000;
+pub(super) const MAX_DROPPED: usize = 10_000;
+const MAX_MISDATED: usize = 100;
+/// In microseconds. A clock that is no further behind the timeline is one that a reader can wait for.
+const MAX_CLOCK_LAG: i64 = 10_000_000;
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Timeline {
@@ -51,6 +54,19 @@ pub struct Timeline {
     pub shed_at: Option<SystemTime>,
     /// Transactions must let go of their snapshots of earlier commits, and read them as history.
     pub released_before: CommitNumber,
+    /// About the time by which history last expired. It trails clocks that have leapt. Zero below cluster version 5.
+    pub aged_to: i64,
+    /// Oldest first. They are kept from cluster version 5.
+    pub(crate) misdated: Vector<Misdated>,
+}
+
+/// Commits that were all given a much later time than the clocks showed, because times never fall.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) struct Misdated {
+    /// The least and the greatest time that the clocks showed.
+    pub from: i64,
+    pub through: i64,
+    pub given: i64,
 }
 
 /// Consecutive commits. Times are in microseconds since 1970, as their leaders proposed them, and never fall.
@@ -96,6 +112,8 @@ pub struct Purge {
     /// Whether no table had the storage by then. The copies do not know just when it was dropped, so they are told to
     /// keep no unnamed snapshot of it at all.
     pub(crate) was_dropped: bool,
+    /// Rises from each purge to the next, from cluster version 5. Zero if followers are not told of it.
+    pub serial: u64,
 }
 
 /// Something that has left the catalog, with the owner and the grants that it had last.
@@ -107,6 +125,8 @@ pub struct DroppedObject {
     pub access: Access,
     /// Its name, if it was a table that can be brought back.
     pub table: Option<QualifiedName>,
+    /// The schema that it was in, if it was a relation. It is kept from cluster version 5.
+    pub(crate) schema: Option<ObjectId>,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -118,6 +138,9 @@ pub enum TimelineChange {
         shed_at: Option<SystemTime>,
     },
     ReleaseBefore(CommitNumber),
+    AgeTo(i64),
+    /// These dropped tables can no longer be brought back.
+    BarUndrop(Vec<ObjectId>),
     Stage(StorageId),
     /// Adds the staged page, whose rows have been committed.
     Seal {
@@ -206,6 +229,29 @@ impl Timeline {
             dropped,
             shed_at,
             released_before,
+            aged_to: 0,
+            misdated: Vector::new(),
+        }
+    }
+
+    /// Whether commits that were made before a time may be dated after it. `now` is what the clocks show.
+    pub fn is_misdated(&self, time: i64, now: i64) -> bool {
+        self.misdated.iter().any(|it| {
+            let is_still_behind = now < it.given - MAX_CLOCK_LAG;
+            it.from <= time && (time <= it.through || is_still_behind && time <= now)
+        })
+    }
+
+    /// Takes the time that the clocks showed for the latest commit.
+    fn note_clock(&mut self, shown: i64) {
+        let given = self.tail.until();
+        if let Some(last) = self.misdated.back_mut().filter(|last| last.given == given) {
+            *last = Misdated { from: last.from.min(shown), through: last.through.max(shown), given };
+        } else if shown < given - MAX_CLOCK_LAG {
+            self.misdated.push_back(Misdated { from: shown, through: shown, given });
+        }
+        if self.misdated.len() > MAX_MISDATED {
+            self.misdated.pop_front();
         }
     }
 
@@ -252,7 +298,10 @@ impl Timeline {
 
     pub fn dropped_access(&self) -> DroppedAccess {
         let access: DroppedAccess = self.dropped.iter().map(|it| (it.commit, it.id, it.access.clone())).collect();
-        access.with_schemas(self.dropped.iter().filter_map(|it| Some((it.id, it.table.as_ref()?.schema.clone()))))
+        access.with_schemas(self.dropped.iter().filter_map(|it| {
+            let named = || it.table.as_ref().map(|name| LastSchema::Named(name.schema.clone()));
+            Some((it.id, it.schema.map(LastSchema::Known).or_else(named)?))
+        }))
     }
 
     pub(super) fn storages(&self) -> impl Iterator<Item = StorageId> {
@@ -296,7 +345,14 @@ impl Timeline {
         before != (self.pages.len(), self.purged.len())
     }
 
-    fn note_drops(&mut self, commit: CommitNumber, before: &Catalog, changes: &[CatalogChange], after: &Catalog) {
+    fn note_drops(
+        &mut self,
+        commit: CommitNumber,
+        before: &Catalog,
+        changes: &[CatalogChange],
+        after: &Catalog,
+        version: FormatVersion,
+    ) {
         let mut gone = DroppedAccess::default();
         gone.note(commit, before, changes, after);
         // A table may have thousands of partitions, and a temporary schema has no history.
@@ -308,7 +364,9 @@ impl Timeline {
         for (id, access) in gone.iter().filter(|(id, _)| !is_minor(*id)) {
             let table = before.get(id).and_then(Relation::as_table);
             let table = table.filter(|it| it.external.is_none() && it.materialized.is_none()).map(|it| it.name.clone());
-            self.dropped.push_back(DroppedObject { commit, at: self.tail.until(), id, access: access.clone(), table });
+            let schema = before.schema_holding(id).filter(|_| version >= FormatVersion::V5);
+            let access = access.clone();
+            self.dropped.push_back(DroppedObject { commit, at: self.tail.until(), id, access, table, schema });
         }
         while self.dropped.len() > MAX_DROPPED {
             self.dropped.pop_front();
@@ -351,7 +409,7 @@ impl ClusterState {
 
     /// Keeps no history of storages that no table ever had. If they are too many to list, they expire as others do.
     pub(super) fn discard_history_of(&mut self, storages: std::ops::Range<u64>) {
-        let purge = Purge { floor: self.commit, was_dropped: true };
+        let purge = Purge { floor: self.commit, was_dropped: true, serial: 0 };
         if let Some(timeline) = &mut self.timeline
             && (storages.end - storages.start) as usize + timeline.purged.len() <= MAX_PURGED / 2
         {
@@ -372,6 +430,11 @@ impl ClusterState {
         self.timeline().map(|timeline| HistoryOrder { sweep: self.sweep, floor: timeline.floor })
     }
 
+    /// Whether the latest commit, whose record this is, changed no row and no definition.
+    pub fn was_empty(&self, record: &CommitRecord) -> bool {
+        record.segments.is_empty() && record.catalog.is_empty() && self.replaced_catalog != Some(record.txn)
+    }
+
     /// Adds the latest commit to the timeline. It must be called once for each, as soon as that is applied. `before` is
     /// the catalog that it changed, if it has DDL.
     pub fn extend_timeline(&mut self, at: SystemTime, record: &CommitRecord, before: Option<&Catalog>) {
@@ -388,7 +451,10 @@ impl ClusterState {
         if let Some(before) = before {
             tail.ddl_bytes += codec::encoded_size(&record.catalog);
             tail.ddl.push_back((commit, record.catalog.clone()));
-            timeline.note_drops(commit, before, &record.catalog, &self.catalog);
+            timeline.note_drops(commit, before, &record.catalog, &self.catalog, self.version);
+        }
+        if self.version >= FormatVersion::V5 {
+            timeline.note_clock(micros(at));
         }
         // No list of changes describes the last commit of a restore.
         if is_restored || timeline.tail.bytes() > MAX_TAIL_BYTES {
@@ -416,6 +482,14 @@ impl ClusterState {
                 timeline.released_before = timeline.released_before.max(commit);
                 must_sweep = false;
             }
+            TimelineChange::AgeTo(time) => {
+                timeline.aged_to = time;
+                must_sweep = false;
+            }
+            TimelineChange::BarUndrop(tables) => {
+                timeline.bar_undrop(tables);
+                must_sweep = false;
+            }
             TimelineChange::Stage(storage) => must_sweep = timeline.staged.replace(storage).is_some(),
             TimelineChange::Seal { page, name } => {
                 // Otherwise a copy may have let go of some of it.
@@ -428,6 +502,9 @@ impl ClusterState {
                 for storage in storages {
                     let purge = timeline.purged.entry(storage).or_default();
                     purge.floor = floor.min(self.commit).max(purge.floor);
+                    if self.version >= FormatVersion::V5 {
+                        purge.serial = self.sweep + 1;
+                    }
                     let is_dropped_later =
                         || self.dropped.iter().rev().take_while(|it| it.0 > floor).any(|it| it.1 == storage);
                     purge.was_dropped = !live.contains(&storage) && !is_dropped_later();
