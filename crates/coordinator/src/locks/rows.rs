@@ -4,8 +4,7 @@
 //! that a transaction did, such as removing a key. Any number may hold one in the same mode, and the two modes conflict.
 //!
 //! Invariant: both take bounded memory. A transaction is refused more row locks than fit, and a change that has been
-//! forgotten is reported as later than it was, never as earlier. Marks always fit: a session holds many only while it
-//! asks about them, or while it has a foreign key's lock to itself.
+//! forgotten is reported as later than it was, never as earlier. Marks have more room, and a single one always fits.
 
 use std::collections::HashMap;
 use std::hash::Hash;
@@ -16,6 +15,8 @@ use model::{CommitNumber, LockMode, Lockable, TxnId};
 pub const MAX_ROW_LOCKS: usize = 10_000;
 /// The most that all together may hold, at about 500 bytes each, but for their first few.
 const MAX_ROW_LOCKS_IN_ALL: usize = 40_000;
+/// The most that there may be with marks.
+const MAX_LOCKS_AND_MARKS: usize = 100_000;
 const FEW_ROW_LOCKS: usize = 16;
 /// At least so many of the latest changes are remembered, and at most twice as many.
 const REMEMBERED_CHANGES: usize = 50_000;
@@ -41,6 +42,10 @@ impl LockedRows {
         let new = rows.filter(|row| own.is_none_or(|own| !own.contains_key(row))).count();
         let total = own.map_or(0, HashMap::len) + new;
         new == 0 || total <= FEW_ROW_LOCKS || (total <= MAX_ROW_LOCKS && self.count + new <= MAX_ROW_LOCKS_IN_ALL)
+    }
+
+    pub fn has_room_for_marks(&self, count: usize) -> bool {
+        self.count + count <= MAX_LOCKS_AND_MARKS
     }
 
     pub fn add(&mut self, txn: TxnId, row: Lockable, mode: LockMode, batch: u64) {

@@ -95,17 +95,19 @@ pub struct Drift {
     pub is_history: bool,
 }
 
-/// Whether it calls a routine, or names a system view or function. Those answer by today's roles and grants.
+/// Whether it uses a routine, a relation, or a system view or function. Those may answer by today's roles and grants.
 fn may_ask_for_rights(condition: &Definition) -> bool {
     let is_of_system = |word: &str| {
         word != "pg_catalog"
-            && ["pg_", "gp_", "has_", "information_schema"].iter().any(|prefix| word.starts_with(prefix))
+            && ["pg_", "gp_", "has_", "information_schema", "current_schema", "row_security_active"]
+                .iter()
+                .any(|prefix| word.starts_with(prefix))
     };
     condition.terms.iter().any(|term| match term {
         Term::Sql(text) | Term::Name(text) => {
             text.split(|it: char| !it.is_alphanumeric() && it != '_').any(is_of_system)
         }
-        term => matches!(term, Term::Routine(_)),
+        term => matches!(term, Term::Routine(_) | Term::Relation(_)),
     })
 }
 
@@ -170,14 +172,13 @@ impl Drift {
         let permissive = conditions(&self.now, false);
         let restrictive = conditions(&self.now, true);
         // A condition may ask for today's rights, and in history it reads other tables as they are today.
-        let reads_present = |condition: &Definition| {
-            may_ask_for_rights(condition) || self.is_history && condition.objects().next().is_some()
-        };
+        let reads_present = |condition: &Definition| self.is_history && condition.objects().next().is_some();
         !self.now.limits_rows(role, table)
             || !permissive.is_subset(&conditions(&self.then, false))
             || !restrictive.is_superset(&conditions(&self.then, true))
             || !self.then.roles().inherited_by(role).is_superset(&self.now.roles().inherited_by(role))
             || permissive.iter().chain(&restrictive).any(reads_present)
+            || permissive.iter().chain(&restrictive).any(may_ask_for_rights) && self.has_gained_anything(role)
     }
 
     /// Fails if the old text of a view or of a SECURITY DEFINER function would run with rights that it never had, or
@@ -187,23 +188,27 @@ impl Drift {
             self.check_hides_as_much(user, object, choices)?;
         }
         let Some(owner) = self.then.access(object).map(|access| access.owner) else { return Ok(()) };
-        let has_gained = |on: ObjectId| !self.then.privileges(owner, on).contains(self.now.privileges(owner, on));
         let is_invoker = |catalog: &Catalog| catalog.access(object).is_some_and(|access| access.is_invoker);
         let has_new_rights = match self.then.get(object) {
             _ if self.now.access(object).is_some_and(|access| access.owner != owner) => true,
             _ if is_invoker(&self.then) && !is_invoker(&self.now) && self.now.access(object).is_some() => true,
-            Some(view) => view.references().any(has_gained),
-            None => {
-                let then = self.then.roles();
-                let now = self.now.roles();
-                let is_regranted =
-                    |(on, old): &(ObjectId, &Access)| self.now.access(*on).is_some_and(|new| new != *old);
-                then.get(owner) != now.get(owner)
-                    || !then.inherited_by(owner).is_superset(&now.inherited_by(owner))
-                    || self.then.accesses().filter(is_regranted).any(|(on, _)| has_gained(on))
-            }
+            Some(view) => view.references().any(|on| self.has_gained(owner, on)),
+            None => self.has_gained_anything(owner),
         };
         if has_new_rights && self.has_changed(object) { Err(self.refusal(object)) } else { Ok(()) }
+    }
+
+    fn has_gained(&self, role: RoleId, on: ObjectId) -> bool {
+        !self.then.privileges(role, on).contains(self.now.privileges(role, on))
+    }
+
+    fn has_gained_anything(&self, role: RoleId) -> bool {
+        let then = self.then.roles();
+        let now = self.now.roles();
+        let is_regranted = |(on, old): &(ObjectId, &Access)| self.now.access(*on).is_some_and(|new| new != *old);
+        then.get(role) != now.get(role)
+            || !then.inherited_by(role).is_superset(&now.inherited_by(role))
+            || self.then.accesses().filter(is_regranted).any(|(on, _)| self.has_gained(role, on))
     }
 
     /// Fails if a partition's columns have been given other numbers, by which today's grants and policies name them.
