@@ -10,11 +10,14 @@
 | Compute ahead, and compute again at the fetch only after such a write | Chosen. |
 
 The query gives the inputs of those outputs as hidden columns: the columns, variables, aggregates, subqueries and stable calls in them. A fetch puts its rows' inputs in a VALUES list, and selects the outputs from that.
-As in PostgreSQL, a loop over a query in a function takes ten rows and then fifty at a time, and all that are left are computed at once when the transaction ends. Here that happens at the next fetch.
+As in PostgreSQL, a loop over a query in a function takes ten rows and then fifty at a time, and all that are left are computed at once when the transaction ends.
+Between writes, a fetch computes ever more rows ahead, so one write does not cost a query for each later row.
 
 **Left.** These still go by the cursor's view:
 
 - a call in WHERE, a subquery, a view, a set operation or a query without FROM;
 - an output that has a CASE or the like and also a subquery or a stable call, that has a set-returning call or uses a sequence, or that stands between two `*`;
+- an output that differs from a key of ORDER BY, GROUP BY or a window only in qualifiers or casts, or has an input whose collation is in doubt;
+- all outputs, once the transaction has defined or altered a function that they call, or renamed something that it names;
 - a portal of the protocol;
 - other sessions' commits, until the transaction has written those tables itself.

@@ -250,7 +250,7 @@ impl Rows {
         self.fill(limit).await?;
         self.reading.has_ended = self.batch.is_none();
         let Some(batch) = self.batch.take() else { return Ok(None) };
-        let rows = (bytes / (batch.flat_bytes() / batch.rows() + 1)).clamp(1, batch.rows()).min(limit);
+        let rows = Self::rows_within(&batch, bytes).min(limit);
         self.batch = Some(batch.slice(rows, batch.rows() - rows));
         self.reading.rows += rows as u64;
         Ok(Some(batch.slice(0, rows)))
@@ -268,6 +268,16 @@ impl Rows {
         }
         self.wait_for_row().await?;
         Ok(self.has_row_at_hand())
+    }
+
+    /// Some of the next rows, if any are in memory. They stay to be read.
+    pub fn peek(&self, limit: usize, bytes: usize) -> Option<Batch> {
+        let batch = self.batch.as_ref().filter(|batch| batch.rows() > 0)?;
+        Some(batch.slice(0, Self::rows_within(batch, bytes).min(limit)))
+    }
+
+    fn rows_within(batch: &Batch, bytes: usize) -> usize {
+        (bytes / (batch.flat_bytes() / batch.rows() + 1)).clamp(1, batch.rows())
     }
 
     pub(crate) fn has_row_at_hand(&self) -> bool {

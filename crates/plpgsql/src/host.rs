@@ -26,6 +26,16 @@ pub struct Postponed {
     pub _memory: memory::Reservation,
 }
 
+/// Where a loop leaves its rows while its body runs, so that the host can compute them before it ends a transaction.
+pub type ParkedRows = Arc<parking_lot::Mutex<Option<Box<Rows>>>>;
+
+/// Rows that end in hidden columns, from which [`Host::compute_late`] computes some of the others.
+pub struct LateResult {
+    pub calls: Basis,
+    pub hidden_columns: usize,
+    pub parked: ParkedRows,
+}
+
 /// What a SQL statement has given.
 #[derive(Default)]
 pub struct Reply {
@@ -37,8 +47,7 @@ pub struct Reply {
     pub is_of_write: bool,
     /// Stands in place of the rows, and only [`ON_OPEN`].
     pub postponed: Option<Box<Postponed>>,
-    /// Set if the rows end in so many hidden columns, from which [`Host::compute_late`] computes some of the others.
-    pub late_calls: Option<(Basis, usize)>,
+    pub late_calls: Option<LateResult>,
     /// See [`sql::Invocation::output_arguments`].
     pub output_arguments: Vec<Option<usize>>,
 }
@@ -77,7 +86,7 @@ pub trait Host: Send {
     fn check_basis<'a>(&'a mut self, _: &'a mut Rows) -> BoxFuture<'a, Result<()>> {
         Box::pin(async { Ok(()) })
     }
-    /// If the volatile calls of a result would now give other values, takes at least `wanted` of its rows, and gives them with those.
+    /// If the volatile calls of a result would now give other values, takes `wanted` of its rows, and gives them with those.
     fn compute_late<'a>(
         &'a mut self,
         _calls: Basis,

@@ -555,6 +555,8 @@ pub struct Parsed {
 pub(crate) struct HiddenOutputs {
     pub select: NodeId,
     pub values: Vec<ast::Expr>,
+    /// The written outputs that may be computed again from them.
+    pub late: Vec<crate::routine::Slot>,
 }
 
 /// A statement's text as it may be recorded: short, and without secrets.

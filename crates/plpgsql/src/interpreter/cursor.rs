@@ -1,12 +1,12 @@
 //! The rows of a statement, one at a time.
 
-use dispatch::{Basis, Rows};
+use dispatch::Rows;
 use memory::{Account, Reservation};
 use model::{Result, SqlError, SqlState, Type, Value};
 use sql::DeclaredType;
 
 use crate::evaluator::Row;
-use crate::host::{Host, Postponed, Reply};
+use crate::host::{Host, LateResult, Postponed, Reply};
 
 pub(super) struct Cursor {
     pub columns: Vec<(String, Type)>,
@@ -19,9 +19,8 @@ pub(super) struct Cursor {
     late: Option<Box<Late>>,
 }
 
-/// See [`Reply::late_calls`].
 struct Late {
-    calls: Basis,
+    result: LateResult,
     /// They come before the source's own rows.
     recomputed: Option<Rows>,
     rows_read: u64,
@@ -47,6 +46,8 @@ enum Source {
     /// What the evaluator has computed.
     Row(Option<(Vec<Value>, Reservation)>),
     Rows(Box<Rows>),
+    /// The rows are in [`LateResult::parked`].
+    Parked,
     /// `None` once it has failed to start.
     Postponed(Option<Box<Postponed>>),
 }
@@ -82,8 +83,8 @@ impl Cursor {
         }
         let no_rows = || SqlError::new(SqlState::SYNTAX_ERROR, "a command that cannot return data was asked for rows");
         let rows = reply.rows.ok_or_else(no_rows)?;
-        let (calls, hidden) = reply.late_calls.unzip();
-        let fields = &rows.fields[..rows.fields.len() - hidden.unwrap_or(0)];
+        let hidden = reply.late_calls.as_ref().map_or(0, |late| late.hidden_columns);
+        let fields = &rows.fields[..rows.fields.len() - hidden];
         let columns = fields.iter().map(|field| (field.name.clone(), field.ty)).collect();
         let declared =
             fields.iter().map(|field| DeclaredType::of_column(field.ty, field.modifier, field.letters)).collect();
@@ -94,7 +95,7 @@ impl Cursor {
             is_of_write: reply.is_of_write,
             reader: Reader::Statement,
             source: Source::Rows(Box::new(rows)),
-            late: calls.map(|calls| Box::new(Late { calls, recomputed: None, rows_read: 0 })),
+            late: reply.late_calls.map(|result| Box::new(Late { result, recomputed: None, rows_read: 0 })),
         })
     }
 
@@ -102,7 +103,7 @@ impl Cursor {
         let values = match &mut self.source {
             Source::Row(row) => row.take().map(|(values, _)| values),
             Source::Rows(rows) => rows.next(1).await?.map(|batch| batch.row(0)),
-            Source::Postponed(_) => {
+            Source::Postponed(_) | Source::Parked => {
                 return Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, "the cursor cannot be run"));
             }
         };
@@ -111,6 +112,19 @@ impl Cursor {
 
     /// The next row of a loop or a declared cursor, whose effects happen now.
     pub async fn fetch(&mut self, host: &mut dyn Host) -> Result<Option<Row>> {
+        if let Some(rows) = self.late.as_ref().and_then(|late| late.result.parked.lock().take()) {
+            self.source = Source::Rows(rows);
+        }
+        let row = self.fetch_from_source(host).await?;
+        if let Some(late) = self.late.as_ref().filter(|_| self.reader != Reader::Statement)
+            && let Source::Rows(rows) = std::mem::replace(&mut self.source, Source::Parked)
+        {
+            *late.result.parked.lock() = Some(rows);
+        }
+        Ok(row)
+    }
+
+    async fn fetch_from_source(&mut self, host: &mut dyn Host) -> Result<Option<Row>> {
         if let Source::Postponed(query) = &mut self.source
             && let Some(query) = query.take()
         {
@@ -149,7 +163,7 @@ impl Cursor {
             late.recomputed = None;
         }
         if late.recomputed.is_none() && wanted > 0 {
-            late.recomputed = host.compute_late(late.calls.clone(), rows, wanted).await?;
+            late.recomputed = host.compute_late(late.result.calls.clone(), rows, wanted).await?;
         }
         let Some(recomputed) = &mut late.recomputed else { return Ok(None) };
         Ok(recomputed.next(1).await?.map(|batch| batch.row(0)))

@@ -151,7 +151,6 @@ impl Session {
 
     /// Comes before the end of a transaction that a result may outlive.
     pub(super) fn settle_bases(&mut self) {
-        self.settle_late_calls();
         for basis in std::mem::take(&mut self.computed_ahead.unsettled) {
             if let Some(basis) = basis.upgrade() {
                 let change = self.change_of(&basis);

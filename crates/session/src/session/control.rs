@@ -206,6 +206,7 @@ impl Session {
         self.portals.retain(|_, portal| portal.start.savepoints_before < number);
         self.rolled_back_to = Some(self.rolled_back_to.map_or(number, |earlier| earlier.min(number)));
         self.advisory.roll_back_to(number);
+        self.forget_undone_late_outputs();
         self.update_sequences_of_running_queries();
     }
 
@@ -270,16 +271,11 @@ impl Session {
             return Ok(Some(batch));
         }
         if let Some(calls) = cursor.late_calls.clone() {
-            let none = Rows::finished(cursor.rows.fields.clone(), Spool::new(self.memory.clone()));
-            // The calls run statements of their own. If one fails or is abandoned, the cursor must not go on.
-            self.cursor(name)?.has_failed = true;
-            let mut rows = std::mem::replace(&mut self.cursor(name)?.rows, none);
+            let mut rows = self.take_rows_of_cursor(name)?;
             let recomputed = self.compute_late(&calls, &mut rows, wanted).await?;
             self.fetching = Some(name.to_owned());
-            let cursor = self.cursor(name)?;
-            cursor.rows = rows;
-            cursor.recomputed = recomputed;
-            cursor.has_failed = false;
+            self.return_rows_to_cursor(name, rows)?;
+            self.cursor(name)?.recomputed = recomputed;
         }
         let cursor = self.cursor(name)?;
         cursor.recomputed.as_mut().unwrap_or(&mut cursor.rows).next(wanted as usize).await

@@ -2,13 +2,19 @@
 //!
 //! The query runs ahead of its reader, and computes its [`LateOutputs`] on the view with which it began. Those values stand
 //! until the transaction writes a table that the functions read. From then on each fetch computes them again for its rows.
+//! While no further write comes, it computes ever more of the next rows too.
+//! If the result outlives its transaction, all the rows that are left are computed before that ends.
 
-use std::sync::{Arc, OnceLock, Weak};
+use std::sync::{Arc, Weak};
 
 use dispatch::{Fields, Rows, Spool};
 use futures::future::BoxFuture;
+use memory::Reservation;
 use model::{Batch, Result, SqlState, Type, Value};
-use sql::{LateOutputs, Parameters, Parsed};
+use parking_lot::Mutex;
+use plan::Letters;
+use plpgsql::{LateResult, ParkedRows};
+use sql::{LateOutputs, Parameters, Parsed, Redefinition};
 
 use super::environment::Environment;
 use super::portals::Names;
@@ -19,24 +25,47 @@ use crate::provisions::Provisions;
 /// One query computes the outputs of at most so many rows, and bytes.
 const MAX_ROWS: usize = 1024;
 const MAX_BYTES: usize = 64 << 10;
+/// So many rows must be fetched with no write between them before any are computed ahead again.
+const MIN_QUIET_ROWS: usize = 8;
 
 pub(super) struct LateCalls {
     outputs: LateOutputs,
     search_path: String,
-    writes_at_start: Writes,
-    /// Whether it was stale when its transaction ended. PostgreSQL computes all the remaining rows then.
-    settled: OnceLock<bool>,
+    /// How many transactions had ended before its own.
+    transaction: u64,
+    /// How many of the rows that it reads, and how many definitions, that had changed when it began.
+    earlier_rows: u64,
+    earlier_definitions: usize,
+    of_loop: ParkedRows,
+    lull: Mutex<Lull>,
 }
 
-/// How many rows of some tables a transaction has changed, and how many definitions of anything.
+/// How many rows and definitions that bear on some outputs have changed. Only a rollback lowers either.
 type Writes = (u64, usize);
+
+/// The fetches since the last write.
+#[derive(Default)]
+struct Lull {
+    writes: Writes,
+    rows: usize,
+    /// The rows that come next, with their late outputs as they are after those writes.
+    ahead: Option<(Batch, Reservation)>,
+}
+
+impl Lull {
+    fn take(&mut self, count: usize) -> Option<Batch> {
+        let (batch, memory) = self.ahead.take()?;
+        self.ahead = (count < batch.rows()).then(|| (batch.slice(count, batch.rows() - count), memory));
+        Some(batch.slice(0, count))
+    }
+}
 
 /// Those whose transaction is open.
 pub(super) type Unsettled = Vec<Weak<LateCalls>>;
 
 impl LateCalls {
-    pub fn hidden_columns(&self) -> usize {
-        self.outputs.inputs
+    pub fn for_routine(self: Arc<Self>) -> LateResult {
+        LateResult { hidden_columns: self.outputs.inputs, parked: self.of_loop.clone(), calls: self }
     }
 
     pub fn without_hidden(&self, fields: &Fields) -> Fields {
@@ -72,86 +101,176 @@ impl Session {
         let (Ok((bound, _memory)), _) = self.bind(&parsed, &view, Parameters::Values(parameters), &provisions) else {
             return Ok(None);
         };
-        let is_unfit = |query: &plan::logical::Query| {
-            dispatch::changes_state(&query.root)
-                || query.outputs.iter().rev().take(outputs.inputs).any(|(_, input)| input.ty.has_records())
-        };
+        let is_unfit = |query: &plan::logical::Query| dispatch::changes_state(&query.root) || !outputs.suit(query);
         if bound.statement.query().is_none_or(is_unfit) {
             return Ok(None);
         }
-        let search_path = self.settings.text("search_path").to_owned();
-        let writes_at_start = self.writes_under(&outputs);
-        let calls = Arc::new(LateCalls { outputs, search_path, writes_at_start, settled: OnceLock::new() });
+        let calls = Arc::new(LateCalls {
+            search_path: self.settings.text("search_path").to_owned(),
+            transaction: self.transactions_ended,
+            earlier_rows: self.rows_changed_under(&outputs),
+            earlier_definitions: self.open_transaction().work.catalog.len(),
+            of_loop: ParkedRows::default(),
+            lull: Mutex::default(),
+            outputs,
+        });
         self.computed_ahead.late_calls.retain(|calls| calls.strong_count() > 0);
         self.computed_ahead.late_calls.push(Arc::downgrade(&calls));
         Ok(Some((calls, parsed)))
     }
 
-    fn writes_under(&self, outputs: &LateOutputs) -> Writes {
-        let Some(work) = self.transaction.as_ref().map(|transaction| &transaction.work) else { return (0, 0) };
-        let is_read = |storage| outputs.storages.as_ref().is_none_or(|read| read.contains(storage));
-        let changed = work.changed_rows.iter().filter(|(storages, _)| storages.iter().any(is_read));
-        (changed.map(|(_, rows)| rows + 1).sum(), work.catalog.len())
+    fn rows_changed_under(&self, outputs: &LateOutputs) -> u64 {
+        let changed = self.transaction.iter().flat_map(|transaction| &transaction.work.changed_rows);
+        let read = changed.filter(|(storages, _)| storages.iter().any(|storage| outputs.reads.may_include(storage)));
+        read.map(|(_, rows)| rows + 1).sum()
     }
 
-    fn is_stale(&self, calls: &LateCalls) -> bool {
-        calls.settled.get().copied().unwrap_or_else(|| self.writes_under(&calls.outputs) != calls.writes_at_start)
-    }
-
-    /// Comes before the end of a transaction that a result may outlive.
-    pub(super) fn settle_late_calls(&mut self) {
-        for calls in std::mem::take(&mut self.computed_ahead.late_calls).iter().filter_map(Weak::upgrade) {
-            let is_stale = self.is_stale(&calls);
-            calls.settled.get_or_init(|| is_stale);
+    /// `None` if the values with which the result began still stand.
+    fn writes_since_start(&self, calls: &LateCalls) -> Option<Writes> {
+        let own = self.transaction.as_ref().filter(|_| calls.transaction == self.transactions_ended)?;
+        let definitions = own.work.catalog.get(calls.earlier_definitions..).unwrap_or_default();
+        let rows = self.rows_changed_under(&calls.outputs);
+        match calls.outputs.reads.redefinition_by(definitions) {
+            Some(Redefinition::OfNames) => None,
+            Some(Redefinition::OfResults) => Some((rows, definitions.len())),
+            None => (rows != calls.earlier_rows).then_some((rows, 0)),
         }
     }
 
-    /// If a result is stale, takes `wanted` of its rows, or all of them once its transaction has ended, and gives them with
-    /// their late outputs as they are now.
+    /// Follows a rollback to a savepoint, after which other writes could bring the counts back to what they were.
+    pub(super) fn forget_undone_late_outputs(&self) {
+        for calls in self.computed_ahead.late_calls.iter().filter_map(Weak::upgrade) {
+            let mut lull = calls.lull.lock();
+            if self.writes_since_start(&calls) != Some(lull.writes) {
+                *lull = Lull::default();
+            }
+        }
+    }
+
+    /// Comes before a routine's COMMIT or ROLLBACK, which its loops outlive.
+    pub(super) async fn settle_loops(&mut self) -> Result<()> {
+        for calls in std::mem::take(&mut self.computed_ahead.late_calls) {
+            let Some(calls) = calls.upgrade() else { continue };
+            let Some(mut rows) = calls.of_loop.lock().take() else { continue };
+            self.settle_rows(&calls, &mut rows).await?;
+            *calls.of_loop.lock() = Some(rows);
+        }
+        Ok(())
+    }
+
+    /// Comes before a commit, which the cursors WITH HOLD outlive.
+    pub(super) async fn settle_held_cursors(&mut self) -> Result<()> {
+        let mut stale = Vec::new();
+        for (name, cursor) in self.cursors.iter().filter(|(_, it)| it.held_since.is_some() && !it.has_failed) {
+            let calls = cursor.late_calls.clone().filter(|calls| self.writes_since_start(calls).is_some());
+            stale.extend(calls.map(|calls| (name.clone(), calls)));
+        }
+        // A procedure's COMMIT is part of the CALL, whose time is already running.
+        if !stale.is_empty() && !self.routines.is_running() {
+            self.arm();
+        }
+        for (name, calls) in stale {
+            let mut rows = self.take_rows_of_cursor(&name)?;
+            self.guard().run(self.settle_rows(&calls, &mut rows)).await?;
+            self.return_rows_to_cursor(&name, rows)?;
+        }
+        Ok(())
+    }
+
+    async fn settle_rows(&mut self, calls: &LateCalls, rows: &mut Rows) -> Result<()> {
+        let reading = rows.reading.clone();
+        if let Some(recomputed) = self.compute_late(calls, rows, u64::MAX).await? {
+            *rows = recomputed;
+            rows.reading = reading;
+        }
+        Ok(())
+    }
+
+    /// The calls run statements of their own. If one fails or is abandoned, the cursor must not go on.
+    pub(super) fn take_rows_of_cursor(&mut self, name: &str) -> Result<Rows> {
+        let none = Spool::new(self.memory.clone());
+        let cursor = self.cursor(name)?;
+        cursor.has_failed = true;
+        let none = Rows::finished(cursor.rows.fields.clone(), none);
+        Ok(std::mem::replace(&mut cursor.rows, none))
+    }
+
+    pub(super) fn return_rows_to_cursor(&mut self, name: &str, rows: Rows) -> Result<()> {
+        let cursor = self.cursor(name)?;
+        cursor.rows = rows;
+        cursor.has_failed = false;
+        Ok(())
+    }
+
+    /// If a result is stale, takes `wanted` of its rows, and gives them with their late outputs as they are now.
     pub(super) async fn compute_late(
         &mut self,
         calls: &LateCalls,
         rows: &mut Rows,
         wanted: u64,
     ) -> Result<Option<Rows>> {
-        if !self.is_stale(calls) {
-            return Ok(None);
+        let lull = std::mem::take(&mut *calls.lull.lock());
+        let Some(writes) = self.writes_since_start(calls) else { return Ok(None) };
+        let mut lull = if lull.writes == writes { lull } else { Lull { writes, ..Lull::default() } };
+        let quiet_rows = lull.rows;
+        let mut spool = Spool::new(self.memory.clone());
+        while spool.rows_pushed() < wanted {
+            let most = lull.ahead.as_ref().map_or(MAX_ROWS, |(batch, _)| batch.rows());
+            let most = most.min((wanted - spool.rows_pushed()) as usize);
+            let Some(batch) = rows.next_slice(most, MAX_BYTES).await? else { break };
+            lull.rows += batch.rows();
+            spool.push(match lull.take(batch.rows()) {
+                Some(computed) => computed,
+                None => self.computed_again(calls, &rows.fields, &batch).await?,
+            })?;
         }
-        let wanted = if calls.settled.get().is_some() { u64::MAX } else { wanted };
-        let types = Vec::from_iter(rows.fields.iter().map(|field| field.ty));
+        if quiet_rows >= MIN_QUIET_ROWS
+            && lull.ahead.is_none()
+            && let Some(next) = rows.peek(quiet_rows.min(MAX_ROWS), MAX_BYTES)
+        {
+            let computed = self.computed_again(calls, &rows.fields, &next).await;
+            match computed.and_then(|batch| Ok((self.memory.require(batch.flat_bytes())?, batch))) {
+                Ok((memory, batch)) => lull.ahead = Some((batch, memory)),
+                // A row's error is raised only if that row is fetched.
+                Err(_) => {
+                    self.guard.check()?;
+                    lull.rows = 0;
+                }
+            }
+        }
+        *calls.lull.lock() = lull;
+        Ok(Some(Rows::finished(rows.fields.clone(), spool)))
+    }
+
+    async fn computed_again(&mut self, calls: &LateCalls, fields: &Fields, batch: &Batch) -> Result<Batch> {
+        let types = Vec::from_iter(fields.iter().map(|field| field.ty));
         let layouts = Vec::from_iter(types.iter().map(|ty| ty.layout()));
         let width = types.len() - calls.outputs.inputs;
-        let mut spool = Spool::new(self.memory.clone());
-        while spool.rows_pushed() < wanted
-            && let Some(batch) =
-                rows.next_slice(MAX_ROWS.min((wanted - spool.rows_pushed()) as usize), MAX_BYTES).await?
-        {
-            let mut taken = self.memory.guarded(|| Ok(Vec::from_iter((0..batch.rows()).map(|row| batch.row(row)))))?;
-            let inputs = |row: &Vec<Value>| row[width..].iter().cloned().zip(types[width..].iter().copied()).collect();
-            let inputs: Vec<Vec<_>> = taken.iter().map(inputs).collect();
-            let computed = match self.late_outputs_for(calls, &inputs).await {
-                // Some functions can be called only with constants, which a routine's variables were.
-                Err(error) if error.state == SqlState::FEATURE_NOT_SUPPORTED && inputs.len() > 1 => {
-                    let mut computed = Vec::new();
-                    for row in inputs.chunks(1) {
-                        computed.extend(self.late_outputs_for(calls, row).await?);
-                    }
-                    computed
+        let letters = Vec::from_iter(fields[width..].iter().map(|field| field.letters));
+        let mut taken = self.memory.guarded(|| Ok(Vec::from_iter((0..batch.rows()).map(|row| batch.row(row)))))?;
+        let inputs = |row: &Vec<Value>| row[width..].iter().cloned().zip(types[width..].iter().copied()).collect();
+        let inputs: Vec<Vec<_>> = taken.iter().map(inputs).collect();
+        let computed = match self.late_outputs_for(calls, &inputs, &letters).await {
+            // Some functions can be called only with constants, which a routine's variables were.
+            Err(error) if error.state == SqlState::FEATURE_NOT_SUPPORTED && inputs.len() > 1 => {
+                let mut computed = Vec::new();
+                for row in inputs.chunks(1) {
+                    computed.extend(self.late_outputs_for(calls, row, &letters).await?);
                 }
-                computed => computed?,
-            };
-            spool.push(self.memory.guarded(|| {
-                for (row, outputs) in taken.iter_mut().zip(computed) {
-                    for (position, (value, ty)) in calls.outputs.positions(width).zip(outputs) {
-                        let value =
-                            expr::coerce(expr::Expr::Literal(value, ty), types[position], expr::Coercion::Explicit)?;
-                        row[position] = expr::evaluate_constant(&value, &self.context)?;
-                    }
+                computed
+            }
+            computed => computed?,
+        };
+        self.memory.guarded(|| {
+            for (row, outputs) in taken.iter_mut().zip(computed) {
+                for (position, (value, ty)) in calls.outputs.positions(width).zip(outputs) {
+                    let value =
+                        expr::coerce(expr::Expr::Literal(value, ty), types[position], expr::Coercion::Explicit)?;
+                    row[position] = expr::evaluate_constant(&value, &self.context)?;
                 }
-                Ok(Batch::from_rows(&layouts, &taken))
-            })?)?;
-        }
-        Ok(Some(Rows::finished(rows.fields.clone(), spool)))
+            }
+            Ok(Batch::from_rows(&layouts, &taken))
+        })
     }
 
     /// It is boxed because it runs a statement within a FETCH.
@@ -159,9 +278,10 @@ impl Session {
         &'a mut self,
         calls: &'a LateCalls,
         inputs: &'a [TypedRow],
+        letters: &'a [Letters],
     ) -> BoxFuture<'a, Result<Vec<TypedRow>>> {
         Box::pin(async move {
-            let (query, parameters) = self.memory.guarded(|| calls.outputs.query_for(inputs))?;
+            let (query, parameters) = self.memory.guarded(|| calls.outputs.query_for(inputs, letters))?;
             let names = Names { role: self.current_role(), search_path: calls.search_path.clone(), has_rights: false };
             self.return_to_bind(None, (names.search_path != self.settings.text("search_path")).then_some(names));
             let mut computed = Vec::new();

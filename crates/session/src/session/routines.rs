@@ -445,7 +445,7 @@ impl Session {
                 let on_demand = (most_rows == ON_DEMAND).then(|| parsed.clone().read_on_demand());
                 let parsed = on_demand.as_ref().unwrap_or(parsed);
                 let outcome = self.execute_unguarded(parsed, parameters, &mut NoClient).await?;
-                let late_calls = late.map(|(calls, _)| (calls.clone() as dispatch::Basis, calls.hidden_columns()));
+                let late_calls = late.map(|(calls, _)| calls.for_routine());
                 Ok(Reply { late_calls, ..self.reply_to(outcome, most_rows).await? })
             };
             guard.run(run).await
@@ -647,6 +647,7 @@ impl Host for SessionHost<'_> {
                 ));
             }
             session.guard.check()?;
+            session.guard().run(session.settle_loops()).await?;
             session.settle_bases();
             match commits {
                 true => session.commit().await?,

@@ -72,7 +72,10 @@ impl Binder<'_> {
             expr::ParameterInference::as_last_part(|| binder.define_windows(&select.windows))?;
             let doubtful_values = binder.doubtful_values();
             let (mut outputs, mut modifiers) = binder.select_list(&select.outputs)?;
+            let mut late_outputs = Vec::new();
             if let Some(hidden) = binder.calls.hidden_outputs.clone().filter(|it| it.select == select.id()) {
+                let positions = hidden.late.iter().map(|slot| slot.position(outputs.len()));
+                late_outputs.extend(positions.map(|position| (position, modifiers[position].0)));
                 for value in &hidden.values {
                     outputs.push(("?hidden?".to_owned(), binder.output(value, outputs.len())?));
                     modifiers.push((None, None));
@@ -197,7 +200,16 @@ impl Binder<'_> {
                     plan = plan.keeping_order();
                 }
             }
-            let rows = binder.deliver(plan, targets, ordering)?;
+            let mut rows = binder.deliver(plan, targets, ordering)?;
+            // A number's type has only the digits of the values that are known now.
+            for (position, modifier) in late_outputs {
+                let output = &mut rows.outputs[position].1;
+                let ty = output.ty();
+                let is_declared = modifier.is_some_and(|(declared, _)| declared == ty);
+                if !is_declared && matches!(ty.element().unwrap_or(ty), model::Type::Decimal { .. }) {
+                    *output = expr::coerce(output.clone(), ty.unconstrained(), expr::Coercion::Explicit)?;
+                }
+            }
             // An output may be a column of FROM, of which nothing else can be seen from here on.
             for ((_, output), (modifier, folded)) in rows.outputs.iter().zip(modifiers) {
                 if let Some(column) = output.as_column() {

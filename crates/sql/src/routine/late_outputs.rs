@@ -4,20 +4,22 @@
 //! outputs: the columns, aggregates, subqueries and stable calls in them, which all go by the cursor's own view.
 //! From those, a small query can compute the late outputs of any rows again.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use itertools::Itertools;
-use model::catalog::{Relation, Routine, Volatility};
-use model::{Result, SqlError, StorageId, Type, Value};
+use model::catalog::{Routine, Volatility};
+use model::{Result, SqlError, Type, Value};
+use plan::Letters;
 
 use super::earlier_effects::uses_session_state;
+use super::late_reads::LateReads;
 use crate::binder::Binder;
 use crate::command::HiddenOutputs;
 use crate::scalar::aggregate::is_aggregate;
 use crate::set_functions::returns_set;
-use crate::syntax::ast::{Access, Body, Expr, ExprKind, GroupingItem, Literal, Output, Query, Select};
+use crate::syntax::ast::{Access, Body, Expr, ExprKind, GroupingItem, Literal, Output, Over, Query, Select};
 use crate::syntax::{Command, parse};
+use crate::type_name::ICU_COLLATION;
 use crate::{Environment, Parameters, Parsed};
 
 pub struct LateOutputs {
@@ -26,15 +28,27 @@ pub struct LateOutputs {
     pub inputs: usize,
     /// The statement's own. Those that follow stand for the inputs.
     parameters: Vec<(Value, Type)>,
-    /// What the functions read, or `None` if that may be anything.
-    pub storages: Option<BTreeSet<StorageId>>,
+    /// The time zone and clock by which the cursor's literals are read.
+    prepared_in: Option<Arc<expr::Context>>,
+    /// The highest position that ORDER BY or GROUP BY names.
+    last_numbered: usize,
+    pub reads: LateReads,
 }
 
 /// Where a column is among the written outputs, counted from a side on which there is no `*`.
 #[derive(Clone, Copy)]
-enum Slot {
+pub(crate) enum Slot {
     FromFirst(usize),
     FromLast(usize),
+}
+
+impl Slot {
+    pub fn position(self, width: usize) -> usize {
+        match self {
+            Self::FromFirst(count) => count,
+            Self::FromLast(count) => width - 1 - count,
+        }
+    }
 }
 
 fn select_of(statement: &Parsed) -> Option<(&Query, &Select)> {
@@ -55,18 +69,75 @@ fn is_wildcard(output: &Output) -> bool {
     }
 }
 
+fn group_keys_of(select: &Select) -> Vec<&Expr> {
+    let mut all = Vec::new();
+    let mut pending = Vec::from_iter(&select.group_by);
+    while let Some(item) = pending.pop() {
+        match item {
+            GroupingItem::Keys(key) => all.push(key),
+            GroupingItem::Rollup(keys) | GroupingItem::Cube(keys) => all.extend(keys),
+            GroupingItem::Sets(items) => pending.extend(items),
+        }
+    }
+    all.into_iter().flat_map(|key| if let ExprKind::Row(_) = key.kind { key.operands() } else { vec![key] }).collect()
+}
+
+fn window_keys_of<'q>(query: &'q Query, select: &'q Select) -> Vec<&'q Expr> {
+    let mut windows = Vec::from_iter(select.windows.iter().map(|(_, window)| window));
+    let sort_keys = query.ordering.order_by.iter().map(|key| &key.expr);
+    let mut pending = Vec::from_iter(select.outputs.iter().map(|it| &it.expr).chain(sort_keys).chain(&select.qualify));
+    while let Some(part) = pending.pop() {
+        if let ExprKind::Call(call) = &part.kind
+            && let Some(Over::Defined(window)) = &call.over
+        {
+            windows.push(window);
+        }
+        pending.extend(part.operands());
+    }
+    windows.into_iter().flat_map(|it| it.partition_by.iter().chain(it.order_by.iter().map(|key| &key.expr))).collect()
+}
+
+/// Leaves out that in which two spellings of one value may differ: qualifiers, casts and the names of arguments.
+fn outline(value: &Expr) -> Expr {
+    let mut value = value.clone();
+    let mut pending = vec![&mut value];
+    while let Some(part) = pending.pop() {
+        while let ExprKind::Cast(operand, _) | ExprKind::NamedArgument(_, operand) = &mut part.kind {
+            part.kind = std::mem::replace(&mut operand.kind, ExprKind::Default);
+        }
+        match &mut part.kind {
+            ExprKind::Column(name) => *name = name.split_off(name.len() - 1),
+            ExprKind::Call(call) => call.name = call.name.rsplit('.').take(1).collect(),
+            _ => {}
+        }
+        pending.extend(part.operands_mut());
+    }
+    value
+}
+
+fn number_in(key: &Expr) -> Option<usize> {
+    if let ExprKind::Literal(Literal::Number(digits)) = &key.kind { digits.parse().ok() } else { None }
+}
+
+fn collation_name(letters: Letters) -> Option<&'static str> {
+    match letters {
+        Letters::Unicode => Some("C.utf8"),
+        Letters::Icu => Some(ICU_COLLATION),
+        Letters::Default | Letters::Ascii | Letters::InDoubt => None,
+    }
+}
+
 /// Whether a key of ORDER BY or GROUP BY may mean this output, which is then computed before the first row is given.
 fn may_name(key: &Expr, output: &Output, slot: Slot, index: usize) -> bool {
     match &key.kind {
-        ExprKind::Literal(Literal::Number(digits)) => {
-            let number = digits.parse().unwrap_or(0);
+        _ if let Some(number) = number_in(key) => {
             number == index + 1 || number > index && matches!(slot, Slot::FromLast(_))
         }
         ExprKind::Column(name) if let [name] = &name[..] => match &output.alias {
             Some(alias) => alias == name,
             None => output.expr.has_part(&|part| called_name(part) == Some(name)),
         },
-        _ => *key == output.expr,
+        _ => outline(key) == outline(&output.expr),
     }
 }
 
@@ -122,14 +193,22 @@ impl LateOutputs {
     ) -> Result<Option<(Self, Parsed)>> {
         let Some((query, select)) = select_of(statement) else { return Ok(None) };
         let binder = Binder::new(environment, Parameters::Values(parameters));
-        let group_keys = Vec::from_iter(select.group_by.iter().flat_map(|item| match item {
-            GroupingItem::Keys(key) => std::slice::from_ref(key),
-            GroupingItem::Rollup(keys) | GroupingItem::Cube(keys) => keys,
-            GroupingItem::Sets(_) => &[],
-        }));
+        let (group_keys, window_keys) = (group_keys_of(select), window_keys_of(query, select));
         let keys = || group_keys.iter().copied().chain(query.ordering.order_by.iter().map(|key| &key.expr));
-        let mut late =
-            Self { outputs: Vec::new(), inputs: 0, parameters: parameters.to_vec(), storages: Some(BTreeSet::new()) };
+        let has_users_call = |key: &Expr| key.has_part(&|part| binder.routines_called_by(part).next().is_some());
+        let grouped_calls = Vec::from_iter(group_keys.iter().filter(|key| has_users_call(key)).map(|key| outline(key)));
+        let is_group_key = |part: &Expr| match part.kind {
+            ExprKind::Literal(_) | ExprKind::NamedArgument(..) => false,
+            _ => group_keys.contains(&part) || !grouped_calls.is_empty() && grouped_calls.contains(&outline(part)),
+        };
+        let mut late = Self {
+            outputs: Vec::new(),
+            inputs: 0,
+            parameters: parameters.to_vec(),
+            prepared_in: statement.clone().prepared_in(environment.context()).prepared_in,
+            last_numbered: keys().filter_map(number_in).max().unwrap_or(0),
+            reads: LateReads::default(),
+        };
         let mut inputs = Vec::new();
         for (index, output) in select.outputs.iter().enumerate().filter(|(_, output)| !is_wildcard(output)) {
             let (before, after) = (&select.outputs[..index], &select.outputs[index + 1..]);
@@ -138,7 +217,9 @@ impl LateOutputs {
                 [true, false] => Slot::FromLast(after.len()),
                 [true, true] => continue,
             };
-            if keys().any(|key| may_name(key, output, slot, index)) || !binder.may_be_late(&output.expr) {
+            let is_key = keys().any(|key| may_name(key, output, slot, index))
+                || window_keys.iter().any(|key| outline(key) == outline(&output.expr));
+            if is_key || !binder.may_be_late(&output.expr) {
                 continue;
             }
             let inputs_before = inputs.len();
@@ -146,14 +227,15 @@ impl LateOutputs {
             let mut is_late = false;
             let mut pending = vec![&mut value];
             while let Some(part) = pending.pop() {
-                if binder.is_input(part) || !matches!(part.kind, ExprKind::Literal(_)) && group_keys.contains(&&*part) {
+                if binder.is_input(part) || is_group_key(part) {
                     let number = parameters.len() + inputs.len() + 1;
                     inputs.push(std::mem::replace(part, ExprKind::Parameter(number as i32).into()));
                     continue;
                 }
                 for routine in binder.routines_called_by(part).filter(|it| it.volatility == Volatility::Volatile) {
-                    is_late |= late.note_reads(&binder, &routine)?;
+                    is_late |= late.reads.add(&binder, &routine)?;
                 }
+                late.reads.called_by_outputs.extend(called_name(part).map(str::to_owned));
                 pending.extend(part.operands_mut());
             }
             match is_late {
@@ -163,44 +245,40 @@ impl LateOutputs {
         }
         late.inputs = inputs.len();
         let mut statement = statement.clone();
-        statement.hidden_outputs = Some(Arc::new(HiddenOutputs { select: select.id(), values: inputs }));
+        let slots = late.outputs.iter().map(|(slot, _)| *slot).collect();
+        statement.hidden_outputs = Some(Arc::new(HiddenOutputs { select: select.id(), values: inputs, late: slots }));
         Ok((!late.outputs.is_empty()).then_some((late, statement)))
     }
 
-    /// Returns whether the routine may read a table.
-    fn note_reads(&mut self, binder: &Binder, routine: &Arc<Routine>) -> Result<bool> {
-        let catalog = &binder.catalog;
-        let survey = binder.survey_with_callees(routine, |_| false)?;
-        let named = catalog.relations().filter(|relation| survey.named.contains(&relation.name().name));
-        let named = Vec::from_iter(named.map(Relation::id));
-        if survey.has_effect || named.iter().any(|id| !catalog.policies_of(*id).is_empty()) {
-            self.storages = None;
-        }
-        if let Some(storages) = &mut self.storages {
-            named.iter().filter_map(|id| catalog.root_table(*id)).for_each(|table| storages.extend(table.storages()));
-        }
-        Ok(survey.has_effect || !named.is_empty())
+    /// Whether the query, as it has been bound with their inputs, is valid as written, and the inputs can be passed on.
+    pub fn suit(&self, query: &plan::logical::Query) -> bool {
+        let (written, inputs) = query.outputs.split_at(query.outputs.len() - self.inputs);
+        self.last_numbered <= written.len()
+            && inputs.iter().all(|(_, it)| !it.ty.has_records() && query.columns.letters_of(*it) != Letters::InDoubt)
     }
 
     /// Their positions among so many written outputs.
     pub fn positions(&self, width: usize) -> impl Iterator<Item = usize> {
-        self.outputs.iter().map(move |(slot, _)| match slot {
-            Slot::FromFirst(count) => *count,
-            Slot::FromLast(count) => width - 1 - count,
-        })
+        self.outputs.iter().map(move |(slot, _)| slot.position(width))
     }
 
     /// The query that computes them for some rows of inputs, in their order, and its parameters.
-    pub fn query_for(&self, rows: &[Vec<(Value, Type)>]) -> Result<(Parsed, Vec<(Value, Type)>)> {
+    /// `letters` has the collation of each input.
+    pub fn query_for(&self, rows: &[Vec<(Value, Type)>], letters: &[Letters]) -> Result<(Parsed, Vec<(Value, Type)>)> {
         let first = self.parameters.len() + 1;
         let name = |input: usize| format!("input{input}");
+        let collations = Vec::from_iter(letters.iter().copied().map(collation_name));
         let spell = |row: usize| {
-            let inputs = (0..self.inputs).map(|input| format!("${}, ", first + row * self.inputs + input));
+            let inputs = (first + row * self.inputs..).zip(&collations).map(|(number, collation)| match collation {
+                Some(collation) => format!("${number} COLLATE \"{collation}\", "),
+                None => format!("${number}, "),
+            });
             format!("({}{row})", inputs.format(""))
         };
         let names: String = (0..self.inputs).map(|input| name(input) + ", ").collect();
         let text = match rows {
-            [_] => "SELECT".to_owned(),
+            // As in the cursor, FROM must name a collation before the outputs name any other.
+            [_] if collations.iter().all(Option::is_none) => "SELECT".to_owned(),
             _ => format!(
                 "SELECT FROM (VALUES {}) fetched ({names}place) ORDER BY place",
                 (0..rows.len()).map(spell).join(", ")
@@ -210,17 +288,24 @@ impl LateOutputs {
         let mut query = parse(&text)?.pop().and_then(Parsed::into_query).ok_or_else(no_select)?;
         let Body::Select(select) = &mut query.body else { return Err(no_select()) };
         let mut outputs = Vec::from_iter(self.outputs.iter().map(|(_, output)| output.clone()));
-        let mut pending = Vec::from_iter(outputs.iter_mut().filter(|_| rows.len() > 1));
+        let mut pending = Vec::from_iter(&mut outputs);
         while let Some(part) = pending.pop() {
             match part.kind {
                 ExprKind::Parameter(number) if number as usize >= first => {
-                    part.kind = ExprKind::Column(vec![name(number as usize - first)]);
+                    let input = number as usize - first;
+                    if rows.len() > 1 {
+                        part.kind = ExprKind::Column(vec![name(input)]);
+                    } else if let Some(collation) = collations[input] {
+                        *part = ExprKind::Collate(Box::new(part.clone()), collation.to_owned()).into();
+                    }
                 }
                 _ => pending.extend(part.operands_mut()),
             }
         }
         let output = |expr| Output { expr, alias: Some("late".to_owned()), excluded: Vec::new() };
         select.outputs = Arc::new(outputs.into_iter().map(output).collect());
-        Ok((Parsed::new(Command::Query(query)), self.parameters.iter().chain(rows.iter().flatten()).cloned().collect()))
+        let mut query = Parsed::new(Command::Query(query));
+        query.prepared_in.clone_from(&self.prepared_in);
+        Ok((query, self.parameters.iter().chain(rows.iter().flatten()).cloned().collect()))
     }
 }
