@@ -556,7 +556,23 @@ pub(crate) struct HiddenOutputs {
     pub select: NodeId,
     pub values: Vec<ast::Expr>,
     /// The written outputs that may be computed again from them.
-    pub late: Vec<crate::routine::Slot>,
+    pub late: Vec<Slot>,
+}
+
+/// Where a column is among the written outputs, counted from a side on which there is no `*`.
+#[derive(Clone, Copy)]
+pub(crate) enum Slot {
+    FromFirst(usize),
+    FromLast(usize),
+}
+
+impl Slot {
+    pub fn position(self, width: usize) -> usize {
+        match self {
+            Self::FromFirst(count) => count,
+            Self::FromLast(count) => width - 1 - count,
+        }
+    }
 }
 
 /// A statement's text as it may be recorded: short, and without secrets.

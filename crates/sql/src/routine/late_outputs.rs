@@ -14,7 +14,7 @@ use plan::Letters;
 use super::earlier_effects::uses_session_state;
 use super::late_reads::LateReads;
 use crate::binder::Binder;
-use crate::command::HiddenOutputs;
+use crate::command::{HiddenOutputs, Slot};
 use crate::scalar::aggregate::is_aggregate;
 use crate::set_functions::returns_set;
 use crate::syntax::ast::{Access, Body, Expr, ExprKind, GroupingItem, Literal, Output, Over, Query, Select};
@@ -33,22 +33,6 @@ pub struct LateOutputs {
     /// The highest position that ORDER BY or GROUP BY names.
     last_numbered: usize,
     pub reads: LateReads,
-}
-
-/// Where a column is among the written outputs, counted from a side on which there is no `*`.
-#[derive(Clone, Copy)]
-pub(crate) enum Slot {
-    FromFirst(usize),
-    FromLast(usize),
-}
-
-impl Slot {
-    pub fn position(self, width: usize) -> usize {
-        match self {
-            Self::FromFirst(count) => count,
-            Self::FromLast(count) => width - 1 - count,
-        }
-    }
 }
 
 fn select_of(statement: &Parsed) -> Option<(&Query, &Select)> {

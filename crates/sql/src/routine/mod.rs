@@ -22,7 +22,6 @@ mod volatility;
 pub use borrowed::is_borrowed;
 use expr::{Column, Expr};
 pub use late_outputs::LateOutputs;
-pub(crate) use late_outputs::Slot;
 pub use late_reads::Redefinition;
 pub(crate) use lookup::as_column;
 pub use lookup::{callee_of, column_types, refuse_row_type};
