@@ -416,3 +416,65 @@ async fn a_dozen_writers_of_hot_rows_starve_no_statement_and_deadlock_only_if_th
         assert!(race_for_hot_rows(seed, false).0 > 0);
     }
 }
+
+fn asks_for_mark(locks: &LockManager, sequence: u64, mode: LockMode) -> RowRequest<'_> {
+    let mark = Lockable::Row { table: ObjectId(7), hash: 1 };
+    let batch =
+        LockBatch { locks: vec![(mark, mode)], number: 1, gives_way: true, spares_rows_after: None, timeout: None };
+    async move { locks.acquire_all(txn(sequence), &batch).await }.boxed()
+}
+
+#[tokio::test]
+async fn a_wait_for_a_mark_leaves_out_only_the_holders_that_are_still_waiting_for_the_asker() {
+    for (holder_waits_first, holder_gives_up) in [(true, true), (true, false), (false, true), (false, false)] {
+        let locks = LockManager::default();
+        holds(&locks, 1, 8, Exclusive);
+        assert!(has_rows(&mut asks_for_mark(&locks, 2, Append)) && has_rows(&mut asks_for_mark(&locks, 3, Append)));
+        let mut holders_wait = holder_waits_first.then(|| waits(&locks, 2, 8, Exclusive));
+        let mut asker = asks_for_mark(&locks, 1, LockMode::Share);
+        assert!(!has_rows(&mut asker));
+        holders_wait.get_or_insert_with(|| waits(&locks, 2, 8, Exclusive));
+        assert!(!has_rows(&mut asker));
+        holders_wait.take_if(|_| holder_gives_up);
+        locks.release_all(txn(3));
+        assert_eq!(has_rows(&mut asker), !holder_gives_up);
+        locks.release_all(txn(2));
+        assert!(!holder_gives_up || has_rows(&mut asker));
+        assert!(!has_rows(&mut asks_for_mark(&locks, 4, Append)), "the asker holds the mark");
+    }
+}
+
+fn batch_of_rows(hashes: std::ops::Range<u64>, mode: LockMode, number: u64) -> LockBatch {
+    let locks = hashes.map(|hash| (Lockable::Row { table: ObjectId(7), hash }, mode)).collect();
+    LockBatch { locks, number, gives_way: false, spares_rows_after: None, timeout: None }
+}
+
+#[tokio::test]
+async fn a_release_leaves_a_mark_in_the_mode_that_it_had_before() {
+    for (first, second) in [(Append, LockMode::Share), (LockMode::Share, Append)] {
+        let locks = LockManager::default();
+        locks.acquire_all(txn(1), &batch_of_rows(1..2, first, 1)).await.unwrap();
+        locks.acquire_all(txn(1), &batch_of_rows(1..2, second, 2)).await.unwrap();
+        let mut other = asks_for_mark(&locks, 2, first);
+        assert!(!has_rows(&mut other));
+        locks.release_since(txn(1), &HeldLocks::default(), 1);
+        assert!(has_rows(&mut other));
+        locks.release_all(txn(2));
+        let mut rival = asks_for_mark(&locks, 3, second);
+        assert!(!has_rows(&mut rival));
+        locks.release_all(txn(1));
+        assert!(has_rows(&mut rival));
+    }
+}
+
+#[tokio::test]
+async fn there_is_room_for_marks_when_there_is_none_for_rows() {
+    let locks = LockManager::default();
+    let full = MAX_ROW_LOCKS as u64;
+    locks.acquire_all(txn(1), &batch_of_rows(0..full, Exclusive, 1)).await.unwrap();
+    for (mode, has_room) in [(Exclusive, false), (Append, true), (LockMode::Share, true)] {
+        let grant = locks.acquire_all(txn(1), &batch_of_rows(full..full + 100, mode, 2)).await.unwrap();
+        assert_eq!(grant != Grant::TooMany, has_room);
+        locks.release_since(txn(1), &HeldLocks::default(), 1);
+    }
+}

@@ -53,6 +53,17 @@ impl Locking {
         self.failed_attempts > 0
     }
 
+    pub fn may_run_again(&self) -> bool {
+        self.is_tentative() || self.is_repeated()
+    }
+
+    /// Gives up an attempt that had its locks. Returns whether the statement may run again.
+    pub fn give_up_attempt(&mut self) -> bool {
+        let is_repeatable = self.may_run_again();
+        self.failed_attempts += 1;
+        is_repeatable && self.failed_attempts < MAX_ATTEMPTS
+    }
+
     /// For `ledgerline.force_retries`. Returns whether the attempt is to be thrown away.
     pub fn give_up_first_attempt(&mut self) -> bool {
         self.is_tentative() && !std::mem::replace(&mut self.was_forced_to_retry, true)
@@ -277,7 +288,13 @@ impl Session {
         }
         let mut is_stale = false;
         if counts(grant) && !written.merge_marks.is_empty() {
-            match self.lock_rows_of_query(&written.merge_marks, Wait::GivingWay).await {
+            let outcome = loop {
+                match self.lock_rows_of_query(&written.merge_marks, Wait::GivingWay).await {
+                    Err(error) if self.open_transaction().spare_key_locks_after(&error) => {}
+                    outcome => break outcome,
+                }
+            };
+            match outcome {
                 Ok(Grant::TooMany) => grant = Grant::TooMany,
                 outcome => is_stale = has_changed_unless_deadlocked(outcome, snapshot)?,
             }
