@@ -18,6 +18,17 @@ but `restore --table` adds files before the commit that gives them to a table, a
 A catch-up also ends before its DDL passes 4 MiB, so that only a single transaction of over 8 MiB replaces the whole catalog. A restored table no longer makes the follower
 skip to the archive's end, and after a gap it goes on from the first base, and not from the latest. Each of these hid drops that the archive had.
 
+## Frequent drops
+
+Ending before every drop was too slow: at 55 drops a second the lag reached 42 s in 90 s, and a promotion was refused.
+
+| Option | Outcome |
+| --- | --- |
+| Merge whenever the follower is behind, or is being promoted | After any outage, or just after a mistaken DROP, the one table that is wanted would be barred. |
+| Judge by the lag | It compares the clocks of two sites. |
+| Purge the merged tables | They could not be cloned as of an earlier moment either. |
+| **Merge after five seconds of catching up, and only in a record with over ten such commits left** | Chosen. The catch-up's own commit bars UNDROP of those tables, and of earlier ones of their names. |
+
 ## Gaps
 
 A table that was dropped during a gap is refused, since its last rows are nowhere. The question is which *earlier* drops still count as the last of their names.
@@ -33,5 +44,8 @@ A table that was dropped during a gap is refused, since its last rows are nowher
 A purge has a serial number, since its commit does not say which record first saw it, and making it twice would remove later moments.
 It is made by the catch-up's own commit record. Made before, it would spare the old values; made after, a crash could leave a later grant without it.
 
-Not followed: history that the first site gives up for lack of room, a `keep_history` that is lowered and raised again within one catch-up, and a purge that the first site
+A `keep_history` that is lowered and raised again may never show in a record. So raising it notes the floor, with a serial number, and a follower that has not passed that
+commit gives up all earlier history. Following the floor itself would also pass on what the first site sheds for lack of room.
+
+Not followed: history that the first site gives up for lack of room, what a briefly lower `keep_history` erased if it spared the commit before the follower's, and a purge that the first site
 has itself forgotten by the end of a gap.

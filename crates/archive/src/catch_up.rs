@@ -5,7 +5,8 @@
 //!
 //! A catch-up is one commit of the follower, and UNDROP gives a table as of the commit before its drop. So from cluster
 //! version 5 a catch-up ends before each commit that drops a table, even within a record. The next one reads that record's
-//! manifests again, and passes over the changes that the follower has.
+//! manifests again, and passes over the changes that the follower has. A follower that is behind cannot afford this
+//! for a record with many drops. It *merges* those with the other commits, and bars their UNDROP.
 //!
 //! Invariant: a catch-up never ends at an earlier commit than it began at, and has a record's moment only at its end.
 
@@ -16,9 +17,9 @@ use std::time::Duration;
 use columnar::RowSet;
 use futures::TryStreamExt;
 use memory::PageFile;
-use model::catalog::{Catalog, CatalogChange, Relation};
+use model::catalog::{Catalog, CatalogChange, Relation, Table};
 use model::version::{self, FormatVersion};
-use model::{CommitNumber, Result, SegmentId, SqlState, StorageId, codec};
+use model::{CommitNumber, ObjectId, Result, SegmentId, SqlState, StorageId, codec};
 use protocol::{DEFAULT_KEEP, DatedCommit, RestoreSource, TableDrop};
 use storage::{FileChange, FileEvent, FileId, FileRecord};
 
@@ -31,6 +32,8 @@ use crate::{Archive, ArchivedSnapshot, FollowFiles, ManifestRef, Record};
 const MAX_RECORDS: u64 = 30;
 /// It ends before the commit that takes its DDL past this, since all of that is in memory.
 const MAX_DDL_BYTES: usize = 4 << 20;
+/// So many of a record's commits that drop tables get a catch-up each, however far behind the follower is.
+const FEW_DROPS: usize = 10;
 
 pub struct CatchUp {
     pub to: RestoreSource,
@@ -49,6 +52,10 @@ pub struct CatchUp {
     pub purges: Vec<(StorageId, CommitNumber)>,
     /// The tables that were dropped on the way. `None` unless the archive names them all.
     pub drops: Option<Vec<TableDrop>>,
+    /// The drops that were merged. If there are any, the DDL has no others.
+    pub merged_drops: Vec<TableDrop>,
+    /// The commit on the way, or at its start, before which a lower `keep_history` left no history.
+    pub erased_before: Option<CommitNumber>,
 }
 
 impl CatchUp {
@@ -63,6 +70,8 @@ impl CatchUp {
             keep_history: None,
             purges: Vec::new(),
             drops: Some(Vec::new()),
+            merged_drops: Vec::new(),
+            erased_before: None,
         }
     }
 
@@ -80,9 +89,14 @@ impl CatchUp {
         if let Some(drops) = &mut self.drops {
             drops.extend(update.drops.iter().filter(|it| from < it.commit && it.commit <= end).cloned());
         }
+        let is_due = |floor: CommitNumber, its_serial: u64| {
+            floor <= end && (floor > from || serial.map_or(floor == from, |serial| its_serial > serial))
+        };
         for (storage, purge) in &update.purges {
-            let is_new = purge.floor > from || serial.map_or(purge.floor == from, |serial| purge.serial > serial);
-            self.purges.extend((is_new && purge.floor <= end).then_some((*storage, purge.floor)));
+            self.purges.extend(is_due(purge.floor, purge.serial).then_some((*storage, purge.floor)));
+        }
+        if let Some(erasure) = update.erasure.filter(|it| it.floor >= from && is_due(it.floor, it.serial)) {
+            self.erased_before = Some(erasure.floor);
         }
     }
 }
@@ -100,13 +114,30 @@ impl Record {
     }
 }
 
-/// Whether it drops a table that UNDROP could bring back.
-fn drops_table(commit: &DatedCommit, before: &Catalog) -> bool {
-    let mut dropped = commit.catalog.iter().filter_map(|change| match change {
-        CatalogChange::Drop(id) => before.get(*id).and_then(Relation::as_table),
+/// The tables that it drops and that UNDROP could bring back.
+fn tables_dropped<'a>(
+    commit: &DatedCommit,
+    find: impl Fn(ObjectId) -> Option<&'a Relation>,
+) -> impl Iterator<Item = &'a Table> {
+    let dropped = commit.catalog.iter().filter_map(move |change| match change {
+        CatalogChange::Drop(id) => match find(*id)? {
+            Relation::Table(table) => Some(&**table),
+            _ => None,
+        },
         _ => None,
     });
-    dropped.any(|table| !table.name.is_temporary() && table.external.is_none() && table.materialized.is_none())
+    dropped.filter(|table| !table.name.is_temporary() && table.external.is_none() && table.materialized.is_none())
+}
+
+/// Whether more than a few of these consecutive commits drop tables.
+fn has_many_drops(commits: &[DatedCommit], before: &Catalog) -> bool {
+    let created = commits.iter().flat_map(|commit| &commit.catalog).filter_map(|change| match change {
+        CatalogChange::Create(relation, _) => Some((relation.id(), relation)),
+        _ => None,
+    });
+    let created: BTreeMap<_, _> = created.collect();
+    let find = |id| before.get(id).or_else(|| created.get(&id).copied());
+    commits.iter().filter(|commit| tables_dropped(commit, find).next().is_some()).count() > FEW_DROPS
 }
 
 /// What some manifests together did to one file.
@@ -119,7 +150,12 @@ pub struct NetChange {
 
 impl Archive {
     /// Returns `None` if the archive ends at `from`. `known` is the catalog of the catch-up that ended there, if at hand.
-    pub async fn catch_up(&self, from: &RestoreSource, known: Option<Catalog>) -> Result<Option<CatchUp>> {
+    pub async fn catch_up(
+        &self,
+        from: &RestoreSource,
+        known: Option<Catalog>,
+        is_behind: bool,
+    ) -> Result<Option<CatchUp>> {
         let reached = self.find_record(from.record).await?;
         let is_at_end = |record: &Record| (record.through, record.until) == (from.commit, from.moment);
         let has_commit = |record: &Record| {
@@ -139,7 +175,7 @@ impl Archive {
                     Some(catalog) => catalog,
                     None => self.replay(from).await?.catalog,
                 };
-                self.take_increments(from, catalog, finished, next).await.map(Some)
+                self.take_increments(from, catalog, finished, next, is_behind).await.map(Some)
             }
             (_, Some(next)) if next.base.is_some() => self.skip_to(from, next.end(from)).await.map(Some),
             _ => self.catch_up_from_base(from).await,
@@ -158,6 +194,7 @@ impl Archive {
         catalog: Catalog,
         mut finished: Record,
         mut next: Record,
+        is_behind: bool,
     ) -> Result<CatchUp> {
         // The segments of an earlier build take all that a manifest has.
         let may_end_early = version::allows(FormatVersion::V5);
@@ -165,13 +202,24 @@ impl Archive {
         let serial = finished.history.as_ref().map_or(0, |update| update.serial);
         let mut ddl = Vec::new();
         let mut ddl_bytes = 0;
+        let mut has_unmerged_drop = false;
         loop {
             let increment = self.increment_after(&next, finished.through)?;
-            for commit in increment.commits.iter().filter(|commit| commit.number > from.commit) {
+            let commits = &increment.commits[increment.commits.partition_point(|it| it.number <= from.commit)..];
+            let merges = is_behind && !has_unmerged_drop && has_many_drops(commits, &way.catalog);
+            for commit in commits {
                 ddl_bytes += codec::encoded_size(&commit.catalog);
-                let must_be_first = ddl_bytes > MAX_DDL_BYTES || drops_table(commit, &way.catalog);
+                let drops: Vec<_> = tables_dropped(commit, |id| way.catalog.get(id))
+                    .map(|table| TableDrop { commit: commit.number, id: table.id, name: table.name.clone() })
+                    .collect();
+                let must_be_first = ddl_bytes > MAX_DDL_BYTES || !merges && !drops.is_empty();
                 if may_end_early && must_be_first && way.to.commit > from.commit {
                     break;
+                }
+                if merges {
+                    way.merged_drops.extend(drops);
+                } else {
+                    has_unmerged_drop |= !drops.is_empty();
                 }
                 way.catalog = self.catalog_after(way.catalog, next.number, std::slice::from_ref(commit)).await?;
                 ddl.extend_from_slice(&commit.catalog);

@@ -16,9 +16,11 @@ use model::catalog::{Catalog, CatalogChange, Distribution, Table, Translation};
 use model::version::FormatVersion;
 use model::{CommitNumber, OwnWrites, Result, SegmentId, SqlError, SqlState, StorageId, codec};
 use parking_lot::Mutex;
-use protocol::{ClusterState, Command, Restore, RestoreChange, RestoreSource, RestoreStep, TimelineChange};
+use protocol::{
+    ClusterState, Command, HistoryLoss, Restore, RestoreChange, RestoreSource, RestoreStep, TimelineChange,
+};
 use roaring::RoaringBitmap;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::raft::MAX_DDL_BYTES;
 use crate::restoring::{THE_STATEMENT, refusal};
@@ -27,11 +29,15 @@ use crate::{Changes, Leader, RestoreReport};
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// A catch-up that failed for a lasting reason may have fetched much in vain.
 const RETRY_INTERVAL: Duration = Duration::from_secs(5);
+/// A follower is behind once it has tried for this long to reach the archive's end. A promotion waits thrice as long.
+const BEHIND_AFTER: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(crate) struct Follower {
     /// The archive's own catalog at the last snapshot that was reached. It is locked during each catch-up.
     known: tokio::sync::Mutex<Option<(RestoreSource, Catalog)>>,
+    /// When the first catch-up began, of those since the follower was last at the archive's end.
+    busy_since: Mutex<Option<Instant>>,
     error: Mutex<Option<String>>,
     changed_rows: Mutex<(CommitNumber, BTreeMap<StorageId, u64>)>,
 }
@@ -91,6 +97,7 @@ impl Leader {
         let applied = self.applied();
         let Some(follower) = applied.state.follower() else { return Ok(false) };
         let from = &follower.source;
+        let is_behind = self.follower.busy_since.lock().get_or_insert_with(Instant::now).elapsed() > BEHIND_AFTER;
         let attempt = async {
             let archive = Archive::of(from.cluster, &from.location).await?;
             let catalog = known.as_ref().filter(|(at, _)| at == from).map(|(_, catalog)| catalog.clone());
@@ -98,7 +105,7 @@ impl Leader {
                 Some(way) => self.take_way(&archive, follower, applied.state.catalog(), way).await.map(Some),
                 None => Ok(None),
             };
-            match take(archive.catch_up(from, catalog).await).await {
+            match take(archive.catch_up(from, catalog, is_behind).await).await {
                 // What lies in between has been pruned or damaged.
                 Err(error) if error.state == SqlState::DATA_CORRUPTED => {
                     tracing::info!(%error, "catching up from the archive's latest base");
@@ -112,7 +119,10 @@ impl Leader {
         if std::mem::replace(&mut *self.follower.error.lock(), problem.clone()) != problem {
             problem.inspect(|problem| tracing::warn!("could not follow the archive: {problem}"));
         }
-        let Some(reached) = outcome? else { return Ok(false) };
+        let Some(reached) = outcome? else {
+            *self.follower.busy_since.lock() = None;
+            return Ok(false);
+        };
         *known = Some(reached);
         Ok(true)
     }
@@ -140,7 +150,7 @@ impl Leader {
         let redefinition = tokio::task::spawn_blocking(move || redefine(translation, &catalogs.0, ddl, &catalogs.1));
         let (changes, replacement) = redefinition.await.map_err(interconnect::task_failed)??;
         let misses_drops = skips_commits || replacement.is_some();
-        let purged = self.follow_history(&way, follower.source.commit, translation, misses_drops).await?;
+        let loss = self.follow_history(&way, follower.source.commit, translation, misses_drops).await?;
         if !changes.is_empty() {
             self.await_first_page().await;
         }
@@ -184,7 +194,7 @@ impl Leader {
         {
             tracing::warn!("the follower's latest history will be lost, since it could not be saved: {error}");
         }
-        let step = RestoreStep::Reach(to.clone(), purged);
+        let step = RestoreStep::Reach(to.clone(), loss);
         let commit = self.commit_step(transaction, follower, step, changes, replacement).await?;
 
         let is_live = |storage| storages.binary_search(&translation.storage(storage)).is_ok();
@@ -195,36 +205,37 @@ impl Leader {
         Ok((to, catalog))
     }
 
-    /// Readies the follower's history for a way that begins at `from`. Returns the storages that its commit must purge.
+    /// Readies the follower's history for a way that begins at `from`. Returns what its commit must give up.
     async fn follow_history(
         &self,
         way: &CatchUp,
         from: CommitNumber,
         translation: Translation,
         misses_drops: bool,
-    ) -> Result<Vec<StorageId>> {
+    ) -> Result<Option<HistoryLoss>> {
         let state = &self.applied().state;
         let Some(timeline) = state.timeline().filter(|_| state.version() >= FormatVersion::V5) else {
-            return Ok(Vec::new());
+            return Ok(None);
         };
         if let Some(keep) = way.keep_history.filter(|keep| *keep != timeline.keep) {
             self.append(Command::Timeline(TimelineChange::Keep(keep))).await?;
         }
-        let superseded = if misses_drops { timeline.superseded_by(way.drops.as_deref()) } else { Vec::new() };
-        if !superseded.is_empty() {
-            self.append(Command::Timeline(TimelineChange::BarUndrop(superseded))).await?;
+        let mut barred = timeline.superseded_by(Some(&way.merged_drops));
+        barred.extend(way.merged_drops.iter().map(|drop| drop.id));
+        if misses_drops {
+            barred.extend(timeline.superseded_by(way.drops.as_deref()));
         }
-        // A purge that spared the snapshot which the follower shows is made before the commit, and spares it here too.
-        let mut before_commit = Vec::new();
-        let mut with_commit = Vec::new();
+        // What spared the snapshot which the follower shows is done before the commit, and spares it here too.
+        let mut before_commit = HistoryLoss { is_total: way.erased_before == Some(from), ..HistoryLoss::default() };
+        let mut with_commit = HistoryLoss { is_total: way.erased_before > Some(from), barred, purged: Vec::new() };
         for &(storage, floor) in &way.purges {
-            let purged = if floor <= from { &mut before_commit } else { &mut with_commit };
-            purged.push(translation.storage(storage));
+            let loss = if floor <= from { &mut before_commit } else { &mut with_commit };
+            loss.purged.push(translation.storage(storage));
         }
-        if !before_commit.is_empty() {
-            self.append(Command::Restore(RestoreChange::Purge(before_commit))).await?;
+        if let Some(loss) = before_commit.if_any() {
+            self.append(Command::Restore(RestoreChange::Forget(loss))).await?;
         }
-        Ok(with_commit)
+        Ok(with_commit.if_any())
     }
 }
 

@@ -308,7 +308,7 @@ impl Leader {
             }
             None => {
                 let step = match restore.translation() {
-                    Some(_) => RestoreStep::Reach(restore.source.clone(), Vec::new()),
+                    Some(_) => RestoreStep::Reach(restore.source.clone(), None),
                     None => RestoreStep::Finish { run },
                 };
                 if call.mode != RestoreMode::Rollback

@@ -24,7 +24,7 @@ use crate::messages::{
 };
 use crate::outcomes::{Outcomes, TxnStatus};
 use crate::probes::ProbeTarget;
-use crate::state::history_update::{HistoryUpdate, TableDrop};
+use crate::state::history_update::{Erasure, HistoryLoss, HistoryUpdate, TableDrop};
 use crate::state::layout_changes::LayoutChange;
 use crate::state::timeline::Misdated;
 use crate::state::{ArchiveChange, ArchiveState, Archived, DatedCommit, Hold};
@@ -294,7 +294,7 @@ model::formats! {
     enum RestoreStep {
         0 => Advance(0 => progress: RestoreProgress),
         1 => Finish { 0 => run: u64 },
-        2 => Reach(0 => source: RestoreSource, #[since(V5)] 1 => purged: Vec<StorageId>),
+        2 => Reach(0 => source: RestoreSource, #[since(V5)] 1 => loss: Option<HistoryLoss>),
         3 => Promote { 0 => has_fenced: bool, 1 => is_lossless: bool },
         4 => Clear,
     }
@@ -312,7 +312,7 @@ model::formats! {
         2 => Announce { 0 => txn: TxnId, 1 => from: RestoreProgress, 2 => step: RestoreStep, 3 => catalog_parts: usize },
         3 => Cancel,
         4 => Fenced,
-        #[since(V5)] 5 => Purge(0 => storages: Vec<StorageId>),
+        #[since(V5)] 5 => Forget(0 => loss: HistoryLoss),
     }
 
     #[since(V4)] call CloneStorages { 0 => pairs: Vec<(StorageId, StorageId)>, 1 => stamp: SegmentStamp }
@@ -334,6 +334,7 @@ model::formats! {
         10 => released_before: CommitNumber,
         #[since(V5)] 11 => misdated: Vector<Misdated>,
         #[since(V5)] 12 => aged_to: i64,
+        #[since(V5)] 13 => erasure: Option<Erasure>,
     }
 
     struct Stretch {
@@ -373,8 +374,11 @@ model::formats! {
         1 => purges: Vec<(StorageId, Purge)>,
         2 => drops_after: CommitNumber,
         3 => drops: Vec<TableDrop>,
+        4 => erasure: Option<Erasure>,
     }
 
+    struct Erasure { 0 => floor: CommitNumber, 1 => serial: u64 }
+    struct HistoryLoss { 0 => purged: Vec<StorageId>, 1 => barred: Vec<model::ObjectId>, 2 => is_total: bool }
     struct TableDrop { 0 => commit: CommitNumber, 1 => id: model::ObjectId, 2 => name: QualifiedName }
 
     enum TimelineChange {
@@ -386,7 +390,6 @@ model::formats! {
         6 => ReleaseBefore(0 => commit: CommitNumber),
         5 => Purge { 0 => storages: Vec<StorageId>, 1 => floor: CommitNumber },
         #[since(V5)] 7 => AgeTo(0 => time: i64),
-        #[since(V5)] 8 => BarUndrop(0 => tables: Vec<model::ObjectId>),
     }
 
     custom CommitRecord {}

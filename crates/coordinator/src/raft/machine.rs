@@ -71,6 +71,7 @@ impl Applied {
             Command::Commit(ref record) => {
                 let last_commit = self.state.commit();
                 let before = (!record.catalog.is_empty()).then(|| self.state.catalog().clone());
+                let loss = self.state.announced_loss(record.txn);
                 let outcome = self.state.apply(self.term, command);
                 if let Some(before) = &before {
                     self.dropped_access.note(self.state.commit(), before, &record.catalog, self.state.catalog());
@@ -78,6 +79,9 @@ impl Applied {
                 if self.state.commit() > last_commit {
                     self.state.date_commit(*at, &record.catalog);
                     self.state.extend_timeline(*at, record, before.as_ref());
+                    if let Some(loss) = loss {
+                        self.state.lose_history(loss);
+                    }
                     self.empty_commits.extend(self.state.was_empty(record).then(|| self.state.commit()));
                 }
                 outcome

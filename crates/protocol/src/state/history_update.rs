@@ -1,7 +1,7 @@
 //! What a cluster tells its followers of its own history, in each record of its archive.
 //!
-//! A follower keeps its own history, made of the commits that it takes. Two things that bear on that are not among
-//! them: a purge, which is no commit, and a DROP that was made during a gap.
+//! A follower keeps its own history, made of the commits that it takes. Some things that bear on that are not among
+//! them: a purge or a brief cut of `keep_history`, which are no commits, and a DROP that was made during a gap.
 
 use std::collections::BTreeSet;
 
@@ -20,6 +20,31 @@ pub struct HistoryUpdate {
     /// Drops up to this commit may have been forgotten.
     pub drops_after: CommitNumber,
     pub drops: Vec<TableDrop>,
+    pub erasure: Option<Erasure>,
+}
+
+/// How much history was gone when `keep_history` was last raised. A follower may never have seen the lower value.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Erasure {
+    pub floor: CommitNumber,
+    /// It is of one series with [`Purge::serial`].
+    pub serial: u64,
+}
+
+/// What a follower gives up of its history before some commit.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct HistoryLoss {
+    pub purged: Vec<StorageId>,
+    /// The dropped tables that can no longer be brought back.
+    pub barred: Vec<ObjectId>,
+    /// Whether every unnamed snapshot goes.
+    pub is_total: bool,
+}
+
+impl HistoryLoss {
+    pub fn if_any(self) -> Option<HistoryLoss> {
+        (self != HistoryLoss::default()).then_some(self)
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -43,13 +68,18 @@ impl ClusterState {
             purges: purges.map(|(storage, purge)| (*storage, *purge)).collect(),
             drops_after: overflow.map_or(timeline.floor, |oldest| oldest.commit.max(timeline.floor)),
             drops: drops.collect(),
+            erasure: timeline.erasure.filter(|erasure| erasure.serial > serial),
         })
     }
 
-    /// Purges what these storages held before the latest commit. If they are too many to list, all history goes.
-    pub(super) fn purge_for_follower(&mut self, storages: Vec<StorageId>) {
+    /// Gives up history from before the latest commit. If the purged storages are too many to list, all of it goes.
+    pub fn lose_history(&mut self, HistoryLoss { purged: storages, barred, is_total }: HistoryLoss) {
+        if let Some(timeline) = &mut self.timeline {
+            timeline.bar_undrop(barred);
+        }
         let floor = self.commit;
-        if !storages.is_empty() && self.change_timeline(&TimelineChange::Purge { storages, floor }).is_err() {
+        if is_total || !storages.is_empty() && self.change_timeline(&TimelineChange::Purge { storages, floor }).is_err()
+        {
             let since = self.timeline().map_or(0, |timeline| timeline.tail.until());
             let _cannot_fail = self.change_timeline(&TimelineChange::Expire { floor, since, shed_at: None });
         }
@@ -66,7 +96,7 @@ impl Timeline {
         superseded.map(|(id, _)| id).collect()
     }
 
-    pub(super) fn bar_undrop(&mut self, tables: Vec<ObjectId>) {
+    fn bar_undrop(&mut self, tables: Vec<ObjectId>) {
         let tables = BTreeSet::from_iter(tables);
         self.dropped.iter_mut().filter(|it| tables.contains(&it.id)).for_each(|it| it.table = None);
     }

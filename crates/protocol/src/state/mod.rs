@@ -388,7 +388,6 @@ impl ClusterState {
         let segments = || record.segments.iter().map(|segment| SegmentId(segment as u16));
         require(segments().all(|segment| self.membership(segment).epoch <= record.prepared_in))?;
         let (mut catalog, mut dropped) = self.catalog_after(record).map_err(Rejection::Failed)?;
-        let purged = self.announced_purges(record.txn);
         if let Some(replacement) = self.take_restore_step(record).map_err(Rejection::Failed)? {
             dropped = Vec::from_iter(&storages_of(&self.catalog) - &storages_of(&replacement));
             catalog = replacement;
@@ -398,7 +397,6 @@ impl ClusterState {
         self.commit = commit;
         self.catalog = catalog;
         self.dropped.extend(dropped.into_iter().map(|storage| (commit, storage)));
-        self.purge_for_follower(purged);
         self.outcomes.record_commit(record.txn);
         if let Some(record) = self.lineage.get_mut(&term) {
             record.last_commit = commit;

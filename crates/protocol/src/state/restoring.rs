@@ -21,7 +21,7 @@ use model::version::FormatVersion;
 use model::{ClusterId, CommitNumber, SegmentId, SqlError, SqlState, StorageId, TxnId, codec};
 
 use super::{ArchiveChange, ClusterState, CommitRecord, Rejection, Segment, require};
-use crate::Membership;
+use crate::{HistoryLoss, Membership};
 
 /// One snapshot of an archive.
 #[derive(Clone, Debug, PartialEq)]
@@ -105,8 +105,8 @@ pub enum RestoreStep {
         run: u64,
     },
     /// Has a follower show this snapshot. The catalog that has been logged, if any, replaces the present one.
-    /// The same commit purges these storages, so that no grant which followed a purge is ever seen without it.
-    Reach(RestoreSource, Vec<StorageId>),
+    /// The same commit gives up history, so that no grant which followed a purge is ever seen without it.
+    Reach(RestoreSource, Option<HistoryLoss>),
     Promote {
         has_fenced: bool,
         is_lossless: bool,
@@ -157,8 +157,8 @@ pub enum RestoreChange {
     Cancel,
     /// The fence that a promotion could not write is in the archive.
     Fenced,
-    /// The cluster that is followed has purged what these storages held before the snapshot that is shown.
-    Purge(Vec<StorageId>),
+    /// Has a follower give up history from before the snapshot that it shows.
+    Forget(HistoryLoss),
 }
 
 impl ClusterState {
@@ -243,7 +243,7 @@ impl ClusterState {
                 restore.catalog.truncate(catalog_parts);
                 restore.announced = Some((txn, step));
             }
-            (RestoreChange::Purge(storages), Some(_)) => self.purge_for_follower(storages),
+            (RestoreChange::Forget(loss), Some(_)) => self.lose_history(loss),
             (RestoreChange::Cancel, Some(_)) => {
                 self.discard_history_of(self.staged_ids());
                 self.restore = None;
@@ -254,11 +254,11 @@ impl ClusterState {
         Ok(())
     }
 
-    /// The storages that a transaction's commit is to purge.
-    pub(super) fn announced_purges(&self, txn: TxnId) -> Vec<StorageId> {
-        match self.restore().and_then(|restore| restore.announced.as_ref()) {
-            Some((announced, RestoreStep::Reach(_, purged))) if *announced == txn => purged.clone(),
-            _ => Vec::new(),
+    /// The history that a transaction's commit is to give up.
+    pub fn announced_loss(&self, txn: TxnId) -> Option<HistoryLoss> {
+        match self.restore()?.announced.as_ref()? {
+            (announced, RestoreStep::Reach(_, loss)) if *announced == txn => loss.clone(),
+            _ => None,
         }
     }
 

@@ -16,7 +16,7 @@ use model::version::FormatVersion;
 use model::{CommitNumber, ObjectId, RoleId, SqlError, SqlState, StorageId, codec};
 
 use super::{ClusterState, CommitRecord, Rejection, require};
-use crate::HistoryOrder;
+use crate::{Erasure, HistoryOrder};
 
 pub const DEFAULT_KEEP: Duration = Duration::from_secs(7 * 24 * 3600);
 const BYTES_PER_TIME: usize = 9;
@@ -58,6 +58,8 @@ pub struct Timeline {
     pub aged_to: i64,
     /// Oldest first. They are kept from cluster version 5.
     pub(crate) misdated: Vector<Misdated>,
+    /// It is kept from cluster version 5.
+    pub(crate) erasure: Option<Erasure>,
 }
 
 /// Commits that were all given a much later time than the clocks showed, because times never fall.
@@ -139,8 +141,6 @@ pub enum TimelineChange {
     },
     ReleaseBefore(CommitNumber),
     AgeTo(i64),
-    /// These dropped tables can no longer be brought back.
-    BarUndrop(Vec<ObjectId>),
     Stage(StorageId),
     /// Adds the staged page, whose rows have been committed.
     Seal {
@@ -231,6 +231,7 @@ impl Timeline {
             released_before,
             aged_to: 0,
             misdated: Vector::new(),
+            erasure: None,
         }
     }
 
@@ -470,8 +471,12 @@ impl ClusterState {
         let mut must_sweep = true;
         match change.clone() {
             TimelineChange::Keep(keep) => {
+                let is_longer = keep > timeline.keep && self.version >= FormatVersion::V5;
+                if is_longer {
+                    timeline.erasure = Some(Erasure { floor: timeline.floor, serial: self.sweep + 1 });
+                }
                 timeline.keep = keep;
-                must_sweep = keep.is_zero() && timeline.raise_floor(self.commit);
+                must_sweep = is_longer || keep.is_zero() && timeline.raise_floor(self.commit);
             }
             TimelineChange::Expire { floor, since, shed_at } => {
                 timeline.since = timeline.since.max(since);
@@ -484,10 +489,6 @@ impl ClusterState {
             }
             TimelineChange::AgeTo(time) => {
                 timeline.aged_to = time;
-                must_sweep = false;
-            }
-            TimelineChange::BarUndrop(tables) => {
-                timeline.bar_undrop(tables);
                 must_sweep = false;
             }
             TimelineChange::Stage(storage) => must_sweep = timeline.staged.replace(storage).is_some(),

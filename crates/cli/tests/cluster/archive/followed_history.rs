@@ -64,6 +64,88 @@ async fn each_table_comes_back_as_it_was_just_before_its_drop() {
 }
 
 #[tokio::test]
+async fn a_follower_that_is_behind_merges_many_drops_and_gives_no_wrong_table() {
+    let sites = Sites::start().await;
+    let old = sites.source.connect().await;
+    for table in ["earlier", "stage", "fed", "later"] {
+        old.run(&format!("CREATE TABLE {table} AS SELECT 0 AS n")).await;
+    }
+    sites.catch_up().await;
+    old.run("DROP TABLE earlier, stage").await;
+    sites.catch_up().await;
+    let before = now();
+    sites.follower.down().await;
+    const ROUNDS: u32 = 60;
+    for round in 1..=ROUNDS {
+        old.run(&format!("CREATE TABLE stage AS SELECT {round} AS n")).await;
+        old.run("DROP TABLE stage").await;
+        if round == ROUNDS / 2 {
+            old.run("UPDATE fed SET n = 1").await;
+            old.run("DROP TABLE fed").await;
+        }
+    }
+    succeeds(&sites.source, &["backup"]).await;
+    old.run("UPDATE later SET n = 1").await;
+    old.run("DROP TABLE later").await;
+    succeeds(&sites.source, &["backup"]).await;
+    sites.source.down().await;
+
+    // The follower is behind once it has failed for five seconds to read the archive.
+    let hidden = format!("{}-hidden", sites.folder);
+    std::fs::rename(&sites.folder, &hidden).unwrap();
+    sites.follower.up().await;
+    let has_failed = async || status_json(&sites.follower).await["following"]["error"].is_string().then_some(());
+    testbed::eventually("a catch-up fails", has_failed).await;
+    tokio::time::sleep(std::time::Duration::from_secs(5)).await;
+    std::fs::rename(&hidden, &sites.folder).unwrap();
+    succeeds(&sites.follower, &["restore", "--from", &sites.folder, "--follow"]).await;
+    succeeds(&sites.follower, &["promote", "--accept-loss"]).await;
+
+    // Which drops were merged depends on where the records ended. Those that were not must be right.
+    let new = sites.follower.connect().await;
+    for (table, versions) in [("fed", 1..=1), ("stage", 0..=ROUNDS)] {
+        let listed = new.rows(&format!("SELECT 1 FROM gp_dropped_tables WHERE tablename = '{table}'")).await;
+        println!("{} of {table} can be brought back", listed.len());
+        for version in versions.rev().take(listed.len()) {
+            new.run(&format!("UNDROP TABLE {table}")).await;
+            assert_eq!(new.value(&format!("TABLE {table}")).await, version.to_string());
+            new.run(&format!("ALTER TABLE {table} RENAME TO {table}_{version}")).await;
+        }
+        assert!(new.error(&format!("UNDROP TABLE {table}")).await.starts_with("42P01"), "{table}");
+    }
+    new.run("UNDROP TABLE earlier; UNDROP TABLE later").await;
+    assert_eq!(new.rows("TABLE earlier; TABLE later").await, ["0", "1"]);
+    assert_eq!(new.rows(&format!("SELECT n FROM fed FOR SYSTEM_TIME AS OF '{before}'")).await, ["0"]);
+}
+
+#[tokio::test]
+async fn history_that_was_briefly_off_is_erased_once() {
+    let sites = Sites::start().await;
+    let old = sites.source.connect().await;
+    let as_of_now = || format!("SELECT n FROM card FOR SYSTEM_TIME AS OF '{}'", now());
+    old.run("CREATE TABLE card AS SELECT 0 AS n").await;
+    sites.catch_up().await;
+    let reader = sites.follower.connect().await;
+    for follows_the_update_first in [false, true] {
+        let erased = as_of_now();
+        old.run("UPDATE card SET n = n + 1").await;
+        if follows_the_update_first {
+            sites.catch_up().await;
+        }
+        old.run("SELECT ledgerline.keep_history('0')").await;
+        old.run("SELECT ledgerline.keep_history('1 day')").await;
+        sites.catch_up().await;
+        assert!(reader.error(&erased).await.starts_with("72000"));
+    }
+    let kept = as_of_now();
+    old.run("DELETE FROM card").await;
+    succeeds(&sites.source, &["backup", "--full"]).await;
+    old.run("SELECT ledgerline.keep_history('7 days')").await;
+    sites.catch_up().await;
+    assert_eq!(reader.rows(&kept).await, ["2"]);
+}
+
+#[tokio::test]
 async fn a_gap_bars_only_the_tables_whose_last_drop_was_in_it() {
     let sites = Sites::start().await;
     let old = sites.source.connect().await;
