@@ -14,7 +14,7 @@ STATEMENTS = [
     "SELECT body ~ '(a[ab]{200}){20}c' FROM note",
     "SELECT substring(body FROM '(a[ab]{0,200}){20}c') FROM note",
     "SELECT count(DISTINCT md5(repeat(n::text, 1000000))) FROM t",
-    "SELECT max(length(s)) FROM (SELECT string_agg('', '') OVER (ORDER BY n ROWS BETWEEN 500000 PRECEDING AND 500000 FOLLOWING) s FROM t) x",
+    "SELECT max(length(s)) FROM (SELECT string_agg('x', '') OVER (ORDER BY n ROWS BETWEEN 500000 PRECEDING AND 500000 FOLLOWING) s FROM t) x",
     "ALTER DEFAULT PRIVILEGES FOR ROLE {0} IN SCHEMA {1} GRANT SELECT ON TABLES TO {1}".format(*(",".join([name] * 3000) for name in ("ledgerline", "public"))),
     f"SELECT {SLOW}",
     f"SELECT 1 LIMIT {SLOW}",
