@@ -666,7 +666,12 @@ impl Parsed {
     pub fn is_prepared_despite(&self, error: &SqlError) -> bool {
         let is_lasting =
             matches!(error.state, model::SqlState::FEATURE_NOT_SUPPORTED | model::SqlState::UNDEFINED_PARAMETER);
-        !is_lasting && !self.has_query() && !matches!(self.command(), Command::Execute { .. } | Command::Refused(_))
+        // tokio-postgres loses its place in the conversation if a prepared COPY fails before it has begun.
+        let fails_early = matches!(
+            self.command(),
+            Command::Copy(_) | Command::CopyWithProgram | Command::Execute { .. } | Command::Refused(_)
+        );
+        !is_lasting && !fails_early && !self.has_query()
     }
 
     /// Gives the result of the call that its last binding asked for.

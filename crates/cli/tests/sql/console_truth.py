@@ -36,6 +36,8 @@ def paused(pid):
 
 
 def cancel(page, text, outcome):
+    # The page may still list the statement before.
+    page.reload()
     page.locator("#open tr", has_text=text).locator("button").click()
     assert isinstance(outcome.exception(60), psycopg.errors.QueryCanceled)
 
@@ -90,7 +92,7 @@ def whatever_runs_can_be_cancelled(page):
     with connect("ledgerline") as other:
         cancel(page, "LOOP", in_background(other, "DO $$ DECLARE n int8 := 0; BEGIN LOOP n := n + 1; END LOOP; END $$"))
         other.execute("CREATE PROCEDURE spin() LANGUAGE plpgsql AS 'BEGIN LOOP PERFORM max(s) FROM t; END LOOP; END'")
-        cancel(page, "spin", in_background(other, "CALL spin()"))
+        cancel(page, "CALL", in_background(other, "CALL spin()"))
         with admin.transaction():
             admin.execute("LOCK TABLE t")
             cancel(page, "DELETE", in_background(other, "DELETE FROM t"))
@@ -159,6 +161,8 @@ CHECKS = [
     a_failing_coordinator_is_not_healthy,
     a_selection_hides_no_death,
 ]
+# After a failed check, closing a connection would wait for its endless statement.
+signal.alarm(600)
 with sync_playwright() as playwright, connect_to(first("coordinator")) as admin:
     browser = launch(playwright)
     admin.execute("CREATE TABLE t AS SELECT n, md5(n::text) s FROM generate_series(1, 30000) n DISTRIBUTED BY (n)")
