@@ -5,4 +5,4 @@
 - **Cause.** The gate compared the policies' texts, but `has_table_privilege` and its kin answer by today's rights.
 - **Fix.** A policy that calls a routine, or names a system view or function, is taken to have perhaps come to show more.
 - **Tests.** The reproduction of this name.
-- **Cost.** Under such a policy, moments before a column was lost are refused to a role that has since gained any right.
+- **Cost.** Under such a policy, moments before a column was lost are refused.

@@ -3,6 +3,6 @@
 - **Found by** a review of the fix.
 - **How it showed.** The reader got 40001 once another table was truncated. No release had this.
 - **Cause.** Every call in a policy was taken for a new right.
-- **Fix.** It counts only if the role has gained some right since the snapshot.
+- **Fix.** It counts only if some role or grant has changed since the snapshot.
 - **Tests.** The reproduction of this name.
 - **Cost.** None.

@@ -81,7 +81,7 @@ impl LockManager {
         let mut table = self.table.lock();
         // Marks are what a transaction falls back on when its rows are too many.
         let are_marks = batch.locks.len() <= MAX_ROW_LOCKS && rows().all(|(_, mode)| is_mark(mode));
-        // Those in Share mode are only asked about, and released at once.
+        // Many marks in Share mode are only ever asked about, and released at once.
         let kept = rows().filter(|(_, mode)| *mode == LockMode::Append).count();
         let has_room = are_marks && (kept <= 1 || table.rows.has_room_for_marks(kept))
             || table.rows.has_room(txn, rows().map(|(row, _)| row));

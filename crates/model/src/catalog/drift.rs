@@ -178,7 +178,8 @@ impl Drift {
             || !restrictive.is_superset(&conditions(&self.then, true))
             || !self.then.roles().inherited_by(role).is_superset(&self.now.roles().inherited_by(role))
             || permissive.iter().chain(&restrictive).any(reads_present)
-            || permissive.iter().chain(&restrictive).any(may_ask_for_rights) && self.has_gained_anything(role)
+            || permissive.iter().chain(&restrictive).any(may_ask_for_rights)
+                && (self.is_history || self.has_any_right_changed())
     }
 
     /// Fails if the old text of a view or of a SECURITY DEFINER function would run with rights that it never had, or
@@ -202,13 +203,21 @@ impl Drift {
         !self.then.privileges(role, on).contains(self.now.privileges(role, on))
     }
 
+    fn regranted(&self) -> impl Iterator<Item = ObjectId> {
+        let changed = self.then.accesses().filter(|(on, old)| self.now.access(*on).is_some_and(|new| new != *old));
+        changed.map(|(on, _)| on)
+    }
+
+    fn has_any_right_changed(&self) -> bool {
+        self.then.roles() != self.now.roles() || self.regranted().next().is_some()
+    }
+
     fn has_gained_anything(&self, role: RoleId) -> bool {
         let then = self.then.roles();
         let now = self.now.roles();
-        let is_regranted = |(on, old): &(ObjectId, &Access)| self.now.access(*on).is_some_and(|new| new != *old);
         then.get(role) != now.get(role)
             || !then.inherited_by(role).is_superset(&now.inherited_by(role))
-            || self.then.accesses().filter(is_regranted).any(|(on, _)| self.has_gained(role, on))
+            || self.regranted().any(|on| self.has_gained(role, on))
     }
 
     /// Fails if a partition's columns have been given other numbers, by which today's grants and policies name them.

@@ -13,6 +13,9 @@ use crate::calls::{CallingRow, DRAWN_COUNT};
 use crate::scope::{Clause, Level};
 use crate::syntax::{Command, ast};
 
+/// Each DEFAULT in VALUES that is drawn becomes a subquery, and a thousand of those take minutes.
+const MAX_DRAWN_ROWS: usize = 100;
+
 impl Binder<'_> {
     /// Binds a call in an expression.
     pub(super) fn for_calling_row<T>(
@@ -37,7 +40,12 @@ impl Binder<'_> {
         let Command::Write(write) = parsed.command() else { return false };
         let ast::WriteAction::Insert { rows, .. } = &write.action else { return false };
         let has_one_row = rows.as_ref().is_none_or(|it| matches!(&it.body, ast::Body::Values(rows) if rows.len() == 1));
+        let has_default = |row: &&Vec<ast::Expr>| row.iter().any(|it| matches!(it.kind, ast::ExprKind::Default));
+        let has_many_defaults = rows.as_ref().is_some_and(|it| {
+            matches!(&it.body, ast::Body::Values(rows) if rows.iter().filter(has_default).count() > MAX_DRAWN_ROWS)
+        });
         has_one_row && parsed.feed_rows.is_none()
+            || has_many_defaults
             || names_called_first(parsed.command(), &self.catalog)
                 .flat_map(|name| self.catalog.routines_named(name))
                 .any(|it| it.volatility == Volatility::Volatile && !matches!(self.only_reads(it), Ok(true)))
