@@ -1,7 +1,7 @@
 //! Makes a test of each reproduction of a bug. They are filed by subsystem, and `run` says how one is written.
 //!
 //! The README's known issues are the one list of open bugs, and the reproductions that they link to are expected to show.
-//! Every other is run once, and fails unless its bug is found to be gone.
+//! Every other fails unless its first verdict is that the bug is gone. A run whose fault missed its moment has no verdict.
 
 use std::collections::HashMap;
 use std::fs;
@@ -17,8 +17,9 @@ const FOLDER: &str = "crates/cli/tests/bugs/";
 const GONE: i32 = 0;
 const SHOWN: i32 = 10;
 const UNDECIDED: i32 = 2;
-/// A staging can miss its moment, so an open bug gets this many runs before it is taken to be mended.
-const RUNS_OF_AN_OPEN_BUG: usize = 3;
+const MISSED: i32 = 3;
+/// How often a fault is staged before giving up on its moment, and an open bug is run before it is taken to be mended.
+const RUNS: usize = 4;
 /// A reproduction that has one of these words needs root.
 const PRIVILEGED: [&str; 8] =
     ["_machines", "_sick_host", "_held", "_resets", "_disks", "need_own_network", "strace", "unshare"];
@@ -88,22 +89,25 @@ fn reproductions() -> Vec<PathBuf> {
 }
 
 fn check(path: &Path, state: State) -> Result<(), Failed> {
-    let (expected, runs, complaint): (&[i32], _, _) = match state {
-        State::Mended => (&[GONE], 1, "should be gone"),
-        State::Open => (&[SHOWN], RUNS_OF_AN_OPEN_BUG, "is a known issue, but does not show"),
-        State::OpenRace => (&[SHOWN, GONE, UNDECIDED], RUNS_OF_AN_OPEN_BUG, "reaches no verdict"),
+    let (expected, complaint): (&[i32], _) = match state {
+        State::Mended => (&[GONE], "should be gone"),
+        State::Open => (&[SHOWN], "is a known issue, but does not show"),
+        State::OpenRace => (&[SHOWN, GONE, UNDECIDED, MISSED], "reaches no verdict"),
     };
     let mut command = Command::new(format!("{REPOSITORY}/.venv/bin/python"));
     command.current_dir(REPOSITORY).arg(folder().join("run")).arg(path);
     command.env("LEDGERLINE", env!("CARGO_BIN_EXE_ledgerline"));
 
     let mut printed = Vec::new();
-    for _ in 0..runs {
+    for _ in 0..RUNS {
         let output = command.output().expect("scripts/test makes the Python environment");
         if output.status.code().is_some_and(|code| expected.contains(&code)) {
             return Ok(());
         }
         printed = [output.stdout, output.stderr].concat();
+        if matches!(state, State::Mended) && output.status.code() != Some(MISSED) {
+            break;
+        }
     }
     Err(format!("FAILED {} {complaint}:\n{}", path.display(), String::from_utf8_lossy(&printed)).into())
 }

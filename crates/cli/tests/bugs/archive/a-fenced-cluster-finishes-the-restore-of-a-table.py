@@ -38,5 +38,5 @@ with tempfile.TemporaryDirectory() as folder, rig.Cluster("--archive", f"{folder
         restore.communicate()
     old, new = rig.attempt(session, QUERY), rig.attempt(second.connect(), QUERY)
     if "No commit was lost" not in promoted.stdout or new != "42P01":
-        rig.undecided(f"the promotion missed its moment: {promoted.stdout}{promoted.stderr}")
+        rig.missed(f"the promotion missed its moment: {promoted.stdout}{promoted.stderr}")
     rig.verdict(old != new, f"the restore ended with {restore.returncode}; the fenced cluster gives {old}, and the promoted one {new}")

@@ -37,7 +37,7 @@ with tempfile.TemporaryDirectory() as folder, rig.Cluster("--archive", f"{folder
     first.command("backup").check_returncode()
     first.signal(site, signal.SIGKILL)
     if "CONTROL" not in os.environ and record.exists() and last_record() != record:
-        rig.undecided("a further record was written meanwhile")
+        rig.missed("a further record was written meanwhile")
     follow()
     promoted = second.command("promote")
     promoted.check_returncode()

@@ -30,7 +30,7 @@ with (
         next(line for line in restoring.stdout if "Pass 1" in line)
         restoring.kill()
     if second.status()["takes_writes"]:
-        rig.undecided("the restore had ended")
+        rig.missed("the restore had ended")
     second.command("down")
 
     if "CONTROL" not in os.environ:

@@ -32,7 +32,7 @@ with (
         next(line for line in copying.stdout if "Pass 1" in line)
         copying.kill()
     if second.status().get("following"):
-        rig.undecided("the first copy had ended")
+        rig.missed("the first copy had ended")
     run(second, "backup", *[] if "CONTROL" in os.environ else ["--full"])
     (during,) = second.connect().execute("SELECT now()::text").fetchone()
     run(second, "restore", "--from", theirs, "--follow")

@@ -11,7 +11,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from rig import BINARY, undecided, verdict
+from rig import BINARY, missed, verdict
 
 # isort: split
 from benchmarks.cold import CagedCluster, metered
@@ -52,5 +52,5 @@ with tempfile.TemporaryDirectory() as folder, Disk(Path(folder), 4) as disk, Cag
     is_right = not any(client.exception() or client.result() - right for client in clients)
 
 if is_right and not changes and not restarts and used["reads"] < IOPS * SECONDS / 2:
-    undecided(f"the disk served only {used['reads']} reads, so it was not busy")
+    missed(f"the disk served only {used['reads']} reads, so it was not busy")
 verdict(changes or restarts or not is_right, f"{changes} changes of role and {restarts} restarts in {used['reads']} reads; all answers right: {is_right}")

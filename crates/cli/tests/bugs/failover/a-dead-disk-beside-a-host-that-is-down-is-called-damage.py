@@ -7,7 +7,7 @@ import subprocess
 from pathlib import Path
 
 from _tracing import await_tracer
-from rig import Cluster, attempt, undecided, verdict
+from rig import Cluster, attempt, missed, verdict
 
 QUERY = "SELECT count(*) FROM t WHERE m LIKE '%'  || right(m, 1)"
 
@@ -25,7 +25,7 @@ with Cluster(segments_per_host=1) as cluster:
     disk.kill()
     disk.wait()
     if got == [(400000,)]:
-        undecided("strace could not attach, or the file was repaired first")
+        missed("strace could not attach, or the file was repaired first")
     cluster.up()
     later = attempt(cluster.connect(), QUERY)
     verdict(got != "57P03" or later != [(400000,)], f"a query got {got}, and {later} once the disk and the host were back")

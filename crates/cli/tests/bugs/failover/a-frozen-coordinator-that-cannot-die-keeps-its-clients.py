@@ -9,7 +9,7 @@ import threading
 import time
 
 from _tracing import await_tracer
-from rig import Cluster, attempt, has_stopped, undecided, verdict
+from rig import Cluster, attempt, has_stopped, missed, verdict
 
 with Cluster(segments_per_host=1) as cluster:
     standby = cluster.processes(role="standby")[0]
@@ -18,7 +18,7 @@ with Cluster(segments_per_host=1) as cluster:
     tracer = subprocess.Popen(["strace", "-f", "-qq", "-o/dev/null", f"--attach={standby['pid']}"], stderr=subprocess.DEVNULL, start_new_session=True)
     await_tracer(standby)
     if tracer.poll() is not None:
-        undecided("strace could not attach")
+        missed("strace could not attach")
     tracer.send_signal(signal.SIGSTOP)
     while not has_stopped({"pid": tracer.pid}):
         time.sleep(0.01)

@@ -39,7 +39,7 @@ with _clocks.Cluster(hosts=3, segments_per_host=1) as cluster:
             break
         cluster.heal()
     if not old or old[0]["host"] != standbys[0]:
-        rig.undecided("that standby never came to lead")
+        rig.missed("that standby never came to lead")
     wait_for(lambda: past() == "72000", 8, every=0.5)
     cluster.set_clock(standbys[0], 0)
     seen = past(), rig.attempt(session, "UNDROP TABLE invoice")

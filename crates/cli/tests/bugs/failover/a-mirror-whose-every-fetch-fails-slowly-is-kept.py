@@ -12,7 +12,7 @@ import threading
 import time
 
 from _tracing import await_tracer
-from rig import Cluster, attempt, undecided, verdict
+from rig import Cluster, attempt, missed, verdict
 
 
 def write():
@@ -29,7 +29,7 @@ with Cluster(segments_per_host=1) as cluster:
     tracer = subprocess.Popen(["strace", "-f", "-qq", "-o/dev/null", *options], stderr=subprocess.DEVNULL)
     await_tracer(primary)
     if tracer.poll() is not None:
-        undecided("strace could not attach")
+        missed("strace could not attach")
     cluster.signal([mirror], signal.SIGSTOP)
     shutil.rmtree(mirror["dir"])
     os.kill(mirror["pid"], signal.SIGKILL)

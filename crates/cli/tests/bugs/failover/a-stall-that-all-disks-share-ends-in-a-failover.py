@@ -8,7 +8,7 @@ import subprocess
 import time
 
 from _tracing import await_tracer
-from rig import Cluster, attempt, undecided, verdict
+from rig import Cluster, attempt, missed, verdict
 
 with Cluster(hosts=3, segments_per_host=1) as cluster:
     sessions = [cluster.connect(on=f"h{host}") for host in range(3)]
@@ -19,7 +19,7 @@ with Cluster(hosts=3, segments_per_host=1) as cluster:
         await_tracer(process)
     time.sleep(40)
     if disks.poll() is not None:
-        undecided("strace could not attach")
+        missed("strace could not attach")
     disks.kill()
     time.sleep(5)
     answers, later = [attempt(session, "SELECT 1") for session in sessions], cluster.status()["term"]

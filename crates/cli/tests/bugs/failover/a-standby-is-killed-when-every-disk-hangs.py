@@ -7,7 +7,7 @@ import subprocess
 import time
 
 from _tracing import await_tracer
-from rig import Cluster, undecided, verdict
+from rig import Cluster, missed, verdict
 
 CALLS = "pread64,pwrite64,fsync,fdatasync"
 
@@ -19,7 +19,7 @@ with Cluster(hosts=3, segments_per_host=1) as cluster:
         await_tracer(process)
     time.sleep(55)
     if disks.poll() is not None:
-        undecided("strace could not attach")
+        missed("strace could not attach")
     disks.kill()
     frozen = cluster.logs().count("has frozen")
     verdict(frozen, f"{frozen} were killed as frozen")

@@ -21,6 +21,6 @@ with tempfile.TemporaryDirectory() as folder, rig.Cluster("--load-folder", folde
     time.sleep(2)
     cluster.signal(leader)
     if export.done() or time.monotonic() > began + SLEEP:
-        rig.undecided(f"the export gave {export.result()} before the leader was lost")
+        rig.missed(f"the export gave {export.result()} before the leader was lost")
     answer = export.result(90)
     rig.verdict((Path(folder) / "night.csv").exists(), f"the export gave {answer}, and the folder has {[it.name for it in Path(folder).iterdir()]}")

@@ -9,7 +9,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
-from rig import Cluster, attempt, undecided, verdict
+from rig import Cluster, attempt, missed, undecided, verdict
 
 TIMEOUT = 60
 EXPORTS = {"plain": "COPY t TO 'plain/' (FORMAT csv)", "nested": "DO $$BEGIN COPY t TO 'nested/' (FORMAT csv); END$$"}
@@ -33,7 +33,7 @@ with tempfile.TemporaryDirectory() as folder, Cluster("--load-folder", folder, h
     server = subprocess.Popen(["strace", "-f", "-o/dev/null", "--inject=%file:delay_enter=300s", *paths, f"--attach={host['pid']}"], stderr=subprocess.PIPE)
     try:
         if b"attached" not in server.stderr.readline():
-            undecided("strace could not attach")
+            missed("strace could not attach")
         exports = [ThreadPoolExecutor().submit(attempt, *pair) for pair in zip(sessions, EXPORTS.values())]
         stage(lambda: all(any(Path(folder, name).glob("part-*")) for name in EXPORTS), "the exports did not begin to publish")
         admin.execute(f"SELECT pg_cancel_backend({plain}), pg_cancel_backend({nested})")

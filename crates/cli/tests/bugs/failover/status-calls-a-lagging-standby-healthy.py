@@ -7,7 +7,7 @@ import subprocess
 import time
 
 from _tracing import await_tracer
-from rig import Cluster, undecided, verdict
+from rig import Cluster, missed, verdict
 
 with Cluster(segments_per_host=1) as cluster:
     standby = cluster.processes(role="standby")[0]
@@ -21,7 +21,7 @@ with Cluster(segments_per_host=1) as cluster:
         session.execute("INSERT INTO t VALUES (1)")
         time.sleep(0.5)
     if disk.poll() is not None:
-        undecided("strace could not attach")
+        missed("strace could not attach")
     disk.kill()
     has_healed = cluster.heal(60)
     verdict(is_healthy or not has_healed, f"healthy is {is_healthy} while the standby lags, and {has_healed} afterwards")

@@ -22,7 +22,7 @@ with rig.Cluster(segments_per_host=1) as cluster:
         if "h3" in homes and leader not in homes:
             break
     else:
-        rig.undecided("the leader shares each of h3's segments")
+        rig.missed("the leader shares each of h3's segments")
     for host in sorted(homes, reverse=True):
         cluster.signal(cluster.processes(host=host))
         deadline = time.monotonic() + 90
