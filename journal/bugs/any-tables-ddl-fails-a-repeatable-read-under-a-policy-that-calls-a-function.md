@@ -5,4 +5,4 @@
 - **Cause.** Every call in a policy was taken for a new right.
 - **Fix.** It counts only if some role or grant has changed since the snapshot.
 - **Tests.** The reproduction of this name.
-- **Cost.** None.
+- **Cost.** Anyone's grant beside such DDL still gave 40001, until [the function's body was searched](a-strangers-grant-and-a-truncate-fail-a-repeatable-read-under-a-policy.md).

@@ -11,9 +11,10 @@ use std::sync::Arc;
 
 use imbl::Vector;
 
+use super::questions::Questions;
 use super::{
     Access, Catalog, CatalogChange, Choices, Definition, PolicyCommand, Privileges, Relation, Routine, TableColumn,
-    Term, changed_meanwhile,
+    changed_meanwhile,
 };
 use crate::{CommitNumber, ObjectId, Result, RoleId, SqlError};
 
@@ -95,22 +96,6 @@ pub struct Drift {
     pub is_history: bool,
 }
 
-/// Whether it uses a routine, a relation, or a system view or function. Those may answer by today's roles and grants.
-fn may_ask_for_rights(condition: &Definition) -> bool {
-    let is_of_system = |word: &str| {
-        word != "pg_catalog"
-            && ["pg_", "gp_", "has_", "information_schema", "current_schema", "row_security_active"]
-                .iter()
-                .any(|prefix| word.starts_with(prefix))
-    };
-    condition.terms.iter().any(|term| match term {
-        Term::Sql(text) | Term::Name(text) => {
-            text.split(|it: char| !it.is_alphanumeric() && it != '_').any(is_of_system)
-        }
-        term => matches!(term, Term::Routine(_) | Term::Relation(_)),
-    })
-}
-
 impl Drift {
     /// Takes a right that [`Catalog::with_rights_of`] gives, and fails unless it holds for the old definition.
     pub fn check_right(&self, role: RoleId, object: ObjectId, any_of: Privileges) -> Result<()> {
@@ -178,8 +163,22 @@ impl Drift {
             || !restrictive.is_superset(&conditions(&self.then, true))
             || !self.then.roles().inherited_by(role).is_superset(&self.now.roles().inherited_by(role))
             || permissive.iter().chain(&restrictive).any(reads_present)
-            || permissive.iter().chain(&restrictive).any(may_ask_for_rights)
-                && (self.is_history || self.has_any_right_changed())
+            || self.is_renamed(role)
+            || (self.is_history || self.has_any_right_changed())
+                && permissive.iter().chain(&restrictive).any(|it| self.questions().are_asked_by_condition(it))
+    }
+
+    fn questions(&self) -> Questions<'_> {
+        Questions::new(&self.then, &self.now)
+    }
+
+    fn is_renamed(&self, role: RoleId) -> bool {
+        self.then.roles().name_of(role) != self.now.roles().name_of(role)
+    }
+
+    /// Whether the old text of a view or a function, asking about today's roles, may admit a user whom it turned away.
+    fn may_admit(&self, user: RoleId, object: ObjectId) -> bool {
+        self.is_renamed(user) || self.has_any_right_changed() && self.questions().are_asked_by(object)
     }
 
     /// Fails if the old text of a view or of a SECURITY DEFINER function would run with rights that it never had, or
@@ -196,7 +195,9 @@ impl Drift {
             Some(view) => view.references().any(|on| self.has_gained(owner, on)),
             None => self.has_gained_anything(owner),
         };
-        if has_new_rights && self.has_changed(object) { Err(self.refusal(object)) } else { Ok(()) }
+        let is_guard = !self.is_history && !is_invoker(&self.then) && !self.then.roles().has_privileges_of(user, owner);
+        let is_new = has_new_rights || is_guard && self.may_admit(user, object);
+        if is_new && self.has_changed(object) { Err(self.refusal(object)) } else { Ok(()) }
     }
 
     fn has_gained(&self, role: RoleId, on: ObjectId) -> bool {

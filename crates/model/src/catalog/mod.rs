@@ -23,6 +23,7 @@ mod past;
 mod past_rights;
 mod policies;
 mod premises;
+mod questions;
 mod removal;
 mod resource_groups;
 mod restored;
