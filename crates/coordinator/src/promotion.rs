@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use archive::{Archive, Fence, printed};
-use model::{Result, Retry, SqlError};
+use model::{Result, Retry, SegmentId, SqlError};
 use protocol::{Command, Promotion, Restore, RestoreChange, RestoreSource, RestoreStep};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -52,6 +52,7 @@ impl Leader {
         let start = self.as_follower()?.source;
         let caught_up = self.take_last_records(None).await;
         if !accepts_loss {
+            self.require_every_segment().await?;
             unless_accepted(caught_up.map(drop))?;
             unless_accepted(check_loss(self.as_follower()?.source.moment, self.log.clock.now()))?;
         }
@@ -101,6 +102,20 @@ impl Leader {
                 let _tried_again_soon = self.append(Command::Restore(RestoreChange::Fenced)).await;
             }
         }
+    }
+
+    /// A catch-up without rows needs no segment, and so does not show that the follower is whole.
+    async fn require_every_segment(&self) -> Result<()> {
+        for segment in (0..self.layout().segment_count()).map(SegmentId) {
+            if !matches!(timeout(CATCH_UP_TIMEOUT, self.route(segment)).await, Ok(Ok(_))) {
+                self.require_current_log().await?;
+                return Err(refusal(format!("segment {} of this cluster is down, so it lacks some rows", segment.0))
+                    .hint(
+                        "Bring the segment back, or run this with --accept-loss to promote the cluster all the same.",
+                    ));
+            }
+        }
+        Ok(())
     }
 
     fn as_follower(&self) -> Result<Restore> {

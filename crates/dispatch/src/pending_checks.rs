@@ -17,6 +17,8 @@ pub struct PendingChecks {
     pub first_parents: BTreeMap<(ObjectId, ObjectId), Arc<Table>>,
     /// It has changed rows there without locking their keys. Deleting its own versions of those locks none either.
     pub tables_with_unnamed_rows: BTreeSet<ObjectId>,
+    /// An ALTER has checked their rows at the latest commit. Those of an older snapshot may break what it added.
+    pub validated_tables: BTreeSet<ObjectId>,
     /// What SET CONSTRAINTS ALL last said.
     defers_all: Option<bool>,
     /// What SET CONSTRAINTS has said since of single constraints.
@@ -27,6 +29,8 @@ pub struct PendingChecks {
 pub struct UnconfirmedKeys {
     /// The oldest snapshot at which they were checked without the table's key lock.
     pub checked_at: Option<CommitNumber>,
+    /// No commit through this one has a key of theirs.
+    pub unrivalled_at: Option<CommitNumber>,
     /// How many rows the transaction has written to the table.
     pub rows: u64,
     /// A later statement has deleted rows. It may have stored those of another transaction again as its own.
@@ -72,6 +76,10 @@ impl UnconfirmedForeignKey {
 }
 
 impl PendingChecks {
+    pub fn has_unlocked_keys(&self) -> bool {
+        self.keys.values().any(|keys| keys.has_unlocked_values)
+    }
+
     pub fn is_empty(&self) -> bool {
         self.keys.is_empty() && self.foreign_keys.is_empty()
     }

@@ -183,7 +183,7 @@ impl Counters {
                     unsaved.retain(|txn, _| !self.has_ended(*txn));
                     unsaved.entry(txn).or_default().insert(counter, position);
                 } else {
-                    self.commit_position(sequence, position, catalog).await?;
+                    self.commit_position(sequence, position).await?;
                 }
                 count.position = position;
             }
@@ -192,7 +192,7 @@ impl Counters {
                     let reserved = wanted + reserve(&options, count.given + wanted);
                     let mut end = count.position;
                     options.advance(&mut end, reserved);
-                    self.commit_position(sequence, end, catalog).await?;
+                    self.commit_position(sequence, end).await?;
                     if let Some(txn) = sole_user {
                         self.unsaved.lock().entry(txn).and_modify(|unsaved| _ = unsaved.remove(&counter));
                     }
@@ -211,9 +211,15 @@ impl Counters {
 
     /// Forgets the counts of dropped sequences. Returns the changes that remove the counters of sequences whose creation
     /// was rolled back in an earlier term.
-    fn tidy(&self, catalog: &Catalog) -> Vec<CatalogChange> {
+    fn tidy(&self) -> Vec<CatalogChange> {
         let mut counts = self.counts.lock();
-        counts.retain(|id, count| Arc::strong_count(count) > 1 || catalog.counters_of(*id).next().is_some());
+        let idle: Vec<_> =
+            counts.iter().filter(|(_, count)| Arc::strong_count(count) == 1).map(|(id, _)| *id).collect();
+        // It is read after their last uses have ended, and so has the positions that those committed.
+        let catalog = &self.log.read(|state| state.catalog().clone());
+        for id in idle.iter().filter(|id| catalog.counters_of(**id).next().is_none()) {
+            counts.remove(id);
+        }
         remove_orphans(catalog, |id| counts.contains_key(&id))
     }
 
@@ -230,8 +236,8 @@ impl Counters {
         self.leader.status(txn) != Some(TxnStatus::InProgress)
     }
 
-    async fn commit_position(&self, sequence: &Sequence, position: Position, catalog: &Catalog) -> Result<()> {
-        let mut changes = self.tidy(catalog);
+    async fn commit_position(&self, sequence: &Sequence, position: Position) -> Result<()> {
+        let mut changes = self.tidy();
         changes.extend(self.abandoned_counters());
         changes.push(CatalogChange::SetCounter(sequence.counter(), Some(position)));
         match self.leader.begin().commit(Changes { catalog: changes, ..Changes::default() }).await {

@@ -15,7 +15,7 @@ use plan::logical::Logical;
 
 use crate::binder::Binder;
 use crate::foreign_keys::key_has_changed;
-use crate::orphans::{Orphans, Referrers, all_equal, pick, refusal};
+use crate::orphans::{Orphans, Referrers, pick, refusal, same_key};
 use crate::refusal::refuse_rows;
 use crate::scope::columns_of;
 
@@ -41,7 +41,7 @@ impl Binder<'_> {
             }
             let (children, values) = self.read_columns(child, &foreign.columns);
             // PostgreSQL would not have accepted a key whose columns cannot be compared.
-            let Ok(refers) = all_equal(&keys, &values) else { continue };
+            let Ok(refers) = same_key(table, foreign, &keys, &values) else { continue };
             self.relied_on.push(foreign.id);
             let mark;
             (plan, mark) = self.mark_matches(plan, children, refers);
@@ -124,7 +124,7 @@ impl Binder<'_> {
         for (other, numbers) in [(parent, &foreign.referenced), (child, &foreign.columns)] {
             let (others, values) = self.read_columns(other, numbers);
             let mark;
-            (insert, mark) = self.mark_matches(insert, others, all_equal(&keys, &values)?);
+            (insert, mark) = self.mark_matches(insert, others, same_key(parent, foreign, &keys, &values)?);
             is_reused.push(mark.into());
         }
         refuse_rows(insert, Expr::all(is_reused), refusal)

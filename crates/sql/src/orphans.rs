@@ -5,9 +5,9 @@
 
 use std::sync::Arc;
 
-use expr::{Column, CompareOp, Expr};
-use model::catalog::{ForeignKey, ReferentialAction, Table};
-use model::{ColumnNumber, Result, SqlError, Value};
+use expr::{Coercion, Column, CompareOp, Expr};
+use model::catalog::{ForeignKey, ReferentialAction, Table, TableColumn};
+use model::{ColumnNumber, Result, SqlError, Type, Value};
 use plan::Columns;
 use plan::logical::{JoinKind, Logical, Query, Recent};
 
@@ -42,6 +42,24 @@ pub(crate) fn all_equal(left: &[Column], right: &[Column]) -> Result<Expr> {
     Ok(Expr::all(left.iter().zip(right).map(equal).collect::<Result<Vec<_>>>()?))
 }
 
+/// Compares two values of a foreign key, each from either of its tables.
+///
+/// As in PostgreSQL, a referring value is cast to its key's type where `=` would cast the key, and so might take two keys
+/// for one.
+pub(crate) fn same_key(parent: &Table, foreign: &ForeignKey, left: &[Column], right: &[Column]) -> Result<Expr> {
+    let as_key = |value: &Column, key: Type| match (value.ty, key) {
+        (Type::Char(_), Type::Varchar(_)) => expr::coerce((*value).into(), Type::Text, Coercion::Implicit),
+        (Type::Text, Type::Char(_)) => expr::coerce((*value).into(), Type::Char(None), Coercion::Implicit),
+        (ty, Type::Float4) if ty.is_exact_number() => expr::coerce((*value).into(), key, Coercion::Implicit),
+        _ => Ok((*value).into()),
+    };
+    let keys = foreign.referenced.iter().filter_map(|number| parent.columns.iter().find(|it| it.number == *number));
+    let equal = |(key, left, right): (&TableColumn, _, _)| {
+        expr::compare(CompareOp::Eq, as_key(left, key.ty)?, as_key(right, key.ty)?)
+    };
+    Ok(Expr::all(itertools::izip!(keys, left, right).map(equal).collect::<Result<Vec<_>>>()?))
+}
+
 pub(crate) fn pick(table: &Table, row: &[Column], numbers: &[ColumnNumber]) -> Vec<Column> {
     let position = |number: &ColumnNumber| table.columns.iter().position(|column| column.number == *number);
     numbers.iter().filter_map(position).map(|position| row[position]).collect()
@@ -66,7 +84,11 @@ impl Orphans {
             let new_keys = pick(&self.parent, &row, &self.foreign.referenced);
             older = older.join(JoinKind::Anti, new, all_equal(&keys, &new_keys)?);
         }
-        let orphans = children.filter(are_present).join(JoinKind::Anti, older, all_equal(&values, &keys)?);
+        let orphans = children.filter(are_present).join(
+            JoinKind::Anti,
+            older,
+            same_key(&self.parent, &self.foreign, &values, &keys)?,
+        );
         let copies: Vec<_> = values.iter().map(|value| (columns.add_like(*value), Expr::Column(*value))).collect();
         let values: Vec<_> = copies.iter().map(|(copy, _)| *copy).collect();
         let mut root = orphans.project(copies);
@@ -85,7 +107,7 @@ impl Orphans {
             |row: Vec<Value>| row.into_iter().zip(&values).map(|(it, of)| Expr::Literal(it, of.ty)).collect();
         let listed = Logical::Values { rows: rows.into_iter().map(literals).collect(), columns: values.clone() };
         let (parents, keys) = read(&self.parent, &self.foreign.referenced, &mut columns)?;
-        let found = parents.join(JoinKind::Semi, listed, all_equal(&keys, &values)?);
+        let found = parents.join(JoinKind::Semi, listed, same_key(&self.parent, &self.foreign, &keys, &values)?);
         Ok(Assertion::empty(found, columns, self.refusal.clone()))
     }
 }

@@ -201,7 +201,10 @@ impl Drift {
     }
 
     fn has_gained(&self, role: RoleId, on: ObjectId) -> bool {
+        let mut columns = self.now.access(on).into_iter().flat_map(|it| &it.columns).map(|(number, _)| Some(*number));
+        let is_new = |it| !self.then.column_privileges(role, on, it).contains(self.now.column_privileges(role, on, it));
         !self.then.privileges(role, on).contains(self.now.privileges(role, on))
+            || !self.is_history && (columns.any(is_new) || self.may_see_more_rows(role, on))
     }
 
     fn regranted(&self) -> impl Iterator<Item = ObjectId> {

@@ -178,6 +178,9 @@ impl Session {
                 (statement, view) = self.resolve_locking(parsed, &arguments, &mut locking).await?;
                 super::portals::check_result_type(prepared.fields.as_ref(), self.fields_of(&statement).as_ref())?;
             }
+            if let Some(view) = view.as_ref().filter(|view| view.work.pending_checks.has_unlocked_keys()) {
+                Box::pin(self.check_unlocked_keys_read_by(&statement, view)).await?;
+            }
             match (statement, view) {
                 (Statement::Write(write), Some(view)) if locking.may_run_again() => {
                     if let Some((outcome, _)) = Box::pin(self.try_to_write(write, view, &mut locking)).await? {

@@ -162,7 +162,13 @@ impl Session {
         }
         // Rows that this transaction wrote may share a key with each other, or with rows that were committed since.
         let has_unconfirmed_keys = view.work.pending_checks.keys.contains_key(&source);
+        let root = |id: ObjectId| view.catalog.root_table(id).map(|root| root.id);
+        let mut validated = view.work.pending_checks.validated_tables.iter();
+        let is_validated = root(source).is_some() && validated.any(|id| root(*id) == root(source));
         self.change_catalog(&view, changes)?;
+        if is_validated && view.as_of.is_none() {
+            view.snapshot = self.open_transaction().latest_view().await?.snapshot;
+        }
         view.is_mirrored = self.settings.mirrors_statements() && (self.is_in_block() || !references.is_empty());
         let mut written = Written::default();
         for (segment, statement, cloned) in

@@ -29,7 +29,7 @@ use crate::row_naming::is_locked_by_value;
 use crate::written::Written;
 
 /// So many rows are checked in a moment.
-const FEW_ROWS: u64 = 100_000;
+pub(super) const FEW_ROWS: u64 = 100_000;
 /// If at least one in so many of a table's rows is new, grouping them all costs less than joining first.
 const MOSTLY_NEW: f64 = 2.0;
 
@@ -232,7 +232,7 @@ impl Session {
         let PendingChecks { keys, foreign_keys, .. } = &work.pending_checks;
         let has_more_to_do =
             !foreign_keys.is_empty() || !work.catalog.is_empty() || !transaction.conflict_locks.given_up().is_empty();
-        if has_more_to_do || keys.values().any(|it| it.has_unlocked_values) {
+        if has_more_to_do || work.pending_checks.has_unlocked_keys() {
             return Ok(false);
         }
         let before = transaction.locks();

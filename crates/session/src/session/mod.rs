@@ -66,6 +66,7 @@ mod setting_calls;
 mod statements;
 mod takeovers;
 mod tids;
+mod unlocked_keys;
 mod unneeded_calls;
 
 use std::collections::HashMap;

@@ -44,6 +44,9 @@ impl Session {
         if after == Some(through) {
             return Ok(through);
         }
+        if !(assertions.is_empty() && validations.is_empty() && keys.is_empty()) {
+            self.pending_checks().validated_tables.insert(table.id);
+        }
         let mut new_rows = after.map(|after| Recent { since: Since::Commit(after), estimated_rows: LATE_ROWS });
         for (mut assertion, scan) in assertions.iter().cloned() {
             scan.restrict(&mut assertion.query, new_rows);

@@ -11,7 +11,7 @@ use plan::logical::{JoinKind, Logical};
 
 use super::{KeyChanges, KeyEvent, Reference};
 use crate::binder::Binder;
-use crate::orphans::{all_equal, pick};
+use crate::orphans::{pick, same_key};
 use crate::scope::{Level, columns_of};
 use crate::syntax::Command;
 use crate::write::{Found, assign};
@@ -45,7 +45,7 @@ impl Binder<'_> {
         let changes = reference.key_transition()?.read(rows, Some(event), &foreign.referenced, &mut self.columns)?;
         let (scan, source, address) = self.scan_to_change(child, None)?;
         let old = columns_of(&source.fields);
-        let refers = all_equal(&pick(child, &old, &foreign.columns), &changes.old)?;
+        let refers = same_key(&reference.parent, foreign, &pick(child, &old, &foreign.columns), &changes.old)?;
         let takes_new_key = (event, action) == (KeyEvent::Update, ReferentialAction::Cascade);
         let plan = scan.join(if takes_new_key { JoinKind::Inner } else { JoinKind::Semi }, changes.plan, refers);
         let found = Found { plan, table: child.clone(), address, if_repeated: None };

@@ -10,7 +10,7 @@ use plan::logical::{JoinKind, Logical, Recent};
 
 use super::{KeyChanges, KeyEvent, Reference, stored_columns};
 use crate::assertion::{Assertion, scan};
-use crate::orphans::{all_equal, pick};
+use crate::orphans::{pick, same_key};
 use crate::scalar::{is_null, not};
 
 /// A plan, and its columns that hold a value of the foreign key.
@@ -26,11 +26,11 @@ pub(super) fn read(
     Ok((plan, pick(table, &row, numbers)))
 }
 
-pub(super) fn join(kind: JoinKind, (left, values): Keys, (right, others): Keys) -> Result<Keys> {
-    Ok((left.join(kind, right, all_equal(&values, &others)?), values))
-}
-
 impl Reference {
+    pub(super) fn join(&self, kind: JoinKind, (left, values): Keys, (right, others): Keys) -> Result<Keys> {
+        Ok((left.join(kind, right, same_key(&self.parent, &self.foreign, &values, &others)?), values))
+    }
+
     /// That each row refers to a key, or to none by its NULLs. With `among`, only those rows are looked at.
     pub fn rows_have_keys(&self, among: Option<Recent>) -> Result<Assertion> {
         let mut columns = Columns::default();
@@ -75,7 +75,7 @@ impl Reference {
 
     /// Keeps the rows whose key the referenced table lacks.
     fn absent(&self, keys: Keys, columns: &mut Columns) -> Result<Keys> {
-        join(JoinKind::Anti, keys, read(&self.parent, &self.foreign.referenced, None, columns)?)
+        self.join(JoinKind::Anti, keys, read(&self.parent, &self.foreign.referenced, None, columns)?)
     }
 
     fn violation(&self, message: String) -> SqlError {
@@ -105,7 +105,7 @@ impl Reference {
     fn none_referenced(&self, keys: Keys, mut columns: Columns) -> Result<Assertion> {
         let Reference { child, parent, foreign } = self;
         let rows = read(child, &foreign.columns, None, &mut columns)?;
-        let (referrers, values) = join(JoinKind::Semi, rows, keys)?;
+        let (referrers, values) = self.join(JoinKind::Semi, rows, keys)?;
         let message = format!(
             "update or delete on table \"{}\" violates foreign key constraint \"{}\" on table \"{}\"",
             parent.name.name, foreign.name, child.name.name

@@ -12,7 +12,7 @@ use model::{CommitNumber, ObjectId, Result, Since, SqlError, SqlState, Type};
 use plan::Columns;
 use plan::logical::{JoinKind, Logical, Query, Recent};
 
-use super::checks::{Keys, join, read};
+use super::checks::{Keys, read};
 use super::{KeyEvent, Reference};
 use crate::assertion::Assertion;
 use crate::orphans::all_equal;
@@ -73,7 +73,7 @@ impl Reference {
         let referenced = &self.foreign.referenced;
         let holders = read(parent, referenced, among, &mut columns)?;
         let referrers = read(&self.child, &self.foreign.columns, Some(written), &mut columns)?;
-        let (plan, values) = join(JoinKind::Semi, holders, referrers)?;
+        let (plan, values) = self.join(JoinKind::Semi, holders, referrers)?;
         let positions = self.key()?.columns.iter().filter_map(|number| referenced.iter().position(|it| it == number));
         Ok(listing((plan, positions.map(|position| values[position]).collect()), columns))
     }
@@ -88,7 +88,7 @@ impl Reference {
         let mut columns = Columns::default();
         let reused = self.reused_keys(changes, event, &mut columns)?;
         let late = read(&self.child, &self.foreign.columns, stored_since(since), &mut columns)?;
-        Ok(Assertion::empty(join(JoinKind::Semi, late, reused)?.0, columns, self.key_was_taken_over()))
+        Ok(Assertion::empty(self.join(JoinKind::Semi, late, reused)?.0, columns, self.key_was_taken_over()))
     }
 
     /// That no such key has more committed referrers at the second moment than at the first. Unlike the above, it passes
@@ -98,7 +98,7 @@ impl Reference {
         let mut counts_at = |moment| {
             let reused = self.reused_keys(changes, event, &mut columns)?;
             let rows = read(&at_moment(&self.child, moment), &self.foreign.columns, None, &mut columns)?;
-            let (plan, values) = join(JoinKind::Semi, rows, reused)?;
+            let (plan, values) = self.join(JoinKind::Semi, rows, reused)?;
             let keys = values.into_iter().map(|value| expr::key_of(value.into()));
             let keys: Vec<_> = keys.map(|key| (columns.add("key", key.ty()), key)).collect();
             let groups: Vec<Column> = keys.iter().map(|(group, _)| *group).collect();
@@ -121,7 +121,7 @@ impl Reference {
         let mut columns = Columns::default();
         let mut rows = read(&self.child, &self.foreign.columns, Some(written), &mut columns)?;
         for (kind, moment) in [(JoinKind::Anti, AFTER), (JoinKind::Semi, BEFORE)] {
-            rows = join(
+            rows = self.join(
                 kind,
                 rows,
                 read(&at_moment(&self.parent, moment), &self.foreign.referenced, None, &mut columns)?,
@@ -132,7 +132,11 @@ impl Reference {
 
     fn reused_keys(&self, changes: Recent, event: Option<KeyEvent>, columns: &mut Columns) -> Result<Keys> {
         let changes = self.key_transition()?.read(changes, event, &self.foreign.referenced, columns)?;
-        join(JoinKind::Semi, (changes.plan, changes.old), read(&self.parent, &self.foreign.referenced, None, columns)?)
+        self.join(
+            JoinKind::Semi,
+            (changes.plan, changes.old),
+            read(&self.parent, &self.foreign.referenced, None, columns)?,
+        )
     }
 }
 

@@ -1,0 +1,60 @@
+//! Keeps a transaction from working on a key that it has stored without a lock, and that another has since committed.
+//!
+//! The check before COMMIT sees only the transaction's rows that are left by then. So the same check is made before a
+//! statement reads the table, and after a referential action, which reads a later snapshot than its statement.
+//!
+//! Invariant: no statement that succeeds has seen two rows that are equal in a key which is not deferred.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use dispatch::{ReadView, Work};
+use model::{ObjectId, Result, Since};
+use plan::logical::{Logical, Recent};
+use sql::Statement;
+
+use super::Session;
+use super::keys::FEW_ROWS;
+
+impl Session {
+    pub(super) async fn check_unlocked_keys_read_by(&mut self, statement: &Statement, view: &ReadView) -> Result<()> {
+        let Some(query) = statement.query() else { return Ok(()) };
+        let mut roots = BTreeSet::new();
+        query.root.visit(&mut |node| {
+            if let Logical::Scan(scan) = node {
+                roots.extend(view.catalog.root_table(scan.table.id).map(|root| root.id));
+            }
+        });
+        self.check_unlocked_keys(&roots, view).await?;
+        // A portal's view may lack the transaction's latest rows.
+        if Arc::ptr_eq(&view.work, &self.open_transaction().work) {
+            for (_, keys) in self.pending_checks().keys.iter_mut().filter(|(id, _)| roots.contains(id)) {
+                keys.unrivalled_at = keys.unrivalled_at.max(Some(view.snapshot.commit()));
+            }
+        }
+        Ok(())
+    }
+
+    /// Checks the rows that these tables had in `work`, against the latest commit.
+    pub(super) async fn check_unlocked_keys_before(
+        &mut self,
+        roots: &BTreeSet<ObjectId>,
+        work: &Arc<Work>,
+    ) -> Result<()> {
+        let view = ReadView { work: work.clone(), ..self.open_transaction().latest_view().await? };
+        self.check_unlocked_keys(roots, &view).await
+    }
+
+    async fn check_unlocked_keys(&mut self, roots: &BTreeSet<ObjectId>, view: &ReadView) -> Result<()> {
+        let pending = &view.work.pending_checks;
+        for (id, keys) in pending.keys.iter().filter(|(id, keys)| keys.has_unlocked_values && roots.contains(id)) {
+            let since = keys.checked_at.max(keys.unrivalled_at).filter(|since| *since < view.snapshot.commit());
+            let Some((since, table)) = since.zip(view.catalog.root_table(*id)) else { continue };
+            let rivals = Recent { since: Since::Commit(since), estimated_rows: FEW_ROWS };
+            for key in Vec::from_iter(table.enforced_keys().filter(|key| !pending.is_deferred(key.id, key.timing()))) {
+                self.check_key(table, key, Some(rivals), None, view).await?;
+            }
+        }
+        Ok(())
+    }
+}
