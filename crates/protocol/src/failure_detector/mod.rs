@@ -175,7 +175,9 @@ impl FailureDetector {
             && !self.sightings.is_failing(now, segment, mirror.place)
             && !self.degraded.has(host)
             && !self.cuts.is_benched(host);
-        (is_staying && is_well && is_caught_up(report, membership)).then_some(mirror)
+        let primarys = self.last_report(segment, membership.primary?.place);
+        let has_all_history = report.shed_floor <= primarys.and_then(|primarys| primarys.shed_floor);
+        (is_staying && is_well && has_all_history && is_caught_up(report, membership)).then_some(mirror)
     }
 
     /// For each host that answers, the mean number of query tasks that were lately running or ready to run there.

@@ -32,6 +32,8 @@ const SLOW_STREAK: Duration = Duration::from_secs(4);
 /// How long a copy must have answered before it is given back a role that another is filling.
 const PROBATION: Duration = Duration::from_secs(2);
 const OVERDUE_SWITCHOVER: Duration = Duration::from_secs(12);
+/// Copies whose disks fill together shed their history a moment apart, which must not move a role.
+const UNEVEN_HISTORY: Duration = Duration::from_secs(5);
 /// However badly a segment's mirrors behave, it does not spread over more live hosts than this.
 const MAX_ANSWERING_COPIES: usize = 4;
 
@@ -47,6 +49,8 @@ pub(super) struct Trouble {
     handover_due_since: Option<Duration>,
     /// When a stand-in that is still the primary first had a whole mirror at home. A late answer does not restart this.
     could_go_home_since: Option<Duration>,
+    /// Since when the primary has shed history of which the mirror has all.
+    has_shed_alone_since: Option<Duration>,
     catch_up: CatchUp,
 }
 
@@ -216,7 +220,7 @@ impl<'a> Roles<'a> {
         self.gate.try_close(self.now, self.segment, waited).then(|| self.reconfigure(Some(mirror), Some(primary)))
     }
 
-    /// Brings a home copy back in as the mirror once it has caught up, lets the member that is nearer home lead, and
+    /// Brings a home copy back in as the mirror once it has caught up, lets the better member lead, and
     /// drops the copies that stood in.
     fn restore_balance(&mut self, primary: Member, report: &Report, mirror: Member) -> Option<Command> {
         let membership = self.membership();
@@ -247,7 +251,7 @@ impl<'a> Roles<'a> {
             return None;
         }
         self.trouble.has_blamed_lately &= membership.rank(mirror.place) == 2;
-        if membership.rank(mirror.place) < membership.rank(primary.place) {
+        if self.should_mirror_lead(primary, report, mirror) {
             if membership.rank(primary.place) == 2 {
                 self.trouble.could_go_home_since.get_or_insert(self.now);
             }
@@ -261,6 +265,17 @@ impl<'a> Roles<'a> {
         let spare = self.sightings.answer_at(self.now, self.segment, place);
         let has_no_more = !report.is_suspect || spare.is_some_and(|(_, its)| has_same_damage(its, report));
         has_no_more.then_some(Command::DropCopy { segment: self.segment, epoch: membership.epoch, place })
+    }
+
+    /// The member that is nearer home leads, unless it alone has shed history. UNDROP, CLONE and writes read the past on the primary.
+    fn should_mirror_lead(&mut self, primary: Member, primarys: &Report, mirror: Member) -> bool {
+        let mirrors_floor = self.answer_of(mirror).and_then(|mirrors| mirrors.shed_floor);
+        let has_shed_alone = primarys.shed_floor.is_some() && mirrors_floor.is_none();
+        let since = has_shed_alone.then(|| self.trouble.has_shed_alone_since.unwrap_or(self.now));
+        self.trouble.has_shed_alone_since = since;
+        let is_nearer_home = self.membership().rank(mirror.place) < self.membership().rank(primary.place);
+        since.is_some_and(|since| self.now >= since + UNEVEN_HISTORY)
+            || (is_nearer_home && mirrors_floor <= primarys.shed_floor)
     }
 
     /// Whether the primary's commits have waited so long that another mirror is likely to serve them sooner.
