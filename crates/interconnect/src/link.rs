@@ -176,6 +176,7 @@ pub struct Link {
     closed: watch::Sender<bool>,
     last_data_arrival: Mutex<Option<Instant>>,
     bytes_moved: AtomicU64,
+    has_failed_to_write: AtomicBool,
     /// Whether [`crate::stalls`] is waiting for an echo on this link.
     is_being_checked: AtomicBool,
 }
@@ -203,6 +204,7 @@ impl Link {
             closed: watch::Sender::new(false),
             last_data_arrival: Mutex::default(),
             bytes_moved: AtomicU64::new(0),
+            has_failed_to_write: AtomicBool::new(false),
             is_being_checked: AtomicBool::new(false),
         });
         tokio::spawn(link.clone().write_backlog());
@@ -233,7 +235,7 @@ impl Link {
         match outcome {
             Ok(()) => {}
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => return false,
-            Err(_) => self.close(),
+            Err(_) => self.close_after_failed_write(),
         }
         true
     }
@@ -259,7 +261,7 @@ impl Link {
                 self.has_backlog.notified().await;
                 while !self.flush_what_fits() {
                     if self.socket.writable().await.is_err() {
-                        return self.close();
+                        return self.close_after_failed_write();
                     }
                 }
             }
@@ -283,6 +285,15 @@ impl Link {
 
     pub fn close(&self) {
         self.closed.send_replace(true);
+    }
+
+    fn close_after_failed_write(&self) {
+        self.has_failed_to_write.fetch_or(!self.is_closed(), Relaxed);
+        self.close();
+    }
+
+    pub fn was_closed_on_purpose(&self) -> bool {
+        self.is_closed() && !self.has_failed_to_write.load(Relaxed)
     }
 
     /// Makes the kernel drop what it has not yet sent when the socket closes, instead of delivering it.
@@ -327,6 +338,14 @@ impl Link {
 
     pub fn is_losing_packets(&self) -> bool {
         crate::tcp::is_retransmitting(&socket2::SockRef::from(self.socket.as_ref()))
+    }
+
+    pub fn retransmissions(&self) -> u32 {
+        crate::tcp::retransmissions(&socket2::SockRef::from(self.socket.as_ref()))
+    }
+
+    pub fn round_trip(&self) -> Duration {
+        crate::tcp::round_trip(&socket2::SockRef::from(self.socket.as_ref()))
     }
 
     /// When a part of a frame with data in it was last read.

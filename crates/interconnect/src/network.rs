@@ -21,7 +21,7 @@ use trust::{Credentials, PreAuthQueue};
 
 use crate::calls::{Handlers, Pending, Running};
 use crate::cipher::Cipher;
-use crate::failed_dials::{FailedDials, Stage};
+use crate::failed_dials::FailedDials;
 use crate::link::{Arrivals, FrameReader, Header, Link};
 use crate::mailbox::{Mailboxes, Path};
 use crate::watchdog::AtWork;
@@ -373,8 +373,8 @@ impl Network {
         let (link, mut reader) = self
             .introduce_patiently(&to, traffic_class)
             .await
-            .inspect_err(|error| self.failed_dials.note_failure(&to, Stage::Handshake, error))?;
-        self.failed_dials.note_success(&to, Stage::Handshake);
+            .inspect_err(|error| self.failed_dials.note_failed_dial(&to, error))?;
+        self.failed_dials.note_success(&to, 0);
         let connection = Connection { link: link.0.clone(), pending: Arc::default() };
         let pending = connection.pending.clone();
         tokio::spawn(async move {
@@ -383,8 +383,8 @@ impl Network {
                     Ok((Header::Reply { id }, payload)) => pending.resolve(id, payload),
                     Ok((Header::Answer(stream, answer), _)) => self.mailboxes.answer(stream, answer),
                     // Only the dialler closes a sound connection.
-                    Err(error) if !link.0.is_closed() => {
-                        break self.failed_dials.note_failure(&to, Stage::Traffic, &error);
+                    Err(_) if !link.0.was_closed_on_purpose() => {
+                        break self.failed_dials.note_break(&to, link.0.bytes_moved());
                     }
                     _ => break,
                 }

@@ -123,6 +123,7 @@ async fn check(network: &Arc<Network>, address: Address, connection: Connection,
             overtakes = if is_overtaken { overtakes + 1 } else { 0 };
         }
         tracing::warn!("the connection to {address} has stalled while new ones are quick, and will be replaced");
+        network.failed_dials.note_break(&address, connection.link.bytes_moved());
         connection.link.discard_unsent_on_close();
         connection.link.close();
     };

@@ -37,6 +37,21 @@ pub fn bytes_acknowledged(socket: &Socket) -> u64 {
     info.last_chunk().map_or(0, |bytes| u64::from_ne_bytes(*bytes))
 }
 
+/// How many packets the kernel has sent again.
+pub fn retransmissions(socket: &Socket) -> u32 {
+    /// Where `tcpi_total_retrans` is in `struct tcp_info`.
+    const TOTAL_RETRANS: usize = 100;
+    info::<{ TOTAL_RETRANS + 4 }>(socket).last_chunk().map_or(0, |bytes| u32::from_ne_bytes(*bytes))
+}
+
+/// The kernel's smoothed time from sending a packet to its acknowledgement.
+pub fn round_trip(socket: &Socket) -> Duration {
+    /// Where `tcpi_rtt` is in `struct tcp_info`.
+    const RTT: usize = 68;
+    let micros = info::<{ RTT + 4 }>(socket).last_chunk().map_or(0, |bytes| u32::from_ne_bytes(*bytes));
+    Duration::from_micros(micros.into())
+}
+
 /// The start of `struct tcp_info`, with zeros for whatever the kernel does not give.
 fn info<const BYTES: usize>(socket: &Socket) -> [u8; BYTES] {
     let mut info = [0_u8; BYTES];
