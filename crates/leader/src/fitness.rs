@@ -9,7 +9,7 @@
 //!
 //! Nothing here bears on an answer.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -27,7 +27,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::link::{Link, Transport};
 use crate::requests::GetRoster;
 
-const CHECK_EVERY: Duration = Duration::from_secs(1);
+pub(crate) const CHECK_EVERY: Duration = Duration::from_secs(1);
 /// After a fault has been found by so many checks in a row, new clients are forwarded.
 const CHECKS_TO_FORWARD: u32 = 3;
 /// After so many, the sessions are ended. The leader gives up on a host that is really down well before that.
@@ -59,6 +59,14 @@ struct HostProbe {
     address: Address,
     call: AbortOnDropHandle<bool>,
     missed: u32,
+    /// The checks that it had missed when its primaries last fell silent. They count again once this call misses one too.
+    missed_earlier: u32,
+}
+
+impl HostProbe {
+    fn missed_in_all(&self) -> u32 {
+        if self.missed == 0 { 0 } else { self.missed + self.missed_earlier }
+    }
 }
 
 impl Fitness {
@@ -113,6 +121,7 @@ impl Fitness {
         self.verdict.send_replace(Verdict::Fit);
         let Transport::Remote(network, _) = &link.transport else { return std::future::pending().await };
         let mut probes = BTreeMap::new();
+        let mut set_aside = BTreeMap::new();
         let mut lagged = 0;
         loop {
             let due = self.leaders_commit.load(Relaxed);
@@ -127,9 +136,11 @@ impl Fitness {
                 roster.copies.iter().filter(|it| it.is_primary && it.is_up && layout.has_host(it.place.host));
             let places: BTreeMap<_, _> = answering.map(|copy| (copy.place.host, copy.place)).collect();
             let addresses = places.into_iter().map(|(host, place)| (host, log.address_of(place)));
-            probes = probe_again(probes, addresses, network).await;
+            probes = probe_again(probes, &mut set_aside, addresses, network).await;
+            let needed: BTreeSet<_> = roster.copies.iter().filter(|it| it.is_primary).map(|it| it.place.host).collect();
+            set_aside.retain(|host, _| needed.contains(host));
 
-            let cut = |(host, probe): (&HostId, &HostProbe)| (probe.missed, Some(*host));
+            let cut = |(host, probe): (&HostId, &HostProbe)| (probe.missed_in_all(), Some(*host));
             let (missed, host) = probes.iter().map(cut).fold((lagged, None), Ord::max);
             let verdict = match host {
                 _ if link.news.borrow().unfit.contains(&me) => Verdict::Unfit,
@@ -149,34 +160,43 @@ impl Fitness {
 
 /// A call that is still unanswered is left to go on, since a slow host is not a lost one.
 /// One to a copy that is no longer the one to ask is dropped, since that copy may be frozen on a host that is well.
-/// The count stays until another copy answers, or a primary that comes and goes would hide a cut for ever.
+/// The count stays until some copy there answers, or a primary that comes and goes would hide a cut for ever. While the host has
+/// no copy to ask, its count is kept in `set_aside`.
 async fn probe_again(
-    mut earlier: BTreeMap<HostId, HostProbe>,
+    earlier: BTreeMap<HostId, HostProbe>,
+    set_aside: &mut BTreeMap<HostId, u32>,
     hosts: impl Iterator<Item = (HostId, Address)>,
     network: &Arc<Network>,
 ) -> BTreeMap<HostId, HostProbe> {
+    let hosts: BTreeMap<_, _> = hosts.collect();
     let mut probes = BTreeMap::new();
-    for (host, address) in hosts {
-        let missed = match earlier.remove(&host) {
-            Some(probe) if probe.address != address && !probe.call.is_finished() => probe.missed,
-            Some(probe) if !probe.call.is_finished() => {
+    for (host, mut probe) in earlier {
+        let is_finished = probe.call.is_finished();
+        if is_finished && (&mut probe.call).await.unwrap_or(false) {
+            continue;
+        }
+        match hosts.get(&host) {
+            None => _ = set_aside.insert(host, probe.missed + probe.missed_earlier),
+            Some(address) if *address == probe.address && !is_finished => {
                 probes.insert(host, HostProbe { missed: probe.missed + 1, ..probe });
-                continue;
             }
-            Some(HostProbe { call, missed, .. }) => {
-                if call.await.unwrap_or(false) {
-                    0
-                } else {
-                    missed + 1
-                }
+            Some(address) => {
+                let missed = probe.missed + u32::from(is_finished);
+                probes.insert(host, HostProbe { missed, ..start_probe(network, address, probe.missed_earlier) });
             }
-            None => 0,
-        };
-        let (network, to) = (network.clone(), address.clone());
-        // Any question would do that a copy answers from memory.
-        let call =
-            async move { network.call_on(TrafficClass::Control, &to, &ListJobs { with_nodes: false }).await.is_ok() };
-        probes.insert(host, HostProbe { address, call: AbortOnDropHandle::new(tokio::spawn(call)), missed });
+        }
+    }
+    for (host, address) in &hosts {
+        probes.entry(*host).or_insert_with(|| start_probe(network, address, set_aside.remove(host).unwrap_or(0)));
     }
     probes
+}
+
+fn start_probe(network: &Arc<Network>, address: &Address, missed_earlier: u32) -> HostProbe {
+    let network = network.clone();
+    let to = address.clone();
+    // Any question would do that a copy answers from memory.
+    let call =
+        async move { network.call_on(TrafficClass::Control, &to, &ListJobs { with_nodes: false }).await.is_ok() };
+    HostProbe { address: address.clone(), call: AbortOnDropHandle::new(tokio::spawn(call)), missed: 0, missed_earlier }
 }

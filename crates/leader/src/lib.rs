@@ -23,6 +23,7 @@
 //!
 //! To ask something new of the leader, add a request to `requests` and to `format`, and a method to the handle.
 
+mod contact;
 mod exports;
 mod fitness;
 mod format;

@@ -10,19 +10,21 @@ use std::time::Duration;
 
 use admission::Admission;
 use coordinator::{Coordinator, Leader, Leadership, LocalLog};
-use interconnect::{CallError, Network};
+use interconnect::{CallError, Network, PathWatch};
+use model::call::Call;
 use model::config::{COORDINATORS, ClusterConfig};
 use model::{CoordinatorId, QueryId, Result, Site, SqlError, Term};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::LeaderHandle;
+use crate::contact::Contact;
 use crate::exports::Exports;
-use crate::fitness::{Fitness, UNFIT_REASON};
+use crate::fitness::{CHECK_EVERY, Fitness, UNFIT_REASON};
 use crate::leases::Leases;
 use crate::link::{Link, Transport};
 use crate::requests::{self, OpenLink, Renew};
-use crate::server::Server;
+use crate::server::{News, Server};
 
 /// Longer than an election takes, unless disks are slow to flush its votes.
 const ELECTION_TIMEOUT: Duration = Duration::from_secs(6);
@@ -50,6 +52,7 @@ pub struct Locator {
     /// It is there while this process leads.
     server: watch::Sender<Option<Arc<Server>>>,
     fitness: Fitness,
+    contact: watch::Sender<Contact>,
     queries_numbered: AtomicU64,
 }
 
@@ -66,6 +69,7 @@ impl Locator {
             link: watch::Sender::default(),
             server: watch::Sender::default(),
             fitness: Fitness::default(),
+            contact: watch::Sender::default(),
             queries_numbered: AtomicU64::new(1),
         });
         requests::serve(&locator.network, &locator.server.subscribe());
@@ -91,7 +95,9 @@ impl Locator {
                     self.refuse_if_unfit().await?;
                     return Ok(self.fitness.is_impaired().then_some(leader));
                 }
-                Leadership::Unknown if self.is_unfit_and_unlinked() => return Err(host_is_failing()),
+                Leadership::Unknown if self.is_unfit_and_unlinked() || self.is_cut_off() => {
+                    return Err(host_is_failing());
+                }
                 Leadership::Unknown => tokio::select! {
                     biased;
                     () = changed => {}
@@ -126,7 +132,7 @@ impl Locator {
         let is_unfit = |link: &Arc<Link>| link.news.borrow().unfit.contains(&self.coordinator.id());
         let is_said_to_be_unfit = self.link.borrow().as_ref().is_some_and(is_unfit);
         // Its own verdict lags the news. A client that was let in between the two would be forwarded for as long as it stayed.
-        if is_said_to_be_unfit || self.fitness.is_unfit() || self.is_unfit_and_unlinked() {
+        if is_said_to_be_unfit || self.fitness.is_unfit() || self.is_unfit_and_unlinked() || self.is_cut_off() {
             return Err(host_is_failing());
         }
         Ok(())
@@ -137,7 +143,17 @@ impl Locator {
         tokio::select! {
             reason = self.fitness.lost() => reason,
             () = self.unfit_and_unlinked() => UNFIT_REASON.to_owned(),
+            () = self.cut_off() => "its network holds up its calls to the leading coordinator".to_owned(),
         }
+    }
+
+    fn is_cut_off(&self) -> bool {
+        self.contact.borrow().is_cut_off()
+    }
+
+    /// Returns when this coordinator's network is too poor even to forward a client.
+    pub async fn cut_off(&self) {
+        let _the_sender_is_here = self.contact.subscribe().wait_for(Contact::is_cut_off).await.is_ok();
     }
 
     /// A coordinator that cannot open connections has no link over which to hear that it is unfit.
@@ -241,7 +257,30 @@ impl Locator {
         tokio::select! {
             () = superseded => {}
             never = self.keep_linked(leader, None, log) => match never {},
+            never = self.keep_checking_contact(leader) => match never {},
         }
+    }
+
+    async fn keep_checking_contact(&self, leader: CoordinatorId) -> Infallible {
+        let mut path = PathWatch::default();
+        loop {
+            sleep(CHECK_EVERY).await;
+            let address = self.coordinator.config().motion_address(leader);
+            let has_trouble = path.has_had_trouble(&self.network, &address, Renew::TRAFFIC_CLASS);
+            let was_cut_off = self.is_cut_off();
+            self.contact.send_modify(|contact| contact.check(has_trouble));
+            if self.is_cut_off() != was_cut_off {
+                tracing::warn!(refuses_clients = !was_cut_off, "the network to coordinator {leader} has changed");
+            }
+        }
+    }
+
+    /// Whether the leader finds this coordinator's host slower than the other coordinators'.
+    fn is_singled_out(&self, news: &News) -> bool {
+        let config = self.coordinator.config();
+        let is_slow =
+            |id: &CoordinatorId| news.degraded.contains(id) || news.suspects.contains(&config.coordinator_host(*id));
+        config.coordinator_ids().filter(is_slow).eq([self.coordinator.id()])
     }
 
     /// `server` is given if this process is the leader.
@@ -266,6 +305,7 @@ impl Locator {
             let link = Arc::new(Link::new(leader, transport, opened));
             let _ends_the_link = link.ended.clone().drop_guard();
             self.note_leader();
+            self.contact.send_modify(|contact| contact.note_link(link.term));
             self.link.send_replace(Some(link.clone()));
             tokio::select! {
                 () = self.keep_renewing(&link, log) => tracing::info!("the link to coordinator {leader} has ended"),
@@ -297,6 +337,11 @@ impl Locator {
                     answered_at = Instant::now();
                     if is_standby {
                         self.coordinator.note_verdict(news.unfit.contains(&self.coordinator.id()));
+                        // A renewal changes no verdict, so it wakes nobody.
+                        self.contact.send_if_modified(|contact| {
+                            contact.note_renewal(self.is_singled_out(&news));
+                            false
+                        });
                     }
                     link.news.send_if_modified(|known| std::mem::replace(known, news) != *known);
                     self.leases.ends_confirmed.send_replace(transactions_ended);

@@ -65,6 +65,11 @@ impl Warehouse {
         self.locator.holds_own_clients_back()
     }
 
+    /// Returns when this coordinator's network is too poor even to forward a client.
+    pub async fn cut_off(&self) {
+        self.locator.cut_off().await;
+    }
+
     pub(crate) async fn leader(&self) -> Result<LeaderHandle> {
         self.locator.leader().await
     }
