@@ -160,7 +160,7 @@ struct Participants {
 
 impl Attempt<'_> {
     pub(crate) async fn run(mut self, planned: Arc<Planned>, client_data: Option<ClientData>) -> Result<Finished> {
-        let segments = planned.plan.participants();
+        let segments = planned.participants();
         let (own_plan, own_memory) = self.copy_plan(&planned, Plan::clone)?;
         let (sent_plan, sent_memory) = self.copy_plan(&planned, Plan::for_segments)?;
         let need = self.memory_need(&sent_plan, sent_memory.size());
@@ -179,6 +179,7 @@ impl Attempt<'_> {
         }
         let began = Instant::now();
         let job = self.job(query, sent_plan, sent_memory.size(), need, &participants, admitted.as_ref());
+        let job = job.without(&planned.absent);
         let _messages = self.reserve_messages(&job, participants.segments.len())?;
         let statement = self.view.next_statement();
         let mut calls = self.send(&job, statement, &participants, meter)?;
@@ -396,6 +397,7 @@ impl Attempt<'_> {
             sent_at: Some(model::clock::now_micros()),
             tuning: self.tuning.for_plan(&plan),
             terms: Some(ServiceTerms { short_work, is_write: executor::is_write(&plan), ..self.terms }),
+            absent: Vec::new(),
             stage_mirroring: self.stage_mirroring(query, &plan, participants),
             weights: self.weights(query, &plan, &participants.routes),
             plan,

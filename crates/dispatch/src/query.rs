@@ -347,11 +347,17 @@ impl Dispatch {
                 ..options
             },
         };
+        let lost = if context.rules.version() >= model::version::FormatVersion::V5 {
+            leader.lost_segments()
+        } else {
+            Vec::new()
+        };
+        let plan = |rewritten| planner::plan_around(rewritten, &environment, &lost);
         if let Some(rewritten) = rewritten {
-            return self.run_planner(|| planner::plan_rewritten(rewritten.clone(), &environment));
+            return self.run_planner(|| plan(rewritten.clone()));
         }
         let query = Box::pin(self.with_files(segments, options)).await?;
-        self.run_planner(|| planner::plan(query.into_owned(), &environment))
+        self.run_planner(|| plan(planner::rewritten(query.into_owned(), context, environment.options)?))
     }
 
     /// Returns what `work` makes, and the reservation that accounts for it.

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use model::call::Address;
 use model::catalog::{SequenceOperation, ServiceTerms, TableColumn};
-use model::{ObjectId, QueryId, RuleSet, SegmentStamp, Site, StorageId};
+use model::{ObjectId, QueryId, RuleSet, SegmentId, SegmentStamp, Site, StorageId};
 use plan::physical::{NodeId, NodeMetrics, NodeObservation, Plan};
 
 use crate::job::{JobReport, LoadCounters, Tuning};
@@ -33,6 +33,7 @@ model::formats! {
         #[since(V4)] 30 => weights: Vec<u8>,
         #[since(V4)] 31 => stage_mirroring: Option<Arc<StageMirroring>>,
         #[skippable(V5)] 32 => sent_at: Option<i64>,
+        #[since(V5)] 37 => absent: Vec<SegmentId>,
     }
 
     struct RowNaming { 0 => tables: Vec<NamedTable>, 1 => is_tentative: bool, 2 => only_names: bool }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use model::call::Address;
 use model::catalog::ServiceTerms;
-use model::{Batch, ObjectId, QueryId, Result, RuleSet, Site, StorageId};
+use model::{Batch, ObjectId, QueryId, Result, RuleSet, SegmentId, Site, StorageId};
 use plan::physical::{Node, NodeId, NodeMetrics, NodeObservation, Operator, Plan};
 use tokio::sync::mpsc;
 
@@ -38,10 +38,24 @@ pub struct Job {
     pub tuning: Tuning,
     /// Each segment's share of the keys in [weightable motions](Plan::weightable_motions). Empty if the shares are equal.
     pub weights: Vec<u8>,
+    /// The segments, in order, that run no stage though the plan says that all do.
+    pub absent: Vec<SegmentId>,
     pub stage_mirroring: Option<Arc<StageMirroring>>,
     pub row_naming: Option<Arc<RowNaming>>,
     /// `None` below cluster version 4.
     pub terms: Option<ServiceTerms>,
+}
+
+impl Job {
+    /// Has the job run without some segments. Keys that may go anywhere go to the others.
+    #[must_use]
+    pub fn without(self, absent: &[SegmentId]) -> Job {
+        if absent.is_empty() {
+            return self;
+        }
+        let weights = (0..self.plan.grid.segments()).map(|it| u8::from(!absent.contains(&SegmentId(it)))).collect();
+        Job { absent: absent.to_vec(), weights, ..self }
+    }
 }
 
 #[derive(Clone, Copy, Debug)]

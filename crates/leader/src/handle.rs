@@ -444,6 +444,18 @@ impl LeaderHandle {
         self.news().is_up(segment)
     }
 
+    /// The segments, in order, that have been left without a primary. No failover is under way for those.
+    pub fn lost_segments(&self) -> Vec<SegmentId> {
+        let news = self.news();
+        let is_lost = |segment: &SegmentId| {
+            self.log.read(|state| {
+                let is_known = state.layout().segment_ids().any(|it| it == *segment);
+                is_known && state.membership(*segment).primary.is_none() && state.membership(*segment).epoch.0 > 0
+            })
+        };
+        news.down.iter().copied().filter(is_lost).collect()
+    }
+
     /// A standby's news is a moment old, so the leader is asked about any that it gives as down. A suspected host stays out.
     /// If no leader answers within `timeout`, the news is believed.
     pub async fn up_among(&self, segments: Vec<SegmentId>, timeout: Duration) -> Vec<SegmentId> {

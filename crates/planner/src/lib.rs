@@ -45,6 +45,7 @@ mod free_joins;
 mod join;
 mod locus;
 mod observed;
+mod outage;
 mod outline;
 mod passes;
 mod path;
@@ -79,6 +80,7 @@ pub use explain::{Shown, explain};
 pub use explain_json::explain_as_json;
 pub use feedback::{Feedback, Trace};
 pub use observed::{Findings, Sensitivity, findings};
+pub use outage::plan_around;
 pub use outline::{OutlineNode, outline};
 pub use planned::{Planned, Revision};
 
@@ -144,5 +146,6 @@ pub fn plan_rewritten(query: Rewritten, environment: &Environment) -> Result<Pla
         trace,
         mirrored_stages,
         revisions: Vec::new(),
+        absent: Vec::new(),
     })
 }

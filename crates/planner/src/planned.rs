@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use model::RuleSet;
+use model::{RuleSet, SegmentId};
 use plan::Columns;
 use plan::physical::Plan;
 
@@ -20,6 +20,14 @@ pub struct Planned {
     pub mirrored_stages: Option<MirroredStages>,
     /// The earlier plans of the statement that were given up for this one, oldest first.
     pub revisions: Vec<Revision>,
+    /// The segments that it [runs without](crate::plan_around), in order.
+    pub absent: Vec<SegmentId>,
+}
+
+impl Planned {
+    pub fn participants(&self) -> Vec<SegmentId> {
+        self.plan.participants().into_iter().filter(|segment| !self.absent.contains(segment)).collect()
+    }
 }
 
 /// A plan that was given up while it ran, and why.

@@ -57,8 +57,13 @@ impl Assertion {
     }
 
     /// That no two rows are equal in a key. With `among`, only the values that those rows have are looked for, which
-    /// costs as much as joining them to the table. With `on`, only that segment's rows are looked at.
-    pub fn unique(table: &Arc<Table>, key: &Index, among: Option<Recent>, on: Option<SegmentId>) -> Result<Assertion> {
+    /// costs as much as joining them to the table. With `on`, only those segments' rows are looked at.
+    pub fn unique(
+        table: &Arc<Table>,
+        key: &Index,
+        among: Option<Recent>,
+        on: Option<&[SegmentId]>,
+    ) -> Result<Assertion> {
         let stored = of_key(table, key, &table.columns);
         let mut columns = Columns::default();
         let (mut plan, values) = scan(table, &stored, None, on, &mut columns)?;
@@ -122,7 +127,7 @@ pub(crate) fn scan(
     table: &Arc<Table>,
     stored: &[TableColumn],
     recent: Option<Recent>,
-    on: Option<SegmentId>,
+    on: Option<&[SegmentId]>,
     names: &mut Columns,
 ) -> Result<(Logical, Vec<Column>)> {
     let alias = if recent.is_some() { "new" } else { &table.name.name }.to_owned();
@@ -130,10 +135,10 @@ pub(crate) fn scan(
     let segment_id = names.add("gp_segment_id", Type::Int4);
     let sources = values.iter().copied().zip(stored.iter().cloned().map(ScanColumn::Stored));
     let columns = sources.chain([(segment_id, ScanColumn::SegmentId)]).collect();
+    let number = |segment: &SegmentId| Expr::Literal(Value::Int(segment.0.into()), Type::Int4);
     let is_there = match on {
-        Some(on) => {
-            expr::compare(CompareOp::Eq, segment_id.into(), Expr::Literal(Value::Int(on.0.into()), Type::Int4))?
-        }
+        Some([only]) => expr::compare(CompareOp::Eq, segment_id.into(), number(only))?,
+        Some(several) => Expr::InList(Box::new(segment_id.into()), several.iter().map(number).collect()),
         None => Expr::TRUE,
     };
     Ok((Logical::Scan(Scan { table: table.clone(), alias, columns, recent }).filter(is_there), values))

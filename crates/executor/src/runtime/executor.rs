@@ -168,6 +168,7 @@ impl Executor {
         let local = SiteContext {
             here,
             grid: plan.grid,
+            absent: job.absent,
             context: Arc::new(context),
             sleep,
             tuning,

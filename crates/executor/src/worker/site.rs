@@ -24,6 +24,8 @@ pub struct SiteContext {
     pub query: model::QueryId,
     pub here: Site,
     pub grid: Grid,
+    /// See [`crate::Job::absent`].
+    pub absent: Vec<SegmentId>,
     pub context: Arc<expr::Context>,
     pub tuning: Tuning,
     /// The nodes whose rows flow into an `Insert`.
@@ -65,6 +67,11 @@ impl SiteContext {
     pub fn meter(&self, node: &Node) -> Arc<Meter> {
         let new_meter = || Arc::new(Meter::new(&self.memory, self.sleep.clone()));
         self.meters.lock().entry(node.id).or_insert_with(new_meter).clone()
+    }
+
+    pub fn present_among(&self, mut sites: Vec<Site>) -> Vec<Site> {
+        sites.retain(|site| !matches!(site, Site::Segment(segment) if self.absent.contains(segment)));
+        sites
     }
 
     /// The grid through which a motion's rows go.

@@ -279,11 +279,20 @@ impl Session {
         on: Option<SegmentId>,
         view: &ReadView,
     ) -> Result<()> {
+        let are_own = matches!(among, Some(Recent { since: Since::Statement(_), .. }));
+        let is_hashed = matches!(table.distribution, Distribution::Hashed(_));
+        let on = match on {
+            // The transaction's own rows can be repeated only where it has written, so a lost segment need not be asked.
+            None if are_own && is_hashed && is_local(table, key) && !view.leader.lost_segments().is_empty() => {
+                Some(view.work.statements.keys().copied().collect_vec()).filter(|written| !written.is_empty())
+            }
+            on => on.map(|segment| vec![segment]),
+        };
         if let Some(Recent { since: Since::Statement(_), estimated_rows: rows @ FEW_ROWS.. }) = among {
             let statistics = self.warehouse.dispatcher.statistics.of(table, view).await;
             among.take_if(|_| statistics.is_some_and(|statistics| rows as f64 * MOSTLY_NEW >= statistics.rows));
         }
-        let assertion = Assertion::unique(table, key, among.filter(|_| self.checks_incrementally()), on)?;
+        let assertion = Assertion::unique(table, key, among.filter(|_| self.checks_incrementally()), on.as_deref())?;
         let may_show = view.may_read(self.current_role(), table.id);
         self.assert(assertion, may_show, view).await
     }

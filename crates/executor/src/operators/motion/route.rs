@@ -11,7 +11,7 @@ use arrow::datatypes::{Int16Type, Int32Type};
 use expr::ColumnId;
 use memory::packing::NarrowBatch;
 use model::distribution::segments_of;
-use model::{Batch, Result, SegmentId, SqlError};
+use model::{Batch, Result, SegmentId, Site, SqlError};
 use plan::Grid;
 use plan::physical::{HotKeys, Node, Routing};
 
@@ -36,6 +36,7 @@ pub enum Router {
 pub struct Destination {
     rule: Rule,
     segments: u16,
+    absent: Vec<SegmentId>,
     weights: Option<Arc<Weights>>,
     is_partitioned: bool,
     /// For a capped broadcast: how many more rows may go to all segments.
@@ -155,7 +156,8 @@ impl Destination {
             if let Routing::CappedBroadcast { cap, .. } = *routing { Some(cap.into()) } else { None };
         let weights = local.weights_of(node).inspect(|_| context.rules.record(model::Rule::WeightedRedistribution));
         let meter = local.meter(node);
-        Ok(Some(Destination { rule, segments, weights, is_partitioned: false, rows_to_broadcast, meter }))
+        let absent = local.absent.clone();
+        Ok(Some(Destination { rule, segments, absent, weights, is_partitioned: false, rows_to_broadcast, meter }))
     }
 
     /// Has a plain redistribution compute each row's partition too.
@@ -180,7 +182,23 @@ impl Destination {
         while let Some(more) = oversize::apply_to_next(&mut pending, |piece| self.at_once(piece))? {
             targets.extend(more);
         }
+        self.leave_out_absent(&mut targets)?;
         Ok(targets)
+    }
+
+    /// Numbers the targets among the segments that are present. Fails if a row belongs on another.
+    fn leave_out_absent(&self, targets: &mut [u16]) -> Result<()> {
+        let partitions = self.partitions();
+        for absent in self.absent.iter().rev() {
+            if targets.iter().any(|target| target / partitions == absent.0) {
+                return Err(SqlError::unavailable(Site::Segment(*absent)));
+            }
+            targets
+                .iter_mut()
+                .filter(|target| **target / partitions > absent.0)
+                .for_each(|target| *target -= partitions);
+        }
+        Ok(())
     }
 
     /// Returns how many of so many rows are to be broadcast.

@@ -122,7 +122,7 @@ pub async fn send(
         }
         None => rowwise::select(workers, &sent).into_iter().map(Payload::Batches).collect(),
     };
-    let stops = grid.peers(motion.senders, receivers, local.here).sends_to;
+    let stops = local.present_among(grid.peers(motion.senders, receivers, local.here).sends_to);
     send_leg(local, node, motion, (Leg::First, &stops), workers).await
 }
 
