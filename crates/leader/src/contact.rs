@@ -55,6 +55,11 @@ impl Contact {
         self.is_cut_off = self.score == CUT_OFF_SCORE || self.is_cut_off && self.score > DOUBTFUL_SCORE;
     }
 
+    /// Whether its network has long held up its calls, whoever is at fault.
+    pub fn is_doubtful(&self) -> bool {
+        self.score >= DOUBTFUL_SCORE
+    }
+
     pub fn is_cut_off(&self) -> bool {
         self.is_cut_off
     }

@@ -95,6 +95,10 @@ impl Fitness {
         self.checks_without_a_leader.store(0, Relaxed);
     }
 
+    pub fn is_long_without_a_leader(&self) -> bool {
+        self.checks_without_a_leader.load(Relaxed) > CHECKS_WITHOUT_A_LEADER
+    }
+
     async fn long_without_a_leader(&self) {
         while self.checks_without_a_leader.fetch_add(1, Relaxed) < CHECKS_WITHOUT_A_LEADER {
             sleep(CHECK_EVERY).await;

@@ -148,7 +148,9 @@ impl Locator {
     }
 
     fn is_cut_off(&self) -> bool {
-        self.contact.borrow().is_cut_off()
+        let contact = self.contact.borrow();
+        // A client whose session has just been ended for want of a leader must not wait here again.
+        contact.is_cut_off() || contact.is_doubtful() && self.fitness.is_long_without_a_leader()
     }
 
     /// Returns when this coordinator's network is too poor even to forward a client.
