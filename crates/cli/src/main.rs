@@ -15,6 +15,7 @@ mod format;
 mod grow;
 mod hang_up;
 mod host;
+mod kill_timer;
 mod layout_file;
 mod leader;
 mod list_processes;

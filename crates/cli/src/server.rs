@@ -116,6 +116,7 @@ pub fn run_coordinator(parent: &Parent, id: CoordinatorId, is_first_of_generatio
     let dir = folder.dir_of(process);
     let sql_port = frontend::SqlPort::new(&config, id, &secrets)?;
     let entry = session::Entry { bootstrap: secrets.superuser_verifier()?, ldap: secrets.ldap(&config)?.map(Arc::new) };
+    crate::kill_timer::start()?;
     // Separate runtimes, so that no number of busy sessions can hold up a heartbeat, nor of visitors a session.
     let control = runtime(CONTROL_THREAD_NAME, CONTROL_THREADS).build()?;
     let threads = std::thread::available_parallelism()?.get().clamp(2, MAX_SESSION_THREADS);
