@@ -13,3 +13,11 @@
 - **`faults --features` once reported a hang through a link that dropped large packets.** The client allows 40 s for a whole operation of several statements, and its export alone had taken 30 s through the fault.
   Its COMMIT had been out for 0.6 s. No statement came near the promised minute. That run stands as a failure, and the limit is unchanged.
 - **A third restart within an hour delays nobody who has all three addresses.** A host was killed, or drained and killed, three times 47 s apart. The third time `healthy` took 13 s, and commits never paused for over 0.4 s.
+- **Posts that took two minutes beside frozen coordinators** fit [a host that is frozen whole](clients-of-a-frozen-host-wait-for-ever.md), which has been reproduced and mended.
+- **Copies that prepare together may take the room kept for a coordinator.** It did not show with twelve copies on each disk of 200 MiB, filled until loads stopped, and a DELETE of an eighth of a replicated table of 5, 8, 10 and 14 million rows.
+  Each gave 53100 with 16 MiB left, and 1,000 commits and a DROP followed. The check and the write are still two steps, so it is not excluded. A spare file that the coordinator frees would exclude it.
+- **A host on a link just too quick to count as slow keeps its roles.** With a standby's host at 4 Mbit/s each way, no client of small joins and inserts waited over 6 s. A large join would be slow in proportion, and that is not mended.
+  Nor is a slow processor, or a disk that another program saturates, and neither was staged. Work on such a host goes on, and the leader cannot yet tell it from a sound one that a skewed query keeps busy.
+- **A failover with a gigabyte of delete bitmaps** was not staged. It takes billions of rows on one segment.
+- **A member's forged request for a vote** was not staged again. It needs the cluster's key. `check_sender` cannot refuse it, since a connection proves only that its peer is a member, and not which.
+- **A reader that waited 60.2 s for a lost coordinator** is still unexplained, and was not staged again.
