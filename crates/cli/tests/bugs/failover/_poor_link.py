@@ -39,8 +39,8 @@ def endure(impair, trials):
         time.sleep(4)
         if not all(served.values()):
             rig.undecided("a client was not served before the fault")
-        for trial, victim in enumerate(name for name in "abc" if name != leader):
-            if trial == trials or (trial and not machines.await_health(35)):
+        for trial, victim in enumerate("abc".replace(leader, "")[:trials]):
+            if trial and not machines.await_health(35):
                 break
             mend = impair(machines, victim)
             began = time.monotonic()
