@@ -76,10 +76,6 @@ impl UnconfirmedForeignKey {
 }
 
 impl PendingChecks {
-    pub fn has_unlocked_keys(&self) -> bool {
-        self.keys.values().any(|keys| keys.has_unlocked_values)
-    }
-
     pub fn is_empty(&self) -> bool {
         self.keys.is_empty() && self.foreign_keys.is_empty()
     }

@@ -178,7 +178,7 @@ impl Session {
                 (statement, view) = self.resolve_locking(parsed, &arguments, &mut locking).await?;
                 super::portals::check_result_type(prepared.fields.as_ref(), self.fields_of(&statement).as_ref())?;
             }
-            if let Some(view) = view.as_ref().filter(|view| view.work.pending_checks.has_unlocked_keys()) {
+            if let Some(view) = view.as_ref().filter(|view| !view.work.pending_checks.keys.is_empty()) {
                 Box::pin(self.check_unlocked_keys_read_by(&statement, view)).await?;
             }
             match (statement, view) {

@@ -36,7 +36,7 @@ type Checks = BTreeMap<ReferenceId, UnconfirmedForeignKey>;
 /// What a statement and its actions have left to do.
 pub(super) struct Agenda {
     read_at: ReadAt,
-    /// The transaction's work before the statement, if that has foreign keys or unlocked keys to check.
+    /// The transaction's work before the statement, if that has keys or foreign keys to check.
     earlier_work: Option<Arc<Work>>,
     changed_tables: BTreeSet<ObjectId>,
     /// As in PostgreSQL, older foreign keys act first. Deletes come before updates, which may take over their keys.
@@ -52,7 +52,7 @@ impl Agenda {
         let pending = &view.work.pending_checks;
         Self {
             read_at: ReadAt::of(&view.snapshot),
-            earlier_work: (!pending.foreign_keys.is_empty() || pending.has_unlocked_keys()).then(|| view.work.clone()),
+            earlier_work: (!pending.foreign_keys.is_empty() || !pending.keys.is_empty()).then(|| view.work.clone()),
             changed_tables: BTreeSet::new(),
             actions: BTreeMap::new(),
             checks: Checks::new(),
@@ -149,7 +149,7 @@ impl Session {
             first_actions.entry((changes.reference, changes.event)).or_insert(changes);
         }
         if let Some(work) = agenda.earlier_work.take() {
-            if !first_actions.is_empty() && work.pending_checks.has_unlocked_keys() {
+            if !first_actions.is_empty() && !work.pending_checks.keys.is_empty() {
                 Box::pin(self.check_unlocked_keys_before(&agenda.changed_tables, &work)).await?;
             }
             self.check_takeovers_before(&agenda.changed_tables, &work).await?;

@@ -41,7 +41,7 @@ fn is_local(table: &Table, key: &Index) -> bool {
         && !hashed.any(|column| expr::needs_key(column.ty))
 }
 
-fn own_rows(estimated_rows: u64) -> Recent {
+pub(super) fn own_rows(estimated_rows: u64) -> Recent {
     Recent { since: Since::Statement(StatementNumber(0)), estimated_rows }
 }
 
@@ -232,7 +232,7 @@ impl Session {
         let PendingChecks { keys, foreign_keys, .. } = &work.pending_checks;
         let has_more_to_do =
             !foreign_keys.is_empty() || !work.catalog.is_empty() || !transaction.conflict_locks.given_up().is_empty();
-        if has_more_to_do || work.pending_checks.has_unlocked_keys() {
+        if has_more_to_do || keys.values().any(|it| it.has_unlocked_values) {
             return Ok(false);
         }
         let before = transaction.locks();

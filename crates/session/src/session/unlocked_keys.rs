@@ -1,9 +1,11 @@
-//! Keeps a transaction from working on a key that it has stored without a lock, and that another has since committed.
+//! Keeps a transaction from working on a key that it has stored, and that another has since committed too, as can happen
+//! if either has too many keys to lock.
 //!
 //! The check before COMMIT sees only the transaction's rows that are left by then. So the same check is made before a
-//! statement reads the table, and after a referential action, which reads a later snapshot than its statement.
+//! statement changes rows of the table, and after a referential action, which reads a later snapshot than its statement.
+//! A transaction whose own keys are unlocked makes it before each read too.
 //!
-//! Invariant: no statement that succeeds has seen two rows that are equal in a key which is not deferred.
+//! Invariant: no statement that deletes or updates has seen two rows of its table that are equal in a key which is not deferred.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -14,7 +16,10 @@ use plan::logical::{Logical, Recent};
 use sql::Statement;
 
 use super::Session;
-use super::keys::FEW_ROWS;
+use super::keys::{FEW_ROWS, own_rows};
+
+/// Beyond so many own rows, a check starts from those of others, so that a long loop does not take the square of its length.
+const MAX_ROWS_CHECKED_AGAIN: u64 = 100;
 
 impl Session {
     pub(super) async fn check_unlocked_keys_read_by(&mut self, statement: &Statement, view: &ReadView) -> Result<()> {
@@ -25,6 +30,12 @@ impl Session {
                 roots.extend(view.catalog.root_table(scan.table.id).map(|root| root.id));
             }
         });
+        let deletes_from = |root: ObjectId| matches!(statement, Statement::Write(write) if write.targets.iter().any(|it| it.root == root && it.deletes));
+        let keys = &view.work.pending_checks.keys;
+        roots.retain(|root| keys.get(root).is_some_and(|keys| keys.has_unlocked_values || deletes_from(*root)));
+        if roots.is_empty() {
+            return Ok(());
+        }
         self.check_unlocked_keys(&roots, view).await?;
         // A portal's view may lack the transaction's latest rows.
         if Arc::ptr_eq(&view.work, &self.open_transaction().work) {
@@ -47,10 +58,13 @@ impl Session {
 
     async fn check_unlocked_keys(&mut self, roots: &BTreeSet<ObjectId>, view: &ReadView) -> Result<()> {
         let pending = &view.work.pending_checks;
-        for (id, keys) in pending.keys.iter().filter(|(id, keys)| keys.has_unlocked_values && roots.contains(id)) {
+        for (id, keys) in pending.keys.iter().filter(|(id, _)| roots.contains(id)) {
             let since = keys.checked_at.max(keys.unrivalled_at).filter(|since| *since < view.snapshot.commit());
             let Some((since, table)) = since.zip(view.catalog.root_table(*id)) else { continue };
-            let rivals = Recent { since: Since::Commit(since), estimated_rows: FEW_ROWS };
+            let rivals = match keys.rows {
+                ..=MAX_ROWS_CHECKED_AGAIN => own_rows(keys.rows),
+                _ => Recent { since: Since::Commit(since), estimated_rows: FEW_ROWS },
+            };
             for key in Vec::from_iter(table.enforced_keys().filter(|key| !pending.is_deferred(key.id, key.timing()))) {
                 self.check_key(table, key, Some(rivals), None, view).await?;
             }

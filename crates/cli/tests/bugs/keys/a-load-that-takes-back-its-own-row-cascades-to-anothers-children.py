@@ -17,13 +17,13 @@ import rig
 CHANGES = ["DELETE FROM customer WHERE source = 'load'", "UPDATE customer SET id = id + 100000 WHERE source = 'load'"]
 
 
-def owners_of_orders(connect, rows, change):
+def owners_of_orders(connect, rows, change, clerks_rows=1):
     with connect() as watcher, connect() as loader, connect() as clerk, ThreadPoolExecutor() as pool:
         watcher.execute("""DROP TABLE IF EXISTS orders, customer; CREATE TABLE customer (id int PRIMARY KEY, source text);
             CREATE TABLE orders (id int REFERENCES customer ON DELETE CASCADE ON UPDATE CASCADE)""")
         loader.execute(f"BEGIN; INSERT INTO customer SELECT n, 'load' FROM generate_series(1, {rows}) n")
         waits = f"SELECT FROM pg_locks WHERE pid = {clerk.info.backend_pid} AND NOT granted"
-        entry = pool.submit(clerk.execute, "INSERT INTO customer VALUES (5, 'clerk'); INSERT INTO orders VALUES (5)")
+        entry = pool.submit(clerk.execute, f"INSERT INTO customer SELECT n + 4, 'clerk' FROM generate_series(1, {clerks_rows}) n; INSERT INTO orders VALUES (5)")
         while not entry.done() and not watcher.execute(waits).rowcount:
             time.sleep(0.02)
         rig.attempt(loader, change)
@@ -38,4 +38,5 @@ with rig.postgres() as dsn, rig.Cluster(hosts=3, segments_per_host=1) as cluster
         if (control := [owners_of_orders(connect, rows, change) for change in CHANGES]) != right:
             rig.undecided(f"the control of {rows} rows gave {control}")
     found = [owners_of_orders(cluster.connect, 9000, change) for change in CHANGES]
-    rig.verdict(found != right, f"after the DELETE and after the UPDATE, the clerk's order belongs to {found}")
+    found += [owners_of_orders(cluster.connect, 9, change, clerks_rows=9000) for change in CHANGES]
+    rig.verdict(found != right * 2, f"after each change, whichever of the two is the large one, the clerk's order belongs to {found}")
