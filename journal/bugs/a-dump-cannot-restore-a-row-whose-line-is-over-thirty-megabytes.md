@@ -1,8 +1,9 @@
-# A dump cannot restore a row whose line is over thirty megabytes (open)
+# A dump could not restore a row whose line is over thirty megabytes
 
 - **Found by** the work on [long values in dumps](a-dump-cannot-restore-a-table-that-has-a-bytea-of-five-megabytes.md), which left this case.
-- **How it shows.** `pg_dump` succeeds, but none of a table's rows are restored if one has over 15 MB of `bytea`, or over 30 MB of text.
-- **Cause.** A line travels to a segment as text, in one batch of at most 32 MiB, and parsing it there takes three times its length.
-- **Tried.** The limit on a line rose from 8 to 31 MiB. A higher one cannot help: a line of 32 MB gives 53200 on a segment of 256 MiB.
-- **Left to try.** Parse such a line on the coordinator, and send its values one by one.
-- **Test.** `definitions/a-dump-cannot-restore-a-row-whose-line-is-over-thirty-megabytes.py`, an expected failure.
+- **How it showed.** `pg_dump` succeeded, but none of a table's rows were restored if one had over 15 MB of `bytea`, or over 30 MB of text.
+- **Cause.** A line travelled to a segment as text, in one batch of at most 32 MiB, and parsing it there took three times its length. A higher limit could not help.
+- **Fix.** From cluster version 5, the coordinator parses a text or CSV line of over 16 MiB, and sends its values (`copy/src/long_rows.rs`). A line may take 128 MiB, which is four times the longest row that a motion carries to a dump.
+- **Test.** The reproduction of this name. Digests also matched for 16 million backslashes, and for CSV with 7 million quoted line feeds amid short rows, with a `serial` in the order of the lines.
+  On segments of 256 MiB, rows of 26 MB went out and came back. At 28 MB the dump failed, with 53200.
+- **Cost.** A quote that is never closed is noticed only after 128 MiB, for which the session reserves 480 MiB. A bad line of over 31 MiB fails the load even under a reject limit, as any such line did.

@@ -8,4 +8,4 @@
 
 **Test.** The reproduction. **Cost.** A quote that is never closed is noticed later.
 
-**Left.** A line of 32 MB, from a `bytea` of 16 MB, gives 53200 on a segment of 256 MiB, and a longer one gives 54000. A higher limit cannot cure that. The coordinator would have to parse such a line, and send its values one by one. `a-dump-cannot-restore-a-row-whose-line-is-over-thirty-megabytes.py` shows it.
+**Left.** A line of 32 MB, from a `bytea` of 16 MB, gives 53200 on a segment of 256 MiB, and a longer one gives 54000. A higher limit cannot cure that. The coordinator would have to parse such a line, and send its values one by one. [It now does](a-dump-cannot-restore-a-row-whose-line-is-over-thirty-megabytes.md).

@@ -14,6 +14,7 @@ use plan::{CopyFormat, CopyOptions, LoadFile};
 
 use crate::header::{DoubtfulField, WidthVote};
 use crate::json_lines::{self, Keys};
+use crate::long_rows::max_stream_row_bytes;
 use crate::not_text::check_is_text;
 use crate::piece::{Piece, numbered_from, place};
 use crate::source::OpenFile;
@@ -26,8 +27,6 @@ const MIN_PIECE_ROWS: usize = 512;
 const WIDE_PIECE_BYTES: usize = 2 * PIECE_BYTES;
 /// Each of a segment's workers may be cutting a file.
 const MAX_FILE_ROW_BYTES: usize = 8 << 20;
-/// A piece of a client's stream, which may be a dump, must fit in one batch of a motion.
-const MAX_STREAM_ROW_BYTES: usize = 31 << 20;
 /// Data that is one line, with the fields of so many rows, is taken for rows whose ends were not found.
 const MIN_ROWS_IN_ONE_LINE: usize = 8;
 
@@ -101,7 +100,7 @@ impl Splitter {
         let piece = self.cut(false)?;
         let is_wide = piece.is_some() && ((self.line - first_line) as usize) < MIN_PIECE_ROWS;
         let least = if is_wide { WIDE_PIECE_BYTES } else { PIECE_BYTES };
-        let limit = if self.file.is_some() { MAX_FILE_ROW_BYTES } else { MAX_STREAM_ROW_BYTES };
+        let limit = if self.file.is_some() { MAX_FILE_ROW_BYTES } else { max_stream_row_bytes(&self.options) };
         if self.pending.len() > limit {
             return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, "row is too big")
                 .detail(format!("A row of COPY data may take up to {limit} bytes."))

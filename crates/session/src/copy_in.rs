@@ -6,6 +6,8 @@
 //!
 //! A round leaves a file in each partition that it touches. So once a round has touched many, the later ones are longer.
 //!
+//! A segment has room for one long piece at a time. So such a piece ends its round, and the next round waits for that one.
+//!
 //! A running round holds memory that admission has promised it, and its client may be slow, or be waiting for another
 //! of its own streams that is queued. So a round that has waited for its client ends early as soon as any query is
 //! queued, and the load's later rounds are gathered on the coordinator's disk before they ask to be admitted.
@@ -13,6 +15,7 @@
 //! Invariant: each piece of the input is in exactly one round, and the transaction is told of no round until all of
 //! them have succeeded.
 
+use std::collections::VecDeque;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -25,13 +28,16 @@ use model::{Batch, QueryId, Result, SqlError};
 use monitor::{CopyProgress, Handle};
 use plan::logical::CopyIn;
 use plan::{CopyOptions, LoadFile};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, oneshot};
 
 use crate::written::Written;
 
 /// Two pieces' worth for the buffer that is being cut, which doubles; one waiting for the channel; one in it; and two
 /// on their way from there into the plan.
 const PIECES_HELD: usize = 6;
+/// No longer piece is sent on. Text beyond that is held only by the buffer and the parser, so many times over.
+const MAX_SENT_BYTES: usize = 32 << 20;
+const UNSENT_COPIES: usize = 3;
 /// Files need not be kept, so their rounds can be this much longer than a stream's.
 pub(crate) const FILE_ROUND_FACTOR: u64 = 4;
 
@@ -73,6 +79,8 @@ pub(crate) struct Load<'a> {
 struct Round {
     query: QueryId,
     task: Task<Result<Finished>>,
+    /// Is dropped when the round has ended.
+    _running: Option<oneshot::Sender<()>>,
 }
 
 /// The client's side of the round that is taking its data.
@@ -123,26 +131,36 @@ impl Load<'_> {
     /// If this fails, a round may take the data that it has for complete. That round is never recorded.
     async fn start_rounds(&self, client: &mut impl CopySource, started: mpsc::Sender<Round>) -> Result<()> {
         let splitter = Some(copy::Splitter::new(&self.copy.options).numbering_rows(self.copy.line.is_some()));
-        let mut pieces = Pieces { client, splitter, memory: self.dispatch.memory.reservation(), session: self.session };
+        let memory = self.dispatch.memory.reservation();
+        let mut pieces = Pieces { client, splitter, divided: VecDeque::new(), memory, load: self };
         // A round is admitted only once it has data, so a client that dawdles before its first piece holds nothing.
         let mut next = pieces.next().await?;
         let mut is_first = true;
         let mut is_gathered = false;
-        while is_first || next.is_some() {
+        'rounds: while is_first || next.is_some() {
             let slot = started.reserve().await.map_err(|_| SqlError::internal("a load outlived its rounds"))?;
             let (sender, receiver) = mpsc::channel(1);
             let dispatch = self.dispatch.round(is_first, Vec::new());
             let mut feed = Feed { sender: Some(sender), record: dispatch.record.clone(), waited: Duration::ZERO };
-            slot.send(Round::start(dispatch, Some(ClientStream { pieces: receiver, is_gathered })));
+            let (running, ended) = oneshot::channel();
+            let round = Round::start(dispatch, Some(ClientStream { pieces: receiver, is_gathered }));
+            slot.send(Round { _running: Some(running), ..round });
             is_first = false;
             let round_bytes = if is_gathered { self.gathered_bytes } else { self.round_bytes };
             let mut bytes = 0;
             while let Some(sender) = &feed.sender
                 && let Some(piece) = next.take_if(|_| bytes < round_bytes.saturating_mul(self.stretch()))
             {
-                bytes += copy::Piece::unpack(&piece, 0).bytes.len() as u64;
+                let length = length_of(&piece);
+                bytes += length as u64;
                 // If the round has stopped listening, it has an error of its own to report.
                 let _ = sender.send(Ok(piece)).await;
+                if length > copy::LONG_PIECE_BYTES {
+                    drop(feed);
+                    let _ = ended.await;
+                    next = pieces.next().await?;
+                    continue 'rounds;
+                }
                 next = self.wait_for_client(pieces.next(), &mut feed).await?;
             }
             is_gathered |= feed.sender.is_none();
@@ -204,7 +222,7 @@ impl Round {
         let query = dispatch.record.id();
         let task =
             Task::spawn(&dispatch.memory.clone(), async move { dispatch.run(&Delivery::Keep, client_data).await });
-        Round { query, task }
+        Round { query, task, _running: None }
     }
 }
 
@@ -213,21 +231,48 @@ struct Pieces<'a, C> {
     client: &'a mut C,
     /// `None` once the client has said that it is done.
     splitter: Option<copy::Splitter>,
+    /// What is left of a long piece.
+    divided: VecDeque<Batch>,
     memory: Reservation,
-    session: &'a Handle,
+    load: &'a Load<'a>,
 }
 
 impl<C: CopySource> Pieces<'_, C> {
     async fn next(&mut self) -> Result<Option<Batch>> {
+        if self.divided.is_empty() {
+            match self.cut().await? {
+                Some(piece) if length_of(&piece) > copy::LONG_PIECE_BYTES => self.divide(piece).await?,
+                piece => return Ok(piece),
+            }
+        }
+        Ok(self.divided.pop_front())
+    }
+
+    async fn cut(&mut self) -> Result<Option<Batch>> {
         while let Some(splitter) = &mut self.splitter {
             let Some(bytes) = self.client.next().await? else { break };
-            self.session.activity().add_copied(0, bytes.len() as u64);
-            let needed = (PIECES_HELD * (splitter.pending_bytes() + bytes.len())).next_multiple_of(copy::PIECE_BYTES);
-            self.memory.require(self.memory.size().max(needed))?;
+            self.load.session.activity().add_copied(0, bytes.len() as u64);
+            let pending = splitter.pending_bytes() + bytes.len();
+            let needed =
+                PIECES_HELD * pending.min(MAX_SENT_BYTES) + UNSENT_COPIES * pending.saturating_sub(MAX_SENT_BYTES);
+            self.memory.require(self.memory.size().max(needed.next_multiple_of(copy::PIECE_BYTES)))?;
             if let Some(piece) = splitter.push(&bytes)? {
                 return Ok(Some(piece));
             }
         }
         self.splitter.take().map_or(Ok(None), copy::Splitter::finish)
     }
+
+    async fn divide(&mut self, piece: Batch) -> Result<()> {
+        let copy = self.load.copy.clone();
+        let context = self.load.dispatch.context.clone();
+        let account = self.load.dispatch.memory.clone();
+        let divide = move || account.guarded(|| copy::divide_long_piece(&piece, &copy, &context));
+        self.divided = tokio::task::spawn_blocking(divide).await.map_err(interconnect::task_failed)??.into();
+        Ok(())
+    }
+}
+
+fn length_of(piece: &Batch) -> usize {
+    copy::Piece::unpack(piece, 0).bytes.len()
 }

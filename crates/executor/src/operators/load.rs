@@ -53,12 +53,14 @@ pub fn parse(local: &SiteContext, node: &Node, copy: &CopyIn, mut input: Rows) -
     let mut rejects = Rejects::new(local, node, copy)?;
     let rows = stream::generate(|output| async move {
         while let Some(batch) = input.try_next().await? {
-            for row in 0..batch.rows() {
+            let pieces = batch.rows();
+            for (row, batch) in std::iter::repeat_n(batch, pieces).enumerate() {
                 let piece = Piece::unpack(&batch, row);
                 parser.take_columns_from(piece.file.filter(|_| Piece::uses_folders(&batch, row)));
-                let parsed = match &mut rejects {
-                    Some(rejects) => parser.sift(piece, &mut |row| rejects.add(row))?,
-                    None => parser.parse(piece)?,
+                let parsed = match (piece.parsed_row()?, &mut rejects) {
+                    (Some(row), _) => row,
+                    (None, Some(rejects)) => parser.sift(piece, &mut |row| rejects.add(row))?,
+                    (None, None) => parser.parse(piece)?,
                 };
                 if let Some((rejects, path)) = rejects.as_mut().zip(piece.file) {
                     rejects.end_piece(path, parsed.rows());
@@ -68,6 +70,8 @@ pub fn parse(local: &SiteContext, node: &Node, copy: &CopyIn, mut input: Rows) -
                 }
                 let parsed =
                     if has_lines { copy::numbered_from(Piece::first_row(&batch, row), &parsed) } else { parsed };
+                // A long row's piece must not be held beside the copies that sending the row makes.
+                drop(batch);
                 for rows in usual_batches(parsed.project(&outputs)) {
                     output.emit(rows).await;
                 }
