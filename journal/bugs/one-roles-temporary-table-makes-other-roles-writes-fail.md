@@ -1,8 +1,10 @@
-# One role's temporary table makes other roles' writes fail (open)
+# One role's temporary table made other roles' writes fail
 
 - **Found by** an independent test of the release 8069c2e0.
-- **How it shows.** A role with only LOGIN fills a partitioned temporary table in one transaction, until a segment tracks all the files that it can. Another role's transaction of a few INSERTs then gets 54000.
-- **Cause.** `Footprint::admit_file` has one budget for the whole copy. Its reserve serves only transactions with fewer than eight statements and files behind them.
-- **Tried.** No attempt at a fix is on record.
-- **Left to try.** Give a role's uncommitted and temporary files a share of that budget, so that the limit fails her statement first.
-- **Test.** `sharing/one-roles-temporary-table-makes-other-roles-writes-fail.py`, an expected failure.
+- **How it showed.** A role with only LOGIN filled a partitioned temporary table in one transaction, until a segment tracked all the files that it could. Another role's transaction of a few INSERTs then got 54000.
+- **Cause.** `Footprint::admit_file` had one budget for the whole copy.
+- **Fix.** The files and deletes of a role's open transactions and temporary tables count against that role, which may hold seven times what is left for others (`storage/src/footprint_shares.rs`).
+  A share for each transaction would not have stopped a role with several sessions, or one that commits.
+- **Tests.** The reproduction of this name, and the module's.
+- **Cost.** One role's open transactions get 54000 at seven eighths of the former limit: some 130,000 files on a segment of 256 MiB.
+- **Left.** Committed rows of lasting tables have no quota. A new primary learns who holds what from each holder's next write.

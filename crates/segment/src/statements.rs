@@ -59,6 +59,9 @@ async fn run_share(
     let only_names = job.row_naming.as_ref().is_some_and(|naming| naming.only_names);
     let namer = job.row_naming.clone().map(|naming| RowNamer::new(naming, broker.clone(), job.terms));
     let tables = Arc::new(SegmentTables { is_tentative, namer, ..SegmentTables::at(server, stamp.clone()).await? });
+    if let Some(terms) = job.terms {
+        tables.statement.charge_to(terms.tenant.role);
+    }
     let role = Role::Segment { id: server.segment, tables: tables.clone(), load_folder: server.load_folder.clone() };
     let mut report = executor.run(job, role).await?;
     if stamp.mirror.is_some() {

@@ -17,7 +17,7 @@ const FILE_BYTES: usize = 600;
 const DELETE_BYTES: usize = 120;
 /// The last part of the limit is kept for transactions that write little, so that one load does not stop all writes.
 const RESERVE_DIVISOR: usize = 6;
-const FEW_WRITES: usize = 8;
+pub(crate) const FEW_WRITES: usize = 8;
 const MANY_STATEMENTS: usize = 1000;
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -28,6 +28,10 @@ pub(crate) struct Footprint {
 }
 
 impl Footprint {
+    pub fn new(files: usize, deletes: usize) -> Footprint {
+        Footprint { tables: 0, files, deletes }
+    }
+
     pub fn limit_within(memory_cap_bytes: usize) -> usize {
         memory_cap_bytes / 5 * 2
     }
@@ -35,9 +39,7 @@ impl Footprint {
     pub fn of(manifest: &Manifest) -> Footprint {
         let mut footprint = Footprint::default();
         for entries in manifest.storages().map(|storage| manifest.entries_of(storage)) {
-            footprint.tables += 1;
-            footprint.files += entries.len();
-            footprint.deletes += entries.iter().map(|entry| entry.deletes.len()).sum::<usize>();
+            footprint.add_table(entries);
         }
         footprint
     }
@@ -60,6 +62,16 @@ impl Footprint {
 
     pub fn is_in_the_way(&self, spare_bytes: usize) -> bool {
         4 * self.bytes() > spare_bytes
+    }
+
+    pub fn add_table(&mut self, entries: &[Entry]) {
+        self.tables += 1;
+        self.add(entries.len(), entries.iter().map(|entry| entry.deletes.len()).sum());
+    }
+
+    pub fn merge(&mut self, other: Footprint) {
+        self.tables += other.tables;
+        self.add(other.files, other.deletes);
     }
 
     pub fn add_writes(&mut self, writes: &TableWrites) {

@@ -27,6 +27,7 @@ mod file_counts;
 mod file_record;
 mod files;
 mod footprint;
+mod footprint_shares;
 mod format;
 mod history;
 mod log;

@@ -6,18 +6,19 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::io::{self, Write};
 use std::ops::Range;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use columnar::{Deleted, FileSummary, RowSet, VisibleFile};
-use model::{OwnWrites, Result, SegmentStamp, Since, SqlError, StorageId};
+use model::{OwnWrites, Result, RoleId, SegmentStamp, Since, SqlError, StorageId};
 use parking_lot::Mutex;
 use roaring::RoaringBitmap;
 
 use crate::compaction::Goal;
 use crate::conflicts;
 use crate::fate::{self, LATEST, all_rows};
+use crate::footprint_shares::Writer;
 use crate::manifest::{Listing, Manifest};
 use crate::moves::Move;
 use crate::past::PastFile;
@@ -58,6 +59,7 @@ pub struct Statement {
     /// The size of the bitmaps of the rows that it has deleted.
     bitmap_bytes: AtomicUsize,
     writes_history: AtomicBool,
+    role: OnceLock<RoleId>,
 }
 
 impl Statement {
@@ -78,7 +80,19 @@ impl Statement {
             files_begun,
             bitmap_bytes,
             writes_history: false.into(),
+            role: OnceLock::new(),
         }))
+    }
+
+    /// Has its writes count against a role's share of the files that the copy can track.
+    pub fn charge_to(&self, role: RoleId) {
+        self.role.get_or_init(|| role);
+    }
+
+    fn writer(&self, storage: StorageId, files_begun: usize) -> Result<Writer> {
+        let own = self.own()?;
+        let earlier = own.earlier.len() as usize + files_begun;
+        Ok(Writer { role: self.role.get().copied(), txn: own.txn, storage, earlier })
     }
 
     /// Returns the files of `storage` that this statement sees, oldest first. Every call returns the same list.
@@ -189,7 +203,7 @@ impl Statement {
     pub fn create_file(self: &Arc<Self>, storage: StorageId) -> Result<FileBuilder> {
         // Compaction and bundling lead to fewer files.
         if matches!(*self.purpose.lock(), Purpose::NewRows) {
-            self.store.admit_file(self.own()?.earlier.len() as usize + self.files_begun.fetch_add(1, Relaxed))?;
+            self.store.admit_file(self.writer(storage, self.files_begun.fetch_add(1, Relaxed))?)?;
         }
         let is_temporary = storage.is_temporary() && !self.writes_history.load(Relaxed);
         let number = self.store.next_file_number() | if is_temporary { FileId::TEMPORARY } else { 0 };
@@ -246,7 +260,7 @@ impl Statement {
     /// Deletes rows, by their file's position in [`Statement::files`].
     pub fn delete(&self, storage: StorageId, rows: BTreeMap<u32, RoaringBitmap>) -> Result<()> {
         let Listing { ids, files } = self.listing(storage)?;
-        self.store.admit_deletes(rows.len(), self.own()?.earlier.len() as usize)?;
+        self.store.admit_deletes(rows.len(), self.writer(storage, 0)?)?;
         let mut writes = self.writes.lock();
         for (position, mut rows) in rows.into_iter().filter(|(_, rows)| !rows.is_empty()) {
             let file = files.get(position as usize).filter(|file| rows.max() < Some(file.summary.rows));

@@ -20,6 +20,7 @@ use tokio::sync::watch;
 
 use crate::file_counts::{FileCounts, LastFileCounts};
 use crate::footprint::Footprint;
+use crate::footprint_shares::FootprintShares;
 use crate::log::Record;
 use crate::log_writer::{LogTask, LogWriter, Progress, Work};
 use crate::manifest::Entry;
@@ -80,6 +81,7 @@ pub(crate) struct State {
     pub(crate) awaited: Option<TxnId>,
     pub(crate) footprint: Footprint,
     pub(crate) footprint_limit_bytes: usize,
+    pub(crate) footprint_shares: FootprintShares,
     pub(crate) last_file_counts: Option<LastFileCounts>,
 }
 
@@ -124,6 +126,7 @@ impl Store {
         let state = State {
             footprint: Footprint::of(&logged.manifest),
             footprint_limit_bytes: usize::MAX,
+            footprint_shares: FootprintShares::default(),
             logged,
             log,
             tenure: None,
@@ -288,6 +291,7 @@ impl State {
         let mut footprint = Footprint::of(&self.logged.manifest);
         self.work.values().for_each(|work| work.add_to(&mut footprint));
         self.footprint = footprint;
+        self.footprint_shares.recount(&self.logged.manifest, &self.work);
         self.pressure.review(&self.logged.manifest, footprint, footprint.spare_bytes(self.footprint_limit_bytes));
     }
 }
