@@ -64,6 +64,7 @@ pub(crate) struct Attempt<'a> {
     pub context: &'a expr::Context,
     pub tuning: Tuning,
     pub terms: ServiceTerms,
+    pub slot_timeout: Option<Duration>,
     /// The query, if this attempt runs all of it and admission is to learn its work.
     pub measured: Option<&'a Logical>,
     pub read_preference: ReadPreference,
@@ -498,6 +499,7 @@ impl Attempt<'_> {
             tokio::time::timeout(LITTLE_TO_LOSE, self.view.leader.any_route_suspected(&participants.routes));
         let mut suspected = pin!(suspected.fuse());
         let mut handover_due = Box::pin(self.handover_due(participants).fuse());
+        let mut slot_expired = Box::pin(self.slot_expired().fuse());
         let needs_all_reports = !matches!(self.delivery, Delivery::Stream(_));
         let mut reports = Vec::new();
         let mut is_root_done = false;
@@ -531,9 +533,16 @@ impl Attempt<'_> {
                     return Err(SqlError::interrupted("other copies can finish the scan sooner"));
                 },
                 outcome = &mut stopped => outcome?,
+                Some(error) = &mut slot_expired, if admitted.is_some() => return Err(error),
             }
         }
         Ok((reports, have_all_reported))
+    }
+
+    /// A streamed query outlives the statement that began it, and so that statement's timeout. `None` if it has no limit.
+    async fn slot_expired(&self) -> Option<SqlError> {
+        let Delivery::Stream(outlet) = self.delivery else { return None };
+        Some(outlet.overrun(self.slot_timeout?, || self.view.leader.has_queued_queries()).await)
     }
 
     /// Gives the query's memory back when admission asks for it. Fails if the attempt must stop for that.

@@ -11,7 +11,7 @@ use std::time::Duration;
 use futures::{StreamExt, TryStreamExt};
 use memory::Account;
 use model::batch::BATCH_BYTES;
-use model::{Batch, Result, Retry, SqlError};
+use model::{Batch, Result, Retry, SqlError, SqlState};
 use tokio::sync::{Mutex, mpsc};
 
 use crate::resume::{self, SentRows};
@@ -42,6 +42,8 @@ pub struct Outlet {
     is_used: AtomicBool,
     can_resume: AtomicBool,
     rows_accepted: AtomicU64,
+    /// Whether the query stands still until its client reads on.
+    is_stalled: AtomicBool,
     interruptions_left: AtomicU8,
 }
 
@@ -63,6 +65,7 @@ impl Outlet {
             is_used: false.into(),
             can_resume: false.into(),
             rows_accepted: 0.into(),
+            is_stalled: false.into(),
             interruptions_left: 0.into(),
         }
     }
@@ -117,6 +120,7 @@ impl Outlet {
         loop {
             let may_send = !backlog.spool.is_empty() && (self.is_used() || backlog.spool.is_full());
             let is_stalled = backlog.spool.is_full() && !runs_ahead;
+            self.is_stalled.store(is_stalled, Relaxed);
             let since = tokio::time::Instant::now();
             tokio::select! {
                 biased;
@@ -139,6 +143,20 @@ impl Outlet {
                 runs_ahead = waited >= TIMEOUT && (holds_others_up() || !stalled.try_resize(STALLED_BYTES));
             }
         }
+    }
+
+    /// Resolves once the query has run for `limit`, its waits for its client apart, and others are queued.
+    pub(crate) async fn overrun(&self, limit: Duration, are_others_queued: impl Fn() -> bool) -> SqlError {
+        let mut ran = Duration::ZERO;
+        while ran < limit || !are_others_queued() {
+            tokio::time::sleep(TIMEOUT).await;
+            if !self.is_stalled.load(Relaxed) {
+                ran += TIMEOUT;
+            }
+        }
+        SqlError::new(SqlState::QUERY_CANCELED, "canceling statement due to statement timeout").detail(
+            "The cursor's query ran for longer than its resource group's STATEMENT_TIMEOUT, and others were queued.",
+        )
     }
 
     fn accept_or_interrupt(&self, backlog: &mut Backlog, batch: Batch) -> Result<()> {

@@ -72,6 +72,8 @@ pub struct Dispatch {
     pub tuning: Tuning,
     /// Its tenant and its limits. Each attempt fills in the rest.
     pub terms: ServiceTerms,
+    /// How long it may run, however many fetches read it, in a slot of its group that others may be waiting for.
+    pub slot_timeout: Option<Duration>,
     /// Whether admission goes by the work that such queries have taken, or else by estimates alone.
     pub is_measured: bool,
     /// For tests: whether to read every mirror that may answer, and to give the segments unequal weights.
@@ -488,6 +490,7 @@ impl Dispatch {
             context: &self.context,
             tuning: self.tuning,
             terms: self.terms,
+            slot_timeout: self.slot_timeout,
             measured: self.is_measured.then_some(&self.query.root),
             read_preference: self.read_preference(),
             memory: &self.memory,

@@ -15,6 +15,11 @@ impl Session {
         stricter(self.settings.timeout("statement_timeout"), group.statement_timeout)
     }
 
+    pub(super) fn slot_timeout(&self) -> Option<Duration> {
+        let (_, group) = self.tenant();
+        group.concurrency.and(group.statement_timeout)
+    }
+
     pub(super) fn service_terms(&self) -> ServiceTerms {
         let (tenant, group) = self.tenant();
         let temp_file_limit = stricter(self.settings.temp_file_limit(), group.temp_file_limit);

@@ -113,6 +113,7 @@ impl Session {
             options: self.settings.planner_options(),
             tuning: self.settings.tuning(),
             terms: self.service_terms(),
+            slot_timeout: self.slot_timeout(),
             is_measured: self.settings.is_on("ledgerline.measured_work"),
             resumption: self.settings.resumption(),
             sequence_user: SequenceUser {

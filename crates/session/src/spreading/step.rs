@@ -152,6 +152,7 @@ impl<'a> Step<'a> {
             options: planner::Options::default(),
             tuning: Settings::default().tuning(),
             terms: model::catalog::ServiceTerms::default(),
+            slot_timeout: None,
             is_measured: false,
             force_mirrors: false,
             resumption: Resumption::Off,
