@@ -45,6 +45,8 @@ pub(crate) struct Holding {
     pub is_superuser: bool,
     /// A query that borrows nothing beyond its minimum, and so is not cancelled while it holds little more.
     pub is_frugal: bool,
+    /// The cluster's own work, which waits for memory where a query would be refused.
+    pub is_maintenance: bool,
     /// Whose share it counts against, if it is a query that was admitted.
     pub tenant: Option<Tenant>,
     pub minimum: usize,

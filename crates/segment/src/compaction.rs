@@ -43,7 +43,7 @@ pub async fn compact(server: Arc<Server>, broker: Arc<Broker>, call: Compact) ->
         if files.iter().any(|file| storage::is_old(&file.summary)) {
             server.old_files.note_step(files.iter().map(|file| file.summary.bytes).sum());
         }
-        let memory = broker.account(0, false);
+        let memory = broker.maintenance_account();
         let columns = table.columns.iter().map(|column| (column.number, column.ty)).collect();
         let mut rows = columnar::live_rows(files, &table.columns, &memory)?;
         let rewrite = Rewrite { tables: &tables, storage, columns, key, options, memory, cancelled };
@@ -59,7 +59,7 @@ pub async fn bundle_if_crowded(server: &Arc<Server>, broker: Arc<Broker>, stamp:
     let Some((storage, files)) = tables.statement.begin_bundling()? else { return Ok(()) };
     blocking(move || {
         let columns = files[0].summary.columns()?;
-        let memory = broker.account(0, false);
+        let memory = broker.maintenance_account();
         let mut rows = columnar::live_rows_as_written(files, &memory)?;
         let options = WriteOptions::default();
         let cancelled = CancellationToken::new();

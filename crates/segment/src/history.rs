@@ -84,7 +84,7 @@ pub async fn write_page(server: Arc<Server>, broker: Arc<Broker>, call: WritePag
             columns: vec![(ColumnNumber(1), Type::Bytea)],
             key: &[],
             options: WriteOptions::default(),
-            memory: broker.account(0, false),
+            memory: broker.maintenance_account(),
             cancelled: CancellationToken::new(),
         };
         rewrite.write(|| Ok(batches.next()))?;
@@ -97,7 +97,7 @@ pub async fn read_page(server: Arc<Server>, broker: Arc<Broker>, call: ReadPage)
     let statement = SegmentTables::at(&server, call.stamp).await?.statement;
     blocking(move || {
         let Some(file) = statement.files(call.storage)?.get(call.part as usize).cloned() else { return Ok(None) };
-        let memory = broker.account(0, false);
+        let memory = broker.maintenance_account();
         let mut rows = columnar::live_rows_as_written([file].into(), &memory)?;
         let mut bytes = Vec::new();
         while let Some(batch) = rows.next()? {

@@ -136,7 +136,7 @@ impl Step {
     /// Writes those rows of a file that belong on this segment.
     async fn keep_own_rows(&self, file: VisibleFile, storage: StorageId, table: Table) -> Result<()> {
         let tables = self.downloader.tables.clone();
-        let memory = self.broker.account(0, false);
+        let memory = self.broker.maintenance_account();
         let here = self.downloader.server.segment.0;
         let cancelled = CancellationToken::new();
         let _cancel_if_dropped = cancelled.clone().drop_guard();
