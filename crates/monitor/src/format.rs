@@ -72,7 +72,7 @@ model::formats! {
     #[since(V4)] call ReadChunk { 0 => book: Book, 1 => id: ChunkId, 2 => offset: u64 }
     #[since(V4)] call CopyBook { 0 => book: Book, 1 => from: CoordinatorId }
     enum Book { 0 => QuickStatements, 1 => SlowStatements, 2 => Access, 3 => Changes }
-    struct ChunkId { 0 => begun: u64, 1 => writer: CoordinatorId, 2 => nonce: u32, #[since(V5)] 3 => owner: Option<RoleId> }
+    struct ChunkId { 0 => begun: u64, 1 => writer: CoordinatorId, 2 => nonce: u32, #[since(V5)] 3 => role: Option<RoleId>, #[since(V5)] 4 => sponsor: Option<RoleId> }
     struct Entry { 0 => time: SystemTime, 1 => actor: Actor, 2 => event: LoggedEvent }
     enum ActionKind { 0 => Login, 1 => Denial, 2 => Definition, 3 => Role, 4 => Grant }
     enum Outcome { 0 => Succeeded, 1 => Failed(0 => state: SqlState), 2 => OfCommit { 0 => key: u64, 1 => is_first: bool } }
@@ -91,6 +91,7 @@ model::formats! {
         2 => database: String,
         3 => application_name: String,
         4 => client: Option<(String, u16)>,
+        #[advisory(V5)] 5 => sponsor: Option<RoleId>,
     }
 
     struct Execution {

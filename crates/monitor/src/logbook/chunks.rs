@@ -5,10 +5,12 @@
 //!
 //! Invariant: the listed length of a chunk ends at a frame's end, and all the chunks together fit in the book's room.
 //! A chunk has one owner's entries, and each owner is part of one *share*. Room is taken only from the largest share,
-//! and there from the owner who has the most.
+//! and there from the owner who has the most. The shares of dropped roles count as one beside the others, and divide
+//! that by the same rule.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, DirBuilder, File, OpenOptions};
+use std::hash::Hash;
 use std::io;
 use std::os::unix::fs::{DirBuilderExt, FileExt};
 use std::path::PathBuf;
@@ -16,7 +18,7 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use itertools::Itertools;
-use model::CoordinatorId;
+use model::{CoordinatorId, RoleId};
 
 use super::entry::Owner;
 
@@ -33,26 +35,31 @@ pub(crate) struct ChunkId {
     pub begun: u64,
     pub writer: CoordinatorId,
     pub nonce: u32,
-    pub owner: Owner,
+    pub role: Option<RoleId>,
+    pub sponsor: Option<RoleId>,
 }
 
 impl ChunkId {
+    fn owner(self) -> Owner {
+        Owner { role: self.role, sponsor: self.sponsor }
+    }
+
     fn file_name(self) -> String {
-        let owner = self.owner.map(|role| format!(".{}", role.0)).unwrap_or_default();
+        let owner = self.role.iter().chain(&self.sponsor).map(|role| format!(".{}", role.0)).join("");
         format!("{}-{}-{}{owner}", self.begun, self.writer, self.nonce)
     }
 
     fn from_file_name(name: &str) -> Option<ChunkId> {
-        let (name, owner) = match name.split_once('.') {
-            Some((name, role)) => (name, Some(model::RoleId(role.parse().ok()?))),
-            None => (name, None),
-        };
+        let mut parts = name.split('.');
+        let name = parts.next()?;
+        let roles: Vec<_> = parts.map(|role| role.parse().map(RoleId)).try_collect().ok()?;
         let [begun, writer, nonce] = name.split('-').collect::<Vec<_>>()[..] else { return None };
         Some(ChunkId {
             begun: begun.parse().ok()?,
             writer: CoordinatorId(writer.parse().ok()?),
             nonce: nonce.parse().ok()?,
-            owner,
+            role: roles.first().copied(),
+            sponsor: roles.get(1).copied(),
         })
     }
 }
@@ -80,13 +87,12 @@ pub(super) fn split_frames(bytes: &[u8]) -> (Vec<&[u8]>, usize) {
     (bodies, bytes.len() - rest.len())
 }
 
-/// Gives the owner after whom an owner's share is named.
-pub(super) type ShareOf = Arc<dyn Fn(Owner) -> Owner + Send + Sync>;
+pub(super) type IsDropped = Arc<dyn Fn(RoleId) -> bool + Send + Sync>;
 
 pub(super) struct Chunks {
     folder: PathBuf,
     room: u64,
-    share_of: ShareOf,
+    is_dropped: IsDropped,
     pub lengths: BTreeMap<ChunkId, u64>,
     /// Each owner's newest that has been removed for room. Neither it nor an older one is taken again.
     removed: BTreeMap<Owner, ChunkId>,
@@ -95,11 +101,11 @@ pub(super) struct Chunks {
 }
 
 impl Chunks {
-    pub fn open(folder: PathBuf, room: u64, share_of: ShareOf) -> Chunks {
+    pub fn open(folder: PathBuf, room: u64, is_dropped: IsDropped) -> Chunks {
         let mut chunks = Chunks {
             folder,
             room,
-            share_of,
+            is_dropped,
             lengths: BTreeMap::new(),
             removed: BTreeMap::new(),
             unsynced: BTreeSet::new(),
@@ -120,16 +126,22 @@ impl Chunks {
     pub fn new_id(&self, writer: CoordinatorId, owner: Owner) -> ChunkId {
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
         let after_newest = self.lengths.keys().chain(self.removed.values()).max().map_or(0, |id| id.begun + 1);
-        ChunkId { begun: now.max(after_newest), writer, nonce: rand::random(), owner }
+        ChunkId {
+            begun: now.max(after_newest),
+            writer,
+            nonce: rand::random(),
+            role: owner.role,
+            sponsor: owner.sponsor,
+        }
     }
 
     pub fn is_removed(&self, id: ChunkId) -> bool {
-        self.removed.get(&id.owner).is_some_and(|newest| id <= *newest)
+        self.removed.get(&id.owner()).is_some_and(|newest| id <= *newest)
     }
 
     /// How many of its owner's chunks were begun after this one.
     pub fn count_newer(&self, id: ChunkId) -> usize {
-        self.lengths.range(id..).filter(|(other, _)| other.owner == id.owner && **other != id).count()
+        self.lengths.range(id..).filter(|(other, _)| other.owner() == id.owner() && **other != id).count()
     }
 
     pub fn path_of(&self, id: ChunkId) -> PathBuf {
@@ -193,7 +205,7 @@ impl Chunks {
         while let Some(id) = self.next_to_remove() {
             let path = self.path_of(id);
             self.lengths.remove(&id);
-            self.removed.insert(id.owner, id);
+            self.removed.insert(id.owner(), id);
             self.unsynced.remove(&path);
             fs::remove_file(path)?;
         }
@@ -202,17 +214,27 @@ impl Chunks {
 
     /// If the book is too large, the oldest chunk of the owner who has the most of the largest share.
     fn next_to_remove(&self) -> Option<ChunkId> {
-        let charges = || self.lengths.iter().map(|(id, length)| (id.owner, MIN_CHARGE.max(*length)));
+        let charges = || self.lengths.iter().map(|(id, length)| (id.owner(), MIN_CHARGE.max(*length)));
         if charges().map(|(_, charge)| charge).sum::<u64>() <= self.room {
             return None;
         }
-        let owners = charges().into_grouping_map().sum();
-        let shares = owners.into_iter().into_group_map_by(|(owner, _)| (self.share_of)(*owner));
-        let total = |owners: &[(Owner, u64)]| owners.iter().map(|(_, sum)| sum).sum::<u64>();
-        let (_, owners) = shares.into_iter().max_by_key(|(share, owners)| (total(owners), *share))?;
+        let owners = charges().into_grouping_map().sum().into_iter().collect();
+        let owners = largest_group(owners, |owner| Some(owner.share()).filter(|it| !it.is_some_and(&*self.is_dropped)));
+        let owners = largest_group(owners, Owner::share);
         let (largest, _) = owners.into_iter().max_by_key(|&(owner, sum)| (sum, owner))?;
-        self.lengths.keys().copied().find(|id| id.owner == largest)
+        self.lengths.keys().copied().find(|id| id.owner() == largest)
     }
+}
+
+/// The owners, with their charges, of the group that is charged the most.
+fn largest_group<K: Copy + Ord + Hash>(owners: Vec<(Owner, u64)>, group_of: impl Fn(Owner) -> K) -> Vec<(Owner, u64)> {
+    let groups = owners.into_iter().into_group_map_by(|(owner, _)| group_of(*owner));
+    let total = |owners: &[(Owner, u64)]| owners.iter().map(|(_, sum)| sum).sum::<u64>();
+    groups
+        .into_iter()
+        .max_by_key(|(group, owners)| (total(owners), *group))
+        .map(|(_, owners)| owners)
+        .unwrap_or_default()
 }
 
 #[cfg(test)]
@@ -222,10 +244,10 @@ mod tests {
     #[test]
     fn the_oldest_chunks_make_room_and_are_not_taken_again() {
         let folder = tempfile::tempdir().unwrap();
-        let mut chunks = Chunks::open(folder.path().into(), 3 * MIN_CHARGE, Arc::new(|owner| owner));
+        let mut chunks = Chunks::open(folder.path().into(), 3 * MIN_CHARGE, Arc::new(|_| false));
         let mut ids = Vec::new();
         for _ in 0..5 {
-            let id = chunks.new_id(CoordinatorId(0), None);
+            let id = chunks.new_id(CoordinatorId(0), Owner::default());
             chunks.append(id, 0, &frame(b"entries")).unwrap();
             ids.push(id);
         }
@@ -237,9 +259,9 @@ mod tests {
     #[test]
     fn a_flood_removes_only_its_owners_chunks_even_after_a_restart() {
         let folder = tempfile::tempdir().unwrap();
-        let open = || Chunks::open(folder.path().into(), 5 * MIN_CHARGE, Arc::new(|owner| owner));
+        let open = || Chunks::open(folder.path().into(), 5 * MIN_CHARGE, Arc::new(|_| false));
         let add = |role: Option<u32>| {
-            let id = open().new_id(CoordinatorId(0), role.map(model::RoleId));
+            let id = open().new_id(CoordinatorId(0), Owner { role: role.map(RoleId), sponsor: None });
             open().append(id, 0, &frame(b"entries")).unwrap();
             id
         };
@@ -249,22 +271,25 @@ mod tests {
     }
 
     #[test]
-    fn many_owners_of_one_share_displace_only_each_other() {
-        let folder = tempfile::tempdir().unwrap();
-        let share_of = |owner: Owner| owner.map(|role| model::RoleId(role.0.min(100)));
-        let mut chunks = Chunks::open(folder.path().into(), 7 * MIN_CHARGE, Arc::new(share_of));
-        for role in [7, 7, 7].into_iter().chain(100..120) {
-            let id = chunks.new_id(CoordinatorId(0), Some(model::RoleId(role)));
-            chunks.append(id, 0, &frame(b"entries")).unwrap();
+    fn the_roles_of_one_sponsor_displace_only_each_other_whoever_is_dropped() {
+        for first_dropped in [0, 50, 100, 200] {
+            let folder = tempfile::tempdir().unwrap();
+            let is_dropped = move |role: RoleId| role.0 == 7 || role.0 >= first_dropped;
+            let open = || Chunks::open(folder.path().into(), 7 * MIN_CHARGE, Arc::new(is_dropped));
+            for role in [7, 7, 7].into_iter().chain(100..120) {
+                let owner = Owner { role: Some(RoleId(role)), sponsor: (role >= 100).then_some(RoleId(50)) };
+                let id = open().new_id(CoordinatorId(0), owner);
+                open().append(id, 0, &frame(b"entries")).unwrap();
+            }
+            assert!(open().lengths.keys().map(|id| id.role.unwrap().0).eq([7, 7, 7, 100, 101, 102, 103]));
         }
-        assert!(chunks.lengths.keys().map(|id| id.owner.unwrap().0).eq([7, 7, 7, 100, 101, 102, 103]));
     }
 
     #[test]
     fn damage_to_any_byte_cuts_a_chunk_at_that_frame_and_another_copy_mends_it() {
         let folder = tempfile::tempdir().unwrap();
-        let open = || Chunks::open(folder.path().into(), MIN_CHARGE, Arc::new(|owner| owner));
-        let id = open().new_id(CoordinatorId(1), None);
+        let open = || Chunks::open(folder.path().into(), MIN_CHARGE, Arc::new(|_| false));
+        let id = open().new_id(CoordinatorId(1), Owner::default());
         let first = frame(b"first");
         let whole = [first.clone(), frame(b"second")].concat();
         for at in 0..whole.len() {

@@ -46,19 +46,34 @@ pub struct Actor {
     pub pid: Option<i32>,
     /// The role that logged in, with the name that it had then. `None` if a client gave a name that is no role's.
     pub role: Option<(RoleId, String)>,
+    /// That role's sponsor. It is kept here because the catalog forgets it when the role is dropped.
+    pub sponsor: Option<RoleId>,
     pub database: String,
     pub application_name: String,
     pub client: Option<(String, u16)>,
 }
 
-/// The role whose share of a book an entry takes. It is `None` for what all roles wrote together before version 5.
-pub(super) type Owner = Option<RoleId>;
+/// Whose share of a book an entry takes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(super) struct Owner {
+    /// `None` for what all roles wrote together before version 5.
+    pub role: Option<RoleId>,
+    pub sponsor: Option<RoleId>,
+}
+
+impl Owner {
+    /// The role whose share it divides.
+    pub fn share(self) -> Option<RoleId> {
+        self.sponsor.or(self.role)
+    }
+}
 
 impl Actor {
     /// Anyone can fail to log in under a role's name, so only the entries of a session are charged to its role.
     pub(super) fn owner(&self) -> Owner {
         let role = self.pid.and(self.role.as_ref()).map_or(RoleId::PUBLIC, |(id, _)| *id);
-        version::allows(FormatVersion::V5).then_some(role)
+        let owner = Owner { role: Some(role), sponsor: self.sponsor };
+        if version::allows(FormatVersion::V5) { owner } else { Owner::default() }
     }
 }
 

@@ -20,13 +20,12 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use model::catalog::Roles;
 use model::version::{self, FormatVersion};
 use model::{CoordinatorId, Result, RoleId, SqlError};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
 
-use self::chunks::{ChunkId, Chunks, ShareOf};
+use self::chunks::{ChunkId, Chunks, IsDropped};
 use self::entry::Owner;
 pub use self::entry::{Action, ActionKind, Actor, Book, Entry, Event, Execution, Outcome, RecordedQuery};
 use self::queue::Queue;
@@ -56,7 +55,7 @@ pub struct Logbook {
 struct OpenBook {
     folder: PathBuf,
     reserve: Option<Reserve>,
-    share_of: ShareOf,
+    is_dropped: IsDropped,
     chunks: OnceLock<Mutex<Chunks>>,
     /// Held by whoever has a thread for `chunks`, so that a disk that hangs takes only one.
     turn: Arc<tokio::sync::Mutex<()>>,
@@ -78,14 +77,14 @@ impl Logbook {
     /// Writes the books, and keeps up with the other coordinators', from now on.
     pub(crate) fn start(folder: &Path, others: OtherCoordinators) -> Arc<Logbook> {
         let locator = others.locator.clone();
-        let share_of: ShareOf = Arc::new(move |owner| match locator.coordinator().applied_catalog() {
-            Some(catalog) => owner.map(|role| share_of(catalog.roles(), role)),
-            None => owner,
+        let is_dropped: IsDropped = Arc::new(move |role| {
+            let catalog = locator.coordinator().applied_catalog();
+            role != RoleId::PUBLIC && catalog.is_some_and(|catalog| catalog.roles().get(role).is_none())
         });
         let open = |book: Book| OpenBook {
             folder: folder.join(book.folder_name()),
             reserve: (book == Book::Changes).then(|| Reserve(folder.join("reserve"))),
-            share_of: share_of.clone(),
+            is_dropped: is_dropped.clone(),
             chunks: OnceLock::new(),
             turn: Arc::default(),
             queue: Mutex::default(),
@@ -112,15 +111,10 @@ impl Logbook {
     }
 }
 
-/// Nobody but a superuser gains a share by making a role, or by dropping one.
-fn share_of(roles: &Roles, role: RoleId) -> RoleId {
-    roles.get(role).map_or(RoleId::PUBLIC, |role| role.sponsor.unwrap_or(role.id))
-}
-
 impl OpenBook {
     /// It blocks. The first call checks every file.
     fn chunks(&self) -> MutexGuard<'_, Chunks> {
-        let open = || Mutex::new(Chunks::open(self.folder.clone(), BOOK_BYTES, self.share_of.clone()));
+        let open = || Mutex::new(Chunks::open(self.folder.clone(), BOOK_BYTES, self.is_dropped.clone()));
         self.chunks.get_or_init(open).lock()
     }
 

@@ -60,7 +60,7 @@ mod tests {
 
     #[test]
     fn a_full_queue_still_takes_the_entry_of_another_role() {
-        let [loud, quiet] = [1, 2].map(|id| Some(model::RoleId(id)));
+        let [loud, quiet] = [1, 2].map(|id| Owner { role: Some(model::RoleId(id)), sponsor: None });
         let mut queue = Queue::default();
         while queue.push(loud, &vec![0; FRAME_BYTES]).is_empty() {}
         assert_eq!(queue.push(quiet, b"entry"), [loud]);

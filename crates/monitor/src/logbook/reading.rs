@@ -35,7 +35,7 @@ impl Logbook {
         let mut streams = Vec::new();
         for book in books.map(|book| self.book(book)) {
             let lengths = book.with_chunks(|chunks| Ok(chunks.lengths.clone())).await?;
-            for chunks in lengths.into_iter().into_group_map_by(|(id, _)| (id.writer, id.owner)).into_values() {
+            for chunks in lengths.into_iter().into_group_map_by(|(id, _)| (id.writer, id.role)).into_values() {
                 streams.push(Stream { book: book.clone(), chunks, bounds: Vec::new(), entries: Vec::new() });
             }
         }

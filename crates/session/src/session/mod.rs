@@ -109,6 +109,8 @@ pub struct Session {
     script_has_several: bool,
     /// Accounts for the statement that was just bound, until whatever runs it takes the reservation over.
     bound_memory: Option<Arc<Reservation>>,
+    /// The sponsor of the role that logged in.
+    sponsor: Option<model::RoleId>,
     database: String,
     database_id: model::ObjectId,
     temp_schema: String,
@@ -231,6 +233,7 @@ impl Session {
             bound_memory: None,
             warehouse,
             leader,
+            sponsor: role.sponsor,
             database,
             database_id,
             settings,

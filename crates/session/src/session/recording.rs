@@ -179,6 +179,7 @@ impl Session {
         Actor {
             pid: Some(self.handle.pid),
             role: Some((self.handle.role, self.settings.login().user_name().to_owned())),
+            sponsor: self.sponsor,
             database: self.database.clone(),
             application_name: application_name[..application_name.floor_char_boundary(model::MAX_NAME_BYTES)]
                 .to_owned(),
