@@ -134,9 +134,13 @@ impl<T> Queue<T> {
     }
 
     /// Loads have half of the main pool. One that is like none of those may go beyond by as much as queries can borrow in return.
+    /// One role can fill that too, with loads of many shapes, so a role's first load may go as far again.
     pub(crate) fn has_turn_to_load(&self, demand: &Demand, tally: &Tally) -> bool {
         let is_alike = tally.load_shapes.contains(&demand.shape);
-        let limit = self.main_pool() / 2 + if is_alike { 0 } else { self.largest_short() };
+        let is_first = tally.role(demand).running[Lane::Load as usize] == 0;
+        let is_crowded = tally.roles.values().any(|role| role.running[Lane::Load as usize] > 1);
+        let margins = usize::from(!is_alike) + usize::from(is_first && is_crowded);
+        let limit = self.main_pool() / 2 + margins * self.largest_short();
         tally.loads == 0 || tally.loads + demand.memory.minimum <= limit
     }
 }
