@@ -48,6 +48,8 @@ pub(crate) struct Archiver {
     /// Ends the round that is under way, which is for an archive that has been replaced.
     replaced: Notify,
     pruning: tokio::sync::Mutex<()>,
+    /// Held during a round.
+    round: tokio::sync::Mutex<()>,
     /// Whether a commit is waiting for room in the hold.
     is_awaited: AtomicBool,
     /// The segments whose mirror last reached the archive when their primary could not.
@@ -149,6 +151,11 @@ impl Leader {
         self.archiver.waiting.lock().push((call, answer));
         self.archiver.wake.notify_one();
         outcome.await.unwrap_or_else(|_| Err(SqlError::interrupted("the term has ended")))
+    }
+
+    /// Waits for the round that is under way. The archive gains no record while this is held.
+    pub(crate) async fn between_rounds(&self) -> tokio::sync::MutexGuard<'_, ()> {
+        self.archiver.round.lock().await
     }
 
     pub(crate) async fn prune_archive(&self, call: PruneArchive) -> Result<u64> {
@@ -265,6 +272,7 @@ impl Leader {
     }
 
     async fn run_round(&self, wants_base: bool, may_be_retry: bool) -> Result<Archived> {
+        let _only_one = self.between_rounds().await;
         let before = self.archive_state()?;
         let location = &before.settings.location;
         if before.last.is_none() {

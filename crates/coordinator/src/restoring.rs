@@ -233,6 +233,8 @@ impl Leader {
             return Err(refusal("the cluster is not empty, and a restore overwrites nothing")
                 .hint("Restore into a new cluster, in which no table, schema, function or role has been made."));
         }
+        // A rollback goes to the archive's end, so no round may add to that after it has been located.
+        let _no_round = if call.mode == RestoreMode::Rollback { Some(self.between_rounds().await) } else { None };
         let source = archive.locate(call.at).await?;
         self.take_lease(archive, &source).await;
         let begin = async {

@@ -65,7 +65,8 @@ with (
         followed()
     may_read.clear()
     rollback = pool.submit(rig.processes.wait_for, lambda: first.command("rollback", "--accept-loss").returncode == 0, 120, every=0.5)
-    is_reading.wait(120)
+    # A rollback that waits for the round reads nothing yet.
+    is_reading.wait(40)
     may_write.set()
     said, before = backup.result(), followed()
     may_read.set()
