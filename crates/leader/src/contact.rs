@@ -3,13 +3,15 @@
 //! Every statement needs such calls, and so does a client that is forwarded. So that standby is *cut off*: it leaves all its
 //! clients to the others. The evidence outlives a link, and a call that gets through takes back only its own share of it.
 //!
-//! Invariant: a check counts only if the kernel has lost or delayed packets, which no busy or paused process makes it do.
+//! Invariant: a check counts only if the kernel has lately lost or delayed packets, which no busy or paused process makes it do.
 //! And a standby is cut off only after a leader that kept its term has singled it out, so not when the whole network is slow.
 
 use model::Term;
 
 /// A sound link is renewed ten times between two checks.
 const MIN_RENEWALS: u32 = 4;
+/// While a reply is being sent again, only the leader's kernel knows of the loss. That can last until it gives the connection up.
+const CHECKS_THAT_TROUBLE_EXPLAINS: u32 = 10;
 /// A standby is cut off when its bad checks outnumber the good ones by this many.
 const CUT_OFF_SCORE: u32 = 20;
 /// It takes clients again at this score. Nor does the score pass this until the standby has been singled out, so a partition
@@ -21,6 +23,8 @@ const DOUBTFUL_SCORE: u32 = 15;
 pub(crate) struct Contact {
     term: Option<Term>,
     renewals_since_check: u32,
+    /// For how many more checks the last trouble of the network explains a wait.
+    checks_explained: u32,
     score: u32,
     is_singled_out: bool,
     is_cut_off: bool,
@@ -45,7 +49,9 @@ impl Contact {
     /// Called once a second.
     pub fn check(&mut self, has_network_trouble: bool) {
         let is_held_up = std::mem::take(&mut self.renewals_since_check) < MIN_RENEWALS;
-        if is_held_up && has_network_trouble {
+        self.checks_explained =
+            if has_network_trouble { CHECKS_THAT_TROUBLE_EXPLAINS } else { self.checks_explained.saturating_sub(1) };
+        if is_held_up && self.checks_explained > 0 {
             let limit = if self.is_singled_out { CUT_OFF_SCORE } else { DOUBTFUL_SCORE };
             self.score = limit.min(self.score + 1);
         } else {
@@ -96,13 +102,25 @@ mod tests {
     }
 
     #[test]
+    fn waits_for_lost_replies_count_though_this_kernel_sees_few_losses() {
+        let mut contact = linked();
+        contact.note_link(Term(1));
+        for _ in 0..4 {
+            pass(&mut contact, 1, 1, true);
+            pass(&mut contact, 4, 0, false);
+        }
+        assert!(contact.is_cut_off());
+    }
+
+    #[test]
     fn a_starved_standby_is_not_cut_off() {
         let mut contact = linked();
+        contact.check(true);
         for _ in 0..100 {
             contact.note_renewal(true);
             contact.check(false);
+            assert!(!contact.is_cut_off());
         }
-        assert!(!contact.is_cut_off());
     }
 
     #[test]
