@@ -11,5 +11,7 @@ Each that was staged proved real.
 | 53200 with nine clients at 96 MiB | [a second chance](a-second-chance-is-cancelled-for-what-it-borrowed.md) |
 | A dead host takes more memory than was counted | [a dead host](a-dead-host-takes-more-memory-than-was-counted.md) |
 | A fuller mirror takes the room kept for logs | [a mirror](a-mirror-takes-the-room-kept-for-the-coordinators.md) |
+| Endless loads of many shapes fill the lane | [one role's endless loads](one-roles-endless-loads-keep-another-roles-load-waiting.md) |
+| An exported snapshot or a cursor fills a segment with files | [an exported snapshot](an-exported-snapshot-stops-everyone.md); [a query that never ends](a-query-that-never-ends-stops-small-commits.md), which is open |
 
 The [counters of rolled-back sequences](counters-of-rolled-back-sequences-leak.md) and the [systemd unit](systemd-unit-cannot-export.md) had been mended already, and were not staged again.

@@ -43,6 +43,11 @@ impl ReleasableSnapshot {
     pub fn pinned(&self) -> Option<Snapshot> {
         self.slot.lock().clone()
     }
+
+    /// Releases it at once, if `latest` has released the snapshots of its commit.
+    pub fn release_if_due(&self, latest: &ClusterState) {
+        self.slot.lock().take_if(|_| latest.timeline().is_some_and(|timeline| self.commit < timeline.released_before));
+    }
 }
 
 impl Pins {

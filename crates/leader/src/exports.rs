@@ -4,6 +4,9 @@
 //!
 //! Invariant: an imported snapshot is pinned at every moment, first by the export and then by the importer. So an import
 //! succeeds only if the export was still there after the leader had heard of the importer's pin.
+//!
+//! The exception is an export that keeps the segments from writing, which is released like any transaction's snapshot.
+//! The log says so first. So an importer that looks at the log after taking its pin knows to read it as history.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -12,20 +15,28 @@ use std::time::Duration;
 use interconnect::Network;
 use model::call::{Call, TrafficClass};
 use model::config::COORDINATORS;
+use model::version::{self, FormatVersion};
 use model::{CoordinatorId, Result, Site, SqlError, SqlState};
 use parking_lot::Mutex;
 use protocol::ClusterState;
 use tokio::time::timeout;
 
 use crate::row_counts::RowCounts;
-use crate::{LeaderHandle, Snapshot};
+use crate::{LeaderHandle, ReleasableSnapshot, Snapshot};
 
 /// How long an import waits for the exporter's coordinator and the leader.
 const TIMEOUT: Duration = Duration::from_secs(15);
 
 /// This coordinator's, by their numbers, which are random.
 #[derive(Clone, Default)]
-pub(crate) struct Exports(Arc<Mutex<HashMap<u64, Snapshot>>>);
+pub(crate) struct Exports(Arc<Mutex<HashMap<u64, Arc<Exported>>>>);
+
+struct Exported {
+    state: ClusterState,
+    snapshot: ReleasableSnapshot,
+    /// Below version 5, an importer may not know that exports are released.
+    _lasting_pin: Option<Snapshot>,
+}
 
 /// The snapshot can be imported until this is dropped.
 pub struct Export {
@@ -49,12 +60,12 @@ impl Exports {
         let exports = Exports::default();
         let served = exports.clone();
         network.handle(move |GetExport { number }| {
-            std::future::ready(Ok(served.get(number).map(|snapshot| snapshot.state().clone())))
+            std::future::ready(Ok(served.get(number).map(|exported| exported.state.clone())))
         });
         exports
     }
 
-    fn get(&self, number: u64) -> Option<Snapshot> {
+    fn get(&self, number: u64) -> Option<Arc<Exported>> {
         self.0.lock().get(&number).cloned()
     }
 }
@@ -81,32 +92,44 @@ impl Drop for Export {
 impl LeaderHandle {
     pub fn export_snapshot(&self, snapshot: &Snapshot) -> Export {
         let (exports, number) = (self.locator.exports.clone(), rand::random());
-        exports.0.lock().insert(number, snapshot.clone());
+        let _lasting_pin = (!version::allows(FormatVersion::V5)).then(|| snapshot.clone());
+        let exported = Exported { state: snapshot.state().clone(), snapshot: snapshot.releasable(), _lasting_pin };
+        exports.0.lock().insert(number, Arc::new(exported));
         Export { exports, coordinator: self.locator.coordinator().id(), number }
     }
 
-    pub async fn import_snapshot(&self, name: &str) -> Result<Snapshot> {
+    pub async fn import_snapshot(&self, name: &str) -> Result<ReleasableSnapshot> {
         let found = match parse(name) {
             None => None,
-            Some((exporter, number)) if exporter == self.locator.coordinator().id() => self.locator.exports.get(number),
+            Some((exporter, number)) if exporter == self.locator.coordinator().id() => {
+                let exported = self.locator.exports.get(number);
+                exported.map(|it| it.snapshot.snapshot().unwrap_or_else(|| self.adopt(it.state.clone())))
+            }
             Some((exporter, number)) => timeout(TIMEOUT, self.fetch_export(exporter, GetExport { number }))
                 .await
                 .map_err(|_| SqlError::unavailable(Site::Coordinator))??,
         };
         let message = format!("invalid snapshot identifier: \"{name}\"");
-        found.ok_or_else(|| SqlError::new(SqlState::INVALID_PARAMETER_VALUE, message))
+        let imported = found.ok_or_else(|| SqlError::new(SqlState::INVALID_PARAMETER_VALUE, message))?.releasable();
+        imported.release_if_due(self.snapshot().await?.state());
+        Ok(imported)
+    }
+
+    fn adopt(&self, state: ClusterState) -> Snapshot {
+        let term = self.locator.latest_link().term;
+        Snapshot { pinned: self.log.adopt_snapshot(state), term, row_counts: RowCounts::default() }
     }
 
     async fn fetch_export(&self, exporter: CoordinatorId, call: GetExport) -> Result<Option<Snapshot>> {
         let (network, address) = (&self.locator.network, self.config().motion_address(exporter));
         let Some(state) = network.call(&address, &call).await? else { return Ok(None) };
-        let pinned = self.log.adopt_snapshot(state);
+        let adopted = self.adopt(state);
         // The first renewal to be answered may have been sent before the pin.
         let mut renewals = self.locator.leases.ends_confirmed.subscribe();
         for _ in 0..2 {
             renewals.changed().await.expect("the locator has the sender");
         }
         let term = self.locator.latest_link().term;
-        Ok(network.call(&address, &call).await?.map(|_| Snapshot { pinned, term, row_counts: RowCounts::default() }))
+        Ok(network.call(&address, &call).await?.map(|_| Snapshot { term, ..adopted }))
     }
 }

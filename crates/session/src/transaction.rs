@@ -160,8 +160,8 @@ impl Transaction {
         Ok(())
     }
 
-    pub(crate) fn import(&mut self, snapshot: Snapshot) {
-        self.snapshot = Some(snapshot.releasable());
+    pub(crate) fn import(&mut self, snapshot: ReleasableSnapshot) {
+        self.snapshot = Some(snapshot);
         self.has_read = true;
     }
 

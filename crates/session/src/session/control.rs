@@ -187,7 +187,7 @@ impl Session {
         self.open_transaction().check_may_import()?;
         let snapshot = self.leader.import_snapshot(name).await?;
         if self.temp_schema_state != TempSchema::Absent
-            && !snapshot.catalog().within(self.database_id).has_schema(&self.temp_schema)
+            && !snapshot.catalog.within(self.database_id).has_schema(&self.temp_schema)
         {
             return Err(SqlError::unsupported(
                 "importing a snapshot that is older than the session's temporary tables",
