@@ -17,11 +17,11 @@ def cluster_with_a_feed():
         yield cluster
 
 
-def failures_of_small_commits(cluster):
+def failures_of_small_commits(cluster, timeout="2min"):
     """They make more files than a segment can track."""
 
     def write(_):
-        own = cluster.connect()
+        own = cluster.connect(options=f"-c statement_timeout={timeout}")
         outcomes = (rig.attempt(own, "INSERT INTO feed SELECT 1, d FROM generate_series(0, 19) d") for _ in range(COMMITS // WRITERS))
         return next((outcome for outcome in outcomes if outcome != "INSERT 0 20"), None)
 

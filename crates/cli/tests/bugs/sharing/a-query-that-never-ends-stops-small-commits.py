@@ -13,6 +13,7 @@ from _small_commits import cluster_with_a_feed, failures_of_small_commits
 with cluster_with_a_feed() as cluster:
     reader = cluster.connect()
     reader.pgconn.send_query(f"SELECT count(*) FROM feed, pg_sleep({0 if 'CONTROL' in os.environ else 3600})".encode())
-    failures = failures_of_small_commits(cluster)
+    # A writer that is refused memory waits for a second chance, behind the reader.
+    failures = failures_of_small_commits(cluster, timeout="15s")
     cluster.signal(cluster.processes())
 rig.verdict(failures, f"writers get {failures or 'no error'}")
