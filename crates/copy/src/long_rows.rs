@@ -5,6 +5,7 @@
 //!
 //! Invariant: the pieces that [`divide_long_piece`] returns have the rows of the one it was given, in their order.
 
+use arrow::array::AsArray;
 use expr::Context;
 use memory::packing::{self, Compression};
 use model::version::{self, FormatVersion};
@@ -73,8 +74,11 @@ fn pack(piece: Piece, copy: &CopyIn, context: &Context) -> Result<Batch> {
 const PARSED: i64 = -1;
 
 impl Piece<'_> {
-    /// Its row, if the coordinator has parsed it.
-    pub fn parsed_row(self) -> Result<Option<Batch>> {
-        (self.first_line == PARSED).then(|| packing::unpack(&self.bytes.into())?.widen()).transpose()
+    /// The row of one of a batch's pieces, if the coordinator has parsed it.
+    pub fn parsed_row(batch: &Batch, piece: usize) -> Result<Option<Batch>> {
+        let Piece { first_line: PARSED, bytes, .. } = Piece::unpack(batch, piece) else { return Ok(None) };
+        let pieces = batch.column(1).as_binary::<i32>();
+        let packed = pieces.values().slice_with_length(pieces.value_offsets()[piece] as usize, bytes.len());
+        packing::unpack(&packed)?.widen().map(Some)
     }
 }

@@ -57,7 +57,7 @@ pub fn parse(local: &SiteContext, node: &Node, copy: &CopyIn, mut input: Rows) -
             for (row, batch) in std::iter::repeat_n(batch, pieces).enumerate() {
                 let piece = Piece::unpack(&batch, row);
                 parser.take_columns_from(piece.file.filter(|_| Piece::uses_folders(&batch, row)));
-                let parsed = match (piece.parsed_row()?, &mut rejects) {
+                let parsed = match (Piece::parsed_row(&batch, row)?, &mut rejects) {
                     (Some(row), _) => row,
                     (None, Some(rejects)) => parser.sift(piece, &mut |row| rejects.add(row))?,
                     (None, None) => parser.parse(piece)?,
