@@ -29,7 +29,7 @@ use crate::row_naming::is_locked_by_value;
 use crate::written::Written;
 
 /// So many rows are checked in a moment.
-const FEW_ROWS: u64 = 100_000;
+pub(super) const FEW_ROWS: u64 = 100_000;
 /// If at least one in so many of a table's rows is new, grouping them all costs less than joining first.
 const MOSTLY_NEW: f64 = 2.0;
 
@@ -232,7 +232,7 @@ impl Session {
         let PendingChecks { keys, foreign_keys, .. } = &work.pending_checks;
         let has_more_to_do =
             !foreign_keys.is_empty() || !work.catalog.is_empty() || !transaction.conflict_locks.given_up().is_empty();
-        if has_more_to_do || keys.values().any(|it| it.has_unlocked_values) {
+        if has_more_to_do || work.pending_checks.has_unlocked_keys() {
             return Ok(false);
         }
         let before = transaction.locks();
@@ -279,11 +279,20 @@ impl Session {
         on: Option<SegmentId>,
         view: &ReadView,
     ) -> Result<()> {
+        let are_own = matches!(among, Some(Recent { since: Since::Statement(_), .. }));
+        let is_hashed = matches!(table.distribution, Distribution::Hashed(_));
+        let on = match on {
+            // The transaction's own rows can be repeated only where it has written, so a lost segment need not be asked.
+            None if are_own && is_hashed && is_local(table, key) && !view.leader.lost_segments().is_empty() => {
+                Some(view.work.statements.keys().copied().collect_vec()).filter(|written| !written.is_empty())
+            }
+            on => on.map(|segment| vec![segment]),
+        };
         if let Some(Recent { since: Since::Statement(_), estimated_rows: rows @ FEW_ROWS.. }) = among {
             let statistics = self.warehouse.dispatcher.statistics.of(table, view).await;
             among.take_if(|_| statistics.is_some_and(|statistics| rows as f64 * MOSTLY_NEW >= statistics.rows));
         }
-        let assertion = Assertion::unique(table, key, among.filter(|_| self.checks_incrementally()), on)?;
+        let assertion = Assertion::unique(table, key, among.filter(|_| self.checks_incrementally()), on.as_deref())?;
         let may_show = view.may_read(self.current_role(), table.id);
         self.assert(assertion, may_show, view).await
     }
