@@ -55,3 +55,44 @@ At 124d661f, 95 were unlisted. Two were a bug, in `SET TIME ZONE INTERVAL`. Fort
 | 1 | 42501 from ON CONFLICT on a hidden row, which is [a known difference](../../docs/row-security.md#unlike-postgresql) that the fuzzer does not excuse (seed 820104) |
 
 The fuzzer sets no `temp_file_limit` for Ledgerline, so give a long run a disk of its own.
+
+## At 5f6cb71f
+
+An independent test of answers ran a release build, on a machine at a load of 100 to 240.
+
+**Both regression suites**, all 771 files, with `--timeout 30`. **The command fails, for two unlisted differences.**
+
+| Of 136,546 statements | Count |
+| --- | ---: |
+| The same answer | 68,858 |
+| The same SQLSTATE | 25,173 |
+| As in Cloudberry's expected file | 2,224 |
+| Refused | 13,829 |
+| Not run | 22,935 |
+| Not comparable | 2,840 |
+| Different, and listed with a reason | 685 |
+| Different, and unlisted | 2 |
+
+The two are lines 1635 and 1645 of Cloudberry's `stats_ext.sql`. They give 42883 for an operator that the runner does not make.
+
+**The fuzzer**, on seeds 9470000 to 9470093 and 9471000 to 9471121. Time ran out before the 300,000 statements that were planned.
+141,807 agreed with PostgreSQL, none had wrong rows, and four failed. Every rule fired, and no process panicked or passed its cap.
+
+| Seed | How it failed |
+| ---: | --- |
+| 9470080 | 22012 from a subquery that a COALESCE guards. It is a bug, reduced to `a-case-in-a-left-join-to-an-ordered-view-does-not-guard-its-subquery.sql`. |
+| 9470023 | 72000. Other work had filled the machine's disk, and the cluster logged that it gave up history. Run alone, the seed had no difference. |
+| 9470014 | A timeout under the round's switches, while still making rows. It takes 0.6 s by default. Run alone, the seed had no difference. |
+| 9471099 | A timeout under the round's switches, after 435 million rows. It takes 0.2 s by default. Which switch slows it was not looked into. |
+
+**Queries of a month-end close** were compared with PostgreSQL 15, by scripts that are not in the repository.
+
+| What | Cases | Differences |
+| --- | ---: | --- |
+| Windows, grouping sets, functions, cursors, and a full join of 900,000 wide rows | 50 | Two refusals with 0A000, and the dates that followed a refused DateStyle |
+| Filters, joins and windows around changes of the clocks, in nine zones | 8,000 | Six joins fail in PostgreSQL's merge join. In three it gives fewer rows, and with `enable_mergejoin = off` it gives ours. |
+| Numerics and PL/pgSQL | 1,015 | None; 51 fail on both |
+| JDBC's parameters and metadata | 616 | None; 374 fail on both |
+| psycopg's binary values and cursors | 636 | None; 246 fail on both |
+| A statement that is prepared before DDL or SET | 121 | In six, a new temporary table takes the place of the prepared one only here. |
+| dbt's incremental models and snapshots, built three times | 5 | None |
