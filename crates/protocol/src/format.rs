@@ -162,6 +162,7 @@ model::formats! {
         #[skippable(V4)] 61 => backfill: Option<BackfillProgress>,
         #[skippable(V4)] 70 => has_separate_disk: bool,
         #[skippable(V5)] 71 => damage_digest: Option<u32>,
+        #[skippable(V5)] 77 => owes_open_work: bool,
     }
 
     struct BackfillProgress { 0 => bytes_left: u64, 1 => bytes_per_second: u64 }

@@ -151,6 +151,8 @@ pub struct Report {
     pub is_crowded: bool,
     /// Whether writers should pause until it has reclaimed what they have left behind.
     pub holds_writers_back: bool,
+    /// Whether it is a primary that has yet to send this epoch's mirror what open transactions did earlier.
+    pub owes_open_work: bool,
     pub backfill: Option<BackfillProgress>,
 }
 

@@ -5,7 +5,8 @@
 //! with a mirror that was appointed a moment ago. A long write set goes as several [`MirrorPart`] calls instead.
 //!
 //! A [`MirrorWork`] call gives the mirror each statement as it ends, so that it can take the transaction over. The
-//! mirror keeps those outside its log, as the primary does, and no commit relies on them.
+//! mirror keeps those outside its log, as the primary does, and no commit relies on them. Each new epoch's mirror is
+//! sent them again, and the segment does not count as having two whole copies until it has been.
 //!
 //! Invariant: the primary never gives up on its mirror by itself. It reports the stall, and waits for a new epoch.
 
@@ -240,6 +241,31 @@ pub async fn mirror_work(server: &Server, tenure: Epoch, txn: TxnId) -> Result<(
     }
 }
 
+/// Gives each epoch's mirror the earlier work of open transactions, which may never run another statement here.
+pub async fn send_owed_work(server: &Server) -> Infallible {
+    let mut changes = server.replica.subscribe();
+    loop {
+        let next = {
+            let replica = changes.borrow_and_update();
+            (replica.membership().epoch, replica.tenure(), server.owed_work.lock().last().copied())
+        };
+        let (epoch, Some(tenure), Some(txn)) = next else {
+            let _ = changes.changed().await;
+            continue;
+        };
+        send_work(server, tenure, txn).await;
+        if_still_in(server, epoch, || _ = server.owed_work.lock().pop());
+    }
+}
+
+/// Notes something of an epoch's mirror, unless that epoch has ended. It cannot end meanwhile.
+fn if_still_in(server: &Server, epoch: Epoch, note: impl FnOnce()) {
+    let replica = server.replica.borrow();
+    if replica.membership().epoch == epoch {
+        note();
+    }
+}
+
 async fn send_work(server: &Server, tenure: Epoch, txn: TxnId) {
     let through = server.store.last_change(txn);
     let mut changes = server.replica.subscribe();
@@ -251,7 +277,7 @@ async fn send_work(server: &Server, tenure: Epoch, txn: TxnId) {
         let request = MirrorWork { segment: server.segment, epoch, update };
         tokio::select! {
             answer = send_to_mirror(server, mirror, epoch, &request) => match answer {
-                Ok(Mirrored::HasWork(change)) => server.store.note_acknowledged(txn, change),
+                Ok(Mirrored::HasWork(change)) => if_still_in(server, epoch, || server.store.note_acknowledged(txn, change)),
                 _ => return,
             },
             _ = changes.wait_for(|replica| replica.membership().epoch != epoch || replica.knows_end_of(txn)) => {}

@@ -52,6 +52,8 @@ pub struct Server {
     /// The prepares whose mirror is receiving nothing.
     pub stalls: Stalls,
     pub assemblies: Assemblies,
+    /// On a primary, the transactions whose work from before this epoch has yet to be sent to its mirror.
+    pub owed_work: Mutex<Vec<TxnId>>,
     pub new_files: NewFiles,
     pub load_folder: copy::LoadFolder,
     /// Bytes a second.
@@ -107,6 +109,7 @@ impl Server {
             no_manifest_in: Mutex::default(),
             stalls,
             assemblies: Assemblies::default(),
+            owed_work: Mutex::default(),
             new_files: NewFiles::default(),
             load_folder,
             backfill_rate: config.backfill_rate,
@@ -145,6 +148,8 @@ impl Server {
             self.store.follow_horizon(heartbeat, is_at_end);
             if replica.membership().epoch != before {
                 tracing::info!(epoch = %replica.membership().epoch, role = role_of(replica), "a new epoch");
+                self.store.forget_acknowledgements();
+                *self.owed_work.lock() = replica.tenure().map_or(Vec::new(), |_| self.store.mirrored_transactions());
             }
             true
         });
@@ -194,6 +199,7 @@ impl Server {
             backfill: self.backfill.progress(),
             shed_floor: self.store.files().undo_log().shed_floor(),
             holds_writers_back: self.store.holds_writers_back(),
+            owes_open_work: !self.owed_work.lock().is_empty(),
             is_crowded: self.store.is_crowded(),
             failed_dials: self.peers.failed_dials(),
         }))

@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use crate::backfill::Backfill;
 use crate::blocking;
 use crate::fetch::Urgency;
-use crate::mirroring::MANIFEST_TIMEOUT;
+use crate::mirroring::{MANIFEST_TIMEOUT, send_owed_work};
 use crate::salvage::{LostFiles, salvage};
 use crate::server::Server;
 
@@ -42,6 +42,7 @@ pub async fn run(server: &Arc<Server>, broker: &Arc<Broker>) -> Result<Infallibl
     tokio::select! {
         never = keep_manifest_current(server) => Ok(never),
         never = backfill(server) => Ok(never),
+        never = send_owed_work(server) => Ok(never),
         never = repair(server) => Ok(never),
         never = crate::history::repair(server) => Ok(never),
         never = crate::history::prune(server) => Ok(never),

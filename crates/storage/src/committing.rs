@@ -189,6 +189,16 @@ impl Store {
         self.state.lock().work.entry(txn).and_modify(|work| work.acknowledged = change);
     }
 
+    /// Called at each new epoch, whose mirror may have none of what the last one acknowledged.
+    pub fn forget_acknowledgements(&self) {
+        self.state.lock().work.values_mut().for_each(|work| work.acknowledged = 0);
+    }
+
+    /// The transactions whose unprepared work a mirror should have.
+    pub fn mirrored_transactions(&self) -> Vec<TxnId> {
+        self.state.lock().work.iter().filter(|(_, work)| work.is_mirrored).map(|(txn, _)| *txn).collect()
+    }
+
     /// As a mirror, applies a primary's changes, whose files must be here already. Returns the last change that it has.
     pub fn follow_work(&self, update: &WorkUpdate) -> Result<u64> {
         if !update.files().all(|file| self.files.has(file)) {

@@ -154,7 +154,8 @@ impl Sightings {
     /// Only reports from this epoch count. A copy may have been made a member on a report that it did not outlive, and
     /// the copy that it replaced may then be the last whole one.
     pub fn has_two_whole_members(&self, now: Duration, segment: SegmentId, membership: &Membership) -> bool {
-        self.equal_members(now, segment, membership).is_some_and(|reports| reports.iter().all(|it| !it.is_suspect))
+        let is_ready = |report: &Report| !report.is_suspect && !report.owes_open_work;
+        self.equal_members(now, segment, membership).is_some_and(|reports| reports.into_iter().all(is_ready))
     }
 
     /// The members' reports, if both are whole but for files that are damaged on both. Either can then lead.

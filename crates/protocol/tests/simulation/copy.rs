@@ -271,6 +271,7 @@ impl Process {
             missing_files,
             is_suspect: false,
             damage_digest: None,
+            owes_open_work: false,
             sweep: 0,
             layout_version: self.layout_version,
             disk_stall: self.stuck_since.map_or(Duration::ZERO, |since| context.now - since),

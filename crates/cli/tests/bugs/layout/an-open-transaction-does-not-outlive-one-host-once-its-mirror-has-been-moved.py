@@ -3,7 +3,6 @@
 The move has ended, `rebalance` has returned and `status` says healthy. The host's loss is the first failure, and it has no coordinator.
 
 Promise: docs/promise-list.md: "An open transaction, and a COPY, outlast the loss of one host other than their own coordinator's."
-docs/protocol.md excepts only "a second loss".
 Cause: a new mirror gets a transaction's unprepared work only with its next statement on that segment (`Store::work_update` in
 crates/storage/src/committing.rs). A planned move drops the old mirror without waiting for that.
 Control: without the move, the COMMIT succeeds.
