@@ -1,8 +1,12 @@
-# Writers that overlap keep a replicated table from a new width (open)
+# Writers that overlapped kept a replicated table from a new width
 
 - **Found by** the work on moving tables beside overlapping writers, which left this case.
-- **How it shows.** Two clients write in overlapping transactions of 6 s. Half a minute after a host was added, neither a replicated table nor a log of rejected rows has reached it. Both do once the writers stop.
-- **Cause.** `change_width` needs a moment without writers for these two kinds, and waits at most 2 s for one.
-- **Tried.** Other tables change stage beside their writers. A hashed table of the same writers reached the new host after 78 s, and these two still had not 9 s later.
-- **Left to try.** While `rebalance` or `retire` runs, let the wait grow to `--max-write-pause`, as that for a primary's move does. The test may then need to run one, and to wait longer.
-- **Test.** `layout/writers-that-overlap-keep-a-replicated-table-from-a-new-width.py`, an expected failure.
+- **How it showed.** Two clients wrote in overlapping transactions of 6 s. Neither a replicated table nor a log of rejected rows reached an added host until they stopped.
+- **Cause.** `change_width` needed a moment without writers for these two kinds, and waited at most 2 s for one.
+- **Rejected.** A longer wait for that moment. It holds up the feed, and never ends for a client that commits one transaction only once it has written in the next.
+- **Fix.** A log takes its new segments beside its writers, since no writer relies on where its rows lie. A replicated table that has met a writer becomes `Copying`: inserts also reach the new copies, which nobody reads.
+  When the earlier writers have ended, one transaction replaces what those copies hold at a snapshot by what the source holds at it, with only UPDATE and DELETE locked out. To shrink, the table first gives the copies up, and empties them later.
+- **Cost.** A new state in the catalog, at version 5. Below that a replicated table still needs its gap. Updates of such a table wait while it is copied, and for up to 60 s while the mover waits for an open one.
+- **What remains.** Updaters that hand over to each other in that way still hold off the move of any table, since each needs the lock of an UPDATE for a moment.
+  A writable external table, and a table with a log's columns and a key, still need a gap between writers.
+- **Tests.** `layout/writers-that-overlap-keep-a-replicated-table-from-a-new-width.py`. `layout/a-replicated-table-stays-narrow-while-a-feed-hands-over.py` grows and shrinks under every kind of write, and compares each copy with a hashed twin.

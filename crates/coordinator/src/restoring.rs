@@ -59,7 +59,9 @@ impl RestorePlan {
                     table.distribution = Distribution::Random;
                 }
                 let storages = old.storages().zip(new.storages()).collect();
-                (old.segments, Arc::new(RestoredTable { table, storages }))
+                // The commits that a follower takes next may make partial copies whole.
+                let width = if keeps_files_whole { old.held_segments() } else { old.segments };
+                (width, Arc::new(RestoredTable { table, storages }))
             };
             let find =
                 |choice: TableChoice| Some(archived.within_named(&choice.database).ok()?.find(&choice.name)?.id());

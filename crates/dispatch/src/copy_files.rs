@@ -37,7 +37,8 @@ pub(crate) fn usable_segments(query: &Query, catalog: &Catalog, segments: u16) -
     let mut is_enough = true;
     query.root.visit(&mut |node| match node {
         Logical::Scan(scan) => is_enough &= scan.table.segments <= usable,
-        Logical::Insert { table, .. } | Logical::Delete { table, .. } => is_enough &= table.segments <= usable,
+        Logical::Insert { table, .. } => is_enough &= table.written_segments() <= usable,
+        Logical::Delete { table, .. } => is_enough &= table.segments <= usable,
         _ => {}
     });
     if usable < segments && !is_enough {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use leader::LeaderHandle;
 use model::catalog::{Catalog, Distribution, Spreading, Table};
 use plan::CopyOrigin;
-use plan::logical::{Logical, Query};
+use plan::logical::{Logical, Query, Scan, ScanColumn};
 
 /// How many segments a query runs on. Tables that all have yet to spread are thus joined as they were before the cluster
 /// grew, and spare segments are left alone.
@@ -16,15 +16,15 @@ pub(crate) fn segments_for(query: &Query, leader: &LeaderHandle) -> u16 {
     // A replicated table that is only read has all of its rows on any segments that the others need.
     let mut widest_replicated = None;
     query.root.visit(&mut |node| {
-        let table = match node {
-            Logical::Scan(scan) => &scan.table,
-            Logical::Insert { table, .. } | Logical::Delete { table, .. } => table,
+        let (table, segments) = match node {
+            Logical::Scan(Scan { table, .. }) | Logical::Delete { table, .. } => (table, table.segments),
+            Logical::Insert { table, .. } => (table, table.written_segments()),
             _ => return,
         };
         let is_pinned = table.spreading == Some(Spreading::Pinned);
         let is_copied = matches!(node, Logical::Scan(_)) && table.distribution == Distribution::Replicated;
         let widest = if is_copied && !is_pinned { &mut widest_replicated } else { &mut widest };
-        *widest = (*widest).max(Some(if is_pinned { table.segments.max(layout.width()) } else { table.segments }));
+        *widest = (*widest).max(Some(if is_pinned { segments.max(layout.width()) } else { segments }));
     });
     for load in query.root.loads() {
         widest = widest.max(match load.origin {
@@ -42,7 +42,8 @@ pub(crate) fn segments_for(query: &Query, leader: &LeaderHandle) -> u16 {
 /// may have been. A table that it only reads was not locked, and may have moved in between.
 pub fn follow_moved_tables(query: &mut Query, catalog: &Catalog) {
     let moved = |table: &Table| {
-        let layout_of = |table: &Table| (table.segments, table.home_segments(), table.is_moving());
+        let layout_of =
+            |table: &Table| (table.segments, table.home_segments(), table.written_segments(), table.is_moving());
         // A statement that attaches or rewrites a table keeps its id, and means other storages than the catalog's.
         let has_its_rows = |now: &&Arc<Table>| {
             let storages: HashSet<_> = now.storages().collect();
@@ -55,7 +56,9 @@ pub fn follow_moved_tables(query: &mut Query, catalog: &Catalog) {
             // This holds at either snapshot.
             let table = Arc::make_mut(&mut scan.table);
             if table.distribution == Distribution::Replicated {
-                table.segments = table.segments.min(now.segments);
+                // One that finds rows to delete must do so in every copy.
+                let is_for_delete = scan.columns.iter().any(|(_, source)| *source == ScanColumn::RowId);
+                table.segments = if is_for_delete { now.segments } else { table.segments.min(now.segments) };
             } else {
                 table.spreading = Some(Spreading::Moving { from: table.segments, to: now.home_segments() });
                 table.segments = table.segments.max(now.segments);

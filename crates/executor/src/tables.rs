@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use columnar::{FileSummary, VisibleFile};
-use model::{ObjectId, Result, Since, StorageId};
+use model::{ObjectId, Result, SegmentId, Since, StorageId};
 use plan::logical::ScanColumn;
 use plan::physical::{Scan, TableRef};
 use roaring::RoaringBitmap;
@@ -32,8 +32,11 @@ pub trait Tables: Send + Sync {
         Ok(())
     }
 
-    /// The files that a scan or a fetch reads.
-    fn files_to_read(&self, table: &TableRef) -> Result<Arc<[VisibleFile]>> {
+    /// The files that a scan or a fetch reads on this segment. It reads none of a replicated table's partial copy.
+    fn files_to_read(&self, table: &TableRef, here: SegmentId) -> Result<Arc<[VisibleFile]>> {
+        if table.is_replicated && here.0 >= table.segments {
+            return Ok(Arc::default());
+        }
         let storages: Vec<_> = table.partitioning.storages().collect();
         let Some(since) = table.since else { return self.files_of_all(&storages) };
         let mut files = Vec::new();

@@ -48,7 +48,7 @@ pub(crate) fn note_freed_and_met_keys(
         let listed = target.proposed.iter().filter(|keys| keys.if_met == IfMet::Skips).flat_map(|keys| &keys.columns);
         let recorded = target.recorded_keys.iter().map(|keys| finished.rows_changed_in(&keys.name.name).0);
         let proposed = recorded.chain(listed.map(|values| values.len() as u64)).max().unwrap_or(0);
-        let copies = if table.distribution == Distribution::Replicated { table.segments } else { 1 };
+        let copies = if table.distribution == Distribution::Replicated { table.written_segments() } else { 1 };
         // A write in WITH may add its own rows to the table's count.
         if proposed > 0 && (has_writes_in_with || proposed * u64::from(copies) != inserted) {
             written.tables_with_skipped_rows.push(*root);

@@ -131,7 +131,7 @@ impl Run {
         let offset = (f64::from(segment.0) + 0.5) / OBSERVED_SEGMENTS.min(plan.grid.segments().into()) as f64 % 1.0;
         let open = move |node: &Node, scan: &Scan| -> Result<Option<PendingSample>> {
             let scan = columnar::Scan::new(ScanRequest {
-                files: tables.files_to_read(&scan.table)?,
+                files: tables.files_to_read(&scan.table, segment)?,
                 partitions: tables.partition_ends(scan)?,
                 plan: scan,
                 output: &[],

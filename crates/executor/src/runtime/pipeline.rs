@@ -65,8 +65,8 @@ impl Run {
         match &node.operator {
             Operator::Scan(scan) => self.open_scan(node, scan, width),
             Operator::Fetch(plan) => {
-                let (_, tables) = self.local.segment()?;
-                let files = tables.files_to_read(&plan.table)?;
+                let (segment, tables) = self.local.segment()?;
+                let files = tables.files_to_read(&plan.table, segment)?;
                 let columns: Vec<_> = plan.columns.iter().map(|(_, stored)| stored.clone()).collect();
                 let worker = |rows| {
                     let scan = columnar::whole_scan(files.clone(), &columns, context.rules.clone(), &setup.memory)?;
@@ -213,7 +213,7 @@ impl Run {
             plan.runtime_filters.iter().filter_map(|(id, key)| Some((key.clone(), ready.get(id)?.filter()))).collect()
         };
         let scan = columnar::Scan::new(ScanRequest {
-            files: tables.files_to_read(&plan.table)?,
+            files: tables.files_to_read(&plan.table, segment)?,
             partitions: tables.partition_ends(plan)?,
             plan,
             output: &node.column_ids(),

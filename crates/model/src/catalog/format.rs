@@ -128,7 +128,12 @@ crate::formats! {
         #[since(V5)] 19 => has_first_numbers: bool,
     }
 
-    enum Spreading { 0 => Pinned, 1 => Moving { 0 => from: u16, 1 => to: u16 }, 2 => Compacting }
+    enum Spreading {
+        0 => Pinned,
+        1 => Moving { 0 => from: u16, 1 => to: u16 },
+        2 => Compacting,
+        #[since(V5)] 3 => Copying { 0 => written: u16, 1 => held: u16 },
+    }
 
     struct Materialized { 0 => query: Definition, 1 => is_populated: bool }
 

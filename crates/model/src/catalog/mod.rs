@@ -153,6 +153,7 @@ impl Table {
         )?;
         let is_replicated = self.distribution == Distribution::Replicated;
         partitions::require(!(is_replicated && self.is_moving()), "the rows of a replicated table cannot be moving")?;
+        partitions::require(is_replicated || !self.is_copying(), "only a replicated table can have partial copies")?;
         PartitionIndex::new(&self.partitioning).map(drop)
     }
 }

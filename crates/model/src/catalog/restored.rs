@@ -79,6 +79,7 @@ impl Catalog {
                 Relation::Table(table) => {
                     let table = Arc::make_mut(table);
                     table.segments = table.segments.min(segments);
+                    table.limit_partial_copies(segments);
                     if let Some(Spreading::Moving { from, to }) = &mut table.spreading {
                         *from = segments.min(*from);
                         *to = segments.min(*to);

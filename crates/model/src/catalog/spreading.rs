@@ -26,6 +26,9 @@ pub enum Spreading {
     Moving { from: u16, to: u16 },
     /// Every row is at its home, but the files may still hold those that have left.
     Compacting,
+    /// A replicated table is gaining or losing copies beside its writers. Beyond its segments, those up to `held` have
+    /// *partial* copies, which no statement reads or deletes from. A new row goes to all of the first `written`.
+    Copying { written: u16, held: u16 },
 }
 
 impl Table {
@@ -37,6 +40,28 @@ impl Table {
     /// Whether a row may be elsewhere than its distribution key says.
     pub fn is_moving(&self) -> bool {
         matches!(self.spreading, Some(Spreading::Moving { .. }))
+    }
+
+    pub fn is_copying(&self) -> bool {
+        matches!(self.spreading, Some(Spreading::Copying { .. }))
+    }
+
+    /// The number of segments that an insert may have to reach.
+    pub fn written_segments(&self) -> u16 {
+        if let Some(Spreading::Copying { written, .. }) = self.spreading { written } else { self.segments }
+    }
+
+    /// The number of segments that may have files of it.
+    pub fn held_segments(&self) -> u16 {
+        if let Some(Spreading::Copying { held, .. }) = self.spreading { held } else { self.segments }
+    }
+
+    /// Forgets the partial copies that a cluster of so many segments has no place for.
+    pub(super) fn limit_partial_copies(&mut self, segments: u16) {
+        if let Some(Spreading::Copying { written, held }) = &mut self.spreading {
+            *written = segments.min(*written);
+            *held = segments.min(*held);
+        }
     }
 
     /// Any segment that reads a load's files appends to its log, so such a table lies on the spare segments too.

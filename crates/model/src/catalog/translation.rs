@@ -70,6 +70,7 @@ impl Translation {
         let Relation::Table(table) = relation else { return };
         let table = Arc::make_mut(table);
         self.partitions(&mut table.partitioning.partitions);
+        table.limit_partial_copies(self.segments);
         if table.segments > self.segments {
             table.segments = self.segments;
             // Some of its rows are away from home, until the cluster is promoted and its mover finds them.

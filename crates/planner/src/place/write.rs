@@ -67,7 +67,7 @@ impl Planner<'_> {
             };
             let cost = cost::write(volume);
             let insert = Operator::Insert {
-                table: TableRef { export: export.clone(), ..table_ref(table) },
+                table: TableRef { export: export.clone(), segments: table.written_segments(), ..table_ref(table) },
                 values: values.clone(),
                 checks: checks.clone(),
                 replaces: None,

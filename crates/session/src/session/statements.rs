@@ -278,8 +278,10 @@ impl Session {
         };
         for target in &targets {
             let (inserted, deleted) = finished.rows_changed_in(&target.table.name.name);
-            let copies = if target.table.distribution == Distribution::Replicated { target.table.segments } else { 1 };
-            let changed = inserted.max(deleted) / u64::from(copies);
+            let is_replicated = target.table.distribution == Distribution::Replicated;
+            let in_one_copy = |rows: u64, copies: u16| if is_replicated { rows / u64::from(copies) } else { rows };
+            let changed =
+                in_one_copy(inserted, target.table.written_segments()).max(in_one_copy(deleted, target.table.segments));
             self.open_transaction().record_write(&written, target.table.storages().collect(), changed);
             agenda.add(target, &written, changed);
             self.record_transitions(&transitions, &written, changed);

@@ -27,6 +27,7 @@ use std::time::{Duration, Instant};
 
 use leader::{Leader, LeaderHandle, Leadership};
 use model::catalog::{Distribution, Relation, Spreading, Table};
+use model::version::{self, FormatVersion};
 use model::{LockMode, ObjectId, Result, SegmentId, SqlError, SqlState, StorageId, TxnId};
 use tokio::time::sleep;
 
@@ -52,6 +53,8 @@ type State = (u16, Option<Spreading>);
 struct Memory {
     failures: u32,
     has_met_an_update: bool,
+    /// Whether an open writer has ever kept it from a lock.
+    has_met_a_writer: bool,
     rests_until: Option<Instant>,
     /// The partitions that need no more work in this state.
     done: (Option<Spreading>, HashSet<StorageId>),
@@ -124,6 +127,8 @@ async fn sweep(
         if let Err(error) = outcome {
             tracing::debug!(%error, table = id.0, "cannot go on spreading a table yet");
             memory.failures += 1;
+            memory.has_met_a_writer |=
+                [SqlState::LOCK_NOT_AVAILABLE, SqlState::DEADLOCK_DETECTED].contains(&error.state);
             memory.is_crowded |= error.state == SqlState::LOCK_NOT_AVAILABLE && lock_timeout == MAX_LOCK_TIMEOUT;
             memory.has_met_an_update |= error.state == SqlState::SERIALIZATION_FAILURE;
             memory.rests_until = Some(Instant::now() + lock_timeout * REST_FACTOR);
@@ -151,6 +156,15 @@ async fn in_order(services: &Services, leader: &LeaderHandle, tables: Vec<Arc<Ta
     Ok(ranked.into_iter().map(|(.., id)| id).collect())
 }
 
+fn is_under_way(table: &Table) -> bool {
+    table.is_moving() || table.is_copying()
+}
+
+/// Whether no writer minds if it gains segments, since a row may lie anywhere and none is checked against another.
+fn is_plain_log(table: &Table) -> bool {
+    table.may_be_reject_log() && table.foreign_keys.is_empty() && table.enforced_keys().next().is_none()
+}
+
 impl<'a> Mover<'a> {
     /// Takes a table as far as `Compacting`, or from there to the end.
     async fn spread(&self, id: ObjectId, memory: &mut Memory) -> Result<()> {
@@ -161,7 +175,7 @@ impl<'a> Mover<'a> {
         let Some(mut table) = latest().await? else { return Ok(()) };
         let to = self.leader.layout().proper_segments(&table);
         self.check_writers_know(&table, memory)?;
-        while to != table.home_segments() {
+        while to != table.home_segments() || table.is_copying() {
             // Queries of the table will need those segments.
             if let Some(down) = (table.segments..to).map(SegmentId).find(|segment| !self.handle.is_up(*segment)) {
                 return Err(SqlError::new(SqlState::CANNOT_CONNECT_NOW, format!("segment {down} is not up")));
@@ -169,7 +183,7 @@ impl<'a> Mover<'a> {
             self.leader.note_spreading(|progress| progress.begin(id, 0, 1));
             self.change_width(&table, to, memory).await?;
             memory.failures = 0;
-            let Some(moving) = latest().await?.filter(|table| table.is_moving()) else { return Ok(()) };
+            let Some(moving) = latest().await?.filter(|table| is_under_way(table)) else { return Ok(()) };
             table = moving;
             self.check_writers_know(&table, memory)?;
         }
@@ -185,7 +199,7 @@ impl<'a> Mover<'a> {
             let outcome = match table.spreading {
                 Some(Spreading::Moving { .. }) => self.empty_of_strays(&table, storage, &mut memory.pacing).await,
                 Some(Spreading::Compacting) => self.compact(&table, storage).await,
-                Some(Spreading::Pinned) | None => return Ok(()),
+                Some(Spreading::Pinned | Spreading::Copying { .. }) | None => return Ok(()),
             };
             match outcome {
                 Ok(()) => _ = memory.done.1.insert(storage),
@@ -205,7 +219,7 @@ impl<'a> Mover<'a> {
         if let Some((_, earlier)) = memory.earlier_writers.as_ref().filter(|(known, _)| *known == state) {
             writers.retain(|writer| earlier.contains(writer));
         }
-        let must_wait = table.is_moving() && !writers.is_empty();
+        let must_wait = is_under_way(table) && !writers.is_empty();
         memory.earlier_writers = Some((state, writers));
         if must_wait { Err(in_use()) } else { Ok(()) }
     }
@@ -216,6 +230,15 @@ impl<'a> Mover<'a> {
         match table.distribution {
             _ if table.external.is_some() => self.redefine(table, to, None, memory).await,
             _ if table.may_be_reject_log() => self.redefine(table, widest, None, memory).await,
+            Distribution::Replicated if table.is_copying() && table.written_segments() == to => {
+                self.settle_copies(table).await
+            }
+            Distribution::Replicated
+                if table.is_copying() || (memory.has_met_a_writer && version::allows(FormatVersion::V5)) =>
+            {
+                memory.earlier_writers = None;
+                self.redirect_inserts(table, to).await
+            }
             Distribution::Replicated if to > table.segments => {
                 self.add_copies(table, to, memory.has_met_an_update).await
             }
@@ -237,6 +260,7 @@ impl<'a> Mover<'a> {
         // Otherwise a writer that was bound by the old definition is right by the new one too.
         let is_incompatible = segments != table.segments || matches!(spreading, Some(Spreading::Moving { .. }));
         let mode = match is_incompatible {
+            true if memory.has_met_a_writer && is_plain_log(table) => LockMode::ShareUpdate,
             _ if memory.is_crowded && (spreading.is_some() || !is_incompatible) => LockMode::ShareUpdate,
             true => NO_WRITERS,
             false => LockMode::Modify,

@@ -72,9 +72,10 @@ pub(super) fn replicate(table: &Table, rows: Option<Recent>, to: u16) -> Result<
     Ok(scanned.insert(Arc::new(wider), Relocation { destination: Some(column), order: Vec::new() }).counted())
 }
 
-/// Deletes the copies of a replicated table that are beyond the first `to` segments. Outputs their number of rows.
+/// Deletes the copies of a replicated table, whole or partial, that are beyond the first `to` segments. Outputs their number of rows.
 pub(super) fn drop_copies(table: &Table, to: u16) -> Result<Query> {
-    Ok(Scanned::new(&Arc::new(as_separate_copies(table)), None).delete(Strays::Beyond(to))?.counted())
+    let all = Table { segments: table.held_segments(), ..as_separate_copies(table) };
+    Ok(Scanned::new(&Arc::new(all), None).delete(Strays::Beyond(to))?.counted())
 }
 
 /// Outputs the number of a replicated table's rows, or of some.
@@ -100,7 +101,7 @@ pub(super) fn checksums(table: &Table, to: u16) -> Result<Query> {
 }
 
 fn as_separate_copies(table: &Table) -> Table {
-    Table { distribution: Distribution::Random, ..table.clone() }
+    Table { distribution: Distribution::Random, spreading: None, ..table.clone() }
 }
 
 fn integer(value: u16) -> Expr {

@@ -1,10 +1,18 @@
-//! Brings a replicated table onto more segments or fewer, in one transaction, since all of its copies must be alike.
+//! Brings a replicated table onto more segments or fewer.
 //!
-//! Invariant: a new copy is committed only if, with writers locked out, it has the source's count and checksum of rows.
+//! That is one transaction, if writers leave a gap for its commit. If they do not, it is two, and no insert ever waits:
+//!
+//! 1. The table becomes [`Spreading::Copying`], so that new rows go to the segments that are to have a copy.
+//! 2. Once the writers that may not know of that have ended, the partial copies' rows at one snapshot are replaced by the
+//!    source's. UPDATE and DELETE are locked out meanwhile. Every later insert reaches all copies by itself.
+//!
+//! Invariant: a new copy is used only if it has the source's count and checksum of rows, and no open writer has left it out.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use model::catalog::{Table, changed_meanwhile};
+use dispatch::ReadView;
+use model::catalog::{Spreading, Table, changed_meanwhile};
 use model::{LockMode, Result, Since, SqlError, SqlState};
 use plan::logical::Recent;
 
@@ -14,6 +22,8 @@ use super::{Mover, NO_WRITERS, REST_FACTOR, queries};
 /// A guess at how many rows are added while the others are copied.
 const LATE_ROWS: u64 = 10_000;
 const LOCK_ATTEMPTS: u32 = 3;
+/// How long it waits for open transactions that have updated or deleted. Only others of that kind wait behind it.
+const UPDATE_TIMEOUT: Duration = Duration::from_secs(60);
 
 impl Mover<'_> {
     /// The rows are copied while writers go on, and those that they add meanwhile under a brief lock. That fails if one of
@@ -46,6 +56,34 @@ impl Mover<'_> {
         }
         step.write(queries::replicate(table, late, to)?, table, view).await?;
         verify_copies(&step, table, to).await?;
+        step.commit_on(to, None).await
+    }
+
+    /// Has new rows go to the first `to` segments, and gives up any copies beyond those.
+    pub(super) async fn redirect_inserts(&self, table: &Arc<Table>, to: u16) -> Result<()> {
+        let mut step = self.begin(table)?;
+        step.lock_table(LockMode::ShareUpdate, self.lock_timeout).await?;
+        if to < table.segments {
+            step.lock_table(LockMode::Modify, UPDATE_TIMEOUT).await?;
+        }
+        let copying = Spreading::Copying { written: to, held: table.held_segments().max(to) };
+        step.commit_on(table.segments.min(to), Some(copying)).await
+    }
+
+    /// Makes whole the partial copies that get new rows, and empties the others.
+    pub(super) async fn settle_copies(&self, table: &Arc<Table>) -> Result<()> {
+        let to = table.written_segments();
+        let mut step = self.begin(table)?;
+        step.lock_table(LockMode::ShareUpdate, self.lock_timeout).await?;
+        step.lock_table(LockMode::Modify, UPDATE_TIMEOUT).await?;
+        let view = step.view().await?;
+        let snapshot = view.snapshot.clone();
+        step.write(queries::drop_copies(table, table.segments)?, table, view).await?;
+        if to > table.segments {
+            let view = ReadView { snapshot, is_fresh: false, ..step.view().await? };
+            step.write(queries::replicate(table, None, to)?, table, view).await?;
+            verify_copies(&step, table, to).await?;
+        }
         step.commit_on(to, None).await
     }
 

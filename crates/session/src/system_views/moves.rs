@@ -34,6 +34,9 @@ impl Watcher {
         let tables = layout.tables_to_spread(&self.view.catalog).map(|table| {
             let (state, from) = match table.spreading {
                 Some(Spreading::Moving { from, .. }) => ("moving", from),
+                Some(Spreading::Copying { written, held }) => {
+                    ("moving", if written > table.segments { table.segments } else { held })
+                }
                 Some(Spreading::Compacting) => ("compacting", table.segments),
                 Some(Spreading::Pinned) | None => ("waiting", table.segments),
             };

@@ -252,7 +252,7 @@ impl Definer<'_> {
                 .all(|own| root.columns.iter().any(|it| it.number == own.number && it.missing == own.missing));
         let is_anywhere = root.distribution == Distribution::Random && table.distribution != Distribution::Replicated;
         // The mover takes any partition that comes during a move to have its rows at their homes.
-        let has_its_segments = table.segments == root.home_segments() && !table.is_moving();
+        let has_its_segments = table.segments == root.home_segments() && !table.is_moving() && !table.is_copying();
         let lies_alike = has_its_segments && (table.distribution == root.distribution || is_anywhere);
         let has_hidden_partitions = !table.partitioning.is_declared() && table.partitioning.only_storage().is_none();
         let must_be_copied = !reads_alike || !lies_alike || has_hidden_partitions;
