@@ -46,7 +46,7 @@ class GrowthFault(Fault):
                 session.execute("SELECT gp_add_host(%s, %s, %s, %s)", [host, address(host), PORT, self.rig.segments_per_host])
             self.command("rebalance")
 
-        self.resize(add, fault)
+        self.resize(add, fault, moves_mirrors_first=True)
 
     def shrink(self, *fault: str) -> None:
         """The host's disk is emptied as soon as the command returns."""
@@ -61,11 +61,20 @@ class GrowthFault(Fault):
         is_moving = any(line.startswith("public.ballast is") for line in status.get("moving", []))
         return status if is_moving and status["healthy"] else None
 
-    def resize(self, change: Callable[[], None], fault: tuple[str, ...]) -> None:
+    def has_only_rows_to_move(self) -> bool:
+        status = self.rig.status()
+        return bool(status.get("moving") and status["healthy"])
+
+    def resize(self, change: Callable[[], None], fault: tuple[str, ...], moves_mirrors_first: bool = False) -> None:
         self.line["moves_rows"] = True
         self.command("rebalance", f"--throttle={THROTTLE_PERCENT}")
         with ThreadPoolExecutor() as threads:
-            changed = threads.submit(change)
+            # A cluster is not healthy while mirrors move, and the ballast would be in place before they are.
+            with psycopg.connect(self.rig.dsn) as holder:
+                holder.execute("LOCK TABLE ballast IN ROW EXCLUSIVE MODE")
+                changed = threads.submit(change)
+                if moves_mirrors_first:
+                    wait_for(self.has_only_rows_to_move, 60, every=0.2)
             status = wait_for(self.status_in_mid_move, 60, every=0.2)
             self.line["missed"] = not status
             self.processes = (status or self.rig.await_health())["processes"]
