@@ -35,11 +35,6 @@ const LOCK_TIMEOUT: Duration = Duration::from_secs(30);
 const GAP_TIMEOUT: Duration = Duration::from_millis(100);
 /// A sort whose temporary files do not fit would otherwise fill the disk again every second.
 const REST_AFTER_FULL_DISK: Duration = Duration::from_secs(600);
-/// How long the files of a failed step, and those that a step has replaced, may take to leave a disk.
-const ROOM_TIMEOUT: Duration = Duration::from_secs(10);
-const RETRY_FOR_ROOM_AFTER: Duration = Duration::from_millis(100);
-/// After this, a purge tries whether whole steps fit again.
-const MAX_TURN_OF_SINGLE_FILES: Duration = Duration::from_secs(30);
 /// Keeps VACUUM from chasing a table that is being written for ever.
 const MAX_ROUNDS: usize = 64;
 const THE_STATEMENT: StatementNumber = StatementNumber(0);
@@ -49,12 +44,8 @@ const THE_STATEMENT: StatementNumber = StatementNumber(0);
 enum Effort {
     Background,
     Vacuum,
-    /// Only gives back the space of deleted rows.
-    Purge {
-        /// The files of this transaction and later ones are left alone.
-        before: TxnId,
-        is_short_of_room: bool,
-    },
+    /// Only gives back the space of deleted rows, in the files of the transactions before this one.
+    Purge(TxnId),
     Cluster {
         /// Has the table's turn to compact, from the first step to the last.
         turn: TxnId,
@@ -137,10 +128,7 @@ impl Leader {
     }
 
     /// Rewrites some of the files of a partition that have lost many rows, and were written `before` a transaction. Returns
-    /// those of `segments` that may have more.
-    ///
-    /// If some disk has no room for that, it rewrites single files, on one segment at a time: each disk keeps room for only
-    /// one. It then fails only if that gains nothing either.
+    /// those of `segments` that had any.
     pub async fn purge_some_files(
         self: &Arc<Self>,
         table: ObjectId,
@@ -149,34 +137,7 @@ impl Leader {
         before: TxnId,
     ) -> Result<BTreeSet<SegmentId>> {
         let caller = Caller { session: None, timeout: Some(LOCK_TIMEOUT) };
-        let effort = |is_short_of_room| Effort::Purge { before, is_short_of_room };
-        let shortage = match self.compact_once(table, storage, segments, effort(false), caller).await {
-            Err(error) if error.state == SqlState::DISK_FULL => error,
-            step => return Ok(step?.rewritten),
-        };
-        let mut unfinished = segments.clone();
-        let mut last_gain = None;
-        let began = Instant::now();
-        while !unfinished.is_empty() && last_gain.unwrap_or(began).elapsed() < ROOM_TIMEOUT {
-            let mut round = Vec::from_iter(unfinished.iter().copied());
-            round.shuffle(&mut rand::rng());
-            for segment in round {
-                if !self.may_move_rows() || (last_gain.is_some() && began.elapsed() > MAX_TURN_OF_SINGLE_FILES) {
-                    return Ok(unfinished);
-                }
-                match self.compact_once(table, storage, &BTreeSet::from([segment]), effort(true), caller).await {
-                    Err(error) if error.state == SqlState::DISK_FULL => {
-                        tokio::time::sleep(RETRY_FOR_ROOM_AFTER).await;
-                        continue;
-                    }
-                    Err(error) => return Err(error),
-                    Ok(step) if step.rewritten.is_empty() => _ = unfinished.remove(&segment),
-                    Ok(_) => {}
-                }
-                last_gain = Some(Instant::now());
-            }
-        }
-        last_gain.map(|_| unfinished).ok_or(shortage)
+        Ok(self.compact_once(table, storage, segments, Effort::Purge(before), caller).await?.rewritten)
     }
 
     pub(crate) async fn compact_untidy_tables(self: &Arc<Self>) {
@@ -353,7 +314,7 @@ impl Leader {
                     caller.wait(self.lock_storage(&transaction, table, storage, LockMode::Modify)).await?;
                 }
             }
-            Effort::Background | Effort::Vacuum | Effort::Purge { .. } => {
+            Effort::Background | Effort::Vacuum | Effort::Purge(_) => {
                 caller.wait(transaction.lock(Lockable::Compaction(table), LockMode::Exclusive)).await?;
             }
         }
@@ -405,10 +366,9 @@ impl Leader {
             table: table.clone(),
             storage,
             stamp: snapshot.stamp(segment, &route, Some(own)),
-            thorough: matches!(effort, Effort::Vacuum | Effort::Purge { .. }),
-            is_short_of_room: matches!(effort, Effort::Purge { is_short_of_room: true, .. }),
+            thorough: matches!(effort, Effort::Vacuum | Effort::Purge(_)),
             sort_before: match effort {
-                Effort::Cluster { sort_before, .. } | Effort::Purge { before: sort_before, .. } => Some(sort_before),
+                Effort::Cluster { sort_before, .. } | Effort::Purge(sort_before) => Some(sort_before),
                 Effort::Background | Effort::Vacuum => None,
             },
         };

@@ -188,7 +188,6 @@ model::formats! {
         2 => stamp: SegmentStamp,
         3 => thorough: bool,
         #[since(V2)] 4 => sort_before: Option<TxnId>,
-        #[skippable(V5)] 5 => is_short_of_room: bool,
     }
 
     struct Outcomes { 0 => committed: OrdSet<TxnId>, 1 => forgotten_through: Option<TxnId> }

@@ -217,8 +217,6 @@ pub struct Compact {
     /// For CLUSTER: sort completely what the transactions before this one wrote, and do nothing else. With `thorough`,
     /// which only the mover combines it with: rewrite those of their files that have lost rows.
     pub sort_before: Option<TxnId>,
-    /// For the mover, once a disk is full: rewrite only one file, in the room that is kept for that.
-    pub is_short_of_room: bool,
 }
 
 impl Call for Compact {

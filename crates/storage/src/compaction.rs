@@ -55,8 +55,6 @@ pub struct Goal<'a> {
     pub sort_before: Option<TxnId>,
     /// Whether to take old files, if there is nothing else to do.
     pub rewrites_old_files: bool,
-    /// Whether to give back the space of one file only. Its rewrite may take the room that is kept for that.
-    pub is_short_of_room: bool,
 }
 
 /// Whether a file's columns lie in short pieces, as they did before cluster version 4.
@@ -73,8 +71,7 @@ impl Goal<'_> {
         first_writer: impl Fn(FileId) -> Result<TxnId>,
     ) -> Result<Option<Vec<usize>>> {
         if let Some(first_ignored) = self.sort_before.filter(|_| self.thorough) {
-            let max_files = if self.is_short_of_room { 1 } else { MAX_FILES };
-            return Ok(choose_to_purge(listing, first_ignored).map(|run| run.take(max_files).collect()));
+            return Ok(choose_to_purge(listing, first_ignored));
         }
         if self.sort_before.is_some() {
             return self.choose_to_sort(listing, first_writer);
@@ -190,7 +187,7 @@ fn first_neighbours(files: &[Weight], is_wanted: impl Fn(&Weight) -> bool) -> Op
 }
 
 /// The first neighbours that are old and have lost enough rows. A patch counts as new, or steady updates could undo every step.
-fn choose_to_purge(listing: &Listing, first_ignored: TxnId) -> Option<Range<usize>> {
+fn choose_to_purge(listing: &Listing, first_ignored: TxnId) -> Option<Vec<usize>> {
     let weights = listing.files.iter().map(|file| Weight::of_rows(&file.summary, file.live_rows()));
     let weights: Vec<_> = weights.collect();
     let mut run = 0..0;
@@ -201,7 +198,7 @@ fn choose_to_purge(listing: &Listing, first_ignored: TxnId) -> Option<Range<usiz
             break;
         }
     }
-    (!run.is_empty()).then(|| within_bounds(&weights, run, 1))
+    (!run.is_empty()).then(|| within_bounds(&weights, run, 1).collect())
 }
 
 /// How many files at the head of a run are each heavier than all that follow them.

@@ -5,9 +5,6 @@
 //!
 //! Invariant: data files leave the last of a disk to the logs. A load that is too large fills every disk at once, and
 //! without their logs the coordinators would stop, so that nobody could even drop a table.
-//!
-//! Statements also leave room to rewrite one file. A file gives back the space of the rows that have moved to new hosts
-//! only once its successor is committed, so a full cluster could otherwise gain nothing by growing.
 
 use std::fs::File;
 use std::io::{self, ErrorKind};
@@ -26,8 +23,6 @@ const MIN_FREE_BYTES: u64 = 2 * KEPT_FOR_LOGS_BYTES;
 const KEPT_FOR_SHORT_RECORDS_BYTES: u64 = KEPT_FOR_LOGS_BYTES / 2;
 /// Temporary tables leave this much to lasting ones, or a sixteenth of a small disk.
 const KEPT_FOR_LASTING_TABLES_BYTES: u64 = 256 << 20;
-/// Holds the largest file. A small disk keeps a thirty-second of itself.
-const KEPT_FOR_A_REWRITE_BYTES: u64 = 256 << 20;
 const SHORT_RECORD_BYTES: u64 = 16 << 10;
 /// Other copies on the same disk find the same room at the same moment, and bitmaps are paged out as well as logged.
 const ROOM_PER_LOGGED_BYTE: u64 = 4;
@@ -138,7 +133,7 @@ impl Disk {
     }
 
     pub(crate) fn examine(&self, folder: &Path) {
-        let has_room = room_for_statements(folder).is_ok_and(|(free, _)| free >= MIN_FREE_BYTES);
+        let has_room = free_bytes(folder).is_ok_and(|free| free >= MIN_FREE_BYTES);
         let mut record = self.record.lock();
         let is_fit = has_room && record.last_failure.is_none_or(|at| at.elapsed() >= LATELY);
         record.unfit_since = if is_fit { None } else { record.unfit_since.or(Some(Instant::now())) };
@@ -150,18 +145,6 @@ pub(crate) fn check_room(folder: &Path, bytes: u64) -> io::Result<()> {
     require_free(folder, bytes + KEPT_FOR_LOGS_BYTES)
 }
 
-/// The same for a statement's file, which also leaves the room that is kept for a rewrite.
-pub(crate) fn check_room_for_statement(folder: &Path, bytes: u64) -> io::Result<()> {
-    let (free, _) = room_for_statements(folder)?;
-    require(free, bytes + KEPT_FOR_LOGS_BYTES)
-}
-
-/// The free bytes beyond those that are kept for a rewrite, and the disk's capacity.
-fn room_for_statements(folder: &Path) -> io::Result<(u64, u64)> {
-    let (free, capacity) = free_and_total_bytes(folder)?;
-    Ok((free.saturating_sub(KEPT_FOR_A_REWRITE_BYTES.min(capacity / 32)), capacity))
-}
-
 fn kept_for_lasting_tables(capacity: u64) -> u64 {
     KEPT_FOR_LASTING_TABLES_BYTES.min(capacity / 16)
 }
@@ -169,12 +152,12 @@ fn kept_for_lasting_tables(capacity: u64) -> u64 {
 /// The same for a temporary table's file, which stops well before the disk is [nearly full](is_nearly_full).
 pub(crate) fn check_room_for_temporary_table(folder: &Path, bytes: u64) -> io::Result<()> {
     let (_, capacity) = free_and_total_bytes(folder)?;
-    check_room_for_statement(folder, bytes + kept_for_lasting_tables(capacity))
+    check_room(folder, bytes + kept_for_lasting_tables(capacity))
 }
 
 /// Whether the next write of a lasting table, by any copy on the disk, may find no room.
 pub(crate) fn is_nearly_full(folder: &Path) -> bool {
-    room_for_statements(folder)
+    free_and_total_bytes(folder)
         .is_ok_and(|(free, capacity)| free < KEPT_FOR_LOGS_BYTES + kept_for_lasting_tables(capacity) / 8)
 }
 
@@ -192,11 +175,7 @@ pub(crate) fn check_room_to_adopt(log: &Path, bytes: u64) -> io::Result<()> {
 }
 
 fn require_free(path: &Path, bytes: u64) -> io::Result<()> {
-    require(free_bytes(path)?, bytes)
-}
-
-fn require(free_bytes: u64, bytes: u64) -> io::Result<()> {
-    if free_bytes < bytes {
+    if free_bytes(path)? < bytes {
         return Err(io::Error::new(ErrorKind::StorageFull, "could not extend file: No space left on device"));
     }
     Ok(())

@@ -172,14 +172,14 @@ impl Files {
             hasher: crc32fast::Hasher::new(),
             length: 0,
             flushed: 0,
-            claim: Claim::Upkeep,
+            is_temporary: false,
         })
     }
 
-    /// A draft for a statement's file.
+    /// A draft for a statement's file. If that is a temporary table's, no history gives way to it.
     pub fn draft_of(self: &Arc<Self>, id: FileId) -> io::Result<Draft> {
         let mut draft = self.draft()?;
-        draft.claim = if id.is_temporary() { Claim::TemporaryTable } else { Claim::Statement };
+        draft.is_temporary = id.is_temporary();
         Ok(draft)
     }
 
@@ -381,16 +381,6 @@ fn matches(file: &File, length: u64, checksum: u32, pace: &mut dyn FnMut(u64)) -
     Ok(offset == length && hasher.finalize() == checksum)
 }
 
-/// What a draft is for, which decides how much of the disk it must leave free.
-#[derive(Clone, Copy, PartialEq)]
-enum Claim {
-    /// No history gives way to it.
-    TemporaryTable,
-    Statement,
-    /// It repeats another copy's file, or replaces a larger one.
-    Upkeep,
-}
-
 /// A file being written. It is removed if it is dropped unpublished.
 pub struct Draft {
     files: Arc<Files>,
@@ -399,16 +389,15 @@ pub struct Draft {
     hasher: crc32fast::Hasher,
     length: u64,
     flushed: u64,
-    claim: Claim,
+    is_temporary: bool,
 }
 
 impl Draft {
     pub fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
-        if self.claim == Claim::TemporaryTable {
+        if self.is_temporary {
             disk::check_room_for_temporary_table(&self.files.incoming, bytes.len() as u64)?;
         } else {
-            let check = if self.claim == Claim::Upkeep { disk::check_room } else { disk::check_room_for_statement };
-            self.files.make_room(|| check(&self.files.incoming, bytes.len() as u64))?;
+            self.files.make_room(|| disk::check_room(&self.files.incoming, bytes.len() as u64))?;
             self.files.undo_log.note_lasting_write(bytes.len() as u64);
         }
         self.files.disk.write(|| self.file.write_all(bytes))?;

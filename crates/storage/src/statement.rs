@@ -58,8 +58,6 @@ pub struct Statement {
     /// The size of the bitmaps of the rows that it has deleted.
     bitmap_bytes: AtomicUsize,
     writes_history: AtomicBool,
-    /// Whether its files may take the room that is [kept for a rewrite](crate::disk).
-    takes_kept_room: AtomicBool,
 }
 
 impl Statement {
@@ -80,7 +78,6 @@ impl Statement {
             files_begun,
             bitmap_bytes,
             writes_history: false.into(),
-            takes_kept_room: AtomicBool::new(false),
         }))
     }
 
@@ -280,7 +277,6 @@ impl Statement {
         let inputs: Vec<_> = chosen.iter().map(|&file| (listing.ids[file], listing.files[file].clone())).collect();
         let files = inputs.iter().map(|(_, file)| file.clone()).collect();
         let permutation = (!goal.key.is_empty()).then(PermutationBuilder::default);
-        self.takes_kept_room.store(goal.is_short_of_room, Relaxed);
         *self.purpose.lock() = Purpose::Compaction { storage, inputs, permutation };
         Ok(Some(files))
     }
@@ -609,12 +605,7 @@ impl FileBuilder {
     }
 
     fn drain(&mut self) -> io::Result<Draft> {
-        let files = self.statement.store.files();
-        let mut draft = match self.draft.take() {
-            Some(draft) => draft,
-            None if self.statement.takes_kept_room.load(Relaxed) => files.draft()?,
-            None => files.draft_of(self.id)?,
-        };
+        let mut draft = self.draft.take().map_or_else(|| self.statement.store.files().draft_of(self.id), Ok)?;
         draft.append(&self.buffer)?;
         self.buffer.clear();
         Ok(draft)

@@ -26,7 +26,6 @@ const THOROUGH: Goal = Goal {
     thorough: true,
     sort_before: None,
     rewrites_old_files: false,
-    is_short_of_room: false,
 };
 
 /// Tenures name files, and so key the process's cache of footers. Tests share a process, so they share this counter.
