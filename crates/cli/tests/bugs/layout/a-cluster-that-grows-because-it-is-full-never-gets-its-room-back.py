@@ -10,12 +10,15 @@ Control: with CONTROL=1 the loads stop when the disks are a third full, and `reb
 
 import os
 import shutil
+import time
 
 import rig
 from _disks import small_disks
 
 MEGABYTES = 250
 LOAD = "INSERT INTO t SELECT id, random(), random(), random(), random() FROM generate_series(1, 400000) id"
+LOADED = "INSERT 0 400000"
+REFUSALS = 5
 
 with rig.Cluster(hosts=4, segments_per_host=1) as cluster, small_disks(cluster, MEGABYTES) as disks:
 
@@ -24,13 +27,20 @@ with rig.Cluster(hosts=4, segments_per_host=1) as cluster, small_disks(cluster, 
 
     session = cluster.connect()
     session.execute("CREATE TABLE t (id int, a float, b float, c float, d float) DISTRIBUTED BY (id)")
-    while (outcome := rig.attempt(session, LOAD)) != "53100":
-        if outcome != "INSERT 0 400000":
-            rig.undecided(f"a load gave {outcome}")
+    outcomes = []
+    # The first refusals may be due to files that are about to be reclaimed.
+    while outcomes[-REFUSALS:] != ["53100"] * REFUSALS:
+        outcomes.append(rig.attempt(session, LOAD))
+        if outcomes[-1] == "53100":
+            time.sleep(1)
+        elif outcomes[-1] != LOADED:
+            rig.undecided(f"a load gave {outcomes[-1]}")
         if "CONTROL" in os.environ and max(used()) > MEGABYTES / 3:
             break
     before = used()
     cluster.options[1] = "6"
     cluster.up()
     moved = cluster.command("rebalance", "--throttle", "100", "--timeout", "150")
+    if (rows := rig.attempt(session, "SELECT count(*) FROM t")) != [(400000 * outcomes.count(LOADED),)]:
+        rig.verdict(True, f"after {outcomes.count(LOADED)} loads, the count is {rows}")
     rig.verdict(moved.returncode, f"{moved.stderr}The old hosts held {before} MiB, and now {used()}; healthy is {cluster.status()['healthy']}")
