@@ -16,3 +16,4 @@ A run of 8 faults on `5f6cb71f` lost nothing and answered nothing wrongly, but f
 A trace of `status` showed why that is rare: the ballast is the largest table, so it moves in the first 4 s, while mirrors move too and `healthy` is false. A fault that seemed to strike had caught its compaction, 35 s later.
 
 The rig now holds a writer's lock on the ballast until the mirrors are in place. No limit, seed or check has changed.
+The same run with that, on a debug build and a machine at a load of up to 260, **still failed**, for one miss and nothing else. That one is not explained. The ballast may have had to wait over 60 s for its next turn among the tables.

@@ -290,7 +290,7 @@ impl Binder<'_> {
         let has_the_columns = log.columns.iter().map(|column| (&*column.name, column.ty)).eq(RejectLog::COLUMNS);
         let is_constrained = log.constraints().next().is_some() || log.columns.iter().any(|column| column.not_null);
         // From version 4, a log follows the cluster onto new segments by itself.
-        let follows = log.spreading.is_none() && !log.name.is_temporary() && version::allows(FormatVersion::V4);
+        let follows = log.spreading.is_none() && version::allows(FormatVersion::V4);
         let is_everywhere =
             log.distribution == Distribution::Random && (follows || log.segments == self.environment.segments());
         // A partition takes only the rows within its bounds, and only REFRESH writes to a materialized view.

@@ -72,7 +72,7 @@ impl Table {
 
     /// The number of segments on which it belongs, in a cluster that has `all` and spreads tables over `width` of them.
     pub fn proper_segments(&self, width: u16, all: u16) -> u16 {
-        if self.spreading == Some(Spreading::Pinned) || self.name.is_temporary() {
+        if self.spreading == Some(Spreading::Pinned) || (self.name.is_temporary() && !self.may_be_reject_log()) {
             self.segments
         } else if self.may_be_reject_log() {
             all
