@@ -27,8 +27,8 @@ pub fn lower(mut node: Logical, columns: &mut Columns, rules: &Rules) -> Logical
     }
     match map_inputs(node, |input| lower(input, columns, rules)) {
         Logical::Aggregate { input, keys, aggregates } => group(*input, keys, aggregates, columns, rules),
-        Logical::GroupingSets { input, keys, sets, set_number, aggregates } => {
-            grouping_sets(*input, &keys, &sets, set_number, aggregates, columns, rules)
+        node @ Logical::GroupingSets { .. } => {
+            grouping_sets(node, columns, rules, |input, keys, own, columns| group(input, keys, own, columns, rules))
         }
         other => other,
     }
@@ -329,15 +329,15 @@ fn group_in_branches(input: Logical, keys: Vec<Column>, branches: &[Branch], col
     Logical::With { cte, definition: Box::new(definition), body: Box::new(body) }
 }
 
-fn grouping_sets(
-    mut input: Logical,
-    keys: &[(Column, Column)],
-    sets: &[Vec<usize>],
-    set_number: Column,
-    mut aggregates: Aggregates,
+/// A union of groupings, each of which `group_set` makes from an input, keys and aggregates. No argument may be volatile.
+pub(super) fn grouping_sets(
+    node: Logical,
     columns: &mut Columns,
     rules: &Rules,
+    group_set: impl Fn(Logical, Vec<Column>, Aggregates, &mut Columns) -> Logical,
 ) -> Logical {
+    let Logical::GroupingSets { input, keys, sets, set_number, mut aggregates } = node else { return node };
+    let mut input = *input;
     let mut repairs = Vec::new();
     let is_combined =
         aggregates.iter().all(|(_, aggregate)| aggregate.is_decomposable()) && rules.try_fire(Rule::GroupingSetReuse);
@@ -378,7 +378,7 @@ fn grouping_sets(
             // The finest set has been made already.
             scan.extend(own.into_iter().map(|(result, mut combining)| (result, combining.args.remove(0))).collect())
         } else {
-            group(scan, set.iter().map(|position| key(*position)).unique().collect(), own, columns, rules)
+            group_set(scan, set.iter().map(|position| key(*position)).unique().collect(), own, columns)
         };
         let values = (0..keys.len())
             .map(|position| if set.contains(&position) { key(position).into() } else { Expr::null(key(position).ty) })

@@ -10,6 +10,7 @@ use model::{Rule, Rules, Type};
 use plan::logical::{JoinKind, Logical};
 use plan::{Columns, Frame, Window, WindowCall, WindowFunction};
 
+use super::aggregates::{compute_arguments_first, grouping_sets};
 use super::map_inputs;
 use crate::scalar::rename;
 
@@ -25,7 +26,9 @@ pub fn shorten_arrays(node: Logical, columns: &mut Columns, rules: &Rules) -> Lo
         uses.extend(between.exprs());
         between = input;
     }
-    let Logical::Aggregate { aggregates, .. } = between else { return node };
+    let (Logical::Aggregate { aggregates, .. } | Logical::GroupingSets { aggregates, .. }) = between else {
+        return node;
+    };
     let wanted = |(result, aggregate): &(Column, Aggregate)| {
         let is_candidate = aggregate.function == AggregateFunction::ArrayAgg
             && !aggregate.distinct
@@ -39,8 +42,15 @@ pub fn shorten_arrays(node: Logical, columns: &mut Columns, rules: &Rules) -> Lo
         while let Logical::Filter { input, .. } | Logical::Window { input, .. } = grouping {
             grouping = input;
         }
-        let Logical::Aggregate { input, keys, aggregates } = grouping.take() else { unreachable!("it was just seen") };
-        *grouping = regroup(*input, keys, aggregates, &lengths, columns);
+        let group =
+            |input, keys, aggregates, columns: &mut Columns| regroup(input, keys, aggregates, &lengths, columns);
+        *grouping = match grouping.take() {
+            Logical::Aggregate { input, keys, aggregates } => group(*input, keys, aggregates, columns),
+            mut sets => {
+                compute_arguments_first(&mut sets, Expr::is_volatile, columns);
+                grouping_sets(sets, columns, rules, group)
+            }
+        };
     }
     node
 }
