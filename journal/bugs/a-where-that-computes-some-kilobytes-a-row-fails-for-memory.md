@@ -6,4 +6,4 @@
 - **Fix.** `Evaluator::select` halves a batch that is too much, whoever calls it.
 - **Tests.** The reproduction of this name.
 - **Cost.** None.
-- **Still open.** Its ASOF JOIN now answers, but by comparing every pair, which took 300 s on a busy machine. That part has become `an-asof-join-on-some-computed-kilobytes-compares-every-pair.py`.
+- **Later.** Its ASOF JOIN then answered, but [by comparing every pair](an-asof-join-on-some-computed-kilobytes-compares-every-pair.md).

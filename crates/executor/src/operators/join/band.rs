@@ -11,7 +11,8 @@
 //! Where a group's intervals do not overlap, as the versions of a dimension's row do not, a probe row has [one candidate](Bounds::look_up)
 //! at most, and the join goes on as if its keys were unique.
 //!
-//! Floors and ceilings are 64-bit numbers. A value that is wider is replaced by its rank on a [`Scale`].
+//! Floors and ceilings are 64-bit numbers. A value that is wider is replaced by its rank on a [`Scale`]. Computed values
+//! that take far more room than their rows are ranked by their first bytes alone.
 //!
 //! Invariant: it only ever leaves out rows for which the residual is not true. Unless the band [decides](Band::decides), the
 //! residual has the last word, so NULLs and a side that cannot be computed need no care here.
@@ -20,7 +21,7 @@ use std::hint::select_unpredictable;
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{Array, BinaryBuilder};
+use arrow::array::{Array, BinaryArray, BinaryBuilder};
 use arrow::buffer::BooleanBuffer;
 use expr::{ColumnId, Context, Evaluator, Expr};
 use model::{Batch, Layout, Result};
@@ -31,7 +32,7 @@ use super::scale::Scale;
 use super::search::partition_points;
 use crate::operators::rowwise::usual_batches;
 use crate::rowset::key::{Key, KeyValues};
-use crate::rowset::{CACHED_ROWS, prefetch};
+use crate::rowset::{CACHED_ROWS, oversize, prefetch};
 
 /// A group of up to this many members is not searched: all are tested.
 const FEW: usize = 8;
@@ -41,6 +42,10 @@ const LONG_SPAN: usize = 256;
 const MAX_UNRANKED_MEMBERS: u32 = 16;
 /// The rows of each layer are displaced up to 2 to this power times as far as those of the one before.
 const LAYER_BITS: u32 = 3;
+/// The wide values of a build side are kept whole if they take no more than this beyond the size of its rows.
+const MAX_EXTRA_BYTES: usize = 16 << 20;
+/// A number of any type fits in so many bytes, with another that breaks its ties.
+const MIN_PREFIX_BYTES: usize = 80;
 
 pub const FLOOR: usize = 0;
 pub const CEILING: usize = 1;
@@ -70,10 +75,14 @@ pub struct Band {
     is_whole_residual: bool,
 }
 
+/// For the floor and the ceiling: how many bytes of each value are ranked, unless all are.
+type Prefixes = [Option<usize>; 2];
+
 /// The floor and the ceiling of each build row.
 pub struct Measures {
     limits: [Vec<i64>; 2],
     scales: Arc<[Option<Scale>; 2]>,
+    prefixes: Prefixes,
 }
 
 pub struct Bounds {
@@ -88,6 +97,7 @@ pub struct Bounds {
     /// One bit for each layer that some group has.
     used_layers: u32,
     scales: Arc<[Option<Scale>; 2]>,
+    prefixes: Prefixes,
 }
 
 /// For each probe row: the highest floor that it reaches, and the ceiling below which it has passed all.
@@ -132,9 +142,9 @@ impl Band {
     }
 
     /// Whether the residual is true of all that [`Bounds::look_up`] finds for these rows.
-    pub fn decides(&self, Positions(positions): &Positions) -> bool {
+    pub fn decides(&self, Positions(positions): &Positions, bounds: &Bounds) -> bool {
         let has_extreme = |numbers: &Vec<i64>| numbers.iter().fold(false, |any, &number| any | is_extreme(number));
-        self.is_whole_residual && !positions.iter().any(has_extreme)
+        self.is_whole_residual && bounds.prefixes == [None; 2] && !positions.iter().any(has_extreme)
     }
 
     /// Whether groups that begin at these places, and end at the last, are worth searching. Ranking a wide value is a search
@@ -154,13 +164,25 @@ impl Band {
     pub fn measure(&self, payload: &Batch) -> Option<Measures> {
         let mut limits = [Vec::new(), Vec::new()];
         let mut scales = [None, None];
+        let mut prefixes = [None, None];
         for (which, unlimited) in [(FLOOR, i64::MIN), (CEILING, i64::MAX)] {
             let Some(limit) = &self.limits[which] else {
                 limits[which] = vec![unlimited; payload.rows()];
                 continue;
             };
-            let values = usual_batches(payload.clone()).map(|batch| limit.build.evaluate(&batch));
-            let values: Vec<Values> = values.collect::<Option<_>>()?;
+            let room = payload.flat_bytes() + MAX_EXTRA_BYTES;
+            let mut values = Vec::new();
+            let mut bytes = 0;
+            for piece in usual_batches(payload.clone()).flat_map(|batch| limit.build.in_pieces(batch)) {
+                let (_, piece) = piece.ok()?;
+                bytes += piece.strings().iter().map(|string| string.len()).sum::<usize>();
+                values.push(piece);
+                if bytes > room {
+                    let uncut = if prefixes[which].is_some() { values.len() - 1 } else { 0 };
+                    prefixes[which] = Some((room / payload.rows()).max(MIN_PREFIX_BYTES));
+                    values[uncut..].iter_mut().for_each(|piece| piece.cut_to(prefixes[which]));
+                }
+            }
             let strings: Vec<_> = values.iter().flat_map(Values::strings).collect();
             let ranked = limit.is_ranked.then(|| Scale::of(&strings));
             let (scale, ranks) = ranked.unzip();
@@ -169,17 +191,21 @@ impl Band {
             limits[which] = values.iter().flat_map(numbers).collect();
             scales[which] = scale;
         }
-        Some(Measures { limits, scales: Arc::new(scales) })
+        Some(Measures { limits, scales: Arc::new(scales), prefixes })
     }
 
     /// It too is `None` if an expression fails.
     pub fn locate(&self, payload: &Batch, bounds: &Bounds) -> Option<Positions> {
         let numbers = |which: usize, unlimited: i64| match &self.limits[which] {
             Some(limit) => {
-                let values = limit.probe.evaluate(payload)?;
-                let mut ranks = bounds.scales[which].iter().flat_map(|scale| scale.ranks(&values.strings()));
-                let mut numbers = values.numbers(|| ranks.next().expect("a wide value has a scale"), unlimited);
-                if limit.is_strict {
+                let mut numbers = Vec::with_capacity(payload.rows());
+                for piece in limit.probe.in_pieces(payload.clone()) {
+                    let (_, mut values) = piece.ok()?;
+                    values.cut_to(bounds.prefixes[which]);
+                    let mut ranks = bounds.scales[which].iter().flat_map(|scale| scale.ranks(&values.strings()));
+                    numbers.extend(values.numbers(|| ranks.next().expect("a wide value has a scale"), unlimited));
+                }
+                if limit.is_strict && bounds.prefixes[which].is_none() {
                     numbers.iter_mut().for_each(|it| *it -= if is_extreme(*it) { 0 } else { unlimited.signum() });
                 }
                 Some(numbers)
@@ -202,8 +228,15 @@ pub struct Values {
 }
 
 impl End {
-    pub fn evaluate(&self, payload: &Batch) -> Option<Values> {
-        let key_of = |value: &Evaluator| Key::new(&value.evaluate(payload).ok()?).ok();
+    /// Gives the values of as many rows at a time as there is room to compute, each time with the number of those rows.
+    pub fn in_pieces(&self, payload: Batch) -> impl Iterator<Item = Result<(usize, Values)>> {
+        let mut pending = vec![payload];
+        let evaluate = move |piece: &Batch| Ok((piece.rows(), self.evaluate(piece)?));
+        std::iter::from_fn(move || oversize::apply_to_next(&mut pending, evaluate).transpose())
+    }
+
+    pub fn evaluate(&self, payload: &Batch) -> Result<Values> {
+        let key_of = |value: &Evaluator| Key::new(&value.evaluate(payload)?);
         let mut key = key_of(&self.value)?;
         if self.tie_breaker.is_some() || matches!(&key.values, KeyValues::KeyWords(words) if words.len() > 1) {
             let tie_breaker = match &self.tie_breaker {
@@ -227,8 +260,8 @@ impl End {
             }
             key.values = KeyValues::Bytes(strings.finish());
         }
-        let is_unlimited = self.unless.as_ref().map(|unless| unless.select(payload)).transpose().ok()?;
-        Some(Values { key, is_unlimited })
+        let is_unlimited = self.unless.as_ref().map(|unless| unless.select(payload)).transpose()?;
+        Ok(Values { key, is_unlimited })
     }
 }
 
@@ -238,6 +271,14 @@ impl Values {
         match &self.key.values {
             KeyValues::Bytes(strings) => (0..strings.len()).map(|row| strings.value(row)).collect(),
             KeyValues::KeyWords(_) => Vec::new(),
+        }
+    }
+
+    /// Values that differ may become equal by this, but never change places.
+    fn cut_to(&mut self, prefix: Option<usize>) {
+        if let (Some(prefix), KeyValues::Bytes(_)) = (prefix, &self.key.values) {
+            let starts = self.strings().into_iter().map(|string| &string[..string.len().min(prefix)]);
+            self.key.values = KeyValues::Bytes(BinaryArray::from_iter_values(starts));
         }
     }
 
@@ -276,6 +317,7 @@ impl Measures {
             layers: Vec::new(),
             used_layers: 1,
             scales: self.scales.clone(),
+            prefixes: self.prefixes,
         };
         for ends in starts.windows(2).filter(|ends| ends[0] < ends[1]) {
             let span = ends[0] as usize..ends[1] as usize;

@@ -141,7 +141,7 @@ impl<'a> Prober<'a> {
         self.spec.rules.record(Rule::BandJoin);
         self.spec.rules.record(Rule::DisjointBandLookup);
         bounds.look_up(&positions, starts, rows, groups);
-        self.residual.take_if(|_| band.decides(&positions));
+        self.residual.take_if(|_| band.decides(&positions, bounds));
         true
     }
 

@@ -16,7 +16,7 @@ use arrow::buffer::BooleanBuffer;
 use memory::{Account, Reservation, SpillBlocks, SpillFile};
 use model::{Batch, Result};
 
-use super::band::{Band, CEILING, End, FLOOR};
+use super::band::{Band, CEILING, End, FLOOR, Values};
 use super::spec::{JoinSpec, Side};
 use crate::operators::sort::Sorter;
 use crate::rowset::key::{KeyValues, hash_comparable_keys};
@@ -102,11 +102,28 @@ impl<'a> Locator<'a> {
         Self { side: &spec.probe, lower, upper }
     }
 
-    /// An end that cannot be computed limits nothing.
-    fn positions(&self, batch: &Batch, end: Option<(&End, bool)>, unlimited: i64) -> Positions {
+    /// Cuts a batch into pieces whose ends there is room to compute. An end that cannot be computed limits nothing.
+    fn pieces(
+        &self,
+        batch: &Batch,
+        end: Option<(&'a End, bool)>,
+        unlimited: i64,
+    ) -> impl Iterator<Item = (Batch, Positions)> {
+        let mut computed = end.map(|(end, _)| end.in_pieces(self.side.payload_of(batch)));
+        let mut start = 0;
+        std::iter::from_fn(move || {
+            let rest = Some(batch.rows() - start).filter(|rest| *rest > 0)?;
+            let (rows, values) = computed.as_mut().and_then(|pieces| pieces.next()?.ok()).unzip();
+            let piece = batch.slice(start, rows.unwrap_or(rest));
+            start += piece.rows();
+            let positions = self.positions(&piece, end, values, unlimited);
+            Some((piece, positions))
+        })
+    }
+
+    fn positions(&self, batch: &Batch, end: Option<(&End, bool)>, values: Option<Values>, unlimited: i64) -> Positions {
         let rows = batch.rows();
         let hashes = hash_comparable_keys(&self.side.keys_of(batch), 0, rows).into_iter().map(|it| it as i64).collect();
-        let values = end.and_then(|(end, _)| end.evaluate(&self.side.payload_of(batch)));
         let has_failed = end.is_some() && values.is_none();
         let numbers = values.as_ref().map_or_else(|| vec![unlimited; rows], |values| values.numbers(|| 0, unlimited));
         let strings =
@@ -120,13 +137,13 @@ impl<'a> Locator<'a> {
     }
 
     pub fn include(&self, batch: &Batch, extent: &mut Extent) {
-        let lower = self.positions(batch, self.lower, i64::MIN);
-        let upper = self.positions(batch, self.upper, i64::MAX);
-        let Some(ends) = lower.rows().min().zip(upper.rows().max()) else { return };
-        let [least, greatest] = <[_; 2]>::from(ends).map(|(hash, number, string)| {
-            // The string beside an end that has no value could be anything.
+        // The string beside an end that has no value could be anything.
+        let owned = |(hash, number, string): (i64, i64, &[u8])| {
             (hash, number, if number == 0 { string.to_vec() } else { Vec::new() })
-        });
+        };
+        let least = self.pieces(batch, self.lower, i64::MIN).filter_map(|(_, it)| it.rows().min().map(owned)).min();
+        let greatest = self.pieces(batch, self.upper, i64::MAX).filter_map(|(_, it)| it.rows().max().map(owned)).max();
+        let Some((least, greatest)) = least.zip(greatest) else { return };
         extent.0 = Some(match extent.0.take() {
             Some((lower, upper)) => (lower.min(least), upper.max(greatest)),
             None => (least, greatest),
@@ -141,14 +158,16 @@ impl<'a> Locator<'a> {
         let mut sorter = Sorter::ascending([width, width + 1].into_iter().chain(strings_at), memory);
         let mut is_in_order = true;
         for batch in rows.batches() {
-            let batch = batch?;
-            let Positions { hashes, numbers, strings, has_failed } = self.positions(&batch, self.lower, i64::MIN);
-            is_in_order &= !has_failed;
-            let mut columns = batch.columns().to_vec();
-            columns.extend([hashes, numbers].map(|it| Arc::new(Int64Array::from(it)) as ArrayRef));
-            let strings = strings.filter(|_| strings_at == Some(columns.len()));
-            columns.extend(strings.map(|strings| Arc::new(strings) as ArrayRef));
-            sorter.push(&Batch::new(columns, batch.rows()))?;
+            for (batch, Positions { hashes, numbers, strings, has_failed }) in
+                self.pieces(&batch?, self.lower, i64::MIN)
+            {
+                is_in_order &= !has_failed;
+                let mut columns = batch.columns().to_vec();
+                columns.extend([hashes, numbers].map(|it| Arc::new(Int64Array::from(it)) as ArrayRef));
+                let strings = strings.filter(|_| strings_at == Some(columns.len()));
+                columns.extend(strings.map(|strings| Arc::new(strings) as ArrayRef));
+                sorter.push(&Batch::new(columns, batch.rows()))?;
+            }
             output.still_working().await;
         }
         let mut sorted = sorter.finish_grouped(0, width)?;
