@@ -5,4 +5,4 @@ Found by an independent test of queries. A million subscripts of one array, and 
 - **Cause.** An array has no directory, so each subscript walked from its start. An assignment decoded and encoded the whole.
 - **Fix.** A call [indexes a long value](a-look-up-in-a-subquerys-large-jsonb-copies-it-for-each-row.md) that many rows share. An assignment changes the variable where it is, and walks on from the last element that was assigned. Both now end within 6 s.
 - **Test.** The reproduction of this name, and `long_shared_values.sql`.
-- **Still open.** A PL/pgSQL expression that reads `ids[n]` is bound with a copy of the array (`a-loop-that-reads-a-long-array-copies-it-each-time.py`). Mending that needs literals that share their bytes, which was not tried. A loop that assigns from the end to the start still walks for each element.
+- **Later.** [Reading in a loop](a-loop-that-reads-a-long-array-copies-it-each-time.md) was mended apart.

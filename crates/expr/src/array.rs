@@ -41,29 +41,49 @@ pub fn array_elements(array: &[u8], ty: Type) -> impl Iterator<Item = Value> {
     Elements::of(array, ty).values()
 }
 
-/// An element's position in an array, counted from 0, and the byte at which it starts.
-#[derive(Clone, Copy, Default)]
-pub struct ElementPlace {
-    position: usize,
-    start: usize,
+/// Where every so many elements of one array start, as far as it has been walked. With it, a loop reaches any element
+/// in a few steps.
+#[derive(Default)]
+pub struct ArrayDirectory {
+    starts: Vec<usize>,
 }
 
-impl ElementPlace {
-    /// Replaces an element of the array that this is a place in, or adds it after as many NULLs as it takes. The walk
-    /// starts here if it can, so a loop that keeps the place which is returned fills an array in one pass.
-    /// `account` is told the new size before anything changes.
+impl ArrayDirectory {
+    const STRIDE: usize = 64;
+
+    /// The elements from a position on, counted from 0, and by how many the array is too short to reach it.
+    fn walk_to<'a>(&mut self, array: &'a [u8], ty: Type, position: usize) -> (Elements<'a>, usize) {
+        let known = &self.starts[..self.starts.len().min(position / Self::STRIDE)];
+        let mut reached = known.len() * Self::STRIDE;
+        let mut rest = Elements::of(&array[known.last().copied().unwrap_or(0)..], ty);
+        while reached < position && rest.next().is_some() {
+            reached += 1;
+            if reached.is_multiple_of(Self::STRIDE) {
+                self.starts.push(array.len() - rest.bytes().len());
+            }
+        }
+        (rest, position - reached)
+    }
+
+    /// The array of just the element at a position, which is empty if there is none.
+    pub fn element<'a>(&mut self, array: &'a [u8], ty: Type, position: usize) -> &'a [u8] {
+        self.walk_to(array, ty, position).0.next().unwrap_or_default()
+    }
+
+    pub fn length(&mut self, array: &[u8], ty: Type) -> usize {
+        usize::MAX - self.walk_to(array, ty, usize::MAX).1
+    }
+
+    /// Replaces an element, or adds it after as many NULLs as it takes. `account` is told the new size before anything changes.
     pub fn assign(
-        self,
+        &mut self,
         array: &mut Vec<u8>,
         ty: Type,
         position: usize,
         value: &Value,
         account: impl FnOnce(usize) -> Result<()>,
-    ) -> Result<Self> {
-        let from = if self.position <= position { self } else { Self::default() };
-        let mut rest = Elements::of(&array[from.start..], ty);
-        let distance = position - from.position;
-        let gap = distance - rest.by_ref().take(distance).count();
+    ) -> Result<()> {
+        let (mut rest, gap) = self.walk_to(array, ty, position);
         let start = array.len() - rest.bytes().len();
         let replaced = rest.next().map_or(0, <[u8]>::len);
         let mut element = Vec::new();
@@ -75,8 +95,11 @@ impl ElementPlace {
             array.reserve_exact(size + size / 8 - array.len());
         }
         account(size)?;
+        if size != array.len() {
+            self.starts.truncate(position / Self::STRIDE);
+        }
         array.splice(start..start + replaced, std::iter::repeat_n(ABSENT, gap).chain(element));
-        Ok(Self { position, start: start + gap })
+        Ok(())
     }
 }
 

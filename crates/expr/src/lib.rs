@@ -59,7 +59,7 @@ mod value_formats;
 mod vector;
 
 pub use aggregate::{Aggregate, AggregateFunction, SortKey};
-pub use array::{ElementPlace, MAX_ARRAY_BYTES, array_elements, array_value};
+pub use array::{ArrayDirectory, MAX_ARRAY_BYTES, array_elements, array_value};
 pub use context::{Context, IntervalStyle, Sequences};
 pub use eval::{Evaluation, Evaluator, EvaluatorList, as_join_key, evaluate_constant};
 pub use functions::moments::Moments;

@@ -135,7 +135,7 @@ impl<'p> Compiler<'_, 'p> {
         types: Vec<DeclaredType>,
         declaration: Option<&'p Declaration>,
     ) {
-        self.variables.list.push(Variable { name: name.to_owned(), label: label.map(str::to_owned), content, types });
+        self.variables.list.push(Variable::new(name, label, content, types));
         self.declarations.push(declaration);
     }
 
@@ -321,7 +321,7 @@ impl<'p> Compiler<'_, 'p> {
                     return Err(unfit());
                 }
                 let (content, types) = self.fields(row.fields.into_iter().map(|(name, _, ty)| (name, ty)).collect());
-                self.variables.list[position].content = content;
+                self.variables.list[position].set(content);
                 self.variables.list[position].types = types;
             }
             let names: Vec<_> = self.variables.fields(position)?.iter().map(|(name, _)| name.clone()).collect();

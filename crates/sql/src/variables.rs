@@ -1,6 +1,9 @@
 //! The parameters and variables that the statements of a routine may name.
 
-use expr::{ColumnId, Expr};
+use std::collections::BTreeMap;
+use std::sync::{Mutex, PoisonError};
+
+use expr::{ArrayDirectory, ColumnId, Expr};
 use model::{Result, SqlError, SqlState, Type};
 pub use plan::Letters;
 
@@ -34,6 +37,36 @@ pub struct Variable {
     pub content: Content,
     /// What an assignment converts to: one for a scalar, and one for each field that a record has.
     pub types: Vec<DeclaredType>,
+    pub directories: Directories,
+}
+
+impl Variable {
+    pub fn new(name: &str, label: Option<&str>, content: Content, types: Vec<DeclaredType>) -> Self {
+        let directories = Directories::default();
+        Self { name: name.to_owned(), label: label.map(str::to_owned), content, types, directories }
+    }
+
+    pub fn set(&mut self, content: Content) {
+        self.content = content;
+        self.directories = Directories::default();
+    }
+}
+
+/// The directories of the arrays that a variable holds, by their fields. A copy starts without any.
+#[derive(Default)]
+pub struct Directories(Mutex<BTreeMap<usize, ArrayDirectory>>);
+
+impl Directories {
+    /// A scalar is its own field 0.
+    pub fn with<T>(&self, field: usize, work: impl FnOnce(&mut ArrayDirectory) -> T) -> T {
+        work(self.0.lock().unwrap_or_else(PoisonError::into_inner).entry(field).or_default())
+    }
+}
+
+impl Clone for Directories {
+    fn clone(&self) -> Self {
+        Self::default()
+    }
 }
 
 #[derive(Clone)]

@@ -26,8 +26,6 @@ pub(super) struct Slot {
     pub subtransactions_before: u64,
     /// What its value takes.
     pub bytes: usize,
-    /// The field whose element was assigned last, and where that is. It is forgotten when the value is replaced.
-    pub last_element: Option<(usize, expr::ElementPlace)>,
 }
 
 pub(super) struct Frame {
@@ -75,7 +73,7 @@ impl Frame {
     /// Returns its position.
     pub fn declare(&mut self, name: &str, label: Option<&str>, content: Content, slot: Slot) -> usize {
         let types = slot.types.clone();
-        let variable = Variable { name: name.to_owned(), label: label.map(str::to_owned), content, types };
+        let variable = Variable::new(name, label, content, types);
         Arc::make_mut(&mut self.variables).list.push(variable);
         self.slots.push(slot);
         self.slots.len() - 1
@@ -122,8 +120,7 @@ impl Frame {
         );
         self.memory.require(self.memory.size() - self.slots[position].bytes + bytes)?;
         self.slots[position].bytes = bytes;
-        self.slots[position].last_element = None;
-        Arc::make_mut(&mut self.variables).list[position].content = content;
+        Arc::make_mut(&mut self.variables).list[position].set(content);
         Ok(())
     }
 
@@ -160,7 +157,8 @@ impl Frame {
         let (position, rest) = self.find(name)?;
         self.check_is_variable(position)?;
         let field = rest.first().map_or(Ok(0), |field| self.variables.field_position(position, field))?;
-        let variable = match &mut Arc::make_mut(&mut self.variables).list[position].content {
+        let Variable { content, directories, .. } = &mut Arc::make_mut(&mut self.variables).list[position];
+        let variable = match content {
             Content::Scalar(variable) => Some(variable),
             Content::Record(fields) => fields.as_mut().map(|fields| &mut fields[field].1),
             Content::Alias(_) => None,
@@ -172,14 +170,13 @@ impl Frame {
         let element = usize::try_from(subscript - ty.lower_bound()).ok().filter(|it| *it == 0 || !bytes.is_empty());
         let element = element.ok_or_else(|| SqlError::unsupported("an array whose first subscript is not 1"))?;
         let slot = &mut self.slots[position];
-        let last = slot.last_element.filter(|(of, _)| *of == field).unwrap_or_default().1;
         let before = bytes.len();
         let account = |after| {
             self.memory.require(self.memory.size() - before + after)?;
             slot.bytes = slot.bytes - before + after;
             Ok(())
         };
-        slot.last_element = Some((field, last.assign(bytes, *ty, element, value, account)?));
+        directories.with(field, |directory| directory.assign(bytes, *ty, element, value, account))?;
         if array.is_null() {
             *array = Value::Bytes(first);
         }

@@ -325,6 +325,7 @@ impl Binder<'_> {
         let routine = &call.callee.routine;
         let mut body = Body::new(Rows { plan: Logical::unit(), outputs: Vec::new() });
         let variable = |(parameter, value): (&Parameter, Expr)| Variable {
+            directories: Default::default(),
             name: parameter.name.clone(),
             label: Some(routine.name.name.clone()),
             content: Content::Scalar(value),

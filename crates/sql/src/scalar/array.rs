@@ -68,6 +68,11 @@ impl Binder<'_> {
 
     /// `t.a[1]`, `(record).field` and the like.
     pub(super) fn access(&mut self, root: &ast::Expr, mut path: &[ast::Access]) -> Result<Expr> {
+        if let [ast::Access::Index(index)] = path
+            && let Some(element) = self.element_of_long_array(root, index)?
+        {
+            return Ok(element);
+        }
         self.taken_apart = Some(match &root.kind {
             // That is how a view stores a whole row.
             ast::ExprKind::Cast(row, to) if to.name == "record" => row.id(),
@@ -117,12 +122,16 @@ impl Binder<'_> {
             return Err(mismatch(format!("cannot subscript type {ty} because it does not support subscripting")));
         }
         let bound = |&(given, default): &(Option<&ast::Expr>, i32)| match given {
-            Some(given) => coerce_or(self.scalar(given)?, Type::Int4, Coercion::Assignment, |_| {
-                mismatch("array subscript must have type integer".to_owned())
-            }),
+            Some(given) => self.array_index(given),
             None => Ok(Expr::Literal(Value::Int(default.into()), Type::Int4)),
         };
         expr::call(function, [Ok(array)].into_iter().chain(bounds.iter().map(bound)).try_collect()?)
+    }
+
+    pub(super) fn array_index(&mut self, written: &ast::Expr) -> Result<Expr> {
+        coerce_or(self.scalar(written)?, Type::Int4, Coercion::Assignment, |_| {
+            SqlError::new(SqlState::DATATYPE_MISMATCH, "array subscript must have type integer")
+        })
     }
 
     /// `value op ANY (array)`, or ALL.

@@ -119,6 +119,7 @@ impl Binder<'_> {
             {
                 Ok(value)
             }
+            _ if let Some(bound) = self.bound_of_long_array(name, &call.args) => Ok(bound),
             _ => {
                 let follows_call = self.calls.has_any && !self.calls.sets_path;
                 let args = self.arguments(name, &call.args)?;

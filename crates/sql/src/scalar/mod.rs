@@ -8,6 +8,7 @@ mod function;
 mod holistic_windows;
 mod json;
 mod literal;
+mod long_arrays;
 mod long_constant;
 mod naming;
 mod record;

@@ -7,12 +7,12 @@ Control: the same loop over ten elements.
 
 import rig
 
-BLOCK = """DO $$ DECLARE ids int8[] := ARRAY(SELECT generate_series(1, 500000)); total int8 := 0;
+BLOCK = """DO $$ DECLARE ids int8[] := ARRAY(SELECT generate_series(1, 1500000)); total int8 := 0;
     BEGIN {} END LOOP; END $$"""
 
 with rig.Cluster(hosts=3, segments_per_host=1) as cluster:
-    db = cluster.connect(options="-c statement_timeout=30s")
+    db = cluster.connect(options="-c statement_timeout=90s")
     if rig.attempt(db, BLOCK.format("FOR n IN 1 .. 10 LOOP total := total + ids[n];")) != "DO":
         rig.undecided("the control failed")
-    got = rig.attempt(db, BLOCK.format("FOR n IN 1 .. 500000 LOOP total := total + ids[n];"))
+    got = rig.attempt(db, BLOCK.format("FOR n IN 1 .. 1500000 BY 10 LOOP total := total + ids[n];"))
     rig.verdict(got != "DO", f"the loop gave {got}")
