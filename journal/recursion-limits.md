@@ -33,3 +33,4 @@ unless that is a bound which a million rounds from a constant seed do not reach.
 So is a UNION, unless its step adds a constant to a column or it comes before a sorted side of a join: it may come back to a row, and cutting one that did gave `sorted JOIN r LIMIT 3` the wrong rows.
 Nothing is [counted](bugs/endless-recursion-under-a-running-total-never-stops.md) through `lead`, a filter on `lag` or a running total, ANY, `nextval`, a larger limit, or a join with another endless recursion.
 If a round has several rows, nor is it through a filter on `row_number`, or for a correlated reader of a shared recursion that reads a table.
+Most of those are [computed row by row](recursions-on-demand.md) instead.

@@ -1,8 +1,8 @@
-# A subquery fails for a row that a cursor never reads (open)
+# A subquery failed for a row that a cursor never read
 
 - **Found by** the work on [rows that nobody reads](../rows-that-nobody-reads.md), which left this case.
-- **How it shows.** `FETCH 1` fails for a division by zero in the third row's subquery. An error beneath a join comes early too.
-- **Cause.** The subquery is computed for all rows at once, beneath the part of the query that waits for its reader.
-- **Tried.** A query that fails is run again in two parts, which puts off the errors of its outermost select list and WHERE only.
-- **Left to try.** Carry an error through a join as a value of its row, and raise it when that row is read.
-- **Test.** `queries/a-subquery-fails-for-a-row-that-a-cursor-never-reads.sql`, an expected failure.
+- **How it showed.** `FETCH 1` failed for a division by zero in the third row's subquery, or beneath a join.
+- **Cause.** A query that failed was run again in two parts, but only its outermost select list and WHERE waited for the reader.
+- **Fix.** If the part beneath fails too, it is split at its topmost join, and so on down. The join runs over some rows of its first input at a time, which are halved until the bad one stands alone.
+- **Cost.** A query that fails is run again for each join, and each has up to ten seconds before the error stands. One with an order and a join that can fail keeps a digest of its rows.
+- **Test.** The regression of this name, and `unread_rows_of_joins.sql`.

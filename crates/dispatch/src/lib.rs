@@ -19,7 +19,8 @@
 //! | `head` | chooses the segment that heads a query's grid |
 //! | `read_view` | says what one statement sees |
 //! | `sequences`, `copy_values` | answer the sites of a query when they use a sequence |
-//! | `on_demand` | keeps the effects and errors of rows that nobody reads from happening |
+//! | `on_demand`, `join_steps` | keep the effects and errors of rows that nobody reads from happening |
+//! | `row_by_row` | computes a query whose plan waits for the end of an endless recursion |
 //! | `dispatcher` | holds what the queries of one coordinator share |
 
 mod attempt;
@@ -33,6 +34,7 @@ mod folder_filters;
 mod format;
 mod handover;
 mod head;
+mod join_steps;
 mod kept_pieces;
 mod kept_stages;
 mod on_demand;
@@ -46,6 +48,7 @@ mod registry;
 mod replanning;
 mod replay;
 mod resume;
+mod row_by_row;
 mod rows;
 mod sequences;
 mod stage;

@@ -10,15 +10,20 @@
 //! If its rows have an order, the second run goes on from where the first stopped, as far as the bad row. If they have none,
 //! the bad row may as well be the next one. Then it is looked for only among the first rows, and only if none has been given.
 //!
+//! If what lies beneath the last steps fails too, and is a join, it is split in its turn: the join is then the step, which is
+//! run over some rows of its first input at a time. A subquery is such a join.
+//!
 //! Invariant: steps that have an effect are run once for a row, and only for a row that the reader has asked for.
 
 use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
 
 use expr::{Column, ColumnId, Expr};
 use model::{Batch, Result, SqlError, SqlState, Type};
 use plan::RowOrder;
 use plan::logical::Logical;
 
+use crate::join_steps::take_beneath_join;
 use crate::query::{Dispatch, fields, is_of_cluster};
 use crate::resume::fingerprint::{self, Digest};
 use crate::rows::{Delivery, Rows, Spool};
@@ -28,6 +33,8 @@ const MAX_STEP_ROWS: usize = 1024;
 const MAX_STEP_BYTES: usize = 64 << 10;
 /// Rows without an order are searched for the first bad one only so far. Then its error stands.
 const MAX_SEARCHED_ROWS: usize = 100_000;
+/// Each run of a join reads its other input again. Once all of them have taken this long, the error stands.
+const MAX_JOIN_TIME: Duration = Duration::from_secs(10);
 
 /// A query that has been split.
 pub(crate) struct OnDemand {
@@ -44,6 +51,8 @@ pub(crate) struct OnDemand {
     error: Option<SqlError>,
     searched_rows: usize,
     is_ordered: bool,
+    /// How long the steps have run, if they include a join.
+    join_time: Option<Duration>,
     /// The rows that the whole query gave, and as many of them as the second run has given again.
     given: Digest,
     repeated: Digest,
@@ -70,19 +79,43 @@ fn cannot_go_on(error: &SqlError) -> SqlError {
 
 impl Dispatch {
     /// Like [`Dispatch::stream`], for a reader that may not take every row.
-    pub fn stream_on_demand(self) -> Result<Rows> {
+    pub fn stream_on_demand(mut self) -> Result<Rows> {
+        self.is_read_on_demand = true;
         let root = &self.query.root;
         let has_effect = changes_state(root);
         if !has_effect && (root.has_at_most_one_row() || !can_fail_in_last_steps(root)) {
-            return self.stream();
+            return self.stream_join_on_demand();
         }
-        let (beneath, steps) = self.split();
+        let mut steps = self.clone();
+        let mut wanted = self.query.outputs.iter().map(|(_, column)| column.id).collect();
+        let rest = take_beneath_steps(&mut steps.query.root, &mut wanted);
+        let beneath = steps.fed_by(rest, &wanted);
         if !are_effects_needed_at_once(&beneath.query.root) {
             return Err(SqlError::unsupported("a call with an effect inside a query whose rows may not all be read")
                 .hint(
                     "Make the call in the outermost select list, or run the query without a cursor or a row limit.",
                 ));
         }
+        self.stream_split(beneath, steps, None)
+    }
+
+    /// The same for a query that has no effect, and whose last steps are not to be split off by themselves.
+    fn stream_join_on_demand(self) -> Result<Rows> {
+        let root = &self.query.root;
+        if root.has_at_most_one_row() || !root.can_fail() {
+            return self.stream();
+        }
+        let mut steps = self.clone();
+        let Some(rest) = take_beneath_join(&mut steps.query.root) else { return self.stream() };
+        let mut wanted: BTreeSet<_> = self.query.outputs.iter().map(|(_, column)| column.id).collect();
+        wanted.extend(steps.query.root.free_columns().iter().map(|column| column.id));
+        let beneath = steps.fed_by(rest, &wanted);
+        self.stream_split(beneath, steps, Some(Duration::ZERO))
+    }
+
+    fn stream_split(self, beneath: Dispatch, steps: Dispatch, join_time: Option<Duration>) -> Result<Rows> {
+        let root = &self.query.root;
+        let has_effect = changes_state(root);
         let is_ordered = matches!(root.row_order(), RowOrder::Positional | RowOrder::Written);
         let fields = fields(&self.query);
         let account = self.memory.clone();
@@ -97,27 +130,25 @@ impl Dispatch {
             error: None,
             searched_rows: 0,
             is_ordered,
+            join_time,
             given: Digest::default(),
             repeated: Digest::default(),
         };
         Ok(Rows::on_demand(fields, split, account))
     }
 
-    /// The query beneath the last steps, and that of the steps.
-    fn split(&self) -> (Dispatch, Dispatch) {
-        let mut steps = self.clone();
-        let mut wanted = self.query.outputs.iter().map(|(_, column)| column.id).collect();
-        let rest = take_beneath_steps(&mut steps.query.root, &mut wanted);
+    /// Takes the plan that has been taken out from beneath these steps, and returns the query of its `wanted` columns.
+    fn fed_by(&mut self, rest: Logical, wanted: &BTreeSet<ColumnId>) -> Dispatch {
         // The steps may need no column, but they need to know how many rows there are.
-        let marker = steps.query.columns.add("row", Type::Bool);
+        let marker = self.query.columns.add("row", Type::Bool);
         let passed = rest.outputs().into_iter().filter(|column| wanted.contains(&column.id));
         let outputs: Vec<_> = passed.map(|column| (column, column.into())).chain([(marker, Expr::TRUE)]).collect();
         let columns: Vec<_> = outputs.iter().map(|(column, _)| *column).collect();
-        let mut beneath = steps.clone();
+        let mut beneath = self.clone();
         beneath.query.root = rest.project(outputs);
         beneath.query.outputs = columns.iter().map(|column| (String::new(), *column)).collect();
-        *innermost(&mut steps.query.root) = Logical::Values { columns, rows: Vec::new() };
-        (beneath, steps)
+        *innermost(&mut self.query.root) = Logical::Values { columns, rows: Vec::new() };
+        beneath
     }
 }
 
@@ -156,7 +187,7 @@ fn commuting_input(plan: &mut Logical) -> Option<&mut Logical> {
     }
 }
 
-fn lift_projection(plan: &mut Logical) {
+pub(crate) fn lift_projection(plan: &mut Logical) {
     let Some(below) = commuting_input(plan) else { return };
     lift_projection(below);
     if let Logical::Project { input, exprs } = below {
@@ -169,6 +200,7 @@ fn lift_projection(plan: &mut Logical) {
 fn innermost(plan: &mut Logical) -> &mut Logical {
     match plan {
         Logical::Project { input, .. } | Logical::Filter { input, .. } => innermost(input),
+        Logical::Join { left: input, .. } | Logical::With { body: input, .. } => innermost(input),
         other => other,
     }
 }
@@ -223,7 +255,11 @@ impl OnDemand {
 
     pub fn input(&mut self) -> Result<&mut Rows> {
         if let Some(beneath) = self.unstarted.take() {
-            self.input = Some(beneath.stream()?);
+            self.input = Some(match self.join_time {
+                _ if self.has_effect() => beneath.stream()?,
+                Some(_) => beneath.stream_on_demand()?,
+                None => beneath.stream_join_on_demand()?,
+            });
         }
         self.input.as_mut().ok_or_else(|| SqlError::internal("a query that could not start is read again"))
     }
@@ -240,7 +276,7 @@ impl OnDemand {
             Err(error) => return Err(error),
         }
         let Some(error) = self.error.clone() else { return self.next_of_steps(limit).await };
-        if !self.is_ordered && self.searched_rows >= MAX_SEARCHED_ROWS {
+        if !self.is_ordered && self.searched_rows >= MAX_SEARCHED_ROWS || self.join_time > Some(MAX_JOIN_TIME) {
             return Err(error);
         }
         let mut next = self.next_of_steps(limit).await;
@@ -249,7 +285,12 @@ impl OnDemand {
             Err(error) if !may_be_of_row(error) => true,
             _ => self.repeated == self.given,
         };
-        if is_consistent { next } else { Err(cannot_go_on(&error)) }
+        match self.join_time {
+            _ if is_consistent => next,
+            // The matches of one row have no order, so the bad row may as well be the next.
+            Some(_) => Err(error),
+            None => Err(cannot_go_on(&error)),
+        }
     }
 
     /// Gives `None` if the whole query is not running.
@@ -285,7 +326,10 @@ impl OnDemand {
         };
         let Some(taken) = taken else { return Ok(Next::End) };
         let steps = self.steps_over(&taken)?;
-        match steps.run(&Delivery::Keep, None).await {
+        let began = Instant::now();
+        let outcome = steps.run(&Delivery::Keep, None).await;
+        self.join_time = self.join_time.map(|time| time + began.elapsed());
+        match outcome {
             Ok(mut finished) => {
                 self.searched_rows += taken.rows();
                 Ok(Next::Part(finished.take_rows(fields(&steps.query))))

@@ -170,6 +170,15 @@ impl Outlet {
         self.can_resume.store(false, Relaxed);
     }
 
+    /// Sends rows that come from no attempt, and drops any that an attempt has left. It holds none back.
+    pub(crate) async fn send_at_once(&self, batch: Batch) -> Result<()> {
+        let mut spool = Spool::new(self.memory.clone());
+        spool.push(batch)?;
+        self.backlog.lock().await.spool = spool;
+        self.drain().await;
+        Ok(())
+    }
+
     pub(crate) async fn drain(&self) {
         let backlog = &mut *self.backlog.lock().await;
         backlog.sent = None;

@@ -74,7 +74,7 @@ impl Dispatch {
         self.probe_round(options, None, MIN_TIMEOUT / BUDGET_DIVISOR, None).await.ok()?.smaller
     }
 
-    fn running_time(&self) -> Duration {
+    pub(crate) fn running_time(&self) -> Duration {
         let status = self.record.status();
         status.elapsed().saturating_sub(status.queued())
     }

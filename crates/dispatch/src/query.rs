@@ -77,6 +77,8 @@ pub struct Dispatch {
     /// For tests: whether to read every mirror that may answer, and to give the segments unequal weights.
     pub force_mirrors: bool,
     pub resumption: Resumption,
+    /// Whether its reader may stop before its last row.
+    pub is_read_on_demand: bool,
     pub sequence_user: SequenceUser,
     /// The session's account, which pays for the plans and the buffered rows.
     pub memory: Account,
@@ -150,12 +152,19 @@ impl Dispatch {
     /// Runs the query to its end, with retries. A `Dispatch` may be run only once.
     pub async fn run(&self, delivery: &Delivery<'_>, client_data: Option<ClientStream>) -> Result<Finished> {
         let mut open = self.dispatcher.queries.open(&self.record);
-        let outcome = self.run_as_written(delivery, client_data).await;
+        let outcome = match client_data {
+            None if self.may_be_run_row_by_row() => self.run_both_ways(delivery).await,
+            client_data => self.run_as_written(delivery, client_data).await,
+        };
         open.outcome = Some(outcome.as_ref().map(drop).map_err(|error| error.state));
         outcome
     }
 
-    async fn run_as_written(&self, delivery: &Delivery<'_>, client_data: Option<ClientStream>) -> Result<Finished> {
+    pub(crate) async fn run_as_written(
+        &self,
+        delivery: &Delivery<'_>,
+        client_data: Option<ClientStream>,
+    ) -> Result<Finished> {
         let _service = self.dispatcher.sequences.serve(self.record.id(), &self.view, &self.sequence_user);
         let has_client_data = client_data.is_some();
         let mut outcome = self.run_with_retries(self.options, delivery, client_data).await;

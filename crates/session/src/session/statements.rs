@@ -123,6 +123,7 @@ impl Session {
                 copy_values: Arc::default(),
             },
             force_mirrors: self.settings.forces_mirrors(),
+            is_read_on_demand: false,
             memory: self.memory.clone(),
             record,
             _query_memory: self.bound_memory.take(),

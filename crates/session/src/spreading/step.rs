@@ -154,6 +154,7 @@ impl<'a> Step<'a> {
             terms: model::catalog::ServiceTerms::default(),
             is_measured: false,
             force_mirrors: false,
+            is_read_on_demand: false,
             resumption: Resumption::Off,
             sequence_user: SequenceUser {
                 role: RoleId::BOOTSTRAP,

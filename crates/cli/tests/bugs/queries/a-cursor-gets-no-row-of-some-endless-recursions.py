@@ -20,7 +20,7 @@ with rig.Cluster(hosts=3, segments_per_host=1) as cluster:
     firsts = []
     for query in QUERIES:
         db.execute(f"BEGIN; DECLARE c CURSOR FOR {query}")
-        db.execute("SET LOCAL statement_timeout = '5s'")
+        db.execute("SET LOCAL statement_timeout = '60s'")
         firsts.append(rig.attempt(db, "FETCH 1 c"))
         db.execute("ROLLBACK")
     rig.verdict(any(first != [(1,)] for first in firsts), f"the cursors gave {firsts}")

@@ -20,7 +20,7 @@ QUERIES = {
 with rig.Cluster(hosts=3, segments_per_host=1) as cluster:
     db = cluster.connect()
     db.execute("CREATE TABLE t AS SELECT k FROM generate_series(5, 6) k")
-    db.execute("SET statement_timeout = '10s'")
+    db.execute("SET statement_timeout = '60s'")
     for query, expected in QUERIES.items():
         if (got := rig.attempt(db, query)) not in (expected, "0A000"):
             rig.verdict(True, f"{query} gave {got}")
