@@ -10,6 +10,7 @@ use crate::command::HiddenOutputs;
 use crate::invocation::{CallResult, EarlierEffect, Invocation, Place};
 use crate::mentions::ClosedCall;
 use crate::node_id::NodeId;
+use crate::routine::LaterCalls;
 use crate::variables::Variables;
 
 pub(crate) const TIME_SETTINGS: [&str; 3] = ["timezone", "datestyle", "intervalstyle"];
@@ -37,7 +38,7 @@ pub(crate) struct Calls {
     /// Whether a session will make the pending call, and then bind the statement again.
     pub are_made_first: bool,
     /// What each call that stands for many has given, so that an equal call is an equal expression.
-    pub answered: Vec<(ObjectId, Vec<Expr>, CallResult)>,
+    pub answered: HashMap<(ObjectId, Vec<Expr>), CallResult>,
     /// The tables that the statement has read so far. A partition counts as its table.
     pub tables_read: Vec<ObjectId>,
     /// Those that inlined volatile functions read, each with whether it is read once, as a whole set.
@@ -48,6 +49,7 @@ pub(crate) struct Calls {
     pub names: HashSet<String>,
     /// The first call that has no result.
     pub pending: Option<Invocation>,
+    pub later: LaterCalls,
     /// How many calls so far could be an [`EarlierEffect`], and the first of them that has no result.
     pub effects: usize,
     pub first_effect: Option<EarlierEffect>,
@@ -72,6 +74,8 @@ pub(crate) struct Calls {
     pub is_in_column_default: bool,
     /// Whether the calls in such defaults are left to the session, even if they have volatile counts.
     pub calls_defaults_first: bool,
+    /// The written DEFAULTs for which that holds in any case.
+    pub undrawn_defaults: HashSet<NodeId>,
     /// Whether something volatile was computed while binding, and is a constant of the plan.
     pub has_volatile_constant: bool,
     /// The columns in which the subqueries that stand for calls compute their arguments, each with

@@ -537,6 +537,7 @@ pub struct Parsed {
     pub(crate) variables: Option<Arc<Variables>>,
     /// What its calls have given so far, in the order in which binding meets them.
     pub(crate) results: Vec<CallResult>,
+    pub(crate) later_results: HashMap<crate::CallKey, CallResult>,
     pub(crate) earlier_values: HashMap<Place, Value>,
     pub(crate) hidden_outputs: Option<Arc<HiddenOutputs>>,
     /// The time zone and clock by which its literals are read, if it was prepared.
@@ -594,6 +595,7 @@ impl Parsed {
             command: Arc::new(command),
             variables: None,
             results: Vec::new(),
+            later_results: HashMap::new(),
             earlier_values: HashMap::new(),
             hidden_outputs: None,
             prepared_in: None,
@@ -675,8 +677,11 @@ impl Parsed {
     }
 
     /// Gives the result of the call that its last binding asked for.
-    pub fn add_result(&mut self, result: CallResult) {
-        self.results.push(result);
+    pub fn add_result(&mut self, key: Option<crate::CallKey>, result: CallResult) {
+        match key {
+            Some(key) => _ = self.later_results.insert(key, result),
+            None => self.results.push(result),
+        }
     }
 
     /// Gives the row of the values that its last binding asked for.

@@ -43,6 +43,8 @@ pub struct Bound {
     pub called_names: Vec<String>,
     /// A call that must be made first. The statement is then of no use, and must be bound again with the result.
     pub call: Option<Box<Invocation>>,
+    /// Any number of the first of these may be made after it, in their order, before the statement is bound again.
+    pub later_calls: Vec<(crate::CallKey, Invocation)>,
 }
 
 impl Bound {
@@ -148,6 +150,7 @@ impl Definer<'_> {
             has_volatile_constant: binder.calls.has_volatile_constant,
             called_names: binder.calls.names.into_iter().collect(),
             call: binder.calls.pending.map(Box::new),
+            later_calls: binder.calls.later.wanted,
         })
     }
 

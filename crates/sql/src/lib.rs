@@ -100,7 +100,7 @@ pub use prepared_literals::read_literals;
 pub use program_builder::{Label, ProgramBuilder};
 pub use proposed_keys::recorded_values;
 pub use rebinding::check_restored_table;
-pub use routine::{LateOutputs, Redefinition, callee_of, column_types, is_borrowed, refuse_row_type};
+pub use routine::{CallKey, LateOutputs, Redefinition, callee_of, column_types, is_borrowed, refuse_row_type};
 pub use scan_of_rows::ScanOfRows;
 pub use statement::{
     Discard, ExplainStyle, Fetch, IfMet, Isolation, KeyChanges, KeyEvent, MatchedBy, ProposedKeys, Reference,

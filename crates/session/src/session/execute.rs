@@ -5,12 +5,12 @@ use std::sync::Arc;
 
 use dispatch::{ReadView, Rows};
 use memory::Reservation;
-use model::catalog::Volatility;
 use model::{Batch, LockMode, ObjectId, Result, SqlError, SqlState, Type, Value};
 use sql::{Bound, Parameters, Parsed, Statement};
 use system::{Asker, Registry, Snapshot};
 
 use super::environment::Environment;
+use super::first_calls::Called;
 use super::row_locks::{Locking, lock_timed_out};
 use super::statements::{Outcome, verb_name};
 use super::unneeded_calls::UnneededCalls;
@@ -25,23 +25,6 @@ use crate::transaction::Transaction;
 
 /// So much of a result is formatted for the client at a time.
 const FETCH_BYTES: usize = 64 << 10;
-
-/// A statement some of whose calls have been made.
-struct Called {
-    /// With their results.
-    parsed: Parsed,
-    /// As they were before the calls, which may have changed them.
-    settings: Settings,
-    locks: Vec<(ObjectId, LockMode)>,
-    /// What their arguments, and those that are not volatile, see.
-    view: ReadView,
-    /// Whether one may have had an effect, and so must not be made again.
-    is_final: bool,
-    /// What RAISE made in those that failed. The statement fails with one only if a row needs that call.
-    raised: Vec<SqlError>,
-    unneeded: UnneededCalls,
-    memory: Vec<Reservation>,
-}
 
 pub(super) fn transaction_has_failed() -> SqlError {
     let message = "current transaction is aborted, commands ignored until end of transaction block";
@@ -369,28 +352,7 @@ impl Session {
                     called.parsed.add_earlier_values(values, row);
                     continue;
                 }
-                called.is_final |= call.is_made_once && call.callee.routine.volatility == Volatility::Volatile;
-                let locks_before = bound.has_volatile_reads.then(|| self.open_transaction().locks());
-                let statement = (&called.parsed, &bound.statement);
-                let (result, memory) =
-                    Box::pin(self.call_or_put_off(*call, statement, &called.view, &mut called.unneeded)).await?;
-                if let sql::CallResult::Failed(error) = &result
-                    && self.routines.runtime.was_raised(error)
-                {
-                    called.raised.push(error.clone());
-                }
-                // A handler in this call may have caught the like of an earlier call's error, and so forgotten both.
-                for error in called.raised.iter().filter(|error| !self.routines.runtime.was_raised(error)) {
-                    self.routines.runtime.note_raised(error);
-                }
-                called.parsed.add_result(result);
-                called.memory.extend(memory);
-                view = Box::pin(self.view_after_call(&bound, view)).await?;
-                // An inlined volatile function must read what the call has locked as it is now.
-                if locks_before.is_some_and(|before| before != self.open_transaction().locks()) {
-                    view = self.view_for(parsed).await?;
-                    called.view = view.clone();
-                }
+                view = Box::pin(self.make_calls(*call, &mut bound, called, view)).await?;
                 continue;
             }
             super::later_rows::check_reads(&bound.statement, &view)?;

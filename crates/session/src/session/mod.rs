@@ -40,6 +40,7 @@ mod external;
 mod feeds;
 mod file_aliases;
 mod file_log;
+mod first_calls;
 mod foreign_keys;
 mod frames;
 mod hints;

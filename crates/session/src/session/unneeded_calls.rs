@@ -7,6 +7,9 @@
 //! All of this may cost only a small multiple of the statement and its calls. So there are few probes, and one that may
 //! compute more than the statement would takes turns with the calls that were given up, under a growing time limit.
 //!
+//! A probe of a LIMIT, say, may compute other rows than its statement will. If that one does not meet the failure, the call is
+//! left to the plan, which makes it for each row that needs it after all. A call that needs a session cannot be left so.
+//!
 //! Invariant: a statement runs with such a failure in its plan only once a probe on the same view has not met it.
 
 use std::time::{Duration, Instant};
@@ -50,6 +53,8 @@ pub(super) struct UnneededCalls {
 /// What a probe has found out about the calls that were put off.
 enum Finding {
     NoneIsNeeded,
+    /// The same, but another run may have other rows.
+    NoneWasNeeded,
     Needed(usize),
     OutOfTime,
     Unknown,
@@ -84,6 +89,7 @@ struct PutOff {
     /// The statement, with the results of the earlier calls.
     parsed: Parsed,
     notices_before: usize,
+    may_be_left_to_rows: bool,
     /// `None` if it was given up.
     outcome: Option<(CallResult, Vec<Notice>)>,
 }
@@ -102,36 +108,44 @@ fn has_own_failure(node: &Logical) -> bool {
     is_found
 }
 
-/// Whether it can run by itself, ends, has no effect, and computes the same rows each time.
-fn is_repeatable(plan: &Logical) -> bool {
+/// Whether it can run by itself, and has no effect.
+fn is_harmless(plan: &Logical) -> bool {
     let mut defined = Vec::<CteId>::new();
     let mut read = Vec::new();
-    let mut may_differ = false;
+    let mut has_effect = false;
     plan.visit(&mut |node| match node {
-        Logical::With { cte, .. } => defined.push(*cte),
+        Logical::With { cte, .. } | Logical::Recursive { cte, .. } => defined.push(*cte),
         Logical::CteScan { cte, .. } => read.push(*cte),
-        Logical::Recursive { .. } | Logical::SystemScan(_) | Logical::CopyIn(_) | Logical::Limit { .. } => {
-            may_differ = true
-        }
-        Logical::Insert { .. } | Logical::Delete { .. } => may_differ = true,
+        Logical::CopyIn(_) | Logical::Insert { .. } | Logical::Delete { .. } => has_effect = true,
         _ => {
-            may_differ |= node.exprs().into_iter().any(|expr| {
-                expr.is_volatile() || super::setting_calls::has_part(expr, &super::setting_calls::is_routine_call)
+            has_effect |= node.exprs().into_iter().any(|expr| {
+                expr.runs_even_if_unused()
+                    || super::setting_calls::has_part(expr, &super::setting_calls::is_routine_call)
             })
         }
     });
-    !may_differ && read.iter().all(|cte| defined.contains(cte)) && plan.free_columns().is_empty()
+    !has_effect && read.iter().all(|cte| defined.contains(cte)) && plan.free_columns().is_empty()
 }
 
-/// The largest repeatable parts of a plan that between them have all of its failures, if there are such parts.
-fn parts_to_probe(plan: &Logical, demand: Demand) -> Option<Vec<(&Logical, Demand)>> {
+/// Whether it also ends, and computes the same rows each time.
+fn is_repeatable(plan: &Logical) -> bool {
+    let mut may_differ = plan.is_volatile();
+    plan.visit(&mut |node| {
+        may_differ |= matches!(node, Logical::Recursive { .. } | Logical::SystemScan(_) | Logical::Limit { .. });
+    });
+    !may_differ && is_harmless(plan)
+}
+
+/// The largest parts of a plan that pass a test and between them have all of its failures, if there are such parts.
+fn parts_to_probe(plan: &Logical, demand: Demand, test: fn(&Logical) -> bool) -> Option<Vec<(&Logical, Demand)>> {
     let mut has_failure = false;
     plan.visit(&mut |node| has_failure |= has_own_failure(node));
     let on_inputs = demand.on_inputs_of(plan);
-    if !has_failure || is_repeatable(plan) {
+    if !has_failure || test(plan) {
         return Some(Vec::from_iter(has_failure.then_some((plan, demand.max(on_inputs)))));
     }
-    let parts: Vec<_> = plan.inputs().into_iter().map(|it| parts_to_probe(it, on_inputs)).collect::<Option<_>>()?;
+    let parts: Vec<_> =
+        plan.inputs().into_iter().map(|it| parts_to_probe(it, on_inputs, test)).collect::<Option<_>>()?;
     (!has_own_failure(plan)).then(|| parts.concat())
 }
 
@@ -151,6 +165,7 @@ impl Session {
         // PostgreSQL too makes such a call while it plans.
         let may_report = call.callee.routine.volatility == Volatility::Immutable;
         let notices_before = self.routines.notices.count();
+        let may_be_left_to_rows = call.may_be_left_to_rows;
         let outcome = match Box::pin(self.try_call(calls.trial_time(), call, statement, view)).await? {
             Some(outcome @ (CallResult::Varies, _)) => {
                 self.routines.notices.truncate(notices_before);
@@ -162,8 +177,34 @@ impl Session {
         let notices = self.routines.notices.split_off(notices_before);
         let (result, memory) = outcome.unzip();
         let failure = failure(calls.put_off.len());
-        calls.put_off.push(PutOff { parsed: parsed.clone(), notices_before, outcome: result.zip(Some(notices)) });
+        calls.put_off.push(PutOff {
+            parsed: parsed.clone(),
+            notices_before,
+            may_be_left_to_rows,
+            outcome: result.zip(Some(notices)),
+        });
         Ok((CallResult::Failed(failure), memory.flatten()))
+    }
+
+    /// Makes one of a binding's later calls. Gives `None`, and leaves no trace, if it might have to be put off or taken back.
+    pub(super) async fn call_unless_it_shows(
+        &mut self,
+        call: Invocation,
+        statement: &Statement,
+        view: &ReadView,
+        calls: &mut UnneededCalls,
+    ) -> Result<Option<Outcome>> {
+        if call.is_made_once && calls.has_any() {
+            return Ok(None);
+        }
+        calls.are_all_needed |= call.is_made_once;
+        if calls.are_all_needed {
+            return self.call_function(call, statement, view).await.map(Some);
+        }
+        let notices_before = self.routines.notices.count();
+        let outcome = Box::pin(self.try_call(calls.trial_time(), call, statement, view)).await?;
+        let is_silent = self.routines.notices.split_off(notices_before).is_empty();
+        Ok(outcome.filter(|_| is_silent))
     }
 
     /// `None` if the call was given up.
@@ -231,6 +272,12 @@ impl Session {
         };
         let (position, is_needed) = match finding {
             Finding::NoneIsNeeded => return Ok(None),
+            Finding::NoneWasNeeded => {
+                let PutOff { mut parsed, notices_before, .. } = std::mem::take(&mut calls.put_off).swap_remove(0);
+                self.routines.notices.truncate(notices_before);
+                parsed.add_result(None, CallResult::Varies);
+                return Ok(Some(parsed));
+            }
             Finding::Needed(position) => {
                 calls.needed_calls += 1;
                 (position, true)
@@ -245,13 +292,13 @@ impl Session {
             }
         };
         calls.are_all_needed |= calls.needed_calls == MAX_NEEDED_CALLS;
-        let PutOff { mut parsed, notices_before, outcome } =
+        let PutOff { mut parsed, notices_before, outcome, .. } =
             calls.put_off.split_off(if calls.are_all_needed { 0 } else { position }).swap_remove(0);
         self.routines.notices.truncate(notices_before);
         match outcome {
             Some((result @ CallResult::Rows(_), notices)) => {
                 notices.iter().for_each(|notice| self.routines.notices.push(notice));
-                parsed.add_result(result);
+                parsed.add_result(None, result);
             }
             // One that failed is made again too, so that a handler can tell whether RAISE made its error.
             _ => calls.is_next_needed = is_needed,
@@ -274,10 +321,14 @@ impl Session {
                 *node = input.take();
             }
         });
-        let parts = parts_to_probe(&root, demand).unwrap_or_default();
+        let exact = parts_to_probe(&root, demand, is_repeatable);
+        let is_exact = exact.is_some();
+        let may_be_left = calls.first_given_up().is_some() && calls.put_off[0].may_be_left_to_rows;
+        let parts =
+            exact.or_else(|| parts_to_probe(&root, demand, is_harmless).filter(|_| may_be_left)).unwrap_or_default();
         for &(part, demand) in &parts {
             let time = match demand {
-                Demand::All => Duration::MAX,
+                Demand::All if is_exact => Duration::MAX,
                 _ if calls.first_given_up().is_some() => calls.trial_time(),
                 // A loop would spend that time again and again.
                 _ if self.routines.is_running() => return Ok(Finding::Unknown),
@@ -293,7 +344,11 @@ impl Session {
                 Err(_) => return Ok(Finding::OutOfTime),
             }
         }
-        Ok(if parts.is_empty() { Finding::Unknown } else { Finding::NoneIsNeeded })
+        Ok(match is_exact {
+            _ if parts.is_empty() => Finding::Unknown,
+            true => Finding::NoneIsNeeded,
+            false => Finding::NoneWasNeeded,
+        })
     }
 }
 

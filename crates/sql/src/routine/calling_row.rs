@@ -1,5 +1,7 @@
 //! Has a volatile LIMIT or OFFSET in a function computed for each [`CallingRow`].
 
+use std::collections::{HashMap, HashSet};
+
 use expr::{Column, Expr};
 use model::catalog::Volatility;
 use model::{Result, SqlState, Type};
@@ -10,11 +12,28 @@ use super::once::names_called_first;
 use crate::Parsed;
 use crate::binder::Binder;
 use crate::calls::{CallingRow, DRAWN_COUNT};
+use crate::node_id::NodeId;
 use crate::scope::{Clause, Level};
 use crate::syntax::{Command, ast};
 
 /// Each DEFAULT in VALUES that is drawn becomes a subquery, and a thousand of those take minutes.
 const MAX_DRAWN_ROWS: usize = 100;
+
+/// The DEFAULTs of an INSERT's VALUES, in the columns that have too many to be drawn.
+pub(super) fn undrawn_defaults(command: &Command) -> HashSet<NodeId> {
+    let mut columns = HashMap::<usize, Vec<NodeId>>::new();
+    if let Command::Write(write) = command
+        && let ast::WriteAction::Insert { rows: Some(query), .. } = &write.action
+        && let ast::Body::Values(rows) = &query.body
+    {
+        for (position, value) in rows.iter().flat_map(|row| row.iter().enumerate()) {
+            if matches!(value.kind, ast::ExprKind::Default) {
+                columns.entry(position).or_default().push(value.id());
+            }
+        }
+    }
+    columns.into_values().filter(|defaults| defaults.len() > MAX_DRAWN_ROWS).flatten().collect()
+}
 
 impl Binder<'_> {
     /// Binds a call in an expression.
@@ -40,12 +59,9 @@ impl Binder<'_> {
         let Command::Write(write) = parsed.command() else { return false };
         let ast::WriteAction::Insert { rows, .. } = &write.action else { return false };
         let has_one_row = rows.as_ref().is_none_or(|it| matches!(&it.body, ast::Body::Values(rows) if rows.len() == 1));
-        let has_default = |row: &&Vec<ast::Expr>| row.iter().any(|it| matches!(it.kind, ast::ExprKind::Default));
-        let has_many_defaults = rows.as_ref().is_some_and(|it| {
-            matches!(&it.body, ast::Body::Values(rows) if rows.iter().filter(has_default).count() > MAX_DRAWN_ROWS)
-        });
-        has_one_row && parsed.feed_rows.is_none()
-            || has_many_defaults
+        let mut ctes = write.with.iter().flat_map(|with| &with.ctes);
+        let has_other_writes = ctes.any(|cte| matches!(cte.query.body, ast::Body::Write(_)));
+        has_one_row && !has_other_writes && parsed.feed_rows.is_none()
             || names_called_first(parsed.command(), &self.catalog)
                 .flat_map(|name| self.catalog.routines_named(name))
                 .any(|it| it.volatility == Volatility::Volatile && !matches!(self.only_reads(it), Ok(true)))

@@ -4,6 +4,7 @@
 //! [`crate::invocation`] tells, and may run any statement. Any other is made for each row: on the segments if it can
 //! be [compiled](super::compiled), and otherwise on the coordinator, where it may only evaluate expressions.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use expr::system::{FunctionId, SystemFunction};
@@ -163,7 +164,7 @@ impl Binder<'_> {
         });
         let callee = callee_of(&self.catalog, &routine, None)?;
         let call = Call { callee, arguments: Vec::new(), is_made_once: true, output_arguments: Vec::new() };
-        Ok(Statement::Call(Box::new(self.invocation(call)?)))
+        Ok(Statement::Call(Box::new(self.invocation(&call)?)))
     }
 
     fn has_constant_arguments(&self, call: &Call) -> bool {
@@ -193,35 +194,42 @@ impl Binder<'_> {
         }
         self.calls.has_result_of_rows |= call.arguments.iter().any(|argument| self.has_deferred(argument));
         self.calls.has_hidden_result |= !self.may_name(&call.callee.routine.name);
-        if call.is_made_once {
+        let result = if call.is_made_once {
             // It may write, or change a setting, and so change what an earlier call would give now.
             if call.callee.routine.volatility == Volatility::Volatile {
-                self.calls.answered.clear();
+                self.calls.answered = HashMap::new();
+                self.calls.later.follows_volatile = true;
             }
-            return self.next_result(call);
-        }
-        let id = call.callee.routine.id;
-        if let Some((.., result)) = self.calls.answered.iter().find(|it| it.0 == id && it.1 == call.arguments) {
-            return Ok(result.clone());
-        }
-        let result = self.next_result(call)?;
-        self.calls.answered.push((id, call.arguments.clone(), result.clone()));
+            self.next_result(call)?
+        } else {
+            let key = (call.callee.routine.id, call.arguments.clone());
+            let result = self.calls.answered.get(&key).cloned().map_or_else(|| self.next_result(call), Ok)?;
+            self.calls.answered.insert(key, result.clone());
+            result
+        };
+        let has_no_row = matches!(&result, CallResult::Rows(rows) if rows.is_empty());
+        self.calls.later.unanswered += usize::from(has_no_row && self.calls.pending.is_some());
         Ok(result)
     }
 
     fn next_result(&mut self, call: &Call) -> Result<CallResult> {
-        if let Some(result) = self.calls.results.pop() {
+        let key = self.key_of(call);
+        if let Some(result) = self.later_result(key.as_ref()).or_else(|| self.calls.results.pop()) {
             return Ok(result);
         }
-        if self.calls.pending.is_none() && !self.is_describing() && !self.is_only_checked {
-            let Call { callee, arguments, is_made_once, .. } = call;
-            let (callee, arguments) = (callee.clone(), arguments.clone());
-            let call = Call { callee, arguments, is_made_once: *is_made_once, output_arguments: Vec::new() };
+        if self.is_describing() || self.is_only_checked {
+            return Ok(CallResult::Rows(Arc::default()));
+        }
+        if self.calls.pending.is_some() {
+            self.ask_for_later(key, call)?;
+        } else {
             // The arguments' subqueries may be needed again, if the call turns out to vary.
             let deferred = self.deferred.clone();
-            let earlier_values = self.values_before(&call)?;
+            let earlier_values = self.values_before(call)?;
             let earlier_effect = self.calls.first_effect.take();
-            self.calls.pending = Some(Invocation { earlier_effect, earlier_values, ..self.invocation(call)? });
+            let pending = Invocation { earlier_effect, earlier_values, ..self.invocation(call)? };
+            self.note_pending(&pending)?;
+            self.calls.pending = Some(pending);
             self.deferred = deferred;
         }
         Ok(CallResult::Rows(Arc::default()))
@@ -229,21 +237,27 @@ impl Binder<'_> {
 
     /// Binding may have failed only because the pending call has no result yet. If it is safe to make that call knowing
     /// nothing of the statement, returns a query to stand for the statement meanwhile.
-    pub fn stand_in_for(&self, command: &Command) -> Option<Statement> {
+    pub fn stand_in_for(&mut self, command: &Command) -> Option<Statement> {
+        self.calls.later.wanted.clear();
         let call = self.calls.pending.as_ref().filter(|call| !call.is_made_once && self.denial.is_none())?;
         let only_reads = matches!(command, Command::Query(query) if query.with.is_none());
         (only_reads || call.callee.routine.volatility != Volatility::Volatile)
             .then(|| Statement::Query(call.arguments.clone()))
     }
 
-    pub(super) fn invocation(&mut self, call: Call) -> Result<Invocation> {
-        let Call { callee, arguments, is_made_once, output_arguments } = call;
-        let arguments = self.query_of(arguments)?;
+    pub(super) fn invocation(&mut self, call: &Call) -> Result<Invocation> {
+        let arguments = self.query_of(call.arguments.clone())?;
+        self.invocation_with(call, arguments)
+    }
+
+    pub(super) fn invocation_with(&mut self, call: &Call, arguments: Query) -> Result<Invocation> {
+        let &Call { ref callee, is_made_once, .. } = call;
         let is_silent = !is_made_once && self.may_have_hidden_value();
         let follows_write = self.writes.has_read_one_in_with;
         let may_be_abandoned = !is_made_once && self.only_reads(&callee.routine)?;
         Ok(Invocation {
-            callee,
+            callee: callee.clone(),
+            may_be_left_to_rows: may_be_abandoned && self.only_evaluates(&callee.routine)?,
             is_for_rows: self.calls.calling_row != CallingRow::None
                 && self.levels.iter().any(|it| !it.sources.is_empty()),
             may_be_abandoned,
@@ -251,7 +265,7 @@ impl Binder<'_> {
             is_made_once,
             is_silent,
             follows_write,
-            output_arguments,
+            output_arguments: call.output_arguments.clone(),
             earlier_effect: None,
             earlier_values: None,
         })

@@ -14,6 +14,7 @@ mod interpreted;
 mod joined_queries;
 mod late_outputs;
 mod late_reads;
+mod later_calls;
 mod lookup;
 mod once;
 mod operands;
@@ -23,6 +24,8 @@ pub use borrowed::is_borrowed;
 use expr::{Column, Expr};
 pub use late_outputs::LateOutputs;
 pub use late_reads::Redefinition;
+pub use later_calls::CallKey;
+pub(crate) use later_calls::LaterCalls;
 pub(crate) use lookup::as_column;
 pub use lookup::{callee_of, column_types, refuse_row_type};
 use model::catalog::{Returns, Volatility};
@@ -51,9 +54,11 @@ impl Binder<'_> {
                 self.calls.computed_once = once::expressions_computed_once(parsed.command(), &self.catalog);
                 self.calls.computed.clone_from(&parsed.earlier_values);
                 self.calls.calls_defaults_first = self.calls_defaults_first(parsed);
+                self.calls.undrawn_defaults = calling_row::undrawn_defaults(parsed.command());
             }
             self.calls.hidden_outputs.clone_from(&parsed.hidden_outputs);
             self.calls.results = parsed.results.iter().rev().cloned().collect();
+            self.begin_later_calls(parsed);
         }
     }
 
@@ -77,9 +82,10 @@ impl Binder<'_> {
         if !self.may_be_users(name)? {
             return Ok(None);
         }
+        let awaited = self.awaited_results();
         match self.resolve_call(node, name, args, false)? {
             lookup::Resolved::BuiltIn(value) => Ok(Some(value)),
-            lookup::Resolved::Routine(call) => self.value_of_call(call).map(Some),
+            lookup::Resolved::Routine(call) => self.value_of_written_call(node, call, awaited).map(Some),
         }
     }
 
@@ -206,7 +212,7 @@ impl Binder<'_> {
                 return Err(SqlError::new(SqlState::WRONG_OBJECT_TYPE, format!("{} is not a procedure", call.name)));
             };
             let call = lookup::Call { is_made_once: true, ..call };
-            Ok(Statement::Call(Box::new(binder.invocation(call)?)))
+            Ok(Statement::Call(Box::new(binder.invocation(&call)?)))
         })
     }
 

@@ -55,6 +55,15 @@ impl Binder<'_> {
         Ok(!self.survey_with_callees(routine, |_| false)?.has_effect)
     }
 
+    /// Whether it only evaluates expressions, as its caller, and so needs no session.
+    pub(super) fn only_evaluates(&self, routine: &Arc<Routine>) -> Result<bool> {
+        let Survey { has_effect, called, named, .. } = self.survey_with_callees(routine, uses_session_state)?;
+        let has_query =
+            ["select", "perform", "table", "values"].iter().any(|it| named.contains(*it) || called.contains(*it));
+        let mut routines = called.iter().flat_map(|name| self.catalog.routines_named(name)).chain([routine]);
+        Ok(!has_effect && !has_query && routines.all(|it| !it.is_security_definer && it.settings.is_empty()))
+    }
+
     /// Whether it names a function that [changes state](Expr::changes_state).
     pub(super) fn may_change_state(&self, routine: &Arc<Routine>) -> Result<bool> {
         let called = self.survey_with_callees(routine, |_| false)?.called;

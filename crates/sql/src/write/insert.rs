@@ -176,10 +176,14 @@ impl Binder<'_> {
     ) -> Result<Expr> {
         let is_taken = value.kind != ast::ExprKind::Default && takes_value(table, position, overriding)?;
         let default = ast::ExprKind::Default.into();
+        let called_first = self.calls.calls_defaults_first;
+        self.calls.calls_defaults_first |= self.calls.undrawn_defaults.contains(&value.id());
         let value = if is_taken { value } else { &default };
-        self.by_settings_of(Place::Assigned(value.id()), |binder| {
+        let bound = self.by_settings_of(Place::Assigned(value.id()), |binder| {
             binder.assigned(value, table, &table.columns[position])
-        })
+        });
+        self.calls.calls_defaults_first = called_first;
+        bound
     }
 
     /// Binds the only row of VALUES and the defaults between its values in the order of the table's columns, which is

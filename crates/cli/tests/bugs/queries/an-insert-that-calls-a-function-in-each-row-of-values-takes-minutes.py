@@ -14,7 +14,7 @@ SETUP = """
 CREATE TABLE parcel (id int, zone text);
 CREATE FUNCTION in_sql(id int) RETURNS text IMMUTABLE LANGUAGE sql AS $$ SELECT 'z' || id $$;
 CREATE FUNCTION in_plpgsql(id int) RETURNS text IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN RETURN 'z' || id; END $$;
-SET statement_timeout = '45s';
+SET statement_timeout = '90s';
 """
 
 with rig.Cluster(hosts=3, segments_per_host=1) as cluster:

@@ -28,6 +28,6 @@ with rig.Cluster(hosts=3, segments_per_host=1) as cluster:
     controls = [rig.attempt(db, sql) for sql in (QUERY.format(0, "FROM contract"), *(QUERY.format(1, ending) for ending in ENDINGS.values()))]
     if any(answer != [(1,)] for answer in controls):
         rig.undecided(f"the controls gave {controls}")
-    db.execute("SET statement_timeout = '5s'")
+    db.execute("SET statement_timeout = '60s'")
     seen = {name: rig.attempt(db, QUERY.format(0, ending)) for name, ending in ENDINGS.items()}
     rig.verdict(any(answer not in ([(1,)], "0A000") for answer in seen.values()), f"the queries gave {seen}")

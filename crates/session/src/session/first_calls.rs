@@ -1,0 +1,76 @@
+//! Makes the calls that a binding has asked for, before their statement runs.
+
+use dispatch::ReadView;
+use memory::Reservation;
+use model::catalog::Volatility;
+use model::{LockMode, ObjectId, Result, SqlError};
+use sql::{Bound, CallResult, Invocation, Parsed};
+
+use super::Session;
+use super::unneeded_calls::UnneededCalls;
+use crate::settings::Settings;
+
+/// A statement some of whose calls have been made.
+pub(super) struct Called {
+    /// With their results.
+    pub parsed: Parsed,
+    /// As they were before the calls, which may have changed them.
+    pub settings: Settings,
+    pub locks: Vec<(ObjectId, LockMode)>,
+    /// What their arguments, and those that are not volatile, see.
+    pub view: ReadView,
+    /// Whether one may have had an effect, and so must not be made again.
+    pub is_final: bool,
+    /// What RAISE made in those that failed. The statement fails with one only if a row needs that call.
+    pub raised: Vec<SqlError>,
+    pub unneeded: UnneededCalls,
+    pub memory: Vec<Reservation>,
+}
+
+impl Session {
+    /// Makes `first`, and then as many of the later calls as it can. Returns the view in which to bind the statement again.
+    pub(super) async fn make_calls(
+        &mut self,
+        first: Invocation,
+        bound: &mut Bound,
+        called: &mut Called,
+        mut view: ReadView,
+    ) -> Result<ReadView> {
+        let definitions = self.open_transaction().work.catalog.len();
+        let mut later = std::mem::take(&mut bound.later_calls).into_iter();
+        let mut next = Some((None, first));
+        while let Some((key, call)) = next {
+            let is_final = call.is_made_once && call.callee.routine.volatility == Volatility::Volatile;
+            let locks_before = bound.has_volatile_reads.then(|| self.open_transaction().locks());
+            let outcome = if key.is_some() {
+                Box::pin(self.call_unless_it_shows(call, &bound.statement, &called.view, &mut called.unneeded)).await?
+            } else {
+                let statement = (&called.parsed, &bound.statement);
+                Some(Box::pin(self.call_or_put_off(call, statement, &called.view, &mut called.unneeded)).await?)
+            };
+            let Some((result, memory)) = outcome else { break };
+            called.is_final |= is_final;
+            if let CallResult::Failed(error) = &result
+                && self.routines.runtime.was_raised(error)
+            {
+                called.raised.push(error.clone());
+            }
+            // A handler in this call may have caught the like of an earlier call's error, and so forgotten both.
+            for error in called.raised.iter().filter(|error| !self.routines.runtime.was_raised(error)) {
+                self.routines.runtime.note_raised(error);
+            }
+            called.parsed.add_result(key, result);
+            called.memory.extend(memory);
+            view = Box::pin(self.view_after_call(bound, view)).await?;
+            // An inlined volatile function must read what the call has locked as it is now.
+            if locks_before.is_some_and(|before| before != self.open_transaction().locks()) {
+                view = self.view_for(&called.parsed).await?;
+                called.view = view.clone();
+            }
+            // The later calls were bound by the definitions as they were.
+            let is_current = self.open_transaction().work.catalog.len() == definitions;
+            next = later.next().filter(|_| is_current).map(|(key, call)| (Some(key), call));
+        }
+        Ok(view)
+    }
+}

@@ -1,0 +1,165 @@
+//! Lets one binding ask for many calls, so that a statement with thousands is not bound thousands of times.
+//!
+//! After the pending call, binding goes on with NULLs for results. A call that it then meets can be made at once too, unless
+//! its arguments wait for such a result. Its own result is kept under a [`CallKey`], since the next binding may meet other
+//! calls before it.
+//!
+//! Invariant: a call is made before one to its left only if it merely computes, and the other computes too or uses a sequence.
+//! None is asked for after one that may change a setting.
+
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
+
+use expr::Expr;
+use model::catalog::Routine;
+use model::{ObjectId, Result};
+use plan::Columns;
+use plan::logical::{Logical, Query};
+
+use super::earlier_effects::{uses_sequence, uses_session_state};
+use super::lookup::Call;
+use crate::binder::Binder;
+use crate::invocation::{CallResult, Invocation};
+use crate::node_id::NodeId;
+
+/// A statement with fewer calls is simply bound again after each.
+const MIN_CALLS: usize = 8;
+
+/// Names a call in every binding of its statement.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct CallKey(Key);
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+enum Key {
+    MadeOnce(NodeId),
+    /// It stands for all equal calls.
+    Shared(ObjectId, Vec<Expr>),
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Conduct {
+    Computes,
+    HasEffects,
+    ChangesSettings,
+}
+
+#[derive(Default)]
+pub(crate) struct LaterCalls {
+    /// In the order in which to make them.
+    pub wanted: Vec<(CallKey, Invocation)>,
+    results: HashMap<CallKey, CallResult>,
+    /// The statement's own calls that are made once, whatever any other gives.
+    certain: HashSet<NodeId>,
+    /// The call that is being bound, if its arguments wait for no result.
+    ready: Option<NodeId>,
+    /// How often a NULL has stood for a result.
+    pub unanswered: usize,
+    /// How many effects had been made before the pending call.
+    effects_made: usize,
+    /// Whether a call so far has been left for another binding.
+    has_gap: bool,
+    is_open: bool,
+    /// Whether a call so far may have changed what an equal call gives.
+    pub follows_volatile: bool,
+    conducts: HashMap<ObjectId, Conduct>,
+}
+
+impl Binder<'_> {
+    pub(super) fn begin_later_calls(&mut self, parsed: &crate::Parsed) {
+        if parsed.results.len() >= MIN_CALLS {
+            let results = parsed.later_results.clone();
+            let certain = self.calls.made_once.clone();
+            self.calls.later = LaterCalls { results, certain, is_open: true, ..LaterCalls::default() };
+        }
+    }
+
+    /// A count that grows whenever something is bound whose result the session has yet to give.
+    pub(super) fn awaited_results(&self) -> usize {
+        self.calls.later.unanswered + if self.calls.pending.is_some() { self.calls.effects } else { 0 }
+    }
+
+    /// Binds a call in an expression. `awaited` is what [`Self::awaited_results`] gave before its arguments were bound.
+    pub(super) fn value_of_written_call(&mut self, node: NodeId, call: Call, awaited: usize) -> Result<Expr> {
+        let is_ready = awaited == self.awaited_results();
+        if !is_ready {
+            self.leave_for_next_binding(&call)?;
+        }
+        self.calls.later.ready = (is_ready && self.calls.inlining.is_empty()).then_some(node);
+        let value = self.value_of_call(call);
+        self.calls.later.ready = None;
+        value
+    }
+
+    pub(super) fn key_of(&mut self, call: &Call) -> Option<CallKey> {
+        let later = &mut self.calls.later;
+        let node = later.ready.take().filter(|_| later.is_open || !later.results.is_empty())?;
+        match call.is_made_once {
+            true => later.certain.contains(&node).then_some(CallKey(Key::MadeOnce(node))),
+            false if later.follows_volatile => None,
+            false => Some(CallKey(Key::Shared(call.callee.routine.id, call.arguments.clone()))),
+        }
+    }
+
+    pub(super) fn later_result(&self, key: Option<&CallKey>) -> Option<CallResult> {
+        self.calls.later.results.get(key?).cloned()
+    }
+
+    pub(super) fn note_pending(&mut self, pending: &Invocation) -> Result<()> {
+        if !self.calls.later.is_open {
+            return Ok(());
+        }
+        let conduct = self.conduct_of(&pending.callee.routine)?;
+        let later = &mut self.calls.later;
+        later.effects_made = self.calls.effects;
+        // The session makes an earlier effect in the call's place.
+        later.has_gap = pending.earlier_effect.is_some();
+        later.is_open = conduct == Conduct::Computes || conduct == Conduct::HasEffects && !later.has_gap;
+        Ok(())
+    }
+
+    /// Takes a call without a result, to the right of the pending one.
+    pub(super) fn ask_for_later(&mut self, key: Option<CallKey>, call: &Call) -> Result<()> {
+        if !self.calls.later.is_open {
+            return Ok(());
+        }
+        let has_gap = self.calls.later.has_gap || self.calls.effects != self.calls.later.effects_made;
+        let sets_or_locks =
+            |name: &String| uses_session_state(name) && !uses_sequence(name) && name != "current_setting";
+        let is_in_order = match self.conduct_of(&call.callee.routine)? {
+            Conduct::Computes => !has_gap || !self.calls.names.iter().any(sets_or_locks),
+            Conduct::HasEffects => !has_gap,
+            Conduct::ChangesSettings => false,
+        };
+        let is_plain = |argument: &Expr| argument.columns().is_empty() && !argument.runs_even_if_unused();
+        let Some(key) = key.filter(|_| is_in_order && call.arguments.iter().all(is_plain)) else {
+            return self.leave_for_next_binding(call);
+        };
+        // With a copy of the statement's columns, each would take room in proportion to the whole statement.
+        let mut columns = Columns::default();
+        let values = call.arguments.iter().map(|value| (columns.add("argument", value.ty()), value.clone()));
+        let mut root = Logical::unit().project(values.collect());
+        self.prepared_literals.read_in_plan(&mut root)?;
+        let outputs = root.outputs().into_iter().map(|column| (String::new(), column)).collect();
+        let invocation = self.invocation_with(call, Query { root, outputs, columns })?;
+        self.calls.later.wanted.push((key, invocation));
+        Ok(())
+    }
+
+    fn leave_for_next_binding(&mut self, call: &Call) -> Result<()> {
+        self.calls.later.has_gap = true;
+        self.calls.later.is_open =
+            self.calls.later.is_open && self.conduct_of(&call.callee.routine)? == Conduct::Computes;
+        Ok(())
+    }
+
+    fn conduct_of(&mut self, routine: &Arc<Routine>) -> Result<Conduct> {
+        let conduct = match self.calls.later.conducts.get(&routine.id) {
+            Some(known) => *known,
+            None if self.may_change_settings(routine)? => Conduct::ChangesSettings,
+            None if self.only_computes(routine)? => Conduct::Computes,
+            None => Conduct::HasEffects,
+        };
+        self.calls.later.conducts.insert(routine.id, conduct);
+        Ok(conduct)
+    }
+}
