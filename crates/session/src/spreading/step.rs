@@ -155,6 +155,7 @@ impl<'a> Step<'a> {
             slot_timeout: None,
             is_measured: false,
             force_mirrors: false,
+            is_read_on_demand: false,
             resumption: Resumption::Off,
             sequence_user: SequenceUser {
                 role: RoleId::BOOTSTRAP,
