@@ -81,7 +81,7 @@ pub(crate) enum Command {
     /// The search for rows that break a check. It has no syntax either.
     Validate(Box<Validation>),
     /// What a foreign key does to the rows that refer to changed keys. It has no syntax either.
-    ReferentialAction(KeyChanges),
+    ReferentialAction(KeyChanges, Vec<KeyChanges>),
     /// No names means ALL.
     SetConstraints {
         names: Vec<Name>,

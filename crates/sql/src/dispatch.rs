@@ -241,7 +241,7 @@ impl Definer<'_> {
             Command::CreateMaterializedView(create) => self.create_materialized_view(create)?,
             Command::Refresh { name, with_data } => self.refresh(name, *with_data)?,
             Command::Validate(validation) => self.violations(validation)?,
-            Command::ReferentialAction(changes) => self.referential_action(changes)?,
+            Command::ReferentialAction(changes, earlier) => self.referential_action(changes, earlier)?,
             Command::SetConstraints { names, is_deferred } => self.set_constraints(names, *is_deferred)?,
             Command::Refill(view) => self.refill_by_id(*view)?,
             Command::CreateRoutine(create) => self.create_routine(create)?,

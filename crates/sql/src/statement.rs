@@ -254,6 +254,8 @@ pub struct Reference {
     pub child: Arc<Table>,
     pub parent: Arc<Table>,
     pub foreign: ForeignKey,
+    /// The whole table, if `parent` is a partition.
+    pub(crate) parent_root: Option<Arc<Table>>,
 }
 
 /// What has become of a referenced key.

@@ -18,7 +18,7 @@ use dispatch::{ReadView, UnconfirmedForeignKey, Work};
 use model::catalog::{ReferentialAction, Table, changed_meanwhile};
 use model::{LockMode, ObjectId, Result, Since, SqlError, SqlState, StatementNumber, StorageId};
 use plan::logical::{Logical, Query, Recent};
-use sql::{KeyChanges, KeyEvent, Reference, Reshape, Statement, Target};
+use sql::{KeyChanges, KeyEvent, Parsed, Reference, Reshape, Statement, Target};
 
 use super::Session;
 use super::takeovers::ReadAt;
@@ -39,12 +39,16 @@ pub(super) struct Agenda {
     /// The transaction's work before the statement, if that has foreign keys or unlocked keys to check.
     earlier_work: Option<Arc<Work>>,
     changed_tables: BTreeSet<ObjectId>,
+    /// How many writes have changed rows.
+    writes: usize,
     /// As in PostgreSQL, older foreign keys act first. Deletes come before updates, which may take over their keys.
     actions: BTreeMap<(StatementNumber, KeyEvent, ObjectId), KeyChanges>,
     checks: Checks,
     parents: BTreeMap<ReferenceId, Arc<Table>>,
     /// The changes that SET DEFAULT acts on. That the default was itself one of their keys is never deferred.
     resets: Vec<KeyChanges>,
+    /// Each foreign key's last ON UPDATE CASCADE that changed rows.
+    cascades: BTreeMap<ReferenceId, (Reference, KeyChanges)>,
 }
 
 impl Agenda {
@@ -54,11 +58,19 @@ impl Agenda {
             read_at: ReadAt::of(&view.snapshot),
             earlier_work: (!pending.foreign_keys.is_empty() || pending.has_unlocked_keys()).then(|| view.work.clone()),
             changed_tables: BTreeSet::new(),
+            writes: 0,
             actions: BTreeMap::new(),
             checks: Checks::new(),
             parents: BTreeMap::new(),
             resets: Vec::new(),
+            cascades: BTreeMap::new(),
         }
+    }
+
+    /// The last cascade of each foreign key that shares a column with this one.
+    fn cascades_beside(&self, reference: &Reference) -> Vec<KeyChanges> {
+        let sharing = self.cascades.values().filter(|(other, _)| other.shares_column_with(reference));
+        sharing.map(|(_, changes)| *changes).collect()
     }
 
     /// Notes that a statement has changed about so many rows of a table.
@@ -66,6 +78,7 @@ impl Agenda {
         let Some(first) = written.first_statement() else { return };
         let rows = Some(Recent { since: Since::Statement(first), estimated_rows });
         self.changed_tables.insert(target.root);
+        self.writes += 1;
         for reference in &target.references {
             self.parents.entry(reference.id()).or_insert_with(|| reference.parent.clone());
             let due = UnconfirmedForeignKey { new_rows: rows, ..Default::default() };
@@ -205,10 +218,11 @@ impl Session {
     async fn act(&mut self, changes: KeyChanges, agenda: &mut Agenda) -> Result<()> {
         let view = self.open_transaction().latest_view().await?;
         let Some(reference) = Reference::find(&view.catalog, changes.reference) else { return Ok(()) };
-        let Reference { child, parent, foreign } = &reference;
+        let Reference { child, parent, foreign, .. } = &reference;
+        let earlier = agenda.cascades_beside(&reference);
         let may_read_parent = view.may_read(self.current_role(), parent.id);
         if reference.action(changes.event) == ReferentialAction::Restrict {
-            return self.assert(reference.restriction(changes)?, may_read_parent, &view).await;
+            return self.assert(reference.restriction(changes, &earlier, &view.catalog)?, may_read_parent, &view).await;
         }
         let may_show = may_read_parent && view.may_read(self.current_role(), child.id);
         let owner = view.catalog.access(child.id).ok_or_else(changed_meanwhile)?.owner;
@@ -223,19 +237,24 @@ impl Session {
         let frame = self.enter_restricted(owner, &catalog).await?;
         // Leaving the frame restores every setting.
         let _ = self.settings.override_with(&[("search_path".to_owned(), ACTION_SEARCH_PATH.to_owned())], None);
-        let outcome = self.store_action(changes, agenda).await;
+        let writes = agenda.writes;
+        let outcome = self.store_action(&changes.action(&earlier), agenda).await;
         self.leave(frame);
+        let is_cascade = changes.event == KeyEvent::Update && foreign.options.on_update == ReferentialAction::Cascade;
+        if is_cascade && agenda.writes > writes {
+            agenda.cascades.insert(changes.reference, (reference.clone(), changes));
+        }
         // The detail may have values of the referencing table.
         outcome.map_err(|error| {
             if may_show || error.detail.is_none() { error } else { SqlError::new(error.state, error.message.clone()) }
         })
     }
 
-    async fn store_action(&mut self, changes: KeyChanges, agenda: &mut Agenda) -> Result<()> {
+    async fn store_action(&mut self, action: &Parsed, agenda: &mut Agenda) -> Result<()> {
         let mut locking = self.locking_by_rows();
         loop {
             let (Statement::Write(write), Some(view)) =
-                Box::pin(self.resolve_locking(&changes.action(), &[], &mut locking)).await?
+                Box::pin(self.resolve_locking(action, &[], &mut locking)).await?
             else {
                 return Err(SqlError::internal("a referential action was bound as another statement"));
             };

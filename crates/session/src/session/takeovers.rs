@@ -122,7 +122,7 @@ impl Session {
         since: ReadAt,
         view: &ReadView,
     ) -> Result<bool> {
-        let Reference { child, parent, foreign } = reference;
+        let Reference { child, parent, foreign, .. } = reference;
         if child.name.is_temporary() || !self.may_have_committed(foreign.id, LockMode::ModifyRows, since, view).await? {
             return Ok(false);
         }

@@ -11,7 +11,6 @@ use plan::logical::{JoinKind, Logical};
 
 use super::{KeyChanges, KeyEvent, Reference};
 use crate::binder::Binder;
-use crate::orphans::{pick, same_key};
 use crate::scope::{Level, columns_of};
 use crate::syntax::Command;
 use crate::write::{Found, assign};
@@ -20,16 +19,17 @@ use crate::{Parsed, Statement, WriteVerb};
 impl KeyChanges {
     /// The write that the foreign key's action makes. It checks no privilege. Since it evaluates the checks and defaults
     /// of the referencing table, it is to be bound and run as that table's owner.
-    pub fn action(self) -> Parsed {
-        Parsed::new(Command::ReferentialAction(self))
+    pub fn action(self, earlier: &[KeyChanges]) -> Parsed {
+        Parsed::new(Command::ReferentialAction(self, earlier.to_vec()))
     }
 }
 
 impl Binder<'_> {
-    pub fn referential_action(&mut self, changes: &KeyChanges) -> Result<Statement> {
+    pub fn referential_action(&mut self, changes: &KeyChanges, earlier: &[KeyChanges]) -> Result<Statement> {
         let reference = Reference::find(&self.catalog, changes.reference).ok_or_else(changed_meanwhile)?;
         self.lock(reference.child.id, LockMode::ModifyRows);
-        let (verb, plan) = self.in_level(Level::default(), |binder| binder.change_referrers(&reference, changes))?;
+        let (verb, plan) =
+            self.in_level(Level::default(), |binder| binder.change_referrers(&reference, changes, earlier))?;
         self.writes.targets.iter_mut().for_each(|target| target.may_cascade = true);
         let count = self.count_rows(plan);
         self.finish_write(verb, reference.child, count, false).map(Statement::Write)
@@ -39,15 +39,17 @@ impl Binder<'_> {
         &mut self,
         reference: &Reference,
         &KeyChanges { event, rows, .. }: &KeyChanges,
+        earlier: &[KeyChanges],
     ) -> Result<(WriteVerb, Logical)> {
         let Reference { child, foreign, .. } = reference;
         let action = reference.action(event);
         let changes = reference.key_transition()?.read(rows, Some(event), &foreign.referenced, &mut self.columns)?;
         let (scan, source, address) = self.scan_to_change(child, None)?;
         let old = columns_of(&source.fields);
-        let refers = same_key(&reference.parent, foreign, &pick(child, &old, &foreign.columns), &changes.old)?;
+        let new_key = changes.new.clone();
         let takes_new_key = (event, action) == (KeyEvent::Update, ReferentialAction::Cascade);
-        let plan = scan.join(if takes_new_key { JoinKind::Inner } else { JoinKind::Semi }, changes.plan, refers);
+        let kind = if takes_new_key { JoinKind::Inner } else { JoinKind::Semi };
+        let plan = reference.join_to_changes(kind, (scan, &old), changes, earlier, &self.catalog, &mut self.columns)?;
         let found = Found { plan, table: child.clone(), address, if_repeated: None };
         if (event, action) == (KeyEvent::Delete, ReferentialAction::Cascade) {
             let deleted = self.delete_rows(found);
@@ -61,7 +63,7 @@ impl Binder<'_> {
                 continue;
             };
             let value = match action {
-                ReferentialAction::Cascade => assign(changes.new[place].into(), column, "expression")?,
+                ReferentialAction::Cascade => assign(new_key[place].into(), column, "expression")?,
                 ReferentialAction::SetDefault => self.default_in(child, column)?,
                 _ => Expr::Literal(Value::Null, column.ty),
             };

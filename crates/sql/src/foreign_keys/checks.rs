@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use expr::{Column, Expr};
-use model::catalog::Table;
+use model::catalog::{Catalog, Table};
 use model::{ColumnNumber, Result, SqlError, SqlState};
 use plan::Columns;
 use plan::logical::{JoinKind, Logical, Recent};
@@ -59,10 +59,17 @@ impl Reference {
     }
 
     /// RESTRICT, for which it does not count that another row has the key now.
-    pub fn restriction(&self, KeyChanges { event, rows, .. }: KeyChanges) -> Result<Assertion> {
+    pub fn restriction(
+        &self,
+        KeyChanges { event, rows, .. }: KeyChanges,
+        earlier: &[KeyChanges],
+        catalog: &Catalog,
+    ) -> Result<Assertion> {
         let mut columns = Columns::default();
         let changes = self.key_transition()?.read(rows, Some(event), &self.foreign.referenced, &mut columns)?;
-        self.none_referenced((changes.plan, changes.old), columns)
+        let (all, row) = scan(&self.child, &self.child.columns, None, None, &mut columns)?;
+        let referrers = self.join_to_changes(JoinKind::Semi, (all, &row), changes, earlier, catalog, &mut columns)?;
+        self.none_of((referrers, pick(&self.child, &row, &self.foreign.columns)), columns)
     }
 
     /// That no row refers to a key which only `rows` had, now that they are not the referenced table's.
@@ -85,7 +92,7 @@ impl Reference {
     }
 
     fn all_present(&self, (rows, values): Keys, mut columns: Columns) -> Result<Assertion> {
-        let Reference { child, parent, foreign } = self;
+        let Reference { child, parent, foreign, .. } = self;
         let nulls = values.iter().map(|value| is_null((*value).into()));
         // Under MATCH FULL a row with some NULLs must refer to a key, and no key equals it.
         let must_refer = match foreign.options.is_match_full {
@@ -103,9 +110,12 @@ impl Reference {
     }
 
     fn none_referenced(&self, keys: Keys, mut columns: Columns) -> Result<Assertion> {
-        let Reference { child, parent, foreign } = self;
-        let rows = read(child, &foreign.columns, None, &mut columns)?;
-        let (referrers, values) = self.join(JoinKind::Semi, rows, keys)?;
+        let rows = read(&self.child, &self.foreign.columns, None, &mut columns)?;
+        self.none_of(self.join(JoinKind::Semi, rows, keys)?, columns)
+    }
+
+    fn none_of(&self, (referrers, values): Keys, columns: Columns) -> Result<Assertion> {
+        let Reference { child, parent, foreign, .. } = self;
         let message = format!(
             "update or delete on table \"{}\" violates foreign key constraint \"{}\" on table \"{}\"",
             parent.name.name, foreign.name, child.name.name

@@ -6,6 +6,7 @@
 
 mod actions;
 mod checks;
+mod shared_columns;
 mod takeovers;
 mod transition;
 
@@ -29,7 +30,8 @@ pub(crate) fn stored_columns(table: &Table, numbers: &[ColumnNumber]) -> Vec<Tab
 impl Reference {
     pub(crate) fn new(catalog: &Catalog, child: &Arc<Table>, foreign: &ForeignKey) -> Result<Self> {
         let parent = catalog.get(foreign.table).and_then(|it| catalog.table_of(it)).ok_or_else(changed_meanwhile)?;
-        Ok(Self { child: child.clone(), parent, foreign: foreign.clone() })
+        let parent_root = catalog.root_table(parent.id).filter(|root| root.id != parent.id).cloned();
+        Ok(Self { child: child.clone(), parent, foreign: foreign.clone(), parent_root })
     }
 
     /// Those that may refer to rows of this table or partition.
@@ -65,7 +67,11 @@ impl Reference {
     /// The changes to the referenced key. All the foreign keys that rely on that key share them.
     fn key_transition(&self) -> Result<Transition> {
         let key = self.key()?;
-        Ok(Transition::new(key.id, &key.name, &self.parent, &key.columns, key_has_changed))
+        let all = Transition::new(key.id, &key.name, &self.parent, &key.columns, key_has_changed);
+        Ok(match &self.parent_root {
+            Some(root) if !root.spans_partitions(key) => all.seen_from(root, self.parent.id),
+            _ => all,
+        })
     }
 
     /// The changes to its own columns. They are kept only while it is NOT VALID, when a row that an UPDATE stores again
@@ -124,9 +130,14 @@ impl Binder<'_> {
                 recorded.push(transition.id());
                 plan = transition.record(plan, table, Some(old), new, &mut self.columns);
             }
+            let may_leave_partition = new.is_some()
+                && self.catalog.ancestors(reference.parent.id).contains(&table.id)
+                && !is_kept(&table.partitioning.key_columns());
             let target = self.target_of(table);
-            target.may_cascade |= reference.action(event).changes_rows();
-            target.referrers.push((reference, event));
+            for event in may_leave_partition.then_some(KeyEvent::Delete).into_iter().chain([event]) {
+                target.may_cascade |= reference.action(event).changes_rows();
+                target.referrers.push((reference.clone(), event));
+            }
         }
         Ok(plan)
     }

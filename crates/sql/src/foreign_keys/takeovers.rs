@@ -34,7 +34,7 @@ fn listing((root, values): Keys, columns: Columns) -> Query {
 
 impl Reference {
     pub fn key_was_taken_over(&self) -> SqlError {
-        let Reference { child, parent, foreign } = self;
+        let Reference { child, parent, foreign, .. } = self;
         SqlError::new(SqlState::SERIALIZATION_FAILURE, "could not serialize access due to concurrent update")
             .detail(format!(
                 "One transaction stored a reference in \"{}\" while another deleted or changed its key in \"{}\".",

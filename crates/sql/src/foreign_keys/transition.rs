@@ -8,9 +8,10 @@ use std::sync::Arc;
 use expr::{Column, CompareOp, Expr};
 use itertools::Itertools;
 use model::catalog::{Distribution, Table, TableColumn};
-use model::{ColumnNumber, ObjectId, Result, StorageId, Type, Value};
+use model::{ColumnNumber, ObjectId, Result, Since, StorageId, Type, Value};
 use plan::Columns;
 use plan::logical::{Logical, Recent};
+use plan::partitions::is_in_partition;
 
 use super::{KeyEvent, stored_columns};
 use crate::assertion::scan;
@@ -43,6 +44,8 @@ pub(super) struct Transition {
     /// The columns of the changed table.
     tracked: Vec<ColumnNumber>,
     has_changed: ChangeTest,
+    /// See [`Transition::seen_from`].
+    partition: Option<(Arc<Table>, ObjectId)>,
 }
 
 /// Some rows of a transition table.
@@ -50,6 +53,7 @@ pub(super) struct Changes {
     pub plan: Logical,
     pub old: Vec<Column>,
     pub new: Vec<Column>,
+    pub since: Since,
 }
 
 impl Transition {
@@ -84,7 +88,13 @@ impl Transition {
         {
             table.distribution = Distribution::Hashed(keys);
         }
-        Self { table: Arc::new(table), tracked: tracked.to_vec(), has_changed }
+        Self { table: Arc::new(table), tracked: tracked.to_vec(), has_changed, partition: None }
+    }
+
+    /// Has events mean what they do to one partition of `root`, whose partition key must be tracked. As in PostgreSQL, a
+    /// row that an UPDATE moves out of it counts as deleted.
+    pub fn seen_from(self, root: &Arc<Table>, partition: ObjectId) -> Self {
+        Self { partition: Some((root.clone(), partition)), ..self }
     }
 
     pub fn id(&self) -> ObjectId {
@@ -127,16 +137,25 @@ impl Transition {
     ) -> Result<Changes> {
         // The changed table may have had another distribution when the rows were stored, so they may be on any segment.
         let table = Arc::new(Table { distribution: Distribution::Random, ..Table::clone(&self.table) });
-        let (plan, row) = scan(&table, &table.columns, Some(rows), None, columns)?;
+        let (mut plan, row) = scan(&table, &table.columns, Some(rows), None, columns)?;
         let width = self.tracked.len();
         let positions = wanted.iter().filter_map(|wanted| self.tracked.iter().position(|number| number == wanted));
         let (old, new): (Vec<_>, Vec<_>) = positions.map(|at| (row[at], row[width + at])).unzip();
-        let is_update = Expr::from(row[2 * width]);
+        let mut is_update = Expr::from(row[2 * width]);
+        if let Some((root, id)) = self.partition.as_ref().filter(|_| event.is_some()) {
+            let holds = |key: &[Column]| {
+                let place =
+                    |number| self.tracked.iter().position(|it| *it == number).expect("the partition key is tracked");
+                is_in_partition(&root.partitioning, *id, &|number| key[place(number)])
+            };
+            plan = plan.filter(holds(&row[..width])?);
+            is_update = Expr::all(vec![is_update, holds(&row[width..])?]);
+        }
         let is_wanted = match event {
             Some(KeyEvent::Delete) => not(is_update),
-            Some(KeyEvent::Update) => (self.has_changed)(&old, &new)?,
+            Some(KeyEvent::Update) => Expr::all(vec![is_update, (self.has_changed)(&old, &new)?]),
             None => not(Expr::all(vec![is_update, not((self.has_changed)(&old, &new)?)])),
         };
-        Ok(Changes { plan: plan.filter(is_wanted), old, new })
+        Ok(Changes { plan: plan.filter(is_wanted), old, new, since: rows.since })
     }
 }

@@ -13,3 +13,17 @@ INSERT INTO claim VALUES (1), (2);
 UPDATE shipment SET id = 3 WHERE id = 1;
 UPDATE shipment SET id = 12 WHERE id = 2;
 SELECT * FROM claim;
+
+-- One statement moves a row out, one within, and one in.
+DROP TABLE claim;
+CREATE TABLE label (shipment int REFERENCES low ON DELETE CASCADE ON UPDATE CASCADE);
+CREATE TABLE memo (shipment int REFERENCES low ON DELETE SET NULL ON UPDATE CASCADE, was int);
+CREATE TABLE invoice (shipment int REFERENCES shipment ON DELETE CASCADE ON UPDATE CASCADE, was int);
+INSERT INTO shipment VALUES (15);
+INSERT INTO label VALUES (2), (3);
+INSERT INTO memo VALUES (2, 2), (3, 3);
+INSERT INTO invoice VALUES (2, 2), (3, 3), (15, 15);
+UPDATE shipment SET id = CASE id WHEN 2 THEN 12 WHEN 3 THEN 4 ELSE 5 END;
+SELECT * FROM label;
+SELECT * FROM memo;
+SELECT * FROM invoice;
