@@ -33,4 +33,15 @@ with tempfile.TemporaryDirectory() as folder, rig.Cluster("--load-folder", folde
     if (control := rows_after_cloning(cluster.connect(), 2)) != [1, 2]:
         rig.undecided(f"the control gave {control}")
     found = rows_after_cloning(cluster.connect(), 1)
-    rig.verdict(found != [1, 2], f"the table has the days {found}")
+    if found != [1, 2]:
+        rig.verdict(True, f"the table has the days {found}")
+
+    # Loads go on once the user has done as the error's hint says.
+    session = cluster.connect()
+    Path(folder, "2.csv").unlink()
+    session.execute("UPDATE scan_files SET storages = ''")
+    for day in 3, 4:
+        Path(folder, f"{day}.csv").write_text(f"{day}\n")
+        rig.attempt(session, LOAD.format("*"))
+    found = [day for (day,) in session.execute("SELECT day FROM scan ORDER BY day")]
+    rig.verdict(found != [1, 2, 3, 4], f"in the end the table has the days {found}")
