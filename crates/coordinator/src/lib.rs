@@ -42,6 +42,7 @@ mod cluster_status;
 mod compaction;
 mod ddl_pacing;
 mod drain;
+mod followed_purges;
 mod following;
 mod format;
 mod handover;

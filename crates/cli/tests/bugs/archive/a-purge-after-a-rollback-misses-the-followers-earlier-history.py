@@ -30,7 +30,7 @@ with (
         return rig.attempt(second.connect(user="ann"), f"SELECT DISTINCT card FROM {table} FOR SYSTEM_TIME AS OF '{moment}'")
 
     first.connect().execute("CREATE USER ann")
-    for table in "control", "payment":
+    for table in "control", "payment", "early", "spared":
         first.connect().execute(f"CREATE TABLE {table} AS SELECT id, 'secret' AS card FROM generate_series(1, 30) id DISTRIBUTED BY (id)")
     catch_up()
     [(moment,)] = rig.attempt(second.connect(), "SELECT now()::text")
@@ -44,6 +44,7 @@ with (
     first.signal(copies)
     if not rig.processes.wait_for(lambda: first.command("rollback", "--accept-loss").returncode == 0, 120, every=0.5):
         rig.undecided("the rollback was refused")
-    catch_up()
-    past = past_after_masking("payment")
-    rig.verdict(past == [("secret",)], f"after the purge, ann reads the follower's past as {past}")
+    # The follower takes the first purge together with the rollback.
+    pasts = [past_after_masking(table) for table in ("early", "payment")]
+    spared = rig.attempt(second.connect(), f"SELECT count(*) FROM spared FOR SYSTEM_TIME AS OF '{moment}'")
+    rig.verdict(pasts != ["72000"] * 2 or spared != [(30,)], f"ann reads the purged pasts as {pasts}, and another table's gives {spared}")
