@@ -1,7 +1,7 @@
-//! Extends a purge to the history that a follower has from before a gap in its archive.
+//! Extends a purge to all the storages that its table has had in a follower's history.
 //!
-//! A purge names the storages that the first cluster remembers. A rollback gives every table new storages and forgets the
-//! old ones, but it keeps the tables' ids. To the follower it is a gap, across which that keeps its history.
+//! A purge names the storages that the first cluster remembers. That forgets some when it sheds history, and a rollback
+//! gives every table new ones. The tables' ids stay, and the follower's history may go further back.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -38,9 +38,9 @@ impl Holders {
 }
 
 impl Leader {
-    /// The further storages that the purges of a way mean: those that their tables had only before a gap, and those of the
-    /// same owner's tables that were dropped under their names by then. `is_gap` says whether the way is one itself.
-    pub(crate) async fn purged_before_gap(
+    /// The further storages that the purges of a way mean: those that their tables had earlier, and those of the same
+    /// owner's tables that were dropped under their names. `is_gap` says whether the way passes over commits.
+    pub(crate) async fn implied_purges(
         &self,
         way: &CatchUp,
         translation: Translation,
@@ -51,13 +51,7 @@ impl Leader {
         }
         let now = self.snapshot().await?;
         let Some(timeline) = now.state().timeline() else { return Ok(Vec::new()) };
-        let starts = timeline.pages.iter().skip(1).map(|page| page.after).chain([timeline.tail.after]);
-        let before_gaps = timeline.pages.iter().zip(starts).filter(|(page, next)| page.through < *next);
-        let last_gap = before_gaps.map(|(page, _)| page.through).max();
-        if last_gap.is_none() && !is_gap {
-            return Ok(Vec::new());
-        }
-        let (mut holders, mut before_gap) = (Holders::default(), Holders::default());
+        let mut holders = Holders::default();
         // Each table's last name and owner.
         let mut titles = BTreeMap::new();
         let mut note_titles = |catalog: &Catalog| {
@@ -69,22 +63,24 @@ impl Leader {
             let contents = log.read_page(page, &now, &self.route(PAGE_SEGMENT).await?).await?;
             holders.note(&contents.stretch, &contents.catalog);
             note_titles(&contents.catalog);
-            if Some(page.through) == last_gap {
-                before_gap = holders.clone();
-            }
         }
         holders.note(&timeline.tail, now.catalog());
         note_titles(now.catalog());
-        if is_gap {
-            before_gap = holders.clone();
-        }
+        let in_history = holders.clone();
         let goal = translation.catalog(&way.catalog)?;
         holders.note(&Stretch::default(), &goal);
         note_titles(&goal);
         titles.extend(timeline.dropped_tables(&goal).map(|(name, it)| (it.id, (name.clone(), it.access.owner))));
 
         let named: BTreeSet<_> = way.purges.iter().map(|(storage, _)| translation.storage(*storage)).collect();
-        let purged: BTreeSet<_> = named.iter().filter_map(|storage| holders.0.get(storage)).collect();
+        // One storage may merely have come to a table, by ATTACH, from the one that was purged.
+        let names_all = |id: ObjectId, catalog: &Catalog| {
+            catalog.get(id).and_then(Relation::as_table).map(|it| it.storages().all(|storage| named.contains(&storage)))
+        };
+        let is_purged = |id: &&ObjectId| {
+            is_gap || names_all(**id, &goal) != Some(false) || names_all(**id, now.catalog()) == Some(true)
+        };
+        let purged: BTreeSet<_> = named.iter().filter_map(|storage| holders.0.get(storage)).filter(is_purged).collect();
         let purged_titles: BTreeSet<_> = purged.iter().filter_map(|id| titles.get(id)).collect();
         // The follower may never see which table had a storage, if that was dropped within the gap.
         let is_any_unknown = is_gap && named.iter().any(|storage| !holders.0.contains_key(storage));
@@ -94,7 +90,7 @@ impl Leader {
             purged.contains(id) || goal.get(*id).is_none() && (is_namesake || may_be_unknown)
         };
         let live: BTreeSet<_> = goal.tables().flat_map(|table| table.storages()).collect();
-        let meant = before_gap.0.into_iter().filter(|(_, table)| is_meant(table)).map(|(storage, _)| storage);
+        let meant = in_history.0.into_iter().filter(|(_, table)| is_meant(table)).map(|(storage, _)| storage);
         Ok(meant.filter(|storage| !live.contains(storage) && !named.contains(storage)).collect())
     }
 }

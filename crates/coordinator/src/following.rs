@@ -232,7 +232,7 @@ impl Leader {
             let loss = if floor <= from { &mut before_commit } else { &mut with_commit };
             loss.purged.push(translation.storage(storage));
         }
-        match self.purged_before_gap(way, translation, misses_drops).await {
+        match self.implied_purges(way, translation, misses_drops).await {
             // A damaged page must neither stop the follower nor spare what was purged.
             Err(error) if error.state == SqlState::DATA_CORRUPTED => with_commit.is_total = true,
             earlier => with_commit.purged.extend(earlier?),
