@@ -59,7 +59,9 @@ impl RestorePlan {
                     table.distribution = Distribution::Random;
                 }
                 let storages = old.storages().zip(new.storages()).collect();
-                (old.segments, Arc::new(RestoredTable { table, storages }))
+                // The commits that a follower takes next may make partial copies whole.
+                let width = if keeps_files_whole { old.held_segments() } else { old.segments };
+                (width, Arc::new(RestoredTable { table, storages }))
             };
             let find =
                 |choice: TableChoice| Some(archived.within_named(&choice.database).ok()?.find(&choice.name)?.id());
@@ -233,6 +235,8 @@ impl Leader {
             return Err(refusal("the cluster is not empty, and a restore overwrites nothing")
                 .hint("Restore into a new cluster, in which no table, schema, function or role has been made."));
         }
+        // A rollback goes to the archive's end, so no round may add to that after it has been located.
+        let _no_round = if call.mode == RestoreMode::Rollback { Some(self.between_rounds().await) } else { None };
         let source = archive.locate(call.at).await?;
         self.take_lease(archive, &source).await;
         let begin = async {

@@ -7,6 +7,8 @@ use model::{CommitNumber, Epoch, OwnWrites, Result, SqlError, StorageId, TxnId, 
 use protocol::{CommitStore, Label, OpenTransactions, Watermark, WriteSetDigest};
 use roaring::RoaringBitmap;
 
+use crate::footprint::Footprint;
+use crate::footprint_shares::Writer;
 use crate::log::Record;
 use crate::manifest::{Listing, Manifest};
 use crate::shelf::{BACKLOG_BYTES, Shelved};
@@ -189,6 +191,16 @@ impl Store {
         self.state.lock().work.entry(txn).and_modify(|work| work.acknowledged = change);
     }
 
+    /// Called at each new epoch, whose mirror may have none of what the last one acknowledged.
+    pub fn forget_acknowledgements(&self) {
+        self.state.lock().work.values_mut().for_each(|work| work.acknowledged = 0);
+    }
+
+    /// The transactions whose unprepared work a mirror should have.
+    pub fn mirrored_transactions(&self) -> Vec<TxnId> {
+        self.state.lock().work.iter().filter(|(_, work)| work.is_mirrored).map(|(txn, _)| *txn).collect()
+    }
+
     /// As a mirror, applies a primary's changes, whose files must be here already. Returns the last change that it has.
     pub fn follow_work(&self, update: &WorkUpdate) -> Result<u64> {
         if !update.files().all(|file| self.files.has(file)) {
@@ -264,15 +276,17 @@ impl Store {
         self.file_numbers.fetch_add(1, Ordering::Relaxed)
     }
 
-    pub(crate) fn admit_file(&self, earlier: usize) -> Result<()> {
+    pub(crate) fn admit_file(&self, writer: Writer) -> Result<()> {
         let state = &mut *self.state.lock();
-        state.footprint.admit_file(earlier, state.footprint_limit_bytes)
+        state.footprint_shares.admit(writer, Footprint::new(1, 0), state.footprint, state.footprint_limit_bytes)?;
+        state.footprint.admit_file(writer.earlier, state.footprint_limit_bytes)
     }
 
     /// For one statement's deletes from so many files.
-    pub(crate) fn admit_deletes(&self, files: usize, earlier: usize) -> Result<()> {
+    pub(crate) fn admit_deletes(&self, files: usize, writer: Writer) -> Result<()> {
         let state = &mut *self.state.lock();
-        state.footprint.admit_deletes(files, earlier, state.footprint_limit_bytes)
+        state.footprint_shares.admit(writer, Footprint::new(0, files), state.footprint, state.footprint_limit_bytes)?;
+        state.footprint.admit_deletes(files, writer.earlier, state.footprint_limit_bytes)
     }
 
     pub(crate) fn admit_inline(&self, bytes: usize) -> bool {

@@ -26,6 +26,9 @@ pub enum Spreading {
     Moving { from: u16, to: u16 },
     /// Every row is at its home, but the files may still hold those that have left.
     Compacting,
+    /// A replicated table is gaining or losing copies beside its writers. Beyond its segments, those up to `held` have
+    /// *partial* copies, which no statement reads or deletes from. A new row goes to all of the first `written`.
+    Copying { written: u16, held: u16 },
 }
 
 impl Table {
@@ -39,6 +42,28 @@ impl Table {
         matches!(self.spreading, Some(Spreading::Moving { .. }))
     }
 
+    pub fn is_copying(&self) -> bool {
+        matches!(self.spreading, Some(Spreading::Copying { .. }))
+    }
+
+    /// The number of segments that an insert may have to reach.
+    pub fn written_segments(&self) -> u16 {
+        if let Some(Spreading::Copying { written, .. }) = self.spreading { written } else { self.segments }
+    }
+
+    /// The number of segments that may have files of it.
+    pub fn held_segments(&self) -> u16 {
+        if let Some(Spreading::Copying { held, .. }) = self.spreading { held } else { self.segments }
+    }
+
+    /// Forgets the partial copies that a cluster of so many segments has no place for.
+    pub(super) fn limit_partial_copies(&mut self, segments: u16) {
+        if let Some(Spreading::Copying { written, held }) = &mut self.spreading {
+            *written = segments.min(*written);
+            *held = segments.min(*held);
+        }
+    }
+
     /// Any segment that reads a load's files appends to its log, so such a table lies on the spare segments too.
     pub fn may_be_reject_log(&self) -> bool {
         let columns = self.columns.iter().map(|column| (&*column.name, column.ty));
@@ -47,7 +72,7 @@ impl Table {
 
     /// The number of segments on which it belongs, in a cluster that has `all` and spreads tables over `width` of them.
     pub fn proper_segments(&self, width: u16, all: u16) -> u16 {
-        if self.spreading == Some(Spreading::Pinned) || self.name.is_temporary() {
+        if self.spreading == Some(Spreading::Pinned) || (self.name.is_temporary() && !self.may_be_reject_log()) {
             self.segments
         } else if self.may_be_reject_log() {
             all
