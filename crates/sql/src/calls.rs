@@ -7,10 +7,9 @@ use expr::{Column, Expr};
 use model::{ObjectId, Value};
 
 use crate::command::HiddenOutputs;
-use crate::invocation::{CallResult, EarlierEffect, Invocation, Place};
+use crate::invocation::{CallKey, CallResult, EarlierEffect, Invocation, Place};
 use crate::mentions::ClosedCall;
 use crate::node_id::NodeId;
-use crate::routine::LaterCalls;
 use crate::variables::Variables;
 
 pub(crate) const TIME_SETTINGS: [&str; 3] = ["timezone", "datestyle", "intervalstyle"];
@@ -103,4 +102,32 @@ pub(crate) struct Calls {
     pub has_result_of_rows: bool,
     /// Whether such a call is of a routine that the user may not name, which a view, a default or a check has led to.
     pub has_hidden_result: bool,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Conduct {
+    Computes,
+    HasEffects,
+    ChangesSettings,
+}
+
+#[derive(Default)]
+pub(crate) struct LaterCalls {
+    /// In the order in which to make them.
+    pub wanted: Vec<(CallKey, Invocation)>,
+    pub results: HashMap<CallKey, CallResult>,
+    /// The statement's own calls that are made once, whatever any other gives.
+    pub certain: HashSet<NodeId>,
+    /// The call that is being bound, if its arguments wait for no result.
+    pub ready: Option<NodeId>,
+    /// How often a NULL has stood for a result.
+    pub unanswered: usize,
+    /// How many effects had been made before the pending call.
+    pub effects_made: usize,
+    /// Whether a call so far has been left for another binding.
+    pub has_gap: bool,
+    pub is_open: bool,
+    /// Whether a call so far may have changed what an equal call gives.
+    pub follows_volatile: bool,
+    pub conducts: HashMap<ObjectId, Conduct>,
 }

@@ -6,8 +6,9 @@
 
 use std::sync::Arc;
 
+use expr::Expr;
 use model::catalog::{Returns, Routine};
-use model::{SqlError, Type, Value};
+use model::{ObjectId, SqlError, Type, Value};
 use plan::logical::Query;
 
 use crate::node_id::NodeId;
@@ -94,4 +95,15 @@ pub enum CallResult {
     Varies,
     /// The number and the result of an [`EarlierEffect`].
     Effect(usize, Value),
+}
+
+/// Names a call in every binding of its statement.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct CallKey(pub(crate) Key);
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) enum Key {
+    MadeOnce(NodeId),
+    /// It stands for all equal calls.
+    Shared(ObjectId, Vec<Expr>),
 }

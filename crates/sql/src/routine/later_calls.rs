@@ -7,62 +7,23 @@
 //! Invariant: a call is made before one to its left only if it merely computes, and the other computes too or uses a sequence.
 //! None is asked for after one that may change a setting.
 
-use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use expr::Expr;
+use model::Result;
 use model::catalog::Routine;
-use model::{ObjectId, Result};
 use plan::Columns;
 use plan::logical::{Logical, Query};
 
 use super::earlier_effects::{uses_sequence, uses_session_state};
 use super::lookup::Call;
 use crate::binder::Binder;
-use crate::invocation::{CallResult, Invocation};
+use crate::calls::{Conduct, LaterCalls};
+use crate::invocation::{CallKey, CallResult, Invocation, Key};
 use crate::node_id::NodeId;
 
 /// A statement with fewer calls is simply bound again after each.
 const MIN_CALLS: usize = 8;
-
-/// Names a call in every binding of its statement.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub struct CallKey(Key);
-
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
-enum Key {
-    MadeOnce(NodeId),
-    /// It stands for all equal calls.
-    Shared(ObjectId, Vec<Expr>),
-}
-
-#[derive(Clone, Copy, PartialEq)]
-enum Conduct {
-    Computes,
-    HasEffects,
-    ChangesSettings,
-}
-
-#[derive(Default)]
-pub(crate) struct LaterCalls {
-    /// In the order in which to make them.
-    pub wanted: Vec<(CallKey, Invocation)>,
-    results: HashMap<CallKey, CallResult>,
-    /// The statement's own calls that are made once, whatever any other gives.
-    certain: HashSet<NodeId>,
-    /// The call that is being bound, if its arguments wait for no result.
-    ready: Option<NodeId>,
-    /// How often a NULL has stood for a result.
-    pub unanswered: usize,
-    /// How many effects had been made before the pending call.
-    effects_made: usize,
-    /// Whether a call so far has been left for another binding.
-    has_gap: bool,
-    is_open: bool,
-    /// Whether a call so far may have changed what an equal call gives.
-    pub follows_volatile: bool,
-    conducts: HashMap<ObjectId, Conduct>,
-}
 
 impl Binder<'_> {
     pub(super) fn begin_later_calls(&mut self, parsed: &crate::Parsed) {

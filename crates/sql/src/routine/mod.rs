@@ -24,8 +24,6 @@ pub use borrowed::is_borrowed;
 use expr::{Column, Expr};
 pub use late_outputs::LateOutputs;
 pub use late_reads::Redefinition;
-pub use later_calls::CallKey;
-pub(crate) use later_calls::LaterCalls;
 pub(crate) use lookup::as_column;
 pub use lookup::{callee_of, column_types, refuse_row_type};
 use model::catalog::{Returns, Volatility};
