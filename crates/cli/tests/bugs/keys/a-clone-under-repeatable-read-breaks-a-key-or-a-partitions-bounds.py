@@ -39,7 +39,7 @@ with rig.Cluster(hosts=3, segments_per_host=1) as cluster:
     db, other = cluster.connect(), cluster.connect()
 
     def is_broken(level, setup, work, wrong_rows):
-        db.execute(f"DROP TABLE IF EXISTS c, t, p; {setup}")
+        db.execute(f"DROP TABLE IF EXISTS c, t, p; DROP TABLE IF EXISTS rest; {setup}")
         db.execute(f"BEGIN ISOLATION LEVEL {level}; TABLE t")
         other.execute("DELETE FROM t WHERE id = 2")
         outcome = rig.attempt(db, work)
