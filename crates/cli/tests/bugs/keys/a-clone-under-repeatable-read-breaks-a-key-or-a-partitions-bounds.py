@@ -29,7 +29,7 @@ CASES = {
         MISPLACED,
     ),
     "detach": (
-        "CREATE TABLE t (id int, v int) PARTITION BY LIST (v); CREATE TABLE rest PARTITION OF t DEFAULT; INSERT INTO t VALUES (1, 1), (2, 1)",
+        "CREATE TABLE t (v int, id int) PARTITION BY LIST (v); CREATE TABLE rest PARTITION OF t FOR VALUES IN (1); INSERT INTO t VALUES (1, 1), (1, 2)",
         "ALTER TABLE t ADD UNIQUE (v); ALTER TABLE t DETACH PARTITION rest; CREATE TABLE c CLONE rest",
         REPEATED,
     ),
