@@ -73,7 +73,7 @@ An independent test of answers ran a release build, on a machine at a load of 10
 | Different, and listed with a reason | 685 |
 | Different, and unlisted | 2 |
 
-The two are lines 1635 and 1645 of Cloudberry's `stats_ext.sql`. They give 42883 for an operator that the runner does not make.
+The two are lines 1635 and 1645 of Cloudberry's `stats_ext.sql`. They give 42883 for an operator that the runner does not make. They have been listed since, and the suites were not run again.
 
 **The fuzzer**, on seeds 9470000 to 9470093 and 9471000 to 9471121. Time ran out before the 300,000 statements that were planned.
 141,807 agreed with PostgreSQL, none had wrong rows, and four failed. Every rule fired, and no process panicked or passed its cap.

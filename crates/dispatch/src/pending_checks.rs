@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use model::catalog::{Table, Timing};
-use model::{CommitNumber, ObjectId};
+use model::{CommitNumber, ObjectId, StorageId};
 use plan::logical::Recent;
 
 #[derive(Clone, Default)]
@@ -18,7 +18,7 @@ pub struct PendingChecks {
     /// It has changed rows there without locking their keys. Deleting its own versions of those locks none either.
     pub tables_with_unnamed_rows: BTreeSet<ObjectId>,
     /// An ALTER has checked their rows at the latest commit. Those of an older snapshot may break what it added.
-    pub validated_tables: BTreeSet<ObjectId>,
+    pub validated_storages: BTreeSet<StorageId>,
     /// What SET CONSTRAINTS ALL last said.
     defers_all: Option<bool>,
     /// What SET CONSTRAINTS has said since of single constraints.

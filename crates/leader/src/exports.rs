@@ -26,6 +26,8 @@ use crate::{LeaderHandle, ReleasableSnapshot, Snapshot};
 
 /// How long an import waits for the exporter's coordinator and the leader.
 const TIMEOUT: Duration = Duration::from_secs(15);
+/// History that is kept for so long outlasts a dump.
+const MIN_HISTORY: Duration = Duration::from_hours(24);
 
 /// This coordinator's, by their numbers, which are random.
 #[derive(Clone, Default)]
@@ -34,7 +36,7 @@ pub(crate) struct Exports(Arc<Mutex<HashMap<u64, Arc<Exported>>>>);
 struct Exported {
     state: ClusterState,
     snapshot: ReleasableSnapshot,
-    /// Below version 5, an importer may not know that exports are released.
+    /// Below version 5, an importer may not know that exports are released. And too short a history cannot stand in for a pin.
     _lasting_pin: Option<Snapshot>,
 }
 
@@ -92,7 +94,8 @@ impl Drop for Export {
 impl LeaderHandle {
     pub fn export_snapshot(&self, snapshot: &Snapshot) -> Export {
         let (exports, number) = (self.locator.exports.clone(), rand::random());
-        let _lasting_pin = (!version::allows(FormatVersion::V5)).then(|| snapshot.clone());
+        let has_history = snapshot.state().timeline().is_some_and(|timeline| timeline.keep >= MIN_HISTORY);
+        let _lasting_pin = (!has_history || !version::allows(FormatVersion::V5)).then(|| snapshot.clone());
         let exported = Exported { state: snapshot.state().clone(), snapshot: snapshot.releasable(), _lasting_pin };
         exports.0.lock().insert(number, Arc::new(exported));
         Export { exports, coordinator: self.locator.coordinator().id(), number }

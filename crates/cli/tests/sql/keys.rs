@@ -51,6 +51,7 @@ async fn of_a_load_and_another_writer_of_one_key_the_first_to_commit_wins_and_ne
     first.run("BEGIN; INSERT INTO t SELECT 4000 + i, 1 FROM generate_series(1, 120000) i").await;
     second.run("INSERT INTO t VALUES (4001, 2)").await;
     assert_fails(&first, "UPDATE t SET n = n + 1; COMMIT", "23505").await;
+    first.run("ROLLBACK").await;
     second.run("DELETE FROM t WHERE id = 4001").await;
 
     // A rewrite mixes the other writer's rows with the transaction's own.

@@ -192,12 +192,30 @@ impl Drift {
         let has_new_rights = match self.then.get(object) {
             _ if self.now.access(object).is_some_and(|access| access.owner != owner) => true,
             _ if is_invoker(&self.then) && !is_invoker(&self.now) && self.now.access(object).is_some() => true,
-            Some(view) => view.references().any(|on| self.has_gained(owner, on)),
+            Some(view) => self.has_any_lender_gained(owner, view),
             None => self.has_gained_anything(owner),
         };
         let is_guard = !self.is_history && !is_invoker(&self.then) && !self.then.roles().has_privileges_of(user, owner);
         let is_new = has_new_rights || is_guard && self.may_admit(user, object);
         if is_new && self.has_changed(object) { Err(self.refusal(object)) } else { Ok(()) }
+    }
+
+    /// Whether a view's owner has gained a right to what it reads, or the owner of a view beneath it has.
+    fn has_any_lender_gained(&self, owner: RoleId, view: &Relation) -> bool {
+        let mut pending: Vec<_> = view.references().map(|on| (owner, on)).collect();
+        let mut seen = HashSet::new();
+        while let Some((role, on)) = pending.pop() {
+            if self.has_gained(role, on) {
+                return true;
+            }
+            let inner =
+                self.then.get(on).filter(|it| !self.is_history && it.query().is_some() && seen.insert((role, on)));
+            if let Some((inner, access)) = inner.zip(self.then.access(on)) {
+                let lender = if access.is_invoker { role } else { access.owner };
+                pending.extend(inner.references().map(|on| (lender, on)));
+            }
+        }
+        false
     }
 
     fn has_gained(&self, role: RoleId, on: ObjectId) -> bool {

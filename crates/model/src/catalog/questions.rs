@@ -5,8 +5,8 @@
 
 use std::collections::HashSet;
 
-use super::{Access, Catalog, Definition, Routine, Term};
-use crate::ObjectId;
+use super::{Catalog, Definition, Routine, Term};
+use crate::{ObjectId, RoleId};
 
 const SYSTEM_PREFIXES: [&str; 6] =
     ["pg_", "gp_", "has_", "information_schema", "current_schema", "row_security_active"];
@@ -19,7 +19,7 @@ fn names_the_system(text: &str) -> bool {
     words(text).any(|word| word != "pg_catalog" && SYSTEM_PREFIXES.iter().any(|prefix| word.starts_with(prefix)))
 }
 
-/// A search through all that some definitions lead to, among a snapshot's views and routines and today's policies.
+/// A search through all that some definitions lead to, among a snapshot's views and routines.
 pub(super) struct Questions<'a> {
     then: &'a Catalog,
     now: &'a Catalog,
@@ -55,10 +55,15 @@ impl<'a> Questions<'a> {
             return self.routine(routine);
         }
         let Some(relation) = self.then.get(id) else { return true };
-        let policies = self.now.access(id).into_iter().flat_map(Access::definitions);
         names_the_system(&relation.name().name)
             || names_the_system(&relation.name().schema)
-            || relation.query().into_iter().chain(policies).any(|it| self.definition(it))
+            || self.has_row_security(id)
+            || relation.query().is_some_and(|it| self.definition(it))
+    }
+
+    /// Which of such a table's rows are seen depends on today's policies and roles.
+    fn has_row_security(&self, table: ObjectId) -> bool {
+        [self.then, self.now].iter().any(|catalog| catalog.limits_rows(RoleId::PUBLIC, table))
     }
 
     fn definition(&mut self, definition: &Definition) -> bool {
@@ -72,10 +77,10 @@ impl<'a> Questions<'a> {
         let occurs = |name: &str| body.contains(&name.to_lowercase());
         let routines = self.then.routines().filter(|it| occurs(&it.name.name));
         self.pending.extend(routines.map(|it| it.id));
-        let guarded =
-            self.then.relations().filter(|it| it.query().is_some() || !self.now.policies_of(it.id()).is_empty());
+        let guarded = self.then.relations().filter(|it| it.query().is_some() || self.has_row_security(it.id()));
         self.pending.extend(guarded.filter(|it| occurs(&it.name().name)).map(|it| it.id()));
         let mut defaults = routine.parameters.iter().filter_map(|it| it.default.as_ref());
-        hides_names || names_the_system(&body) || defaults.any(|it| self.definition(it))
+        let may_catch_a_denial = words(&body).any(|word| word == "exception");
+        hides_names || may_catch_a_denial || names_the_system(&body) || defaults.any(|it| self.definition(it))
     }
 }

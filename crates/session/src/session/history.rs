@@ -161,10 +161,10 @@ impl Session {
             self.check_drop_is_the_last(source, &view).await?;
         }
         // Rows that this transaction wrote may share a key with each other, or with rows that were committed since.
-        let has_unconfirmed_keys = view.work.pending_checks.keys.contains_key(&source);
-        let root = |id: ObjectId| view.catalog.root_table(id).map(|root| root.id);
-        let mut validated = view.work.pending_checks.validated_tables.iter();
-        let is_validated = root(source).is_some() && validated.any(|id| root(*id) == root(source));
+        // Or with rows that only an older snapshot still has.
+        let has_unconfirmed_keys = view.work.pending_checks.keys.contains_key(&source)
+            || self.open_transaction().has_fixed_snapshot() && !view.work.statements.is_empty();
+        let is_validated = storages.iter().any(|(from, _)| view.work.pending_checks.validated_storages.contains(from));
         self.change_catalog(&view, changes)?;
         if is_validated && view.as_of.is_none() {
             view.snapshot = self.open_transaction().latest_view().await?.snapshot;

@@ -17,6 +17,10 @@ impl Session {
         }
         self.confirm_keys_before(&changes).await?;
         self.change_catalog(&view, changes)?;
+        let checks = violations.iter().map(|(query, _)| query).chain(assertions.iter().map(|it| &it.query));
+        for scan in checks.flat_map(scans_of) {
+            self.pending_checks().validated_storages.extend(scan.table.storages());
+        }
         for (query, error) in violations {
             if self.dispatch(query, view.clone()).run(&Delivery::Keep, None).await?.take_row_count().await? > 0 {
                 return Err(error);

@@ -63,6 +63,8 @@ impl Session {
             let Some((since, table)) = since.zip(view.catalog.root_table(*id)) else { continue };
             let rivals = match keys.rows {
                 ..=MAX_ROWS_CHECKED_AGAIN => own_rows(keys.rows),
+                // Others' rows may lie on any segment.
+                _ if !view.leader.lost_segments().is_empty() => own_rows(keys.rows),
                 _ => Recent { since: Since::Commit(since), estimated_rows: FEW_ROWS },
             };
             for key in Vec::from_iter(table.enforced_keys().filter(|key| !pending.is_deferred(key.id, key.timing()))) {

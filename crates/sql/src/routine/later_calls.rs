@@ -117,7 +117,7 @@ impl Binder<'_> {
         let conduct = match self.calls.later.conducts.get(&routine.id) {
             Some(known) => *known,
             None if self.may_change_settings(routine)? => Conduct::ChangesSettings,
-            None if self.only_computes(routine)? => Conduct::Computes,
+            None if self.only_computes(routine)? && !self.sends_notices(routine)? => Conduct::Computes,
             None => Conduct::HasEffects,
         };
         self.calls.later.conducts.insert(routine.id, conduct);

@@ -42,6 +42,10 @@ impl Binder<'_> {
         Ok(!self.survey_with_callees(routine, varies)?.has_effect)
     }
 
+    pub(super) fn sends_notices(&self, routine: &Arc<Routine>) -> Result<bool> {
+        Ok(self.survey_with_callees(routine, |_| false)?.reports)
+    }
+
     /// Whether it may change a setting on which the value of an expression depends.
     pub(super) fn may_change_settings(&self, routine: &Arc<Routine>) -> Result<bool> {
         let Survey { called, named, .. } = self.survey_with_callees(routine, |_| false)?;

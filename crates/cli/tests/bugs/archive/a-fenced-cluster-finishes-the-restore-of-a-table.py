@@ -37,6 +37,8 @@ with tempfile.TemporaryDirectory() as folder, rig.Cluster("--archive", f"{folder
         restore.send_signal(signal.SIGCONT)
         restore.communicate()
     old, new = rig.attempt(session, QUERY), rig.attempt(second.connect(), QUERY)
+    if "No commit was lost" in promoted.stdout and new == [(24000,)]:
+        rig.missed("the restore had ended before the promotion")
     if "No commit was lost" not in promoted.stdout or new != "42P01":
-        rig.missed(f"the promotion missed its moment: {promoted.stdout}{promoted.stderr}")
+        rig.undecided(f"the promotion failed: {promoted.stdout}{promoted.stderr}")
     rig.verdict(old != new, f"the restore ended with {restore.returncode}; the fenced cluster gives {old}, and the promoted one {new}")

@@ -31,6 +31,6 @@ with tempfile.TemporaryDirectory() as folder, _clocks.Cluster("--archive", f"{fo
     archive = cluster.status()["archive"]
     (in_view,) = db.execute("SELECT lag_seconds FROM gp_stat_archive").fetchone()
     if not archive["commits_behind"] or cluster.processes(role="coordinator")[0]["host"] != leader:
-        rig.missed("the commit was archived, or the leader has changed")
+        rig.undecided("the commit was archived, or the leader has changed")
     what = f"after 65 s, status gives a lag of {archive['lag_seconds']} s and the error {archive.get('error')}, and the view {in_view} s"
     rig.verdict(min(archive["lag_seconds"], in_view) < 60, what)

@@ -20,7 +20,9 @@ with tempfile.TemporaryDirectory() as folder, rig.Cluster("--load-folder", folde
     export = pool.submit(rig.attempt, session, f"COPY (SELECT pg_sleep({SLEEP})::text) TO 'night.csv' (FORMAT csv)")
     time.sleep(2)
     cluster.signal(leader)
-    if export.done() or time.monotonic() > began + SLEEP:
-        rig.missed(f"the export gave {export.result()} before the leader was lost")
+    if time.monotonic() > began + SLEEP:
+        rig.missed("the leader was lost too late")
+    if export.done():
+        rig.undecided(f"the export gave {export.result()} before the leader was lost")
     answer = export.result(90)
     rig.verdict((Path(folder) / "night.csv").exists(), f"the export gave {answer}, and the folder has {[it.name for it in Path(folder).iterdir()]}")

@@ -32,4 +32,4 @@ with relayed_cluster() as (cluster, relay), ThreadPoolExecutor() as pool:
             relay.release()
             if (is_early or has_asked and read.result() == [("new",)]) and is_undisturbed():
                 rig.verdict(is_early, f"the standby showed the commit {'before' if is_early else 'once'} the leader had confirmed it")
-    rig.missed("the standby's log never passed the commit that the leader had named")
+    rig.undecided("the standby's log never passed the commit that the leader had named")

@@ -9,7 +9,7 @@ import tempfile
 from pathlib import Path
 
 from _machines import Machines, eventually
-from rig import attempt, missed, verdict
+from rig import attempt, undecided, verdict
 
 LOAD = "COPY staging FROM 'night' (FORMAT csv)"
 
@@ -25,7 +25,7 @@ with tempfile.TemporaryDirectory() as folder, Machines(settings=f'load_folder = 
     try:
         session.execute("SET statement_timeout = '3s'")
         if not eventually(lambda: attempt(session, LOAD) == "57014", 60):
-            missed("no load met the hang")
+            undecided("no load met the hang")
         eventually(lambda: machines.status().get("hung_load_folders"), 60)
         during = machines.status()
         told = machines.command("status").stdout
