@@ -78,7 +78,8 @@ impl<'a> Questions<'a> {
         let routines = self.then.routines().filter(|it| occurs(&it.name.name));
         self.pending.extend(routines.map(|it| it.id));
         let guarded = self.then.relations().filter(|it| it.query().is_some() || self.has_row_security(it.id()));
-        self.pending.extend(guarded.filter(|it| occurs(&it.name().name)).map(|it| it.id()));
+        let named: Vec<_> = guarded.filter(|it| occurs(&it.name().name)).map(|it| it.id()).collect();
+        self.pending.extend(named);
         let mut defaults = routine.parameters.iter().filter_map(|it| it.default.as_ref());
         let may_catch_a_denial = words(&body).any(|word| word == "exception");
         hides_names || may_catch_a_denial || names_the_system(&body) || defaults.any(|it| self.definition(it))
