@@ -8,12 +8,12 @@ Control: with CONTROL=1 history is kept, and the dump succeeds.
 import os
 import signal
 import subprocess
+import time
 
 import rig
 from _small_commits import cluster_with_a_feed
-from harness.processes import wait_for
 
-COMMITS = int(os.environ.get("COMMITS", 300))
+COMMITS = 300
 
 with cluster_with_a_feed() as cluster:
     db = cluster.connect()
@@ -25,7 +25,7 @@ with cluster_with_a_feed() as cluster:
     next(line for line in dump.stderr if "reading" in line)
     dump.send_signal(signal.SIGSTOP)
     outcomes = {rig.attempt(db, "INSERT INTO feed SELECT 1, d FROM generate_series(0, 19) d") for _ in range(COMMITS)}
-    wait_for(lambda: False, 10, every=1)
+    time.sleep(10)  # for the release, which a mended cluster never makes
     dump.send_signal(signal.SIGCONT)
     errors = [line.strip() for line in dump.stderr if "ERROR" in line]
     rig.verdict(dump.wait(), f"writers get {outcomes}, released: {'read as history' in cluster.logs()}, and the dump {errors[:1] or 'succeeds'}")
