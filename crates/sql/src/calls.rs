@@ -127,6 +127,8 @@ pub(crate) struct LaterCalls {
     /// Whether a call so far has been left for another binding.
     pub has_gap: bool,
     pub is_open: bool,
+    /// Whether a call so far does more than compute.
+    pub has_met_effects: bool,
     /// Whether a call so far may have changed what an equal call gives.
     pub follows_volatile: bool,
     pub conducts: HashMap<ObjectId, Conduct>,

@@ -285,7 +285,14 @@ impl Store {
     /// For one statement's deletes from so many files.
     pub(crate) fn admit_deletes(&self, files: usize, writer: Writer) -> Result<()> {
         let state = &mut *self.state.lock();
-        state.footprint_shares.admit(writer, Footprint::new(0, files), state.footprint, state.footprint_limit_bytes)?;
+        if state.footprint.may_refuse_deletes(writer.earlier, state.footprint_limit_bytes) {
+            state.footprint_shares.admit(
+                writer,
+                Footprint::new(0, files),
+                state.footprint,
+                state.footprint_limit_bytes,
+            )?;
+        }
         state.footprint.admit_deletes(files, writer.earlier, state.footprint_limit_bytes)
     }
 

@@ -105,12 +105,15 @@ impl Footprint {
 
     /// Deleting rows is a way to be rid of files, so it is refused only if deletes are a good part of the trouble.
     pub fn admit_deletes(&mut self, files: usize, earlier: usize, limit_bytes: usize) -> Result<()> {
-        let is_for_deletes = self.deletes * DELETE_BYTES > limit_bytes / 8 || earlier >= MANY_STATEMENTS;
-        if self.is_full(earlier, limit_bytes) && is_for_deletes {
+        if self.is_full(earlier, limit_bytes) && self.may_refuse_deletes(earlier, limit_bytes) {
             return Err(self.refusal());
         }
         self.deletes += files;
         Ok(())
+    }
+
+    pub fn may_refuse_deletes(&self, earlier: usize, limit_bytes: usize) -> bool {
+        self.deletes * DELETE_BYTES > limit_bytes / 8 || earlier >= MANY_STATEMENTS
     }
 
     fn is_full(&self, earlier: usize, limit_bytes: usize) -> bool {

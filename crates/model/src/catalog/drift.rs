@@ -165,7 +165,7 @@ impl Drift {
             || permissive.iter().chain(&restrictive).any(reads_present)
             || self.is_renamed(role)
             || (self.is_history || self.has_any_right_changed())
-                && permissive.iter().chain(&restrictive).any(|it| self.questions().are_asked_by_condition(it))
+                && permissive.iter().chain(&restrictive).any(|it| self.questions().are_asked_by_policy(table, it))
     }
 
     fn questions(&self) -> Questions<'_> {

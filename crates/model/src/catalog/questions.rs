@@ -24,14 +24,16 @@ pub(super) struct Questions<'a> {
     then: &'a Catalog,
     now: &'a Catalog,
     pending: Vec<ObjectId>,
+    seen: HashSet<ObjectId>,
 }
 
 impl<'a> Questions<'a> {
     pub fn new(then: &'a Catalog, now: &'a Catalog) -> Self {
-        Self { then, now, pending: Vec::new() }
+        Self { then, now, pending: Vec::new(), seen: HashSet::new() }
     }
 
-    pub fn are_asked_by_condition(mut self, condition: &Definition) -> bool {
+    pub fn are_asked_by_policy(mut self, table: ObjectId, condition: &Definition) -> bool {
+        self.seen.insert(table);
         self.definition(condition) || self.rest()
     }
 
@@ -41,9 +43,8 @@ impl<'a> Questions<'a> {
     }
 
     fn rest(mut self) -> bool {
-        let mut seen = HashSet::new();
         while let Some(id) = self.pending.pop() {
-            if seen.insert(id) && self.object(id) {
+            if self.seen.insert(id) && self.object(id) {
                 return true;
             }
         }

@@ -9,7 +9,6 @@
 //! Invariant: a new copy is used only if it has the source's count and checksum of rows, and no open writer has left it out.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use dispatch::ReadView;
 use model::catalog::{Spreading, Table, changed_meanwhile};
@@ -22,8 +21,6 @@ use super::{Mover, NO_WRITERS, REST_FACTOR, queries};
 /// A guess at how many rows are added while the others are copied.
 const LATE_ROWS: u64 = 10_000;
 const LOCK_ATTEMPTS: u32 = 3;
-/// How long it waits for open transactions that have updated or deleted. Only others of that kind wait behind it.
-const UPDATE_TIMEOUT: Duration = Duration::from_secs(60);
 
 impl Mover<'_> {
     /// The rows are copied while writers go on, and those that they add meanwhile under a brief lock. That fails if one of
@@ -64,7 +61,7 @@ impl Mover<'_> {
         let mut step = self.begin(table)?;
         step.lock_table(LockMode::ShareUpdate, self.lock_timeout).await?;
         if to < table.segments {
-            step.lock_table(LockMode::Modify, UPDATE_TIMEOUT).await?;
+            step.lock_table(LockMode::Modify, self.lock_timeout).await?;
         }
         let copying = Spreading::Copying { written: to, held: table.held_segments().max(to) };
         step.commit_on(table.segments.min(to), Some(copying)).await
@@ -75,7 +72,7 @@ impl Mover<'_> {
         let to = table.written_segments();
         let mut step = self.begin(table)?;
         step.lock_table(LockMode::ShareUpdate, self.lock_timeout).await?;
-        step.lock_table(LockMode::Modify, UPDATE_TIMEOUT).await?;
+        step.lock_table(LockMode::Modify, self.lock_timeout).await?;
         let view = step.view().await?;
         let snapshot = view.snapshot.clone();
         step.write(queries::drop_copies(table, table.segments)?, table, view).await?;

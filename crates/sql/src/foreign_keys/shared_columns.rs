@@ -46,11 +46,8 @@ impl Reference {
             let mut renumbered = Vec::new();
             for (own, column) in self.foreign.columns.iter().enumerate() {
                 let Some(theirs) = place_in_other(column) else { continue };
-                let mut conditions = vec![alters(&made.old, &made.new, theirs)?];
-                // Another write's change may well concern the row's new key, unless it is the same renumbering by a longer way.
-                if changes.since != made.since {
-                    conditions.push(alters(&changes.old, &changes.new, own)?);
-                }
+                // A change that keeps the shared column does concern the row's new key.
+                let conditions = vec![alters(&made.old, &made.new, theirs)?, alters(&changes.old, &changes.new, own)?];
                 renumbered.push(Expr::all(conditions));
             }
             let has_new_key = same_key(&other.parent, &other.foreign, &values(&other), &made.new)?;

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use expr::{Column, CompareOp, Expr};
 use itertools::Itertools;
 use model::catalog::{Distribution, Table, TableColumn};
-use model::{ColumnNumber, ObjectId, Result, Since, StorageId, Type, Value};
+use model::{ColumnNumber, ObjectId, Result, StorageId, Type, Value};
 use plan::Columns;
 use plan::logical::{Logical, Recent};
 use plan::partitions::is_in_partition;
@@ -53,7 +53,6 @@ pub(super) struct Changes {
     pub plan: Logical,
     pub old: Vec<Column>,
     pub new: Vec<Column>,
-    pub since: Since,
 }
 
 impl Transition {
@@ -156,6 +155,6 @@ impl Transition {
             Some(KeyEvent::Update) => Expr::all(vec![is_update, (self.has_changed)(&old, &new)?]),
             None => not(Expr::all(vec![is_update, not((self.has_changed)(&old, &new)?)])),
         };
-        Ok(Changes { plan: plan.filter(is_wanted), old, new, since: rows.since })
+        Ok(Changes { plan: plan.filter(is_wanted), old, new })
     }
 }

@@ -41,6 +41,9 @@ impl Binder<'_> {
 
     /// Binds a call in an expression. `awaited` is what [`Self::awaited_results`] gave before its arguments were bound.
     pub(super) fn value_of_written_call(&mut self, node: NodeId, call: Call, awaited: usize) -> Result<Expr> {
+        if self.calls.later.is_open {
+            self.calls.later.has_met_effects |= self.conduct_of(&call.callee.routine)? != Conduct::Computes;
+        }
         let is_ready = awaited == self.awaited_results();
         if !is_ready {
             self.leave_for_next_binding(&call)?;
@@ -72,9 +75,13 @@ impl Binder<'_> {
         let conduct = self.conduct_of(&pending.callee.routine)?;
         let later = &mut self.calls.later;
         later.effects_made = self.calls.effects;
-        // The session makes an earlier effect in the call's place.
+        // The session makes an earlier effect in the call's place, and an inlined body may be waiting for its value.
         later.has_gap = pending.earlier_effect.is_some();
-        later.is_open = conduct == Conduct::Computes || conduct == Conduct::HasEffects && !later.has_gap;
+        later.is_open = if later.has_gap {
+            conduct == Conduct::Computes && !later.has_met_effects
+        } else {
+            conduct != Conduct::ChangesSettings
+        };
         Ok(())
     }
 

@@ -13,16 +13,19 @@ INSERT INTO kept VALUES
     (9, noted(twice(9))), (10, noted(twice(10))), (11, noted(twice(11))), (12, noted(twice(12))),
     (13, noted(twice(13))), (14, noted(twice(14)));
 SELECT * FROM kept ORDER BY a;
+SELECT setval('ticket', 1);
 VALUES
     (twice(twice(1)), drawn(1)), (twice(twice(2)), drawn(2)), (twice(twice(3)), drawn(3)), (twice(twice(4)), drawn(4)),
     (twice(twice(5)), drawn(5)), (twice(twice(6)), drawn(6)), (twice(twice(7)), drawn(7)), (twice(twice(8)), drawn(8)),
     (twice(twice(9)), drawn(9)), (twice(twice(10)), drawn(10)), (twice(twice(11)), drawn(11)), (twice(twice(12)), drawn(12)),
     (twice(twice(13)), drawn(13)), (twice(twice(14)), drawn(14));
+SELECT setval('ticket', 1);
 VALUES
     (drawn(1), twice(nextval('ticket'))), (drawn(2), twice(nextval('ticket'))), (drawn(3), twice(nextval('ticket'))), (drawn(4), twice(nextval('ticket'))),
     (drawn(5), twice(nextval('ticket'))), (drawn(6), twice(nextval('ticket'))), (drawn(7), twice(nextval('ticket'))), (drawn(8), twice(nextval('ticket'))),
     (drawn(9), twice(nextval('ticket'))), (drawn(10), twice(nextval('ticket'))), (drawn(11), twice(nextval('ticket'))), (drawn(12), twice(nextval('ticket'))),
     (drawn(13), twice(nextval('ticket'))), (drawn(14), twice(nextval('ticket')));
+SELECT setval('ticket', 1);
 VALUES
     (drawn(1), twice(1)), (drawn(2), twice(2)), (drawn(3), twice(3)), (drawn(4), twice(4)),
     (drawn(5), twice(5)), (drawn(6), twice(6)), (drawn(7), twice(7)), (drawn(8), twice(8)),
