@@ -64,13 +64,14 @@ with (
         backup.result()
         followed()
     may_read.clear()
-    rollback = pool.submit(rig.processes.wait_for, lambda: first.command("rollback", "--accept-loss").returncode == 0, 120, every=0.5)
-    # A rollback that waits for the round reads nothing yet.
-    is_reading.wait(40)
+    rollback = pool.submit(rig.processes.wait_for, lambda: first.command("rollback", "--accept-loss").returncode == 0, 240, every=0.5)
+    # A rollback that waits for the round reads nothing yet, and the follower must not be held in its place.
+    if not is_reading.wait(120):
+        may_read.set()
     may_write.set()
     said, before = backup.result(), followed()
     may_read.set()
-    if not rollback.result() or not is_reading.is_set():
+    if not rollback.result():
         rig.undecided("the rollback was refused")
     first.command("backup").check_returncode()
     after, left = followed(), rig.attempt(first.connect(), COUNT)
