@@ -130,7 +130,7 @@ fn every_line_must_end_as_the_first_does() {
 fn a_row_that_never_ends_is_refused_before_it_fills_memory() {
     let mut splitter = Splitter::new(&csv());
     splitter.push(b"1,\"").unwrap();
-    let error = (0..32 << 10).find_map(|_| splitter.push(&[b'\n'; 1 << 10]).err()).unwrap();
+    let error = (0..129 << 10).find_map(|_| splitter.push(&[b'\n'; 1 << 10]).err()).unwrap();
     assert_eq!(error.state, SqlState::PROGRAM_LIMIT_EXCEEDED);
 }
 

@@ -194,7 +194,8 @@ impl Session {
         view: &ReadView,
         calls: &mut UnneededCalls,
     ) -> Result<Option<Outcome>> {
-        if call.is_made_once && calls.has_any() {
+        // Calls like one that was put off would each be tried here in vain.
+        if calls.has_any() {
             return Ok(None);
         }
         calls.are_all_needed |= call.is_made_once;
