@@ -32,7 +32,7 @@ impl FormatVersion {
     pub const V3: FormatVersion = FormatVersion(3);
     /// Release 0.3.
     pub const V4: FormatVersion = FormatVersion(4);
-    /// Not yet released.
+    /// Release 0.4.
     pub const V5: FormatVersion = FormatVersion(5);
     /// A made-up successor to the newest real version, with which upgrades are tested.
     #[cfg(feature = "next-format")]
@@ -51,7 +51,7 @@ pub const OLDEST_SERVED: FormatVersion = FormatVersion::V3;
 /// The version of whatever no release has.
 pub const NEWEST: FormatVersion = FormatVersion::V5;
 /// The forms of this version and earlier ones are frozen, and have golden bytes.
-pub const LAST_RELEASED: FormatVersion = FormatVersion::V4;
+pub const LAST_RELEASED: FormatVersion = FormatVersion::V5;
 
 #[cfg(not(feature = "next-format"))]
 pub const SUPPORTED: VersionRange = VersionRange { oldest: OLDEST, newest: NEWEST };
