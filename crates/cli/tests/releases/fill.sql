@@ -124,3 +124,10 @@ CREATE VIEW freight.few_parcels WITH (security_barrier) AS SELECT id FROM freigh
 SELECT ledgerline.keep_snapshot('released') \g /dev/null
 DELETE FROM freight.parcel WHERE id % 2 = 0;
 CREATE TABLE freight.twin CLONE freight.parcel FOR SYSTEM_TIME AS OF 'released';
+
+-- What format version 5 added.
+CREATE INDEX by_day ON freight.twin USING brin (booked);
+CREATE ROLE carol CREATEROLE;
+SET ROLE carol;
+CREATE ROLE dave;
+RESET ROLE;

@@ -32,3 +32,5 @@ SELECT id, depot, booked FROM freight.parcel WHERE label = 23757;
 SELECT count(*), sum(label), sum(depot), (TABLE freight.few_parcels) FROM freight.parcel;
 SELECT count(*), sum(label), sum(depot) FROM freight.parcel FOR SYSTEM_TIME AS OF 'released';
 SELECT count(*), sum(label), sum(depot) FROM freight.twin;
+SELECT indexdef FROM pg_indexes WHERE indexname = 'by_day';
+SELECT rolname, rolcreaterole FROM pg_roles WHERE rolname IN ('carol', 'dave') ORDER BY 1;

@@ -130,6 +130,10 @@ impl Binder<'_> {
         symmetric: bool,
         negated: bool,
     ) -> Result<Expr> {
+        if self.parameter_uses.is_in_postgres_order {
+            // The comparison with the first bound gives parameters their types before the second is read.
+            self.comparison(CompareOp::GtEq, value, low)?;
+        }
         let value = self.row(value)?;
         let low = self.row(low)?;
         let high = self.row(high)?;
