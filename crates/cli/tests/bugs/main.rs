@@ -21,8 +21,8 @@ const MISSED: i32 = 3;
 /// How often a fault is staged before giving up on its moment, and an open bug is run before it is taken to be mended.
 const RUNS: usize = 4;
 /// A reproduction that has one of these words needs root.
-const PRIVILEGED: [&str; 8] =
-    ["_machines", "_sick_host", "_held", "_resets", "_disks", "need_own_network", "strace", "unshare"];
+const PRIVILEGED: [&str; 9] =
+    ["_machines", "_sick_host", "_held", "_resets", "_disks", "_wide_commit", "need_own_network", "strace", "unshare"];
 
 #[derive(Clone, Copy)]
 enum State {

@@ -108,7 +108,7 @@ impl<'a> Roles<'a> {
         let is_at_fault = self.is_degraded(primary)
             || mirrors
                 .is_some_and(|mirrors| self.has_worse_disk(&report, mirrors) || has_failed_disk(&report, mirrors))
-            || (mirror_is_stalled && self.has_stalled_another_mirror());
+            || (mirror_is_stalled && self.has_stalled_another_mirror(&report));
         if is_at_fault && let Some(successor) = self.successor(|other| other != primary && self.is_trusted(other)) {
             self.sightings.distrust(self.now, self.segment, primary.place);
             self.trouble.stalled_mirror = None;
@@ -293,11 +293,15 @@ impl<'a> Roles<'a> {
         (copy.disk_stall > self.stretch(DISK_STALL) || is_too_slow) && has_working_disk(other)
     }
 
-    /// When two mirrors in a row stall with no commit between, the fault is more likely the primary's.
-    fn has_stalled_another_mirror(&self) -> bool {
+    /// When two mirrors in a row stall with no commit between, the fault is more likely the primary's. One that only lags
+    /// is no evidence: the primary is still sending it a long commit, which no other copy could finish.
+    fn has_stalled_another_mirror(&self, primarys: &Report) -> bool {
         self.trouble.stalled_mirror.is_some_and(|(place, commit)| {
             commit == self.state.last_commit(self.segment)
-                && self.membership().mirror.is_some_and(|mirror| mirror.place != place)
+                && self
+                    .membership()
+                    .mirror
+                    .is_some_and(|mirror| mirror.place != place && !self.is_spared(mirror, primarys))
         })
     }
 
