@@ -316,7 +316,11 @@ model::formats! {
         #[since(V5)] 5 => Forget(0 => loss: HistoryLoss),
     }
 
-    #[since(V4)] call CloneStorages { 0 => pairs: Vec<(StorageId, StorageId)>, 1 => stamp: SegmentStamp }
+    #[since(V4)] call CloneStorages {
+        0 => pairs: Vec<(StorageId, StorageId)>,
+        1 => stamp: SegmentStamp,
+        #[skippable(V5)] 2 => role: Option<model::RoleId>,
+    }
     struct Cloned { 0 => wrote: bool, 1 => rows: u64 }
     #[since(V4)] call WritePage { 0 => storage: StorageId, 1 => bytes: Arc<[u8]>, 2 => stamp: SegmentStamp }
     #[since(V4)] call ReadPage { 0 => storage: StorageId, 1 => part: u32, 2 => stamp: SegmentStamp }

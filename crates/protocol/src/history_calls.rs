@@ -3,12 +3,14 @@
 use std::sync::Arc;
 
 use model::call::{Call, TrafficClass};
-use model::{SegmentStamp, StorageId};
+use model::{RoleId, SegmentStamp, StorageId};
 
 /// Adds the rows of the first storage of each pair to the second, as a statement of the stamp's transaction.
 pub struct CloneStorages {
     pub pairs: Vec<(StorageId, StorageId)>,
     pub stamp: SegmentStamp,
+    /// Whose share of the primary's files the clones take.
+    pub role: Option<RoleId>,
 }
 
 pub struct Cloned {

@@ -60,8 +60,11 @@ impl Call for ReadIndex {
 }
 
 pub async fn clone_storages(server: Arc<Server>, call: CloneStorages) -> Result<Cloned> {
-    let CloneStorages { pairs, stamp } = call;
+    let CloneStorages { pairs, stamp, role } = call;
     let statement = SegmentTables::at(&server, stamp.clone()).await?.statement;
+    if let Some(role) = role {
+        statement.charge_to(role);
+    }
     let cloned = blocking(move || Ok(Cloned { rows: statement.clone_storages(&pairs)?, wrote: statement.finish()? }));
     let cloned = cloned.await?;
     if let Some(own) = stamp.own.filter(|own| own.is_mirrored && cloned.wrote) {

@@ -170,9 +170,10 @@ impl Session {
             view.snapshot = self.open_transaction().latest_view().await?.snapshot;
         }
         view.is_mirrored = self.settings.mirrors_statements() && (self.is_in_block() || !references.is_empty());
+        let role = self.service_terms().tenant.role;
         let mut written = Written::default();
         for (segment, statement, cloned) in
-            self.warehouse.dispatcher.clone_storages(&storages, table.segments, &view).await?
+            self.warehouse.dispatcher.clone_storages(&storages, table.segments, role, &view).await?
         {
             written.statements.extend(cloned.wrote.then(|| (statement, vec![segment])));
             written.rows += cloned.rows;
