@@ -152,6 +152,8 @@ pub struct TableClone {
 #[derive(Clone, Debug)]
 pub struct Reorganize {
     pub tag: &'static str,
+    /// The partitioned table whose tree changes.
+    pub root: ObjectId,
     pub changes: Vec<CatalogChange>,
     /// Each query counts rows that forbid the change, which then fails with this error.
     pub violations: Vec<(Query, SqlError)>,

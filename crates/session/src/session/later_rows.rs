@@ -4,12 +4,13 @@
 //! PostgreSQL does the same where it rewrites a table, but it rewrites none for a new key or partition. So if others had
 //! changed the rows, the ALTER stands and may commit, but the transaction cannot read the copy.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use dispatch::{Delivery, ReadView};
 use expr::Aggregate;
 use model::catalog::Table;
-use model::{Result, Since, SqlError, SqlState, Type};
+use model::{ObjectId, Result, Since, SqlError, SqlState, Type};
 use plan::Columns;
 use plan::logical::{Logical, Query, Recent, Scan};
 use sql::{ScanOfRows, Statement};
@@ -59,6 +60,22 @@ impl Session {
     pub(super) async fn note_copy_of_latest(&mut self, source: &Scan, columns: &Columns, target: &Table) -> Result<()> {
         if Box::pin(self.has_changed_since_snapshot(source, columns)).await? {
             Arc::make_mut(&mut self.open_transaction().work).later_than_snapshot.extend(target.storages());
+        }
+        Ok(())
+    }
+
+    /// Call for a check of the rows that `root` now has. If the snapshot's differ, they may not pass it, so a clone must not take them.
+    pub(super) async fn note_check_of_latest(&mut self, check: &Query, root: ObjectId) -> Result<()> {
+        if !self.open_transaction().has_fixed_snapshot() {
+            return Ok(());
+        }
+        let catalog = self.open_transaction().latest_view().await?.catalog;
+        let own: BTreeSet<_> = catalog.root_table(root).iter().flat_map(|table| table.storages()).collect();
+        for scan in scans_of(check) {
+            let is_own = scan.table.storages().any(|storage| own.contains(&storage));
+            if is_own && Box::pin(self.has_changed_since_snapshot(&scan, &check.columns)).await? {
+                self.pending_checks().validated_storages.extend(scan.table.storages());
+            }
         }
         Ok(())
     }

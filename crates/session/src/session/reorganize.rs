@@ -10,16 +10,15 @@ use super::statements::Outcome;
 
 impl Session {
     pub(super) async fn reorganize(&mut self, statement: Reorganize, mut view: ReadView) -> Result<Outcome> {
-        let Reorganize { tag, changes, violations, assertions, validations, moves } = statement;
+        let Reorganize { tag, root, changes, violations, assertions, validations, moves } = statement;
         // The snapshot of REPEATABLE READ may lack rows, which would then go unchecked or be left behind.
         if !view.is_fresh {
             view.snapshot = view.leader.snapshot().await?;
         }
         self.confirm_keys_before(&changes).await?;
         self.change_catalog(&view, changes)?;
-        let checks = violations.iter().map(|(query, _)| query).chain(assertions.iter().map(|it| &it.query));
-        for scan in checks.flat_map(scans_of) {
-            self.pending_checks().validated_storages.extend(scan.table.storages());
+        for check in violations.iter().map(|(query, _)| query).chain(assertions.iter().map(|it| &it.query)) {
+            self.note_check_of_latest(check, root).await?;
         }
         for (query, error) in violations {
             if self.dispatch(query, view.clone()).run(&Delivery::Keep, None).await?.take_row_count().await? > 0 {

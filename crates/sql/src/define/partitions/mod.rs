@@ -224,12 +224,20 @@ impl Definer<'_> {
     fn reorganized(&mut self, tag: &'static str, mut edit: Edit) -> Result<Statement> {
         self.apply_edit(&mut edit)?;
         self.changes.shrink_to_fit();
-        let Edit { violations, assertions, validations, moves, .. } = edit;
+        let Edit { change, violations, assertions, validations, moves, .. } = edit;
         if violations.is_empty() && assertions.is_empty() && validations.is_empty() && moves.is_none() {
             return Ok(self.defined(tag));
         }
         let changes = std::mem::take(&mut self.changes);
-        Ok(Statement::Reorganize(Box::new(Reorganize { tag, changes, violations, assertions, validations, moves })))
+        Ok(Statement::Reorganize(Box::new(Reorganize {
+            tag,
+            root: change.table,
+            changes,
+            violations,
+            assertions,
+            validations,
+            moves,
+        })))
     }
 
     /// Readies a parent to take a child with these bounds.
