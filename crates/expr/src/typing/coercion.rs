@@ -66,7 +66,8 @@ pub fn coerce(expr: Expr, to: Type, coercion: Coercion) -> Result<Expr> {
         Expr::Parameter(number, Type::Unknown) if matches!(to, Type::Reg(_)) => Expr::Parameter(number, Type::Text),
         Expr::Parameter(number, Type::Unknown) => {
             super::ParameterInference::note(number, to);
-            return Ok(Expr::Parameter(number, to));
+            // Later uses have no size, and this one must equal them.
+            Expr::Parameter(number, to.unconstrained())
         }
         Expr::Literal(Value::Null, _) => return Ok(Expr::null(to)),
         _ if matches!(to.element(), Some(Type::Reg(registry)) if !matches!(registry, Registry::Type | Registry::Class)) =>
