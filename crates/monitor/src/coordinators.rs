@@ -7,7 +7,7 @@ use futures::future::join_all;
 use interconnect::Network;
 use leader::Locator;
 use model::CoordinatorId;
-use model::call::Call;
+use model::call::{Address, Call};
 
 /// Longer than a coordinator waits for its segments.
 const TIMEOUT: Duration = Duration::from_secs(3);
@@ -22,8 +22,15 @@ pub(crate) struct OtherCoordinators {
 
 impl OtherCoordinators {
     pub async fn ask<C: Call>(&self, id: CoordinatorId, question: &C) -> Option<C::Reply> {
-        let address = self.locator.coordinator().config().motion_address(id);
-        tokio::time::timeout(TIMEOUT, self.network.call(&address, question)).await.ok()?.ok()
+        self.ask_at(&self.address_of(id), question).await
+    }
+
+    pub async fn ask_at<C: Call>(&self, address: &str, question: &C) -> Option<C::Reply> {
+        tokio::time::timeout(TIMEOUT, self.network.call(address, question)).await.ok()?.ok()
+    }
+
+    pub fn address_of(&self, id: CoordinatorId) -> Address {
+        self.locator.coordinator().config().motion_address(id)
     }
 
     pub fn ids(&self) -> Vec<CoordinatorId> {

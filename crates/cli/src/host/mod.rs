@@ -30,6 +30,7 @@ use model::call::Address;
 use model::config::{ClusterConfig, FOUNDING_LAYOUT_VERSION};
 use model::directory::Directory;
 use model::{CoordinatorId, HostId, SegmentId, Slot, SqlError, version};
+use monitor::logbook::HandOverLogbook;
 use nix::sys::stat::{Mode, umask};
 use protocol::VersionedLayout;
 use tokio::signal::unix::{SignalKind, signal};
@@ -46,6 +47,8 @@ use crate::{folder_version, layout_file, leader, log_writer, secrets};
 
 /// A question to the leader is put afresh this often, in case its connection has silently died.
 const ASSIGNMENT_TIMEOUT: Duration = Duration::from_secs(5);
+/// For so long a coordinator that has moved may go on running, to hand over its logbook.
+const HANDOVER_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_DELETION_AFTER: Duration = Duration::from_secs(2);
 const LOOK_AT_LOGS_EVERY: Duration = Duration::from_secs(2);
 
@@ -199,7 +202,7 @@ pub async fn run(options: Options) -> Result<()> {
         signalled = told_to_stop() => signalled?,
     }
     tracing::info!("stopping");
-    let children = children.coordinators.into_values().map(|(child, _)| child).chain(children.running.into_values());
+    let children = children.coordinators.into_values().map(|(child, ..)| child).chain(children.running.into_values());
     join_all(children.map(Child::stop)).await;
     Ok(())
 }
@@ -217,6 +220,13 @@ fn answer_about_versions(network: &Network, config: &ClusterConfig, folder: &Hos
         })
     });
     Ok(())
+}
+
+async fn hand_over_logbook(network: Arc<Network>, address: Address) {
+    let call = HandOverLogbook { address };
+    if !matches!(tokio::time::timeout(HANDOVER_TIMEOUT, network.call(&call.address, &call)).await, Ok(Ok(()))) {
+        tracing::warn!("the coordinator that has moved may leave its last entries of the logbook behind");
+    }
 }
 
 async fn keep_logs_short(folder: HostFolder) {
@@ -241,8 +251,9 @@ pub async fn told_to_stop() -> std::io::Result<()> {
 /// The coordinators and segment copies on this host.
 struct Children {
     folder: HostFolder,
-    /// Each with its generation, since one that has moved away and back must start afresh, and with its address.
-    coordinators: BTreeMap<(CoordinatorId, u32), (Child, Address)>,
+    /// Each with its generation, since one that has moved away and back must start afresh, and with its addresses for
+    /// Raft and for motions.
+    coordinators: BTreeMap<(CoordinatorId, u32), (Child, Address, Address)>,
     predecessors: Predecessors,
     arrivals: Arrivals,
     running: BTreeMap<(SegmentId, Slot), Child>,
@@ -293,10 +304,13 @@ impl Children {
         self.arrivals.note_layout(config.layout_version(), config.generations());
         let wanted: Vec<_> = config.coordinators_on(host).map(|id| (id, config.generations().of(id))).collect();
         let moved = self.coordinators.extract_if(.., |coordinator, _| !wanted.contains(coordinator));
-        for (coordinator, (child, address)) in moved.collect::<Vec<_>>() {
-            self.predecessors
-                .retire(network, &address, config.digest(), coordinator, async || child.stop().await)
-                .await;
+        for (coordinator, (child, address, motion_address)) in moved.collect::<Vec<_>>() {
+            let handover = tokio::spawn(hand_over_logbook(network.clone(), motion_address));
+            let stop = async || {
+                let _ = handover.await;
+                child.stop().await
+            };
+            self.predecessors.retire(network, &address, config.digest(), coordinator, stop).await;
         }
         for (id, generation) in wanted {
             let arguments = Arguments {
@@ -309,7 +323,8 @@ impl Children {
             ];
             let pulse = Pulse { network: network.clone(), ports };
             let start = || Child::start(&self.folder, Process::Coordinator(id), arguments, Some(pulse));
-            self.coordinators.entry((id, generation)).or_insert_with(|| (start(), config.coordinator_address(id)));
+            let started = || (start(), config.coordinator_address(id), config.motion_address(id));
+            self.coordinators.entry((id, generation)).or_insert_with(started);
         }
     }
 

@@ -1,5 +1,7 @@
 //! Keeps the three coordinators' logbooks alike. Each asks the others for the lengths of their chunks, and fetches what
 //! it lacks. The same step serves the last second's entries, a coordinator that was away, and one with an empty disk.
+//!
+//! Nobody reads the folder of a coordinator that has moved, so its host has it [hand over](HandOverLogbook) before it is stopped.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -7,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{join_all, select_ok};
-use model::call::{Call, TrafficClass};
+use model::call::{Address, Call, TrafficClass};
 use model::version::{self, FormatVersion};
 use model::{CoordinatorId, Result, Site, SqlError};
 use tokio::time::timeout;
@@ -47,12 +49,29 @@ impl Call for ReadChunk {
 pub(crate) struct CopyBook {
     pub book: Book,
     pub from: CoordinatorId,
+    /// Where the caller is, if it has moved. The layout then has its successor's address.
+    pub old_address: Option<Address>,
 }
 
 impl Call for CopyBook {
     type Reply = ();
     const NAME: &'static str = "copy_logbook";
     const TRAFFIC_CLASS: TrafficClass = TrafficClass::Queries;
+}
+
+/// From a host to a coordinator that has moved away from it. Answered once another has all its entries. It goes on
+/// serving until it is stopped, so from then on an entry is [kept](Logbook::keep) only when another has that too.
+pub struct HandOverLogbook {
+    /// The callee's own.
+    pub address: Address,
+}
+
+impl Call for HandOverLogbook {
+    type Reply = ();
+    const NAME: &'static str = "hand_over_logbook";
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Queries;
+    /// A host's children are of its own build.
+    const IS_NEGOTIATED: bool = true;
 }
 
 fn digest(chunks: &Chunks) -> u64 {
@@ -80,9 +99,16 @@ pub(super) fn serve(logbook: &Arc<Logbook>) {
         async move { book.with_chunks(read).await }
     });
     let asked = logbook.clone();
-    logbook.others.network.handle(move |CopyBook { book, from }| {
+    logbook.others.network.handle(move |CopyBook { book, from, old_address }| {
         let logbook = asked.clone();
-        async move { logbook.copy_from(from, book).await }
+        let address = old_address.unwrap_or_else(|| logbook.others.address_of(from));
+        async move { logbook.copy_from_address(&address, book).await }
+    });
+    let asked = logbook.clone();
+    logbook.others.network.handle(move |HandOverLogbook { address }| {
+        let logbook = asked.clone();
+        *logbook.old_address.lock() = Some(address);
+        async move { join_all(Book::ALL.map(|book| logbook.await_copy(book))).await.into_iter().collect() }
     });
 }
 
@@ -103,17 +129,21 @@ pub(super) async fn keep_up(logbook: Arc<Logbook>, book: Book) {
 
 impl Logbook {
     async fn copy_from(&self, peer: CoordinatorId, book: Book) -> Result<()> {
+        self.copy_from_address(&self.others.address_of(peer), book).await
+    }
+
+    async fn copy_from_address(&self, peer: &str, book: Book) -> Result<()> {
         let silent = || SqlError::unavailable(Site::Coordinator);
         let own = self.book(book);
         let digest = own.with_chunks(|chunks| Ok(digest(chunks))).await?;
-        let theirs = self.others.ask(peer, &ListChunks { book, digest }).await.ok_or_else(silent)?;
+        let theirs = self.others.ask_at(peer, &ListChunks { book, digest }).await.ok_or_else(silent)?;
         let lacking = move |chunks: &mut Chunks| {
             let longer =
                 theirs.into_iter().filter(|(id, length)| *length > chunks.length_of(*id) && !chunks.is_removed(*id));
             Ok(longer.map(|(id, _)| (id, chunks.length_of(id))).collect::<Vec<_>>())
         };
         for (id, offset) in own.with_chunks(lacking).await?.into_iter().rev() {
-            let frames = self.others.ask(peer, &ReadChunk { book, id, offset }).await.ok_or_else(silent)?;
+            let frames = self.others.ask_at(peer, &ReadChunk { book, id, offset }).await.ok_or_else(silent)?;
             own.with_chunks(move |chunks| Ok(chunks.append(id, offset, &frames)?)).await?;
         }
         let book = own.clone();
@@ -137,7 +167,8 @@ impl Logbook {
         }
         let logbook = self.clone();
         let copy = async move {
-            let request = &CopyBook { book, from: logbook.others.locator.coordinator().id() };
+            let old_address = logbook.old_address.lock().clone();
+            let request = &CopyBook { book, from: logbook.others.locator.coordinator().id(), old_address };
             let ask = async |peer| {
                 logbook.others.ask(peer, request).await.ok_or_else(|| SqlError::unavailable(Site::Coordinator))
             };

@@ -20,12 +20,14 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use model::call::Address;
 use model::version::{self, FormatVersion};
 use model::{CoordinatorId, Result, RoleId, SqlError};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
 
 use self::chunks::{ChunkId, Chunks, IsDropped};
+pub use self::copies::HandOverLogbook;
 use self::entry::Owner;
 pub use self::entry::{Action, ActionKind, Actor, Book, Entry, Event, Execution, Outcome, RecordedQuery};
 use self::queue::Queue;
@@ -49,6 +51,8 @@ pub struct Logbook {
     /// For readers that add up a whole book, so that few hold their sums at once.
     pub summing_turns: tokio::sync::Semaphore,
     others: OtherCoordinators,
+    /// Where this process is, once its coordinator has moved.
+    old_address: Mutex<Option<Address>>,
     runtime: tokio::runtime::Handle,
 }
 
@@ -100,6 +104,7 @@ impl Logbook {
             books,
             summing_turns: tokio::sync::Semaphore::new(2),
             others,
+            old_address: Mutex::default(),
             runtime: tokio::runtime::Handle::current(),
         });
         copies::serve(&logbook);
@@ -221,6 +226,11 @@ impl Logbook {
                 Ok(Ok(())) => {}
                 Ok(Err(error)) => tracing::warn!(%error, ?book, "entries of the logbook are lost"),
                 Err(_) => self.book(book).is_stalled.store(true, Relaxed),
+            }
+            // It is asked after the write, so either this or the handover itself has the entries copied.
+            let has_moved = self.old_address.lock().is_some();
+            if has_moved && let Err(error) = self.await_copy(book).await {
+                tracing::warn!(%error, ?book, "entries of the logbook stay behind");
             }
         }
     }

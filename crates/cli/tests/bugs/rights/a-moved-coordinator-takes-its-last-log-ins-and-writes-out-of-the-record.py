@@ -2,7 +2,7 @@
 gp_query_history. Nothing has failed, and the writes themselves are there.
 
 Promise: P97: every statement and log-in is recorded; docs/history.md: those entries outlast their coordinator's process.
-Cause: the other coordinators fetch entries once a second (keep_up in crates/monitor/src/logbook/copies.rs). A move stops the old process
+Cause: the other coordinators fetch entries once a second (keep_up in crates/monitor/src/logbook/copies.rs). A move stopped the old process
 without waiting for that, and nobody reads the folder that it leaves behind.
 Control: the same coordinator is killed, and starts again where it was.
 """
