@@ -1,8 +1,8 @@
-# A restore lacks commits after all clocks were ahead (open)
+# A restore lacked commits after all clocks were ahead
 
 - **Found by** the work on [clocks that were all ahead](moments-lack-their-commits-after-all-clocks-were-ahead.md), which left this case.
-- **How it shows.** All clocks are a day ahead for one commit, and are put right. `restore --at` a later moment succeeds with one of the three rows that the table then had.
-- **Cause.** The dates of commits and records never fall. The timeline notes the misdated stretch, but the search in `archive/src/snapshot.rs` goes by the dates alone.
-- **Tried.** `ClusterClock` outvotes one wrong clock, but not most of them. Dating the commits anew was rejected, since a moment could then have two answers.
-- **Left to try.** Carry the misdated stretches into the archive, and refuse a moment within one.
-- **Test.** `archive/a-restore-lacks-commits-after-all-clocks-were-ahead.py`, an expected failure.
+- **How it showed.** All clocks are a day ahead for one commit, and are put right. `restore --at` a later moment succeeded with one of the three rows that the table then had.
+- **Cause.** The dates of records never fall, and the search in `archive/src/snapshot.rs` went by them alone.
+- **Fix.** Each record carries the stretches that are misdated, by [the timeline's rule](a-moment-after-the-last-misdated-commit-lacks-it-once-the-time-has-caught-up.md), and a moment within one is refused. The archive keeps its own account, since a record of an idle cluster can be dated ahead though no commit is. Searching by the commits' own times would be right after clocks that were ahead, but wrong after clocks that fell behind.
+- **Test.** `archive/` has the reproduction of this name, for a misdated commit and for a misdated record.
+- **Cost.** A new field in the record, from cluster version 5. Until the true time has caught up, only the latest moment and those before the correction can be restored from that archive.

@@ -14,7 +14,7 @@ use futures::{StreamExt, TryStreamExt};
 use model::catalog::Catalog;
 use model::version::FormatVersion;
 use model::{ClusterId, CommitNumber, Result, SqlError, SqlState, TxnId};
-use protocol::{Archived, DatedCommit, HistoryUpdate, OpenTransactions};
+use protocol::{Archived, DatedCommit, HistoryUpdate, Misdating, OpenTransactions, micros};
 
 use crate::sealed::{blocking, seal};
 use crate::{Archive, ManifestRef};
@@ -45,6 +45,8 @@ pub struct Record {
     pub keep_history: Option<Duration>,
     /// From cluster version 5. With a base it has all that the cluster remembers, and otherwise what is new.
     pub history: Option<HistoryUpdate>,
+    /// From cluster version 5. It covers all the records so far.
+    pub misdating: Option<Misdating>,
 }
 
 #[derive(Clone, Debug)]
@@ -65,6 +67,17 @@ pub struct Base {
 impl Record {
     pub fn summary(&self) -> Archived {
         Archived { record: self.number, through: self.through, until: self.until, gaps: self.gaps }
+    }
+
+    /// The next record's account of the clocks, which have shown these times since, in this order.
+    pub fn misdating_after(&self, times: impl Iterator<Item = SystemTime>) -> Misdating {
+        let mut misdating = self.misdating.clone().unwrap_or_default();
+        let mut given = self.until;
+        for shown in times {
+            misdating.note(micros(shown), micros(given));
+            given = given.max(shown);
+        }
+        misdating
     }
 }
 
@@ -189,7 +202,7 @@ impl Archive {
         Ok(found)
     }
 
-    async fn first_sound(
+    pub(crate) async fn first_sound(
         &self,
         numbers: impl Iterator<Item = u64>,
         mut on_damage: impl FnMut(SqlError),

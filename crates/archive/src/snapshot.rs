@@ -1,11 +1,12 @@
 //! Finds the snapshot that a cluster had at some moment.
 
+use std::ops::RangeInclusive;
 use std::time::SystemTime;
 
 use futures::TryStreamExt;
 use model::catalog::Catalog;
 use model::{Result, SqlError, SqlState};
-use protocol::{DatedCommit, RestoreSource};
+use protocol::{DatedCommit, RestoreSource, micros};
 
 use crate::log::record_name;
 use crate::sealed::blocking;
@@ -23,7 +24,10 @@ impl Archive {
         let kept = self.kept().await?;
         let cluster = self.owner().await?;
         let found = match at {
-            Some(at) => self.first_where(kept.clone(), |record| record.until >= at).await?,
+            Some(at) => {
+                self.check_is_dated(at, kept.clone()).await?;
+                self.first_where(kept.clone(), |record| record.until >= at).await?
+            }
             None => None,
         };
         let record = match found {
@@ -54,6 +58,18 @@ impl Archive {
         };
         let last_commit = increment.commits.iter().take_while(|commit| commit.at <= moment).last();
         Ok(source(before.last_base, last_commit.map_or(increment.after, |commit| commit.number)))
+    }
+
+    /// Fails if the dates of the records cannot tell which commits came before a moment.
+    async fn check_is_dated(&self, moment: SystemTime, kept: RangeInclusive<u64>) -> Result<()> {
+        let misdating = self.first_sound(kept.rev(), drop).await?.and_then(|last| last.misdating);
+        if misdating.is_some_and(|it| it.spoils(micros(moment), model::clock::now_micros())) {
+            let problem =
+                format!("{} cannot be restored: the clocks had been set back, and its commits have later dates", printed(moment));
+            return Err(SqlError::new(SqlState::INVALID_PARAMETER_VALUE, problem)
+                .hint("Give a moment before the clocks went wrong, or none for the latest. A new archive starts with right dates."));
+        }
+        Ok(())
     }
 
     /// Returns the last record that the log has, unless later ones may have been lost.

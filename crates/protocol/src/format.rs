@@ -26,7 +26,7 @@ use crate::outcomes::{Outcomes, TxnStatus};
 use crate::probes::ProbeTarget;
 use crate::state::history_update::{Erasure, HistoryLoss, HistoryUpdate, TableDrop};
 use crate::state::layout_changes::LayoutChange;
-use crate::state::timeline::Misdated;
+use crate::state::misdating::{Misdated, Misdating};
 use crate::state::{ArchiveChange, ArchiveState, Archived, DatedCommit, Hold};
 use crate::state::{ClusterState, Command, CommitRecord, Rejection, Segment};
 use crate::state::{FinishedRestore, Restore, RestoreChange, RestoreProgress, RestoreSource, RestoreStep, TableChoice};
@@ -333,7 +333,7 @@ model::formats! {
         8 => shed_at: Option<SystemTime>,
         9 => since: i64,
         10 => released_before: CommitNumber,
-        #[since(V5)] 11 => misdated: Vector<Misdated>,
+        #[since(V5)] 11 => misdating: Option<Misdating>,
         #[since(V5)] 12 => aged_to: i64,
         #[since(V5)] 13 => erasure: Option<Erasure>,
     }
@@ -368,6 +368,7 @@ model::formats! {
         #[since(V5)] 5 => schema: Option<model::ObjectId>,
     }
 
+    struct Misdating { 0 => stretches: Vector<Misdated>, 1 => longest_step: i64 }
     struct Misdated { 0 => from: i64, 1 => through: i64, 2 => given: i64 }
 
     struct HistoryUpdate {

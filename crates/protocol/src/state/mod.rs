@@ -9,6 +9,7 @@
 mod archiving;
 pub(crate) mod history_update;
 pub(crate) mod layout_changes;
+pub(crate) mod misdating;
 #[cfg(test)]
 mod rack_tests;
 mod restoring;

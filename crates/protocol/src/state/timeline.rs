@@ -16,7 +16,7 @@ use model::version::FormatVersion;
 use model::{CommitNumber, ObjectId, RoleId, SqlError, SqlState, StorageId, codec};
 
 use super::{ClusterState, CommitRecord, Rejection, require};
-use crate::{Erasure, HistoryOrder};
+use crate::{Erasure, HistoryOrder, Misdating};
 
 pub const DEFAULT_KEEP: Duration = Duration::from_secs(7 * 24 * 3600);
 const BYTES_PER_TIME: usize = 9;
@@ -30,9 +30,6 @@ const MAX_PAGES: usize = 4096;
 const MAX_SNAPSHOTS: usize = 1000;
 const MAX_PURGED: usize = 50_000;
 pub(super) const MAX_DROPPED: usize = 10_000;
-const MAX_MISDATED: usize = 100;
-/// In microseconds. A clock that is no further behind the timeline is one that a reader can wait for.
-const MAX_CLOCK_LAG: i64 = 10_000_000;
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Timeline {
@@ -56,19 +53,10 @@ pub struct Timeline {
     pub released_before: CommitNumber,
     /// About the time by which history last expired. It trails clocks that have leapt. Zero below cluster version 5.
     pub aged_to: i64,
-    /// Oldest first. They are kept from cluster version 5.
-    pub(crate) misdated: Vector<Misdated>,
+    /// It is kept from cluster version 5.
+    pub(crate) misdating: Option<Misdating>,
     /// It is kept from cluster version 5.
     pub(crate) erasure: Option<Erasure>,
-}
-
-/// Commits that were all given a much later time than the clocks showed, because times never fall.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub(crate) struct Misdated {
-    /// The least and the greatest time that the clocks showed.
-    pub from: i64,
-    pub through: i64,
-    pub given: i64,
 }
 
 /// Consecutive commits. Times are in microseconds since 1970, as their leaders proposed them, and never fall.
@@ -230,30 +218,14 @@ impl Timeline {
             shed_at,
             released_before,
             aged_to: 0,
-            misdated: Vector::new(),
+            misdating: None,
             erasure: None,
         }
     }
 
     /// Whether commits that were made before a time may be dated after it. `now` is what the clocks show.
     pub fn is_misdated(&self, time: i64, now: i64) -> bool {
-        self.misdated.iter().any(|it| {
-            let is_still_behind = now < it.given - MAX_CLOCK_LAG;
-            it.from <= time && (time <= it.through || is_still_behind && time <= now)
-        })
-    }
-
-    /// Takes the time that the clocks showed for the latest commit.
-    fn note_clock(&mut self, shown: i64) {
-        let given = self.tail.until();
-        if let Some(last) = self.misdated.back_mut().filter(|last| last.given == given) {
-            *last = Misdated { from: last.from.min(shown), through: last.through.max(shown), given };
-        } else if shown < given - MAX_CLOCK_LAG {
-            self.misdated.push_back(Misdated { from: shown, through: shown, given });
-        }
-        if self.misdated.len() > MAX_MISDATED {
-            self.misdated.pop_front();
-        }
+        self.misdating.as_ref().is_some_and(|misdating| misdating.spoils(time, now))
     }
 
     /// For how long history is kept, unless that is the default.
@@ -448,14 +420,15 @@ impl ClusterState {
         let is_caught_up = self.version >= FormatVersion::V5 && self.follower().is_some_and(|it| it.progress.shown > 1);
         let timeline = self.timeline.get_or_insert_with(|| Timeline::beginning(CommitNumber(commit.0 - 1), micros(at)));
         let tail = &mut timeline.tail;
+        // A timeline that was begun before any commit has no date yet.
+        if self.version >= FormatVersion::V5 && tail.until() > 0 {
+            timeline.misdating.get_or_insert_default().note(micros(at), tail.until());
+        }
         tail.times.push_back(micros(at).max(tail.until()));
         if let Some(before) = before {
             tail.ddl_bytes += codec::encoded_size(&record.catalog);
             tail.ddl.push_back((commit, record.catalog.clone()));
             timeline.note_drops(commit, before, &record.catalog, &self.catalog, self.version);
-        }
-        if self.version >= FormatVersion::V5 {
-            timeline.note_clock(micros(at));
         }
         // No list of changes describes the last commit of a restore.
         if is_restored || timeline.tail.bytes() > MAX_TAIL_BYTES {

@@ -1,12 +1,12 @@
 """All the clocks are a day ahead for one commit, and are put right. `restore --at` a later moment then succeeds without the commits since.
+So it does if they are ahead for one record of the archive, and for no commit.
 
 Promise: docs/backup.md: `--at` gives one exact snapshot. What comes back by `restore` means what it meant, or is refused.
-Cause: the dates of commits and of the archive's records never fall. The timeline notes the misdated stretch, but the search in
-crates/archive/src/snapshot.rs goes by the dates alone.
-Control: with CONTROL=1 no clock is ahead, and every row is restored.
+Cause: the dates of commits and of the archive's records never fall. The timeline noted the misdated stretch, but the search in
+crates/archive/src/snapshot.rs went by the dates alone.
+Control: the latest moment is restored.
 """
 
-import os
 import tempfile
 import time
 
@@ -14,25 +14,36 @@ import _clocks
 import rig
 
 with tempfile.TemporaryDirectory() as folder:
-    archive = f"{folder}/archive"
-    with _clocks.Cluster("--archive", archive, hosts=3, segments_per_host=1) as cluster:
+    moments = {}
+    with _clocks.Cluster("--archive", f"{folder}/by_record", hosts=3, segments_per_host=1) as cluster:
         db = cluster.connect()
-        db.execute("CREATE TABLE payment AS SELECT 1 AS id")
-        cluster.command("backup").check_returncode()
-        cluster.set_all_clocks(0 if "CONTROL" in os.environ else 86400)
-        db.execute("INSERT INTO payment VALUES (2)")
-        cluster.set_all_clocks(0)
-        db.execute("INSERT INTO payment VALUES (3)")
-        # A coordinator's time may be a second off.
-        time.sleep(1.5)
-        (moment,) = db.execute("SELECT now()::text").fetchone()
-        time.sleep(1.5)
-        db.execute("DELETE FROM payment")
-        cluster.command("backup").check_returncode()
+        db.execute("CREATE TABLE payment (id int)")
+        for way in "by_record", "by_commit":
+            cluster.command("archive", "set", "--to", f"{folder}/{way}").check_returncode()
+            cluster.command("backup").check_returncode()
+            cluster.set_all_clocks(86400)
+            if way == "by_record":
+                cluster.command("backup").check_returncode()
+            else:
+                db.execute("INSERT INTO payment VALUES (1)")
+            cluster.set_all_clocks(0)
+            db.execute("INSERT INTO payment VALUES (2)")
+            # A coordinator's time may be a second off.
+            time.sleep(1.5)
+            (moments[way],) = db.execute("SELECT now()::text").fetchone()
+            time.sleep(1.5)
+            db.execute("DELETE FROM payment")
+            cluster.command("backup").check_returncode()
 
     with rig.Cluster(hosts=3, segments_per_host=1) as restored:
-        done = restored.command("restore", "--from", archive, "--at", moment)
-        if done.returncode:
-            rig.verdict(False, f"the restore was refused: {done.stderr}")
-        rows = restored.connect().execute("SELECT id FROM payment ORDER BY id").fetchall()
-        rig.verdict(rows != [(1,), (2,), (3,)], f"the table had rows 1, 2 and 3 at {moment}, and a restore to then gives {rows}")
+        for way, moment in moments.items():
+            done = restored.command("restore", "--from", f"{folder}/{way}", "--at", moment, "--table", "payment")
+            if not done.returncode:
+                db = restored.connect()
+                if (2,) not in (rows := db.execute("TABLE payment").fetchall()):
+                    rig.verdict(True, f"{way}: the table had row 2 at {moment}, and a restore to then gives {rows}")
+                db.execute("DROP TABLE payment")
+            elif "clocks" not in done.stderr:
+                rig.undecided(done.stderr)
+        restored.command("restore", "--from", f"{folder}/by_commit", "--table", "payment").check_returncode()
+        rig.verdict(False, "each restore was right or refused")

@@ -3,7 +3,7 @@
 The day passes here by setting the clocks.
 
 Promise: docs/undo.md: a timestamp gives "every commit that was acknowledged before it".
-Cause: the dates of commits never fall. The timeline refuses the moments up to the last misdated commit for good, but later ones only while the clocks are behind its date.
+Cause: the dates of commits never fall. The timeline refused the moments up to the last misdated commit for good, but later ones only while the clocks were behind its date.
 Control: with CONTROL=1 the clocks are right for both commits, and the moment has every row.
 """
 
