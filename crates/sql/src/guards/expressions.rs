@@ -26,27 +26,15 @@ const IDENTITY_FUNCTIONS: [&str; 14] = [
     "pg_my_temp_schema",
 ];
 
-/// The operators and functions that only compute with their operands, or set them side by side.
-const COMPUTING: [&str; 18] = [
-    "+",
-    "-",
-    "*",
-    "/",
-    "%",
-    "^",
-    "||",
-    "age",
-    "div",
-    "mod",
-    "power",
-    "concat",
-    "concat_ws",
-    "format",
-    "json_build_object",
-    "jsonb_build_object",
-    "json_build_array",
-    "jsonb_build_array",
-];
+/// The operators and functions that only compute with their operands. One can still blank another, by a zero or a NULL.
+const COMPUTING: [&str; 11] = ["+", "-", "*", "/", "%", "^", "||", "age", "div", "mod", "power"];
+
+/// The functions that set their arguments side by side.
+const LISTING: [&str; 7] =
+    ["concat", "concat_ws", "format", "json_build_object", "jsonb_build_object", "json_build_array", "jsonb_build_array"];
+
+/// Those that give their first argument as one of several rows has it.
+const PICKING: [&str; 7] = ["first_value", "last_value", "nth_value", "lag", "lead", "max_by", "min_by"];
 
 fn tells_who_asks(name: &str) -> bool {
     IDENTITY_FUNCTIONS.contains(&name)
@@ -79,12 +67,28 @@ impl Tracer<'_> {
 
     /// For an operation in which one operand may decide whether another is shown.
     fn operands<'e>(&mut self, operands: impl IntoIterator<Item = &'e Expr>) -> Result<Origin> {
-        let origins = operands.into_iter().map(|operand| self.expr(operand)).collect::<Result<Vec<_>>>()?;
-        let all = origins.iter().copied().collect();
-        if origins.iter().filter(|origin| origin.span != Span::NoRow).count() > 1 {
+        let origins = self.each(operands)?;
+        Ok(self.weigh(&origins))
+    }
+
+    fn each<'e>(&mut self, exprs: impl IntoIterator<Item = &'e Expr>) -> Result<Vec<Origin>> {
+        exprs.into_iter().map(|expr| self.expr(expr)).collect()
+    }
+
+    fn weigh(&mut self, operands: &[Origin]) -> Origin {
+        let mut all: Origin = operands.iter().copied().collect();
+        if operands.iter().filter(|operand| operand.is_stored()).count() > 1 {
+            all.is_masked = true;
             self.choose_by(all);
         }
-        Ok(all)
+        all
+    }
+
+    /// A product of two columns cannot be told from a mask. One column's sum, spread or mean is only a report.
+    fn compute(&mut self, operator: &str, operands: &[Origin]) -> Origin {
+        let all: Origin = operands.iter().copied().collect();
+        let joins_columns = all.columns.count_ones() > 1 && operands.iter().filter(|it| it.columns != 0).count() > 1;
+        if joins_columns || operator == "*" { self.weigh(operands) } else { all }
     }
 
     pub(super) fn expr(&mut self, expr: &Expr) -> Result<Origin> {
@@ -110,7 +114,8 @@ impl Tracer<'_> {
             | ExprKind::NamedArgument(_, operand)
             | ExprKind::Variadic(operand) => self.expr(operand),
             ExprKind::Infix(left, operator, right) if COMPUTING.contains(&operator.as_str()) => {
-                self.exprs([&**left, right])
+                let operands = self.each([&**left, right])?;
+                Ok(self.compute(operator, &operands))
             }
             ExprKind::Array(items) | ExprKind::Row(items) | ExprKind::Grouping(items) => self.exprs(items),
             ExprKind::Infix(left, _, right) | ExprKind::IsDistinct { left, right, .. } => {
@@ -138,7 +143,9 @@ impl Tracer<'_> {
                     Access::Index(index) => [Some(index), None],
                     Access::Slice(from, to) => [from.as_ref(), to.as_ref()],
                 });
-                self.operands(subscripts.flatten().chain([&**value]))
+                let origin = self.operands(subscripts.flatten().chain([&**value]))?;
+                self.take_one_of(origin);
+                Ok(origin)
             }
             ExprKind::Call(call) => self.call(call),
         }
@@ -170,13 +177,15 @@ impl Tracer<'_> {
     pub(super) fn call(&mut self, call: &Call) -> Result<Origin> {
         let name = call.name.as_str();
         let combines_rows = is_aggregate(name) || call.over.is_some() || !call.within_group.is_empty();
-        let arguments = if COMPUTING.contains(&name) {
-            self.exprs(&call.args)?
-        } else if returns_set(name) {
-            self.conditions(&call.args)?
-        } else {
-            self.operands(&call.args)?
+        let each = self.each(&call.args)?;
+        let arguments = match name {
+            _ if LISTING.contains(&name) => each.iter().copied().collect(),
+            _ if COMPUTING.contains(&name) => self.compute(name, &each),
+            _ => self.weigh(&each),
         };
+        if returns_set(name) {
+            self.choose_by(arguments);
+        }
         let keys = self.exprs(call.order_by.iter().chain(&call.within_group).map(|key| &key.expr))?;
         let filter = self.conditions(&call.filter)?;
         let window = match &call.over {
@@ -192,6 +201,9 @@ impl Tracer<'_> {
             Span::NoRow if origin.span != Span::NoRow => Span::AnyRows,
             together => together,
         };
+        if let Some(value) = each.first().filter(|_| PICKING.contains(&name)) {
+            self.take_one_of(value.and(Origin::of(span)));
+        }
         Ok(origin.and(Origin::of(span)))
     }
 

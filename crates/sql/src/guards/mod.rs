@@ -3,8 +3,8 @@
 //! An old row may be shown for what it says itself, as under a policy. It must not be shown for what another old row
 //! says, since that may be an entitlement which has been withdrawn. Two rows meet only where something is read twice,
 //! or where a value is computed from several rows. So this counts the reads, and follows each value's [`Origin`]
-//! through queries, views, calls and variables. A value of several rows may be shown, and go through arithmetic.
-//! Any other use of it is taken for a choice.
+//! through queries, views, calls and variables. A value of several rows may be shown, and go through arithmetic
+//! that no other column has a part in. Any other use of it is taken for a choice.
 //!
 //! In a routine's body names are not resolved: each stands for all that have it, in any schema.
 //!
@@ -56,6 +56,7 @@ pub fn choices_of(catalog: &Catalog, object: ObjectId, survey: Surveyor) -> Resu
         survey,
         found: Choices::default(),
         frame: Frame::default(),
+        has_sorted: false,
         entered: Vec::new(),
         known: HashMap::new(),
     };
@@ -80,6 +81,8 @@ struct Tracer<'a> {
     survey: Surveyor<'a>,
     found: Choices,
     frame: Frame,
+    /// Whether any query so far has an ORDER BY. Its order may hold for whatever reads it.
+    has_sorted: bool,
     /// The views and routines that are being followed, each with whether it has come to itself again.
     entered: Vec<(ObjectId, bool)>,
     /// What each gave and how many reads it made, by its arguments and by whether it had an owner's rights.
@@ -94,6 +97,8 @@ struct Frame {
     variables: HashMap<String, Origin>,
     arguments: Origin,
     is_in_definer: bool,
+    /// Whether this is a routine that returns only the first row of a query.
+    returns_first_row: bool,
     /// The span of all the rows of the innermost SELECT.
     together: Span,
     /// The origin of that SELECT's named windows.
@@ -117,6 +122,22 @@ impl Tracer<'_> {
     /// Notes that a value decides which rows or values are shown.
     fn choose_by(&mut self, condition: Origin) {
         self.found.goes_by_other_rows |= condition.span == Span::AnyRows;
+    }
+
+    /// Keeps only some of the rows, for what the others say. A mask that each row has put on itself then goes by them all.
+    fn pick(&mut self, rows: Rows) -> Rows {
+        for origin in rows.origins().into_iter().filter(|origin| origin.span == Span::OneRow) {
+            self.take_one_of(origin.and(Origin::of(rows.together)));
+        }
+        rows.picked()
+    }
+
+    /// Notes that one of several rows' values is shown in place of the others.
+    fn take_one_of(&mut self, values: Origin) {
+        self.checked(values);
+        if values.is_masked {
+            self.choose_by(values);
+        }
     }
 
     fn add_reads(&mut self, reads: usize) {
@@ -148,7 +169,7 @@ impl Tracer<'_> {
             let asks = !PUBLIC_RELATIONS.contains(&name.as_str());
             self.found.asks_who |= asks;
             self.found.lends_system |= asks && self.frame.is_in_definer && !IDENTITY_RELATIONS.contains(&name.as_str());
-            meanings.push(Rows::uniform(Origin { span: Span::NoRow, asks }));
+            meanings.push(Rows::uniform(Origin { asks, ..Origin::default() }));
         }
         let rows = match meanings.len() {
             1 => meanings.remove(0),
@@ -166,7 +187,7 @@ impl Tracer<'_> {
             })?,
             _ => {
                 self.add_reads(1);
-                Rows::new(vec![(None, Origin::of(Span::OneRow)); columns.len()], Span::AnyRows)
+                Rows::new((0..columns.len()).map(|position| (None, Origin::column(position))).collect(), Span::AnyRows)
             }
         };
         Ok(rows.renamed(&crate::syntax::ast::Alias { name, columns }))
@@ -214,6 +235,7 @@ impl Tracer<'_> {
                 arguments = arguments.and(tracer.expr(&parse_expr(&exact_sql(tracer.catalog, default, &[])?)?)?);
             }
             tracer.frame.arguments = arguments;
+            tracer.frame.returns_first_row = !routine.returns_set;
             tracer.frame.variables.extend(routine.inputs().map(|input| (input.name.clone(), arguments)));
             let result = tracer.body(&parts)?;
             let outputs = routine.outputs().filter_map(|output| tracer.frame.variables.get(&output.name));
@@ -242,10 +264,11 @@ impl Tracer<'_> {
         let earlier_reads = self.found.reads;
         let rows = match part.source.as_ref().map(Parsed::command) {
             None => Rows::uniform(self.frame.variables.values().copied().chain([Origin::of(*together)]).collect()),
-            Some(Command::Query(query)) if !part.targets.is_empty() && !query.ordering.order_by.is_empty() => {
-                self.query(query)?.picked()
+            Some(Command::Query(query)) => {
+                let rows = self.query(query)?;
+                let takes_first = !part.targets.is_empty() || self.frame.returns_first_row;
+                if takes_first && self.has_sorted { self.pick(rows) } else { rows }
             }
-            Some(Command::Query(query)) => self.query(query)?,
             Some(Command::Call(call)) => Rows::uniform(self.call(call)?),
             Some(Command::Session(statement)) if matches!(**statement, Statement::Set { .. }) => Rows::default(),
             Some(_) => self.cannot_follow(),
@@ -261,6 +284,7 @@ impl Tracer<'_> {
         }
         if part.is_condition {
             self.choose_by(origin);
+            origin.is_masked |= origin.is_stored();
         }
         for target in &part.targets {
             let known = self.frame.variables.entry(target.clone()).or_default();

@@ -18,18 +18,37 @@ pub(super) struct Origin {
     pub span: Span,
     /// Whether it depends on who asks.
     pub asks: bool,
+    /// A bit for each stored column, by its position. Only a guard that reads one table is judged by these.
+    pub columns: u64,
+    /// Whether one stored value may have decided how much of another it shows.
+    pub is_masked: bool,
 }
 
 impl Origin {
-    pub const ASKER: Origin = Origin { span: Span::NoRow, asks: true };
+    pub const ASKER: Origin = Origin { span: Span::NoRow, asks: true, columns: 0, is_masked: false };
+    pub const ANY_COLUMN: Origin = Origin { span: Span::OneRow, asks: false, columns: u64::MAX, is_masked: false };
 
     pub fn of(span: Span) -> Origin {
-        Origin { span, asks: false }
+        Origin { span, ..Origin::default() }
+    }
+
+    /// A column beyond the bits may be any.
+    pub fn column(position: usize) -> Origin {
+        Origin { columns: 1u64.checked_shl(position as u32).unwrap_or(u64::MAX), ..Origin::ANY_COLUMN }
+    }
+
+    pub fn is_stored(self) -> bool {
+        self.span != Span::NoRow
     }
 
     #[must_use]
     pub fn and(self, other: Origin) -> Origin {
-        Origin { span: self.span.max(other.span), asks: self.asks || other.asks }
+        Origin {
+            span: self.span.max(other.span),
+            asks: self.asks || other.asks,
+            columns: self.columns | other.columns,
+            is_masked: self.is_masked || other.is_masked,
+        }
     }
 }
 
@@ -69,6 +88,11 @@ impl Rows {
             *name = Some(new.clone());
         }
         Rows { alias: Some(alias.name.clone()), ..self }
+    }
+
+    /// Those of the columns, if they are told apart.
+    pub fn origins(&self) -> Vec<Origin> {
+        self.columns.as_ref().map_or_else(|| vec![self.whole], |columns| columns.iter().map(|it| it.1).collect())
     }
 
     /// Only the first few are kept, so the others have had a part in each value.

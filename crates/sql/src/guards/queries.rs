@@ -35,7 +35,14 @@ impl Tracer<'_> {
         rows.together = rows.together.max(Rows::uniform(counts).together);
         self.frame.with_queries.truncate(outer_queries);
         let has_distinct_on = matches!(body, Body::Select(select) if matches!(select.distinct, Some(Distinct::On(_))));
-        Ok(if has_distinct_on || ordering.offset.is_some() || ordering.limit.is_some() { rows.picked() } else { rows })
+        let is_cut = ordering.offset.is_some() || ordering.limit.is_some();
+        self.has_sorted |= !ordering.order_by.is_empty();
+        Ok(match has_distinct_on || is_cut {
+            true if self.has_sorted => self.pick(rows),
+            // Any rows may be kept, so an old one is shown for what it says itself.
+            true => rows.picked(),
+            false => rows,
+        })
     }
 
     /// Rows that are computed from one outer row are no more than that, even together.
@@ -80,14 +87,19 @@ impl Tracer<'_> {
         let outer_sources = self.frame.sources.len();
         select.from.iter().try_for_each(|item| self.add_source(item))?;
         let together = self.frame.sources[outer_sources..].iter().map(|rows| rows.together).max().unwrap_or_default();
-        let together = self.filter(select.condition.as_ref(), together)?;
+        let reads_no_table = together == Span::NoRow;
+        let (together, condition) = self.filter(select.condition.as_ref(), together)?;
         let earlier_reads = self.found.reads;
         let outer_together = std::mem::replace(&mut self.frame.together, together);
         let windows = select.windows.iter().map(|(_, window)| self.window(window)).collect::<Result<Origin>>()?;
         let outer_windows = std::mem::replace(&mut self.frame.windows, windows);
 
         self.exprs(select.group_by.iter().flat_map(grouping_keys))?;
-        let rows = self.outputs(select, outer_sources)?;
+        let mut rows = self.outputs(select, outer_sources)?;
+        if reads_no_table && condition.is_stored() {
+            // It shows an outer row's values or does not, as a CASE would.
+            rows = Rows::uniform(Origin { is_masked: true, ..rows.whole.and(condition) });
+        }
         self.conditions(select.having.iter().chain(&select.qualify))?;
         self.exprs(order_by.iter().map(|key| &key.expr))?;
         if let Some(Distinct::On(keys)) = &select.distinct {
@@ -101,9 +113,10 @@ impl Tracer<'_> {
         Ok(Rows { together: if self.found.reads > earlier_reads { Span::AnyRows } else { together }, ..rows })
     }
 
-    /// Takes the span of all the rows before a WHERE clause, and returns that of those which pass it.
-    fn filter(&mut self, condition: Option<&Expr>, mut together: Span) -> Result<Span> {
+    /// Takes the span of all the rows before a WHERE clause, and returns that of those which pass it, and the clause's origin.
+    fn filter(&mut self, condition: Option<&Expr>, mut together: Span) -> Result<(Span, Origin)> {
         let mut pending = Vec::from_iter(condition);
+        let mut whole = Origin::default();
         let mut names_asker = false;
         let mut asks_otherwise = false;
         let earlier_reads = self.found.reads;
@@ -112,24 +125,31 @@ impl Tracer<'_> {
                 ExprKind::And(conditions) => pending.extend(conditions),
                 ExprKind::Infix(left, operator, right) if operator == "=" => {
                     let sides = [self.expr(left)?, self.expr(right)?];
-                    let is_own = sides.contains(&Origin::ASKER) && sides.contains(&Origin::of(Span::OneRow));
+                    let is_of_row = |side: &Origin| side.span == Span::OneRow && !side.asks;
+                    let is_own = sides.contains(&Origin::ASKER) && sides.iter().any(is_of_row);
                     let origin = self.checked(sides.into_iter().collect());
                     self.choose_by(origin);
                     names_asker |= is_own;
                     asks_otherwise |= origin.asks && !is_own;
+                    whole = whole.and(origin);
                 }
-                _ => asks_otherwise |= self.conditions([condition])?.asks,
+                _ => {
+                    let origin = self.conditions([condition])?;
+                    asks_otherwise |= origin.asks;
+                    whole = whole.and(origin);
+                }
             }
         }
         if self.found.reads > earlier_reads {
             together = Span::AnyRows;
         }
-        Ok(match together {
+        let together = match together {
             Span::NoRow => Span::NoRow,
             _ if asks_otherwise => Span::AnyRows,
             _ if names_asker => Span::OwnRows,
             _ => together,
-        })
+        };
+        Ok((together, whole))
     }
 
     /// Each output that has an alias is in sight from then on.
@@ -175,7 +195,7 @@ impl Tracer<'_> {
             FromSource::Past(read) => {
                 self.conditions([&read.moment])?;
                 self.add_reads(1);
-                Rows::uniform(Origin::of(Span::OneRow))
+                Rows::uniform(Origin::ANY_COLUMN)
             }
             FromSource::Function(function) => self.computed_rows(|tracer| {
                 let arguments = tracer.conditions(&function.args)?;

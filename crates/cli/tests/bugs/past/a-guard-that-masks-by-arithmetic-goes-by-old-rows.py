@@ -1,7 +1,7 @@
 """A barrier view masks a department's top pay by multiplying it with a flag that another row holds. The flag is withdrawn, but a clerk still reads the pay under ledgerline.as_of.
 
 Promise: docs/undo.md: "Where today's rights cannot be told, the read fails with 42501". The past shows a role nothing that today's views hide.
-Cause: crates/sql/src/guards takes arithmetic on aggregates for a report, and not for a choice, unless the view asks who reads.
+Cause: crates/sql/src/guards took arithmetic on aggregates for a report, and not for a choice, unless the view asked who reads.
 Control: both views show her 0 today, and the past of the one that masks by CASE does not show the pay.
 """
 

@@ -2,8 +2,8 @@
 if the guard masks in the very query that picks that row, or if a function takes the first row of an ordered query.
 
 Promise: docs/undo.md: a guard is refused "if it may choose one row by another".
-Cause: `Rows::picked` in crates/sql/src/guards/origin.rs widens the outputs only after the select list's choices have been judged.
-Nor is it applied to the result of an SQL function, or to an INTO whose order comes from a subquery.
+Cause: `Rows::picked` in crates/sql/src/guards/origin.rs widened the outputs only after the select list's choices had been judged.
+Nor was it applied to the result of an SQL function, or to an INTO whose order comes from a subquery.
 Control: the guard is refused if an outer query tests the row.
 """
 
