@@ -69,7 +69,7 @@ impl Drift {
             return Ok(());
         }
         if self.was_moved_out_of_reach(role, dropped) {
-            return Err(self.denied(dropped.id()).detail("It was moved to another schema before it was dropped."));
+            return Err(self.denied(dropped.id()).detail("It may have been moved to another schema before it was dropped."));
         }
         let needs_no_grant = roles.has_privileges_of(role, RoleId::READ_ALL_DATA)
             || self.now.privileges_under(RoleId::PUBLIC, last).contains(Privileges::SELECT);
@@ -90,7 +90,7 @@ impl Drift {
             .detail("It has been dropped, and no relation that has taken its name gives the same right."))
     }
 
-    /// Whether a relation was dropped from another schema than it had, which the role is not known to be allowed to use.
+    /// Whether a relation may have been dropped from another schema than it had, which the role is not known to be allowed to use.
     fn was_moved_out_of_reach(&self, role: RoleId, dropped: &Relation) -> bool {
         let old_name = &dropped.name().schema;
         let own = self.schema_of(dropped.id());
@@ -99,6 +99,10 @@ impl Drift {
             _ if self.now.roles().has_privileges_of(role, RoleId::READ_ALL_DATA) => return false,
             Some(&LastSchema::Known(schema)) => return Some(schema) != own && !may_use(schema),
             Some(LastSchema::Named(name)) if name != old_name => name,
+            // Below cluster version 5 a materialized view's was not kept. An heir must show the same, and speaks for it.
+            None if dropped.as_table().is_some_and(|table| table.materialized.is_some()) => {
+                return self.now.find(dropped.name()).is_none();
+            }
             _ => return false,
         };
         match self.now.schema_id(name) {
