@@ -5,6 +5,7 @@
 //!
 //! A *transfer* is a request with more than a few kilobytes. It may share a slow link with those of every other segment,
 //! and the kernel's buffers hide its progress. So it gets far longer, and longer still each time that is not enough.
+//! Only a read from a bucket shows its progress, and its time counts from its latest bytes.
 //! In case a bucket has merely lost it, it is now and then made a second time meanwhile.
 //!
 //! Invariant: the requests to one archive that are under way take at most [`MAX_TURNS`] turns, counting those that were
@@ -12,8 +13,9 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::pin::pin;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::stream::{self, BoxStream};
@@ -28,6 +30,7 @@ use object_store::{Error, GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, P
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::Semaphore;
+use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::data_files::PART_BYTES;
@@ -57,6 +60,38 @@ pub struct Archive {
     root: Path,
     turns: Arc<Semaphore>,
     transfer_timeout: Arc<Mutex<Duration>>,
+    /// That of all reads together.
+    progress: Progress,
+}
+
+/// When bytes last came.
+#[derive(Clone)]
+struct Progress(Arc<Mutex<Instant>>);
+
+impl Progress {
+    fn new() -> Progress {
+        Progress(Arc::new(Mutex::new(Instant::now())))
+    }
+
+    fn note(&self) {
+        *self.0.lock() = Instant::now();
+    }
+
+    /// Gives up on some work once it has had `limit`, and no bytes have come for as long.
+    async fn watch<T>(&self, limit: Duration, work: impl Future<Output = T>) -> Option<T> {
+        let began = Instant::now();
+        let mut work = pin!(work);
+        let mut deadline = began + limit;
+        loop {
+            if let Ok(outcome) = tokio::time::timeout_at(deadline, &mut work).await {
+                return Some(outcome);
+            }
+            deadline = (*self.0.lock() + limit).min(began + MAX_TRANSFER_TIMEOUT);
+            if deadline <= Instant::now() {
+                return None;
+            }
+        }
+    }
 }
 
 impl Archive {
@@ -84,7 +119,7 @@ impl Archive {
             };
         let turns = Arc::new(Semaphore::new(MAX_TURNS as usize));
         let transfer_timeout = Arc::new(Mutex::new(MIN_TRANSFER_TIMEOUT));
-        Ok(Archive { location: location.into(), store, bucket, root, turns, transfer_timeout })
+        Ok(Archive { location: location.into(), store, bucket, root, turns, transfer_timeout, progress: Progress::new() })
     }
 
     pub fn location(&self) -> &str {
@@ -121,11 +156,22 @@ impl Archive {
     where
         F: Future<Output = object_store::Result<T>> + Send + 'static,
     {
+        self.watched_transfer(name, bytes, &Progress::new(), make).await
+    }
+
+    async fn watched_transfer<T: Send + 'static, F>(
+        &self,
+        name: &str,
+        bytes: u64,
+        progress: &Progress,
+        make: impl FnOnce(Arc<dyn ObjectStore>, Path) -> F,
+    ) -> Result<T>
+    where
+        F: Future<Output = object_store::Result<T>> + Send + 'static,
+    {
         let path = Path::from_iter(self.root.parts().chain(Path::from(name).parts()));
         let request = make(self.store.clone(), path);
-        let answer = async {
-            let turns = (1 + bytes / BYTES_PER_TURN).min(MAX_TURNS / 4);
-            let permit = self.turns.clone().acquire_many_owned(turns as u32).await;
+        let answer = async |permit| {
             let task = RUNTIME.spawn(async move {
                 let _permit = permit;
                 request.await
@@ -136,16 +182,22 @@ impl Archive {
         let is_transfer = bytes >= MIN_TRANSFER_BYTES;
         let limit = if is_transfer { *self.transfer_timeout.lock() } else { REQUEST_TIMEOUT };
         let began = Instant::now();
-        let problem = match tokio::time::timeout(limit, answer).await {
-            Ok(Ok(Ok(reply))) => {
+        let turns = (1 + bytes / BYTES_PER_TURN).min(MAX_TURNS / 4);
+        // The turns may all be held by reads that are slow, and yet under way.
+        let outcome = match self.progress.watch(limit, self.turns.clone().acquire_many_owned(turns as u32)).await {
+            Some(permit) => progress.watch(limit, answer(permit)).await,
+            None => None,
+        };
+        let problem = match outcome {
+            Some(Ok(Ok(reply))) => {
                 if bytes >= PART_BYTES && began.elapsed() < REQUEST_TIMEOUT {
                     *self.transfer_timeout.lock() = MIN_TRANSFER_TIMEOUT;
                 }
                 return Ok(reply);
             }
-            Ok(Ok(Err(error))) => error.to_string(),
-            Ok(Err(panic)) => panic.to_string(),
-            Err(_) => {
+            Some(Ok(Err(error))) => error.to_string(),
+            Some(Err(panic)) => panic.to_string(),
+            None => {
                 if is_transfer {
                     *self.transfer_timeout.lock() = MAX_TRANSFER_TIMEOUT.min(4 * limit);
                 }
@@ -159,7 +211,7 @@ impl Archive {
     /// Awaits a transfer that may be repeated. Each time that its age has doubled, a bucket gets a short second attempt
     /// beside it. The first is kept, since it may only be slow.
     pub(crate) async fn insist<T, F: Future<Output = Result<T>>>(&self, attempt: impl Fn() -> F) -> Result<T> {
-        let began = tokio::time::Instant::now();
+        let began = Instant::now();
         let repeat = async {
             let mut age = REQUEST_TIMEOUT;
             loop {
@@ -212,8 +264,22 @@ impl Archive {
         let found = self.request(name, |store, path| async move { if_found(store.get_opts(&path, options).await) });
         let Some(found) = found.await? else { return Ok(None) };
         let length = found.meta.size;
-        let bytes = self.transfer(name, found.range.end - found.range.start, |_, _| found.bytes()).await?;
-        Ok(Some((bytes, length)))
+        let size = found.range.end - found.range.start;
+        if self.bucket.is_none() {
+            return Ok(Some((self.transfer(name, size, |_, _| found.bytes()).await?, length)));
+        }
+        let progress = Progress::new();
+        let watchers = [progress.clone(), self.progress.clone()];
+        let read = |_, _| async move {
+            let mut body = Vec::with_capacity(size as usize);
+            let mut pieces = found.into_stream();
+            while let Some(piece) = pieces.try_next().await? {
+                body.extend_from_slice(&piece);
+                watchers.iter().for_each(Progress::note);
+            }
+            Ok(Bytes::from(body))
+        };
+        Ok(Some((self.watched_transfer(name, size, &progress, read).await?, length)))
     }
 
     pub(crate) async fn length_of(&self, name: &str) -> Result<Option<u64>> {

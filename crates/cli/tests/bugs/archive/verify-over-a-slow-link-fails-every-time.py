@@ -2,7 +2,7 @@
 A `restore` over such a link ends with the same error, and gives up all that it had fetched in that step.
 
 Promise: docs/backup.md: `verify` "reads everything back", and a transfer "may take three minutes, and four times as long after each that takes more".
-Cause: Archive::transfer in crates/archive/src/objects.rs raises the limit only in its own process, and nothing repeats a read. `verify` exits, and the next begins at 180 s again.
+Cause: Archive::transfer in crates/archive/src/objects.rs raised the limit only in its own process, and nothing repeats a read. `verify` exited, and the next began at 180 s again.
 Control: the same archive is verified at full speed.
 """
 
