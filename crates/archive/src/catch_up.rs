@@ -20,7 +20,7 @@ use memory::PageFile;
 use model::catalog::{Catalog, CatalogChange, Relation, Table};
 use model::version::{self, FormatVersion};
 use model::{CommitNumber, ObjectId, Result, SegmentId, SqlState, StorageId, codec};
-use protocol::{DEFAULT_KEEP, DatedCommit, RestoreSource, TableDrop};
+use protocol::{DEFAULT_KEEP, DatedCommit, Purge, RestoreSource, TableDrop};
 use storage::{FileChange, FileEvent, FileId, FileRecord};
 
 use crate::log::{LATEST, record_name};
@@ -48,8 +48,8 @@ pub struct CatchUp {
     pub may_lack_files: bool,
     /// For how long the archive's cluster kept history, if it says.
     pub keep_history: Option<Duration>,
-    /// The storages that were purged on the way, each with the oldest commit of which it kept a snapshot.
-    pub purges: Vec<(StorageId, CommitNumber)>,
+    /// The storages that were purged on the way.
+    pub purges: Vec<(StorageId, Purge)>,
     /// The tables that were dropped on the way. `None` unless the archive names them all.
     pub drops: Option<Vec<TableDrop>>,
     /// The drops that were merged. If there are any, the DDL has no others.
@@ -93,7 +93,7 @@ impl CatchUp {
             floor <= end && (floor > from || serial.map_or(floor == from, |serial| its_serial > serial))
         };
         for (storage, purge) in &update.purges {
-            self.purges.extend(is_due(purge.floor, purge.serial).then_some((*storage, purge.floor)));
+            self.purges.extend(is_due(purge.floor, purge.serial).then_some((*storage, *purge)));
         }
         if let Some(erasure) = update.erasure.filter(|it| it.floor >= from && is_due(it.floor, it.serial)) {
             self.erased_before = Some(erasure.floor);

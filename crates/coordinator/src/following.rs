@@ -228,8 +228,8 @@ impl Leader {
         // What spared the snapshot which the follower shows is done before the commit, and spares it here too.
         let mut before_commit = HistoryLoss { is_total: way.erased_before == Some(from), ..HistoryLoss::default() };
         let mut with_commit = HistoryLoss { is_total: way.erased_before > Some(from), barred, purged: Vec::new() };
-        for &(storage, floor) in &way.purges {
-            let loss = if floor <= from { &mut before_commit } else { &mut with_commit };
+        for &(storage, purge) in &way.purges {
+            let loss = if purge.floor <= from { &mut before_commit } else { &mut with_commit };
             loss.purged.push(translation.storage(storage));
         }
         match self.implied_purges(way, translation, misses_drops).await {

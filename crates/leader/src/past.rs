@@ -2,15 +2,15 @@
 //!
 //! Each coordinator does so by itself, and keeps the few pages and catalogs that it used last.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use coordinator::{Changes, HistoryChange, PAGE_SEGMENT};
-use model::catalog::{Catalog, CatalogChange, Drift, Moment, Past, Relation};
+use model::catalog::{Catalog, Drift, Moment, Past};
 use model::version::{self, FormatVersion};
 use model::{CommitNumber, ObjectId, Result, Retry, SqlError, SqlState, StorageId};
-use protocol::{Page, PageContents, Stretch, Timeline};
+use protocol::{Holders, Page, PageContents, Stretch, Timeline};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
 
@@ -215,30 +215,16 @@ impl LeaderHandle {
         }
     }
 
-    /// Every storage that a table has had, as far back as the timeline goes, but for those that another has now.
+    /// Every storage that a table or its partitions have had, as far back as the timeline goes, but for those that another has now.
     pub async fn storages_ever_of(&self, table: ObjectId, now: &Snapshot) -> Result<Vec<StorageId>> {
-        let mut storages = BTreeSet::new();
-        let mut note = |stretch: &Stretch, catalog: &Catalog| {
-            let mut versions = Vec::from_iter(catalog.get(table));
-            for change in stretch.ddl().flat_map(|(_, changes)| changes) {
-                match change {
-                    CatalogChange::Create(new, _) | CatalogChange::Replace { new, .. } if new.id() == table => {
-                        versions.push(new)
-                    }
-                    CatalogChange::Repartition(change) if change.table == table => {
-                        storages.extend(change.partitions.iter().map(|partition| partition.storage));
-                    }
-                    _ => {}
-                }
-            }
-            storages.extend(versions.into_iter().filter_map(Relation::as_table).flat_map(|it| it.storages()));
-        };
         let Some(timeline) = now.state().timeline() else { return Ok(Vec::new()) };
-        note(&timeline.tail, now.catalog());
+        let mut holders = Holders::default();
         for page in &timeline.pages {
             let contents = self.page(page, now).await?;
-            note(&contents.stretch, &contents.catalog);
+            holders.note(&contents.stretch, &contents.catalog);
         }
+        holders.note(&timeline.tail, now.catalog());
+        let mut storages = holders.storages_of(|holder| holder == table);
         for storage in now.catalog().tables().filter(|other| other.id != table).flat_map(|other| other.storages()) {
             storages.remove(&storage);
         }

@@ -355,7 +355,12 @@ model::formats! {
         5 => bytes: u64,
     }
 
-    struct Purge { 0 => floor: CommitNumber, 1 => was_dropped: bool, #[since(V5)] 2 => serial: u64 }
+    struct Purge {
+        0 => floor: CommitNumber,
+        1 => was_dropped: bool,
+        #[since(V5)] 2 => serial: u64,
+        #[since(V5)] 3 => table: Option<model::ObjectId>,
+    }
     struct PageContents { 0 => stretch: Stretch, 1 => catalog: Catalog }
     struct NamedSnapshot { 0 => page: Page, 1 => owner: model::RoleId, 2 => made_at: SystemTime }
 
@@ -390,7 +395,7 @@ model::formats! {
         3 => Seal { 0 => page: Page, 1 => name: Option<(String, model::RoleId, SystemTime)> },
         4 => DropSnapshot(0 => name: String),
         6 => ReleaseBefore(0 => commit: CommitNumber),
-        5 => Purge { 0 => storages: Vec<StorageId>, 1 => floor: CommitNumber },
+        5 => Purge { 0 => storages: Vec<StorageId>, 1 => floor: CommitNumber, #[since(V5)] 2 => table: Option<model::ObjectId> },
         #[since(V5)] 7 => AgeTo(0 => time: i64),
     }
 

@@ -8,6 +8,7 @@
 
 mod archiving;
 pub(crate) mod history_update;
+pub(crate) mod holders;
 pub(crate) mod layout_changes;
 pub(crate) mod misdating;
 #[cfg(test)]

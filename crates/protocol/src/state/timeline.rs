@@ -104,6 +104,8 @@ pub struct Purge {
     pub(crate) was_dropped: bool,
     /// Rises from each purge to the next, from cluster version 5. Zero if followers are not told of it.
     pub serial: u64,
+    /// The table that was purged, from cluster version 5. A follower may know of other storages that it has had.
+    pub table: Option<ObjectId>,
 }
 
 /// Something that has left the catalog, with the owner and the grants that it had last.
@@ -140,6 +142,7 @@ pub enum TimelineChange {
     Purge {
         storages: Vec<StorageId>,
         floor: CommitNumber,
+        table: Option<ObjectId>,
     },
 }
 
@@ -382,7 +385,7 @@ impl ClusterState {
 
     /// Keeps no history of storages that no table ever had. If they are too many to list, they expire as others do.
     pub(super) fn discard_history_of(&mut self, storages: std::ops::Range<u64>) {
-        let purge = Purge { floor: self.commit, was_dropped: true, serial: 0 };
+        let purge = Purge { floor: self.commit, was_dropped: true, serial: 0, table: None };
         if let Some(timeline) = &mut self.timeline
             && (storages.end - storages.start) as usize + timeline.purged.len() <= MAX_PURGED / 2
         {
@@ -471,13 +474,14 @@ impl ClusterState {
                 timeline.seal(page, name)?;
             }
             TimelineChange::DropSnapshot(name) => must_sweep = timeline.snapshots.remove(&name).is_some(),
-            TimelineChange::Purge { storages, floor } => {
+            TimelineChange::Purge { storages, floor, table } => {
                 let live = super::storages_of(&self.catalog);
                 for storage in storages {
                     let purge = timeline.purged.entry(storage).or_default();
                     purge.floor = floor.min(self.commit).max(purge.floor);
                     if self.version >= FormatVersion::V5 {
                         purge.serial = self.sweep + 1;
+                        purge.table = table;
                     }
                     let is_dropped_later =
                         || self.dropped.iter().rev().take_while(|it| it.0 > floor).any(|it| it.1 == storage);

@@ -96,7 +96,8 @@ impl PendingHistoryRequests {
                 Request::Purge(table) => {
                     let now = leader.snapshot().await?;
                     let storages = leader.storages_ever_of(table, &now).await?;
-                    change.others.push(TimelineChange::Purge { storages, floor: now.commit() });
+                    let table = Some(table).filter(|_| now.state().version() >= model::version::FormatVersion::V5);
+                    change.others.push(TimelineChange::Purge { storages, floor: now.commit(), table });
                     if now.state().timeline().is_some_and(|timeline| !timeline.snapshots.is_empty()) {
                         let warning = SqlError::new(SqlState::WARNING, "named snapshots keep their rows of the table");
                         notices.push(warning.hint("gp_snapshots lists them."));

@@ -1,53 +1,42 @@
-"""After the first site was rolled back, a partition is detached, masked and purged. The follower still shows its old values.
-The same goes for a table that is attached.
+"""After the first site was rolled back, a partition is detached or a table is attached. It is masked and purged, and the follower still shows its old values.
+So does the first site itself, with no rollback, if the partition was truncated before it was detached.
 
-Promise: docs/second-site.md: "A purge also removes the table's past from before a rollback of the first cluster."
-Cause: `purged_before_gap` goes by the id of the whole table, and the rows belonged to another before the gap.
-Control: the same steps before the rollback.
+Promise: docs/second-site.md: "A purge also removes the table's past that the first cluster has shed, or lost in a rollback."
+Cause: a purge went by the id of the whole table, and the rows had belonged to another.
+Control: a partition that stays in its table keeps its past.
 """
 
-import shutil
-import signal
-import tempfile
-
+import _sites
 import rig
 
-with (
-    tempfile.TemporaryDirectory() as folder,
-    rig.Cluster("--archive", archive := f"{folder}/archive", hosts=3, segments_per_host=1) as first,
-    rig.Cluster(hosts=3, segments_per_host=1, port=13000) as second,
-):
+with _sites.two_sites() as (first, second, catch_up):
 
-    def catch_up():
-        first.command("backup").check_returncode()
-        second.command("restore", "--from", archive, "--follow").check_returncode()
-
-    def past_after_masking(table):
+    def run(*statements):
         db = first.connect()
-        db.execute(f"ALTER TABLE all_{table} DETACH PARTITION {table}")
-        for sql in "UPDATE {} SET card = 'masked'", "VACUUM {}", "SELECT ledgerline.purge_history('{}')":
-            db.execute(sql.format(table))
-        catch_up()
-        return rig.attempt(second.connect(), f"SELECT DISTINCT card FROM {table} FOR SYSTEM_TIME AS OF '{moment}'")
+        for sql in statements:
+            db.execute(sql)
 
-    for table in "control", "payment":
-        first.connect().execute(
-            f"CREATE TABLE all_{table} (id int, card text) PARTITION BY RANGE (id);"
-            f"CREATE TABLE {table} PARTITION OF all_{table} FOR VALUES FROM (1) TO (99);"
-            f"INSERT INTO {table} SELECT generate_series(1, 30), 'secret'"
-        )
+    def past(cluster, table):
+        return rig.attempt(cluster.connect(), f"SELECT DISTINCT card FROM {table} FOR SYSTEM_TIME AS OF '{moment}'")
+
+    run("CREATE TABLE payment (id int, card text) PARTITION BY LIST (id)", "CREATE TABLE other (id int, card text) PARTITION BY LIST (id)")
+    for id, table in enumerate(["truncated", "detached", "spared"]):
+        run(f"CREATE TABLE {table} PARTITION OF payment FOR VALUES IN ({id})", f"INSERT INTO {table} VALUES ({id}, 'secret')")
+    run("CREATE TABLE attached (id int, card text)", "INSERT INTO attached VALUES (1, 'secret')")
+    run("CREATE TABLE filler AS SELECT generate_series(1, 30) AS id DISTRIBUTED BY (id)")
     catch_up()
     [(moment,)] = rig.attempt(second.connect(), "SELECT now()::text")
-    if (control := past_after_masking("control")) != "72000":
-        rig.undecided(f"the control gave {control}")
+    run("TRUNCATE truncated", "ALTER TABLE payment DETACH PARTITION truncated", "SELECT ledgerline.purge_history('truncated')")
+    pasts = [past(first, "truncated")]
 
-    copies = first.processes(segment=1)
-    first.signal(copies, signal.SIGSTOP)
-    for copy in copies:
-        shutil.rmtree(copy["dir"])
-    first.signal(copies)
-    if not rig.processes.wait_for(lambda: first.command("rollback", "--accept-loss").returncode == 0, 120, every=0.5):
-        rig.undecided("the rollback was refused")
     catch_up()
-    past = past_after_masking("payment")
-    rig.verdict(past != "72000", f"after the purge, the follower's past has {past}")
+    _sites.roll_back(first)
+    catch_up()
+    run("ALTER TABLE payment DETACH PARTITION detached", "ALTER TABLE other ATTACH PARTITION attached FOR VALUES IN (1)")
+    for table in "detached", "other":
+        run(f"UPDATE {table} SET card = 'masked'", f"VACUUM {table}", f"SELECT ledgerline.purge_history('{table}')")
+    catch_up()
+    pasts += [past(second, table) for table in ("detached", "attached")]
+    if (control := past(second, "spared")) != [("secret",)]:
+        rig.undecided(f"the control gave {control}")
+    rig.verdict(pasts != ["72000"] * 3, f"after the purges, the pasts are {pasts}")

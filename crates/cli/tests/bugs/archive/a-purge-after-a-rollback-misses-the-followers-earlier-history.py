@@ -6,21 +6,10 @@ The follower keeps its history across that gap (ClusterState::extend_timeline), 
 Control: a table that is masked, purged and granted before the rollback.
 """
 
-import shutil
-import signal
-import tempfile
-
+import _sites
 import rig
 
-with (
-    tempfile.TemporaryDirectory() as folder,
-    rig.Cluster("--archive", archive := f"{folder}/archive", hosts=3, segments_per_host=1) as first,
-    rig.Cluster(hosts=3, segments_per_host=1, port=13000) as second,
-):
-
-    def catch_up():
-        first.command("backup").check_returncode()
-        second.command("restore", "--from", archive, "--follow").check_returncode()
+with _sites.two_sites() as (first, second, catch_up):
 
     def past_after_masking(table):
         db = first.connect()
@@ -37,13 +26,7 @@ with (
     if (control := past_after_masking("control")) != "72000":
         rig.undecided(f"the control gave {control}")
 
-    copies = first.processes(segment=1)
-    first.signal(copies, signal.SIGSTOP)
-    for copy in copies:
-        shutil.rmtree(copy["dir"])
-    first.signal(copies)
-    if not rig.processes.wait_for(lambda: first.command("rollback", "--accept-loss").returncode == 0, 120, every=0.5):
-        rig.undecided("the rollback was refused")
+    _sites.roll_back(first)
     # The follower takes the first purge together with the rollback.
     pasts = [past_after_masking(table) for table in ("early", "payment")]
     spared = rig.attempt(second.connect(), f"SELECT count(*) FROM spared FOR SYSTEM_TIME AS OF '{moment}'")

@@ -7,22 +7,12 @@ Control: with CONTROL=1 no disk is short, and the follower gives 72000.
 
 import os
 import shutil
-import tempfile
 
+import _sites
 import rig
 from _disks import small_disks
 
-with (
-    tempfile.TemporaryDirectory() as folder,
-    rig.Cluster("--archive", archive := f"{folder}/archive", hosts=3, segments_per_host=1) as first,
-    small_disks(first, 400) as disks,
-    rig.Cluster(hosts=3, segments_per_host=1, port=13000) as second,
-):
-
-    def catch_up():
-        first.command("backup").check_returncode()
-        second.command("restore", "--from", archive, "--follow").check_returncode()
-
+with _sites.two_sites() as (first, second, catch_up), small_disks(first, 400) as disks:
     db = first.connect()
     db.execute("CREATE USER ann; CREATE TABLE payment AS SELECT id, 'secret' AS card, random() FROM generate_series(1, 300000) id DISTRIBUTED BY (id)")
     catch_up()
