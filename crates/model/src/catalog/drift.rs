@@ -262,7 +262,8 @@ impl Drift {
         }
         let is_old = self.then.access(table).is_some_and(|then| then.definitions().any(|it| it == condition));
         let differs = |id| self.then.access(id).is_none() || self.has_changed(id);
-        if !is_old && condition.objects().any(differs) { Err(self.refusal(table)) } else { Ok(()) }
+        let is_outdated = if is_old { self.uses_redefined(condition) } else { condition.objects().any(differs) };
+        if is_outdated { Err(self.refusal(table)) } else { Ok(()) }
     }
 
     /// Fails unless the table had all the columns of its own that such a condition reads.

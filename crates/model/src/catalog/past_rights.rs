@@ -185,6 +185,23 @@ impl Drift {
         Err(self.denied(lender).detail(problem).hint("Its owner can use it at that moment."))
     }
 
+    /// Whether a function or a view that a condition may use has since been defined otherwise.
+    pub(super) fn uses_redefined(&self, condition: &Definition) -> bool {
+        let is_redefined = |id: &ObjectId| match self.then.get(*id) {
+            Some(view @ Relation::View(_)) => self.now.get(*id).map(Relation::query) != Some(view.query()),
+            Some(_) => false,
+            None => self.then.routine(*id) != self.now.routine(*id),
+        };
+        let mut all = self.then.routines().map(|it| it.id).chain(self.then.relations().map(Relation::id));
+        // Following a body is slow, and few transactions outlast any such change.
+        condition.objects().next().is_some()
+            && all.any(|id| is_redefined(&id))
+            && used_by(condition).any(|used| {
+                let reach = Reach::of(&self.then, used);
+                reach.is_dynamic || reach.objects.iter().any(is_redefined)
+            })
+    }
+
     fn may_read_all_of(&self, role: RoleId, relation: ObjectId) -> bool {
         let rights_to = |id| if self.now.access(id).is_some() { &self.now } else { &self.then };
         let may_use = |schema| rights_to(schema).privileges(role, schema).contains(Privileges::USAGE);
