@@ -119,7 +119,15 @@ impl Archive {
             };
         let turns = Arc::new(Semaphore::new(MAX_TURNS as usize));
         let transfer_timeout = Arc::new(Mutex::new(MIN_TRANSFER_TIMEOUT));
-        Ok(Archive { location: location.into(), store, bucket, root, turns, transfer_timeout, progress: Progress::new() })
+        Ok(Archive {
+            location: location.into(),
+            store,
+            bucket,
+            root,
+            turns,
+            transfer_timeout,
+            progress: Progress::new(),
+        })
     }
 
     pub fn location(&self) -> &str {

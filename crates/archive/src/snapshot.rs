@@ -64,8 +64,10 @@ impl Archive {
     async fn check_is_dated(&self, moment: SystemTime, kept: RangeInclusive<u64>) -> Result<()> {
         let misdating = self.first_sound(kept.rev(), drop).await?.and_then(|last| last.misdating);
         if misdating.is_some_and(|it| it.spoils(micros(moment), model::clock::now_micros())) {
-            let problem =
-                format!("{} cannot be restored: the clocks had been set back, and its commits have later dates", printed(moment));
+            let problem = format!(
+                "{} cannot be restored: the clocks had been set back, and its commits have later dates",
+                printed(moment)
+            );
             return Err(SqlError::new(SqlState::INVALID_PARAMETER_VALUE, problem)
                 .hint("Give a moment before the clocks went wrong, or none for the latest. A new archive starts with right dates."));
         }

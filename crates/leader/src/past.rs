@@ -2,7 +2,7 @@
 //!
 //! Each coordinator does so by itself, and keeps the few pages and catalogs that it used last.
 
-use std::collections::{VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 

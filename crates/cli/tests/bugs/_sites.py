@@ -4,6 +4,7 @@ import shutil
 import signal
 import tempfile
 from contextlib import contextmanager
+from pathlib import Path
 
 import rig
 
@@ -21,6 +22,7 @@ def two_sites():
             first.command("backup").check_returncode()
             second.command("restore", "--from", archive, "--follow").check_returncode()
 
+        first.archive = Path(archive)
         yield first, second, catch_up
 
 

@@ -69,7 +69,9 @@ impl Drift {
             return Ok(());
         }
         if self.was_moved_out_of_reach(role, dropped) {
-            return Err(self.denied(dropped.id()).detail("It may have been moved to another schema before it was dropped."));
+            return Err(self
+                .denied(dropped.id())
+                .detail("It may have been moved to another schema before it was dropped."));
         }
         let needs_no_grant = roles.has_privileges_of(role, RoleId::READ_ALL_DATA)
             || self.now.privileges_under(RoleId::PUBLIC, last).contains(Privileges::SELECT);

@@ -78,7 +78,9 @@ impl ClusterState {
             timeline.bar_undrop(barred);
         }
         let floor = self.commit;
-        if is_total || !storages.is_empty() && self.change_timeline(&TimelineChange::Purge { storages, floor, table: None }).is_err()
+        if is_total
+            || !storages.is_empty()
+                && self.change_timeline(&TimelineChange::Purge { storages, floor, table: None }).is_err()
         {
             let since = self.timeline().map_or(0, |timeline| timeline.tail.until());
             let _cannot_fail = self.change_timeline(&TimelineChange::Expire { floor, since, shed_at: None });

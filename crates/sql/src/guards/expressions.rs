@@ -30,8 +30,15 @@ const IDENTITY_FUNCTIONS: [&str; 14] = [
 const COMPUTING: [&str; 11] = ["+", "-", "*", "/", "%", "^", "||", "age", "div", "mod", "power"];
 
 /// The functions that set their arguments side by side.
-const LISTING: [&str; 7] =
-    ["concat", "concat_ws", "format", "json_build_object", "jsonb_build_object", "json_build_array", "jsonb_build_array"];
+const LISTING: [&str; 7] = [
+    "concat",
+    "concat_ws",
+    "format",
+    "json_build_object",
+    "jsonb_build_object",
+    "json_build_array",
+    "jsonb_build_array",
+];
 
 /// Those that give their first argument as one of several rows has it.
 const PICKING: [&str; 7] = ["first_value", "last_value", "nth_value", "lag", "lead", "max_by", "min_by"];

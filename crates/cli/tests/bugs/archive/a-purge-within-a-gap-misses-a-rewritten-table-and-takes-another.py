@@ -28,9 +28,10 @@ with _sites.two_sites() as (first, second, catch_up):
     db = first.connect()
     for sql in "DROP TABLE dropped", "SELECT ledgerline.purge_history('purged')", "TRUNCATE purged":
         db.execute(sql)
-    # A base lets the follower pass over all of it, even if the archive has the rollback in an earlier record.
+    # The rollback may have been archived by itself. Without the earlier records, the follower must pass over all of it.
     first.command("backup", "--full").check_returncode()
-    first.command("archive", "prune", "--keep-from", db.execute("SELECT now()::text").fetchone()[0]).check_returncode()
+    for record in sorted(first.archive.glob("log/*[0-9]"))[:-1]:
+        record.unlink()
     second.up()
     catch_up()
     seen = pasts()

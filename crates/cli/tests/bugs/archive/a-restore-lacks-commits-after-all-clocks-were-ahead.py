@@ -19,7 +19,7 @@ with tempfile.TemporaryDirectory() as folder:
         db = cluster.connect()
         db.execute("CREATE TABLE payment (id int)")
         for way in "by_record", "by_commit":
-            cluster.command("archive", "set", "--to", f"{folder}/{way}").check_returncode()
+            cluster.command("archive set", "--to", f"{folder}/{way}").check_returncode()
             cluster.command("backup").check_returncode()
             cluster.set_all_clocks(86400)
             if way == "by_record":
