@@ -55,6 +55,25 @@ impl Call for MeasureHeldBack {
     const TRAFFIC_CLASS: TrafficClass = TrafficClass::Queries;
 }
 
+/// Asks any copy about its disk.
+pub struct MeasureRoom;
+
+impl Call for MeasureRoom {
+    type Reply = Room;
+    const NAME: &'static str = "measure_room";
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Queries;
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Room {
+    /// The same for the copies of one host that share the disk.
+    pub device: u64,
+    /// What their files may still take.
+    pub free_bytes: u64,
+    /// The most that this copy could free by giving up its history.
+    pub history_bytes: u64,
+}
+
 /// Has a segment [prune its files](crate::Archive::prune_files).
 pub struct PruneFiles {
     pub location: String,

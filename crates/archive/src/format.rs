@@ -12,7 +12,7 @@ use crate::calls::{
     ArchiveEarly, ArchiveFiles, FilesRestored, MeasureHeldBack, PruneFiles, RestoreFiles, RestoredTable,
 };
 use crate::ownership::Marker;
-use crate::{Base, Fence, FollowFiles, Increment, ManifestRef, Record, SetAsideFiles};
+use crate::{Base, Fence, FollowFiles, Increment, ManifestRef, MeasureRoom, Record, Room, SetAsideFiles};
 
 model::formats! {
     struct Marker { 0 => cluster: ClusterId }
@@ -50,6 +50,8 @@ model::formats! {
 
     #[since(V4)] call ArchiveEarly { 0 => location: String, 1 => transactions: Vec<TxnId> }
     #[since(V4)] call MeasureHeldBack { 0 => after: CommitNumber, 1 => dropped: Vec<StorageId> }
+    #[since(V5)] call MeasureRoom {}
+    struct Room { 0 => device: u64, 1 => free_bytes: u64, 2 => history_bytes: u64 }
 
     #[since(V4)] call PruneFiles {
         0 => location: String,

@@ -4,16 +4,18 @@
 //! still have. A lost segment can store nothing yet, so the leader reads its share as a trial. Only then does one step
 //! empty the cluster and begin the lost segments anew, which go on to fetch their files.
 //!
-//! Invariant: no table is dropped until every object that replaces it has been read and found sound. A segment is begun
-//! anew only if every one of its copies answers, and has no commit.
+//! Invariant: no table is dropped until every object that replaces it has been read and found sound, and there is
+//! room for them. A segment is begun anew only if every one of its copies answers, and has no commit.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use archive::{Archive, ArchivedFile, SetAsideFiles};
-use futures::future::try_join_all;
+use archive::{Archive, ArchivedFile, MeasureRoom, SetAsideFiles};
+use futures::future::{join_all, try_join_all};
 use memory::PageFile;
-use model::{CommitNumber, Result, SegmentId};
+use model::version::FormatVersion;
+use model::{CommitNumber, Result, SegmentId, SqlError, SqlState};
 use protocol::{ClusterState, Restore, RestorePurpose, RestoreSource, RestoreStep};
 use tokio::time::{Instant, timeout};
 
@@ -23,6 +25,7 @@ use crate::{AdvanceRestore, Changes, Leader, PlanRollback, RestoreReport, Rollba
 const APPOINTMENT_TIMEOUT: Duration = Duration::from_secs(60);
 /// A step of the trial ends with the files that take it past this, so that it shows progress and can be cancelled.
 const TRIAL_STEP: Duration = Duration::from_secs(5);
+const MEASURE_TIMEOUT: Duration = Duration::from_secs(10);
 const FILES_AT_ONCE: usize = 4;
 const LISTING_MEMORY_BYTES: usize = 16 << 20;
 
@@ -35,12 +38,20 @@ pub(crate) struct TrialRead {
     segment: SegmentId,
     unread: Vec<ArchivedFile>,
     bytes_done: u64,
-    bytes: u64,
+    /// Those of each segment that has been listed.
+    bytes: BTreeMap<SegmentId, u64>,
 }
 
 impl TrialRead {
     fn of(lost: &[SegmentId], run: u64) -> TrialRead {
-        TrialRead { run, unlisted: lost.to_vec(), segment: SegmentId(0), unread: Vec::new(), bytes_done: 0, bytes: 0 }
+        TrialRead {
+            run,
+            unlisted: lost.to_vec(),
+            segment: SegmentId(0),
+            unread: Vec::new(),
+            bytes_done: 0,
+            bytes: BTreeMap::new(),
+        }
     }
 
     fn is_finished(&self) -> bool {
@@ -66,7 +77,7 @@ impl TrialRead {
             let pages = PageFile::new(std::env::temp_dir(), LISTING_MEMORY_BYTES);
             self.unread = archive.files_at(&plan.manifests_of(segment), source.commit, storages, pages).await?;
             self.segment = segment;
-            self.bytes += self.unread.iter().map(ArchivedFile::bytes).sum::<u64>();
+            self.bytes.insert(segment, self.unread.iter().map(ArchivedFile::bytes).sum());
         }
         Ok(())
     }
@@ -147,13 +158,50 @@ impl Leader {
         while !trial.is_finished() && began.elapsed() < TRIAL_STEP {
             trial.advance(archive, &restore.source, plan, call.accepts_damage).await?;
         }
-        let TrialRead { bytes_done, bytes, .. } = trial;
+        self.check_room_for(&trial.bytes).await?;
+        let bytes_done = trial.bytes_done;
+        let bytes = trial.bytes.values().sum();
         if trial.is_finished() {
             self.clear_for_rollback(restore, lost).await?;
         } else {
             plan.trial = Some(trial);
         }
         Ok(RestoreReport { bytes_done, bytes, ..RestoreReport::of(&restore.source, false) })
+    }
+
+    /// Fails if some disk is sure to be too small for the files of the lost segments, which take so many bytes.
+    async fn check_room_for(&self, lost: &BTreeMap<SegmentId, u64>) -> Result<()> {
+        let state = &self.applied().state;
+        if state.version() < FormatVersion::V5 {
+            return Ok(());
+        }
+        let takes_any = |host| state.copies_on(host).iter().any(|(segment, _)| lost.contains_key(segment));
+        let measure = |(segment, place)| async move {
+            let room =
+                timeout(MEASURE_TIMEOUT, self.log.peers.network.call(&self.address_of(place), &MeasureRoom)).await;
+            Some((segment, place, room.ok()?.ok()?))
+        };
+        let rooms = join_all(state.copies().filter(|(_, place)| takes_any(place.host)).map(measure)).await;
+        let mut disks = BTreeMap::new();
+        for (segment, place, room) in rooms.into_iter().flatten() {
+            let (needed, available) = disks.entry((place.host, room.device)).or_insert((0, room.free_bytes));
+            *needed += lost.get(&segment).unwrap_or(&0);
+            *available += room.history_bytes;
+        }
+        let Some(((host, _), (needed, available))) =
+            disks.into_iter().find(|(_, (needed, available))| needed > available)
+        else {
+            return Ok(());
+        };
+        let host = &state.layout().host(host).name;
+        let problem = format!(
+            "the lost segments need {} MiB on a disk of {host}, which has room for {}",
+            needed.div_ceil(1 << 20),
+            available >> 20
+        );
+        Err(SqlError::new(SqlState::DISK_FULL, problem).hint(
+            "No table was dropped. Make room and run this again, or give it up with `ledgerline restore --cancel`.",
+        ))
     }
 
     /// No client has committed since the rollback began, so no table has a newer file than those that are set aside.

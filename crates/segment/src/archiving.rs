@@ -1,8 +1,10 @@
 //! A segment's share of writing and pruning the archive. The mirror does it if the primary cannot reach the archive.
 
+use std::os::unix::fs::MetadataExt;
+use std::path::PathBuf;
 use std::sync::Arc;
 
-use archive::{Archive, ArchiveEarly, ArchiveFiles, ManifestRef, MeasureHeldBack, PruneFiles};
+use archive::{Archive, ArchiveEarly, ArchiveFiles, ManifestRef, MeasureHeldBack, PruneFiles, Room};
 use model::{Result, SqlState};
 use parking_lot::Mutex;
 use storage::{Condition, FileRecord, HeldBack};
@@ -64,6 +66,19 @@ pub async fn archive_early(server: Arc<Server>, call: ArchiveEarly) -> Result<()
 
 pub async fn measure_held_back(server: Arc<Server>, call: MeasureHeldBack) -> Result<HeldBack> {
     blocking(move || Ok(server.store.held_back(call.after, &call.dropped))).await
+}
+
+/// `dir` is the copy's folder.
+pub async fn measure_room(server: Arc<Server>, dir: PathBuf) -> Result<Room> {
+    blocking(move || {
+        let files = server.store.files();
+        Ok(Room {
+            device: dir.metadata()?.dev(),
+            free_bytes: files.free_bytes()?.saturating_sub(memory::KEPT_FOR_LOGS_BYTES),
+            history_bytes: files.undo_log().usage().bytes,
+        })
+    })
+    .await
 }
 
 pub async fn prune_files(server: Arc<Server>, call: PruneFiles) -> Result<u64> {

@@ -155,6 +155,7 @@ pub async fn run(settings: Settings) -> Result<Infallible> {
     answer(&network, &server, archiving::archive_files);
     answer(&network, &server, archiving::archive_early);
     answer(&network, &server, archiving::measure_held_back);
+    answer(&network, &server, move |server, archive::MeasureRoom| archiving::measure_room(server, dir.clone()));
     answer(&network, &server, archiving::prune_files);
     answer(&network, &server, following::follow_files);
     answer(&network, &server, restoring::set_aside_files);

@@ -269,7 +269,7 @@ impl Files {
         !self.has(record) && self.link_locally(record).is_ok() && self.flush_links([record]).is_ok()
     }
 
-    pub(crate) fn free_bytes(&self) -> io::Result<u64> {
+    pub fn free_bytes(&self) -> io::Result<u64> {
         disk::free_bytes(&self.dir)
     }
 
