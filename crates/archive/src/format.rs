@@ -6,13 +6,13 @@ use std::time::{Duration, SystemTime};
 use model::catalog::Table;
 use model::version::FormatVersion;
 use model::{ClusterId, CommitNumber, SegmentId, SegmentStamp, StorageId, TxnId};
-use protocol::{DatedCommit, HistoryUpdate, OpenTransactions, RestoreSource};
+use protocol::{DatedCommit, HistoryUpdate, Misdating, OpenTransactions, RestoreSource};
 
 use crate::calls::{
     ArchiveEarly, ArchiveFiles, FilesRestored, MeasureHeldBack, PruneFiles, RestoreFiles, RestoredTable,
 };
 use crate::ownership::Marker;
-use crate::{Base, Fence, FollowFiles, Increment, ManifestRef, Record, SetAsideFiles};
+use crate::{Base, Fence, FollowFiles, Increment, ManifestRef, MeasureRoom, Record, Room, SetAsideFiles};
 
 model::formats! {
     struct Marker { 0 => cluster: ClusterId }
@@ -32,6 +32,7 @@ model::formats! {
         #[since(V4)] 10 => has_staged: bool,
         #[advisory(V5)] 11 => keep_history: Option<Duration>,
         #[advisory(V5)] 12 => history: Option<HistoryUpdate>,
+        #[advisory(V5)] 13 => misdating: Option<Misdating>,
     }
 
     struct Increment { 0 => after: CommitNumber, 1 => commits: Vec<DatedCommit>, 2 => manifests: Vec<ManifestRef> }
@@ -49,6 +50,8 @@ model::formats! {
 
     #[since(V4)] call ArchiveEarly { 0 => location: String, 1 => transactions: Vec<TxnId> }
     #[since(V4)] call MeasureHeldBack { 0 => after: CommitNumber, 1 => dropped: Vec<StorageId> }
+    #[since(V5)] call MeasureRoom {}
+    struct Room { 0 => device: u64, 1 => free_bytes: u64, 2 => history_bytes: u64 }
 
     #[since(V4)] call PruneFiles {
         0 => location: String,

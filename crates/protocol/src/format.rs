@@ -26,7 +26,7 @@ use crate::outcomes::{Outcomes, TxnStatus};
 use crate::probes::ProbeTarget;
 use crate::state::history_update::{Erasure, HistoryLoss, HistoryUpdate, TableDrop};
 use crate::state::layout_changes::LayoutChange;
-use crate::state::timeline::Misdated;
+use crate::state::misdating::{Misdated, Misdating};
 use crate::state::{ArchiveChange, ArchiveState, Archived, DatedCommit, Hold};
 use crate::state::{ClusterState, Command, CommitRecord, Rejection, Segment};
 use crate::state::{FinishedRestore, Restore, RestoreChange, RestoreProgress, RestoreSource, RestoreStep, TableChoice};
@@ -337,7 +337,7 @@ model::formats! {
         8 => shed_at: Option<SystemTime>,
         9 => since: i64,
         10 => released_before: CommitNumber,
-        #[since(V5)] 11 => misdated: Vector<Misdated>,
+        #[since(V5)] 11 => misdating: Option<Misdating>,
         #[since(V5)] 12 => aged_to: i64,
         #[since(V5)] 13 => erasure: Option<Erasure>,
     }
@@ -359,7 +359,12 @@ model::formats! {
         5 => bytes: u64,
     }
 
-    struct Purge { 0 => floor: CommitNumber, 1 => was_dropped: bool, #[since(V5)] 2 => serial: u64 }
+    struct Purge {
+        0 => floor: CommitNumber,
+        1 => was_dropped: bool,
+        #[since(V5)] 2 => serial: u64,
+        #[since(V5)] 3 => table: Option<model::ObjectId>,
+    }
     struct PageContents { 0 => stretch: Stretch, 1 => catalog: Catalog }
     struct NamedSnapshot { 0 => page: Page, 1 => owner: model::RoleId, 2 => made_at: SystemTime }
 
@@ -372,6 +377,7 @@ model::formats! {
         #[since(V5)] 5 => schema: Option<model::ObjectId>,
     }
 
+    struct Misdating { 0 => stretches: Vector<Misdated>, 1 => longest_step: i64 }
     struct Misdated { 0 => from: i64, 1 => through: i64, 2 => given: i64 }
 
     struct HistoryUpdate {
@@ -393,7 +399,7 @@ model::formats! {
         3 => Seal { 0 => page: Page, 1 => name: Option<(String, model::RoleId, SystemTime)> },
         4 => DropSnapshot(0 => name: String),
         6 => ReleaseBefore(0 => commit: CommitNumber),
-        5 => Purge { 0 => storages: Vec<StorageId>, 1 => floor: CommitNumber },
+        5 => Purge { 0 => storages: Vec<StorageId>, 1 => floor: CommitNumber, #[since(V5)] 2 => table: Option<model::ObjectId> },
         #[since(V5)] 7 => AgeTo(0 => time: i64),
     }
 

@@ -69,7 +69,9 @@ impl Drift {
             return Ok(());
         }
         if self.was_moved_out_of_reach(role, dropped) {
-            return Err(self.denied(dropped.id()).detail("It was moved to another schema before it was dropped."));
+            return Err(self
+                .denied(dropped.id())
+                .detail("It may have been moved to another schema before it was dropped."));
         }
         let needs_no_grant = roles.has_privileges_of(role, RoleId::READ_ALL_DATA)
             || self.now.privileges_under(RoleId::PUBLIC, last).contains(Privileges::SELECT);
@@ -90,7 +92,7 @@ impl Drift {
             .detail("It has been dropped, and no relation that has taken its name gives the same right."))
     }
 
-    /// Whether a relation was dropped from another schema than it had, which the role is not known to be allowed to use.
+    /// Whether a relation may have been dropped from another schema than it had, which the role is not known to be allowed to use.
     fn was_moved_out_of_reach(&self, role: RoleId, dropped: &Relation) -> bool {
         let old_name = &dropped.name().schema;
         let own = self.schema_of(dropped.id());
@@ -99,6 +101,10 @@ impl Drift {
             _ if self.now.roles().has_privileges_of(role, RoleId::READ_ALL_DATA) => return false,
             Some(&LastSchema::Known(schema)) => return Some(schema) != own && !may_use(schema),
             Some(LastSchema::Named(name)) if name != old_name => name,
+            // Below cluster version 5 a materialized view's was not kept. An heir must show the same, and speaks for it.
+            None if dropped.as_table().is_some_and(|table| table.materialized.is_some()) => {
+                return self.now.find(dropped.name()).is_none();
+            }
             _ => return false,
         };
         match self.now.schema_id(name) {
@@ -179,6 +185,23 @@ impl Drift {
             }
         };
         Err(self.denied(lender).detail(problem).hint("Its owner can use it at that moment."))
+    }
+
+    /// Whether a function or a view that a condition may use has since been defined otherwise.
+    pub(super) fn uses_redefined(&self, condition: &Definition) -> bool {
+        let is_redefined = |id: &ObjectId| match self.then.get(*id) {
+            Some(view @ Relation::View(_)) => self.now.get(*id).map(Relation::query) != Some(view.query()),
+            Some(_) => false,
+            None => self.then.routine(*id) != self.now.routine(*id),
+        };
+        let mut all = self.then.routines().map(|it| it.id).chain(self.then.relations().map(Relation::id));
+        // Following a body is slow, and few transactions outlast any such change.
+        condition.objects().next().is_some()
+            && all.any(|id| is_redefined(&id))
+            && used_by(condition).any(|used| {
+                let reach = Reach::of(&self.then, used);
+                reach.is_dynamic || reach.objects.iter().any(is_redefined)
+            })
     }
 
     fn may_read_all_of(&self, role: RoleId, relation: ObjectId) -> bool {
