@@ -37,7 +37,6 @@ mod head;
 mod join_steps;
 mod kept_pieces;
 mod kept_stages;
-mod measuring;
 mod on_demand;
 mod outlet;
 mod pending_checks;

@@ -163,8 +163,6 @@ model::formats! {
         #[skippable(V4)] 70 => has_separate_disk: bool,
         #[skippable(V5)] 71 => damage_digest: Option<u32>,
         #[skippable(V5)] 77 => owes_open_work: bool,
-        #[skippable(V5)] 78 => free_bytes: Option<u64>,
-        #[skippable(V5)] 79 => stored_bytes: u64,
     }
 
     struct BackfillProgress { 0 => bytes_left: u64, 1 => bytes_per_second: u64 }

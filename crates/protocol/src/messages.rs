@@ -149,10 +149,6 @@ pub struct Report {
     pub shed_floor: Option<CommitNumber>,
     /// Whether what old snapshots hold back takes memory that writes may soon need.
     pub is_crowded: bool,
-    /// Of its disk. An earlier build does not say.
-    pub free_bytes: Option<u64>,
-    /// What another copy of the segment would take.
-    pub stored_bytes: u64,
     /// Whether writers should pause until it has reclaimed what they have left behind.
     pub holds_writers_back: bool,
     /// Whether it is a primary that has yet to send this epoch's mirror what open transactions did earlier.

@@ -181,8 +181,6 @@ impl Server {
             damage_digest: self.damage_digest.lock().filter(|_| files.damaged > 0 && !has_other_doubts),
             sweep: self.store.sweep(),
             disk_stall: self.store.disk_stall(),
-            free_bytes: disk.free_bytes(),
-            stored_bytes: disk.stored_bytes(),
             slow_streak: disk.slow_streak(),
             slowest_flush,
             mirror_lag: self.lags.longest(epoch).saturating_sub(slowest_flush.unwrap_or_default() * 2),

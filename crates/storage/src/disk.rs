@@ -45,8 +45,6 @@ struct Record {
     under_way: Vec<Instant>,
     last_failure: Option<Instant>,
     unfit_since: Option<Instant>,
-    free_bytes: Option<u64>,
-    stored_bytes: u64,
 }
 
 impl Record {
@@ -134,22 +132,9 @@ impl Disk {
         result
     }
 
-    /// The disk's free space, when it was last examined.
-    pub fn free_bytes(&self) -> Option<u64> {
-        self.record.lock().free_bytes
-    }
-
-    /// What a whole copy took by then.
-    pub fn stored_bytes(&self) -> u64 {
-        self.record.lock().stored_bytes
-    }
-
-    pub(crate) fn examine(&self, folder: &Path, stored_bytes: u64) {
-        let free_bytes = free_bytes(folder).ok();
-        let has_room = free_bytes >= Some(MIN_FREE_BYTES);
+    pub(crate) fn examine(&self, folder: &Path) {
+        let has_room = free_bytes(folder).is_ok_and(|free| free >= MIN_FREE_BYTES);
         let mut record = self.record.lock();
-        record.free_bytes = free_bytes;
-        record.stored_bytes = stored_bytes;
         let is_fit = has_room && record.last_failure.is_none_or(|at| at.elapsed() >= LATELY);
         record.unfit_since = if is_fit { None } else { record.unfit_since.or(Some(Instant::now())) };
     }

@@ -171,7 +171,7 @@ impl Store {
     pub fn tidy(&self) -> Result<()> {
         self.log_path.metadata().map_err(|error| SqlError::from(error).context("looking for the log"))?;
         self.pages.check()?;
-        self.files.disk().examine(&self.log_path, self.stored_bytes());
+        self.files.disk().examine(&self.log_path);
         self.retire()?;
         self.remove_garbage();
         self.files.close_idle();

@@ -232,7 +232,7 @@ impl FailureDetector {
             commands.extend(roles.next_step());
             if roles.wants_another_copy() {
                 let spares = spares.get_or_insert_with(|| Spares::find(now, state, &self.sightings, degraded));
-                let host = spares.take_for(state, segment, cuts, &self.sightings);
+                let host = spares.take_for(state, segment, cuts);
                 commands.extend(host.map(|host| Command::AddCopy { segment, host }));
             }
         }

@@ -21,10 +21,6 @@ const FAILED_DISK: Duration = Duration::from_secs(10);
 /// After this long, it is enough that the other disk has no trouble of its own.
 const LONG_FAILED_DISK: Duration = Duration::from_secs(30);
 const TOLERABLE_FLUSH: Duration = Duration::from_secs(1);
-/// A copy reports a disk with less as stalled.
-pub(super) const MIN_FREE_BYTES: u64 = 64 << 20;
-/// A copy whose disk was full is pardoned once it has had room for this long. The cause is known to be gone.
-const LASTING_ROOM: Duration = Duration::from_secs(10);
 
 #[derive(Debug, Default)]
 struct Sighting {
@@ -39,8 +35,6 @@ struct Sighting {
     restarts: Restarts,
     /// Whether it has lost a role for its silence since then.
     was_given_up: bool,
-    /// When its disk was last full, unless it has been pardoned since.
-    full_at: Option<Duration>,
 }
 
 impl Sighting {
@@ -79,11 +73,6 @@ impl Sightings {
             sighting.restarts.came_back(now);
         }
         sighting.restarts.heard(now, report.incarnation);
-        if report.free_bytes.is_some_and(|free| free < MIN_FREE_BYTES) {
-            sighting.full_at = Some(now);
-        } else if sighting.full_at.take_if(|at| now >= *at + LASTING_ROOM).is_some() {
-            sighting.distrust = Penalty::default();
-        }
         sighting.heard_at = now;
         sighting.is_refusing = false;
         sighting.report = Some(report);

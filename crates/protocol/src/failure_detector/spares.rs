@@ -12,7 +12,7 @@ use model::{HostId, SegmentId};
 use super::cuts::Cuts;
 use super::degraded::DegradedHosts;
 use super::hosts::SUSPECT_SILENCE;
-use super::sightings::{MIN_FREE_BYTES, Sightings};
+use super::sightings::Sightings;
 use crate::{ClusterLayout, ClusterState, Membership};
 
 /// How long to wait for hosts that vanished together. While over a third of all hosts are gone, the wait has no end.
@@ -26,8 +26,6 @@ pub(super) struct Spares {
     doubtful: BTreeSet<HostId>,
     /// For each host, the number of copies for which its memory was checked, if there are racks.
     peak_copies: Option<Vec<u16>>,
-    /// Of the emptiest disk of each host that has said.
-    free_bytes: BTreeMap<HostId, u64>,
 }
 
 impl Spares {
@@ -44,27 +42,14 @@ impl Spares {
             loads.entry(place.host).and_modify(|load| *load += 1);
         }
         let peak_copies = state.layout().has_racks().then(|| state.layout().peak_copies());
-        let mut free_bytes = BTreeMap::<_, u64>::new();
-        for (host, free) in sightings.answers(now).filter_map(|(copy, its)| Some((copy.place.host, its.free_bytes?))) {
-            let most = free_bytes.entry(host).or_default();
-            *most = free.max(*most);
-        }
-        Spares { loads, doubtful: sightings.doubtful_hosts(now), peak_copies, free_bytes }
+        Spares { loads, doubtful: sightings.doubtful_hosts(now), peak_copies }
     }
 
     /// The least loaded host that has room, no copy of this segment, and a way to its primary from another rack.
     /// A dead host's copies thus go to many. A draining host is the last resort of a segment that cannot commit.
     /// The rack of the copy that failed is avoided, since the rest of it may be about to follow.
-    /// So is a disk that the copy would fill: it would never be whole, and would cost its neighbours their roles.
-    pub fn take_for(
-        &mut self,
-        state: &ClusterState,
-        segment: SegmentId,
-        cuts: &Cuts,
-        sightings: &Sightings,
-    ) -> Option<HostId> {
+    pub fn take_for(&mut self, state: &ClusterState, segment: SegmentId, cuts: &Cuts) -> Option<HostId> {
         let Membership { primary, mirror, copies, .. } = state.membership(segment);
-        let stored_bytes = sightings.last_report(segment, primary.as_ref()?.place).map_or(0, |its| its.stored_bytes);
         let primary = primary.as_ref()?.place.host;
         let is_draining = |host: HostId| state.draining() == Some(host);
         let layout = state.layout();
@@ -80,9 +65,7 @@ impl Spares {
             let is_leaving = is_draining(host) || layout.retiring() == Some(host);
             let lacks_memory = self.peak_copies.as_ref().is_some_and(|peaks| load >= peaks[usize::from(host.0)]);
             let is_near_a_copy = copies.iter().any(|place| layout.share_a_rack(place.host, host));
-            let lacks_disk =
-                self.free_bytes.get(&host).is_some_and(|free| free.saturating_sub(MIN_FREE_BYTES) < stored_bytes);
-            (is_leaving, lacks_memory, lacks_disk, self.doubtful.contains(&host), is_near_a_copy, load)
+            (is_leaving, lacks_memory, self.doubtful.contains(&host), is_near_a_copy, load)
         };
         let (host, load) = candidates.min_by_key(|(host, load)| drawbacks(**host, **load))?;
         *load += 1;

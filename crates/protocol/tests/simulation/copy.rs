@@ -272,8 +272,6 @@ impl Process {
             is_suspect: false,
             damage_digest: None,
             owes_open_work: false,
-            free_bytes: None,
-            stored_bytes: 0,
             sweep: 0,
             layout_version: self.layout_version,
             disk_stall: self.stuck_since.map_or(Duration::ZERO, |since| context.now - since),

@@ -5,7 +5,7 @@
 //! 1. Under a brief lock against writers it becomes `Moving`. So each transaction that placed rows the old way has ended.
 //! 2. Short transactions delete the rows that belong elsewhere, and insert them there (`partition`).
 //! 3. It becomes `Compacting`, and plans rely on its distribution again.
-//! 4. Its files are rewritten without the rows that left (`room`). If the disks are too full for that, it goes back to the first state.
+//! 4. Its files are rewritten without the rows that left.
 //!
 //! Writers that overlap may never leave room for that lock. The table then changes state *beside* them, and takes its next
 //! step only when those that were open have ended. So writers know at most two neighbouring states, and one more state
@@ -18,7 +18,6 @@
 mod partition;
 mod queries;
 mod replicated;
-mod room;
 mod step;
 
 use std::cmp::Reverse;
@@ -33,7 +32,6 @@ use model::{LockMode, ObjectId, Result, SegmentId, SqlError, SqlState, StorageId
 use tokio::time::sleep;
 
 use self::partition::Pacing;
-use self::room::Shortage;
 pub(crate) use self::step::Services;
 use self::step::{Step, in_use};
 use crate::transaction::Transaction;
@@ -61,7 +59,6 @@ struct Memory {
     /// The partitions that need no more work in this state.
     done: (Option<Spreading>, HashSet<StorageId>),
     pacing: Pacing,
-    shortage: Shortage,
     /// Whether open writers have kept it from a lock for the longest that it waits.
     is_crowded: bool,
     /// A state of the table, and the transactions that may have been bound before it had that.
@@ -178,11 +175,7 @@ impl<'a> Mover<'a> {
         let Some(mut table) = latest().await? else { return Ok(()) };
         let to = self.leader.layout().proper_segments(&table);
         self.check_writers_know(&table, memory)?;
-        let must_park = memory.shortage.calls_for_parking();
-        while to != table.home_segments()
-            || table.is_copying()
-            || (must_park && table.spreading == Some(Spreading::Compacting))
-        {
+        while to != table.home_segments() || table.is_copying() {
             // Queries of the table will need those segments.
             if let Some(down) = (table.segments..to).map(SegmentId).find(|segment| !self.handle.is_up(*segment)) {
                 return Err(SqlError::new(SqlState::CANNOT_CONNECT_NOW, format!("segment {down} is not up")));
@@ -190,7 +183,6 @@ impl<'a> Mover<'a> {
             self.leader.note_spreading(|progress| progress.begin(id, 0, 1));
             self.change_width(&table, to, memory).await?;
             memory.failures = 0;
-            memory.done = Default::default();
             let Some(moving) = latest().await?.filter(|table| is_under_way(table)) else { return Ok(()) };
             table = moving;
             self.check_writers_know(&table, memory)?;
@@ -205,9 +197,8 @@ impl<'a> Mover<'a> {
             }
             self.leader.note_spreading(|progress| progress.begin(id, position, table.storages().len()));
             let outcome = match table.spreading {
-                Some(Spreading::Moving { .. }) if must_park => self.compact_by_parking(&table, storage, memory).await,
                 Some(Spreading::Moving { .. }) => self.empty_of_strays(&table, storage, &mut memory.pacing).await,
-                Some(Spreading::Compacting) => self.compact(&table, storage, &mut memory.shortage).await,
+                Some(Spreading::Compacting) => self.compact(&table, storage).await,
                 Some(Spreading::Pinned | Spreading::Copying { .. }) | None => return Ok(()),
             };
             match outcome {
@@ -218,7 +209,6 @@ impl<'a> Mover<'a> {
                 Err(_) => {}
             }
         }
-        memory.shortage.forget();
         self.redefine(&table, table.home_segments(), table.is_moving().then_some(Spreading::Compacting), memory).await
     }
 
@@ -280,6 +270,21 @@ impl<'a> Mover<'a> {
         memory.earlier_writers = None;
         step.commit_on(segments, spreading).await?;
         memory.earlier_writers = (mode == NO_WRITERS).then(|| ((segments, spreading), BTreeSet::new()));
+        Ok(())
+    }
+
+    /// It ends, since the files that it writes are too new to be rewritten again.
+    async fn compact(&self, table: &Arc<Table>, storage: StorageId) -> Result<()> {
+        let before = self.leader.begin().id();
+        let mut segments: BTreeSet<_> = (0..table.segments).map(SegmentId).collect();
+        while !segments.is_empty() {
+            self.check_may_go_on(table)?;
+            let began = Instant::now();
+            segments = self.leader.purge_some_files(table.id, storage, &segments, before).await?;
+            if !segments.is_empty() {
+                self.rest_after(began.elapsed()).await;
+            }
+        }
         Ok(())
     }
 

@@ -8,7 +8,6 @@
 //! changed meanwhile. The next few steps then lock first, and are sized to take a moment.
 
 use std::cmp::Reverse;
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -41,11 +40,6 @@ impl Window {
     fn adjust(&mut self, took: Duration) {
         let factor = self.aim.div_duration_f64(took).clamp(0.25, 4.0);
         self.rows = ((self.rows as f64 * factor) as u64).clamp(self.least, Window::MAX_ROWS);
-    }
-
-    /// For a disk that has no room for a step, or for its sort.
-    fn shorten(&mut self) {
-        self.rows = self.least.max(self.rows / 4);
     }
 
     /// For rows so long that a step has run out of memory.
@@ -104,10 +98,6 @@ impl Survey {
     }
 }
 
-fn partition_of(table: &Table, storage: StorageId) -> Arc<Table> {
-    Arc::new(Table { partitioning: Partitioning::single(storage), ..table.clone() })
-}
-
 impl Mover<'_> {
     /// Returns once a snapshot has shown no stray. None can come after that, since new rows go to their homes, and an
     /// UPDATE either leaves a row where it is or sends it home.
@@ -118,7 +108,7 @@ impl Mover<'_> {
         pacing: &mut Pacing,
     ) -> Result<()> {
         let Some(Spreading::Moving { from, to }) = table.spreading else { return Ok(()) };
-        let partition = &partition_of(table, storage);
+        let partition = &Arc::new(Table { partitioning: Partitioning::single(storage), ..Table::clone(table) });
         let is_hashed = matches!(table.distribution, Distribution::Hashed(_));
         let strays = if is_hashed { Strays::Misplaced(to) } else { Strays::Beyond(to) };
         let mut survey = self.survey(table, partition, strays).await?;
@@ -151,69 +141,33 @@ impl Mover<'_> {
         pacing: &mut Pacing,
     ) -> Result<()> {
         let end = survey.0.iter().filter(|it| it.2 > 0).map(|it| it.1).max().unwrap_or(0);
+        if pacing.order.is_none() {
+            let statistics = self.services.dispatcher.statistics.of(table, &self.begin(table)?.view().await?).await;
+            pacing.order = statistics.as_deref().map(followed_columns);
+        }
         let mut start = 0;
         let mut moved = 0;
         while start < end && moved < survey.strays() {
             self.leader.note_spreading(|progress| progress.show_partition(moved, survey.strays()));
-            let (rows, counts) = self.move_next_window(table, partition, strays, start..u64::MAX, pacing).await?;
+            let locks_first = pacing.locked_steps_left > 0;
+            let rows = pacing.window().rows;
+            let counts = match self.move_window(table, partition, strays, start, pacing).await {
+                Err(error) if error.state == SqlState::SERIALIZATION_FAILURE && !locks_first => {
+                    pacing.locked_steps_left = LOCKED_STEPS_AFTER_CONFLICT;
+                    continue;
+                }
+                Err(error) if error.state == SqlState::OUT_OF_MEMORY && rows > 1 => {
+                    pacing.window().narrow();
+                    continue;
+                }
+                counts => counts?,
+            };
+            pacing.locked_steps_left -= u32::from(locks_first);
             // The rows that have left no longer have positions.
             start += rows - counts.iter().max().map_or(0, |most| rows.min(*most));
             moved += counts.iter().sum::<u64>();
         }
         Ok(())
-    }
-
-    /// Moves a segment's first `rows` to another, wherever they belong. It counts them down, since it may fail halfway.
-    pub(super) async fn shift(
-        &self,
-        table: &Arc<Table>,
-        storage: StorageId,
-        [source, destination]: [u16; 2],
-        rows: &mut u64,
-        pacing: &mut Pacing,
-    ) -> Result<()> {
-        let partition = &partition_of(table, storage);
-        while *rows > 0 {
-            let (_, counts) =
-                self.move_next_window(table, partition, Strays::On { source, destination }, 0..*rows, pacing).await?;
-            let Some(moved) = counts.first() else { break };
-            *rows = rows.saturating_sub(*moved);
-        }
-        Ok(())
-    }
-
-    /// Moves the first window of some positions. Returns its size, and how many rows left each segment that lost any.
-    async fn move_next_window(
-        &self,
-        table: &Arc<Table>,
-        partition: &Arc<Table>,
-        strays: Strays,
-        positions: Range<u64>,
-        pacing: &mut Pacing,
-    ) -> Result<(u64, Vec<u64>)> {
-        if pacing.order.is_none() {
-            let statistics = self.services.dispatcher.statistics.of(table, &self.begin(table)?.view().await?).await;
-            pacing.order = statistics.as_deref().map(followed_columns);
-        }
-        loop {
-            let locks_first = pacing.locked_steps_left > 0;
-            let rows = pacing.window().rows.min(positions.end - positions.start);
-            match self.move_window(table, partition, strays, positions.start..positions.start + rows, pacing).await {
-                Err(error) if error.state == SqlState::SERIALIZATION_FAILURE && !locks_first => {
-                    pacing.locked_steps_left = LOCKED_STEPS_AFTER_CONFLICT;
-                }
-                Err(error) if error.state == SqlState::OUT_OF_MEMORY && rows > 1 => pacing.window().narrow(),
-                Err(error) if error.state == SqlState::DISK_FULL => {
-                    pacing.window().shorten();
-                    return Err(error);
-                }
-                counts => {
-                    let counts = counts?;
-                    pacing.locked_steps_left -= u32::from(locks_first);
-                    return Ok((rows, counts));
-                }
-            }
-        }
     }
 
     /// Returns how many rows left each segment that lost any.
@@ -222,7 +176,7 @@ impl Mover<'_> {
         table: &Arc<Table>,
         partition: &Arc<Table>,
         strays: Strays,
-        positions: Range<u64>,
+        start: u64,
         pacing: &mut Pacing,
     ) -> Result<Vec<u64>> {
         let locks_first = pacing.locked_steps_left > 0;
@@ -234,9 +188,8 @@ impl Mover<'_> {
             step.lock_partition(storage, LOCK_TIMEOUT).await?;
         }
         let began = Instant::now();
-        let count = positions.end - positions.start;
-        let since = Since::Positions { start: positions.start, count };
-        let rows = Recent { since, estimated_rows: count * u64::from(table.segments) };
+        let since = Since::Positions { start, count: window.rows };
+        let rows = Recent { since, estimated_rows: window.rows * u64::from(table.segments) };
         let view = step.view().await?;
         let counts = step.write(queries::move_strays(partition, strays, rows, &order)?, partition, view).await?;
         let took = began.elapsed();

@@ -23,8 +23,6 @@ pub(super) enum Strays {
     Beyond(u16),
     /// In a table without a key: this share of the rows on the first `from` segments, which go to the others up to `to`.
     Share { share: u16, from: u16, to: u16 },
-    /// All those on one segment, which go to another, wherever they belong.
-    On { source: u16, destination: u16 },
 }
 
 /// A scan of all of a table's columns, with each row's address.
@@ -50,7 +48,6 @@ pub(super) fn move_strays(table: &Arc<Table>, strays: Strays, rows: Recent, orde
     let scanned = Scanned::new(table, Some(rows));
     let destination = match strays {
         Strays::Misplaced(_) => None,
-        Strays::On { destination, .. } => Some(integer(destination)),
         Strays::Beyond(to) => Some(segment_of(to, [scanned.segment_id, scanned.row_id])?),
         Strays::Share { from, to, .. } => {
             let offset = segment_of(to - from, [scanned.segment_id, scanned.row_id])?;
@@ -164,7 +161,6 @@ impl Scanned {
                 segment_is(CompareOp::NotEq, segment_of(to, self.values_of(self.table.distribution.keys()))?)
             }
             Strays::Beyond(to) => segment_is(CompareOp::GtEq, integer(to)),
-            Strays::On { source, .. } => segment_is(CompareOp::Eq, integer(source)),
             Strays::Share { share, from, .. } => {
                 let lot = segment_of(WHOLE_SHARE, [self.row_id, self.segment_id])?;
                 let is_chosen = expr::compare(CompareOp::Lt, lot, integer(share))?;
