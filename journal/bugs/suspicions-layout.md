@@ -16,4 +16,7 @@ A run of 8 faults on `5f6cb71f` lost nothing and answered nothing wrongly, but f
 A trace of `status` showed why that is rare: the ballast is the largest table, so it moves in the first 4 s, while mirrors move too and `healthy` is false. A fault that seemed to strike had caught its compaction, 35 s later.
 
 The rig now holds a writer's lock on the ballast until the mirrors are in place. No limit, seed or check has changed.
-The same run with that, on a debug build and a machine at a load of up to 260, **still failed**, for one miss and nothing else. That one is not explained. The ballast may have had to wait over 60 s for its next turn among the tables.
+The same run with that, on a debug build and a machine at a load of up to 260, **still failed**, for one miss and nothing else. A later trace showed the likely cause. The held lock costs the ballast its turn, so it moves after most of the other 26 tables, which are throttled to 10%. That took 16 to 43 s in five growths on a debug build, and the rig waited 60.
+
+The rig now waits until the ballast moves or the command has returned. A miss still fails the run, and the command keeps its 240 s.
+The traced run had no miss. It failed for [the slow `setval` in a cursor](../runs/fault-checks.md), at a load of over 200.

@@ -2,6 +2,7 @@
 
 import argparse
 import subprocess
+import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from random import Random
@@ -75,7 +76,9 @@ class GrowthFault(Fault):
                 changed = threads.submit(change)
                 if moves_mirrors_first:
                     wait_for(self.has_only_rows_to_move, 60, every=0.2)
-            status = wait_for(self.status_in_mid_move, 60, every=0.2)
+            # The lock has cost the ballast its turn, so every other table may move first. The change has its own limit.
+            while not (status := self.status_in_mid_move()) and not changed.done():
+                time.sleep(0.2)
             self.line["missed"] = not status
             self.processes = (status or self.rig.await_health())["processes"]
             for host in self.rig.names[len(HOSTS) :]:
