@@ -6,5 +6,10 @@
 - **Tried.** `32f70246` had statements leave 256 MiB, or a thirty-second of a small disk, and after 53100 rewrote one file on one segment at a time in that room.
   On the test's disks that is 8 MiB, while a merged file has up to 48, and filled to the last load they stayed full. It may have served large disks, but nothing showed that, and it took room from every cluster. It was undone.
   A mirror's fetches for the background's whole steps could also take that room.
-- **Left to try.** Keep room for a whole file, from mirrors' fetches too. Or need no room: move all of a file's rows to the new hosts, and bring back those that belong here.
+- **Tried next.** `861fee01` needed no room. After 5 s of 53100 the table became `Moving` again, a full segment parked the rows of its first 512 MiB on the newest segment, rewrote the rest, and took them back.
+  In two runs of the reproduction the old hosts went from about 217 MiB to 115, but `rebalance` still timed out, for copies that had yet to go home. Of three runs of a variant that checked counts and sums throughout, one finished the table in 91 s and two did not finish. No answer was wrong.
+  The later runs also had stand-ins avoid disks that they would fill, and pardoned a copy once its disk had room. It was undone, since a table that is stuck with parked rows is worse off than before.
+- **A second cause.** Roles do not settle when most disks are full. A copy with under 64 MiB free loses its role, and its stand-in is put on a disk with just over that, which it fills. It then takes any room that a rewrite gains.
+  Once a segment has four copies, `replace_mirror` appoints a full one as better than none, and `next_step` drops it again for its disk. One run went through 5,600 epochs in under three minutes, and the mover found those segments unavailable.
+- **Left to try.** Keep a mirror that nothing can replace, and drop a stand-in that cannot become whole, so that a new host can take its place. Then park rows as above.
 - **Test.** `layout/a-cluster-that-grows-because-it-is-full-never-gets-its-room-back.py`, an expected failure. It once passed by chance, so it now loads until five loads in a row are refused, and counts the rows.
