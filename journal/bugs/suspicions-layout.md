@@ -20,3 +20,6 @@ The same run with that, on a debug build and a machine at a load of up to 260, *
 
 The rig now waits until the ballast moves or the command has returned. A miss still fails the run, and the command keeps its 240 s.
 The traced run had no miss. It failed for [the slow `setval` in a cursor](../runs/fault-checks.md), at a load of over 200.
+
+One run with the new wait, on an optimized build of `a464069d` at a load of 220 to 350, struck its first fault on time and then **failed**. After the leader's host was killed, `rebalance` gave up at 240 s with one table left, `feature_children`, at 0%.
+That table's inserters and cascading deleters took 5 to 20 s each, and always overlapped. The mover may have kept giving way to them in deadlocks, or waiting for its lock. That is not shown, and this is open.
