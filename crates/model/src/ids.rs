@@ -91,6 +91,11 @@ impl StorageId {
         Self(Self::SCRATCH | u64::from(owner.0))
     }
 
+    /// Another such storage, for an owner that needs two.
+    pub fn second_scratch(owner: ObjectId) -> Self {
+        Self(Self::scratch(owner).0 | 1 << u32::BITS)
+    }
+
     pub fn is_scratch(self) -> bool {
         self.0 & Self::PAST == Self::SCRATCH
     }

@@ -73,4 +73,9 @@ pub enum Since {
     Superseded,
     /// Not new rows, but those at some positions among each partition's live rows. They keep their row ids.
     Positions { start: u64, count: u64 },
+    /// Not new rows, but those of the snapshot that other open transactions have deleted or updated. It may include
+    /// those of their statements that no longer count.
+    Contested,
+    /// Exactly the rows that the transaction's own statements have stored, from this one on. They keep their row ids.
+    Written(StatementNumber),
 }

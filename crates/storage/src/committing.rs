@@ -13,7 +13,7 @@ use crate::log::Record;
 use crate::manifest::{Listing, Manifest};
 use crate::shelf::{BACKLOG_BYTES, Shelved};
 use crate::store::{State, Store};
-use crate::transaction::{Transaction, WorkUpdate, work_lost};
+use crate::transaction::{Change, Transaction, WorkUpdate, work_lost};
 use crate::{Condition, FileRecord, Recovered, WriteSet, WriteSetPart, conflicts, fate};
 
 const FEW_FILES: usize = 64;
@@ -199,6 +199,11 @@ impl Store {
     /// The transactions whose unprepared work a mirror should have.
     pub fn mirrored_transactions(&self) -> Vec<TxnId> {
         self.state.lock().work.iter().filter(|(_, work)| work.is_mirrored).map(|(txn, _)| *txn).collect()
+    }
+
+    /// The unprepared statements that have deleted or updated rows of a table, by their transactions.
+    pub(crate) fn open_deletes_from(&self, storage: StorageId) -> Vec<(TxnId, Vec<Arc<Change>>)> {
+        self.state.lock().work.iter().map(|(txn, work)| (*txn, work.deletes_from(storage))).collect()
     }
 
     /// As a mirror, applies a primary's changes, whose files must be here already. Returns the last change that it has.

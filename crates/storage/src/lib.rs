@@ -21,6 +21,7 @@ mod clustering;
 mod committing;
 mod compaction;
 mod conflicts;
+mod contested;
 mod disk;
 mod fate;
 mod file_counts;

@@ -11,12 +11,13 @@ use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use columnar::{Deleted, FileSummary, RowSet, VisibleFile};
-use model::{OwnWrites, Result, RoleId, SegmentStamp, Since, SqlError, StorageId};
+use model::{OwnWrites, Result, RoleId, SegmentStamp, Since, SqlError, StatementNumber, StorageId};
 use parking_lot::Mutex;
 use roaring::RoaringBitmap;
 
 use crate::compaction::Goal;
 use crate::conflicts;
+use crate::contested::add_changed_rows;
 use crate::fate::{self, LATEST, all_rows};
 use crate::footprint_shares::Writer;
 use crate::manifest::{Listing, Manifest};
@@ -113,6 +114,8 @@ impl Statement {
         let first = match since {
             Since::Statement(first) | Since::OnlyStatement(first) => first,
             Since::Superseded => return self.superseded_files(storage),
+            Since::Contested => return self.contested_files(storage),
+            Since::Written(first) => return self.written_files(storage, first),
             Since::Positions { start, count } => return self.files_at(&files, start..start.saturating_add(count)),
             Since::Commit(commit) => {
                 let new: HashSet<_> = self.with_transaction(|_, manifest| {
@@ -175,14 +178,55 @@ impl Statement {
         let mut narrowed = Vec::new();
         for (id, file) in ids.iter().zip(files.iter()).filter(|(id, _)| id.txn != txn) {
             let rows = superseded(*id, file.summary.rows)?;
-            if rows.is_empty() {
-                continue;
+            if !rows.is_empty() {
+                narrowed.push(self.narrowed(file, &rows)?);
             }
-            let hidden = (all_rows(file.summary.rows) - rows) | &*file.deleted.load()?.unwrap_or_default();
-            let deleted = Deleted { settled: None, recent: vec![RowSet::placed(hidden, self.store.pages())] };
-            narrowed.push(VisibleFile { deleted, ..file.clone() });
         }
         Ok(narrowed.into())
+    }
+
+    /// The same for the rows that other open transactions have deleted or updated.
+    fn contested_files(&self, storage: StorageId) -> Result<Arc<[VisibleFile]>> {
+        let Listing { ids, files } = self.listing(storage)?;
+        let lookup = |file| self.store.entry(storage, file);
+        let own = self.stamp.own.as_ref().map(|own| own.txn);
+        let mut contested = BTreeMap::new();
+        for (txn, changes) in self.store.open_deletes_from(storage).into_iter().filter(|(txn, _)| Some(*txn) != own) {
+            let statements = changes.iter().filter_map(|change| change.writes_to(storage));
+            add_changed_rows(&mut contested, (txn, statements), &lookup, self.stamp.snapshot, self.store.pages())?;
+        }
+        let listed = ids.iter().zip(files.iter()).filter_map(|(id, file)| Some((file, contested.remove(id)?)));
+        listed.map(|(file, rows)| self.narrowed(file, &*rows.load()?)).collect()
+    }
+
+    /// All the files, in which only the rows that were stored by the statements from `first` on show.
+    fn written_files(&self, storage: StorageId, first: StatementNumber) -> Result<Arc<[VisibleFile]>> {
+        let Listing { ids, files } = self.listing(storage)?;
+        let own = self.own()?;
+        let mut later = own.earlier.clone();
+        later.remove_range(..first.0);
+        let before = self.writes_of(&(&own.earlier - &later), storage)?.unwrap_or_default();
+        let before: HashSet<_> = before.added.iter().map(|file| file.id).collect();
+        let writes = self.writes_of(&later, storage)?.unwrap_or_default();
+        let added: HashSet<_> = writes.added.iter().map(|file| file.id).collect();
+        let of_older = writes.patched.iter().filter(|(old, _)| old.txn != own.txn || before.contains(old));
+        let patches: HashMap<_, _> = of_older.map(|(_, successor)| (successor.file, &successor.changed)).collect();
+        let narrow = |(id, file): (&FileId, &VisibleFile)| match patches.get(id) {
+            Some(changed) => self.narrowed(file, &*changed.load()?),
+            None if added.contains(id) => Ok(file.clone()),
+            None => self.narrowed(file, &RoaringBitmap::new()),
+        };
+        ids.iter().zip(files.iter()).map(narrow).collect()
+    }
+
+    /// A file in which all rows but these show as deleted.
+    fn narrowed(&self, file: &VisibleFile, rows: &RoaringBitmap) -> Result<VisibleFile> {
+        let mut hidden = all_rows(file.summary.rows) - rows;
+        if !rows.is_empty() {
+            hidden |= &*file.deleted.load()?.unwrap_or_default();
+        }
+        let deleted = Deleted { settled: None, recent: vec![RowSet::placed(hidden, self.store.pages())] };
+        Ok(VisibleFile { deleted, ..file.clone() })
     }
 
     /// The rows that this statement has deleted so far, by their file's position in [`Statement::files`].

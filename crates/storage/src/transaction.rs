@@ -84,6 +84,12 @@ pub(crate) struct Counted<'a> {
 }
 
 impl Change {
+    /// What it did to one table, if it is a statement.
+    pub fn writes_to(&self, storage: StorageId) -> Option<&TableWrites> {
+        let Change::Statement { tables, .. } = self else { return None };
+        tables.iter().find(|(table, _)| *table == storage).map(|(_, writes)| writes)
+    }
+
     /// Lets its zones and bitmaps leave memory. May write to the disk.
     pub fn place(&self, pages: &Arc<PageFile>) {
         match self {
@@ -186,6 +192,12 @@ impl Transaction {
             Change::Statement { number, tables } => Some((*number, &tables[..])),
             Change::Bundle(_) => None,
         })
+    }
+
+    /// The statements that have deleted or updated rows of a table, whether or not they still count.
+    pub fn deletes_from(&self, storage: StorageId) -> Vec<Arc<Change>> {
+        let deletes = |it: &&Arc<Change>| it.writes_to(storage).is_some_and(|writes| !writes.deleted.is_empty());
+        self.changes.values().filter(deletes).cloned().collect()
     }
 
     pub fn changes_rows(&self) -> bool {
