@@ -7,7 +7,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use model::ObjectId;
+use model::{CommitNumber, ObjectId};
 
 #[derive(Clone, Copy)]
 pub(crate) struct ConflictLock {
@@ -31,6 +31,8 @@ pub(crate) struct ConflictLocks {
     pub kept: BTreeSet<ObjectId>,
     /// Whether this statement has not waited for one that has freed keys and locked them, since that one is waiting for it.
     pub has_passed_freed_keys: bool,
+    /// The tables in which it has so passed one that has not locked them, each with the last commit of such a writer.
+    pub passed_unnamed_keys: BTreeMap<ObjectId, CommitNumber>,
 }
 
 impl ConflictLocks {

@@ -98,7 +98,7 @@ pub use parameters::Parameters;
 pub use past::moment_of;
 pub use prepared_literals::read_literals;
 pub use program_builder::{Label, ProgramBuilder};
-pub use proposed_keys::recorded_values;
+pub use proposed_keys::{contested_keys, recorded_values};
 pub use rebinding::check_restored_table;
 pub use routine::{LateOutputs, Redefinition, callee_of, column_types, is_borrowed, refuse_row_type};
 pub use scan_of_rows::ScanOfRows;

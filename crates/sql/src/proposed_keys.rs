@@ -11,13 +11,16 @@ use model::catalog::{Distribution, Index, Table, TableColumn};
 use model::version::{self, FormatVersion};
 use model::{ColumnNumber, Result, Since, StatementNumber, StorageId};
 use plan::Columns;
-use plan::logical::{Logical, Query, Recent};
+use plan::logical::{JoinKind, Logical, Query, Recent};
 
-use crate::assertion::{of_key, scan};
+use crate::assertion::{conflict, of_key, scan};
 use crate::binder::Binder;
 use crate::relation::empty_table;
 use crate::write::NewRows;
-use crate::{IfMet, ProposedKeys};
+use crate::{IfMet, ProposedKeys, Target};
+
+/// A guess at how many rows a transaction has deleted, if they were too many to lock.
+const CONTESTED_ROWS: u64 = 1_000_000;
 
 impl Binder<'_> {
     /// Returns whether the values of all these keys are known.
@@ -73,6 +76,38 @@ pub fn recorded_values(recorded: &Arc<Table>, key: &[TableColumn], statement: St
     let among = Recent { since: Since::OnlyStatement(statement), estimated_rows: 1 };
     let (root, values) = scan(recorded, key, Some(among), None, &mut columns)?;
     Ok(Query { root, outputs: key.iter().map(|column| column.name.clone()).zip(values).collect(), columns })
+}
+
+/// Queries of which one has a row if another open transaction has deleted or updated a row with a key that DO NOTHING has proposed.
+/// `statement` is the one that has recorded its keys, if any.
+pub fn contested_keys(
+    target: &Target,
+    key: &Index,
+    statement: Option<StatementNumber>,
+    context: &expr::Context,
+) -> Result<Vec<Query>> {
+    let stored = of_key(&target.table, key, &target.table.columns);
+    let mut proposals = Vec::new();
+    if let Some((recorded, statement)) = target.recorded_keys.as_ref().zip(statement) {
+        let Query { root, outputs, columns } = recorded_values(recorded, &stored, statement)?;
+        proposals.push((root, outputs.into_iter().map(|(_, value)| value).collect(), columns));
+    }
+    for keys in target.proposed.iter().filter(|keys| keys.key == key.id && keys.if_met == IfMet::Skips) {
+        let literal = |value: &Expr| Ok(Expr::Literal(expr::evaluate_constant(value, context)?, value.ty()));
+        let row = |row: usize| keys.columns.iter().map(|values| literal(&values[row])).collect();
+        let rows = (0..keys.columns.first().map_or(0, Vec::len)).map(row).collect::<Result<_>>()?;
+        let mut columns = Columns::default();
+        let values: Vec<_> = stored.iter().map(|column| columns.add(&column.name, column.ty)).collect();
+        proposals.push((Logical::Values { columns: values.clone(), rows }, values, columns));
+    }
+    let search = |(proposed, values, mut columns): (Logical, Vec<Column>, Columns)| {
+        let among = Recent { since: Since::Contested, estimated_rows: CONTESTED_ROWS };
+        let (contested, theirs) = scan(&target.table, &stored, Some(among), None, &mut columns)?;
+        let shared = contested.join(JoinKind::Semi, proposed, conflict(key, &theirs, &values)?);
+        let root = Logical::Limit { input: Box::new(shared), offset: 0, limit: Some(1) };
+        Ok(Query { root, outputs: Vec::new(), columns })
+    };
+    proposals.into_iter().map(search).collect()
 }
 
 fn values_of(plan: &Logical, value: &Expr) -> Option<Vec<Expr>> {

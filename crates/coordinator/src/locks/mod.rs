@@ -340,7 +340,7 @@ impl LockTable {
         let giving_way = giving_way.min_by_key(|(object, _)| match object {
             // CLUSTER keeps its turn when a step fails, and would only close the same cycle again.
             Lockable::Compaction(_) => 0,
-            // Its waiter has no way to find out whether it shares a key with the holder.
+            // Its waiter must read the table to find out whether it shares a key with the holder.
             Lockable::Row { hash: FREED_KEYS_MARK, .. } => 3,
             Lockable::Row { .. } => 2,
             _ => 1,

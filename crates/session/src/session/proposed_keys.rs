@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 
 use dispatch::ReadView;
 use leader::{Grant, MAX_ROW_LOCKS, Snapshot, Wait};
+use model::version::{self, FormatVersion};
 use model::{CommitNumber, LockMode, Lockable, Result, SqlError, SqlState};
 use sql::{Statement, Target};
 
@@ -102,11 +103,15 @@ impl Session {
         read_at: CommitNumber,
         locking: &mut Locking,
     ) -> Result<bool> {
-        if !std::mem::take(&mut self.open_transaction().conflict_locks.has_passed_freed_keys) {
-            return Ok(true);
-        }
+        let locks = &mut self.open_transaction().conflict_locks;
+        let has_passed_named = std::mem::take(&mut locks.has_passed_freed_keys);
+        let passed_unnamed = std::mem::take(&mut locks.passed_unnamed_keys);
         for target in targets.iter().filter(|target| written.tables_with_skipped_rows.contains(&target.root)) {
-            if !self.await_each_proposed_key(target, written, read_at).await? {
+            let mut is_stale = has_passed_named && self.await_each_proposed_key(target, written, read_at).await?;
+            if let Some(&passed_at) = passed_unnamed.get(&target.root) {
+                is_stale |= self.await_contested_keys(target, written).await? > passed_at;
+            }
+            if !is_stale {
                 continue;
             }
             if !self.open_transaction().has_fixed_snapshot() && locking.give_up_attempt() {
@@ -118,19 +123,46 @@ impl Session {
         Ok(true)
     }
 
-    /// Returns whether one of them may have changed since `read_at`.
+    /// The latest view, with the keys that an attempt has recorded, though that is not yet part of the transaction.
+    async fn view_with_attempt(&mut self, target: &Target, written: &Written) -> Result<ReadView> {
+        let transaction = self.open_transaction();
+        let before = transaction.work.clone();
+        transaction.record_write(written, target.table.storages().collect(), 0);
+        let work = std::mem::replace(&mut transaction.work, before);
+        Ok(ReadView { work, ..transaction.latest_view().await? })
+    }
+
+    /// A writer that has not locked its keys has no names to compare, so the segments are asked which rows it has changed.
+    /// If one has a proposed key, this waits for all such writers, and so deadlocks. Returns the last commit of one.
+    async fn await_contested_keys(&mut self, target: &Target, written: &Written) -> Result<CommitNumber> {
+        let view = self.view_with_attempt(target, written).await?;
+        let context = self.context_at(&view);
+        let mut is_shared = false;
+        for key in Vec::from_iter(target.table.keys().filter(|key| target.conflict_keys.contains(&key.id))) {
+            let searches = || sql::contested_keys(target, key, written.first_statement(), &context);
+            for search in self.memory.guarded(searches)? {
+                is_shared = is_shared || self.rows_of(search, &view).await?.next(1).await?.is_some();
+            }
+        }
+        let lock = [(unnamed_freed_keys(target.root), LockMode::Share)];
+        let kept = self.open_transaction().locks();
+        let outcome = match is_shared {
+            true => self.lock_all(&lock, Wait::InTurn).await,
+            // The writer's own wait may have timed out, so that it has committed before the search.
+            false => self.lock_giving_way(&lock).await,
+        };
+        self.open_transaction().writer().await?.release_locks_since(&kept);
+        Ok(last_change(outcome?))
+    }
+
+    /// Returns whether one of the proposed keys may have changed since `read_at`.
     async fn await_each_proposed_key(
         &mut self,
         target: &Target,
         written: &Written,
         read_at: CommitNumber,
     ) -> Result<bool> {
-        // The view must have the keys that the attempt recorded, though that is not yet part of the transaction.
-        let transaction = self.open_transaction();
-        let before = transaction.work.clone();
-        transaction.record_write(written, target.table.storages().collect(), 0);
-        let work = std::mem::replace(&mut transaction.work, before);
-        let view = ReadView { work, ..transaction.latest_view().await? };
+        let view = self.view_with_attempt(target, written).await?;
         let mut is_stale = false;
         for rows in self.locks_of_constant_keys(target, &view).chunks(KEYS_AT_ONCE) {
             is_stale |= self.await_rows(rows, read_at).await?;
@@ -203,11 +235,20 @@ impl Session {
 
     async fn share_mark(&mut self, mark: Lockable) -> Result<Grant> {
         let lock = [(mark, LockMode::Share)];
+        if let grant @ Grant::Granted { .. } = self.lock_all(&lock, Wait::Never).await? {
+            return Ok(grant);
+        }
         let grant = self.lock_giving_way(&lock).await?;
-        if matches!(mark, Lockable::Row { table, .. } if mark != unnamed_freed_keys(table)) {
-            // Only a holder that the wait has left out can be in the way now.
-            let is_held = self.lock_all(&lock, Wait::Never).await? == Grant::TimedOut;
-            self.open_transaction().conflict_locks.has_passed_freed_keys |= is_held;
+        // Only a holder that the wait has left out can be in the way now.
+        if let Lockable::Row { table, .. } = mark
+            && self.lock_all(&lock, Wait::Never).await? == Grant::TimedOut
+        {
+            let locks = &mut self.open_transaction().conflict_locks;
+            if mark != unnamed_freed_keys(table) {
+                locks.has_passed_freed_keys = true;
+            } else if version::allows(FormatVersion::V5) {
+                locks.passed_unnamed_keys.insert(table, last_change(grant));
+            }
         }
         Ok(grant)
     }
@@ -248,5 +289,9 @@ pub(super) fn has_changed_unless_deadlocked(outcome: Result<Grant>, snapshot: &S
 }
 
 fn has_changed(grant: Grant, snapshot: &Snapshot) -> bool {
-    matches!(grant, Grant::Granted { changed_at, .. } if changed_at > snapshot.commit())
+    last_change(grant) > snapshot.commit()
+}
+
+fn last_change(grant: Grant) -> CommitNumber {
+    if let Grant::Granted { changed_at, .. } = grant { changed_at } else { CommitNumber::default() }
 }
