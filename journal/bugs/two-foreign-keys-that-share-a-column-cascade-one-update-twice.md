@@ -6,4 +6,4 @@
 - **Fix.** An action, RESTRICT included, leaves out the rows whose shared column an earlier cascade has changed, by an anti-join to that cascade's transition table. If the two come from different writes, it does so only where its own change alters that column too: a key of two columns may change in two steps, and the second must reach the row. One UPDATE for all the foreign keys was considered and not built, since its outer joins would read the whole table for one key.
 - **Test.** The script of this name, with a diamond and a table that refers to itself.
 - **Cost.** One more join for each foreign key that shares a column and has cascaded.
-- **What is left.** A new key with a NULL equals no row's, so those rows are still renumbered twice (`keys/a-cascade-to-a-key-with-a-null-renumbers-a-shared-column-twice.sql`). Letting NULLs match would instead skip rows that had the NULL before; it takes the rows' addresses. Where the actions for two different parents conflict on one row, as ON DELETE SET NULL and CASCADE do, the older foreign key wins. In PostgreSQL the order of the parents' rows decides.
+- **What is left.** The anti-join missed some rows, and [has been replaced](three-foreign-keys-to-a-pair-renumber-a-shared-column-twice.md). Where the actions for two different parents conflict on one row, as ON DELETE SET NULL and CASCADE do, the older foreign key wins. In PostgreSQL the order of the parents' rows decides.

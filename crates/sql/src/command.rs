@@ -14,7 +14,7 @@ use crate::partition_command::PartitionCommand;
 use crate::policy_command::PolicyStatement;
 use crate::routine_command::{CreateRoutine, RoutineAlteration, RoutineName};
 use crate::variables::Variables;
-use crate::{KeyChanges, Statement, Validation, ast};
+use crate::{KeyChanges, Statement, TrailPosition, Validation, ast};
 
 /// The dotted parts of a name.
 pub(crate) type Name = Vec<String>;
@@ -81,7 +81,7 @@ pub(crate) enum Command {
     /// The search for rows that break a check. It has no syntax either.
     Validate(Box<Validation>),
     /// What a foreign key does to the rows that refer to changed keys. It has no syntax either.
-    ReferentialAction(KeyChanges, Vec<KeyChanges>),
+    ReferentialAction(KeyChanges, TrailPosition),
     /// No names means ALL.
     SetConstraints {
         names: Vec<Name>,

@@ -244,7 +244,7 @@ impl Definer<'_> {
             Command::CreateMaterializedView(create) => self.create_materialized_view(create)?,
             Command::Refresh { name, with_data } => self.refresh(name, *with_data)?,
             Command::Validate(validation) => self.violations(validation)?,
-            Command::ReferentialAction(changes, earlier) => self.referential_action(changes, earlier)?,
+            Command::ReferentialAction(changes, position) => self.referential_action(changes, *position)?,
             Command::SetConstraints { names, is_deferred } => self.set_constraints(names, *is_deferred)?,
             Command::Refill(view) => self.refill_by_id(*view)?,
             Command::CreateRoutine(create) => self.create_routine(create)?,

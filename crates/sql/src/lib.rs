@@ -104,7 +104,7 @@ pub use routine::{LateOutputs, Redefinition, callee_of, column_types, is_borrowe
 pub use scan_of_rows::ScanOfRows;
 pub use statement::{
     Discard, ExplainStyle, Fetch, IfMet, Isolation, KeyChanges, KeyEvent, MatchedBy, ProposedKeys, Reference,
-    Reorganize, Reshape, Statement, TableClone, Target, TransactionMode, Validation, Write, WriteVerb,
+    Reorganize, Reshape, Statement, TableClone, Target, TrailPosition, TransactionMode, Validation, Write, WriteVerb,
 };
 pub use stored::{Printer, Reader};
 pub use syntax::{parse, parse_for_client, parse_name, parse_type, without_passwords};

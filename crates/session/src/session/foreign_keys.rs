@@ -18,7 +18,7 @@ use dispatch::{ReadView, UnconfirmedForeignKey, Work};
 use model::catalog::{ReferentialAction, Table, changed_meanwhile};
 use model::{LockMode, ObjectId, Result, Since, SqlError, SqlState, StatementNumber, StorageId};
 use plan::logical::{Logical, Query, Recent};
-use sql::{KeyChanges, KeyEvent, Parsed, Reference, Reshape, Statement, Target};
+use sql::{KeyChanges, KeyEvent, Parsed, Reference, Reshape, Statement, Target, TrailPosition};
 
 use super::Session;
 use super::takeovers::ReadAt;
@@ -40,15 +40,17 @@ pub(super) struct Agenda {
     earlier_work: Option<Arc<Work>>,
     changed_tables: BTreeSet<ObjectId>,
     /// How many writes have changed rows.
-    writes: usize,
+    writes: u32,
     /// As in PostgreSQL, older foreign keys act first. Deletes come before updates, which may take over their keys.
     actions: BTreeMap<(StatementNumber, KeyEvent, ObjectId), KeyChanges>,
     checks: Checks,
     parents: BTreeMap<ReferenceId, Arc<Table>>,
     /// The changes that SET DEFAULT acts on. That the default was itself one of their keys is never deferred.
     resets: Vec<KeyChanges>,
-    /// Each foreign key's last ON UPDATE CASCADE that changed rows.
-    cascades: BTreeMap<ReferenceId, (Reference, KeyChanges)>,
+    /// The last write that changed rows, and about how many.
+    last_write: Option<(StatementNumber, u64)>,
+    /// For each table, see [`TrailPosition::earlier`].
+    cascades: BTreeMap<ObjectId, (StatementNumber, u64)>,
 }
 
 impl Agenda {
@@ -63,14 +65,15 @@ impl Agenda {
             checks: Checks::new(),
             parents: BTreeMap::new(),
             resets: Vec::new(),
+            last_write: None,
             cascades: BTreeMap::new(),
         }
     }
 
-    /// The last cascade of each foreign key that shares a column with this one.
-    fn cascades_beside(&self, reference: &Reference) -> Vec<KeyChanges> {
-        let sharing = self.cascades.values().filter(|(other, _)| other.shares_column_with(reference));
-        sharing.map(|(_, changes)| *changes).collect()
+    fn position_of(&self, KeyChanges { reference, .. }: KeyChanges) -> TrailPosition {
+        let next = self.actions.values().find(|it| it.reference == reference && it.event == KeyEvent::Update);
+        let earlier = self.cascades.get(&reference.0).copied();
+        TrailPosition { step: self.writes, earlier, next_changes: next.map(|it| it.rows) }
     }
 
     /// Notes that a statement has changed about so many rows of a table.
@@ -79,6 +82,7 @@ impl Agenda {
         let rows = Some(Recent { since: Since::Statement(first), estimated_rows });
         self.changed_tables.insert(target.root);
         self.writes += 1;
+        self.last_write = Some((first, estimated_rows));
         for reference in &target.references {
             self.parents.entry(reference.id()).or_insert_with(|| reference.parent.clone());
             let due = UnconfirmedForeignKey { new_rows: rows, ..Default::default() };
@@ -219,10 +223,10 @@ impl Session {
         let view = self.open_transaction().latest_view().await?;
         let Some(reference) = Reference::find(&view.catalog, changes.reference) else { return Ok(()) };
         let Reference { child, parent, foreign, .. } = &reference;
-        let earlier = agenda.cascades_beside(&reference);
+        let position = agenda.position_of(changes);
         let may_read_parent = view.may_read(self.current_role(), parent.id);
         if reference.action(changes.event) == ReferentialAction::Restrict {
-            return self.assert(reference.restriction(changes, &earlier, &view.catalog)?, may_read_parent, &view).await;
+            return self.assert(reference.restriction(changes, position)?, may_read_parent, &view).await;
         }
         let may_show = may_read_parent && view.may_read(self.current_role(), child.id);
         let owner = view.catalog.access(child.id).ok_or_else(changed_meanwhile)?.owner;
@@ -237,12 +241,12 @@ impl Session {
         let frame = self.enter_restricted(owner, &catalog).await?;
         // Leaving the frame restores every setting.
         let _ = self.settings.override_with(&[("search_path".to_owned(), ACTION_SEARCH_PATH.to_owned())], None);
-        let writes = agenda.writes;
-        let outcome = self.store_action(&changes.action(&earlier), agenda).await;
+        agenda.last_write = None;
+        let outcome = self.store_action(&changes.action(position), agenda).await;
         self.leave(frame);
         let is_cascade = changes.event == KeyEvent::Update && foreign.options.on_update == ReferentialAction::Cascade;
-        if is_cascade && agenda.writes > writes {
-            agenda.cascades.insert(changes.reference, (reference.clone(), changes));
+        if let Some((statement, rows)) = agenda.last_write.filter(|_| is_cascade) {
+            agenda.cascades.entry(child.id).or_insert((statement, 0)).1 += rows;
         }
         // The detail may have values of the referencing table.
         outcome.map_err(|error| {

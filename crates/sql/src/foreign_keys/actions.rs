@@ -9,27 +9,28 @@ use model::catalog::{ReferentialAction, changed_meanwhile};
 use model::{LockMode, Result, Value};
 use plan::logical::{JoinKind, Logical};
 
+use super::shared_columns::{Referrers, Trail};
 use super::{KeyChanges, KeyEvent, Reference};
 use crate::binder::Binder;
 use crate::scope::{Level, columns_of};
 use crate::syntax::Command;
 use crate::write::{Found, assign};
-use crate::{Parsed, Statement, WriteVerb};
+use crate::{Parsed, Statement, TrailPosition, WriteVerb};
 
 impl KeyChanges {
     /// The write that the foreign key's action makes. It checks no privilege. Since it evaluates the checks and defaults
     /// of the referencing table, it is to be bound and run as that table's owner.
-    pub fn action(self, earlier: &[KeyChanges]) -> Parsed {
-        Parsed::new(Command::ReferentialAction(self, earlier.to_vec()))
+    pub fn action(self, position: TrailPosition) -> Parsed {
+        Parsed::new(Command::ReferentialAction(self, position))
     }
 }
 
 impl Binder<'_> {
-    pub fn referential_action(&mut self, changes: &KeyChanges, earlier: &[KeyChanges]) -> Result<Statement> {
+    pub fn referential_action(&mut self, changes: &KeyChanges, position: TrailPosition) -> Result<Statement> {
         let reference = Reference::find(&self.catalog, changes.reference).ok_or_else(changed_meanwhile)?;
         self.lock(reference.child.id, LockMode::ModifyRows);
         let (verb, plan) =
-            self.in_level(Level::default(), |binder| binder.change_referrers(&reference, changes, earlier))?;
+            self.in_level(Level::default(), |binder| binder.change_referrers(&reference, changes, position))?;
         self.writes.targets.iter_mut().for_each(|target| target.may_cascade = true);
         let count = self.count_rows(plan);
         self.finish_write(verb, reference.child, count, false).map(Statement::Write)
@@ -39,19 +40,26 @@ impl Binder<'_> {
         &mut self,
         reference: &Reference,
         &KeyChanges { event, rows, .. }: &KeyChanges,
-        earlier: &[KeyChanges],
+        position: TrailPosition,
     ) -> Result<(WriteVerb, Logical)> {
         let Reference { child, foreign, .. } = reference;
         let action = reference.action(event);
-        let changes = reference.key_transition()?.read(rows, Some(event), &foreign.referenced, &mut self.columns)?;
+        let mut changes =
+            reference.key_transition()?.read(rows, Some(event), &foreign.referenced, &mut self.columns)?;
         let (scan, source, address) = self.scan_to_change(child, None)?;
         let old = columns_of(&source.fields);
-        let new_key = changes.new.clone();
         let takes_new_key = (event, action) == (KeyEvent::Update, ReferentialAction::Cascade);
         let kind = if takes_new_key { JoinKind::Inner } else { JoinKind::Semi };
-        let plan = reference.join_to_changes(kind, (scan, &old), changes, earlier, &self.catalog, &mut self.columns)?;
+        let is_deleted = (event, action) == (KeyEvent::Delete, ReferentialAction::Cascade);
+        let mut trail = Trail::of(child, position).filter(|_| !is_deleted);
+        if let Some(trail) = trail.as_mut().filter(|_| takes_new_key) {
+            changes = trail.look_ahead(reference, changes, &mut self.columns)?;
+        }
+        let new_key = changes.new.clone();
+        let rows = Referrers { plan: scan, row: &old, address };
+        let plan = reference.join_to_changes(kind, (child, rows), changes, trail.as_mut(), &mut self.columns)?;
         let found = Found { plan, table: child.clone(), address, if_repeated: None };
-        if (event, action) == (KeyEvent::Delete, ReferentialAction::Cascade) {
+        if is_deleted {
             let deleted = self.delete_rows(found);
             return Ok((WriteVerb::Delete, self.track_removed_keys(deleted, child, &old, None)?));
         }
@@ -69,6 +77,10 @@ impl Binder<'_> {
             };
             assigned.insert(position, value);
         }
-        Ok((WriteVerb::Update, self.replace_rows(found, child, old, assigned)?.0))
+        let (mut plan, new) = self.replace_rows(found, child, old.clone(), assigned)?;
+        if let Some(trail) = trail {
+            plan = trail.record(plan, reference, (&old, &columns_of(&new.fields)), takes_new_key, &mut self.columns)?;
+        }
+        Ok((WriteVerb::Update, plan))
     }
 }

@@ -2,13 +2,15 @@
 
 use std::sync::Arc;
 
-use expr::{Column, Expr};
-use model::catalog::{Catalog, Table};
+use expr::{Column, CompareOp, Expr};
+use model::catalog::{Distribution, Table};
 use model::{ColumnNumber, Result, SqlError, SqlState};
 use plan::Columns;
 use plan::logical::{JoinKind, Logical, Recent};
 
+use super::shared_columns::{Referrers, Trail, scan_with_address};
 use super::{KeyChanges, KeyEvent, Reference, stored_columns};
+use crate::TrailPosition;
 use crate::assertion::{Assertion, scan};
 use crate::orphans::{pick, same_key};
 use crate::scalar::{is_null, not};
@@ -44,7 +46,7 @@ impl Reference {
         let mut columns = Columns::default();
         let (rows, values) = read(&self.child, &self.foreign.columns, Some(written), &mut columns)?;
         let changes = transition.read(written, None, &self.foreign.columns, &mut columns)?;
-        let same = |(a, b): (&Column, &Column)| expr::compare(expr::CompareOp::NotDistinct, (*a).into(), (*b).into());
+        let same = |(a, b): (&Column, &Column)| expr::compare(CompareOp::NotDistinct, (*a).into(), (*b).into());
         let is_new = Expr::all(values.iter().zip(&changes.new).map(same).collect::<Result<Vec<_>>>()?);
         self.all_present((rows.join(JoinKind::Semi, changes.plan, is_new), values), columns)
     }
@@ -62,14 +64,23 @@ impl Reference {
     pub fn restriction(
         &self,
         KeyChanges { event, rows, .. }: KeyChanges,
-        earlier: &[KeyChanges],
-        catalog: &Catalog,
+        position: TrailPosition,
     ) -> Result<Assertion> {
         let mut columns = Columns::default();
         let changes = self.key_transition()?.read(rows, Some(event), &self.foreign.referenced, &mut columns)?;
-        let (all, row) = scan(&self.child, &self.child.columns, None, None, &mut columns)?;
-        let referrers = self.join_to_changes(JoinKind::Semi, (all, &row), changes, earlier, catalog, &mut columns)?;
-        self.none_of((referrers, pick(&self.child, &row, &self.foreign.columns)), columns)
+        let Some(mut trail) = Trail::of(&self.child, position).filter(|_| position.earlier.is_some()) else {
+            return self.none_referenced((changes.plan, changes.old), columns);
+        };
+        // The copies of a replicated table differ in their addresses, so the planner must not take one for another.
+        let child = Arc::new(Table { distribution: Distribution::Random, ..Table::clone(&self.child) });
+        let (mut plan, row, address) = scan_with_address(&child, &child.columns, None, &mut columns);
+        if self.child.distribution == Distribution::Replicated {
+            plan = plan.filter(expr::compare(CompareOp::Eq, address.segment_id.into(), Expr::bigint(0))?);
+        }
+        let rows = Referrers { plan, row: &row, address };
+        let referrers =
+            self.join_to_changes(JoinKind::Semi, (&child, rows), changes, Some(&mut trail), &mut columns)?;
+        self.none_of((referrers, pick(&child, &row, &self.foreign.columns)), columns)
     }
 
     /// That no row refers to a key which only `rows` had, now that they are not the referenced table's.

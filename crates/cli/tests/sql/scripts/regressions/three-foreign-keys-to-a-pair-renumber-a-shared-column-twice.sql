@@ -2,8 +2,8 @@
 -- number. A shared column is renumbered twice, without an error.
 --
 -- Promise: foreign keys and their actions mean what they do in PostgreSQL.
--- Cause: the key changes in two writes. `join_to_changes` knows the rows of an earlier cascade by its whole new key, which a later
--- cascade has changed again, and `Agenda::cascades` keeps only each foreign key's last.
+-- Cause: the key changes in two writes. The rows of an earlier cascade were known by its whole new key, which a later
+-- cascade had changed again.
 -- Control: PostgreSQL.
 CREATE TABLE port (id int PRIMARY KEY);
 CREATE TABLE lane (
@@ -20,3 +20,14 @@ INSERT INTO lane SELECT a.id, b.id FROM port a, port b ORDER BY 1, 2;
 INSERT INTO tour VALUES ('round', 1, 3, 1);
 UPDATE port SET id = id - 1;
 SELECT * FROM tour;
+
+-- A row gets a key's second column from another foreign key, before the cascade of that key's first column comes.
+CREATE TABLE detour (
+    origin int, stop int, destination int,
+    FOREIGN KEY (destination, stop) REFERENCES lane ON UPDATE CASCADE DEFERRABLE INITIALLY DEFERRED,
+    FOREIGN KEY (stop, destination) REFERENCES lane ON UPDATE CASCADE DEFERRABLE INITIALLY DEFERRED,
+    FOREIGN KEY (origin, stop) REFERENCES lane ON UPDATE CASCADE DEFERRABLE INITIALLY DEFERRED
+);
+INSERT INTO detour VALUES (0, 0, 1);
+UPDATE port SET id = id - 1;
+SELECT * FROM detour;
