@@ -64,6 +64,7 @@ fn only_uses_rows(statement: &Statement) -> bool {
 ///
 /// An index that is no key only says which filters and which order new files should get. Each file records what it has.
 /// The keys of a table that is only referred to are checked at the commit, wherever its rows lie by then.
+/// An external table's segments only say which of them write its files.
 fn part_in_use(relation: &Relation, mode: LockMode) -> Relation {
     let mut relation = relation.clone();
     match &mut relation {
@@ -71,7 +72,7 @@ fn part_in_use(relation: &Relation, mode: LockMode) -> Relation {
             let table = Arc::make_mut(table);
             table.indexes.retain(|index| index.key.is_some());
             table.indexes.iter_mut().for_each(|key| key.is_clustered = false);
-            if mode == LockMode::RowShare {
+            if mode == LockMode::RowShare || table.external.is_some() {
                 (table.segments, table.spreading) = (0, None);
             }
         }

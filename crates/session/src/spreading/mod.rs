@@ -260,7 +260,7 @@ impl<'a> Mover<'a> {
         // Otherwise a writer that was bound by the old definition is right by the new one too.
         let is_incompatible = segments != table.segments || matches!(spreading, Some(Spreading::Moving { .. }));
         let mode = match is_incompatible {
-            true if is_plain_log(table) => LockMode::ShareUpdate,
+            true if is_plain_log(table) || table.external.is_some() => LockMode::ShareUpdate,
             _ if memory.is_crowded && (spreading.is_some() || !is_incompatible) => LockMode::ShareUpdate,
             true => NO_WRITERS,
             false => LockMode::Modify,
