@@ -126,6 +126,7 @@ crate::formats! {
         #[since(V3)] 15 => log_of: Option<ObjectId>,
         #[since(V4)] 18 => spreading: Option<Spreading>,
         #[since(V5)] 19 => has_first_numbers: bool,
+        #[since(V5)] 20 => first_names: Vec<(ColumnNumber, String)>,
     }
 
     enum Spreading {

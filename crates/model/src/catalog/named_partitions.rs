@@ -69,6 +69,7 @@ impl Catalog {
         let partitioning = root.partitioning.subtree(partition.id)?;
         let mut table = Table { id: partition.id, name: partition.name.clone(), partitioning, ..Table::clone(root) };
         table.has_first_numbers = false;
+        table.first_names.clear();
         if let Some(own) = &partition.own {
             table.columns = own.applied_to(&root.columns);
         }

@@ -13,6 +13,7 @@ use std::sync::Arc;
 use super::numbering::FIRST_ID;
 use super::{Access, Catalog, CatalogChange, CheckConstraint, Definition, Grants, Part, QualifiedName, Relation};
 use super::{RangeIndex, Routine, Subject, Table, TableColumn, Term};
+use crate::version::{self, FormatVersion};
 use crate::{ColumnNumber, MAX_NAME_BYTES, ObjectId, Registry, Result, RoleId, SqlError, SqlState, Type, Value};
 
 /// What a catalog is to the one in which its table is made anew.
@@ -119,6 +120,26 @@ impl Catalog {
         target.with(&changes)?;
         Ok(CopiedTable { changes, retyped: copy.retyped })
     }
+}
+
+impl Table {
+    /// Leaves the trace by which a swap of names is told from the new numbers of a partition.
+    pub fn rename_column(&mut self, position: usize, name: &str) {
+        let column = &mut self.columns[position];
+        let old = std::mem::replace(&mut column.name, name.to_owned());
+        let is_known = self.has_first_numbers || self.first_names.iter().any(|(number, _)| *number == column.number);
+        if !is_known && version::allows(FormatVersion::V5) {
+            self.first_names.push((column.number, old));
+        }
+    }
+}
+
+/// Whether the renames that are on record lead from a column of `old` to the one with its number in `new`.
+fn was_renamed(old: &Relation, was: &TableColumn, new: &Table) -> bool {
+    let earlier = old.as_table().map_or(&[][..], |table| &table.first_names);
+    new.first_names.starts_with(earlier)
+        && (earlier.iter().any(|(number, _)| *number == was.number)
+            || new.first_names.iter().any(|(number, name)| *number == was.number && *name == was.name))
 }
 
 struct TableCopy<'a> {
@@ -264,8 +285,8 @@ impl TableCopy<'_> {
         // That changes no name and no type, so it does not explain a new name here and another type under the old one.
         let is_renamed = numbered(new, number)
             .is_some_and(|is| is.ty == was.ty && old.columns().iter().all(|it| it.name != is.name));
-        let has_first_numbers = new.as_table().is_some_and(|table| table.has_first_numbers);
-        let may_be_renumbered = namesake.filter(|it| it.number != number && !has_first_numbers).is_some_and(|it| {
+        let keeps_number = new.as_table().is_some_and(|table| table.has_first_numbers || was_renamed(old, was, table));
+        let may_be_renumbered = namesake.filter(|it| it.number != number && !keeps_number).is_some_and(|it| {
             numbered(old, it.number).is_some_and(|other| !is_renamed || it.ty == was.ty || it.ty != other.ty)
         });
         let found = if is_renumbered { namesake } else { numbered(new, number).filter(|_| !may_be_renumbered) };

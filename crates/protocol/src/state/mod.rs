@@ -586,6 +586,7 @@ mod tests {
             materialized: None,
             log_of: None,
             has_first_numbers: false,
+            first_names: Vec::new(),
             external: None,
             foreign_keys: Vec::new(),
             sequences: Vec::new(),
