@@ -94,7 +94,7 @@ impl Snapshot {
             let Subject::Object(partition, Part::Constraint(key)) = subject else { return None };
             let index = sql::inherited_keys(&self.catalog, partition).into_iter().find(|index| index.id == key)?;
             let id = sql::inherited_key_id(partition, key);
-            Some((id, (subject, Index { id, ..index })))
+            Some((id, (subject, Index { id, is_clustered: false, ..index })))
         };
         self.commented_keys.get_or_init(|| self.catalog.comments().filter_map(shown).collect())
     }
@@ -130,10 +130,43 @@ impl Snapshot {
 
     /// Each has its table.
     pub(crate) fn indexes(&self) -> impl Iterator<Item = (&Relation, &Index)> {
-        self.catalog.relations().flat_map(|table| table.indexes().iter().map(move |index| (table, index)))
+        let own = self.catalog.relations().flat_map(|table| table.indexes().iter().map(move |index| (table, index)));
+        own.chain(self.commented_keys().keys().filter_map(|id| self.index_of_partition(*id)))
+    }
+
+    /// `pg_dump` finds a key only by its index, so one is shown for each key on which a partition has a comment.
+    fn index_of_partition(&self, id: ObjectId) -> Option<(&Relation, &Index)> {
+        let (Subject::Object(partition, _), key) = self.commented_keys().get(&id)? else { return None };
+        Some((self.catalog.get(*partition)?, key)).filter(|_| key.as_constraint().is_some())
+    }
+
+    /// For each of those, its oid, its partition and the table's key.
+    pub(crate) fn keys_of_partitions(&self) -> impl Iterator<Item = (ObjectId, ObjectId, ObjectId)> {
+        self.commented_keys().iter().filter_map(|(id, (subject, index))| match *subject {
+            Subject::Object(partition, Part::Constraint(key)) => index.as_constraint().map(|_| (*id, partition, key)),
+            _ => None,
+        })
+    }
+
+    pub(crate) fn index_named(&self, name: &QualifiedName) -> Option<ObjectId> {
+        if let Some(table) = self.catalog.table_of_index(name) {
+            return Some(table.indexes.iter().find(|index| index.name == name.name)?.id);
+        }
+        let namesakes = self.commented_keys().iter().filter(|(_, (_, key))| key.name == name.name);
+        let mut shown = namesakes.filter_map(|(id, _)| self.index_of_partition(*id));
+        shown.find(|(partition, _)| partition.name().schema == name.schema).map(|(_, key)| key.id)
+    }
+
+    pub(crate) fn has_index(&self, relation: &Relation) -> bool {
+        let is_shown = |key: &Index| self.index_of_partition(sql::inherited_key_id(relation.id(), key.id)).is_some();
+        let root = relation.as_partition().and_then(|_| self.catalog.root_table(relation.id()));
+        !relation.indexes().is_empty() || root.is_some_and(|root| root.keys().any(is_shown))
     }
 
     pub(crate) fn index(&self, id: ObjectId) -> Option<(&Relation, &Index)> {
+        if let Some(found) = self.index_of_partition(id) {
+            return Some(found);
+        }
         let tables = || self.indexes().map(|(table, index)| (index.id, table.id())).collect();
         let table = self.catalog.get(*self.indexed.get_or_init(tables).get(&id)?)?;
         Some((table, table.indexes().iter().find(|index| index.id == id)?))

@@ -74,7 +74,6 @@ pub const PG_CONSTRAINT: System = relation!(pg_catalog.pg_constraint(2606), |sna
         contypid: Oid = NO_OID,
         conindid: Oid = match constraint {
             Constraint::Check(_) => NO_OID,
-            Constraint::Key(..) if table.as_partition().is_some() => NO_OID,
             Constraint::Key(index, _) => index.id.0,
             Constraint::Foreign(foreign) => referenced_key(snapshot, foreign).map_or(NO_OID, |(_, key)| key.id.0),
         },

@@ -63,7 +63,7 @@ impl Snapshot {
     fn first_schema_with(&self, name: &str) -> Option<&str> {
         self.search_path(true).find(|schema| {
             let name = QualifiedName { schema: (*schema).to_owned(), name: name.to_owned() };
-            self.relation_named(&name).is_some() || self.catalog.table_of_index(&name).is_some()
+            self.relation_named(&name).is_some() || self.index_named(&name).is_some()
         })
     }
 
@@ -105,8 +105,7 @@ impl Snapshot {
 
     fn find_index(&self, parts: &[String]) -> Option<ObjectId> {
         let [.., schema, name] = parts else { return None };
-        let table = self.catalog.table_of_index(&QualifiedName { schema: schema.clone(), name: name.clone() })?;
-        Some(table.indexes.iter().find(|index| index.name == *name)?.id)
+        self.index_named(&QualifiedName { schema: schema.clone(), name: name.clone() })
     }
 
     fn find_row_type(&self, text: &str) -> Option<RowType<'_>> {

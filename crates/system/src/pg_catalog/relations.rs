@@ -72,7 +72,7 @@ pub const PG_CLASS: System = relation!(pg_catalog.pg_class(1259), |snapshot|
         reltuples: Float4 = snapshot.extent(relation.id()).map_or(-1.0, |extent| f64::from(extent.rows as f32)),
         relallvisible: Int4 = 0,
         reltoastrelid: Oid = NO_OID,
-        relhasindex: Bool = index.is_none() && !relation.indexes().is_empty(),
+        relhasindex: Bool = index.is_none() && snapshot.has_index(relation),
         relisshared: Bool = false,
         relpersistence: InternalChar = match relation.as_table() {
             _ if is_temp_schema(&relation.name().schema) => 't',
@@ -103,7 +103,7 @@ pub const PG_CLASS: System = relation!(pg_catalog.pg_class(1259), |snapshot|
             index.is_none() && snapshot.catalog.row_security(relation.id()).is_some_and(|it| it.is_forced),
         relispopulated: Bool = index.is_some() || is_populated(relation),
         relreplident: InternalChar = if relation.is_table_or_partition() && index.is_none() { 'd' } else { 'n' },
-        relispartition: Bool = relation.as_partition().is_some(),
+        relispartition: Bool = index.is_none() && relation.as_partition().is_some(),
         relrewrite: Oid = NO_OID,
         relfrozenxid: Xid = 0,
         relminmxid: Xid = 0,
@@ -113,7 +113,7 @@ pub const PG_CLASS: System = relation!(pg_catalog.pg_class(1259), |snapshot|
             .filter(|index| super::constraints::is_hint(relation, index))
             .map(|_| crate::array(model::Type::TEXT_ARRAY, ["enforced=false"]))
             .or_else(|| view_options(snapshot, relation)),
-        relpartbound: NodeTree = partition_bound(snapshot, relation),
+        relpartbound: NodeTree = partition_bound(snapshot, relation).filter(|_| index.is_none()),
     }
 );
 
@@ -275,6 +275,10 @@ fn dependencies(snapshot: &Snapshot, relation: &Relation) -> Vec<(Address, Addre
             found.push((address, (listed_in, Some(key.id), 0), 'n'));
         }
     }
+    // `pg_dump --clean` drops a partition before its table, which would take it along.
+    for member in relation.as_table().into_iter().flat_map(|table| table.partitioning.members()) {
+        found.extend(member.id.map(|id| (class(id), class(member.parent.unwrap_or(relation.id())), 'a')));
+    }
     for owned in relation.owned_sequences() {
         let kind = if owned.identity.is_some() { 'i' } else { 'a' };
         found.push((class(owned.sequence), (own.0, own.1, relation.attribute_number(owned.column).0), kind));
@@ -326,7 +330,12 @@ fn routine_dependencies(snapshot: &Snapshot, routine: &Routine) -> Vec<(Address,
 fn all_dependencies(snapshot: &Snapshot) -> impl Iterator<Item = (Address, Address, char)> {
     let of_relations = snapshot.catalog.relations().flat_map(|each| dependencies(snapshot, each));
     let of_routines = snapshot.catalog.routines().flat_map(|each| routine_dependencies(snapshot, each));
-    of_relations.chain(of_routines).chain(super::external::extension_members(snapshot))
+    // A restore comes to a partition's key once its table has that.
+    let of_keys = snapshot.keys_of_partitions().flat_map(|(shown, partition, key)| {
+        let constraint = |id| (PG_CONSTRAINT.heading.id, Some(id), 0);
+        [(constraint(shown), (PG_CLASS.heading.id, Some(partition), 0), 'a'), (constraint(shown), constraint(key), 'n')]
+    });
+    of_relations.chain(of_keys).chain(of_routines).chain(super::external::extension_members(snapshot))
 }
 
 const PG_DEPEND: System = relation!(pg_catalog.pg_depend(2608), |snapshot|
@@ -347,7 +356,7 @@ const PG_TABLES: System = relation!(pg_catalog.pg_tables(12033), |snapshot|
         tablename: Name = &table.name().name,
         tableowner: Name = snapshot.role_name(snapshot.owner(table.id())),
         tablespace: Name = NULL,
-        hasindexes: Bool = !table.indexes().is_empty(),
+        hasindexes: Bool = snapshot.has_index(table),
         hasrules: Bool = false,
         hastriggers: Bool = snapshot.has_triggers(table.id()),
         rowsecurity: Bool = has_row_security(snapshot, table),

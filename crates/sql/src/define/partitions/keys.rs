@@ -3,14 +3,15 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use model::catalog::{CatalogChange, ForeignKey, Index, Part, Subject, Table, changed_meanwhile};
+use model::catalog::{CatalogChange, ForeignKey, Index, Key, Part, Subject, Table, changed_meanwhile};
 use model::version::{self, FormatVersion};
 use model::{ColumnNumber, LockMode, ObjectId, Result};
 
 use super::Edit;
 use crate::define::Definer;
 use crate::define::keys::column_names;
-use crate::{Assertion, Reference};
+use crate::syntax::{ConstraintDefinition, ConstraintRule};
+use crate::{Assertion, Reference, inherited_keys};
 
 /// For each column of a table that becomes a partition, the number that the partitioned table has for it.
 type Numbers = HashMap<ColumnNumber, ColumnNumber>;
@@ -32,6 +33,24 @@ impl Definer<'_> {
         let holders =
             self.catalog.descendants(id).into_iter().chain([id]).filter(|_| version::allows(FormatVersion::V4));
         itertools::iproduct!(holders, &from.indexes).filter_map(moved).collect()
+    }
+
+    /// Whether a partition has this very key from its table, under this name.
+    pub(super) fn is_inherited_key(&self, partition: ObjectId, definition: &ConstraintDefinition) -> bool {
+        let ConstraintRule::Key(columns, wanted) = &definition.rule else { return false };
+        let Some(root) = self.catalog.root_table(partition) else { return false };
+        let form = |key: Key| (key.kind, key.nulls_are_equal, key.timing);
+        inherited_keys(&self.catalog, partition).iter().any(|key| {
+            definition.name.as_ref() == Some(&key.name)
+                && key.key.map(form) == Some(form(*wanted))
+                && column_names(root, &key.columns) == *columns
+        })
+    }
+
+    /// What a partition's comment on a key of its table is kept under, if it has one.
+    pub(super) fn commented_key(&self, partition: ObjectId, name: &str) -> Option<Subject> {
+        let key = inherited_keys(&self.catalog, partition).into_iter().find(|key| key.name == name)?;
+        Some(Subject::Object(partition, Part::Constraint(key.id))).filter(|it| self.catalog.comment(*it).is_some())
     }
 
     /// Has the edit check whatever the rows of `source`, which are now those of the partition `id`, are not known to keep.

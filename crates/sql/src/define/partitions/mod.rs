@@ -289,6 +289,13 @@ impl Definer<'_> {
                 {
                     new.checks.retain(|check| check.name != *name);
                 }
+                // It does the same with a key on which the partition has a comment.
+                Alteration::AddConstraint(definition) if only && self.is_inherited_key(old.id, definition) => {}
+                Alteration::DropConstraint { name, .. } if only && let Some(key) = self.commented_key(old.id, name) => {
+                    let message = format!("constraint \"{name}\" is inherited, so only its comment is dropped");
+                    self.notice(SqlState::SUCCESSFUL_COMPLETION, message);
+                    self.change(CatalogChange::Comment(key, None))?;
+                }
                 Alteration::DropConstraint { name, if_exists, .. } => {
                     let inherited = self.catalog.ancestors(old.id).first().map(|parent| self.checks_of(*parent));
                     if inherited.into_iter().flatten().any(|check| check.name == *name) {
