@@ -101,10 +101,11 @@ impl Total {
 
     /// As in PostgreSQL, a clock replaces the time that fractions of days to its right had made.
     fn read_clock(&mut self, is_negative: bool, text: &str) -> Result<(), Flaw> {
-        let (hours, mut micros) = tokens::clock(text)?;
-        accumulate(&mut micros, hours, HOUR)?;
-        self.micros = if is_negative { -micros } else { micros };
-        Ok(())
+        let (hours, micros) = tokens::clock(text)?;
+        // The least time has no positive counterpart, so each part takes the sign before they are added.
+        let sign = if is_negative { -1 } else { 1 };
+        self.micros = sign * micros;
+        accumulate(&mut self.micros, sign * hours, HOUR)
     }
 
     fn of_iso(text: &str) -> Result<Self, Flaw> {

@@ -12,9 +12,19 @@ fn after_only_sign(text: &str) -> Option<&str> {
     (!rest.contains('+') && !rest.contains(" -") && !rest.starts_with(['-', 'P'])).then_some(rest)
 }
 
+/// Such as `1-2`, `3` or `4:05:06.7`.
+fn is_standard_field(field: &str) -> bool {
+    field.starts_with(|first: char| first.is_ascii_digit())
+        && field.bytes().all(|byte| byte.is_ascii_digit() || b"-:.".contains(&byte))
+}
+
 pub(super) fn read(text: &str, style: Option<IntervalStyle>) -> Result<Interval> {
     let as_written = parse_interval::parse(text)?;
     match after_only_sign(text).filter(|_| style == Some(IntervalStyle::SqlStandard)) {
+        // The standard's own form. Its least values have no positive counterpart, so each field takes the sign.
+        Some(unsigned) if unsigned.split_whitespace().all(is_standard_field) => {
+            parse_interval::parse(&unsigned.split_whitespace().flat_map(|field| [" -", field]).collect::<String>())
+        }
         Some(unsigned) => {
             let Interval { months, days, micros } = parse_interval::parse(unsigned)?;
             interval::checked(-i64::from(months), -i64::from(days), -i128::from(micros))
