@@ -7,6 +7,7 @@
   A row that had the NULL before may equal one that has just got it, so an entry counts only for rows that the actions have stored. `Since::Written` gives their addresses, even within a patch.
 - **A second case.** A comparison of 300 random schemas with PostgreSQL then found cascades that were missed. A row had got a key's second column from another foreign key, before the cascade of the first column came, and so matched no old key.
   That gave a wrong parent or a needless 23503. Such a row is now matched by the value that the key has after its next write.
+  PostgreSQL can miss such a cascade too. Of 278 random schemas whose key changes in two writes, 5 then differed: PostgreSQL left a column behind in 3, and gave 23503 in 2.
 - **Rejected.** A hidden column in the rows would be simpler, but would stay in committed files.
 - **Not changed.** Where one foreign key's CASCADE and another's SET NULL reach a row from two parents, the older key wins. PostgreSQL's result follows the order of the parents' rows, which nobody wrote.
   It is the same where two cascades of one write each change both columns of keys that overlap, which may end in 23503 in either system.
