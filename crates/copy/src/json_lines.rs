@@ -4,7 +4,7 @@ use std::borrow::Cow;
 use std::collections::HashMap;
 
 use expr::json::{self, Kind, List, Node};
-use model::{Result, SqlError, SqlState, Type};
+use model::{MAX_NAME_BYTES, Result, SqlError, SqlState, Type};
 
 use crate::bad_format;
 use crate::names::best_matches;
@@ -52,13 +52,25 @@ impl Keys {
             );
         }
         let mut values = vec![None; self.columns.len()];
+        let mut of_long_keys = Vec::new();
         for member in object.members() {
             let key = member.key()?;
             match self.column_of(&key)? {
                 Some(column) if self.columns[column].as_bytes() == &*key => values[column] = Some(member.value()),
+                Some(column) if key.len() > MAX_NAME_BYTES => of_long_keys.push((column, key, member.value())),
                 Some(column) => _ = values[column].get_or_insert(member.value()),
                 None => {}
             }
+        }
+        of_long_keys.retain(|(column, ..)| values[*column].is_none());
+        let mut taken = HashMap::new();
+        for (column, key, value) in &of_long_keys {
+            if taken.insert(column, key).is_some_and(|other| other != key) {
+                let message = format!("several keys begin with the name of column \"{}\"", self.columns[*column]);
+                return Err(SqlError::new(SqlState::AMBIGUOUS_COLUMN, message)
+                    .detail(format!("Only the first {MAX_NAME_BYTES} bytes of a name count.")));
+            }
+            values[*column] = Some(*value);
         }
         Ok(values)
     }
@@ -94,6 +106,40 @@ pub(crate) fn has_several_objects(line: &[u8]) -> bool {
     }
     // After an object that was cut short the depth is lost, but the seams between the later ones still show.
     objects > 1 || memchr::memmem::find_iter(line, b"}{\"").count() > 1
+}
+
+/// What a bad line would be in an array that has an object on each line.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum ArrayPart {
+    /// It opens or closes the array.
+    Bracket,
+    /// A whole object, with a comma before or after it.
+    Element,
+    /// Both at once.
+    EndElement,
+}
+
+impl ArrayPart {
+    pub fn of(line: &[u8]) -> Option<Self> {
+        let line = String::from_utf8_lossy(line);
+        let line = content_of(&line)?;
+        let object = line.trim_start_matches(['[', ',', ' ', '\t']).trim_end_matches([']', ',', ' ', '\t']);
+        let has_bracket = line.starts_with(['[', ']']) || line.ends_with(['[', ']']);
+        let has_comma = line.starts_with(',') || line.ends_with(',');
+        match has_comma && object.starts_with('{') && json::check(object).is_ok() {
+            true if has_bracket => Some(Self::EndElement),
+            true => Some(Self::Element),
+            false => (has_bracket && json::check(line).is_err()).then_some(Self::Bracket),
+        }
+    }
+
+    /// Whether a line and the one before it show an array. One stray comma among good lines does not.
+    pub fn show_array(previous: Option<Self>, line: Option<Self>) -> bool {
+        matches!(
+            (previous, line),
+            (_, Some(Self::EndElement)) | (Some(Self::Element), Some(_)) | (Some(_), Some(Self::Element))
+        )
+    }
 }
 
 /// The text from which a column's type reads the value, or `None` for null.

@@ -1,5 +1,6 @@
 //! Matches the names that files give to values, in keys, footers, headers and folders, with those of columns.
 
+use model::MAX_NAME_BYTES;
 use unicode_normalization::UnicodeNormalization;
 
 /// How alike two names are. The closest comes first.
@@ -10,6 +11,11 @@ enum Likeness {
     Lowered,
     /// They differ only in case, or in whether accents are characters of their own, as in the names of files on macOS.
     Caseless,
+}
+
+/// The name as SQL keeps it.
+fn truncated(name: &str) -> &str {
+    &name[..name.floor_char_boundary(MAX_NAME_BYTES)]
 }
 
 /// The positions of the candidates that match a name most closely. Several are an ambiguity.
@@ -24,7 +30,17 @@ pub(crate) fn is_same_name(one: &str, other: &str) -> bool {
     likeness(one, other).is_some()
 }
 
-fn likeness(name: &str, candidate: &str) -> Option<Likeness> {
+/// With whether they are alike only once they are truncated, which ranks after any other likeness.
+fn likeness(name: &str, candidate: &str) -> Option<(bool, Likeness)> {
+    let is_long = name.len().max(candidate.len()) > MAX_NAME_BYTES;
+    match likeness_in_full(name, candidate) {
+        Some(likeness) => Some((false, likeness)),
+        None if is_long => Some((true, likeness_in_full(truncated(name), truncated(candidate))?)),
+        None => None,
+    }
+}
+
+fn likeness_in_full(name: &str, candidate: &str) -> Option<Likeness> {
     if name == candidate {
         return Some(Likeness::Same);
     }

@@ -10,12 +10,12 @@ use plan::{CopyFormat, CopyOptions};
 
 use crate::encoding::to_utf8;
 use crate::folder_values::spelling_in_path;
-use crate::json_lines::{self, Keys};
+use crate::json_lines::{self, ArrayPart, Keys};
 use crate::marks::Marks;
 use crate::partitions::PartitionCheck;
 use crate::piece::{Piece, Rejection, fault_of_row, place};
 use crate::splitter::rows_of;
-use crate::{ABSENT, bad_format, count_of, fields, first_null, null_in};
+use crate::{ABSENT, PIECE_BYTES, bad_format, count_of, fields, first_null, null_in};
 
 /// No table has more columns.
 const MAX_FIELDS_OF_ONE_ROW: usize = 1600;
@@ -108,7 +108,9 @@ impl Parser {
             }
         }
         let mut sound = Vec::new();
+        let mut array_part = None;
         for (row, is_ended) in rows_of(piece, &self.options.clone()) {
+            let previous_part = array_part.take();
             let raw = row.bytes;
             let raw = raw.strip_suffix(b"\r\n").or(raw.strip_suffix(b"\n")).unwrap_or(raw);
             let (column, rows, error) = match self.try_text(row)? {
@@ -125,6 +127,14 @@ impl Parser {
             };
             if self.options.format == CopyFormat::Json && json_lines::has_several_objects(raw) {
                 return Err(error.detail("The line holds several objects, so it cannot be left out as one row."));
+            }
+            array_part = (self.options.format == CopyFormat::Json).then(|| ArrayPart::of(raw)).flatten();
+            // So long a line may have no neighbour in its piece.
+            let previous_part = previous_part.or(array_part.filter(|_| raw.len() > PIECE_BYTES / 2));
+            if ArrayPart::show_array(previous_part, array_part) {
+                return Err(error
+                    .detail("The line is part of a JSON array, whose other objects would be left out too.")
+                    .hint("Put each object on a line of its own, without brackets or commas around it."));
             }
             if self.swallows_rows(Piece { bytes: raw, ..row }, is_ended)? {
                 return Err(error
