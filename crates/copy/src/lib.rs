@@ -49,7 +49,9 @@ pub use long_rows::{LONG_PIECE_BYTES, divide_long_piece};
 pub use parser::Parser;
 pub use partitions::no_partition;
 pub use piece::{Piece, Rejection, fault_of_row, numbered_from};
-pub use sharing::{HostFiles, MatchedFiles, Sharing, divide_into_rounds, share_out, share_out_bucket};
+pub use sharing::{
+    HostFiles, MatchedFiles, Sharing, add_arrivals, divide_into_rounds, files_seen_by_some, share_out, share_out_bucket,
+};
 pub use splitter::{FileSplitter, PIECE_BYTES, Splitter};
 pub use writer::RowWriter;
 pub use yields::{FileYield, FileYields};

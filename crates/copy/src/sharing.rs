@@ -7,7 +7,7 @@
 //! configuration, there is no result.
 
 use std::cmp::Ordering;
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::time::SystemTime;
 
 use model::{HostId, Result, SegmentId, SqlError, SqlState};
@@ -130,6 +130,28 @@ pub fn divide_into_rounds(files: Vec<LoadFile>, round_bytes: u64) -> Vec<Vec<Loa
     rounds
 }
 
+/// The files of a shared folder that only some hosts have listed, as when they arrived between two hosts' listings.
+pub fn files_seen_by_some(hosts: &[HostFiles]) -> Vec<Listed> {
+    let mut seen = BTreeMap::new();
+    for file in hosts.iter().flat_map(|host| &host.files) {
+        seen.entry(&file.version.name).or_insert((file, 0)).1 += 1;
+    }
+    seen.into_values().filter(|(_, count)| *count < hosts.len()).map(|(file, _)| file.clone()).collect()
+}
+
+/// Gives each host those of the `arrivals` that it has shown in a `later` listing. Files that came after those are left
+/// for the next statement, so a steady stream of them cannot keep the hosts from agreeing.
+pub fn add_arrivals(hosts: &mut [HostFiles], arrivals: &[Listed], later: &[HostFiles]) {
+    for host in hosts {
+        let Some(later) = later.iter().find(|later| later.host == host.host) else { continue };
+        let later: HashMap<_, _> = later.files.iter().map(|file| (&file.version.name, file)).collect();
+        let known: BTreeSet<_> = host.files.iter().map(|file| &file.version.name).collect();
+        let missed = arrivals.iter().map(|file| &file.version.name).filter(|name| !known.contains(name));
+        let found: Vec<_> = missed.filter_map(|name| later.get(name).copied().cloned()).collect();
+        host.files.extend(found);
+    }
+}
+
 fn check_all_alike(hosts: &[HostFiles]) -> Result<()> {
     for pair in hosts.windows(2) {
         let versions = |position: usize| [0, 1].map(|side| pair[side].files.get(position).map(|file| &file.version));
@@ -223,6 +245,19 @@ mod tests {
             let error = share_out(hosts, Sharing::OneFolder, false).unwrap_err();
             assert_eq!(error.message, "hosts h0 and h1 do not see the same \"b\"");
         }
+    }
+
+    #[test]
+    fn a_file_that_arrives_between_two_listings_counts_once_every_host_has_shown_it() {
+        let share = |later| {
+            let mut hosts = vec![host(0, &[("a", 1)]), host(1, &[("a", 1), ("b", 1)])];
+            let arrivals = files_seen_by_some(&hosts);
+            add_arrivals(&mut hosts, &arrivals, &[host(0, later)]);
+            share_out(hosts, Sharing::OneFolder, false).map(readers)
+        };
+        assert_eq!(share(&[("a", 1), ("b", 1), ("c", 1)]).unwrap(), ["a [0]", "b [0]"]);
+        assert!(share(&[("a", 1), ("b", 2)]).is_err());
+        assert!(share(&[("a", 1)]).is_err());
     }
 
     #[test]

@@ -171,7 +171,12 @@ impl Dispatch {
         } else {
             let is_shared = dispatcher.config.load_folder.is_some();
             let sharing = if is_shared { Sharing::OneFolder } else { Sharing::FolderOnEachHost };
-            let hosts = ask_hosts(&location, filter, sharing, dispatcher, leader, segments).await?;
+            let ask = || ask_hosts(&location, filter, sharing, dispatcher, leader, segments);
+            let mut hosts = ask().await?;
+            let arrivals = if is_shared { copy::files_seen_by_some(&hosts) } else { Vec::new() };
+            if !arrivals.is_empty() {
+                copy::add_arrivals(&mut hosts, &arrivals, &ask().await?);
+            }
             matched.add(&hosts, sharing)?;
             hosts.iter().for_each(|host| note(&host.files));
             (copy::share_out(hosts, sharing, is_parquet)?, "load folder")
