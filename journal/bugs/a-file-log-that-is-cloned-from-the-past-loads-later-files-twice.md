@@ -6,4 +6,4 @@
 - **Fix.** From cluster version 5, a clone of the past gets the same record, so the load gives 55000 until the user has vouched for the log.
 - **Test.** `loads/` has the reproduction of this name.
 - **Cost.** A clone of a moment after the last load must be vouched for too.
-- **What is left.** A log that is copied in the present and put back later is not noticed, as with a dump.
+- **See also** [a log that is copied in the present](a-file-log-that-is-copied-and-swapped-back-loads-files-twice.md).

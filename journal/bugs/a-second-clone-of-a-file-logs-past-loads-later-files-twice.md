@@ -1,7 +1,8 @@
-# A second clone of a FILE_LOG's past loads later files twice
+# A second clone of a FILE_LOG's past loaded later files twice
 
-- **Found by** a review of the fix. It is open.
-- **How it shows.** A FILE_LOG that is replaced by a clone of a clone of its past loads the later files twice.
-- **Cause.** A plain CLONE drops the mark that the log was set back.
-- **Left to try.** Have a clone inherit that mark.
+- **Found by** a review of the fix.
+- **How it showed.** A FILE_LOG that was replaced by a clone of a clone of its past loaded the later files twice.
+- **Cause.** A plain CLONE dropped the mark that the log was set back.
+- **Fix.** From cluster version 5, every clone of a table with a log's columns gets a mark of its own. A clone of the present is out of date too, after the next load.
 - **Test.** The reproduction of this name.
+- **Cost.** A clone that is up to date must be vouched for as well.

@@ -378,6 +378,8 @@ crate::formats! {
         #[since(V2)] 2 => strategy: Option<Strategy>,
         #[since(V2)] 3 => branches: Vec<Branch>,
         #[since(V2)] 4 => templates: Vec<Template>,
+        #[since(V5)] 5 => lost_rows_at: Option<i64>,
+        #[since(V5)] 6 => loaded_after_restore: Option<i64>,
     }
 
     struct Partition {
@@ -429,6 +431,8 @@ crate::formats! {
         1 => removed: Vec<ObjectId>,
         2 => branches: Vec<Branch>,
         3 => partitions: Vec<Partition>,
+        #[since(V5)] 4 => lost_rows_at: Option<i64>,
+        #[since(V5)] 5 => loaded_after_restore: Option<i64>,
     }
 
     enum Bounds {

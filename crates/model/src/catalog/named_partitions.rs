@@ -50,6 +50,9 @@ pub struct Repartition {
     pub removed: Vec<ObjectId>,
     pub branches: Vec<Branch>,
     pub partitions: Vec<Partition>,
+    /// These two raise the table's fields of the same names.
+    pub lost_rows_at: Option<i64>,
+    pub loaded_after_restore: Option<i64>,
 }
 
 impl Catalog {
@@ -112,6 +115,8 @@ impl Catalog {
         }
         partitioning.branches.extend_from_slice(&change.branches);
         partitioning.partitions.extend_from_slice(&change.partitions);
+        partitioning.lost_rows_at = partitioning.lost_rows_at.max(change.lost_rows_at);
+        partitioning.loaded_after_restore = partitioning.loaded_after_restore.max(change.loaded_after_restore);
         Ok(())
     }
 }

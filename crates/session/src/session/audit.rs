@@ -168,6 +168,8 @@ fn objects_of(change: &CatalogChange, all_changes: &[CatalogChange], catalog: &C
         CatalogChange::DropSchema { name, .. } => vec![name.clone()],
         CatalogChange::Replace { new, .. } => vec![spell(new.name())],
         CatalogChange::ReplaceRoutine { new, .. } => vec![spell(&new.name)],
+        // It only dates the drop of a partition, which is named by itself.
+        CatalogChange::Repartition(change) if change.lost_rows_at.is_some() && change.removed.is_empty() => Vec::new(),
         CatalogChange::Repartition(change) => vec![name_of(change.table)?],
         CatalogChange::Drop(id) | CatalogChange::DropRoutine(id) | CatalogChange::DropDatabase(id) => {
             vec![name_of(*id)?]

@@ -13,7 +13,7 @@ use std::time::{Duration, SystemTime};
 use itertools::Itertools;
 use model::catalog::{Catalog, Privileges, QualifiedName, Relation, TEMP_SCHEMA_PREFIX, Table};
 use model::config::ClusterConfig;
-use model::{Result, RoleId, SqlError, SqlState, Value};
+use model::{ObjectId, Result, RoleId, SqlError, SqlState, Value};
 use plan::LoadFile;
 use sql::{Parsed, Statement, Write};
 
@@ -21,8 +21,8 @@ use super::Session;
 use super::environment::Environment;
 use super::file_aliases::{Aliases, logged_name};
 use super::loaded_rows::{
-    Doubt, STORAGES_COLUMN, TableContents, check_rows_remain, logged_table_name, records_storages, restores_of,
-    storages_value,
+    Doubt, STORAGES_COLUMN, TableContents, check_rows_remain, logged_table_name, mark_as_loaded, records_storages,
+    restores_of, storages_value,
 };
 use super::statements::{Outcome, Tag};
 use crate::copy_in::{CopySource, FILE_ROUND_FACTOR, Input};
@@ -85,6 +85,10 @@ impl Session {
         self.check_may_commit("COPY with FILE_LOG")?;
         let (rounds, mut log) = self.guard().run(self.plan_rounds(copy, log, client)).await?;
         log.has_storages = self.guard().run(self.add_storages_column(&log, client)).await?;
+        let frame = self.enter_logs(log.found.iter().filter(|_| log.is_strangers).cloned().collect(), None).await?;
+        let outcome = self.guard().run(self.question_log(copy, &log, client)).await;
+        self.leave(frame);
+        outcome?;
         self.commit().await?;
         let mut rows = 0;
         let mut skipped = 0;
@@ -264,6 +268,31 @@ impl Session {
         Ok(true)
     }
 
+    /// A refusal takes its round back, so a log that went back gets its question before the rounds.
+    async fn question_log(&mut self, copy: &Parsed, log: &Log, client: &mut impl CopySource) -> Result<()> {
+        let Some(found) = log.found.as_ref().filter(|it| log.has_storages && !restores_of(it).is_empty()) else {
+            return Ok(());
+        };
+        let (write, view) = self.resolve_load(copy).await?;
+        let contents = self.table_contents(&write.table, &view.catalog, client).await?;
+        let Some(moment) = contents.lone_restore_of(found) else { return Ok(()) };
+        self.question_restored_log(&log.name, moment, &contents, client).await
+    }
+
+    /// The table that has the log's name now, which must be locked.
+    async fn locked_log(&mut self, log: &Log, client: &mut impl CopySource) -> Result<Option<Arc<Table>>> {
+        let query = format!("SELECT {}::pg_catalog.regclass::pg_catalog.oid::pg_catalog.int8", literal(&log.name));
+        let mut id = None;
+        self.for_each_row(&query, client, |row| {
+            if let Value::Int(oid) = row[0] {
+                id = Some(ObjectId(oid as u32));
+            }
+        })
+        .await?;
+        let catalog = self.open_transaction().view().await?.catalog;
+        Ok(id.and_then(|id| catalog.get(id)?.as_table().cloned()))
+    }
+
     /// A new log goes beside its table if it can, where every loader of the table finds it.
     fn place_file_log(&self, name: &str, table: &QualifiedName, catalog: &Catalog, search_path: &[String]) -> String {
         let may_create = |schema| catalog.privileges(self.current_role(), schema).contains(Privileges::CREATE);
@@ -291,10 +320,9 @@ impl Session {
         if unloaded.is_empty() {
             return Ok((0, 0));
         }
-        if let Some(moment) =
-            log.found.as_ref().filter(|_| log.has_storages).and_then(|it| contents.lone_restore_of(it))
-        {
-            self.check_restored_log(&log.name, moment, &contents, client).await?;
+        let locked = self.locked_log(log, client).await?;
+        if let Some(locked) = locked.as_ref().filter(|_| log.has_storages) {
+            self.check_log_is_current(&log.name, locked, &contents, client).await?;
         }
         // Once this round has committed, the later ones could not tell that the table had been emptied.
         for later in later_rounds.iter().filter(|_| contents.is_empty) {
@@ -321,11 +349,15 @@ impl Session {
         let mut values = vec!["*".to_owned(), "pg_catalog.now()".to_owned()];
         if log.has_storages {
             columns.push(STORAGES_COLUMN.0);
-            values.push(storages_value(&table, &written));
+            values.push(storages_value(&table, &written, locked.as_deref()));
         }
         let rows = loaded.join(", ");
         let source = format!("SELECT {} FROM (VALUES {rows}) entry", values.join(", "));
         self.run_sql(&format!("INSERT INTO {} ({}) {source}", log.name, columns.join(", ")), client).await?;
+        if let Some(mark) = mark_as_loaded(&table) {
+            let view = self.open_transaction().view().await?;
+            self.open_transaction().change_catalog(&view, vec![mark], None)?;
+        }
         Ok((entries.len(), written.rows))
     }
 
@@ -498,8 +530,7 @@ pub(super) fn text_of(value: &Value) -> Option<&str> {
 
 fn as_file_log(relation: &Relation) -> Option<&Arc<Table>> {
     let Relation::Table(table) = relation else { return None };
-    let has_column = |name: &str| table.columns.iter().any(|column| column.name == name);
-    (table.external.is_none() && has_column("relname") && has_column("modified_ns")).then_some(table)
+    table.is_like_file_log().then_some(table)
 }
 
 fn may_read(role: RoleId, table: &Table, catalog: &Catalog) -> bool {

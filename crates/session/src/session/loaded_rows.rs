@@ -4,6 +4,9 @@
 //! [`Partition::first_storage`]), and TRUNCATE, DROP, DETACH and EXCHANGE do not. A partition that was split keeps its
 //! name for as long as both halves keep theirs.
 //!
+//! After those it names the log's own storage, by which a copy of the log is told from the log. An entry from before cluster
+//! version 4 names none, so it is doubted once the table has lost any partition.
+//!
 //! Invariant: a file is skipped only if its entry and its rows have been through the same restores since it was loaded.
 //! A table that went back alone lacks files of its log, and a log that went back alone lacks files of its table.
 //!
@@ -13,7 +16,8 @@
 use std::collections::{BTreeSet, HashMap, HashSet};
 
 use itertools::Itertools;
-use model::catalog::{Partition, QualifiedName, Split, Table};
+use model::catalog::{CatalogChange, Partition, Partitioning, QualifiedName, Repartition, Split, Table};
+use model::version::{self, FormatVersion};
 use model::{Result, SqlError, SqlState};
 
 use super::file_log::{Entry, literal};
@@ -22,6 +26,9 @@ use crate::written::Written;
 /// The name and type of the log's column. Logs of release 0.2 lack it.
 pub(super) const STORAGES_COLUMN: (&str, &str) = ("storages", "text");
 
+/// In that column, it comes before the storage of the log in which the entry was made.
+pub(super) const MADE_IN: &str = " in ";
+
 /// The moments to which restores of single tables have taken some rows back, in microseconds since 1970.
 type Restores = BTreeSet<i64>;
 
@@ -29,6 +36,7 @@ type Restores = BTreeSet<i64>;
 #[derive(Clone, Copy)]
 pub(super) enum Doubt {
     RowsAreGone,
+    RowsMayBeGone,
     RestoredApart,
 }
 
@@ -41,6 +49,8 @@ pub(super) struct TableContents {
     /// Those of which it may have any row.
     sources: HashSet<u64>,
     restores: Restores,
+    lost_rows_at: Option<i64>,
+    loaded_after_restore: Option<i64>,
     pub is_empty: bool,
 }
 
@@ -64,17 +74,21 @@ impl TableContents {
             }
         }
         let sources = own.chain(splits_of(table).map(|split| split.whole)).map(|storage| storage.0).collect();
-        Self { name: logged_table_name(&table.name), storages, sources, restores: restores_of(table), is_empty }
+        let Partitioning { lost_rows_at, loaded_after_restore, .. } = table.partitioning;
+        let name = logged_table_name(&table.name);
+        Self { name, storages, sources, restores: restores_of(table), lost_rows_at, loaded_after_restore, is_empty }
     }
 
     /// Whether rows that were loaded into these storages have come to this table, whatever it was called then.
     pub fn has_rows_from(&self, storages: &str) -> bool {
-        storages.split(' ').any(|storage| storage.parse().is_ok_and(|id| self.sources.contains(&id)))
+        filled_storages(storages).any(|storage| storage.parse().is_ok_and(|id| self.sources.contains(&id)))
     }
 
-    /// The last moment to which the log was restored without the table, if that has rows.
+    /// The last moment to which the log was restored without the table, if that has rows. A table that went back to the same
+    /// moment has left it again once it is loaded.
     pub fn lone_restore_of(&self, log: &Table) -> Option<i64> {
-        restores_of(log).difference(&self.restores).max().copied().filter(|_| !self.is_empty)
+        let is_shared = |moment: &i64| self.restores.contains(moment) && Some(*moment) > self.loaded_after_restore;
+        restores_of(log).into_iter().rfind(|moment| !is_shared(moment)).filter(|_| !self.is_empty)
     }
 
     /// Judges the entry of a file that is not empty. `log` are the restores that its log came through.
@@ -82,11 +96,14 @@ impl TableContents {
         let of_storage = |storage: &str| self.storages.get(&storage.parse().ok()?);
         let restores: Option<Vec<_>> = match storages {
             Some("") => return None,
-            Some(list) => list.split(' ').map(of_storage).collect(),
+            Some(list) => filled_storages(list).map(of_storage).collect(),
             None => Some(vec![&self.restores]),
         };
         let Some(restores) = restores.filter(|_| !self.is_empty) else { return Some(Doubt::RowsAreGone) };
         let is_since_load = |moment: &&i64| i128::from(**moment) >= loaded_at;
+        if storages.is_none() && self.lost_rows_at.iter().any(|moment| is_since_load(&moment)) {
+            return Some(Doubt::RowsMayBeGone);
+        }
         let is_in_step = |rows: &&Restores| {
             // An entry that was made after a restore names the restored storage. One without storages has only its time.
             let of_rows = rows.iter().filter(|moment| storages.is_some() || is_since_load(moment));
@@ -94,6 +111,18 @@ impl TableContents {
         };
         (!restores.iter().all(is_in_step)).then_some(Doubt::RestoredApart)
     }
+}
+
+fn filled_storages(entry: &str) -> impl Iterator<Item = &str> {
+    entry.split_once(MADE_IN).map_or(entry, |(filled, _)| filled).split(' ')
+}
+
+/// What the first load after a restore of the table commits beside its entries.
+pub(super) fn mark_as_loaded(table: &Table) -> Option<CatalogChange> {
+    // A clone's moment is its own, so no log can share it.
+    let latest = splits_of(table).filter(|split| split.whole != split.first).filter_map(|it| it.restored_to).max();
+    let mark = Repartition { table: table.id, loaded_after_restore: latest, ..Repartition::default() };
+    (latest > table.partitioning.loaded_after_restore).then_some(CatalogChange::Repartition(mark))
 }
 
 fn splits_of(table: &Table) -> impl Iterator<Item = &Split> {
@@ -113,11 +142,17 @@ pub(super) fn records_storages(log: &Table) -> bool {
 }
 
 /// The value of the log's column for a round, as SQL.
-pub(super) fn storages_value(table: &Table, written: &Written) -> String {
+pub(super) fn storages_value(table: &Table, written: &Written, log: Option<&Table>) -> String {
     let filled = table.partitioning.partitions.iter().filter(|partition| written.storages.contains(&partition.storage));
     let list = filled.map(|partition| partition.first_storage().0).join(" ");
-    // Segments that have not yet heard of cluster version 4 report no storages.
-    if list.is_empty() && written.rows > 0 { "NULL".to_owned() } else { literal(&list) }
+    // A log's partitions may come and go.
+    let log = log.filter(|log| version::allows(FormatVersion::V5) && !log.partitioning.is_declared());
+    match log.and_then(|log| log.partitioning.partitions.first()) {
+        // Segments that have not yet heard of cluster version 4 report no storages.
+        _ if list.is_empty() && written.rows > 0 => "NULL".to_owned(),
+        Some(own) if !list.is_empty() => literal(&format!("{list}{MADE_IN}{}", own.first_storage().0)),
+        _ => literal(&list),
+    }
 }
 
 pub(super) fn check_rows_remain(entry: &Entry, log: &str) -> Result<()> {
@@ -127,6 +162,10 @@ pub(super) fn check_rows_remain(entry: &Entry, log: &str) -> Result<()> {
         Some(Doubt::RowsAreGone) => (
             format!("{table} no longer has all the rows that were loaded with file \"{file}\""),
             "The table or one of its partitions has since been emptied, removed or replaced.",
+        ),
+        Some(Doubt::RowsMayBeGone) => (
+            format!("{table} may no longer have the rows that were loaded with file \"{file}\""),
+            "The table or a partition has since been emptied, removed or replaced, and the entry names no storages.",
         ),
         Some(Doubt::RestoredApart) => (
             format!("{table} and its log were not restored to the same moment after file \"{file}\" was loaded"),

@@ -4,16 +4,16 @@
 //! keeps its ids, so that its earlier history stays its own and obeys its grants.
 
 use std::sync::Arc;
-use std::time::UNIX_EPOCH;
 
 use model::catalog::{
-    Access, Catalog, CatalogChange, CopiedTable, ForeignKey, Moment, Part, Partition, PastUse, Privileges, Relation,
-    Split, Subject, Table,
+    Access, Catalog, CatalogChange, CopiedTable, ForeignKey, Moment, Part, PastUse, Privileges, Relation, Subject,
+    Table,
 };
 use model::version::{self, FormatVersion};
 use model::{ColumnNumber, CommitNumber, LockMode, ObjectId, Result, SqlError, SqlState, StorageId};
 
 use super::Definer;
+use super::file_log_marks::mark_as_set_back;
 use crate::foreign_keys::stored_columns;
 use crate::past::NumberedPast;
 use crate::refusal::refuse;
@@ -25,16 +25,6 @@ type StoragePairs = Vec<(StorageId, StorageId)>;
 
 fn names_of(table: &Table, numbers: &[ColumnNumber]) -> Vec<String> {
     stored_columns(table, numbers).iter().map(|column| column.name.clone()).collect()
-}
-
-/// Has a new clone of the past count as restored, so that a file log is known to lack files. The present stands for its
-/// moment, since that too is after all its entries and before any new one.
-fn mark_as_set_back(clone: &mut Partition) {
-    if version::allows(FormatVersion::V5) {
-        let now = model::clock::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_micros() as i64;
-        let own = clone.storage;
-        clone.splits.push(Split { whole: own, first: own, rest: own, restored_to: Some(now) });
-    }
 }
 
 impl Definer<'_> {
@@ -177,8 +167,8 @@ impl Definer<'_> {
                         // A file log names the storages that it has loaded, and must still find them.
                         let pairs = new.partitioning.partitions.iter_mut().zip(&table.partitioning.partitions);
                         pairs.for_each(|(new, old)| *new = old.rewritten_to(new.storage));
-                    } else if let (Some(_), [only]) = (past, &mut new.partitioning.partitions[..]) {
-                        mark_as_set_back(only);
+                    } else if new.is_like_file_log() || past.is_some() && new.partitioning.partitions.len() == 1 {
+                        mark_as_set_back(&mut new.partitioning.partitions);
                     }
                     *table = created.insert(Arc::new(new)).clone();
                 }

@@ -410,6 +410,7 @@ impl Definer<'_> {
                 )?;
             }
             let mut new = self.emptied(&old);
+            new.partitioning.lost_rows_at = super::file_log_marks::present();
             super::reshape::end_move(&mut new);
             self.replace(Relation::Table(old), Relation::Table(Arc::new(new)))?;
         }

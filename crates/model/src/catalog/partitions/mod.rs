@@ -30,6 +30,10 @@ pub struct Partitioning {
     pub branches: Vec<Branch>,
     /// How Greenplum's ADD PARTITION divides a new partition, for each level below the first.
     pub templates: Vec<Template>,
+    /// When the table last lost a partition's rows, in microseconds since 1970. Old entries of file logs go by it.
+    pub lost_rows_at: Option<i64>,
+    /// The latest [moment of a restore](Split::restored_to) after which a file log has loaded the table.
+    pub loaded_after_restore: Option<i64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -126,6 +130,14 @@ impl Partition {
     }
 }
 
+impl super::Table {
+    /// Whether it has the columns by which a FILE_LOG is known.
+    pub fn is_like_file_log(&self) -> bool {
+        let has_column = |name: &str| self.columns.iter().any(|column| column.name == name);
+        self.external.is_none() && has_column("relname") && has_column("modified_ns")
+    }
+}
+
 impl Strategy {
     pub fn name(self) -> &'static str {
         match self {
@@ -211,6 +223,7 @@ impl Partitioning {
             partitions: partitions.map(|it| Partition { parent: lifted(it.parent), ..it.clone() }).collect(),
             branches: branches.map(|it| Branch { parent: lifted(it.parent), ..it.clone() }).collect(),
             templates: self.templates.iter().skip(self.path(id).count()).cloned().collect(),
+            ..Self::default()
         })
     }
 

@@ -258,8 +258,8 @@ impl Definer<'_> {
         self.change(CatalogChange::Repartition(Repartition {
             table: root.id,
             removed: old.clone().filter_map(|partition| partition.id).collect(),
-            branches: Vec::new(),
             partitions: old.map(|old| old.truncated_to(self.fresh_storage_for(&root.name))).collect(),
+            ..Repartition::default()
         }))
     }
 
