@@ -119,6 +119,10 @@ impl Binder<'_> {
                 && self.check(role, table.id, Privileges::SELECT).is_ok()
         };
         let hides_values = !may_read(&self.user()) || !self.environment.callers_of_definers().iter().all(may_read);
+        // A date is converted before a barrier drops its row, and under a reject limit even if no view selects it.
+        let is_behind_barrier =
+            self.views.iter().any(|view| self.catalog.access(view.id).is_some_and(|it| it.is_barrier));
+        let converts_hidden_dates = hides_values && (is_behind_barrier || external.rejects.is_some());
         let load = CopyIn {
             table_name: table.log_label().to_owned(),
             columns,
@@ -129,7 +133,7 @@ impl Binder<'_> {
             rejects: self.reject_policy(table, external)?,
             partitions: None,
             hides_values,
-            forbids_date_order: hides_values && external.rejects.is_some() && self.environment.has_own_date_order(),
+            forbids_date_order: converts_hidden_dates && self.environment.has_own_date_order(),
             line: None,
         };
         let named = values.iter().map(|(name, value)| (name.as_str(), value.clone()));

@@ -84,7 +84,14 @@ impl ValueReader {
 
     fn check_needs_no_order(&self, text: &str) -> Result<()> {
         let read = |clock| text::read(text, self.ty, clock).and_then(|cell| cell.into_value(self.ty)).ok();
-        if self.other_order.as_deref().is_some_and(|other| read(other) != read(&self.clock)) {
+        // 05/05/2024 reads alike in both orders, but to let it pass would tell that its day is its month.
+        let has_twin_numbers = || {
+            let fields = text.split(['{', ',', '"']).map(|date| date.trim_start().split(['/', '-', '.', ' ']));
+            fields.map(|fields| fields.map(|field| field.parse::<u8>().ok())).any(|mut numbers| {
+                numbers.next().flatten().is_some_and(|first| first <= 12 && numbers.next() == Some(Some(first)))
+            })
+        };
+        if self.other_order.as_deref().is_some_and(|other| read(other) != read(&self.clock) || has_twin_numbers()) {
             return Err(SqlError::denied("dates that may be hidden cannot be read by this session's DateStyle")
                 .hint("Use the database's DateStyle, or give the database that of its files with ALTER DATABASE."));
         }
