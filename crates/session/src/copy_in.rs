@@ -7,6 +7,7 @@
 //! A round leaves a file in each partition that it touches. So once a round has touched many, the later ones are longer.
 //!
 //! A segment has room for one long piece at a time. So such a piece ends its round, and the next round waits for that one.
+//! Other streams [wait their turn](crate::long_row_turns).
 //!
 //! A running round holds memory that admission has promised it, and its client may be slow, or be waiting for another
 //! of its own streams that is queued. So a round that has waited for its client ends early as soon as any query is
@@ -30,6 +31,7 @@ use plan::logical::CopyIn;
 use plan::{CopyOptions, LoadFile};
 use tokio::sync::{mpsc, oneshot};
 
+use crate::long_row_turns::{LongRowTurns, Turn};
 use crate::written::Written;
 
 /// Two pieces' worth for the buffer that is being cut, which doubles; one waiting for the channel; one in it; and two
@@ -38,6 +40,12 @@ const PIECES_HELD: usize = 6;
 /// No longer piece is sent on. Text beyond that is held only by the buffer and the parser, so many times over.
 const MAX_SENT_BYTES: usize = 32 << 20;
 const UNSENT_COPIES: usize = 3;
+/// While a stream waits for its turn, it has only its buffer.
+const WAITING_COPIES: usize = 2;
+/// A stream that has no more than this to cut never waits for a turn.
+const SHORT_BYTES: usize = 1 << 20;
+/// A stream gives up its turn if its client is silent for this long. That client may be feeding another.
+const SILENT_TURN: Duration = Duration::from_secs(1);
 /// Files need not be kept, so their rounds can be this much longer than a stream's.
 pub(crate) const FILE_ROUND_FACTOR: u64 = 4;
 
@@ -67,6 +75,7 @@ pub(crate) struct Load<'a> {
     pub dispatch: &'a Dispatch,
     pub copy: &'a CopyIn,
     pub session: &'a Handle,
+    pub turns: &'a LongRowTurns,
     /// How much of a client's stream makes a round.
     pub round_bytes: u64,
     /// The same for a round that is gathered. It is finite even in a load that would otherwise be one round.
@@ -132,7 +141,8 @@ impl Load<'_> {
     async fn start_rounds(&self, client: &mut impl CopySource, started: mpsc::Sender<Round>) -> Result<()> {
         let splitter = Some(copy::Splitter::new(&self.copy.options).numbering_rows(self.copy.line.is_some()));
         let memory = self.dispatch.memory.reservation();
-        let mut pieces = Pieces { client, splitter, divided: VecDeque::new(), memory, load: self };
+        let mut pieces =
+            Pieces { client, splitter, divided: VecDeque::new(), memory, turn: None, in_flight: 0, load: self };
         // A round is admitted only once it has data, so a client that dawdles before its first piece holds nothing.
         let mut next = pieces.next().await?;
         let mut is_first = true;
@@ -234,33 +244,73 @@ struct Pieces<'a, C> {
     /// What is left of a long piece.
     divided: VecDeque<Batch>,
     memory: Reservation,
+    turn: Option<Turn>,
+    /// The length of the longest piece that may still be on its way to the segments.
+    in_flight: usize,
     load: &'a Load<'a>,
 }
 
 impl<C: CopySource> Pieces<'_, C> {
+    /// After a long piece, call it only once that piece's round has ended.
     async fn next(&mut self) -> Result<Option<Batch>> {
         if self.divided.is_empty() {
+            self.turn = None;
             match self.cut().await? {
-                Some(piece) if length_of(&piece) > copy::LONG_PIECE_BYTES => self.divide(piece).await?,
-                piece => return Ok(piece),
+                Some(piece) if length_of(&piece) > copy::LONG_PIECE_BYTES => {
+                    self.take_turn().await;
+                    self.divide(piece).await?;
+                }
+                piece => self.divided.extend(piece),
             }
         }
-        Ok(self.divided.pop_front())
+        let piece = self.divided.pop_front();
+        let length = piece.as_ref().map_or(0, length_of);
+        self.in_flight = if length > copy::LONG_PIECE_BYTES { 0 } else { self.in_flight.max(length) };
+        Ok(piece)
     }
 
     async fn cut(&mut self) -> Result<Option<Batch>> {
-        while let Some(splitter) = &mut self.splitter {
-            let Some(bytes) = self.client.next().await? else { break };
+        while let Some(pending) = self.splitter.as_ref().map(copy::Splitter::pending_bytes) {
+            self.make_room(pending + copy::PIECE_BYTES).await?;
+            let Some(bytes) = self.receive().await? else { break };
             self.load.session.activity().add_copied(0, bytes.len() as u64);
-            let pending = splitter.pending_bytes() + bytes.len();
-            let needed =
-                PIECES_HELD * pending.min(MAX_SENT_BYTES) + UNSENT_COPIES * pending.saturating_sub(MAX_SENT_BYTES);
-            self.memory.require(self.memory.size().max(needed.next_multiple_of(copy::PIECE_BYTES)))?;
-            if let Some(piece) = splitter.push(&bytes)? {
+            if let Some(splitter) = &mut self.splitter
+                && let Some(piece) = splitter.push(&bytes)?
+            {
                 return Ok(Some(piece));
             }
         }
         self.splitter.take().map_or(Ok(None), copy::Splitter::finish)
+    }
+
+    async fn receive(&mut self) -> Result<Option<Bytes>> {
+        let mut bytes = pin!(self.client.next());
+        if self.turn.is_some() {
+            match tokio::time::timeout(SILENT_TURN, &mut bytes).await {
+                Ok(bytes) => return bytes,
+                Err(_) => self.turn = None,
+            }
+        }
+        bytes.await
+    }
+
+    /// Reserves what it takes to cut and send so much text, and gives back the rest.
+    async fn make_room(&mut self, pending: usize) -> Result<()> {
+        let longest = pending.max(self.in_flight);
+        let needed = PIECES_HELD * longest.min(MAX_SENT_BYTES) + UNSENT_COPIES * longest.saturating_sub(MAX_SENT_BYTES);
+        let needed = needed.next_multiple_of(copy::PIECE_BYTES);
+        let growth = needed.saturating_sub(self.memory.size());
+        if self.turn.is_none() && pending > SHORT_BYTES && self.load.turns.is_short_of(growth) {
+            self.memory.require((WAITING_COPIES * pending).max(PIECES_HELD * self.in_flight))?;
+            self.take_turn().await;
+        }
+        if needed == self.memory.size() { Ok(()) } else { self.memory.require(needed) }
+    }
+
+    async fn take_turn(&mut self) {
+        if self.turn.is_none() {
+            self.turn = Some(self.load.turns.wait().await);
+        }
     }
 
     async fn divide(&mut self, piece: Batch) -> Result<()> {

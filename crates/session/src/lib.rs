@@ -27,6 +27,7 @@ mod conflict_locks;
 mod copy_in;
 mod identity;
 mod login;
+mod long_row_turns;
 mod parsing;
 mod provisions;
 mod role_changes;

@@ -15,6 +15,7 @@ use monitor::logbook::{Actor, Book, Event, Outcome};
 use monitor::{Monitor, Signal};
 
 use crate::login::{Demand, Entry, PasswordPolicy};
+use crate::long_row_turns::LongRowTurns;
 use crate::parsing::ParseQueue;
 use crate::spreading::{Services, spread_tables};
 use crate::temporary;
@@ -25,6 +26,7 @@ pub struct Warehouse {
     pub(crate) monitor: Arc<Monitor>,
     pub(crate) broker: Arc<Broker>,
     pub(crate) parse_queue: ParseQueue,
+    pub(crate) long_row_turns: LongRowTurns,
     pub(crate) started: SystemTime,
     entry: Entry,
 }
@@ -40,6 +42,7 @@ impl Warehouse {
         logbook: &std::path::Path,
     ) -> Arc<Warehouse> {
         let parse_queue = ParseQueue::new(config.coordinator_memory.bytes());
+        let long_row_turns = LongRowTurns::new(broker.clone(), config.coordinator_memory.bytes());
         let locator = Locator::start(coordinator, network.clone(), &config);
         let dispatcher = Arc::new(Dispatcher::new(network.clone(), broker.clone(), config, address));
         let monitor = Monitor::start(dispatcher.clone(), network, locator.clone(), broker.clone(), logbook);
@@ -47,7 +50,16 @@ impl Warehouse {
         tokio::spawn(end_sessions_while_unfit(locator.clone(), monitor.clone()));
         let services = Services { locator: locator.clone(), dispatcher: dispatcher.clone(), broker: broker.clone() };
         tokio::spawn(spread_tables(services));
-        Arc::new(Warehouse { locator, dispatcher, monitor, broker, parse_queue, started: SystemTime::now(), entry })
+        Arc::new(Warehouse {
+            locator,
+            dispatcher,
+            monitor,
+            broker,
+            parse_queue,
+            long_row_turns,
+            started: SystemTime::now(),
+            entry,
+        })
     }
 
     /// The frontend needs this to forward its clients to the leader. Sessions do not use it.

@@ -329,6 +329,7 @@ impl Session {
             dispatch: &dispatch,
             copy: &copy,
             session: self.handle(),
+            turns: &self.warehouse.long_row_turns,
             round_bytes,
             gathered_bytes,
             partitions: 0.into(),
