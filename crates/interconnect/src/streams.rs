@@ -17,6 +17,9 @@ use crate::inbox::{Notice, Taken};
 use crate::link::{Header, StreamId, frame};
 use crate::mailbox::{Contents, Mailbox, Outflow, Path, lost_contact};
 
+/// How long a site waits for the other receivers of a huge row that it broadcasts.
+const MAX_WAIT_FOR_OTHERS: std::time::Duration = std::time::Duration::from_secs(5);
+
 /// A batch has one row at least, however large, and a segment must be able to hold a few.
 const MAX_BATCH_BYTES: usize = 32 << 20;
 
@@ -229,6 +232,9 @@ impl MotionSender {
         }
         let packed = Bytes::from(packed);
         let rows = batch.rows() as u64;
+        if held_bytes >= memory::HUGE_BYTES && receivers.len() > 1 && receivers.contains(&here) {
+            return self.broadcast_huge(batch, held_bytes, packed, is_last).await;
+        }
         let sends = receivers.iter().map(|&to| match to == here {
             true => self.send_one(to, rows, held_bytes, Contents::Plain(batch.clone()), is_last),
             false => self.send_one(to, rows, packed.len(), Contents::Packed(packed.clone()), is_last),
@@ -236,6 +242,23 @@ impl MotionSender {
         let sends = try_join_all(sends);
         drop(batch);
         sends.await.map(drop)
+    }
+
+    /// This site gets the row last, since it may have no room to work on it beside the packed copy. The others may be
+    /// waiting for this one, so it does not wait for ever.
+    async fn broadcast_huge(&self, batch: NarrowBatch, held_bytes: usize, packed: Bytes, is_last: bool) -> Result<()> {
+        let here = self.ends.mailbox.here;
+        let rows = batch.rows() as u64;
+        let others = self.receivers.iter().filter(|to| **to != here);
+        let sends = others.map(|&to| self.send_one(to, rows, packed.len(), Contents::Packed(packed.clone()), is_last));
+        let mut sends = std::pin::pin!(try_join_all(sends));
+        drop(packed);
+        let own = self.send_one(here, rows, held_bytes, Contents::Plain(batch), is_last);
+        match tokio::time::timeout(MAX_WAIT_FOR_OTHERS, &mut sends).await {
+            Ok(Ok(_)) => own.await,
+            Ok(Err(error)) => Err(error),
+            Err(_) => futures::future::try_join(sends, own).await.map(drop),
+        }
     }
 
     async fn send_one(&self, to: Site, rows: u64, bytes: usize, contents: Contents, is_last: bool) -> Result<()> {

@@ -480,6 +480,10 @@ impl Account {
         if granted { Ok(()) } else { Err(self.holder.refusal(bytes)) }
     }
 
+    pub(crate) fn holds_scratch(&self) -> bool {
+        self.holder.position().0.scratch > 0
+    }
+
     pub(crate) fn release_scratch(&self, bytes: usize) {
         self.holder.change(None, |holding| holding.scratch -= bytes);
     }

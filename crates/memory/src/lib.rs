@@ -90,6 +90,6 @@ pub use service::Service;
 pub use spill::{SpillBlocks, SpillFile, SpillPages, SpillQueue, SpillReader, SpillWriter};
 pub use spill_quota::KEPT_FOR_LOGS_BYTES;
 pub use stack::trim_stack;
-pub use step::{OVERSIZE_BYTES, make_room};
+pub use step::{HUGE_BYTES, OVERSIZE_BYTES, make_room};
 pub use turns::allow_turns;
 pub use weighing::{checkpoint, reserve_ahead};

@@ -7,6 +7,7 @@
 //! Invariant: what [`make_room`] reserves is released when the step ends, so only running threads hold any.
 
 use std::cell::RefCell;
+use std::time::{Duration, Instant};
 
 use model::Result;
 use model::batch::BATCH_BYTES;
@@ -17,6 +18,12 @@ use crate::{Account, owners};
 pub const OVERSIZE_BYTES: usize = 4 * BATCH_BYTES;
 /// How many copies an operator makes of a row at once: to send one, it is flattened, packed and framed.
 const COPIES: usize = 3;
+
+/// A process of 256 MiB has no room for two steps that handle a value of this size at once.
+pub const HUGE_BYTES: usize = 16 << 20;
+/// How long one of those waits for the others, and how often it looks.
+const MAX_WAIT: Duration = Duration::from_secs(10);
+const WAIT_POLL: Duration = Duration::from_millis(5);
 
 struct Step {
     account: Account,
@@ -68,7 +75,15 @@ fn reserve_scratch(bytes: usize) -> Result<()> {
         // In whole batches, so that a value that grows byte by byte does not ask each time.
         let more = (bytes.next_multiple_of(BATCH_BYTES) * COPIES).saturating_sub(step.scratch);
         if more > 0 {
-            step.account.reserve_scratch(more)?;
+            // A step that holds no room yet can wait for those that do, as when one sends a row and another stores it.
+            let give_up_at = (bytes >= HUGE_BYTES && step.scratch == 0).then(|| Instant::now() + MAX_WAIT);
+            loop {
+                let may_wait = give_up_at.is_some_and(|at| Instant::now() < at) && step.account.holds_scratch();
+                match step.account.reserve_scratch(more) {
+                    Err(_) if may_wait && step.account.cancellation().is_none() => std::thread::sleep(WAIT_POLL),
+                    outcome => break outcome?,
+                }
+            }
             step.scratch += more;
             owners::prepay(more);
         }

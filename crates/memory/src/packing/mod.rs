@@ -47,6 +47,9 @@ const IDENTIFIERS: u8 = 0xfb;
 /// Before the first column, from cluster version 2: the rows are sorted by partition, and each partition's end follows.
 const PARTITION_ENDS: u8 = 0xfd;
 
+/// What a packed column may take beyond its values.
+const HEADER_BYTES: usize = 64;
+
 /// How much work to spend on saving bytes.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Compression {
@@ -59,7 +62,8 @@ pub fn pack(batch: &NarrowBatch, compression: Compression, out: &mut Vec<u8>) ->
     crate::refusable(|| {
         let bytes = batch.held_bytes() + batch.dictionary_bytes();
         make_room(bytes)?;
-        out.reserve(bytes);
+        // Outgrowing the buffer by a header would double it.
+        out.reserve(bytes + HEADER_BYTES * (batch.columns.len() + 1));
         out.extend((batch.rows() as u32).to_le_bytes());
         out.extend((batch.columns.len() as u32).to_le_bytes());
         if batch.partitions() > 0 {
