@@ -15,7 +15,7 @@ If a recursion whose step has no WHERE flows into an operator that takes all row
 It pulls one row at a time through filters, projections, limits, unions, nested loops, WITH queries and windows without keys. Everything else it has the executor compute, as small queries on the same snapshot.
 Whichever finishes first gives the result. For an INSERT, the interpreter's rows become a VALUES list, and the write is run again. It is also tried, for ten seconds, if the plan fails for a row.
 
-- An error is a value of its row until it is used. That is how CASE and OR guard a subquery, which the binder has already made a join.
+- An error is a value of its row until it is used. That is how CASE and OR guard a subquery, which the binder has already made a join. A recursion uses all values of its own rows.
 - A window is computed over all of its input so far, which is read ahead until it has doubled. Reading ahead could wait for ever behind `WHERE n < 5`, so it pauses after some rounds.
 - A cursor cannot wait for the end. It goes over to the interpreter at its first row, if the recursion plainly makes a row of each row, or a trial of it lasts 1,000 rounds or fails.
 
@@ -24,8 +24,8 @@ Whichever finishes first gives the result. For an INSERT, the interpreter's rows
 ## Costs
 
 Such a query answers after a second. One that ends by itself, but takes longer, has the interpreter's work beside it: a core of the coordinator, and the scans of its tables.
-The interpreter cannot spill. Once an operator keeps 16 MiB it gives up, and the plan goes on. But a cursor that has gone over then fails with 53200: under a window or a UNION, after some 100,000 rows.
-That holds too for a UNION of over 1,000 rounds that would have ended. Such a cursor's joins are nested loops, with a query for each row if the other side has over 1,000.
+The interpreter cannot spill. Once an operator keeps 16 MiB it gives up, and the plan goes on. Under a window or a UNION that is after some 100,000 rows.
+A cursor that has gone over then [goes back to the plan](bugs/a-cursor-over-a-deep-recursive-union-runs-out-of-memory.md), or fails with 53200 if the recursion plainly has no end. Such a cursor's joins are nested loops, with a query for each row if the other side has over 1,000.
 
 ## Left
 

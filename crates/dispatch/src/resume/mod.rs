@@ -46,6 +46,7 @@ pub(crate) struct SentRows {
     /// The fingerprint of the last row's sort keys, if there is a row.
     last_key: Option<Fingerprint>,
     peers: FingerprintLog,
+    keeps_order: bool,
 }
 
 #[derive(Clone)]
@@ -75,7 +76,13 @@ impl SentRows {
             before_peers: Digest::default(),
             last_key: None,
             peers: FingerprintLog::default(),
+            keeps_order: false,
         }
+    }
+
+    /// For a result whose sort keys are not known. The rest has the order of the new run, or else it is refused.
+    pub(crate) fn keeping_order(memory: &Account) -> Self {
+        Self { keeps_order: true, ..Self::new(Vec::new(), memory, false) }
     }
 
     pub(crate) fn key_positions(&self) -> &[usize] {
@@ -118,6 +125,7 @@ impl SentRows {
             before_peers: self.before_peers,
             last_key,
             peers: self.peers.read()?,
+            keeps_order: self.keeps_order,
         };
         Ok(stream::once(catch_up.run(run)).try_flatten().boxed())
     }
@@ -166,13 +174,17 @@ struct CatchUp {
     before_peers: Digest,
     last_key: Fingerprint,
     peers: Vec<SpillFile>,
+    keeps_order: bool,
 }
 
 impl CatchUp {
     async fn run(self, mut run: Batches<'_>) -> Result<Batches<'_>> {
-        let Self { keys, setup, before_peers, last_key, peers } = self;
+        let Self { keys, setup, before_peers, last_key, peers, keeps_order } = self;
         let mut skipped = Digest::default();
         let mut subtraction = Subtraction::new(peers, setup.clone()).await?;
+        if keeps_order && !subtraction.keeps_order() {
+            return Err(diverged());
+        }
         let mut after_peers = None;
         while after_peers.is_none() && !subtraction.is_complete() {
             let Some(batch) = run.try_next().await? else { break };

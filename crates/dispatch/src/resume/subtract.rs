@@ -72,6 +72,11 @@ impl Subtraction {
         }
     }
 
+    /// Whether the rows that have not been sent will stay in their order.
+    pub(super) fn keeps_order(&self) -> bool {
+        self.unmatched.is_some()
+    }
+
     /// Whether every sent row is known to have come again.
     pub(super) fn is_complete(&self) -> bool {
         self.unmatched.as_ref().is_some_and(|unmatched| unmatched.counts.is_empty())

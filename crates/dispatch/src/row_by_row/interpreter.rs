@@ -44,6 +44,11 @@ impl Row {
         self.get(column).expect("a plan uses only the columns that it has").clone()
     }
 
+    /// Raises the first error among its values.
+    pub fn check(&self) -> Result<()> {
+        self.0.iter().try_for_each(|(_, value)| value.as_ref().map(drop).map_err(Clone::clone))
+    }
+
     pub fn joined(&self, other: &Row) -> Row {
         Row([&self.0[..], &other.0].concat())
     }

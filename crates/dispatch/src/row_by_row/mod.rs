@@ -6,8 +6,9 @@
 //! query's result is that of whichever finishes first.
 //!
 //! A cursor cannot wait for that. It goes over to the interpreter at its first row, once a recursion is seen to be long.
+//! If the interpreter then runs out of memory, the recursion may end after all, so the plan gives the rows that are left.
 //!
-//! Invariant: the interpreter reads the query's own snapshot and has no effect, and all rows of a result come from one of the two.
+//! Invariant: the interpreter reads the query's own snapshot and has no effect, and a result is the whole result of one of the two.
 
 mod interpreter;
 mod join;
@@ -18,15 +19,18 @@ use std::time::Duration;
 
 use expr::Expr;
 use futures::future::BoxFuture;
+use futures::{StreamExt, TryStreamExt};
 use memory::Reservation;
-use model::{Batch, Result};
+use model::{Batch, Result, SqlError, SqlState};
 use plan::logical::{JoinKind, Logical, ScanColumn};
 use plan::physical::{Node, Operator};
 
 use self::interpreter::{Interpreter, Row, Scope, Source, Table};
 use crate::attempt::Finished;
 use crate::on_demand::may_be_of_row;
-use crate::query::Dispatch;
+use crate::outlet::Outlet;
+use crate::query::{Dispatch, fields};
+use crate::resume::{self, SentRows};
 use crate::rows::Delivery;
 
 /// The plan runs alone for this long.
@@ -182,16 +186,48 @@ impl Dispatch {
     ) -> Result<Finished> {
         self.record.retry(&"its recursion is computed row by row");
         if let (Some(mut rest), Delivery::Stream(outlet)) = (rest, delivery) {
-            for row in std::mem::take(&mut rows.rows) {
-                outlet.send_at_once(self.result_of(&row)?).await?;
-            }
-            while let Some(row) = rest.next(interpreter).await? {
-                outlet.send_at_once(self.result_of(&row)?).await?;
+            let mut sent = SentRows::keeping_order(&self.memory);
+            let mut first = std::mem::take(&mut rows.rows).into_iter();
+            let outcome = loop {
+                let next = match first.next() {
+                    None => rest.next(interpreter).await,
+                    row => Ok(row),
+                };
+                let Ok(Some(row)) = next else { break next };
+                let batch = self.result_of(&row)?;
+                sent.add(&batch)?;
+                outlet.send_at_once(batch).await?;
+            };
+            drop(rest);
+            match outcome {
+                Err(error) if error.state == SqlState::OUT_OF_MEMORY => {
+                    return Box::pin(self.send_rest_of_plan(sent, outlet, error)).await;
+                }
+                outcome => _ = outcome?,
             }
         }
         let (fed, _memory) = self.fed_with(&rows.rows, path)?;
         drop(rows);
         Box::pin(fed.run_as_written(delivery, None)).await
+    }
+
+    /// Goes on with a result for which the interpreter has run out of memory. That `error` stands if the plan cannot.
+    async fn send_rest_of_plan(&self, mut sent: SentRows, outlet: &Outlet, error: SqlError) -> Result<Finished> {
+        if awaited_recursions(&self.plan(self.options).await?.0.plan.root).into_iter().any(makes_a_row_of_each) {
+            return Err(error);
+        }
+        self.record.retry(&error);
+        let mut finished = self.run_as_written(&Delivery::Keep, None).await?;
+        let rows = finished.take_rows(fields(&self.query));
+        let all = futures::stream::try_unfold(rows, |mut rows| async move {
+            Ok(rows.next(usize::MAX).await?.map(|batch| (batch, rows)))
+        });
+        let mut unsent =
+            sent.rest_of(all.boxed())?.map_err(|it| if resume::is_divergence(&it) { error.clone() } else { it });
+        while let Some(batch) = unsent.try_next().await? {
+            outlet.send_at_once(batch).await?;
+        }
+        Ok(finished)
     }
 
     fn result_of(&self, row: &Row) -> Result<Batch> {
@@ -228,7 +264,7 @@ async fn interpret<'a>(interpreter: &Interpreter<'a>, path: &[&'a Logical]) -> R
     let mut source = interpreter.open(plan, &scope);
     let mut rows = interpreter.table();
     while let Some(row) = source.next(interpreter).await? {
-        row.0.iter().try_for_each(|(_, value)| value.as_ref().map(drop).map_err(Clone::clone))?;
+        row.check()?;
         rows.push(row)?;
         if interpreter.rounds.has_long_recursion() {
             return Ok(Progress { rows, rest: Some(source) });

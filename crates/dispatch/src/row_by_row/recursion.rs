@@ -135,6 +135,8 @@ impl<'a> Recursion<'a> {
                 continue;
             };
             let row = row.renamed(self.round.1, self.columns);
+            // PostgreSQL stores the whole row, so even a column that nothing reads can end the recursion.
+            row.check()?;
             if let Some((seen, memory)) = &mut self.seen {
                 let key = self.columns.iter().map(|column| interpreter.evaluate(&key_of(*column)?, &row, scope));
                 if !seen.insert(key.collect::<Result<_>>()?) {
