@@ -19,7 +19,6 @@ Between writes, a fetch computes ever more rows ahead, so one write does not cos
 - an output that has a CASE or the like and also a subquery or a stable call, that has a set-returning call or uses a sequence, or that stands between two `*`;
 - an output that differs from a key of ORDER BY, GROUP BY or a window only in qualifiers or casts, or has an input whose collation is in doubt;
 - all outputs, once the transaction has defined or altered a function that they call, or renamed something that it names;
-- a portal of the protocol;
 - other sessions' commits, until the transaction has written those tables itself.
 
 A COMMIT that must compute a stale held cursor's outputs again took 6 s for 100,000 rows, in one run of a test build on a busy machine. It had taken 0.1 s, with stale values.

@@ -1,8 +1,8 @@
-# A volatile call in a portal misses the writes between fetches (open)
+# A volatile call in a portal missed the writes between fetches
 
 - **Found by** the work on [volatile calls in cursors](../volatile-calls-in-cursors.md), which left this case.
-- **How it shows.** A client spends 40 after each row. A declared cursor gives the credit left as 100, 60 and 20, and a portal of the same query gives 100 three times.
-- **Cause.** Only declared cursors and loops compute volatile outputs again at a fetch.
-- **Tried.** Nothing for portals.
-- **Left to try.** Open a portal that is executed with a row limit as a cursor is, with the calls' inputs as hidden columns.
-- **Test.** `routines/a-volatile-call-in-a-portal-misses-the-writes-between-fetches.py`, an expected failure.
+- **How it showed.** A client spends 40 after each row. A declared cursor gave the credit left as 100, 60 and 20, and a portal of the same query gave 100 three times.
+- **Cause.** Only declared cursors and loops computed volatile outputs again at a fetch.
+- **Fix.** A portal does too, if it is executed with a row limit, is fetched from by SQL, or its transaction has written since its Bind. Writes count from the Bind.
+- **Test.** The reproduction of this name.
+- **Cost.** Each Execute of such a portal gathers its rows before it sends any, as FETCH does. After a write to a table that the function reads, it costs a query.

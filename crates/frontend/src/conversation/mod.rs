@@ -335,7 +335,7 @@ impl Conversation {
             return self.execute_cursor(name, &portal.formats, tag, limit).await;
         }
         self.session.begin_recording(statement, matches!(portal.progress, Progress::NotStarted).into());
-        let outcome = self.session.run_portal(portal, limit.is_some(), &mut self.wire).await?;
+        let outcome = self.session.run_portal(portal, limit, &mut self.wire).await?;
         let limit = limit.unwrap_or(u64::MAX);
         self.send_notices().await?;
         let out = &mut self.wire.outgoing;
@@ -344,7 +344,9 @@ impl Conversation {
             Outcome::CopyOut(rows, options) => copy_out(&self.session, rows, &options, out).await?,
             Outcome::Rows(mut rows, tag) => {
                 let sent = send_rows(&self.session, &mut rows, &portal.formats, limit, out).await?;
-                portal.progress = Progress::Reading(Box::new(rows), tag);
+                if matches!(portal.progress, Progress::Done) {
+                    portal.progress = Progress::Reading(Box::new(rows), tag);
+                }
                 if sent == limit {
                     self.session.end_recording_of_execute(sent).await;
                     out.send(PortalSuspended::new());

@@ -1,4 +1,4 @@
-//! Has a volatile function in the select list of a cursor or a loop see what its transaction has written by the fetch.
+//! Has a volatile function in the select list of a cursor, a portal or a loop see what its transaction has written by the fetch.
 //!
 //! The query runs ahead of its reader, and computes its [`LateOutputs`] on the view with which it began. Those values stand
 //! until the transaction writes a table that the functions read. From then on each fetch computes them again for its rows.
@@ -7,7 +7,7 @@
 
 use std::sync::{Arc, Weak};
 
-use dispatch::{Fields, Rows, Spool};
+use dispatch::{Fields, Rows, Spool, Work};
 use futures::future::BoxFuture;
 use memory::Reservation;
 use model::{Batch, Result, SqlState, Type, Value};
@@ -28,7 +28,7 @@ const MAX_BYTES: usize = 64 << 10;
 /// So many rows must be fetched with no write between them before any are computed ahead again.
 const MIN_QUIET_ROWS: usize = 8;
 
-pub(super) struct LateCalls {
+pub struct LateCalls {
     outputs: LateOutputs,
     search_path: String,
     /// How many transactions had ended before its own.
@@ -73,8 +73,15 @@ impl LateCalls {
     }
 }
 
+fn rows_changed_under(outputs: &LateOutputs, work: &Work) -> u64 {
+    let changed = work.changed_rows.iter();
+    let read = changed.filter(|(storages, _)| storages.iter().any(|storage| outputs.reads.may_include(storage)));
+    read.map(|(_, rows)| rows + 1).sum()
+}
+
 impl Session {
-    /// If the query of a cursor or a loop has late outputs, gives the statement to run in its place.
+    /// If the query of a cursor, a portal or a loop has late outputs, gives the statement to run in its place.
+    /// A portal's begins on the view of its Bind.
     pub(super) async fn with_late_calls(
         &mut self,
         parsed: &Parsed,
@@ -84,7 +91,10 @@ impl Session {
             return Ok(None);
         }
         self.begin_statement(None)?;
-        let view = self.view_of_definitions().await?;
+        let view = match &self.portal_view {
+            Some(view) => view.clone(),
+            None => self.view_of_definitions().await?,
+        };
         let provisions = Provisions::default();
         let found = {
             let supply = provisions.supply(None);
@@ -106,10 +116,13 @@ impl Session {
             return Ok(None);
         }
         let calls = Arc::new(LateCalls {
-            search_path: self.settings.text("search_path").to_owned(),
+            search_path: match &self.portal_names {
+                Some(names) => names.search_path.clone(),
+                None => self.settings.text("search_path").to_owned(),
+            },
             transaction: self.transactions_ended,
-            earlier_rows: self.rows_changed_under(&outputs),
-            earlier_definitions: self.open_transaction().work.catalog.len(),
+            earlier_rows: rows_changed_under(&outputs, &view.work),
+            earlier_definitions: view.work.catalog.len(),
             of_loop: ParkedRows::default(),
             lull: Mutex::default(),
             outputs,
@@ -119,17 +132,11 @@ impl Session {
         Ok(Some((calls, parsed)))
     }
 
-    fn rows_changed_under(&self, outputs: &LateOutputs) -> u64 {
-        let changed = self.transaction.iter().flat_map(|transaction| &transaction.work.changed_rows);
-        let read = changed.filter(|(storages, _)| storages.iter().any(|storage| outputs.reads.may_include(storage)));
-        read.map(|(_, rows)| rows + 1).sum()
-    }
-
     /// `None` if the values with which the result began still stand.
     fn writes_since_start(&self, calls: &LateCalls) -> Option<Writes> {
         let own = self.transaction.as_ref().filter(|_| calls.transaction == self.transactions_ended)?;
         let definitions = own.work.catalog.get(calls.earlier_definitions..).unwrap_or_default();
-        let rows = self.rows_changed_under(&calls.outputs);
+        let rows = rows_changed_under(&calls.outputs, &own.work);
         match calls.outputs.reads.redefinition_by(definitions) {
             Some(Redefinition::OfNames) => None,
             Some(Redefinition::OfResults) => Some((rows, definitions.len())),
@@ -200,6 +207,21 @@ impl Session {
         cursor.rows = rows;
         cursor.has_failed = false;
         Ok(())
+    }
+
+    /// Takes `wanted` rows of a portal, and gives them as they are now, without their hidden columns.
+    pub(super) async fn take_late_rows(&mut self, calls: &LateCalls, rows: &mut Rows, wanted: u64) -> Result<Rows> {
+        let fields = calls.without_hidden(&rows.fields);
+        let shown = Vec::from_iter(0..fields.len());
+        let mut recomputed = self.compute_late(calls, rows, wanted).await?;
+        let source = recomputed.as_mut().unwrap_or(rows);
+        let mut spool = Spool::new(self.memory.clone());
+        while spool.rows_pushed() < wanted
+            && let Some(batch) = source.next((wanted - spool.rows_pushed()) as usize).await?
+        {
+            spool.push(batch.project(&shown))?;
+        }
+        Ok(Rows::finished(fields, spool))
     }
 
     /// If a result is stale, takes `wanted` of its rows, and gives them with their late outputs as they are now.

@@ -1,7 +1,7 @@
 """A driver fetches a query's rows one by one from a portal, and writes in between. A VOLATILE function in the select list does not see those writes.
 
-Promise: routines act as in PostgreSQL, where each call of a VOLATILE function sees what its transaction has written. docs/functions.md admits the fault.
-Cause: only a declared cursor or a loop computes such calls again at a fetch. See journal/volatile-calls-in-cursors.md.
+Promise: routines act as in PostgreSQL, where each call of a VOLATILE function sees what its transaction has written.
+Cause: only a declared cursor or a loop computed such calls again at a fetch. See journal/volatile-calls-in-cursors.md.
 Control: a declared cursor of the same query sees each write.
 """
 
@@ -29,4 +29,9 @@ with rig.Cluster(hosts=3, segments_per_host=1) as cluster:
     if control != ["100", "60", "20"]:
         rig.undecided(f"the control gave {control}")
     seen = fetched([parse(QUERY), bind(portal="p"), SYNC], [execute("p", rows=1), SYNC])
-    rig.verdict(seen != control and "0A000" not in seen, f"the cursor gave {control}, and the portal {seen}")
+    client.exchange(query("BEGIN"))
+    client.exchange(parse(QUERY), bind(portal="p"), SYNC)
+    client.exchange(query("INSERT INTO spent VALUES (40)"))
+    after_bind = client.exchange(execute("p"), SYNC)
+    shows = seen != control or after_bind != ["60"] * 3
+    rig.verdict(shows, f"the cursor gave {control}, the portal {seen}, and one that was bound before a write {after_bind}")
