@@ -6,4 +6,4 @@
 - **Fix.** If its body has a volatile count, the call becomes a subquery for each row, as it does in a select list. Other defaults are bound as before.
 - **Test.** The script of this name.
 - **Cost.** The body of a volatile function in a default is bound once more, to see whether it has such a count.
-- **Still open.** A function that can be neither inlined nor compiled, such as one with SECURITY DEFINER, SET or dynamic SQL, still draws once for a statement. So does any such default in an INSERT whose VALUES or only FROM item calls a function that may write. Refusing these would also refuse the statements that store one row, which are right.
+- **Left.** A function that can be neither inlined nor compiled, and an INSERT that calls a function that may write, [were mended later](a-default-that-draws-with-its-owners-rights-draws-one-for-all.md).

@@ -1,9 +1,11 @@
-# A default that draws with its owner's rights draws one value for all rows
-
-It is open.
+# A default that draws with its owner's rights drew one value for all rows
 
 - **Found by** the fix of other such defaults.
-- **How it shows.** All rows of a statement get the row at one random OFFSET.
-- **Cause.** A function that cannot be inlined is called once, before the statement.
-- **Left to try.** Call it for each row on the coordinator.
-- **Test.** The reproduction of this name.
+- **How it showed.** All rows of a statement got the row at one random OFFSET. The function could not be inlined, the INSERT also called one that may write, or over 100 rows of VALUES said DEFAULT.
+- **Cause.** The session made the call once, before the statement.
+- **Fix.** The session notes whether such a call had a volatile count. If so, its result is shared with no other call, so each written DEFAULT has its own. The plan gives it to one row, and fails with 0A000 at a second.
+  Over 100 DEFAULTs in a column are bound as one, above their VALUES, which gives each row its own draw if the function can be inlined.
+- **Why a refusal.** A call for each row has no session in which to run a query. The same call in a select list is refused already.
+- **Also.** `INSERT ... SELECT 1` gave 0A000 if a default had to be computed on the coordinator, since its only row was sent to a segment.
+- **Test.** The reproduction of this name. It was a script that asked for PostgreSQL's answer. It now also accepts the refusal where that is documented, and asks for the answer in six more cases.
+- **Cost.** A statement whose default is drawn by the session is not run again after a failover, unless it inserts one row of VALUES.

@@ -1,8 +1,9 @@
-# A `set_config` in a view misses a function that cannot be compiled (open)
+# A `set_config` in a view missed a function that cannot be compiled
 
 - **Found by** the work on [`set_config` in views](a-set-config-in-a-view-misses-a-function-to-its-right.md), which left this case.
-- **How it shows.** A view sets the time zone, and then calls a function that uses EXECUTE. It gives the day of the old zone.
+- **How it showed.** A view sets the time zone, and then calls a function that uses EXECUTE. It gave the day of the old zone.
 - **Cause.** A view's `set_config` is left to the plan, and the session calls such a function before the plan runs.
-- **Tried.** Leaving the function in the plan too, which works only if it can be compiled.
-- **Left to try.** Fail with 0A000 if the plan changes a setting after such a call was made. Or let the session make both calls in turn, where the view has no FROM.
-- **Test.** `routines/a-set-config-in-a-view-misses-a-function-that-cannot-be-compiled.py`, an expected failure.
+- **Fix.** The session makes that call with the time settings that the earlier items of its select list are sure to make, and then takes them back.
+- **Test.** The reproduction of this name, and the regression `settings-that-change-between-rows-or-outputs.sql`.
+- **Cost.** The setting's value is computed once more for each such call.
+- **Left.** [A change elsewhere in the query](a-set-config-beneath-a-query-misses-a-function-that-cannot-be-compiled.md).

@@ -6,4 +6,4 @@
 - **Fix.** After a `set_config` of the zone or a style, a function that can be compiled stays in the plan too.
 - **Tests.** The script of this name.
 - **Cost.** Among the rows of a table, such a statement now gives 0A000 if the setting really changes, as one without a function does.
-- **Still open.** A function that cannot be compiled is still called beforehand.
+- **Left.** A function that cannot be compiled [was mended later](a-set-config-in-a-view-misses-a-function-that-cannot-be-compiled.md).

@@ -1,8 +1,8 @@
-# Defaults of earlier rows go by a time zone that a later row sets (open)
+# Defaults of earlier rows went by a time zone that a later row sets
 
 - **Found by** the work on [changes of zone within a statement](a-changed-time-zone-reaches-the-expressions-to-its-left.md), which left this case.
-- **How it shows.** `INSERT INTO booked (office) VALUES (1), (go_east())` stores the day in Tokyo as the first row's default. PostgreSQL stores the day in UTC.
-- **Cause.** The defaults of several rows are left to the plan, which runs after the session has made every call.
-- **Tried.** Computing what stands to the left of such a call first. That mended written values, and the defaults of a single row.
-- **Left to try.** Spell the omitted defaults out in each row if a value may change a setting, or refuse the statement with 0A000 once one has.
-- **Test.** `routines/defaults-of-earlier-rows-go-by-a-time-zone-that-a-later-row-sets.py`, an expected failure.
+- **How it showed.** `INSERT INTO booked (office) VALUES (1), (go_east())` stored the day in Tokyo as the first row's default. PostgreSQL stores the day in UTC.
+- **Cause.** The defaults of several rows were left to the plan, which runs after the session has made every call.
+- **Fix.** If a call in the rows may change a setting, each row is bound with those of its defaults that may depend on one. They are then computed in turn, as written values are.
+- **Test.** The reproduction of this name, and the regression `settings-that-change-between-rows-or-outputs.sql`.
+- **Cost.** Such an INSERT is bound once more for each of those calls.

@@ -62,6 +62,8 @@ impl FunctionId {
     pub const FAILURE: FunctionId = FunctionId(u16::MAX - 2);
     /// See [`crate::Expr::with_stand_in`].
     pub const STAND_IN: FunctionId = FunctionId(u16::MAX - 3);
+    /// Takes a number and a value that was drawn for one row, and gives that value. It fails if it has had the number before.
+    pub const DRAWN: FunctionId = FunctionId(u16::MAX - 4);
 }
 
 /// An id is a position in this build's list, so it is never sent. In a plan that came from another process it names no

@@ -3,6 +3,7 @@
 //! They reach the coordinator as system functions. Such a call cannot wait, so its body may only evaluate expressions.
 
 use std::cell::Cell;
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use expr::Context;
@@ -11,6 +12,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
 use model::catalog::QualifiedName;
 use model::{Notice, ObjectId, Result, RoleId, SqlError, SqlState, Type, Value};
+use parking_lot::Mutex;
 use sql::{Callee, Letters, Parsed};
 
 use crate::evaluator::{Evaluator, SessionFacts, needs_session};
@@ -34,6 +36,8 @@ struct Routines {
     runtime: Arc<Runtime>,
     context: Context,
     tentative: Option<Arc<Notices>>,
+    /// The numbers of the drawn values that a row has taken.
+    taken_draws: Arc<Mutex<HashSet<i128>>>,
 }
 
 /// The same context, in which users' functions can be called.
@@ -53,7 +57,7 @@ impl Evaluator {
 impl Routines {
     fn new(context: Context, facts: SessionFacts, runtime: Arc<Runtime>, tentative: Option<Arc<Notices>>) -> Self {
         let system = context.system.clone().expect("a statement's context has the system");
-        Self { system, facts: Arc::new(facts), runtime, context, tentative }
+        Self { system, facts: Arc::new(facts), runtime, context, tentative, taken_draws: Arc::default() }
     }
 
     fn context(&self) -> Context {
@@ -118,7 +122,7 @@ impl System for Routines {
 
     fn prepare(&self, function: FunctionId) -> Pending<'_, ()> {
         match function {
-            FunctionId::ROUTINE | FunctionId::FAILURE => ready(Ok(())).boxed(),
+            FunctionId::ROUTINE | FunctionId::FAILURE | FunctionId::DRAWN => ready(Ok(())).boxed(),
             _ => self.system.prepare(function),
         }
     }
@@ -147,6 +151,13 @@ impl System for Routines {
                 let error = if context.is_empty() { error } else { error.context(context) };
                 Err(if hint.is_empty() { error } else { error.hint(hint) })
             }
+            (FunctionId::DRAWN, [Value::Int(number), value]) if self.taken_draws.lock().insert(*number) => {
+                Ok(value.clone())
+            }
+            (FunctionId::DRAWN, _) => Err(SqlError::unsupported(
+                "drawing this default, whose function has a volatile LIMIT or OFFSET, for several rows",
+            )
+            .hint("Write one row in each statement, or give the column's values.")),
             _ => self.system.call(function, args),
         }
     }

@@ -73,8 +73,13 @@ pub(crate) struct Calls {
     pub is_in_column_default: bool,
     /// Whether the calls in such defaults are left to the session, even if they have volatile counts.
     pub calls_defaults_first: bool,
-    /// The written DEFAULTs for which that holds in any case.
+    /// The written DEFAULTs that are too many to be drawn one by one, and those of them that are drawn above their VALUES.
     pub undrawn_defaults: HashSet<NodeId>,
+    pub defaults_drawn_above: HashSet<NodeId>,
+    /// Whether the statement writes one row of VALUES, and nothing else.
+    pub inserts_one_row: bool,
+    /// How many results so far were [drawn](CallResult::Drawn).
+    pub draws: usize,
     /// Whether something volatile was computed while binding, and is a constant of the plan.
     pub has_volatile_constant: bool,
     /// The columns in which the subqueries that stand for calls compute their arguments, each with
@@ -92,6 +97,8 @@ pub(crate) struct Calls {
     pub sets_any: bool,
     /// Whether a `set_config` so far changes how times are read or written.
     pub sets_time_style: bool,
+    /// The names and values of those that are earlier items of the select lists that are being bound.
+    pub time_settings: Vec<(String, Expr)>,
     /// Whether a `set_config` so far may change the search path.
     pub may_set_path: bool,
     /// Whether one names that setting by a constant.

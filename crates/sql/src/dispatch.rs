@@ -54,7 +54,9 @@ impl Bound {
         let calls = self.call.iter().chain(procedure);
         let effects = calls.clone().flat_map(|call| &call.earlier_effect).map(|effect| &effect.query);
         let values = calls.clone().flat_map(|call| &call.earlier_values).map(|values| &values.query);
-        self.statement.query().into_iter().chain(calls.map(|call| &call.arguments)).chain(effects).chain(values)
+        let settings = calls.clone().flat_map(|call| &call.settings).map(|(_, query)| query);
+        let arguments = calls.map(|call| &call.arguments);
+        self.statement.query().into_iter().chain(arguments).chain(effects).chain(values).chain(settings)
     }
 }
 

@@ -44,6 +44,10 @@ pub struct Invocation {
     pub is_made_once: bool,
     /// Whether it stands for a volatile call in each row of a FROM clause.
     pub is_for_rows: bool,
+    /// Whether it stands for a volatile call in each row that takes a column's default.
+    pub is_in_default: bool,
+    /// The settings that the plan changes before each row needs the call, and a query that gives one row with their values.
+    pub settings: Option<(Vec<String>, Query)>,
     /// Whether it can be given up in the middle of a statement, and leave nothing behind.
     pub may_be_abandoned: bool,
     /// Whether the plan could make it instead, for each row that needs it.
@@ -74,8 +78,11 @@ pub(crate) enum Place {
     Written(NodeId),
     /// The same, cast to the type of the column that it is stored in.
     Assigned(NodeId),
-    /// The default of the column at this position, in an INSERT of one row.
-    Default(usize),
+    /// The default that a row of an INSERT's VALUES takes for the column at a position.
+    Default {
+        row: usize,
+        position: usize,
+    },
 }
 
 /// A call such as `nextval` that stands to the left of an interpreted one, and has not been made.
@@ -89,6 +96,8 @@ pub struct EarlierEffect {
 #[derive(Clone, Debug)]
 pub enum CallResult {
     Rows(Arc<Vec<Vec<Value>>>),
+    /// The same for a call in a column's default that had a volatile LIMIT or OFFSET. It holds for one row only.
+    Drawn(Arc<Vec<Vec<Value>>>),
     /// The error is raised only if a row needs the call.
     Failed(SqlError),
     /// One call cannot stand for all of them.

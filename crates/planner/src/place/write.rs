@@ -183,10 +183,13 @@ fn is_lumpy(path: &Path) -> bool {
     }
 }
 
-/// The key of the only row, if that is written out in the statement.
+/// The key of the only row, if that is written out in the statement and a segment can compute the row.
 fn constant_key(operator: &Operator, keys: &[Column]) -> Option<Vec<(Value, Type)>> {
     let Operator::Values { columns, rows } = operator else { return None };
     let [row] = rows.as_slice() else { return None };
+    if row.iter().any(expr::Expr::needs_coordinator) {
+        return None;
+    }
     let value = |key: &Column| as_literal(&row[columns.iter().position(|column| column == key)?]);
     keys.iter().map(|key| Some((value(key)?.clone(), key.ty))).collect()
 }

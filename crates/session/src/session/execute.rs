@@ -268,6 +268,7 @@ impl Session {
             if bound.has_volatile_constant && self.routines.scope.is_for_rows {
                 return Err(SqlError::unsupported("a volatile count in a function that is called for each row"));
             }
+            self.routines.draws += u64::from(bound.has_volatile_constant);
             pg_settings::order_reads(&mut bound.statement)?;
             if bound.locks_rows {
                 if self.routines.scope.callers_view.is_some() {

@@ -4,7 +4,7 @@ use dispatch::ReadView;
 use memory::Reservation;
 use model::catalog::Volatility;
 use model::{LockMode, ObjectId, Result, SqlError};
-use sql::{Bound, CallResult, Invocation, Parsed};
+use sql::{Bound, CallResult, Invocation, Parsed, Statement};
 
 use super::Session;
 use super::unneeded_calls::UnneededCalls;
@@ -28,6 +28,28 @@ pub(super) struct Called {
 }
 
 impl Session {
+    /// Makes a call that `statement` needs the result of, with the settings that its place in the plan will have.
+    pub(super) async fn call_function(
+        &mut self,
+        mut call: Invocation,
+        statement: &Statement,
+        view: &ReadView,
+    ) -> Result<(CallResult, Option<Reservation>)> {
+        let draws = call.is_in_default.then_some(self.routines.draws);
+        let before = Box::pin(self.anticipate_settings(&mut call, view)).await?;
+        let outcome = Box::pin(self.call_as_set(call, statement, view)).await;
+        if let Some(before) = before {
+            self.settings = *before;
+            self.follow_settings();
+        }
+        match outcome? {
+            (CallResult::Rows(rows), memory) if draws.is_some_and(|draws| draws < self.routines.draws) => {
+                Ok((CallResult::Drawn(rows), memory))
+            }
+            outcome => Ok(outcome),
+        }
+    }
+
     /// Makes `first`, and then as many of the later calls as it can. Returns the view in which to bind the statement again.
     pub(super) async fn make_calls(
         &mut self,

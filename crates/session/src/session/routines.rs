@@ -36,6 +36,8 @@ pub(super) struct Routines {
     pub runtime: Arc<Runtime>,
     pub notices: Arc<Notices>,
     pub scope: Scope,
+    /// How many statements have been bound with a volatile LIMIT, OFFSET or the like.
+    pub draws: u64,
 }
 
 /// What the innermost routine may do. Outside all routines it is the default.
@@ -90,7 +92,12 @@ impl Scope {
 impl Routines {
     pub fn new(memory: &Account, guard: Guard) -> Self {
         let notices = Notices::new(memory);
-        Self { runtime: Runtime::new(memory.clone(), notices.clone(), guard), notices, scope: Scope::default() }
+        Self {
+            runtime: Runtime::new(memory.clone(), notices.clone(), guard),
+            notices,
+            scope: Scope::default(),
+            draws: 0,
+        }
     }
 
     pub fn is_running(&self) -> bool {
@@ -219,8 +226,8 @@ impl Session {
         Ok(reply.rows.map_or_else(|| Outcome::Done(tag.to_owned()), |rows| Outcome::Rows(rows, Tag::Plain(tag))))
     }
 
-    /// Makes a call that `statement` needs the result of.
-    pub(super) async fn call_function(
+    /// Makes a call by the settings as they are now.
+    pub(super) async fn call_as_set(
         &mut self,
         Invocation { callee, arguments, is_made_once, is_for_rows, is_silent, follows_write, earlier_effect, .. }: Invocation,
         statement: &Statement,

@@ -3,16 +3,18 @@
 //! Those settings travel with the plan, and cannot change while it runs. A function that the session calls beforehand can
 //! change them, and so can a `set_config` that is an item of a SELECT without FROM, which is made beforehand too, after the
 //! items to its left. Any other `set_config` fails if it changes a setting that the query uses.
+//! A function to its right that is called beforehand is given the new setting for the time of that call.
 
 use dispatch::ReadView;
 use expr::system::FunctionId;
 use expr::{Column, ColumnId, Expr};
-use model::{Result, Type};
+use model::{Result, Type, Value};
 use plan::logical::{Logical, Query};
-use sql::{Bound, Statement};
+use sql::{Bound, Invocation, Statement};
 
 use super::Session;
 use super::advisory_calls::operand;
+use crate::settings::Settings;
 use crate::system_views::pg_settings::{CURRENT_SETTING, SET_CONFIG, names_passed_to, order_reads_of_one_row};
 
 pub(super) const TIME_ZONE: &str = "timezone";
@@ -215,6 +217,31 @@ impl Session {
     pub(super) fn follow_settings(&mut self) {
         let expr::Context { transaction_start, statement_start, .. } = self.context;
         self.context = expr::Context { transaction_start, statement_start, ..self.next_context() };
+    }
+
+    /// Puts in force what the plan will have set when it comes to a call. Returns the settings to go back to.
+    pub(super) async fn anticipate_settings(
+        &mut self,
+        call: &mut Invocation,
+        view: &ReadView,
+    ) -> Result<Option<Box<Settings>>> {
+        let Some((names, query)) = call.settings.take().filter(|_| call.earlier_effect.is_none()) else {
+            return Ok(None);
+        };
+        // The plan raises a value's error, if it comes to that value.
+        let values = match self.arguments(query, view).await {
+            Err(error) if dispatch::may_be_of_row(&error) => return Ok(None),
+            values => values?,
+        };
+        self.memory.guarded(|| sql::read_literals(&mut call.arguments.root, self.context.clone()))?;
+        self.adopt_assignments().await?;
+        let before = Box::new(self.settings.clone());
+        for (name, value) in names.iter().zip(&values) {
+            let value = if let Value::Text(text) = value { Some(text.as_str()) } else { None };
+            _ = self.settings_to_change().set(name, value, true);
+        }
+        self.follow_settings();
+        Ok(Some(before))
     }
 
     pub(super) async fn make_setting_calls(&mut self, bound: &mut Bound, view: &ReadView) -> Result<()> {

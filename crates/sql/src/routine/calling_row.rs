@@ -35,6 +35,15 @@ pub(super) fn undrawn_defaults(command: &Command) -> HashSet<NodeId> {
     columns.into_values().filter(|defaults| defaults.len() > MAX_DRAWN_ROWS).flatten().collect()
 }
 
+pub(super) fn inserts_one_row(parsed: &Parsed) -> bool {
+    let Command::Write(write) = parsed.command() else { return false };
+    let ast::WriteAction::Insert { rows, .. } = &write.action else { return false };
+    let has_one_row = rows.as_ref().is_none_or(|it| matches!(&it.body, ast::Body::Values(rows) if rows.len() == 1));
+    let mut ctes = write.with.iter().flat_map(|with| &with.ctes);
+    let has_other_writes = ctes.any(|cte| matches!(cte.query.body, ast::Body::Write(_)));
+    has_one_row && !has_other_writes && parsed.feed_rows.is_none()
+}
+
 impl Binder<'_> {
     /// Binds a call in an expression.
     pub(super) fn for_calling_row<T>(
@@ -57,11 +66,8 @@ impl Binder<'_> {
     /// One draw is enough for one row. And a subquery would not see what a call before the statement had written.
     pub(super) fn calls_defaults_first(&self, parsed: &Parsed) -> bool {
         let Command::Write(write) = parsed.command() else { return false };
-        let ast::WriteAction::Insert { rows, .. } = &write.action else { return false };
-        let has_one_row = rows.as_ref().is_none_or(|it| matches!(&it.body, ast::Body::Values(rows) if rows.len() == 1));
-        let mut ctes = write.with.iter().flat_map(|with| &with.ctes);
-        let has_other_writes = ctes.any(|cte| matches!(cte.query.body, ast::Body::Write(_)));
-        has_one_row && !has_other_writes && parsed.feed_rows.is_none()
+        let ast::WriteAction::Insert { .. } = &write.action else { return false };
+        inserts_one_row(parsed)
             || names_called_first(parsed.command(), &self.catalog)
                 .flat_map(|name| self.catalog.routines_named(name))
                 .any(|it| it.volatility == Volatility::Volatile && !matches!(self.only_reads(it), Ok(true)))

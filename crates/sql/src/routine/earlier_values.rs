@@ -10,7 +10,7 @@ use super::lookup::Call;
 use crate::binder::Binder;
 use crate::invocation::{EarlierValues, Place};
 
-fn may_depend_on_setting(expr: &Expr) -> bool {
+pub(crate) fn may_depend_on_setting(expr: &Expr) -> bool {
     let is_of_time = |it: &Expr| {
         let ty = it.ty().element().unwrap_or(it.ty());
         matches!(ty, Type::Date | Type::Time | Type::Timestamp | Type::TimestampTz | Type::Interval) || ty.has_records()
@@ -39,7 +39,7 @@ impl Binder<'_> {
         let value = bind(self)?;
         let is_computed_once = match place {
             Place::Written(node) | Place::Assigned(node) => self.calls.computed_once.contains(&node),
-            Place::Default(_) => self.calls.are_made_first,
+            Place::Default { .. } => self.calls.are_made_first,
         };
         if !is_computed_once || self.recorder.is_some() {
             return Ok(value);

@@ -16,7 +16,7 @@ use plan::logical::{Logical, Query};
 use super::lookup::{Call, callee_of};
 use crate::Statement;
 use crate::binder::Binder;
-use crate::calls::CallingRow;
+use crate::calls::{CallingRow, TIME_SETTINGS};
 use crate::invocation::{CallResult, Invocation};
 use crate::scope::Clause;
 use crate::syntax::Command;
@@ -82,6 +82,11 @@ impl Binder<'_> {
                 let value = Expr::Literal(rows.first().map_or(Value::Null, |row| row[0].clone()), ty);
                 self.under_letters(value, call.callee.letters)?
             }
+            CallResult::Drawn(rows) => {
+                let value = Expr::Literal(rows.first().map_or(Value::Null, |row| row[0].clone()), ty);
+                let value = self.for_one_row(&call.callee.routine, value);
+                self.under_letters(value, call.callee.letters)?
+            }
             CallResult::Failed(error) => failure(&call.callee.routine, &error, ty),
             CallResult::Varies | CallResult::Effect(..) => {
                 let is_volatile = self.may_vary(&call.callee.routine)?;
@@ -99,11 +104,56 @@ impl Binder<'_> {
         })
     }
 
+    /// Has the statement fail if a second row takes this result of a call.
+    fn for_one_row(&mut self, routine: &Routine, value: Expr) -> Expr {
+        self.calls.draws += 1;
+        if self.calls.inserts_one_row {
+            return value;
+        }
+        let ty = value.ty();
+        system_call(FunctionId::DRAWN, routine, true, vec![Expr::bigint(self.calls.draws as i64), value], ty)
+    }
+
+    pub(super) fn is_call_of_default(&self, call: &Call) -> bool {
+        self.calls.is_in_column_default && call.callee.routine.volatility == Volatility::Volatile
+    }
+
+    /// Takes an item of a select list, once it has been bound, and keeps the changes of time settings that it is sure to make.
+    pub fn note_time_setting(&mut self, item: &Expr) {
+        match item {
+            Expr::Cast { .. } | Expr::Call { .. } | Expr::Compare(..) | Expr::Not(_) | Expr::IsNull(_) => {
+                item.children().into_iter().for_each(|operand| self.note_time_setting(operand));
+            }
+            Expr::SystemFunctionCall { function, args, .. } if function.name == "set_config" => {
+                if let [Expr::Literal(Value::Text(name), _), value, _] = &args[..]
+                    && TIME_SETTINGS.contains(&name.to_lowercase().as_str())
+                    && self.needs_no_row(value)
+                    && !self.any_operand(value, Expr::is_volatile)
+                {
+                    self.calls.time_settings.push((name.to_lowercase(), value.clone()));
+                    self.calls.answered = HashMap::new();
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn settings_for(&mut self, call: &Call) -> Result<Option<(Vec<String>, Query)>> {
+        if call.is_made_once || self.calls.time_settings.is_empty() {
+            return Ok(None);
+        }
+        let (names, values) = self.calls.time_settings.iter().cloned().unzip();
+        let deferred = self.deferred.clone();
+        let query = self.query_of(values)?;
+        self.deferred = deferred;
+        Ok(Some((names, query)))
+    }
+
     /// A call in the select list of a function that returns a set.
     pub(super) fn interpreted_set(&mut self, call: Call) -> Result<Expr> {
         let ty = expr::array_type(call.callee.columns[0].1)?;
         let array = match self.result_of(&call)? {
-            CallResult::Rows(rows) => {
+            CallResult::Rows(rows) | CallResult::Drawn(rows) => {
                 let elements: Vec<_> = rows.iter().map(|row| row[0].clone()).collect();
                 Expr::Literal(expr::array_value(ty, &elements), ty)
             }
@@ -121,7 +171,7 @@ impl Binder<'_> {
         let routine = &call.callee.routine;
         let mut condition = Expr::TRUE;
         let rows: Vec<Vec<Expr>> = match self.result_of(&call)? {
-            CallResult::Rows(rows) => {
+            CallResult::Rows(rows) | CallResult::Drawn(rows) => {
                 let literals = |(row, number): (&Vec<Value>, i128)| {
                     let values = row.iter().cloned().chain([Value::Int(number)]);
                     memory::checkpoint();
@@ -204,7 +254,9 @@ impl Binder<'_> {
         } else {
             let key = (call.callee.routine.id, call.arguments.clone());
             let result = self.calls.answered.get(&key).cloned().map_or_else(|| self.next_result(call), Ok)?;
-            self.calls.answered.insert(key, result.clone());
+            if !matches!(result, CallResult::Drawn(_)) {
+                self.calls.answered.insert(key, result.clone());
+            }
             result
         };
         let has_no_row = matches!(&result, CallResult::Rows(rows) if rows.is_empty());
@@ -227,7 +279,8 @@ impl Binder<'_> {
             let deferred = self.deferred.clone();
             let earlier_values = self.values_before(call)?;
             let earlier_effect = self.calls.first_effect.take();
-            let pending = Invocation { earlier_effect, earlier_values, ..self.invocation(call)? };
+            let settings = self.settings_for(call)?;
+            let pending = Invocation { earlier_effect, earlier_values, settings, ..self.invocation(call)? };
             self.note_pending(&pending)?;
             self.calls.pending = Some(pending);
             self.deferred = deferred;
@@ -260,6 +313,8 @@ impl Binder<'_> {
             may_be_left_to_rows: may_be_abandoned && self.only_evaluates(&callee.routine)?,
             is_for_rows: self.calls.calling_row != CallingRow::None
                 && self.levels.iter().any(|it| !it.sources.is_empty()),
+            is_in_default: self.is_call_of_default(call),
+            settings: None,
             may_be_abandoned,
             arguments,
             is_made_once,

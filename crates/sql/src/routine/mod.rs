@@ -21,6 +21,7 @@ mod operands;
 mod volatility;
 
 pub use borrowed::is_borrowed;
+pub(crate) use earlier_values::may_depend_on_setting;
 use expr::{Column, Expr};
 pub use late_outputs::LateOutputs;
 pub use late_reads::Redefinition;
@@ -52,6 +53,7 @@ impl Binder<'_> {
                 self.calls.computed_once = once::expressions_computed_once(parsed.command(), &self.catalog);
                 self.calls.computed.clone_from(&parsed.earlier_values);
                 self.calls.calls_defaults_first = self.calls_defaults_first(parsed);
+                self.calls.inserts_one_row = calling_row::inserts_one_row(parsed);
                 self.calls.undrawn_defaults = calling_row::undrawn_defaults(parsed.command());
             }
             self.calls.hidden_outputs.clone_from(&parsed.hidden_outputs);

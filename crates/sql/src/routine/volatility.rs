@@ -90,6 +90,17 @@ impl Binder<'_> {
         Ok(false)
     }
 
+    /// Whether the session may change a setting between the rows of a VALUES, as it makes their calls.
+    pub fn may_change_settings_in(&self, values: &ast::Query) -> Result<bool> {
+        let names = names_called_once(values, &self.catalog);
+        for routine in names.iter().flat_map(|name| self.catalog.routines_named(name)) {
+            if names.contains("set_config") || self.may_change_settings(routine)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     /// Here a call counts as an effect if its name passes a test, or if its routine has a default, which could be any call.
     pub(super) fn survey_with_callees(
         &self,

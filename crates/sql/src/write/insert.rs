@@ -14,6 +14,7 @@ use crate::binder::Binder;
 use crate::feed::FeedRow;
 use crate::invocation::Place;
 use crate::query::Rows;
+use crate::routine::may_depend_on_setting;
 use crate::scalar::is_expansion;
 use crate::scope::{Clause, Level};
 use crate::syntax::ast::Overriding;
@@ -77,14 +78,18 @@ impl Binder<'_> {
                     _ => BTreeMap::new(),
                 };
                 let repeats = self.writes.feed.as_ref().map_or(1, |feed| feed.rows);
-                let takes_defaults = values.len() * repeats > 1 && self.may_use_sequences(query)?;
+                let changes_settings =
+                    values.len() > 1 && self.may_call_after_defaults() && self.may_change_settings_in(query)?;
+                let takes_defaults = changes_settings || values.len() * repeats > 1 && self.may_use_sequences(query)?;
+                let drawn = self.defaults_drawn_above(table, &positions, values)?;
                 let written = positions.clone();
                 let mut rows = Vec::new();
                 for repeat in 0..repeats {
                     self.set_feed_row(|| FeedRow::At(repeat));
                     positions.clone_from(&written);
                     rows.extend(if takes_defaults {
-                        self.rows_with_their_defaults(table, columns, &mut positions, values)?
+                        let first_row = changes_settings.then_some(rows.len());
+                        self.rows_with_their_defaults(table, columns, &mut positions, values, first_row)?
                     } else {
                         self.value_rows(values, |binder, n, value| match early.remove(&positions[n]) {
                             Some(bound) => Ok(bound),
@@ -96,6 +101,15 @@ impl Binder<'_> {
                 let stored = positions.iter().map(|position| &table.columns[*position]);
                 let mut made: Vec<_> = stored.map(|column| self.columns.add(&column.name, column.ty)).collect();
                 given.extend(positions.into_iter().zip(made.iter().map(|column| Expr::Column(*column))));
+                for (n, default) in drawn {
+                    let is_default = self.columns.add("is_default", Type::Bool);
+                    made.push(is_default);
+                    for (row, written) in rows.iter_mut().zip(values.iter().cycle()) {
+                        row.push(if written[n].kind == ast::ExprKind::Default { Expr::TRUE } else { Expr::FALSE });
+                    }
+                    let otherwise = Box::new(made[n].into());
+                    given[n].1 = Expr::Case { branches: vec![(is_default.into(), default)], otherwise };
+                }
                 if needs_order && rows.len() > 1 {
                     let ordinal = self.columns.add("ordinal", Type::Int8);
                     made.push(ordinal);
@@ -174,6 +188,9 @@ impl Binder<'_> {
         overriding: Option<Overriding>,
         value: &ast::Expr,
     ) -> Result<Expr> {
+        if self.calls.defaults_drawn_above.contains(&value.id()) {
+            return Ok(Expr::null(table.columns[position].ty));
+        }
         let is_taken = value.kind != ast::ExprKind::Default && takes_value(table, position, overriding)?;
         let default = ast::ExprKind::Default.into();
         let called_first = self.calls.calls_defaults_first;
@@ -184,6 +201,30 @@ impl Binder<'_> {
         });
         self.calls.calls_defaults_first = called_first;
         bound
+    }
+
+    /// The defaults that draw, and that too many rows of a VALUES ask for, each with its place in a row. Those rows hold NULL.
+    fn defaults_drawn_above(
+        &mut self,
+        table: &Table,
+        positions: &[usize],
+        values: &[Vec<ast::Expr>],
+    ) -> Result<Vec<(usize, Expr)>> {
+        let mut drawn = Vec::new();
+        for (n, position) in positions.iter().enumerate() {
+            let mut written = Vec::from_iter(values.iter().filter_map(|row| row.get(n)).map(ast::Expr::id));
+            written.retain(|id| self.calls.undrawn_defaults.contains(id));
+            if written.is_empty() {
+                continue;
+            }
+            let draws = self.calls.draws;
+            let default = self.default_in(table, &table.columns[*position])?;
+            if self.has_deferred(&default) || self.calls.draws > draws {
+                self.calls.defaults_drawn_above.extend(written);
+                drawn.push((n, default));
+            }
+        }
+        Ok(drawn)
     }
 
     /// Binds the only row of VALUES and the defaults between its values in the order of the table's columns, which is
@@ -202,12 +243,7 @@ impl Binder<'_> {
             for position in 0..end {
                 let default = ast::ExprKind::Default.into();
                 let written = written.get(&position).copied().unwrap_or(&default);
-                let bind = |binder: &mut Self| binder.value_in_turn(table, position, columns.overriding, written);
-                let value = match written.kind {
-                    ast::ExprKind::Default => binder.by_settings_of(Place::Default(position), bind),
-                    _ => bind(binder),
-                };
-                bound.insert(position, value?);
+                bound.insert(position, binder.value_in_turn(table, (Some(0), position), columns.overriding, written)?);
             }
             Ok(bound)
         })
@@ -215,24 +251,32 @@ impl Binder<'_> {
 
     /// Binds several rows of VALUES, each followed by the defaults that it takes from sequences, as PostgreSQL computes
     /// them. The columns of those are added to `positions`.
+    ///
+    /// If the rows may change settings, `first_row` is the number of the first, and the defaults that depend on one follow too.
     fn rows_with_their_defaults(
         &mut self,
         table: &Table,
         columns: &ast::InsertColumns,
         positions: &mut Vec<usize>,
         values: &[Vec<ast::Expr>],
+        first_row: Option<usize>,
     ) -> Result<Vec<Vec<Expr>>> {
         let mut omitted = Vec::new();
         for position in (0..table.columns.len()).filter(|position| !positions.contains(position)) {
+            let stable_values = self.modifiers.stable_values;
             let default = self.default_in(table, &table.columns[position])?;
-            omitted.extend(takes_default_in_turn(table, position, &default).then_some(position));
+            let may_depend = may_depend_on_setting(&default) || self.modifiers.stable_values > stable_values;
+            let follows_settings = first_row.is_some() && may_depend && !self.has_deferred(&default);
+            omitted.extend((follows_settings || takes_default_in_turn(table, position, &default)).then_some(position));
         }
         let mut defaults = Vec::new();
         let mut rows = self.value_rows(values, |binder, n, value| {
-            let value = binder.value_in_turn(table, positions[n], columns.overriding, value)?;
+            let row = first_row.map(|first| first + defaults.len());
+            let value = binder.value_in_turn(table, (row, positions[n]), columns.overriding, value)?;
             if n + 1 == positions.len() {
-                let default =
-                    |position: &usize| binder.value_in_turn(table, *position, None, &ast::ExprKind::Default.into());
+                let default = |position: &usize| {
+                    binder.value_in_turn(table, (row, *position), None, &ast::ExprKind::Default.into())
+                };
                 defaults.push(omitted.iter().map(default).collect::<Result<Vec<_>>>()?);
             }
             Ok(value)
@@ -243,18 +287,25 @@ impl Binder<'_> {
     }
 
     /// A value of VALUES. If it is a default that moves a sequence, it is computed before the interpreted calls that follow.
+    /// So is one that depends on a setting which they may change, if the number of its row is given.
     fn value_in_turn(
         &mut self,
         table: &Table,
-        position: usize,
+        (row, position): (Option<usize>, usize),
         overriding: Option<Overriding>,
         written: &ast::Expr,
     ) -> Result<Expr> {
-        let value = self.inserted_value(table, position, overriding, written)?;
-        let is_effect = written.kind == ast::ExprKind::Default
-            && takes_default_in_turn(table, position, &value)
-            && !self.writes.has_any_in_with;
-        if is_effect { self.as_earlier_effect(value) } else { Ok(value) }
+        let is_default = written.kind == ast::ExprKind::Default;
+        let bind = |binder: &mut Self| {
+            let value = binder.inserted_value(table, position, overriding, written)?;
+            let is_effect =
+                is_default && takes_default_in_turn(table, position, &value) && !binder.writes.has_any_in_with;
+            if is_effect { binder.as_earlier_effect(value) } else { Ok(value) }
+        };
+        match row.filter(|_| is_default) {
+            Some(row) => self.by_settings_of(Place::Default { row, position }, bind),
+            None => bind(self),
+        }
     }
 
     /// A value for each column, given those at some positions.
