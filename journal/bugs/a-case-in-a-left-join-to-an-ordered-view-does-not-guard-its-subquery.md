@@ -1,7 +1,8 @@
-# A CASE in a left join to an ordered view does not guard its subquery
+# A CASE in a left join to an ordered view did not guard its subquery
 
-- **Found by** the fuzzer. It is open.
-- **How it shows.** CASE does not guard a failing value that a lateral or left join passes to an ordered subquery or view.
-- **Cause.** To keep the right side's order, the left rows are sorted by all that it reads, so every row computes the guarded value.
-- **Left to try.** Tell the left rows apart by their numbers alone.
-- **Test.** The reproduction of this name.
+- **Found by** the fuzzer.
+- **How it showed.** 22012 came from a subquery behind a CASE, whose value a lateral or left join passes to an ordered subquery or view.
+- **Cause.** To keep the right side's order, the left rows were sorted by all that it reads, so every row computed the guarded value.
+- **Fix.** The result of a subquery that can fail is no such key. The rows' numbers tell them apart.
+- **Test.** The regression of this name.
+- **Cost.** If the right side reads nothing else, the left rows are numbered on one segment.

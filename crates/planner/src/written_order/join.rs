@@ -9,7 +9,7 @@ use plan::logical::{JoinKind, Logical};
 
 use super::{Pass, append, ascending, key_of_series};
 use crate::scalar::ids;
-use crate::subquery_joins::correlated_columns;
+use crate::subquery_joins::{correlated_columns, is_subquery};
 
 impl Pass<'_> {
     pub(super) fn join(&mut self, kind: &JoinKind, left: &mut Logical, right: &mut Logical) -> Vec<SortKey> {
@@ -23,8 +23,10 @@ impl Pass<'_> {
                 self.keys_without_ties(left)
             } else {
                 self.visit(left, false);
-                let mut keys: Vec<_> = arguments.iter().map(|argument| ascending((*argument).into())).collect();
-                append(&mut keys, self.tell_apart(left, &arguments));
+                // A key is read for every row, so it would undo a CASE that guards a subquery.
+                let known = without_failing_subqueries(arguments, left);
+                let mut keys: Vec<_> = known.iter().map(|argument| ascending((*argument).into())).collect();
+                append(&mut keys, self.tell_apart(left, &known));
                 keys
             };
             append(&mut keys, self.visit(right, true));
@@ -93,6 +95,20 @@ impl Pass<'_> {
             }
         }
     }
+}
+
+/// Leaves out the results of those subqueries of `rows` that can fail.
+fn without_failing_subqueries(mut columns: Vec<Column>, rows: &Logical) -> Vec<Column> {
+    rows.visit(&mut |node| {
+        if let Logical::Join { kind, left, .. } = node
+            && is_subquery(kind)
+            && node.can_fail()
+        {
+            let (own, all) = (left.outputs(), node.outputs());
+            columns.retain(|column| own.contains(column) || !all.contains(column));
+        }
+    });
+    columns
 }
 
 /// Whether it pairs all rows of two FROM items. The WHERE that joins them could not sink beneath a numbering of its rows.
