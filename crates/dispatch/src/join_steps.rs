@@ -17,6 +17,7 @@ pub(crate) fn take_beneath_join(plan: &mut Logical) -> Option<Logical> {
 
 /// `conditions` hold for all rows of `plan` that are wanted.
 fn take_first_input(plan: &mut Logical, mut conditions: Vec<Expr>) -> Option<Logical> {
+    sink_sort(plan);
     lift_projection(plan);
     lift_subquery(plan);
     let can_fail = plan.can_fail();
@@ -42,6 +43,28 @@ fn take_first_input(plan: &mut Logical, mut conditions: Vec<Expr>) -> Option<Log
             Some(std::mem::replace(&mut **left, Logical::unit()).filter(Expr::all(conditions)))
         }
         _ => None,
+    }
+}
+
+/// Moves a sort beneath the select list and its last subquery, if the keys need nothing of that subquery.
+fn sink_sort(plan: &mut Logical) {
+    let (below, mut keys) = match plan {
+        Logical::Limit { input, .. } => return sink_sort(input),
+        Logical::Sort { input, keys } if !keys.is_empty() => (&mut **input, keys.clone()),
+        _ => return,
+    };
+    let mut node = &mut *below;
+    while let Logical::Project { input, exprs } = node {
+        let value_of = |part: &Expr| Some(exprs.iter().find(|(it, _)| part.as_column() == Some(*it))?.1.clone());
+        keys.iter_mut().for_each(|key| key.expr.replace(&mut |part| value_of(part)));
+        node = input;
+    }
+    let Logical::Join { kind: JoinKind::Single | JoinKind::Mark { .. }, left, .. } = node else { return };
+    let outputs = left.outputs();
+    let is_own = |key: &Expr| key.columns().iter().all(|id| outputs.iter().any(|column| column.id == *id));
+    if keys.iter().all(|key| is_own(&key.expr) && !key.expr.is_volatile()) {
+        **left = Logical::Sort { input: Box::new(left.take()), keys };
+        *plan = below.take();
     }
 }
 

@@ -9,4 +9,8 @@ DECLARE control CURSOR FOR SELECT id, (SELECT note FROM notes n WHERE n.id = o.i
 FETCH 2 control;
 DECLARE sorted CURSOR FOR SELECT id, (SELECT note FROM notes n WHERE n.id = o.id) FROM orders o ORDER BY id;
 FETCH 2 sorted;
+DECLARE limited CURSOR FOR SELECT (SELECT note FROM notes n WHERE n.id = o.id), (SELECT note FROM notes n WHERE n.id = o.id + 3)
+FROM orders o ORDER BY -id DESC LIMIT 25 OFFSET 1;
+FETCH 5 limited;
+FETCH ALL limited;
 ROLLBACK;
