@@ -1,6 +1,6 @@
 # A cursor over a deep recursive UNION ran out of memory
 
-- **Found by** a review of [recursions on demand](../recursions-on-demand.md).
+- **Found by** the work on [recursions on demand](../recursions-on-demand.md), which left this case.
 - **How it showed.** A cursor over a window of a UNION of over 1,000 rounds gave 53200 after 16 MiB, though the recursion ends. Release 0.3.0 gave all rows.
 - **Cause.** Such a cursor goes over to the interpreter, which cannot spill.
 - **Fix.** The rows that the interpreter sends are fingerprinted, as for a result that may be resumed. If it runs out of memory, the plan runs to its end, and those rows are taken out of its result.
