@@ -10,7 +10,7 @@ use super::lookup::Call;
 use crate::binder::Binder;
 use crate::invocation::{EarlierValues, Place};
 
-pub(crate) fn may_depend_on_setting(expr: &Expr) -> bool {
+fn may_depend_on_setting(expr: &Expr) -> bool {
     let is_of_time = |it: &Expr| {
         let ty = it.ty().element().unwrap_or(it.ty());
         matches!(ty, Type::Date | Type::Time | Type::Timestamp | Type::TimestampTz | Type::Interval) || ty.has_records()
@@ -65,6 +65,11 @@ impl Binder<'_> {
             self.calls.uncomputed.push((place, value.clone()));
         }
         Ok(value)
+    }
+
+    /// Whether a value has no subquery, and may depend on a setting. `stable_values` is their count from before it was bound.
+    pub fn may_follow_settings(&self, value: &Expr, stable_values: usize) -> bool {
+        (may_depend_on_setting(value) || self.modifiers.stable_values > stable_values) && !self.has_deferred(value)
     }
 
     /// A sort key as it would have been bound among the outputs, if that is otherwise.

@@ -21,7 +21,6 @@ mod operands;
 mod volatility;
 
 pub use borrowed::is_borrowed;
-pub(crate) use earlier_values::may_depend_on_setting;
 use expr::{Column, Expr};
 pub use late_outputs::LateOutputs;
 pub use late_reads::Redefinition;

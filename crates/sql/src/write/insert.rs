@@ -14,7 +14,6 @@ use crate::binder::Binder;
 use crate::feed::FeedRow;
 use crate::invocation::Place;
 use crate::query::Rows;
-use crate::routine::may_depend_on_setting;
 use crate::scalar::is_expansion;
 use crate::scope::{Clause, Level};
 use crate::syntax::ast::Overriding;
@@ -265,8 +264,7 @@ impl Binder<'_> {
         for position in (0..table.columns.len()).filter(|position| !positions.contains(position)) {
             let stable_values = self.modifiers.stable_values;
             let default = self.default_in(table, &table.columns[position])?;
-            let may_depend = may_depend_on_setting(&default) || self.modifiers.stable_values > stable_values;
-            let follows_settings = first_row.is_some() && may_depend && !self.has_deferred(&default);
+            let follows_settings = first_row.is_some() && self.may_follow_settings(&default, stable_values);
             omitted.extend((follows_settings || takes_default_in_turn(table, position, &default)).then_some(position));
         }
         let mut defaults = Vec::new();
