@@ -39,7 +39,7 @@ impl Binder<'_> {
         let value = bind(self)?;
         let is_computed_once = match place {
             Place::Written(node) | Place::Assigned(node) => self.calls.computed_once.contains(&node),
-            Place::Default(_) => self.calls.are_made_first,
+            Place::Default { .. } => self.calls.are_made_first,
         };
         if !is_computed_once || self.recorder.is_some() {
             return Ok(value);
@@ -65,6 +65,11 @@ impl Binder<'_> {
             self.calls.uncomputed.push((place, value.clone()));
         }
         Ok(value)
+    }
+
+    /// Whether a value has no subquery, and may depend on a setting. `stable_values` is their count from before it was bound.
+    pub fn may_follow_settings(&self, value: &Expr, stable_values: usize) -> bool {
+        (may_depend_on_setting(value) || self.modifiers.stable_values > stable_values) && !self.has_deferred(value)
     }
 
     /// A sort key as it would have been bound among the outputs, if that is otherwise.
