@@ -71,7 +71,7 @@ model::formats! {
     #[since(V4)] call ListChunks { 0 => book: Book, 1 => digest: u64 }
     #[since(V4)] call ReadChunk { 0 => book: Book, 1 => id: ChunkId, 2 => offset: u64 }
     #[since(V4)] call CopyBook { 0 => book: Book, 1 => from: CoordinatorId, #[skippable(V5)] 2 => old_address: Option<String> }
-    #[since(V5)] call HandOverLogbook { 0 => address: String }
+    #[since(V5)] call HandOverLogbook {}
     enum Book { 0 => QuickStatements, 1 => SlowStatements, 2 => Access, 3 => Changes }
     struct ChunkId { 0 => begun: u64, 1 => writer: CoordinatorId, 2 => nonce: u32, #[since(V5)] 3 => role: Option<RoleId>, #[since(V5)] 4 => sponsor: Option<RoleId> }
     struct Entry { 0 => time: SystemTime, 1 => actor: Actor, 2 => event: LoggedEvent }

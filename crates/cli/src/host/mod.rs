@@ -223,8 +223,7 @@ fn answer_about_versions(network: &Network, config: &ClusterConfig, folder: &Hos
 }
 
 async fn hand_over_logbook(network: Arc<Network>, address: Address) {
-    let call = HandOverLogbook { address };
-    if !matches!(tokio::time::timeout(HANDOVER_TIMEOUT, network.call(&call.address, &call)).await, Ok(Ok(()))) {
+    if !matches!(tokio::time::timeout(HANDOVER_TIMEOUT, network.call(&address, &HandOverLogbook)).await, Ok(Ok(()))) {
         tracing::warn!("the coordinator that has moved may leave its last entries of the logbook behind");
     }
 }

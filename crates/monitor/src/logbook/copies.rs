@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -61,10 +62,7 @@ impl Call for CopyBook {
 
 /// From a host to a coordinator that has moved away from it. Answered once another has all its entries. It goes on
 /// serving until it is stopped, so from then on an entry is [kept](Logbook::keep) only when another has that too.
-pub struct HandOverLogbook {
-    /// The callee's own.
-    pub address: Address,
-}
+pub struct HandOverLogbook;
 
 impl Call for HandOverLogbook {
     type Reply = ();
@@ -105,9 +103,9 @@ pub(super) fn serve(logbook: &Arc<Logbook>) {
         async move { logbook.copy_from_address(&address, book).await }
     });
     let asked = logbook.clone();
-    logbook.others.network.handle(move |HandOverLogbook { address }| {
+    logbook.others.network.handle(move |HandOverLogbook| {
         let logbook = asked.clone();
-        *logbook.old_address.lock() = Some(address);
+        logbook.has_moved.store(true, SeqCst);
         async move { join_all(Book::ALL.map(|book| logbook.await_copy(book))).await.into_iter().collect() }
     });
 }
@@ -167,7 +165,7 @@ impl Logbook {
         }
         let logbook = self.clone();
         let copy = async move {
-            let old_address = logbook.old_address.lock().clone();
+            let old_address = logbook.has_moved.load(SeqCst).then(|| logbook.own_address.clone());
             let request = &CopyBook { book, from: logbook.others.locator.coordinator().id(), old_address };
             let ask = async |peer| {
                 logbook.others.ask(peer, request).await.ok_or_else(|| SqlError::unavailable(Site::Coordinator))

@@ -16,7 +16,7 @@ mod reserve;
 
 use std::collections::HashMap;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -51,8 +51,9 @@ pub struct Logbook {
     /// For readers that add up a whole book, so that few hold their sums at once.
     pub summing_turns: tokio::sync::Semaphore,
     others: OtherCoordinators,
-    /// Where this process is, once its coordinator has moved.
-    old_address: Mutex<Option<Address>>,
+    /// Where this process is, even once its coordinator has moved.
+    own_address: Address,
+    has_moved: AtomicBool,
     runtime: tokio::runtime::Handle,
 }
 
@@ -103,8 +104,9 @@ impl Logbook {
         let logbook = Arc::new(Logbook {
             books,
             summing_turns: tokio::sync::Semaphore::new(2),
+            own_address: others.address_of(others.locator.coordinator().id()),
+            has_moved: AtomicBool::new(false),
             others,
-            old_address: Mutex::default(),
             runtime: tokio::runtime::Handle::current(),
         });
         copies::serve(&logbook);
@@ -228,8 +230,9 @@ impl Logbook {
                 Err(_) => self.book(book).is_stalled.store(true, Relaxed),
             }
             // It is asked after the write, so either this or the handover itself has the entries copied.
-            let has_moved = self.old_address.lock().is_some();
-            if has_moved && let Err(error) = self.await_copy(book).await {
+            if self.has_moved.load(SeqCst)
+                && let Err(error) = self.await_copy(book).await
+            {
                 tracing::warn!(%error, ?book, "entries of the logbook stay behind");
             }
         }
