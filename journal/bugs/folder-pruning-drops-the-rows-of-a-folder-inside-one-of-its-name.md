@@ -1,9 +1,8 @@
-# Folder pruning dropped the rows of a folder inside one of its name
+# Folder pruning drops the rows of a folder inside one of its name
 
-- **Found by** an independent test of writes and loads.
-- **How it showed.** A file under `day=2/day=1` had day 1, but `WHERE day = 1` left it out.
+- **Found by** an independent test of writes and loads. It is open.
+- **How it shows.** A file under `day=2/day=1` has day 1, but `WHERE day = 1` leaves it out.
 - **Cause.** The innermost folder gives the value, and `day=2` is never listed.
-- **Fix.** Such a file is treated like one whose own column contradicts its folder: a listing that meets it gives 55000 (`check_nested_folders`). So no query shows a row that another passes over. A table whose deciding file is nested too is never pruned, and is read as before.
-- **Rejected.** Listing beneath skipped folders gives up most of what skipping saves in a large lake. Letting the outermost folder give the value changes the rows of tables that are nested throughout.
+- **Left to try.** List beneath skipped folders, which gives up most of what skipping saves in a large lake. Or let the outermost folder give the value, which changes the rows of tables that are nested throughout.
 - **Test.** The reproduction of this name.
-- **Cost.** A full scan of such a table fails until the folder is moved. A query that passes over the outer folder does not see the file, and so gives no error. COPY is unchanged.
+- **What failed.** a4012bbf8 had any listing that met such a folder give 55000. The WHERE still dropped the row in silence, since it never lists the outer folder, and a full scan that had been right was refused. A review of the fix undid it. Listing beneath skipped folders would be right, but the manual promises that they are not listed.

@@ -14,4 +14,6 @@ does not help either, since this client waits for a write in it.
 **What failed.** `ed811e27` ceased to wait for a connection whose transactions had twice in a row lain idle through a pause and ended within 0.4 s after it. The reproduction's drain then ended in 12 s.
 But that connection got 40001, and the evidence was only timing: a client that thinks for about a second between statements could meet it by chance. It was undone.
 
+An independent test of the promises met it with clients that only export and import snapshots, in an upgrade while 0.3.0 still led. That drain gave up after 240 s.
+
 **Test.** The reproduction.

@@ -3,9 +3,6 @@
 //! A file's own column comes before a folder's name, and may have other values. So the first and the last file are
 //! looked at, whichever folders are passed over.
 //! The folders decide a column only if one of those lacks it, and the readers [check](crate::FolderCheck) the rest.
-//!
-//! The innermost folder for a column gives its value, but a listing judges the outermost. So if the deciding file lies in
-//! two such folders, none is passed over. If it does not, a listing that meets two which disagree fails.
 
 use std::cell::RefCell;
 use std::cmp::Ordering;
@@ -14,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use expr::{Column, Context, Expr};
 use memory::Account;
-use model::{Result, SqlError, SqlState, Value};
+use model::{Result, SqlState, Value};
 use plan::{CopyOptions, LoadFile};
 
 use crate::folder::LoadFolder;
@@ -72,8 +69,7 @@ pub fn list_filtered(
         }
         files = list(None)?;
     }
-    filter.look_at_ends(&mut files, folder, memory)?;
-    filter.check_nested_folders(&files).map(|()| files)
+    filter.look_at_ends(&mut files, folder, memory).map(|()| files)
 }
 
 #[derive(Clone, Copy)]
@@ -129,10 +125,6 @@ fn is_in_path(file: &Listed, column: &str) -> bool {
     folders_of(&file.version.name, column).next().is_some()
 }
 
-fn is_nested(file: &Listed, column: &str) -> bool {
-    folders_of(&file.version.name, column).count() > 1
-}
-
 impl FolderFilter {
     pub fn may_skip(&self) -> bool {
         self.readers.iter().all(|reader| !reader.conditions.is_empty())
@@ -171,8 +163,9 @@ impl FolderFilter {
                 }
             }
             // The innermost folder for a column gives its value, and an outer one may have been judged.
-            let has_nested = || kept.iter().chain(&lacking).any(|file| is_nested(file, column));
-            if relied_on.contains(column) && (!is_lacked_among(&lacking) || has_nested()) {
+            let is_nested = |file: &Listed| folders_of(&file.version.name, column).count() > 1;
+            if relied_on.contains(column) && (!is_lacked_among(&lacking) || kept.iter().chain(&lacking).any(is_nested))
+            {
                 return Ok(None);
             }
         }
@@ -226,29 +219,6 @@ impl FolderFilter {
                     if has_rows[&position] {
                         break;
                     }
-                }
-            }
-        }
-        Ok(())
-    }
-
-    /// Fails for a file that a condition on its own value could pass over. The ends must have been looked at.
-    fn check_nested_folders(&self, files: &[Listed]) -> Result<()> {
-        for (column, name) in self.readers.iter().flat_map(|reader| &reader.columns) {
-            let deciding = files.iter().filter(|file| file.lacked.contains(name)).max_by_key(|file| &file.version.name);
-            if deciding.is_none_or(|file| is_nested(file, name)) {
-                continue;
-            }
-            let value = |path: &str| certain_value(path, name, column.ty, &self.context);
-            for file in files.iter().filter(|file| file.version.bytes > 0 && is_nested(file, name)) {
-                let path = &file.version.name;
-                let own = value(path);
-                let mut outer = path.match_indices('/').filter_map(|(slash, _)| value(&path[..=slash]));
-                if outer.any(|outer| Some(outer) != own) {
-                    let message = format!("the folders of file \"{path}\" give column \"{name}\" two values");
-                    return Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
-                        .detail("A condition on that column would pass over the file by its outer folder.")
-                        .hint("Move the inner folder out of the outer one, or load the files with COPY."));
                 }
             }
         }

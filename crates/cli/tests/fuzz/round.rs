@@ -45,8 +45,7 @@ pub const HANG: Duration = Duration::from_secs(120);
 /// A statement that is about to time out is asked twice, this far apart, how many rows it has made.
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
 pub const TIMED_OUT: &str = "57014";
-/// PostgreSQL 15's Memoize forgets the outer columns in a LATERAL item's select list, and gives another row's values.
-const REFERENCE_OPTIONS: &str = "-c statement_timeout=3s -c max_parallel_workers_per_gather=0 -c enable_memoize=off";
+const REFERENCE_OPTIONS: &str = "-c statement_timeout=3s -c max_parallel_workers_per_gather=0";
 const MAX_STATEMENT: usize = 5000;
 /// This share of the statements is run again under EXPLAIN, to count the rules that fire.
 const EXPLAINED_PERCENT: usize = 10;
