@@ -28,7 +28,7 @@ A `DELETE` of some rows goes unnoticed. Rows do not record their files.
 | --- | --- |
 | Trust the entries whose `loaded_at` is before the moment | That is when a round began. One that was under way at the moment would be skipped. |
 | Read the log as of the moment | Exact, but only while history lasts, so the feed would begin to fail a week later. |
-| The restored table gets new names | Safe, but refuses a table and a log that were restored together. Kept below cluster version 5. |
+| The restored table gets new names | Safe, but refuses a table and a log that were restored together. |
 | **New names, each with the old name and the moment** | Chosen. An entry is trusted if its log and its rows came through the same restores. That also catches a log that went back alone, provided that it has one of the listed files. |
 
 **Which table an entry belongs to** is told by the same storages, so a new name or schema needs no change to any log. An entry without storages has only `relname`.

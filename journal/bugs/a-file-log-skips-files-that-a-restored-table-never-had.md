@@ -8,4 +8,4 @@
 
 **Tests.** The reproduction of this name, and `bugs/loads/a-file-log-loses-track-of-rows-amid-ddl-restores-and-growth.py`.
 
-**Cost.** `Split` gains `restored_to` at version 5. A table that is restored without its log is refused even if it lacks no file, until `storages` is cleared. At version 4 so is one that is restored with its log, and neither a log that went back alone nor an entry without storages is noticed.
+**Cost.** `Split` gains `restored_to` at version 5. A table that is restored without its log is refused even if it lacks no file, until `storages` is cleared. Version 4 [stores the moment in another way](a-table-and-its-file-log-cannot-be-restored-together-before-the-raise.md).

@@ -5,4 +5,4 @@
 - **Cause.** The restores of table and log were compared for each listed file's entry, and those files had none.
 - **Fix.** Before a load reads a file that the log lacks, it compares the restores of the two tables themselves. It gives 55000 until the user has vouched for the log, dropped it, or emptied the table.
 - **Tests.** The reproduction of this name.
-- **Cost.** One more query in each round, only for such a log. Restores are recorded from cluster version 5.
+- **Cost.** One more query in each round, only for such a log.

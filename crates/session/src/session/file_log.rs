@@ -83,13 +83,14 @@ impl Session {
         client: &mut impl CopySource,
     ) -> Result<Outcome> {
         self.check_may_commit("COPY with FILE_LOG")?;
-        let (rounds, mut log) = self.guard().run(self.plan_rounds(copy, log, client)).await?;
-        log.has_storages = self.guard().run(self.add_storages_column(&log, client)).await?;
-        let frame = self.enter_logs(log.found.iter().filter(|_| log.is_strangers).cloned().collect(), None).await?;
-        let outcome = self.guard().run(self.question_log(copy, &log, client)).await;
-        self.leave(frame);
-        outcome?;
-        self.commit().await?;
+        let (rounds, log) = match Box::pin(self.prepare_load(copy, log, client)).await {
+            // Another load has created the log meanwhile.
+            Err(error) if error.state == SqlState::DUPLICATE_TABLE => {
+                self.roll_back();
+                Box::pin(self.prepare_load(copy, log, client)).await?
+            }
+            prepared => prepared?,
+        };
         let mut rows = 0;
         let mut skipped = 0;
         for (position, files) in rounds.iter().enumerate() {
@@ -111,6 +112,23 @@ impl Session {
             self.notices.push(SqlError::new(SqlState::SUCCESSFUL_COMPLETION, message));
         }
         Ok(Outcome::Done(Tag::Counted("COPY").spell(rows)))
+    }
+
+    /// The transaction that comes before the rounds.
+    async fn prepare_load(
+        &mut self,
+        copy: &Parsed,
+        log: &str,
+        client: &mut impl CopySource,
+    ) -> Result<(Vec<Vec<LoadFile>>, Log)> {
+        let (rounds, mut log) = self.guard().run(self.plan_rounds(copy, log, client)).await?;
+        log.has_storages = self.guard().run(self.add_storages_column(&log, client)).await?;
+        let frame = self.enter_logs(log.found.iter().filter(|_| log.is_strangers).cloned().collect(), None).await?;
+        let outcome = self.guard().run(self.question_log(copy, &log, client)).await;
+        self.leave(frame);
+        outcome?;
+        self.commit().await?;
+        Ok((rounds, log))
     }
 
     /// Lists the files, and finds the log or creates it. Returns the rounds and the log.

@@ -122,11 +122,12 @@ pub(super) fn mark_as_loaded(table: &Table) -> Option<CatalogChange> {
     // A clone's moment is its own, so no log can share it.
     let latest = splits_of(table).filter(|split| split.whole != split.first).filter_map(|it| it.restored_to).max();
     let mark = Repartition { table: table.id, loaded_after_restore: latest, ..Repartition::default() };
-    (latest > table.partitioning.loaded_after_restore).then_some(CatalogChange::Repartition(mark))
+    let is_due = latest > table.partitioning.loaded_after_restore && version::allows(FormatVersion::V5);
+    is_due.then_some(CatalogChange::Repartition(mark))
 }
 
-fn splits_of(table: &Table) -> impl Iterator<Item = &Split> {
-    table.partitioning.partitions.iter().flat_map(|partition| &partition.splits)
+fn splits_of(table: &Table) -> impl Iterator<Item = Split> {
+    table.partitioning.partitions.iter().flat_map(Partition::dated_splits)
 }
 
 pub(super) fn restores_of(table: &Table) -> Restores {

@@ -56,6 +56,10 @@ pub struct Partition {
     pub parent: Option<ObjectId>,
 }
 
+/// Version 4 has no field for the moment of a restore. So its split follows one whose `whole` is the moment with this bit,
+/// which no storage has. Release 0.3 goes by the later of the two.
+const MOMENT_FLAG: u64 = 1 << 63;
+
 /// Where SPLIT PARTITION put a partition's rows. Each is named by its [first storage](Partition::first_storage).
 ///
 /// A restore of one table splits in time: `first` and `rest` are then one partition, with the rows that `whole` had by then.
@@ -121,12 +125,25 @@ impl Partition {
     /// Gives a partition that was just rewritten from an archive a name of its own, since the old name also stands for
     /// the rows that came after `moment`.
     pub(super) fn name_as_restored_to(&mut self, moment: i64) {
-        match self.rewritten_from.take().filter(|_| version::allows(FormatVersion::V5)) {
-            Some(whole) => {
-                self.splits.push(Split { whole, first: self.storage, rest: self.storage, restored_to: Some(moment) });
-            }
-            None => self.splits.clear(),
+        let Some(whole) = self.rewritten_from.take() else { return self.splits.clear() };
+        let split = Split { whole, first: self.storage, rest: self.storage, restored_to: None };
+        if version::allows(FormatVersion::V5) {
+            self.splits.push(Split { restored_to: Some(moment), ..split });
+        } else {
+            self.splits.extend([Split { whole: StorageId(MOMENT_FLAG | moment as u64), ..split }, split]);
         }
+    }
+
+    /// Its splits, with the moments of restores from before cluster version 5 filled in.
+    pub fn dated_splits(&self) -> impl Iterator<Item = Split> {
+        let mut moment = None;
+        self.splits.iter().filter_map(move |split| {
+            if split.whole.0 & MOMENT_FLAG != 0 {
+                moment = Some((split.whole.0 & !MOMENT_FLAG) as i64);
+                return None;
+            }
+            Some(Split { restored_to: moment.take().or(split.restored_to), ..*split })
+        })
     }
 }
 
