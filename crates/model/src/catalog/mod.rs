@@ -124,6 +124,12 @@ impl Table {
         self.partitioning.storages()
     }
 
+    /// Whether it has the columns by which a FILE_LOG is known.
+    pub fn is_like_file_log(&self) -> bool {
+        let has_column = |name: &str| self.columns.iter().any(|column| column.name == name);
+        self.external.is_none() && has_column("relname") && has_column("modified_ns")
+    }
+
     /// The columns that an index gives Bloom filters, ascending. A number by which the rows are sorted needs none.
     pub fn indexed_columns(&self) -> Vec<ColumnNumber> {
         let needs_filters = |column: &&TableColumn| {

@@ -147,14 +147,6 @@ impl Partition {
     }
 }
 
-impl super::Table {
-    /// Whether it has the columns by which a FILE_LOG is known.
-    pub fn is_like_file_log(&self) -> bool {
-        let has_column = |name: &str| self.columns.iter().any(|column| column.name == name);
-        self.external.is_none() && has_column("relname") && has_column("modified_ns")
-    }
-}
-
 impl Strategy {
     pub fn name(self) -> &'static str {
         match self {
