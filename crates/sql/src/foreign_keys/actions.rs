@@ -39,10 +39,11 @@ impl Binder<'_> {
     fn change_referrers(
         &mut self,
         reference: &Reference,
-        &KeyChanges { event, rows, .. }: &KeyChanges,
+        of_write: &KeyChanges,
         position: TrailPosition,
     ) -> Result<(WriteVerb, Logical)> {
         let Reference { child, foreign, .. } = reference;
+        let &KeyChanges { event, rows, .. } = of_write;
         let action = reference.action(event);
         let mut changes =
             reference.key_transition()?.read(rows, Some(event), &foreign.referenced, &mut self.columns)?;
@@ -57,7 +58,8 @@ impl Binder<'_> {
         }
         let new_key = changes.new.clone();
         let rows = Referrers { plan: scan, row: &old, address };
-        let plan = reference.join_to_changes(kind, (child, rows), changes, trail.as_mut(), &mut self.columns)?;
+        let plan =
+            reference.join_to_changes(kind, (child, rows), (*of_write, changes), trail.as_mut(), &mut self.columns)?;
         let found = Found { plan, table: child.clone(), address, if_repeated: None };
         if is_deleted {
             let deleted = self.delete_rows(found);

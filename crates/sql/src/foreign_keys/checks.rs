@@ -61,13 +61,10 @@ impl Reference {
     }
 
     /// RESTRICT, for which it does not count that another row has the key now.
-    pub fn restriction(
-        &self,
-        KeyChanges { event, rows, .. }: KeyChanges,
-        position: TrailPosition,
-    ) -> Result<Assertion> {
+    pub fn restriction(&self, of_write: KeyChanges, position: TrailPosition) -> Result<Assertion> {
         let mut columns = Columns::default();
-        let changes = self.key_transition()?.read(rows, Some(event), &self.foreign.referenced, &mut columns)?;
+        let changes =
+            self.key_transition()?.read(of_write.rows, Some(of_write.event), &self.foreign.referenced, &mut columns)?;
         let Some(mut trail) = Trail::of(&self.child, position).filter(|_| position.earlier.is_some()) else {
             return self.none_referenced((changes.plan, changes.old), columns);
         };
@@ -79,7 +76,7 @@ impl Reference {
         }
         let rows = Referrers { plan, row: &row, address };
         let referrers =
-            self.join_to_changes(JoinKind::Semi, (&child, rows), changes, Some(&mut trail), &mut columns)?;
+            self.join_to_changes(JoinKind::Semi, (&child, rows), (of_write, changes), Some(&mut trail), &mut columns)?;
         self.none_of((referrers, pick(&child, &row, &self.foreign.columns)), columns)
     }
 

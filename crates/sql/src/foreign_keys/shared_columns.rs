@@ -16,7 +16,7 @@ use expr::{Aggregate, AggregateFunction, Column, CompareOp, Expr};
 use itertools::Itertools;
 use model::catalog::{ForeignKey, ReferentialAction, Table, TableColumn};
 use model::version::{self, FormatVersion};
-use model::{ColumnNumber, Result, Since, StatementNumber, StorageId, Type, Value};
+use model::{ColumnNumber, Result, Since, SqlError, StatementNumber, StorageId, Type, Value};
 use plan::Columns;
 use plan::logical::{JoinKind, Logical, Recent, Scan, ScanColumn};
 
@@ -27,7 +27,7 @@ use crate::orphans::{all_equal, pick, same_key};
 use crate::relation::empty_table;
 use crate::scalar::{is_null, not};
 use crate::write::RowAddress;
-use crate::{KeyEvent, Reference, TrailPosition};
+use crate::{KeyChanges, KeyEvent, Reference, TrailPosition};
 
 /// An entry for a shared column is its action's step times this, plus a foreign key's id. So the last is the greatest.
 const STEP: i64 = 1 << 32;
@@ -202,7 +202,7 @@ impl Reference {
         &self,
         kind: JoinKind,
         (child, rows): (&Arc<Table>, Referrers),
-        changes: Changes,
+        (of_write, changes): (KeyChanges, Changes),
         trail: Option<&mut Trail>,
         columns: &mut Columns,
     ) -> Result<Logical> {
@@ -218,11 +218,27 @@ impl Reference {
             let harmless = vec![Expr::bigint(NOBODY), Expr::bigint(self.foreign.id.0.into())];
             not(Expr::InList(Box::new(trail.renumbered_by[position].clone()), harmless))
         };
-        for (position, number) in trail.shared.iter().enumerate() {
-            let Some(place) = self.foreign.columns.iter().position(|it| it == number) else { continue };
-            // A change that keeps the shared column does concern the row's new key.
-            let alters_it = are_distinct(&[changes.old[place]], &[changes.new[place]])?;
-            plan = plan.filter(not(Expr::all(vec![alters_it, is_renumbered(position)])));
+        // For each shared column, whether a change alters it and the row has had a new value there already.
+        let repeats = |old: &[Column], new: &[Column]| {
+            let mut tests = Vec::new();
+            for (position, number) in trail.shared.iter().enumerate() {
+                let Some(place) = self.foreign.columns.iter().position(|it| it == number) else { continue };
+                tests.push(Expr::all(vec![are_distinct(&[old[place]], &[new[place]])?, is_renumbered(position)]));
+            }
+            Ok::<_, SqlError>(tests)
+        };
+        let tests = repeats(&changes.old, &changes.new)?;
+        if tests.is_empty() {
+            return Ok(plan);
+        }
+        plan = plan.filter(not(Expr::Or(tests)));
+        // A change that keeps the shared column does concern the row, unless the row's parent has just taken over that key.
+        if of_write.event == KeyEvent::Update {
+            let moves = self.key_transition()?;
+            let moves = moves.read(of_write.rows, Some(of_write.event), &self.foreign.referenced, columns)?;
+            let has_new_key = same_key(&self.parent, &self.foreign, &values, &moves.new)?;
+            let has_followed = Expr::all(vec![has_new_key, Expr::Or(repeats(&moves.old, &moves.new)?)]);
+            plan = plan.join(JoinKind::Anti, moves.plan, has_followed);
         }
         if let Some(Ahead { is_second, is_late }) = &trail.ahead {
             let has_it = |&(position, it): &(usize, Column)| Expr::Or(vec![not(it.into()), is_renumbered(position)]);

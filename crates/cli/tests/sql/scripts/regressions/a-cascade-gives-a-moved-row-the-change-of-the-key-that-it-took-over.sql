@@ -3,7 +3,7 @@
 -- order its UPDATE fails with 23505.
 -- Promise: foreign keys and their actions hold, and a result equals PostgreSQL's.
 -- Cause: the first cascade gives the trip region 1, and the second takes its (1, 2) for the old key. `join_to_changes` in
--- crates/sql/src/foreign_keys/shared_columns.rs spares such a row only if the second change alters the shared column too.
+-- crates/sql/src/foreign_keys/shared_columns.rs spared such a row only if the second change altered the shared column too.
 -- Control: the same two changes in two statements agree.
 CREATE TABLE stop (region int, id int, PRIMARY KEY (region, id));
 CREATE TABLE trip (
