@@ -44,8 +44,12 @@ impl ReadAt {
 
     /// Where the last check of a transaction's work left off. It could not have kept its locks into another term.
     pub fn last_check(due: &UnconfirmedForeignKey, view: &ReadView) -> Self {
-        let now = Self::of(&view.snapshot);
-        Self { commit: due.unrivalled_at.unwrap_or(now.commit), ..now }
+        Self::earlier(due.unrivalled_at.unwrap_or(view.snapshot.commit()), view)
+    }
+
+    /// A commit that the transaction of `view` has read at since it first wrote, and so in the same term.
+    pub fn earlier(commit: CommitNumber, view: &ReadView) -> Self {
+        Self { commit, term: view.snapshot.term() }
     }
 }
 
@@ -242,7 +246,7 @@ impl Session {
     }
 
     /// Whether another may have committed since, under a lock that conflicts with this one. It does not wait.
-    async fn may_have_committed(
+    pub(super) async fn may_have_committed(
         &mut self,
         lock: ObjectId,
         mode: LockMode,

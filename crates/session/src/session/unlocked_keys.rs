@@ -3,20 +3,21 @@
 //!
 //! The check before COMMIT sees only the transaction's rows that are left by then. So the same check is made before a
 //! statement changes rows of the table, and after a referential action, which reads a later snapshot than its statement.
-//! A transaction whose own keys are unlocked makes it before each read too.
+//! It is made before each read too, unless the transaction's own keys are locked and so were those of all later commits.
 //!
-//! Invariant: no statement that deletes or updates has seen two rows of its table that are equal in a key which is not deferred.
+//! Invariant: no statement has seen two rows of its table that are equal in a key which is not deferred.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use dispatch::{ReadView, Work};
-use model::{ObjectId, Result, Since};
+use dispatch::{ReadView, UnconfirmedKeys, Work};
+use model::{LockMode, ObjectId, Result, Since};
 use plan::logical::{Logical, Recent};
 use sql::Statement;
 
 use super::Session;
 use super::keys::{FEW_ROWS, own_rows};
+use super::takeovers::ReadAt;
 
 /// Beyond so many own rows, a check starts from those of others, so that a long loop does not take the square of its length.
 const MAX_ROWS_CHECKED_AGAIN: u64 = 100;
@@ -32,7 +33,12 @@ impl Session {
         });
         let deletes_from = |root: ObjectId| matches!(statement, Statement::Write(write) if write.targets.iter().any(|it| it.root == root && it.deletes));
         let keys = &view.work.pending_checks.keys;
-        roots.retain(|root| keys.get(root).is_some_and(|keys| keys.has_unlocked_values || deletes_from(*root)));
+        for root in std::mem::take(&mut roots) {
+            let Some(keys) = keys.get(&root) else { continue };
+            if keys.has_unlocked_values || deletes_from(root) || self.may_have_unlocked_rival(keys, view).await? {
+                roots.insert(root);
+            }
+        }
         if roots.is_empty() {
             return Ok(());
         }
@@ -44,6 +50,12 @@ impl Session {
             }
         }
         Ok(())
+    }
+
+    /// Whether a writer that had not locked its keys may have committed since these were checked.
+    async fn may_have_unlocked_rival(&mut self, keys: &UnconfirmedKeys, view: &ReadView) -> Result<bool> {
+        let Some(since) = keys.checked_at.max(keys.unrivalled_at) else { return Ok(false) };
+        Box::pin(self.may_have_committed(keys.lock, LockMode::ModifyRows, ReadAt::earlier(since, view), view)).await
     }
 
     /// Checks the rows that these tables had in `work`, against the latest commit.

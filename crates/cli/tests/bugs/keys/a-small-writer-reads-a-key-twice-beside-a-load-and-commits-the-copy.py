@@ -2,8 +2,8 @@
 copies the table, which gives it that key twice, empties it, and commits. Neither gets an error, so the key is billed twice.
 
 Promise: keys hold under races, and of two writers of one key the second to commit gets 23505.
-Cause: `check_unlocked_keys_read_by` (session/src/session/unlocked_keys.rs) checks a writer whose own keys are locked only before a
-plain write that deletes. It misses reads, TRUNCATE and EXPLAIN ANALYZE, after which the check at COMMIT finds no row.
+Cause: `check_unlocked_keys_read_by` (session/src/session/unlocked_keys.rs) checked a writer whose own keys are locked only before a
+plain write that deletes. It missed reads, TRUNCATE and EXPLAIN ANALYZE, after which the check at COMMIT found no row.
 Control: with a DELETE to empty the table, the transaction gets 23505.
 """
 
