@@ -6,4 +6,4 @@
 - **Fix.** The session makes that call with the time settings that the earlier items of its select list are sure to make, and then takes them back.
 - **Test.** The reproduction of this name, and the regression `settings-that-change-between-rows-or-outputs.sql`.
 - **Cost.** The setting's value is computed once more for each such call.
-- **Left.** [A change elsewhere in the query](a-set-config-beneath-a-query-misses-a-function-that-cannot-be-compiled.md).
+- **Left.** [A change elsewhere in the query](a-function-without-arguments-misses-a-setting-that-its-query-changes.md) is refused.

@@ -52,6 +52,7 @@ pub(crate) struct Calls {
     /// How many calls so far could be an [`EarlierEffect`], and the first of them that has no result.
     pub effects: usize,
     pub first_effect: Option<EarlierEffect>,
+    pub guarded_effects: GuardedEffects,
     /// The statement's own expressions that PostgreSQL would compute exactly once.
     pub computed_once: HashSet<NodeId>,
     /// Those so far that depend on a setting, with the results that the session has given, or else with their values.
@@ -95,10 +96,15 @@ pub(crate) struct Calls {
     pub has_any: bool,
     /// Whether there has been a `set_config` so far.
     pub sets_any: bool,
+    /// Whether something so far may change a setting while the plan runs, and whether that is a user's function.
+    pub sets_in_plan: bool,
+    pub sets_in_routine: bool,
+    /// The settings that are read after such a function, though the plan has them as constants.
+    pub settings_read_early: Vec<String>,
     /// Whether a `set_config` so far changes how times are read or written.
     pub sets_time_style: bool,
     /// The names and values of those that are earlier items of the select lists that are being bound.
-    pub time_settings: Vec<(String, Expr)>,
+    pub anticipated_settings: Vec<(String, Expr)>,
     /// Whether a `set_config` so far may change the search path.
     pub may_set_path: bool,
     /// Whether one names that setting by a constant.
@@ -109,6 +115,13 @@ pub(crate) struct Calls {
     pub has_result_of_rows: bool,
     /// Whether such a call is of a routine that the user may not name, which a view, a default or a check has led to.
     pub has_hidden_result: bool,
+}
+
+/// Counts the calls such as `nextval` that are not sure to be made, until an expression around them is.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(crate) struct GuardedEffects {
+    pub setting_reads: usize,
+    pub others: usize,
 }
 
 #[derive(Clone, Copy, PartialEq)]

@@ -39,6 +39,8 @@ pub struct Bound {
     pub has_volatile_constant: bool,
     /// Whether its own `set_config` must not change the search path, since a function that it calls would miss that.
     pub relies_on_search_path: bool,
+    /// Nor may its functions change these settings, which its plan has as constants.
+    pub settings_read_early: Vec<String>,
     /// The names of the functions that it calls, without their schemas.
     pub called_names: Vec<String>,
     /// A call that must be made first. The statement is then of no use, and must be bound again with the result.
@@ -150,6 +152,7 @@ impl Definer<'_> {
             frozen: binder.writes.frozen,
             has_volatile_reads: !binder.calls.volatile_reads.is_empty(),
             has_volatile_constant: binder.calls.has_volatile_constant,
+            settings_read_early: binder.calls.settings_read_early,
             called_names: binder.calls.names.into_iter().collect(),
             call: binder.calls.pending.map(Box::new),
             later_calls: binder.calls.later.wanted,

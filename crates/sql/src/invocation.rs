@@ -48,6 +48,9 @@ pub struct Invocation {
     pub is_in_default: bool,
     /// The settings that the plan changes before each row needs the call, and a query that gives one row with their values.
     pub settings: Option<(Vec<String>, Query)>,
+    /// Whether the plan may change a setting before a row needs the call, and whether the time zone would then matter.
+    pub follows_change: bool,
+    pub uses_zone: bool,
     /// Whether it can be given up in the middle of a statement, and leave nothing behind.
     pub may_be_abandoned: bool,
     /// Whether the plan could make it instead, for each row that needs it.

@@ -346,6 +346,7 @@ impl Session {
                     view: view.clone(),
                     is_final: false,
                     raised: Vec::new(),
+                    settings_read: Default::default(),
                     unneeded: UnneededCalls::default(),
                     memory: Vec::new(),
                 });
@@ -365,6 +366,8 @@ impl Session {
             if let Some(table) = &bound.frozen {
                 self.open_transaction().check_may_freeze(table)?;
             }
+            self.settings_read_early = std::mem::take(&mut bound.settings_read_early);
+            self.settings_read_early.extend(called.into_iter().flat_map(|called| called.settings_read));
             Box::pin(self.make_setting_calls(&mut bound, &view)).await?;
             self.note_calls(&bound, &view);
             self.notices.extend(bound.notices);
@@ -393,6 +396,7 @@ impl Session {
     pub(super) fn begin_statement(&mut self, statement: Option<&Statement>) -> Result<()> {
         self.context = self.next_context();
         self.settings_in_use.clear();
+        self.settings_read_early.clear();
         if self.transaction.is_none() {
             // A procedure's transactions are all one statement to its client.
             self.has_published &= self.routines.is_running();
@@ -600,8 +604,10 @@ impl Session {
         let history = self.history_calls(asker.search_path.clone());
         let snapshot = Snapshot::new(view.catalog.clone(), asker, &LISTING);
         let watcher = Watcher::new(self.warehouse.monitor.clone(), view.clone(), role, self.handle().pid);
-        let in_use = self.settings_in_use.clone();
-        let settings = StatementSettings::new(self.settings.clone(), in_use, self.assignments.clone(), |name| {
+        let in_use = self.settings_in_use.iter().map(|&name| name.to_owned());
+        let in_use = in_use.chain(self.settings_read_early.iter().cloned()).collect();
+        let reads = self.setting_reads.clone();
+        let settings = StatementSettings::new(self.settings.clone(), in_use, reads, self.assignments.clone(), |name| {
             self.show(name).ok()
         });
         let layout_change = (!self.is_in_block()).then(|| self.layout_change.clone());

@@ -1,5 +1,7 @@
 //! Makes the calls that a binding has asked for, before their statement runs.
 
+use std::collections::BTreeSet;
+
 use dispatch::ReadView;
 use memory::Reservation;
 use model::catalog::Volatility;
@@ -7,6 +9,7 @@ use model::{LockMode, ObjectId, Result, SqlError};
 use sql::{Bound, CallResult, Invocation, Parsed, Statement};
 
 use super::Session;
+use super::setting_calls::TIME_ZONE;
 use super::unneeded_calls::UnneededCalls;
 use crate::settings::Settings;
 
@@ -23,6 +26,8 @@ pub(super) struct Called {
     pub is_final: bool,
     /// What RAISE made in those that failed. The statement fails with one only if a row needs that call.
     pub raised: Vec<SqlError>,
+    /// The settings that they have read, and that the plan might have changed before it came to them.
+    pub settings_read: BTreeSet<String>,
     pub unneeded: UnneededCalls,
     pub memory: Vec<Reservation>,
 }
@@ -64,12 +69,24 @@ impl Session {
         while let Some((key, call)) = next {
             let is_final = call.is_made_once && call.callee.routine.volatility == Volatility::Volatile;
             let locks_before = bound.has_volatile_reads.then(|| self.open_transaction().locks());
+            let earlier_reads = (call.follows_change && call.earlier_effect.is_none())
+                .then(|| std::mem::take(&mut *self.setting_reads.lock()));
+            let anticipated = call.settings.as_ref().map(|(names, _)| names.clone()).unwrap_or_default();
+            let zone = call.uses_zone.then(|| TIME_ZONE.to_owned());
             let outcome = if key.is_some() {
                 Box::pin(self.call_unless_it_shows(call, &bound.statement, &called.view, &mut called.unneeded)).await?
             } else {
                 let statement = (&called.parsed, &bound.statement);
                 Some(Box::pin(self.call_or_put_off(call, statement, &called.view, &mut called.unneeded)).await?)
             };
+            if let Some(earlier_reads) = earlier_reads {
+                let mut reads = self.setting_reads.lock();
+                if !matches!(outcome, None | Some((CallResult::Varies, _))) {
+                    let read = reads.iter().cloned().chain(zone);
+                    called.settings_read.extend(read.filter(|name| !anticipated.contains(name)));
+                }
+                reads.extend(earlier_reads);
+            }
             let Some((result, memory)) = outcome else { break };
             called.is_final |= is_final;
             if let CallResult::Failed(error) = &result

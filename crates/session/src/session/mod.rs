@@ -121,6 +121,9 @@ pub struct Session {
     assignments: Assignments,
     /// The settings that the statement relies on, and would not see a change of.
     settings_in_use: Vec<&'static str>,
+    /// Nor may it change these, which were read before its plan began.
+    settings_read_early: Vec<String>,
+    setting_reads: crate::system_views::pg_settings::SettingReads,
     computed_ahead: computed_ahead::ComputedAhead,
     layout_change: PendingLayoutChange,
     history_requests: PendingHistoryRequests,
@@ -242,6 +245,8 @@ impl Session {
             handle,
             assignments: Assignments::default(),
             settings_in_use: Vec::new(),
+            settings_read_early: Vec::new(),
+            setting_reads: Default::default(),
             computed_ahead: Default::default(),
             layout_change: PendingLayoutChange::default(),
             history_requests: PendingHistoryRequests::default(),

@@ -3,6 +3,7 @@
 //! `set_config` runs in the executor, which cannot reach the session. So it changes the statement's own copy of the
 //! settings, and leaves an [`Assignment`] that the session carries out as a SET before it does anything else.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use expr::{Column, Expr};
@@ -75,11 +76,17 @@ pub(crate) struct Assignment {
 
 pub(crate) type Assignments = Arc<Mutex<Vec<Assignment>>>;
 
+/// The names of some settings that have been read. Whoever wants to know of the next ones empties it.
+pub(crate) type SettingReads = Arc<Mutex<BTreeSet<String>>>;
+const MAX_READS: usize = 256;
+const MAX_READ_NAME_BYTES: usize = 256;
+
 /// The settings as one statement has them.
 pub(crate) struct StatementSettings {
     current: Mutex<Settings>,
     /// Those that it may not change, since the rest of it would go on with their old values.
-    in_use: Vec<&'static str>,
+    in_use: Vec<String>,
+    reads: SettingReads,
     of_transaction: [Option<String>; 2],
     assignments: Assignments,
 }
@@ -88,16 +95,22 @@ impl StatementSettings {
     /// `show` gives the value of a setting that belongs to the transaction.
     pub(crate) fn new(
         settings: Settings,
-        in_use: Vec<&'static str>,
+        in_use: Vec<String>,
+        reads: SettingReads,
         assignments: Assignments,
         show: impl Fn(&str) -> Option<String>,
     ) -> Self {
-        Self { current: Mutex::new(settings), in_use, of_transaction: OF_TRANSACTION.map(show), assignments }
+        Self { current: Mutex::new(settings), in_use, reads, of_transaction: OF_TRANSACTION.map(show), assignments }
     }
 }
 
 fn current_setting(live: &Live, args: Args) -> Result<Value> {
     let name = args.text(0).to_lowercase();
+    let mut reads = live.settings.reads.lock();
+    if reads.len() < MAX_READS && name.len() <= MAX_READ_NAME_BYTES && !reads.contains(&name) {
+        reads.insert(name.clone());
+    }
+    drop(reads);
     match OF_TRANSACTION.iter().position(|special| *special == name) {
         Some(position) => Ok(live.settings.of_transaction[position].as_ref().into_value()),
         None => match live.settings.current.lock().get(&name) {
@@ -124,9 +137,9 @@ fn set_config(live: &Live, args: Args) -> Result<Value> {
         return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
     }
     settings::check_allowed(&name, settings.is_on("is_superuser"))?;
-    let in_use = live.settings.in_use.contains(&&*name).then(|| settings.text(&name).to_owned());
+    let in_use = live.settings.in_use.contains(&name).then(|| settings.get(&name).ok().map(|it| it.to_string()));
     settings.set(&name, value, is_local)?;
-    if in_use.is_some_and(|before| before != settings.text(&name)) {
+    if in_use.is_some_and(|before| before != settings.get(&name).ok().map(|it| it.to_string())) {
         return Err(SqlError::unsupported(format!("changing {name} in the middle of a query that depends on it"))
             .hint("Change it in a statement of its own."));
     }

@@ -267,7 +267,7 @@ impl Binder<'_> {
     fn select_list(&mut self, items: &[ast::Output]) -> Result<(Outputs, Vec<BothModifiers>)> {
         let mut outputs = Vec::new();
         let mut modifiers = Vec::new();
-        let outer_settings = self.calls.time_settings.len();
+        let outer_settings = self.calls.anticipated_settings.len();
         for (earlier, ast::Output { expr: item, alias, excluded }) in items.iter().enumerate() {
             self.show_aliases(earlier);
             if let ast::ExprKind::Star(qualifier) = &item.kind {
@@ -291,7 +291,7 @@ impl Binder<'_> {
                 let bound = self.output(item, outputs.len())?;
                 let name = alias.clone().unwrap_or_else(|| self.output_name(item));
                 self.record_label(item, outputs.len(), &name);
-                self.note_time_setting(&bound);
+                self.note_setting_changes(&bound);
                 outputs.push((name, bound));
                 modifiers.push((self.modifier_of(item), self.folded_modifier_of(item)));
             }
@@ -300,7 +300,7 @@ impl Binder<'_> {
                 return Err(SqlError::new(SqlState::TOO_MANY_COLUMNS, message));
             }
         }
-        self.calls.time_settings.truncate(outer_settings);
+        self.calls.anticipated_settings.truncate(outer_settings);
         self.show_aliases(items.len());
         Ok((outputs, modifiers))
     }

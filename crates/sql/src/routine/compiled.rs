@@ -191,6 +191,10 @@ impl Builder<'_, '_> {
     fn own(&self, mut expr: Expr) -> Result<Expr> {
         refuse(!is_portable(&expr), "this expression in a program")?;
         expr.replace(&mut |part| part.as_column().map(|it| Column { id: self.number(it), ..it }.into()));
+        // As a constant, `now()::date` would miss the change.
+        if self.binder.calls.sets_time_style && !expr.is_immutable() {
+            return Ok(expr);
+        }
         Ok(expr::simplify(expr, self.binder.environment.context()))
     }
 

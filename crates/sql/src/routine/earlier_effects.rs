@@ -1,14 +1,16 @@
 //! Keeps the calls of a statement in the order in which they were written.
 //!
 //! The session makes an interpreted call before the statement runs. So it first makes, in the same way, each call to the
-//! left of that one which changes or reads a sequence, a setting or an advisory lock.
+//! left of that one which changes or reads a sequence, a setting or an advisory lock. If a CASE or the like may skip that
+//! call, the session computes the smallest expression around it that is sure to be computed.
 //!
 //! Invariant: each binding of a statement meets those calls in the same order, so a number names one.
 
 use expr::Expr;
-use model::Result;
+use model::{Result, Value};
 
 use crate::binder::Binder;
+use crate::calls::GuardedEffects;
 use crate::invocation::{CallResult, EarlierEffect};
 use crate::syntax::ast;
 
@@ -26,8 +28,41 @@ pub(super) fn uses_session_state(name: &str) -> bool {
 impl Binder<'_> {
     /// Takes a call of a built-in function that has been bound to `value`. Returns its result, if it has been made.
     pub fn in_order_of_calls(&mut self, call: &ast::Call, value: Expr) -> Result<Expr> {
-        let is_effect = uses_session_state(&call.name) && self.is_made_once(call);
-        if is_effect { self.as_earlier_effect(value) } else { Ok(value) }
+        if !uses_session_state(&call.name) {
+            return Ok(value);
+        }
+        if self.is_made_once(call) && self.needs_no_row(&value) {
+            return self.as_earlier_effect(value);
+        }
+        if call.name != "current_setting" {
+            self.calls.guarded_effects.others += 1;
+            self.calls.sets_in_plan |= call.name == "set_config";
+            return Ok(value);
+        }
+        self.calls.guarded_effects.setting_reads += 1;
+        if self.calls.sets_in_routine
+            && let Some(Expr::Literal(Value::Text(name), _)) = value.children().first()
+        {
+            self.calls.settings_read_early.push(name.to_lowercase());
+        }
+        Ok(value)
+    }
+
+    /// Takes an expression that is computed exactly once, and the counts from before it was bound.
+    pub(super) fn with_guarded_effects(&mut self, value: Expr, before: GuardedEffects) -> Result<Expr> {
+        let now = self.calls.guarded_effects;
+        // A subquery may read a setting only in a table's policy, and is not worth a query of its own for that.
+        let has_any = now.others != before.others || now != before && !self.has_deferred(&value);
+        if !has_any || value.ty().has_records() || !self.needs_no_row(&value) {
+            return Ok(value);
+        }
+        self.calls.guarded_effects = before;
+        let result = self.as_earlier_effect(value.clone())?;
+        if result == value {
+            Ok(value)
+        } else {
+            self.result_under_letters(result, self.letter_cases.of_all([&value].into_iter()))
+        }
     }
 
     /// Whether a `set_config` may change the search path before what is now being bound is computed.

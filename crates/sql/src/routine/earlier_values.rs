@@ -36,6 +36,7 @@ impl Binder<'_> {
     /// Binds an expression, and gives its result in its place if the session has computed that.
     pub fn by_settings_of(&mut self, place: Place, bind: impl FnOnce(&mut Self) -> Result<Expr>) -> Result<Expr> {
         let before = self.calls.uncomputed.len();
+        let guarded_effects = self.calls.guarded_effects;
         let value = bind(self)?;
         let is_computed_once = match place {
             Place::Written(node) | Place::Assigned(node) => self.calls.computed_once.contains(&node),
@@ -44,6 +45,10 @@ impl Binder<'_> {
         if !is_computed_once || self.recorder.is_some() {
             return Ok(value);
         }
+        let value = match place {
+            Place::Written(_) => self.with_guarded_effects(value, guarded_effects)?,
+            Place::Assigned(_) | Place::Default { .. } => value,
+        };
         if let Some(result) = self.calls.computed.get(&place) {
             let result = Expr::Literal(result.clone(), value.ty());
             self.modifiers.stable_values += 1;

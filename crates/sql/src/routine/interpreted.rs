@@ -41,6 +41,11 @@ fn failure(routine: &Routine, error: &SqlError, ty: Type) -> Expr {
     system_call(FunctionId::FAILURE, routine, is_volatile, args, ty)
 }
 
+/// Whether a setting is of time, or a user's own.
+fn may_be_anticipated(name: &str) -> bool {
+    TIME_SETTINGS.contains(&name) || name.contains('.') && !name.starts_with("ledgerline.")
+}
+
 fn needs_constant_arguments(call: &Call) -> SqlError {
     SqlError::unsupported(format!("calling {} for each row", call.callee.routine.signature())).hint(
         "Unless a function that returns rows is one SQL query, its arguments must be the same for every row. \
@@ -49,7 +54,7 @@ fn needs_constant_arguments(call: &Call) -> SqlError {
 }
 
 impl Binder<'_> {
-    fn for_each_row(&self, Call { callee, arguments, .. }: Call, is_volatile: bool) -> Result<Expr> {
+    fn for_each_row(&mut self, Call { callee, arguments, .. }: Call, is_volatile: bool) -> Result<Expr> {
         let routine = &callee.routine;
         let oid = |oid: Option<u32>| Expr::Literal(oid.map_or(Value::Null, |oid| Value::Int(oid.into())), Type::Oid);
         let letters = Expr::bigint(callee.letters as i64);
@@ -61,6 +66,8 @@ impl Binder<'_> {
         let mut call = system_call(FunctionId::ROUTINE, routine, is_volatile, args, callee.columns[0].1);
         if let Expr::SystemFunctionCall { function, .. } = &mut call {
             function.changes_state = is_volatile && self.may_change_state(routine)?;
+            self.calls.sets_in_plan |= function.changes_state;
+            self.calls.sets_in_routine |= function.changes_state;
         }
         Ok(call)
     }
@@ -118,19 +125,19 @@ impl Binder<'_> {
         self.calls.is_in_column_default && call.callee.routine.volatility == Volatility::Volatile
     }
 
-    /// Takes an item of a select list, once it has been bound, and keeps the changes of time settings that it is sure to make.
-    pub fn note_time_setting(&mut self, item: &Expr) {
+    /// Takes an item of a select list, once it has been bound, and keeps the changes of settings that it is sure to make.
+    pub fn note_setting_changes(&mut self, item: &Expr) {
         match item {
             Expr::Cast { .. } | Expr::Call { .. } | Expr::Compare(..) | Expr::Not(_) | Expr::IsNull(_) => {
-                item.children().into_iter().for_each(|operand| self.note_time_setting(operand));
+                item.children().into_iter().for_each(|operand| self.note_setting_changes(operand));
             }
             Expr::SystemFunctionCall { function, args, .. } if function.name == "set_config" => {
                 if let [Expr::Literal(Value::Text(name), _), value, _] = &args[..]
-                    && TIME_SETTINGS.contains(&name.to_lowercase().as_str())
+                    && may_be_anticipated(&name.to_lowercase())
                     && self.needs_no_row(value)
                     && !self.any_operand(value, Expr::is_volatile)
                 {
-                    self.calls.time_settings.push((name.to_lowercase(), value.clone()));
+                    self.calls.anticipated_settings.push((name.to_lowercase(), value.clone()));
                     self.calls.answered = HashMap::new();
                 }
             }
@@ -139,10 +146,10 @@ impl Binder<'_> {
     }
 
     fn settings_for(&mut self, call: &Call) -> Result<Option<(Vec<String>, Query)>> {
-        if call.is_made_once || self.calls.time_settings.is_empty() {
+        if call.is_made_once || self.calls.anticipated_settings.is_empty() {
             return Ok(None);
         }
-        let (names, values) = self.calls.time_settings.iter().cloned().unzip();
+        let (names, values) = self.calls.anticipated_settings.iter().cloned().unzip();
         let deferred = self.deferred.clone();
         let query = self.query_of(values)?;
         self.deferred = deferred;
@@ -308,7 +315,14 @@ impl Binder<'_> {
         let is_silent = !is_made_once && self.may_have_hidden_value();
         let follows_write = self.writes.has_read_one_in_with;
         let may_be_abandoned = !is_made_once && self.only_reads(&callee.routine)?;
+        let follows_change = !is_made_once && self.calls.sets_in_plan;
+        let uses_zone = follows_change
+            && callee.routine.volatility != Volatility::Immutable
+            && (call.arguments.iter().any(|it| it.ty() == Type::TimestampTz)
+                || self.names_instants(&callee.routine)?);
         Ok(Invocation {
+            follows_change,
+            uses_zone,
             callee: callee.clone(),
             may_be_left_to_rows: may_be_abandoned && self.only_evaluates(&callee.routine)?,
             is_for_rows: self.calls.calling_row != CallingRow::None

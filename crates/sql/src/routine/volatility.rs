@@ -54,6 +54,14 @@ impl Binder<'_> {
         Ok(has_any(&["set_config", "execute", "reset"]) || has_any(&["set"]) && names_setting)
     }
 
+    /// Whether it plainly works with instants, and so may depend on the time zone.
+    pub(super) fn names_instants(&self, routine: &Arc<Routine>) -> Result<bool> {
+        const WORDS: [&str; 7] =
+            ["current_date", "current_timestamp", "localtime", "localtimestamp", "now", "timestamptz", "to_timestamp"];
+        let Survey { called, named, .. } = self.survey_with_callees(routine, |_| false)?;
+        Ok(WORDS.iter().any(|word| named.contains(*word) || called.contains(*word)))
+    }
+
     /// Whether its statements only read, and take no lock.
     pub(super) fn only_reads(&self, routine: &Arc<Routine>) -> Result<bool> {
         Ok(!self.survey_with_callees(routine, |_| false)?.has_effect)

@@ -1,5 +1,6 @@
 """A report sets `billing.tenant` for each row, or in a WITH query, and calls a function that reads that setting. The function
 goes by the value from before the statement, so every tenant gets the same total, and a policy shows the previous tenant's rows.
+A function without arguments misses a change of the time zone in the same way.
 
 Promise: a change of a setting is seen by the rest of its statement, or the statement fails with 0A000.
 Cause: `result_of` (sql/src/routine/interpreted.rs) has a call with constant arguments made before the statement, and waits only
@@ -17,6 +18,9 @@ INSERT INTO sale VALUES (1, 10), (2, 200);
 CREATE FUNCTION this_tenant() RETURNS int LANGUAGE plpgsql STABLE AS $$ BEGIN RETURN current_setting('billing.tenant'); END $$;
 CREATE FUNCTION total() RETURNS int LANGUAGE plpgsql AS $$ BEGIN RETURN (SELECT sum(amount) FROM sale WHERE tenant = this_tenant()); END $$;
 CREATE FUNCTION become(id int) RETURNS text LANGUAGE plpgsql AS $$ BEGIN RETURN set_config('billing.tenant', id::text, false); END $$;
+CREATE FUNCTION utc_offset() RETURNS int LANGUAGE plpgsql STABLE AS $$ BEGIN RETURN extract(timezone_hour FROM now()); END $$;
+CREATE FUNCTION day_of(moment timestamptz) RETURNS text LANGUAGE plpgsql AS $$
+DECLARE day date; BEGIN EXECUTE 'SELECT $1::date' INTO day USING moment; RETURN day; END $$;
 CREATE ROLE clerk;
 GRANT SELECT ON tenant, sale TO clerk;
 ALTER TABLE sale ENABLE ROW LEVEL SECURITY;
@@ -31,6 +35,8 @@ REPORTS = {
     f"WITH chosen AS ({CHANGE}) SELECT total() FROM chosen": [(200,)],
     f"WITH chosen AS ({CHANGE}) SELECT (SELECT sum(amount) FROM sale WHERE chosen.id IS NOT NULL) FROM chosen": [(200,)],
     "SELECT current_setting('billing.tenant') FROM become(2), tenant WHERE id = 1": [("2",)],
+    "WITH zone AS (SELECT set_config('timezone', 'Asia/Tokyo', true)) SELECT utc_offset() FROM zone": [(9,)],
+    "SELECT day_of('2024-01-31 20:00+00') FROM (SELECT set_config('timezone', 'Asia/Tokyo', true)) zone": [("2024-02-01",)],
 }
 
 with rig.Cluster(hosts=3, segments_per_host=1) as cluster:
