@@ -19,7 +19,7 @@ Whichever finishes first gives the result. For an INSERT, the interpreter's rows
 - A window is computed over all of its input so far, which is read ahead until it has doubled. Reading ahead could wait for ever behind `WHERE n < 5`, so it pauses after some rounds.
 - A cursor cannot wait for the end. It goes over to the interpreter at its first row, if the recursion plainly makes a row of each row, or a trial of it lasts 1,000 rounds or fails.
 
-`ledgerline.force_probes` starts the interpreter at once, so one run of the scripts tests it on all of their recursions.
+`ledgerline.force_probes` starts the interpreter at once, unless the query moves a sequence, so one run of the scripts tests it on all of their recursions.
 
 ## Costs
 

@@ -96,3 +96,13 @@ The two are lines 1635 and 1645 of Cloudberry's `stats_ext.sql`. They give 42883
 | psycopg's binary values and cursors | 636 | None; 246 fail on both |
 | A statement that is prepared before DDL or SET | 121 | In six, a new temporary table takes the place of the prepared one only here. |
 | dbt's incremental models and snapshots, built three times | 5 | None |
+
+## At a464069d
+
+**The fuzzer** ran a release build on seeds 9580000 to 9580134, for 50 minutes at a load of 100 to 450. 87,967 statements agreed with PostgreSQL, every rule fired, and ten differed.
+All ten were of rounds with `force_probes`, in which [an endless recursion's interpreter](../recursions-on-demand.md) starts at once and races the plan.
+
+| Statements | How they differed |
+| ---: | --- |
+| 9 | The interpreter won after the plan had called `nextval`, which left a gap. Gaps are unspecified, but they could have failed the tests by chance. So that switch no longer hastens a query that moves a sequence. |
+| 1 | An `array_agg` without ORDER BY took the partitions of a window in another order than PostgreSQL's (seed 9580132). The interpreter runs that window as a query of its own, in which nothing shows that the order matters. SQL does not fix that order, and it was left. |

@@ -56,7 +56,14 @@ impl Leader {
             purged.contains(&id) || goal.get(id).is_none() && (is_namesake || may_be_namesake)
         };
         let named: BTreeSet<_> = way.purges.iter().map(|(storage, _)| translation.storage(*storage)).collect();
-        let live: BTreeSet<_> = goal.tables().flat_map(|table| table.storages()).collect();
+        let mut live: BTreeSet<_> = goal.tables().flat_map(|table| table.storages()).collect();
+        // A partition that has left a purged table keeps the storage that it took along, whatever became of that on the way.
+        for table in now.catalog().tables() {
+            for partition in &table.partitioning.partitions {
+                let holder = goal.root_table(partition.id.unwrap_or(table.id)).map_or(table.id, |root| root.id);
+                live.extend((!is_meant(holder)).then_some(partition.storage));
+            }
+        }
         let meant = holders.storages_of(is_meant).into_iter();
         Ok(meant.filter(|storage| !live.contains(storage) && !named.contains(storage)).collect())
     }

@@ -161,9 +161,10 @@ impl Dispatch {
         path: &[&'a Logical],
         delivery: &Delivery<'_>,
     ) -> Option<Result<Progress<'a>>> {
-        while !self.options.force_probes
-            && let Some(rest) = HEAD_START.checked_sub(self.running_time())
-        {
+        // A plan that loses the race leaves a gap in its sequences, which a comparison with PostgreSQL would show by chance.
+        let moves_sequence = |node: &Logical| node.exprs().into_iter().any(Expr::moves_sequence);
+        let starts_at_once = self.options.force_probes && !contains(&self.query.root, &moves_sequence);
+        while !starts_at_once && let Some(rest) = HEAD_START.checked_sub(self.running_time()) {
             tokio::time::sleep(rest.max(HEAD_START / 10)).await;
         }
         let is_hopeless = {

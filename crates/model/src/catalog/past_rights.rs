@@ -187,20 +187,26 @@ impl Drift {
         Err(self.denied(lender).detail(problem).hint("Its owner can use it at that moment."))
     }
 
-    /// Whether a function or a view that a condition may use has since been defined otherwise.
+    /// Whether a function or a view that a condition may use has since been defined otherwise, or a name in such a
+    /// function's body may now mean something else.
     pub(super) fn uses_redefined(&self, condition: &Definition) -> bool {
         let is_redefined = |id: &ObjectId| match self.then.get(*id) {
             Some(view @ Relation::View(_)) => self.now.get(*id).map(Relation::query) != Some(view.query()),
             Some(_) => false,
             None => self.then.routine(*id) != self.now.routine(*id),
         };
+        let is_renamed = |id: &ObjectId| {
+            self.then.get(*id).zip(self.now.get(*id)).is_some_and(|(then, now)| then.name() != now.name())
+        };
         let mut all = self.then.routines().map(|it| it.id).chain(self.then.relations().map(Relation::id));
         // Following a body is slow, and few transactions outlast any such change.
         condition.objects().next().is_some()
-            && all.any(|id| is_redefined(&id))
+            && all.any(|id| is_redefined(&id) || is_renamed(&id))
             && used_by(condition).any(|used| {
-                let reach = Reach::of(&self.then, used);
-                reach.is_dynamic || reach.objects.iter().any(is_redefined)
+                // A policy cannot run EXECUTE, so a body reaches only what it names.
+                let Reach { objects, .. } = Reach::of(&self.then, used);
+                let has_body = objects.iter().any(|id| self.then.routine(*id).is_some());
+                objects.iter().any(|id| is_redefined(id) || has_body && is_renamed(id))
             })
     }
 
