@@ -19,11 +19,8 @@ CREATE FUNCTION this_tenant() RETURNS int LANGUAGE plpgsql STABLE AS $$ BEGIN RE
 CREATE FUNCTION total() RETURNS int LANGUAGE plpgsql AS $$ BEGIN RETURN (SELECT sum(amount) FROM sale WHERE tenant = this_tenant()); END $$;
 CREATE FUNCTION become(id int) RETURNS text LANGUAGE plpgsql AS $$ BEGIN RETURN set_config('billing.tenant', id::text, false); END $$;
 CREATE FUNCTION utc_offset() RETURNS int LANGUAGE plpgsql STABLE AS $$ BEGIN RETURN extract(timezone_hour FROM now()); END $$;
-<<<<<<< HEAD
-=======
 CREATE FUNCTION day_of(moment timestamptz) RETURNS text LANGUAGE plpgsql AS $$
 DECLARE day date; BEGIN EXECUTE 'SELECT $1::date' INTO day USING moment; RETURN day; END $$;
->>>>>>> 025acdd89
 CREATE ROLE clerk;
 GRANT SELECT ON tenant, sale TO clerk;
 ALTER TABLE sale ENABLE ROW LEVEL SECURITY;
@@ -39,10 +36,7 @@ REPORTS = {
     f"WITH chosen AS ({CHANGE}) SELECT (SELECT sum(amount) FROM sale WHERE chosen.id IS NOT NULL) FROM chosen": [(200,)],
     "SELECT current_setting('billing.tenant') FROM become(2), tenant WHERE id = 1": [("2",)],
     "WITH zone AS (SELECT set_config('timezone', 'Asia/Tokyo', true)) SELECT utc_offset() FROM zone": [(9,)],
-<<<<<<< HEAD
-=======
     "SELECT day_of('2024-01-31 20:00+00') FROM (SELECT set_config('timezone', 'Asia/Tokyo', true)) zone": [("2024-02-01",)],
->>>>>>> 025acdd89
 }
 
 with rig.Cluster(hosts=3, segments_per_host=1) as cluster:
