@@ -96,10 +96,8 @@ pub(crate) struct Calls {
     pub has_any: bool,
     /// Whether there has been a `set_config` so far.
     pub sets_any: bool,
-    /// Whether something so far may change a setting while the plan runs, and whether that is a user's function.
-    pub sets_in_plan: bool,
-    pub sets_in_routine: bool,
-    /// The settings that are read after such a function, though the plan has them as constants.
+    pub setters: Setters,
+    /// The settings that are read after a function among those, though the plan has them as constants.
     pub settings_read_early: Vec<String>,
     /// Whether a `set_config` so far changes how times are read or written.
     pub sets_time_style: bool,
@@ -115,6 +113,20 @@ pub(crate) struct Calls {
     pub has_result_of_rows: bool,
     /// Whether such a call is of a routine that the user may not name, which a view, a default or a check has led to.
     pub has_hidden_result: bool,
+}
+
+/// Whether something so far may change a setting while the plan runs, and whether that is a user's function.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(crate) struct Setters {
+    pub has_any: bool,
+    pub has_routine: bool,
+}
+
+impl Setters {
+    pub fn add(&mut self, other: Self) {
+        self.has_any |= other.has_any;
+        self.has_routine |= other.has_routine;
+    }
 }
 
 /// Counts the calls such as `nextval` that are not sure to be made, until an expression around them is.

@@ -71,7 +71,11 @@ impl Binder<'_> {
             }
             expr::ParameterInference::as_last_part(|| binder.define_windows(&select.windows))?;
             let doubtful_values = binder.doubtful_values();
-            let (mut outputs, mut modifiers) = binder.select_list(&select.outputs)?;
+            let earlier_setters = binder.calls.setters;
+            let is_first = |output| Self::may_be_computed_first(select, ordering, output);
+            let (mut outputs, mut modifiers) = binder.select_list(&select.outputs, &is_first)?;
+            // The other clauses are computed before the list changes any setting.
+            let setters = std::mem::replace(&mut binder.calls.setters, earlier_setters);
             let mut late_outputs = Vec::new();
             if let Some(hidden) = binder.calls.hidden_outputs.clone().filter(|it| it.select == select.id()) {
                 let positions = hidden.late.iter().map(|slot| slot.position(outputs.len()));
@@ -97,6 +101,7 @@ impl Binder<'_> {
             }
             expr::ParameterInference::as_last_part(|| binder.bind_unused_windows(&select.windows))?;
             binder.record_used_windows(select);
+            binder.calls.setters.add(setters);
             let grouping_keys = group_by.iter().flat_map(|it| it.exprs().cloned());
             sort_windows(binder.level(), targets.sort_keys().into_iter().chain(grouping_keys).collect());
 
@@ -252,7 +257,7 @@ impl Binder<'_> {
 
     /// An output whose modifier is not that of a column of the table is computed in a column of its own, which has it.
     pub fn returning_list(&mut self, items: &[ast::Output]) -> Result<Outputs> {
-        let (mut outputs, modifiers) = self.select_list(items)?;
+        let (mut outputs, modifiers) = self.select_list(items, &|_| false)?;
         for ((name, output), (modifier, _)) in outputs.iter_mut().zip(modifiers) {
             if self.modifier_of_column(output) != modifier {
                 let column = self.column_for(name.clone(), output);
@@ -264,10 +269,16 @@ impl Binder<'_> {
         Ok(outputs)
     }
 
-    fn select_list(&mut self, items: &[ast::Output]) -> Result<(Outputs, Vec<BothModifiers>)> {
+    /// `is_first` tells the items that miss the settings which those to their left change.
+    fn select_list(
+        &mut self,
+        items: &[ast::Output],
+        is_first: &dyn Fn(usize) -> bool,
+    ) -> Result<(Outputs, Vec<BothModifiers>)> {
         let mut outputs = Vec::new();
         let mut modifiers = Vec::new();
         let outer_settings = self.calls.anticipated_settings.len();
+        let outer_setters = self.calls.setters;
         for (earlier, ast::Output { expr: item, alias, excluded }) in items.iter().enumerate() {
             self.show_aliases(earlier);
             if let ast::ExprKind::Star(qualifier) = &item.kind {
@@ -288,7 +299,17 @@ impl Binder<'_> {
                     modifiers.push((modifier, None));
                 }
             } else {
+                let has_change =
+                    self.calls.setters != outer_setters || self.calls.anticipated_settings.len() > outer_settings;
+                let hidden = (has_change && is_first(earlier)).then(|| {
+                    let settings = self.calls.anticipated_settings.split_off(outer_settings);
+                    (settings, std::mem::replace(&mut self.calls.setters, outer_setters))
+                });
                 let bound = self.output(item, outputs.len())?;
+                if let Some((settings, setters)) = hidden {
+                    self.calls.anticipated_settings.extend(settings);
+                    self.calls.setters.add(setters);
+                }
                 let name = alias.clone().unwrap_or_else(|| self.output_name(item));
                 self.record_label(item, outputs.len(), &name);
                 self.note_setting_changes(&bound);

@@ -36,11 +36,11 @@ impl Binder<'_> {
         }
         if call.name != "current_setting" {
             self.calls.guarded_effects.others += 1;
-            self.calls.sets_in_plan |= call.name == "set_config";
+            self.calls.setters.has_any |= call.name == "set_config";
             return Ok(value);
         }
         self.calls.guarded_effects.setting_reads += 1;
-        if self.calls.sets_in_routine
+        if self.calls.setters.has_routine
             && let Some(Expr::Literal(Value::Text(name), _)) = value.children().first()
         {
             self.calls.settings_read_early.push(name.to_lowercase());

@@ -66,8 +66,8 @@ impl Binder<'_> {
         let mut call = system_call(FunctionId::ROUTINE, routine, is_volatile, args, callee.columns[0].1);
         if let Expr::SystemFunctionCall { function, .. } = &mut call {
             function.changes_state = is_volatile && self.may_change_state(routine)?;
-            self.calls.sets_in_plan |= function.changes_state;
-            self.calls.sets_in_routine |= function.changes_state;
+            self.calls.setters.has_any |= function.changes_state;
+            self.calls.setters.has_routine |= function.changes_state;
         }
         Ok(call)
     }
@@ -138,7 +138,6 @@ impl Binder<'_> {
                     && !self.any_operand(value, Expr::is_volatile)
                 {
                     self.calls.anticipated_settings.push((name.to_lowercase(), value.clone()));
-                    self.calls.answered = HashMap::new();
                 }
             }
             _ => {}
@@ -259,7 +258,12 @@ impl Binder<'_> {
             }
             self.next_result(call)?
         } else {
-            let key = (call.callee.routine.id, call.arguments.clone());
+            let mut key = (call.callee.routine.id, call.arguments.clone());
+            // Equal calls on two sides of a change of a setting may differ.
+            key.1.extend(self.calls.setters.has_any.then_some(Expr::TRUE));
+            for (name, value) in &self.calls.anticipated_settings {
+                key.1.extend([Expr::Literal(Value::Text(name.clone()), Type::Text), value.clone()]);
+            }
             let result = self.calls.answered.get(&key).cloned().map_or_else(|| self.next_result(call), Ok)?;
             if !matches!(result, CallResult::Drawn(_)) {
                 self.calls.answered.insert(key, result.clone());
@@ -315,7 +319,7 @@ impl Binder<'_> {
         let is_silent = !is_made_once && self.may_have_hidden_value();
         let follows_write = self.writes.has_read_one_in_with;
         let may_be_abandoned = !is_made_once && self.only_reads(&callee.routine)?;
-        let follows_change = !is_made_once && self.calls.sets_in_plan;
+        let follows_change = !is_made_once && self.calls.setters.has_any;
         let uses_zone = follows_change
             && callee.routine.volatility != Volatility::Immutable
             && (call.arguments.iter().any(|it| it.ty() == Type::TimestampTz)

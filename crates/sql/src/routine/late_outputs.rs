@@ -17,7 +17,7 @@ use crate::binder::Binder;
 use crate::command::{HiddenOutputs, Slot};
 use crate::scalar::aggregate::is_aggregate;
 use crate::set_functions::returns_set;
-use crate::syntax::ast::{Access, Body, Expr, ExprKind, GroupingItem, Literal, Output, Over, Query, Select};
+use crate::syntax::ast::{Access, Body, Expr, ExprKind, GroupingItem, Literal, Ordering, Output, Over, Query, Select};
 use crate::syntax::{Command, parse};
 use crate::type_name::ICU_COLLATION;
 use crate::{Environment, Parameters, Parsed};
@@ -126,6 +126,22 @@ fn may_name(key: &Expr, output: &Output, slot: Slot, index: usize) -> bool {
 }
 
 impl Binder<'_> {
+    /// Whether an output, or a part of it, may be computed before the other outputs: it is a key, or has an aggregate or a window.
+    pub fn may_be_computed_first(select: &Select, ordering: &Ordering, index: usize) -> bool {
+        let output = &select.outputs[index];
+        let slot = match select.outputs[..index].iter().any(is_wildcard) {
+            true => Slot::FromLast(select.outputs.len() - index - 1),
+            false => Slot::FromFirst(index),
+        };
+        let group_keys = group_keys_of(select);
+        let mut keys = group_keys.iter().copied().chain(ordering.order_by.iter().map(|key| &key.expr));
+        let is_input = |part: &Expr| {
+            matches!(&part.kind, ExprKind::Call(call) if call.over.is_some() || is_aggregate(&call.name)
+                || group_keys.iter().any(|key| outline(key) == outline(part)))
+        };
+        select.groups_by_all || keys.any(|key| may_name(key, output, slot, index)) || output.expr.has_part(&is_input)
+    }
+
     /// A name that cannot be looked up fails when its statement is bound.
     fn routines_called_by(&self, expr: &Expr) -> impl Iterator<Item = Arc<Routine>> + use<> {
         let candidates = match &expr.kind {

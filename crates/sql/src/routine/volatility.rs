@@ -102,7 +102,9 @@ impl Binder<'_> {
     pub fn may_change_settings_in(&self, values: &ast::Query) -> Result<bool> {
         let names = names_called_once(values, &self.catalog);
         for routine in names.iter().flat_map(|name| self.catalog.routines_named(name)) {
-            if names.contains("set_config") || self.may_change_settings(routine)? {
+            let named = self.survey_with_callees(routine, |_| false)?.named;
+            let has_set = named.contains("set") && !named.contains("update");
+            if has_set || names.contains("set_config") || self.may_change_settings(routine)? {
                 return Ok(true);
             }
         }

@@ -33,6 +33,14 @@ fn takes_default_in_turn(table: &Table, position: usize, default: &Expr) -> bool
     table.identity(table.columns[position].number).is_some() || default.moves_sequence()
 }
 
+fn reads_setting(default: &Expr) -> bool {
+    let mut is_found = false;
+    default.visit(&mut |part| {
+        is_found |= matches!(part, Expr::SystemFunctionCall { function, .. } if function.name == "current_setting");
+    });
+    is_found
+}
+
 /// Whether a value that an INSERT gives for a column is stored. If not, the column gets its default.
 fn takes_value(table: &Table, position: usize, overriding: Option<Overriding>) -> Result<bool> {
     let column = &table.columns[position];
@@ -264,7 +272,8 @@ impl Binder<'_> {
         for position in (0..table.columns.len()).filter(|position| !positions.contains(position)) {
             let stable_values = self.modifiers.stable_values;
             let default = self.default_in(table, &table.columns[position])?;
-            let follows_settings = first_row.is_some() && self.may_follow_settings(&default, stable_values);
+            let follows_settings =
+                first_row.is_some() && (reads_setting(&default) || self.may_follow_settings(&default, stable_values));
             omitted.extend((follows_settings || takes_default_in_turn(table, position, &default)).then_some(position));
         }
         let mut defaults = Vec::new();
@@ -296,8 +305,8 @@ impl Binder<'_> {
         let is_default = written.kind == ast::ExprKind::Default;
         let bind = |binder: &mut Self| {
             let value = binder.inserted_value(table, position, overriding, written)?;
-            let is_effect =
-                is_default && takes_default_in_turn(table, position, &value) && !binder.writes.has_any_in_with;
+            let is_in_turn = takes_default_in_turn(table, position, &value) || row.is_some() && reads_setting(&value);
+            let is_effect = is_default && is_in_turn && !binder.writes.has_any_in_with;
             if is_effect { binder.as_earlier_effect(value) } else { Ok(value) }
         };
         match row.filter(|_| is_default) {

@@ -16,3 +16,19 @@ TABLE days;
 SHOW timezone;
 SELECT set_config('TimeZone', 'Asia/Tokyo', true), day_of('2024-01-31 20:00') FROM office;
 SELECT set_config('TimeZone', 'Nowhere', true), day_of('2024-01-31 20:00') FROM office;
+-- Aggregates, windows and keys are computed before the list's `set_config`.
+SELECT set_config('TimeZone', 'Asia/Tokyo', true), count(*) FILTER (WHERE day_of('2024-01-31 20:00+00') = '2024-01-31') FROM office;
+SELECT set_config('TimeZone', 'Asia/Tokyo', true), max(day_of('2024-01-31 20:00+00')) OVER (), day_of('2024-01-31 20:00+00') FROM office;
+SELECT set_config('TimeZone', 'Asia/Tokyo', true), day_of('2024-01-31 20:00+00') FROM office GROUP BY 2;
+SELECT set_config('TimeZone', 'Asia/Tokyo', true), day_of('2024-01-31 20:00+00') AS day FROM office ORDER BY day;
+SELECT set_config('TimeZone', 'Asia/Tokyo', true), day_of('2024-01-31 20:00+00') FROM office ORDER BY day_of('2024-01-31 20:00+00');
+SELECT set_config('TimeZone', 'Asia/Tokyo', true) FROM office HAVING day_of('2024-01-31 20:00+00') = '2024-01-31' OR count(*) = 0;
+SELECT (SELECT count(*) FROM (SELECT set_config('TimeZone', 'Asia/Tokyo', true), day_of('2024-01-31 20:00+00') FROM office WHERE zone = '') none),
+    day_of('2024-01-31 20:00+00');
+CREATE FUNCTION act_as(who text) RETURNS int LANGUAGE plpgsql AS $$ BEGIN PERFORM set_config('app.clerk', who, true); RETURN 1; END $$;
+CREATE FUNCTION act_as_c() RETURNS int LANGUAGE plpgsql AS $$ BEGIN SET LOCAL app.clerk = 'c'; RETURN 2; END $$;
+SET app.clerk = 'nobody';
+CREATE TABLE signed (clerk text DEFAULT current_setting('app.clerk'), n int, zone text DEFAULT upper(current_setting('timezone')));
+INSERT INTO signed (n) VALUES (0), (act_as('a')), (go_to('Asia/Tokyo')), (act_as('b')) RETURNING *;
+INSERT INTO signed (n) VALUES (0), (act_as_c()) RETURNING *;
+INSERT INTO signed (n) VALUES (act_as('d')) RETURNING *;
