@@ -17,7 +17,7 @@ Between writes, a fetch computes ever more rows ahead, so one write does not cos
 
 - a call in WHERE, a subquery, a view, a set operation or a query without FROM;
 - an output that has a CASE or the like and also a subquery or a stable call, that has a set-returning call or uses a sequence, or that stands between two `*`;
-- an output that differs from a key of ORDER BY, GROUP BY or a window only in qualifiers or casts, or has an input whose collation is in doubt;
+- an output that differs from a key of ORDER BY, GROUP BY or a window only in qualifiers or casts, or has an input that is a whole row or whose collation is in doubt;
 - all outputs, once the transaction has defined or altered a function that they call, or renamed something that it names;
 - other sessions' commits, until the transaction has written those tables itself.
 

@@ -6,4 +6,4 @@
 - **Fix.** The rows that the interpreter sends are fingerprinted, as for a result that may be resumed. If it runs out of memory, the plan runs to its end, and those rows are taken out of its result.
   The 53200 stands if the recursion plainly has no end, if the plan does not repeat the rows, or if too many were sent to keep the order of the rest.
 - **Test.** The reproduction of this name.
-- **Cost.** A UNION that has no end, but not plainly so, now waits at that point until it is cancelled, as it did in 0.3.0 from its first row.
+- **Cost.** A UNION that has no end, but not plainly so, now waits at that point until it is cancelled, as it did in 0.3.0 from its first row. An error in a later row comes at that point too.

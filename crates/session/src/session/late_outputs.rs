@@ -10,7 +10,7 @@ use std::sync::{Arc, Weak};
 use dispatch::{Fields, Rows, Spool, Work};
 use futures::future::BoxFuture;
 use memory::Reservation;
-use model::{Batch, Result, SqlState, Type, Value};
+use model::{Batch, Result, RoleId, SqlState, Type, Value};
 use parking_lot::Mutex;
 use plan::Letters;
 use plpgsql::{LateResult, ParkedRows};
@@ -30,6 +30,8 @@ const MIN_QUIET_ROWS: usize = 8;
 
 pub struct LateCalls {
     outputs: LateOutputs,
+    /// By which its names were looked up.
+    role: RoleId,
     search_path: String,
     /// How many transactions had ended before its own.
     transaction: u64,
@@ -116,6 +118,7 @@ impl Session {
             return Ok(None);
         }
         let calls = Arc::new(LateCalls {
+            role: self.portal_names.as_ref().map_or(self.current_role(), |names| names.role),
             search_path: match &self.portal_names {
                 Some(names) => names.search_path.clone(),
                 None => self.settings.text("search_path").to_owned(),
@@ -304,8 +307,9 @@ impl Session {
     ) -> BoxFuture<'a, Result<Vec<TypedRow>>> {
         Box::pin(async move {
             let (query, parameters) = self.memory.guarded(|| calls.outputs.query_for(inputs, letters))?;
-            let names = Names { role: self.current_role(), search_path: calls.search_path.clone(), has_rights: false };
-            self.return_to_bind(None, (names.search_path != self.settings.text("search_path")).then_some(names));
+            let names = Names { role: calls.role, search_path: calls.search_path.clone(), has_rights: false };
+            let differ = names.role != self.current_role() || names.search_path != self.settings.text("search_path");
+            self.return_to_bind(None, differ.then_some(names));
             let mut computed = Vec::new();
             if let Outcome::Rows(mut rows, _) = self.execute_unguarded(&query, &parameters, &mut NoClient).await? {
                 while let Some(batch) = rows.next(MAX_ROWS).await? {

@@ -72,7 +72,22 @@ impl Binder<'_> {
         Ok(call)
     }
 
-    pub(super) fn interpreted_value(&mut self, call: Call) -> Result<Expr> {
+    pub(super) fn interpreted_value(&mut self, mut call: Call) -> Result<Expr> {
+        // A drawn argument is a constant, and the result then holds for one row in its place.
+        let mut has_draw = false;
+        for argument in &mut call.arguments {
+            argument.replace(&mut |part| match part {
+                Expr::SystemFunctionCall { function, args, .. } if function.id == FunctionId::DRAWN => {
+                    has_draw = true;
+                    Some(args[1].clone())
+                }
+                _ => None,
+            });
+        }
+        if has_draw {
+            let routine = call.callee.routine.clone();
+            return self.interpreted_value(call).map(|value| self.for_one_row(&routine, value));
+        }
         let ty = call.callee.columns[0].1;
         self.modifiers.stable_values += usize::from(call.callee.routine.volatility != Volatility::Immutable);
         // Made beforehand, it would miss a change that only the plan makes.

@@ -47,4 +47,8 @@ with rig.Cluster(hosts=3, segments_per_host=1) as cluster:
         (outcome(values(10)), [10]),
         (outcome(values(150)), [150, "0A000"]),
     ]
+    db.execute("""CREATE FUNCTION checked(id int) RETURNS int LANGUAGE plpgsql AS $$ BEGIN EXECUTE 'SELECT'; RETURN id; END $$;
+        ALTER TABLE parcel ALTER drawn SET DEFAULT checked(any_courier())""")
+    seen += [(outcome(values(10)), [10]), (outcome("UPDATE parcel SET drawn = DEFAULT WHERE id = 7"), [1])]
+    seen.append((outcome("UPDATE parcel SET drawn = DEFAULT"), [20, "0A000"]))
     rig.verdict(any(got not in allowed for got, allowed in seen), f"what each statement gave, and may give: {seen}")
