@@ -377,7 +377,8 @@ impl Settings {
         }
         let set = [&self.local, &self.session, &self.startup].into_iter().find_map(|layer| layer.get(name));
         let set = self.identity().show(name).or(set.map(String::as_str));
-        let value = set.or_else(|| Some(definition(name)?.default));
+        // asyncpg reads `jit` before it looks up a type, and bears no 0A000.
+        let value = set.or_else(|| Some(definition(name)?.default)).or((name == "jit").then_some("off"));
         value.or_else(|| self.own_names.lock().contains(name).then_some("")).ok_or_else(|| unrecognized(name))
     }
 
