@@ -27,9 +27,9 @@ with _sites.two_sites() as (first, second, catch_up):
     catch_up()
     [(moment,)] = rig.attempt(second.connect(), "SELECT now()::text")
     run("TRUNCATE truncated", "ALTER TABLE payment DETACH PARTITION truncated", "SELECT ledgerline.purge_history('truncated')")
-    pasts = [past(first, "truncated")]
-
     catch_up()
+    pasts = [past(site, "truncated") for site in (first, second)]
+
     _sites.roll_back(first)
     catch_up()
     run("ALTER TABLE payment DETACH PARTITION detached", "ALTER TABLE other ATTACH PARTITION attached FOR VALUES IN (1)")
@@ -39,4 +39,4 @@ with _sites.two_sites() as (first, second, catch_up):
     pasts += [past(second, table) for table in ("detached", "attached")]
     if (control := past(second, "spared")) != [("secret",)]:
         rig.undecided(f"the control gave {control}")
-    rig.verdict(pasts != ["72000"] * 3, f"after the purges, the pasts are {pasts}")
+    rig.verdict(pasts != ["72000"] * 4, f"after the purges, the pasts are {pasts}")

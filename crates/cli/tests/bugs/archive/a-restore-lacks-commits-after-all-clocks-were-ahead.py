@@ -13,6 +13,8 @@ import time
 import _clocks
 import rig
 
+EXPECTED = {"by_record": [(2,)], "by_commit": [(1,), (2,)]}
+
 with tempfile.TemporaryDirectory() as folder:
     moments = {}
     with _clocks.Cluster("--archive", f"{folder}/by_record", hosts=3, segments_per_host=1) as cluster:
@@ -34,16 +36,20 @@ with tempfile.TemporaryDirectory() as folder:
             time.sleep(1.5)
             db.execute("DELETE FROM payment")
             cluster.command("backup").check_returncode()
+        db.execute("INSERT INTO payment VALUES (3)")
+        cluster.command("backup").check_returncode()
 
     with rig.Cluster(hosts=3, segments_per_host=1) as restored:
         for way, moment in moments.items():
             done = restored.command("restore", "--from", f"{folder}/{way}", "--at", moment, "--table", "payment")
             if not done.returncode:
                 db = restored.connect()
-                if (2,) not in (rows := db.execute("TABLE payment").fetchall()):
-                    rig.verdict(True, f"{way}: the table had row 2 at {moment}, and a restore to then gives {rows}")
+                if (rows := sorted(db.execute("TABLE payment"))) != EXPECTED[way]:
+                    rig.verdict(True, f"{way}: the table had {EXPECTED[way]} at {moment}, and a restore to then gives {rows}")
                 db.execute("DROP TABLE payment")
             elif "clocks" not in done.stderr:
                 rig.undecided(done.stderr)
         restored.command("restore", "--from", f"{folder}/by_commit", "--table", "payment").check_returncode()
+        if (rows := restored.connect().execute("TABLE payment").fetchall()) != [(3,)]:
+            rig.undecided(f"the control gave {rows}")
         rig.verdict(False, "each restore was right or refused")
