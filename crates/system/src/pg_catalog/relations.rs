@@ -1,6 +1,7 @@
 //! Schemas, tables, views and their columns.
 
 use std::borrow::Cow;
+use std::collections::BTreeMap;
 
 use model::catalog::{Distribution, Identity, Index, Relation, Routine, TableColumn};
 use model::{ColumnNumber, ObjectId, Type, Value};
@@ -271,8 +272,7 @@ fn dependencies(snapshot: &Snapshot, relation: &Relation) -> Vec<(Address, Addre
         let tables = snapshot.catalog.descendants(foreign.table).into_iter().chain([foreign.table]);
         found.extend(tables.map(|id| (address, class(id), 'n')));
         if let Some(key) = snapshot.catalog.root_table(foreign.table).and_then(|table| table.key_for(foreign)) {
-            let listed_in = if key.as_constraint().is_some() { PG_CONSTRAINT.heading.id } else { PG_CLASS.heading.id };
-            found.push((address, (listed_in, Some(key.id), 0), 'n'));
+            found.push((address, key_address(key), 'n'));
         }
     }
     // `pg_dump --clean` drops a partition before its table, which would take it along.
@@ -335,7 +335,25 @@ fn all_dependencies(snapshot: &Snapshot) -> impl Iterator<Item = (Address, Addre
         let constraint = |id| (PG_CONSTRAINT.heading.id, Some(id), 0);
         [(constraint(shown), (PG_CLASS.heading.id, Some(partition), 0), 'a'), (constraint(shown), constraint(key), 'n')]
     });
+    let of_keys = of_keys.chain(order_of_keys(snapshot));
     of_relations.chain(of_keys).chain(of_routines).chain(super::external::extension_members(snapshot))
+}
+
+/// A partition's names for like keys are numbered in its table's order. So where a dump uses such a name, it must keep that order.
+fn order_of_keys(snapshot: &Snapshot) -> Vec<(Address, Address, char)> {
+    let roots = snapshot.keys_of_partitions().filter_map(|(_, partition, _)| snapshot.catalog.root_table(partition));
+    let roots: BTreeMap<_, _> = roots.map(|table| (table.id, table)).collect();
+    let mut found = Vec::new();
+    for table in roots.into_values() {
+        let keys: Vec<_> = table.keys().filter(|key| !key.is_primary()).map(key_address).collect();
+        found.extend(keys.windows(2).map(|pair| (pair[1], pair[0], 'n')));
+    }
+    found
+}
+
+fn key_address(key: &Index) -> Address {
+    let listed_in = if key.as_constraint().is_some() { PG_CONSTRAINT.heading.id } else { PG_CLASS.heading.id };
+    (listed_in, Some(key.id), 0)
 }
 
 const PG_DEPEND: System = relation!(pg_catalog.pg_depend(2608), |snapshot|

@@ -2,8 +2,8 @@
 The restore fails with 0A000 at `ALTER TABLE ONLY sales_1 ADD CONSTRAINT`, so with `--single-transaction` nothing is restored.
 
 Promise: docs/greenplum.md: "`pg_dump` and `pg_restore` work, in every format".
-Cause: `inherited_keys` numbers the names (`_key`, `_key1`) in the order in which the table got its keys, and a restore makes them in another.
-`is_inherited_key` in crates/sql/src/define/partitions/keys.rs then knows no key of that name.
+Cause: `inherited_keys` numbers the names (`_key`, `_key1`) in the order in which the table got its keys, and a restore made them in another.
+`is_inherited_key` in crates/sql/src/define/partitions/keys.rs then knew no key of that name.
 Control: the same table without the index.
 """
 
