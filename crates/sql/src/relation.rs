@@ -357,7 +357,7 @@ pub(crate) fn empty_table(id: ObjectId, name: QualifiedName, storage: StorageId)
         materialized: None,
         log_of: None,
         has_first_numbers: version::allows(FormatVersion::V5),
-        first_names: Vec::new(),
+        renumberings: Vec::new(),
         foreign_keys: Vec::new(),
         sequences: Vec::new(),
         has_default_distribution: false,

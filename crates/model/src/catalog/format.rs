@@ -25,8 +25,8 @@ use crate::catalog::sequences::{
 };
 use crate::catalog::spreading::Spreading;
 use crate::catalog::{
-    Catalog, CatalogChange, CheckConstraint, Distribution, Index, Materialized, QualifiedName, Relation, Table,
-    TableColumn, View,
+    Catalog, CatalogChange, CheckConstraint, Distribution, Index, Materialized, QualifiedName, Relation, Renumbering,
+    Table, TableColumn, View,
 };
 use crate::codec::{Budget, DecodeError, Decoder, EncodeError, Encoder, Format, Sampler, Write};
 use crate::scram::Verifier;
@@ -126,7 +126,7 @@ crate::formats! {
         #[since(V3)] 15 => log_of: Option<ObjectId>,
         #[since(V4)] 18 => spreading: Option<Spreading>,
         #[since(V5)] 19 => has_first_numbers: bool,
-        #[since(V5)] 20 => first_names: Vec<(ColumnNumber, String)>,
+        #[since(V5)] 20 => renumberings: Vec<Renumbering>,
     }
 
     enum Spreading {
@@ -415,7 +415,8 @@ crate::formats! {
         3 => label: Option<String>,
         4 => checks: Vec<CheckConstraint>,
         #[since(V3)] 5 => own: Option<Box<OwnColumns>>,
-        #[since(V3)] 6 => skipped_indexes: Arc<[String]>;
+        #[since(V3)] 6 => skipped_indexes: Arc<[String]>,
+        #[since(V5)] 7 => renumberings: Vec<Renumbering>;
         columns
     }
 

@@ -109,10 +109,12 @@ pub struct Table {
     /// Whether each column is known to have always had its number. A table that was once a partition may have taken
     /// its parent's, and below cluster version 5 that left no trace.
     pub has_first_numbers: bool,
-    /// Otherwise, for each column that has been renamed since it was last a partition's, the name that it had before.
-    /// A new name below cluster version 5 left no trace.
-    pub first_names: Vec<(ColumnNumber, String)>,
+    /// Oldest first. Those below cluster version 5 are missing.
+    pub renumberings: Vec<Renumbering>,
 }
+
+/// The old and the new number of each column, when ATTACH or EXCHANGE gave a relation those of a partitioned table.
+pub type Renumbering = Vec<(ColumnNumber, ColumnNumber)>;
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Materialized {

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use imbl::OrdMap;
 
 use super::storage_hints::StorageHints;
-use super::{Branch, Identity, OwnColumns, Partition};
+use super::{Branch, Identity, OwnColumns, Partition, Renumbering};
 use crate::catalog::{Catalog, CheckConstraint, QualifiedName, Relation, Table, TableColumn, changed_meanwhile};
 use crate::codec::{Budget, DecodeError, Decoder, EncodeError, Encoder, Format, Sampler, Write};
 use crate::{ObjectId, Result};
@@ -31,15 +31,17 @@ pub struct NamedPartition {
     pub own: Option<Box<OwnColumns>>,
     /// It has only the indexes of its table. The names of any others are kept so that those can be dropped.
     pub skipped_indexes: Arc<[String]>,
+    /// Its own, as in [`Table::renumberings`].
+    pub renumberings: Vec<Renumbering>,
     /// Its table's. They are not stored: the catalog fills them in, and keeps them current.
     pub columns: Arc<[TableColumn]>,
 }
 
 impl PartialEq for NamedPartition {
     fn eq(&self, other: &Self) -> bool {
-        let Self { id, name, table, label, checks, own, skipped_indexes, columns: _ } = self;
+        let Self { id, name, table, label, checks, own, skipped_indexes, renumberings, columns: _ } = self;
         (id, name, table, label, checks) == (&other.id, &other.name, &other.table, &other.label, &other.checks)
-            && (own, skipped_indexes) == (&other.own, &other.skipped_indexes)
+            && (own, skipped_indexes, renumberings) == (&other.own, &other.skipped_indexes, &other.renumberings)
     }
 }
 
@@ -69,7 +71,7 @@ impl Catalog {
         let partitioning = root.partitioning.subtree(partition.id)?;
         let mut table = Table { id: partition.id, name: partition.name.clone(), partitioning, ..Table::clone(root) };
         table.has_first_numbers = false;
-        table.first_names.clear();
+        table.renumberings.clone_from(&partition.renumberings);
         if let Some(own) = &partition.own {
             table.columns = own.applied_to(&root.columns);
         }

@@ -12,8 +12,7 @@ use std::sync::Arc;
 
 use super::numbering::FIRST_ID;
 use super::{Access, Catalog, CatalogChange, CheckConstraint, Definition, Grants, Part, QualifiedName, Relation};
-use super::{RangeIndex, Routine, Subject, Table, TableColumn, Term};
-use crate::version::{self, FormatVersion};
+use super::{RangeIndex, Renumbering, Routine, Subject, Table, TableColumn, Term};
 use crate::{ColumnNumber, MAX_NAME_BYTES, ObjectId, Registry, Result, RoleId, SqlError, SqlState, Type, Value};
 
 /// What a catalog is to the one in which its table is made anew.
@@ -104,7 +103,8 @@ impl Catalog {
             }
         }
         let names = BTreeSet::from([name.clone()]);
-        let mut copy = TableCopy { source: self, target, origin, table, name, ids, names, retyped: HashSet::new() };
+        let (is_on_record, retyped) = (self.relations().any(is_of_version_5), HashSet::new());
+        let mut copy = TableCopy { source: self, target, origin, is_on_record, table, name, ids, names, retyped };
         let mut changes = Vec::new();
         for relation in family {
             let new = copy.relation(relation)?;
@@ -122,30 +122,48 @@ impl Catalog {
     }
 }
 
-impl Table {
-    /// Leaves the trace by which a swap of names is told from the new numbers of a partition.
-    pub fn rename_column(&mut self, position: usize, name: &str) {
-        let column = &mut self.columns[position];
-        let old = std::mem::replace(&mut column.name, name.to_owned());
-        let is_known = self.has_first_numbers || self.first_names.iter().any(|(number, _)| *number == column.number);
-        if !is_known && version::allows(FormatVersion::V5) {
-            self.first_names.push((column.number, old));
-        }
+fn renumberings(relation: &Relation) -> &[Renumbering] {
+    match relation {
+        Relation::Table(table) => &table.renumberings,
+        Relation::Partition(partition) => &partition.renumberings,
+        _ => &[],
     }
 }
 
-/// Whether the renames that are on record lead from a column of `old` to the one with its number in `new`.
-fn was_renamed(old: &Relation, was: &TableColumn, new: &Table) -> bool {
-    let earlier = old.as_table().map_or(&[][..], |table| &table.first_names);
-    new.first_names.starts_with(earlier)
-        && (earlier.iter().any(|(number, _)| *number == was.number)
-            || new.first_names.iter().any(|(number, name)| *number == was.number && *name == was.name))
+/// Whether it bears a mark that only cluster version 5 leaves.
+fn is_of_version_5(relation: &Relation) -> bool {
+    relation.as_table().is_some_and(|table| table.has_first_numbers) || !renumberings(relation).is_empty()
+}
+
+fn numbered(relation: &Relation, number: ColumnNumber) -> Option<&TableColumn> {
+    relation.columns().iter().find(|it| it.number == number)
+}
+
+/// The column that `was` has become, if no renumbering is on record but one may have been made below cluster version 5.
+/// That looks like a swap of names, so there is none where the name and the number lead to different columns.
+fn likely_column<'r>(old: &Relation, was: &TableColumn, new: &'r Relation) -> Option<&'r TableColumn> {
+    let namesake = new.columns().iter().find(|it| it.name == was.name);
+    let parent = |relation: &Relation| relation.as_partition().map(|it| it.table);
+    if parent(new).is_some_and(|it| Some(it) != parent(old)) {
+        let is_told_by_type =
+            |relation: &Relation| relation.columns().iter().all(|it| (it.ty == was.ty) == (it.name == was.name));
+        return namesake.filter(|it| it.number == was.number || (is_told_by_type(old) && is_told_by_type(new)));
+    }
+    // A renumbering changes no name and no type, so it does not explain a new name here and another type under the old one.
+    let is = numbered(new, was.number)?;
+    let is_renamed = is.ty == was.ty && old.columns().iter().all(|it| it.name != is.name);
+    let may_be_renumbered = namesake.filter(|it| it.number != was.number).is_some_and(|it| {
+        numbered(old, it.number).is_some_and(|other| !is_renamed || it.ty == was.ty || it.ty != other.ty)
+    });
+    (!may_be_renumbered).then_some(is)
 }
 
 struct TableCopy<'a> {
     source: &'a Catalog,
     target: &'a Catalog,
     origin: Origin,
+    /// Whether the source is known to be of cluster version 5, so that each later renumbering is on record.
+    is_on_record: bool,
     table: &'a Table,
     name: &'a QualifiedName,
     /// The new id of each object that is copied.
@@ -276,20 +294,18 @@ impl TableCopy<'_> {
         new: &'r Relation,
         number: ColumnNumber,
     ) -> Result<(&'r TableColumn, &'r TableColumn)> {
-        let numbered = |relation: &'r Relation, number| relation.columns().iter().find(|it| it.number == number);
         let was = numbered(old, number).ok_or_else(|| SqlError::internal("an expression reads no column"))?;
         let namesake = new.columns().iter().find(|it| it.name == was.name);
         // A table that is attached as a partition takes its parent's numbers, and keeps them if it is detached.
-        let parent = |relation: &Relation| relation.as_partition().map(|it| it.table);
-        let is_renumbered = old.id() != new.id() || parent(new).is_some_and(|it| Some(it) != parent(old));
-        // That changes no name and no type, so it does not explain a new name here and another type under the old one.
-        let is_renamed = numbered(new, number)
-            .is_some_and(|is| is.ty == was.ty && old.columns().iter().all(|it| it.name != is.name));
-        let keeps_number = new.as_table().is_some_and(|table| table.has_first_numbers || was_renamed(old, was, table));
-        let may_be_renumbered = namesake.filter(|it| it.number != number && !keeps_number).is_some_and(|it| {
-            numbered(old, it.number).is_some_and(|other| !is_renamed || it.ty == was.ty || it.ty != other.ty)
-        });
-        let found = if is_renumbered { namesake } else { numbered(new, number).filter(|_| !may_be_renumbered) };
+        let steps = renumberings(new).strip_prefix(renumberings(old));
+        let step = |number, step: &Renumbering| step.iter().find(|(from, _)| *from == number).map(|(_, to)| *to);
+        let followed = steps.and_then(|steps| numbered(new, steps.iter().try_fold(number, step)?));
+        let found = match steps {
+            _ if old.id() != new.id() || self.origin == Origin::OtherCluster => namesake,
+            _ if self.is_on_record => followed,
+            Some([]) => likely_column(old, was, new),
+            _ => followed.filter(|it| it.name == was.name),
+        };
         found.map(|found| (was, found)).ok_or_else(|| {
             let problem = format!(
                 "table \"{}\" needs the column \"{}\" that {} had",
@@ -297,8 +313,8 @@ impl TableCopy<'_> {
                 was.name,
                 self.target.describe(new.id())
             );
-            SqlError::new(SqlState::UNDEFINED_COLUMN, problem).hint(match numbered(new, number) {
-                Some(_) if may_be_renumbered => "Another column has taken its name. Rename that one, and try again.",
+            SqlError::new(SqlState::UNDEFINED_COLUMN, problem).hint(match followed.and(namesake) {
+                Some(_) if old.id() == new.id() => "Another column has taken its name. Rename that one, and try again.",
                 _ => "FOR SYSTEM_TIME AS OF can still read its rows.",
             })
         })

@@ -586,7 +586,7 @@ mod tests {
             materialized: None,
             log_of: None,
             has_first_numbers: false,
-            first_names: Vec::new(),
+            renumberings: Vec::new(),
             external: None,
             foreign_keys: Vec::new(),
             sequences: Vec::new(),

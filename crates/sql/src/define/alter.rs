@@ -278,7 +278,7 @@ impl Definer<'_> {
             Alteration::RenameColumn { old, new } => {
                 let position = column_position(table, old)?;
                 check_column_name(new)?;
-                table.rename_column(position, new);
+                table.columns[position].name.clone_from(new);
                 if let Some(external) = &mut table.external {
                     external.follow_column(old, Some(new));
                 }

@@ -1,9 +1,9 @@
 """A dropped table's policy reads a column of another table. Two columns of that one swap names, and it is or becomes a partition.
 UNDROP succeeds, but the policy now reads the other column, and shows a role rows that it was never allowed.
 
-Promise: docs/undo.md: policies "go on using" what they used, and such a swap gives 42703.
-Cause: `TableCopy::column` in crates/model/src/catalog/table_copy.rs takes the namesake for a table that has become a partition, and the number
-if the namesake has it. ATTACH renumbers by name, so neither tells of a swap. In the last case `was_renamed` trusts a record that began after the DETACH.
+Promise: docs/undo.md: policies "go on using" what they used.
+Cause: `TableCopy::column` in crates/model/src/catalog/table_copy.rs took the namesake for a table that had become a partition, and the number
+if the namesake had it. ATTACH renumbers by name and left no record, so neither told of a swap.
 Control: a swap alone, and a visit alone.
 """
 
@@ -18,6 +18,12 @@ CASES = {
     "attach, swap": [ATTACH, SWAP.format("whole")],
     "swap, attach, detach": [OWN_SWAP, ATTACH, DETACH],
     "swap, attach, detach, swap": [OWN_SWAP, ATTACH, DETACH, OWN_SWAP],
+    "swap, exchange": [OWN_SWAP, "ALTER TABLE whole ADD PARTITION low VALUES (0)", "ALTER TABLE whole EXCHANGE PARTITION low WITH TABLE allowed", "INSERT INTO allowed (k, b, a) VALUES (0, 1, 2)"],
+    "swap, attach with its table": [
+        "CREATE TABLE middle (LIKE allowed) PARTITION BY LIST (k); ALTER TABLE middle ATTACH PARTITION allowed DEFAULT",
+        SWAP.format("middle"),
+        "ALTER TABLE whole ATTACH PARTITION middle DEFAULT",
+    ],
 }
 
 with rig.Cluster(hosts=3, segments_per_host=1) as cluster:
@@ -39,4 +45,4 @@ with rig.Cluster(hosts=3, segments_per_host=1) as cluster:
     if (control := [seen_after([OWN_SWAP]), seen_after([ATTACH, DETACH])]) != [[(1,)]] * 2:
         rig.undecided(f"the controls gave {control}")
     seen = {name: seen_after(steps) for name, steps in CASES.items()}
-    rig.verdict(any(rows not in ("42703", [(1,)]) for rows in seen.values()), f"the role, which may see only row 1, got {seen}")
+    rig.verdict(any(rows != [(1,)] for rows in seen.values()), f"the role, which may see only row 1, got {seen}")

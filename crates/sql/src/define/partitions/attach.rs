@@ -8,8 +8,9 @@ use std::sync::Arc;
 
 use model::catalog::{
     Branch, CatalogChange, CheckConstraint, Distribution, ForeignKey, Index, NamedPartition, OwnColumns, Part,
-    Partition, Partitioning, QualifiedName, Relation, Subject, Table, TableColumn, changed_meanwhile,
+    Partition, Partitioning, QualifiedName, Relation, Renumbering, Subject, Table, TableColumn, changed_meanwhile,
 };
+use model::version::{self, FormatVersion};
 use model::{ColumnNumber, ObjectId, Result, SqlError, SqlState};
 
 use super::checks::CheckComments;
@@ -28,6 +29,8 @@ struct Incoming {
     table: Arc<Table>,
     /// For each of its columns, the number that the partitioned table has for it.
     numbers: HashMap<ColumnNumber, ColumnNumber>,
+    /// What goes on record, by which a table that comes back from the past finds the columns that it read.
+    renumbering: Option<Renumbering>,
     must_be_copied: bool,
     /// They put back the comments on its columns, once those have their new numbers.
     comments: Vec<CatalogChange>,
@@ -35,6 +38,10 @@ struct Incoming {
 }
 
 impl Incoming {
+    fn renumberings(&self) -> Vec<Renumbering> {
+        self.table.renumberings.iter().chain(&self.renumbering).cloned().collect()
+    }
+
     /// Its columns, with the numbers that the partitioned table has for them.
     fn columns(&self) -> Vec<TableColumn> {
         let renumbered = |column: &TableColumn| TableColumn { number: self.numbers[&column.number], ..column.clone() };
@@ -101,11 +108,12 @@ impl Definer<'_> {
             skipped_indexes: unkeyed.map(|index| index.name.clone()).collect(),
             checks: incoming.own_checks(&self.checks_of(parent.id())),
             own: OwnColumns::between(&incoming.columns(), &parent.root.columns),
+            renumberings: incoming.renumberings(),
             ..parent.named(table.id, table.name.clone(), label)
         };
         let on_keys = self.moved_comments_on_keys(table.id, table, &parent.root);
         self.replace(Relation::Table(table.clone()), Relation::Partition(Arc::new(named)))?;
-        self.hand_partitions(&within, table, &parent.root, |number| incoming.numbers[&number])?;
+        self.hand_partitions(&within, table, &parent.root, Some(&incoming))?;
         self.take_in(&incoming, table.id, edit)?;
         on_keys.into_iter().try_for_each(|comment| self.change(comment))
     }
@@ -133,7 +141,7 @@ impl Definer<'_> {
         let on_keys = self.moved_comments_on_keys(id, &parent.root, &table);
         self.replace(Relation::Partition(self.named_partition(id)?), Relation::Table(table.clone()))?;
         self.comment_on_checks(id, comments)?;
-        self.hand_partitions(&within, &parent.root, &table, |number| number)?;
+        self.hand_partitions(&within, &parent.root, &table, None)?;
         edit.change.removed.push(id);
         self.apply_edit(edit)?;
         on_keys.into_iter().try_for_each(|comment| self.change(comment))?;
@@ -158,6 +166,7 @@ impl Definer<'_> {
         refuse(all.branch(id).is_some() || table.partitioning.is_declared(), "exchanging what has subpartitions")?;
         let bounds = all.member(id).ok_or_else(changed_meanwhile)?.bounds.clone();
         let mut outgoing = self.standing_alone(id, table.id, &table.name)?;
+        outgoing.renumberings = incoming.renumberings();
         if let Some(own) = OwnColumns::between(&incoming.columns(), &outgoing.columns) {
             edit.violations.extend(self.rows_with_nulls(id, &own.not_null)?);
             outgoing.columns = own.applied_to(&outgoing.columns);
@@ -257,7 +266,11 @@ impl Definer<'_> {
         let has_hidden_partitions = !table.partitioning.is_declared() && table.partitioning.only_storage().is_none();
         let must_be_copied = !reads_alike || !lies_alike || has_hidden_partitions;
         let comments_on_checks = self.comments_on_checks(table.id);
-        Ok(Incoming { table, numbers, must_be_copied, comments, comments_on_checks })
+        // With a lower next number, a new column could take that of a dropped one.
+        let is_recorded = (is_renumbered || table.next_column > root.next_column) && version::allows(FormatVersion::V5);
+        let renumbering =
+            is_recorded.then(|| table.columns.iter().map(|it| (it.number, numbers[&it.number])).collect());
+        Ok(Incoming { table, numbers, renumbering, must_be_copied, comments, comments_on_checks })
     }
 
     /// Has the views that read these relations follow their columns to new numbers.
@@ -336,15 +349,17 @@ impl Definer<'_> {
         partitions: &[ObjectId],
         from: &Table,
         to: &Table,
-        number: impl Fn(ColumnNumber) -> ColumnNumber,
+        incoming: Option<&Incoming>,
     ) -> Result<()> {
+        let number = |number| incoming.map_or(number, |it| it.numbers[&number]);
         for &id in partitions {
             let old = self.named_partition(id)?;
             let mut columns = columns_with(old.own.as_deref(), &from.columns);
             columns.iter_mut().for_each(|column| column.number = number(column.number));
             let own = OwnColumns::between(&columns, &to.columns);
             let mut new = NamedPartition { table: to.id, own, ..NamedPartition::clone(&old) };
-            new.checks.iter_mut().for_each(|check| check.condition = check.condition.renumbered(&number));
+            new.checks.iter_mut().for_each(|check| check.condition = check.condition.renumbered(number));
+            new.renumberings.extend(incoming.and_then(|it| it.renumbering.clone()));
             // Whatever they are in is locked already.
             let change =
                 CatalogChange::Replace { old: Relation::Partition(old), new: Relation::Partition(Arc::new(new)) };

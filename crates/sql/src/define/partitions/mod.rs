@@ -105,6 +105,7 @@ impl Parent {
             checks: Vec::new(),
             own,
             skipped_indexes: Arc::default(),
+            renumberings: Vec::new(),
             columns: Arc::default(),
         }
     }
