@@ -29,8 +29,10 @@ use crate::scalar::{is_null, not};
 use crate::write::RowAddress;
 use crate::{KeyChanges, KeyEvent, Reference, TrailPosition};
 
-/// An entry for a shared column is its action's step times this, plus a foreign key's id. So the last is the greatest.
+/// An entry for a shared column is its action's step times this, plus [`MAX_ID`] less a foreign key's id. So the last is the
+/// greatest, and of rows that one action has made equal, one that nobody has renumbered speaks for all.
 const STEP: i64 = 1 << 32;
+const MAX_ID: i64 = STEP - 1;
 /// In place of a foreign key's id, for a column that no cascade has changed.
 const NOBODY: i64 = 0;
 
@@ -149,7 +151,8 @@ impl Trail {
             (plan, is_stored) = mark_written(plan, child, rows.address, (first, estimated_rows), columns)?;
         }
         let id_in = |last: Column| {
-            let id = expr::call("%", vec![last.into(), Expr::bigint(STEP)])?;
+            let rest = expr::call("%", vec![last.into(), Expr::bigint(STEP)])?;
+            let id = expr::call("-", vec![Expr::bigint(MAX_ID), rest])?;
             let has_entry = Expr::all(vec![is_stored.clone(), not(is_null(last.into()))]);
             Ok(either(has_entry, id, Expr::bigint(NOBODY)))
         };
@@ -180,8 +183,8 @@ impl Trail {
         let mut values = pick(child, new, &self.tracked).into_iter().map(Expr::from).collect_vec();
         for (number, earlier) in self.shared.iter().zip(self.renumbered_by) {
             let is_changed = are_distinct(&pick(child, old, &[*number]), &pick(child, new, &[*number]))?;
-            let step = Expr::bigint(i64::from(self.position.step) * STEP);
-            values.push(expr::call("+", vec![step, either(is_changed, writer.clone(), earlier)])?);
+            let step = Expr::bigint(i64::from(self.position.step) * STEP + MAX_ID);
+            values.push(expr::call("-", vec![step, either(is_changed, writer.clone(), earlier)])?);
         }
         let made = self.table.columns.iter().map(|column| columns.add(&column.name, column.ty)).collect_vec();
         Ok(Logical::Insert {

@@ -2,7 +2,7 @@
 The other row then misses the second foreign key's cascade, and silently refers to another parent.
 
 Promise: foreign keys hold, with all five actions.
-Cause: `Trail::follow` in crates/sql/src/foreign_keys/shared_columns.rs finds a row's entry by its values, and takes the greatest of those that are equal.
+Cause: `Trail::follow` in crates/sql/src/foreign_keys/shared_columns.rs finds a row's entry by its values, and of those that are equal took one that was renumbered.
 Control: the same row alone.
 """
 
