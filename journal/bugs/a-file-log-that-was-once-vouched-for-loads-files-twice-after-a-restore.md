@@ -3,7 +3,7 @@
 - **Found by** a review of the fix of logs that are restored alone.
 - **How it showed.** Files were loaded again if the log's `storages` had been set to `''` before the moment, or if its table was once restored to the same moment.
 - **Cause.** Old entries passed for a vouching of this restore, and restores were told apart only by their moments.
-- **Fix.** The first load after a restore or a clone adds a row without a file, whose `storages` is `unchecked`. Only an UPDATE after that can empty it. And the first load into a restored table records in the catalog that the table has left that moment.
+- **Fix.** The first load after a restore or a clone adds a row without a file, whose `storages` is `unchecked`. Only an UPDATE after that can empty it. And a log's first load into a restored table records in the catalog which copy of the log that was.
 - **Rejected.** Rows have no commit number by which to date a vouching. Reading the log as of its restore works only while history lasts.
 - **Test.** The reproduction of this name.
-- **Cost.** Whoever vouches before any load has run is refused once, and must vouch again. The row stays in the log. If a table and two logs are restored together, a load through one makes the other need vouching. The first load after a restore changes the table's definition, so a REPEATABLE READ transaction that began before it gets 40001 if it then writes to the table. One new field in the catalog, from version 5.
+- **Cost.** Whoever vouches before any load has run is refused once, and must vouch again. The row stays in the log. One new field in the catalog, from version 5.

@@ -117,6 +117,8 @@ pub(crate) enum ArrayPart {
     Element,
     /// Both at once.
     EndElement,
+    /// A comma by itself.
+    Comma,
 }
 
 impl ArrayPart {
@@ -124,11 +126,16 @@ impl ArrayPart {
         let line = String::from_utf8_lossy(line);
         let line = content_of(&line)?;
         let object = line.trim_start_matches(['[', ',', ' ', '\t']).trim_end_matches([']', ',', ' ', '\t']);
-        let has_bracket = line.starts_with(['[', ']']) || line.ends_with(['[', ']']);
+        // A stray line such as `[WARN] late` has brackets too, but none beside an object.
+        let is_bare = object.is_empty();
+        let opens = line.ends_with('[') || line.starts_with('[') && (is_bare || object.starts_with('{'));
+        let closes = line.starts_with(']') || line.ends_with(']') && (is_bare || object.ends_with('}'));
+        let has_bracket = opens || closes;
         let has_comma = line.starts_with(',') || line.ends_with(',');
         match has_comma && object.starts_with('{') && json::check(object).is_ok() {
             true if has_bracket => Some(Self::EndElement),
             true => Some(Self::Element),
+            false if line == "," => Some(Self::Comma),
             false => (has_bracket && json::check(line).is_err()).then_some(Self::Bracket),
         }
     }
@@ -137,7 +144,10 @@ impl ArrayPart {
     pub fn show_array(previous: Option<Self>, line: Option<Self>) -> bool {
         matches!(
             (previous, line),
-            (_, Some(Self::EndElement)) | (Some(Self::Element), Some(_)) | (Some(_), Some(Self::Element))
+            (_, Some(Self::EndElement))
+                | (Some(Self::Element), Some(Self::Element | Self::Bracket))
+                | (Some(Self::Bracket), Some(Self::Element))
+                | (Some(Self::Bracket), Some(Self::Comma))
         )
     }
 }

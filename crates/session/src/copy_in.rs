@@ -44,8 +44,10 @@ const UNSENT_COPIES: usize = 3;
 const WAITING_COPIES: usize = 2;
 /// A stream that has no more than this to cut never waits for a turn.
 const SHORT_BYTES: usize = 1 << 20;
-/// A stream gives up its turn if its client is silent for this long. That client may be feeding another.
-const SILENT_TURN: Duration = Duration::from_secs(1);
+/// A stream gives up its turn once it has waited this long, in all, for the next so many bytes. Its client is slow, or is
+/// feeding another stream.
+const TURN_PATIENCE: Duration = Duration::from_secs(1);
+const TURN_BYTES: usize = 4 << 20;
 /// Files need not be kept, so their rounds can be this much longer than a stream's.
 pub(crate) const FILE_ROUND_FACTOR: u64 = 4;
 
@@ -141,8 +143,16 @@ impl Load<'_> {
     async fn start_rounds(&self, client: &mut impl CopySource, started: mpsc::Sender<Round>) -> Result<()> {
         let splitter = Some(copy::Splitter::new(&self.copy.options).numbering_rows(self.copy.line.is_some()));
         let memory = self.dispatch.memory.reservation();
-        let mut pieces =
-            Pieces { client, splitter, divided: VecDeque::new(), memory, turn: None, in_flight: 0, load: self };
+        let mut pieces = Pieces {
+            client,
+            splitter,
+            divided: VecDeque::new(),
+            memory,
+            turn: None,
+            pace: Pace::default(),
+            in_flight: 0,
+            load: self,
+        };
         // A round is admitted only once it has data, so a client that dawdles before its first piece holds nothing.
         let mut next = pieces.next().await?;
         let mut is_first = true;
@@ -245,9 +255,17 @@ struct Pieces<'a, C> {
     divided: VecDeque<Batch>,
     memory: Reservation,
     turn: Option<Turn>,
+    pace: Pace,
     /// The length of the longest piece that may still be on its way to the segments.
     in_flight: usize,
     load: &'a Load<'a>,
+}
+
+/// How the client has kept up during a turn. Once it has been too slow, the rest of its row is read without one.
+#[derive(Default)]
+struct Pace {
+    waited: Duration,
+    bytes: usize,
 }
 
 impl<C: CopySource> Pieces<'_, C> {
@@ -255,6 +273,7 @@ impl<C: CopySource> Pieces<'_, C> {
     async fn next(&mut self) -> Result<Option<Batch>> {
         if self.divided.is_empty() {
             self.turn = None;
+            self.pace = Pace::default();
             match self.cut().await? {
                 Some(piece) if length_of(&piece) > copy::LONG_PIECE_BYTES => {
                     self.take_turn().await;
@@ -270,10 +289,11 @@ impl<C: CopySource> Pieces<'_, C> {
     }
 
     async fn cut(&mut self) -> Result<Option<Batch>> {
+        self.make_room(self.splitter.as_ref().map_or(0, copy::Splitter::pending_bytes)).await?;
         while let Some(pending) = self.splitter.as_ref().map(copy::Splitter::pending_bytes) {
-            self.make_room(pending + copy::PIECE_BYTES).await?;
             let Some(bytes) = self.receive().await? else { break };
             self.load.session.activity().add_copied(0, bytes.len() as u64);
+            self.make_room(pending + bytes.len()).await?;
             if let Some(splitter) = &mut self.splitter
                 && let Some(piece) = splitter.push(&bytes)?
             {
@@ -286,10 +306,18 @@ impl<C: CopySource> Pieces<'_, C> {
     async fn receive(&mut self) -> Result<Option<Bytes>> {
         let mut bytes = pin!(self.client.next());
         if self.turn.is_some() {
-            match tokio::time::timeout(SILENT_TURN, &mut bytes).await {
-                Ok(bytes) => return bytes,
-                Err(_) => self.turn = None,
+            let began = Instant::now();
+            let outcome = tokio::time::timeout(TURN_PATIENCE.saturating_sub(self.pace.waited), &mut bytes).await;
+            self.pace.waited += began.elapsed();
+            if let Ok(received) = outcome {
+                let received = received?;
+                self.pace.bytes += received.as_ref().map_or(0, Bytes::len);
+                if self.pace.bytes >= TURN_BYTES {
+                    self.pace = Pace::default();
+                }
+                return Ok(received);
             }
+            self.turn = None;
         }
         bytes.await
     }
@@ -300,7 +328,8 @@ impl<C: CopySource> Pieces<'_, C> {
         let needed = PIECES_HELD * longest.min(MAX_SENT_BYTES) + UNSENT_COPIES * longest.saturating_sub(MAX_SENT_BYTES);
         let needed = needed.next_multiple_of(copy::PIECE_BYTES);
         let growth = needed.saturating_sub(self.memory.size());
-        if self.turn.is_none() && pending > SHORT_BYTES && self.load.turns.is_short_of(growth) {
+        let may_take_turn = self.turn.is_none() && self.pace.waited < TURN_PATIENCE;
+        if may_take_turn && pending > SHORT_BYTES && self.load.turns.is_short_of(growth) {
             self.memory.require((WAITING_COPIES * pending).max(PIECES_HELD * self.in_flight))?;
             self.take_turn().await;
         }

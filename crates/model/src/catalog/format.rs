@@ -15,7 +15,9 @@ use crate::catalog::keys::{ForeignKey, ForeignKeyOptions, Key, KeyKind, Referent
 use crate::catalog::named_partitions::{NamedPartition, Relations, Repartition};
 use crate::catalog::numbering::Newest;
 use crate::catalog::own_columns::OwnColumns;
-use crate::catalog::partitions::{Bounds, Branch, Partition, Partitioning, RangeBound, Split, Strategy, Template};
+use crate::catalog::partitions::{
+    Bounds, Branch, LoadAfterRestore, Partition, Partitioning, RangeBound, Split, Strategy, Template,
+};
 use crate::catalog::policies::{Policy, PolicyCommand, RowSecurity};
 use crate::catalog::resource_groups::{ResourceGroup, ServiceTerms, Tenant};
 use crate::catalog::roles::{Role, RoleMembership, Roles};
@@ -379,8 +381,10 @@ crate::formats! {
         #[since(V2)] 3 => branches: Vec<Branch>,
         #[since(V2)] 4 => templates: Vec<Template>,
         #[since(V5)] 5 => lost_rows_at: Option<i64>,
-        #[since(V5)] 6 => loaded_after_restore: Option<i64>,
+        #[since(V5)] 6 => loads_after_restores: Vec<LoadAfterRestore>,
     }
+
+    struct LoadAfterRestore { 0 => moment: i64, 1 => origin: StorageId, 2 => log: StorageId }
 
     struct Partition {
         0 => bounds: Bounds,
@@ -432,7 +436,7 @@ crate::formats! {
         2 => branches: Vec<Branch>,
         3 => partitions: Vec<Partition>,
         #[since(V5)] 4 => lost_rows_at: Option<i64>,
-        #[since(V5)] 5 => loaded_after_restore: Option<i64>,
+        #[since(V5)] 5 => loads_after_restores: Vec<LoadAfterRestore>,
     }
 
     enum Bounds {

@@ -50,7 +50,8 @@ pub use named_partitions::{NamedPartition, Repartition};
 pub use numbering::{LAST_ID, Numbering};
 pub use own_columns::OwnColumns;
 pub use partitions::{
-    Bounds, Branch, Member, Partition, PartitionIndex, Partitioning, RangeBound, Split, Strategy, Template,
+    Bounds, Branch, LoadAfterRestore, Member, Partition, PartitionIndex, Partitioning, RangeBound, Split, Strategy,
+    Template,
 };
 pub use past::{Moment, Past};
 pub use past_rights::{Choices, PastUse};

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use imbl::OrdMap;
 
 use super::storage_hints::StorageHints;
-use super::{Branch, Identity, OwnColumns, Partition};
+use super::{Branch, Identity, LoadAfterRestore, OwnColumns, Partition};
 use crate::catalog::{Catalog, CheckConstraint, QualifiedName, Relation, Table, TableColumn, changed_meanwhile};
 use crate::codec::{Budget, DecodeError, Decoder, EncodeError, Encoder, Format, Sampler, Write};
 use crate::{ObjectId, Result};
@@ -50,9 +50,10 @@ pub struct Repartition {
     pub removed: Vec<ObjectId>,
     pub branches: Vec<Branch>,
     pub partitions: Vec<Partition>,
-    /// These two raise the table's fields of the same names.
+    /// Raises the table's field of this name.
     pub lost_rows_at: Option<i64>,
-    pub loaded_after_restore: Option<i64>,
+    /// These are added to the table's.
+    pub loads_after_restores: Vec<LoadAfterRestore>,
 }
 
 impl Catalog {
@@ -116,7 +117,11 @@ impl Catalog {
         partitioning.branches.extend_from_slice(&change.branches);
         partitioning.partitions.extend_from_slice(&change.partitions);
         partitioning.lost_rows_at = partitioning.lost_rows_at.max(change.lost_rows_at);
-        partitioning.loaded_after_restore = partitioning.loaded_after_restore.max(change.loaded_after_restore);
+        for load in &change.loads_after_restores {
+            if !partitioning.loads_after_restores.contains(load) {
+                partitioning.loads_after_restores.push(*load);
+            }
+        }
         Ok(())
     }
 }

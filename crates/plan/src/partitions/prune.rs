@@ -56,6 +56,7 @@ pub fn prune(scan: &Scan, conjuncts: &[Expr]) -> Option<Partitioning> {
         strategy: all.strategy,
         branches: all.branches.iter().filter(|branch| open.contains(&Some(branch.id))).cloned().collect(),
         templates: all.templates.clone(),
+        loads_after_restores: all.loads_after_restores.clone(),
         ..*all
     })
 }

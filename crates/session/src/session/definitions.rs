@@ -71,6 +71,7 @@ fn part_in_use(relation: &Relation, mode: LockMode) -> Relation {
             let table = Arc::make_mut(table);
             table.indexes.retain(|index| index.key.is_some());
             table.indexes.iter_mut().for_each(|key| key.is_clustered = false);
+            table.partitioning.loads_after_restores.clear();
             if mode == LockMode::RowShare {
                 (table.segments, table.spreading) = (0, None);
             }

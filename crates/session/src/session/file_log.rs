@@ -349,6 +349,7 @@ impl Session {
 
         let (write, view) = self.resolve_load(copy).await?;
         let table = write.table.clone();
+        let root = view.catalog.root_table(table.id).unwrap_or(&table).clone();
         let written = self.load(write, view, Input::Files(unloaded.clone()), client).await?;
         let mut loaded = Vec::new();
         for (file, entry) in unloaded.iter().zip(&entries) {
@@ -372,7 +373,7 @@ impl Session {
         let rows = loaded.join(", ");
         let source = format!("SELECT {} FROM (VALUES {rows}) entry", values.join(", "));
         self.run_sql(&format!("INSERT INTO {} ({}) {source}", log.name, columns.join(", ")), client).await?;
-        if let Some(mark) = mark_as_loaded(&table) {
+        if let Some(mark) = locked.and_then(|log| mark_as_loaded(&table, &root, &log)) {
             let view = self.open_transaction().view().await?;
             self.open_transaction().change_catalog(&view, vec![mark], None)?;
         }
@@ -391,7 +392,7 @@ impl Session {
             Some(Outcome::Rows(mut rows, _)) => rows.next(1).await?.is_none(),
             _ => false,
         };
-        Ok(TableContents::new(table, is_empty))
+        Ok(TableContents::new(table, catalog.root_table(table.id).map_or(table, AsRef::as_ref), is_empty))
     }
 
     /// Those of the files that the log lacks, and the entries that they will get.

@@ -16,9 +16,9 @@
 use std::collections::{BTreeSet, HashMap, HashSet};
 
 use itertools::Itertools;
-use model::catalog::{CatalogChange, Partition, Partitioning, QualifiedName, Repartition, Split, Table};
+use model::catalog::{CatalogChange, LoadAfterRestore, Partition, QualifiedName, Repartition, Split, Table};
 use model::version::{self, FormatVersion};
-use model::{Result, SqlError, SqlState};
+use model::{Result, SqlError, SqlState, StorageId};
 
 use super::file_log::{Entry, literal};
 use crate::written::Written;
@@ -50,12 +50,13 @@ pub(super) struct TableContents {
     sources: HashSet<u64>,
     restores: Restores,
     lost_rows_at: Option<i64>,
-    loaded_after_restore: Option<i64>,
+    loads_after_restores: Vec<LoadAfterRestore>,
     pub is_empty: bool,
 }
 
 impl TableContents {
-    pub fn new(table: &Table, is_empty: bool) -> Self {
+    /// `root` is the table itself, or the one that it is a partition of.
+    pub fn new(table: &Table, root: &Table, is_empty: bool) -> Self {
         let own = table.partitioning.partitions.iter().map(Partition::first_storage);
         let made_by = splits_of(table).flat_map(|split| [(split.first, split), (split.rest, split)]);
         let made_by: HashMap<_, _> = made_by.collect();
@@ -74,9 +75,10 @@ impl TableContents {
             }
         }
         let sources = own.chain(splits_of(table).map(|split| split.whole)).map(|storage| storage.0).collect();
-        let Partitioning { lost_rows_at, loaded_after_restore, .. } = table.partitioning;
+        let lost_rows_at = root.partitioning.lost_rows_at;
+        let loads_after_restores = root.partitioning.loads_after_restores.clone();
         let name = logged_table_name(&table.name);
-        Self { name, storages, sources, restores: restores_of(table), lost_rows_at, loaded_after_restore, is_empty }
+        Self { name, storages, sources, restores: restores_of(table), lost_rows_at, loads_after_restores, is_empty }
     }
 
     /// Whether rows that were loaded into these storages have come to this table, whatever it was called then.
@@ -85,10 +87,18 @@ impl TableContents {
     }
 
     /// The last moment to which the log was restored without the table, if that has rows. A table that went back to the same
-    /// moment has left it again once it is loaded.
+    /// moment has left it again once another copy of the log has loaded it.
     pub fn lone_restore_of(&self, log: &Table) -> Option<i64> {
-        let is_shared = |moment: &i64| self.restores.contains(moment) && Some(*moment) > self.loaded_after_restore;
+        let is_shared = |moment: &i64| self.restores.contains(moment) && !self.was_loaded_by_another_copy(log, *moment);
         restores_of(log).into_iter().rfind(|moment| !is_shared(moment)).filter(|_| !self.is_empty)
+    }
+
+    fn was_loaded_by_another_copy(&self, log: &Table, moment: i64) -> bool {
+        log.partitioning.partitions.iter().any(|partition| {
+            let splits_since = || partition.dated_splits().skip_while(|split| split.restored_to != Some(moment));
+            let mut loads = self.loads_after_restores.iter().filter(|load| load.origin == origin_of(partition));
+            loads.any(|load| load.moment >= moment && splits_since().all(|split| split.first != load.log))
+        })
     }
 
     /// Judges the entry of a file that is not empty. `log` are the restores that its log came through.
@@ -117,13 +127,22 @@ fn filled_storages(entry: &str) -> impl Iterator<Item = &str> {
     entry.split_once(MADE_IN).map_or(entry, |(filled, _)| filled).split(' ')
 }
 
-/// What the first load after a restore of the table commits beside its entries.
-pub(super) fn mark_as_loaded(table: &Table) -> Option<CatalogChange> {
+/// What a log's first load after a restore of the table commits beside its entries.
+pub(super) fn mark_as_loaded(table: &Table, root: &Table, log: &Table) -> Option<CatalogChange> {
     // A clone's moment is its own, so no log can share it.
-    let latest = splits_of(table).filter(|split| split.whole != split.first).filter_map(|it| it.restored_to).max();
-    let mark = Repartition { table: table.id, loaded_after_restore: latest, ..Repartition::default() };
-    let is_due = latest > table.partitioning.loaded_after_restore && version::allows(FormatVersion::V5);
-    is_due.then_some(CatalogChange::Repartition(mark))
+    let restores = splits_of(table).filter(|split| split.whole != split.first);
+    let (moment, restored) = restores.filter_map(|split| Some((split.restored_to?, split.first.0))).max()?;
+    let own = log.partitioning.partitions.first()?;
+    let load = LoadAfterRestore { moment, origin: origin_of(own), log: own.first_storage() };
+    // A log that was made after the restore cannot go back to its moment, and there may be a new one each night.
+    let may_go_back = load.origin.0 < restored || load.origin != load.log;
+    let is_due = may_go_back && !root.partitioning.loads_after_restores.contains(&load);
+    let mark = Repartition { table: root.id, loads_after_restores: vec![load], ..Repartition::default() };
+    (is_due && version::allows(FormatVersion::V5)).then_some(CatalogChange::Repartition(mark))
+}
+
+fn origin_of(log: &Partition) -> StorageId {
+    log.dated_splits().next().map_or(log.first_storage(), |split| split.whole)
 }
 
 fn splits_of(table: &Table) -> impl Iterator<Item = Split> {

@@ -102,7 +102,7 @@ impl Session {
         table: &TableContents,
         client: &mut impl CopySource,
     ) -> Result<bool> {
-        let log = TableContents::new(log, false);
+        let log = TableContents::new(log, log, false);
         let column = STORAGES_COLUMN.0;
         let query = format!("SELECT DISTINCT {column} FROM {name} WHERE {column} LIKE '%{MADE_IN}%'");
         let mut are_all_copied = None;

@@ -1,7 +1,7 @@
 """A partitioned table has come back by `restore --table`. Every COPY with FILE_LOG that names one of its partitions then gives 40001, for ever.
 
 Promise: docs/loading.md: "after any failure ... run the same statement again", also once table and log "were restored with the same `--at`".
-Cause: `mark_as_loaded` in crates/session/src/session/loaded_rows.rs puts the partition's id in a `Repartition`, which takes only a root table's.
+Cause: `mark_as_loaded` in crates/session/src/session/loaded_rows.rs put the partition's id in a `Repartition`, which takes only a root table's.
 Control: the same load before the restore, and one that names the table after it.
 """
 

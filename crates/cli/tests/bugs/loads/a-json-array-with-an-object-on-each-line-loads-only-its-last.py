@@ -19,10 +19,11 @@ ARRAYS = [
     f"[\n{A}\n,{B}\n]\n",
     f'{{"rows": [\n{A},\n{B}\n]}}\n',
     f"{A},\n{B},\n{C}\n",
+    f"[{A}\n,\n{B}\n,\n{C}]",
     f"{A}\n[\n{B},\n{C}\n]\n",
     f"[\n{LONG},\n{LONG}\n]\n",
 ]
-STRAYS = f'[1, 2]\n{A},\n{A}\n[INFO] begun\n{B}\n{{"id": 7, "stops": [{A},\n{C}\n'
+STRAYS = f'[1, 2]\n{A},\n[WARN] late\n{A}\n[INFO] begun\n{B}\n{{"id": 7, "stops": [{A},\n{C}\n'
 
 with tempfile.TemporaryDirectory() as folder, rig.Cluster("--load-folder", folder, hosts=3, segments_per_host=1) as cluster:
     db = cluster.connect()

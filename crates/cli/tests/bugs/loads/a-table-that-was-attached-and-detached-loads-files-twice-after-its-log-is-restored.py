@@ -2,7 +2,7 @@
 to another and detached again. That file is then loaded twice.
 
 Promise: docs/loading.md: after a restore of the log alone, "every file that it lacks gives `55000`".
-Cause: `loaded_after_restore` is a field of the table's `Partitioning`, which ATTACH leaves behind, while the partition keeps its `splits`.
+Cause: `loads_after_restores` is a field of the table's `Partitioning`, which ATTACH left behind, while the partition kept its `splits`.
 Control: a table that stays by itself.
 """
 

@@ -1,10 +1,10 @@
 """A load names a partition, and its FILE_LOG's entries are from before cluster version 4. The partition or its table is truncated and gets another row.
-The file is then skipped without an error, though its rows are gone. So it is if a table is dropped and made again.
+The file is then skipped without an error, though its rows are gone.
 
 Such entries are staged here by clearing their `storages`.
 
 Promise: docs/loading.md: such an entry "gives `55000` if the table is empty, or has been truncated or lost any partition since".
-Cause: `Partitioning::subtree` in crates/model/src/catalog/partitions/mod.rs leaves out `lost_rows_at`. A new table has none either.
+Cause: `Partitioning::subtree` in crates/model/src/catalog/partitions/mod.rs leaves out `lost_rows_at`, so a load must take it from the root.
 Control: the load names the table.
 """
 
@@ -14,7 +14,7 @@ from pathlib import Path
 import rig
 
 CREATE = "CREATE TABLE scan (day int) PARTITION BY RANGE (day); CREATE TABLE scan_0 PARTITION OF scan FOR VALUES FROM (0) TO (10)"
-WAYS = [("scan_0", "TRUNCATE scan_0"), ("scan_0", "TRUNCATE scan"), ("scan", f"DROP TABLE scan; {CREATE}")]
+WAYS = [("scan_0", "TRUNCATE scan_0"), ("scan_0", "TRUNCATE scan")]
 
 
 def outcome(target, change):

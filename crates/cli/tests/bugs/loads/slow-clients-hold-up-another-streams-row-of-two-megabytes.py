@@ -3,7 +3,7 @@ Behind eight of them, a COPY of one row of 2 MiB waits for minutes. So does anot
 
 Promise: docs/loading.md: "a slow client holds nobody up".
 Cause: `Pieces::make_room` in crates/session/src/copy_in.rs takes the one turn before it reads from the client, once a quarter of the memory is claimed.
-`Pieces::receive` gives it up only after a whole second of silence.
+`Pieces::receive` gave it up only after a whole second of silence.
 Control: the same COPY beside the open streams alone.
 """
 

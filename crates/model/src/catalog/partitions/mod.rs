@@ -32,8 +32,18 @@ pub struct Partitioning {
     pub templates: Vec<Template>,
     /// When the table last lost a partition's rows, in microseconds since 1970. Old entries of file logs go by it.
     pub lost_rows_at: Option<i64>,
-    /// The latest [moment of a restore](Split::restored_to) after which a file log has loaded the table.
-    pub loaded_after_restore: Option<i64>,
+    pub loads_after_restores: Vec<LoadAfterRestore>,
+}
+
+/// A file log has loaded a restored table. So any other copy of that log lacks files, even one of the same moment.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct LoadAfterRestore {
+    /// That of the table's latest [restore](Split::restored_to).
+    pub moment: i64,
+    /// The log's storage before any restore, which all its restored copies have in common.
+    pub origin: StorageId,
+    /// Its [first storage](Partition::first_storage) at the load.
+    pub log: StorageId,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -75,6 +75,7 @@ impl Definer<'_> {
         self.make_room(parent, &table.name.name, &bounds, edit)?;
 
         let own = &table.partitioning;
+        edit.change.loads_after_restores.extend(&own.loads_after_restores);
         let taken_in = |it: &Partition| {
             if incoming.must_be_copied {
                 it.rewritten_to(self.fresh_storage_for(&parent.root.name))
@@ -176,6 +177,7 @@ impl Definer<'_> {
             table.partitioning.partitions[0].storage
         };
         edit.change.removed.push(id);
+        edit.change.loads_after_restores.extend(&table.partitioning.loads_after_restores);
         let own = &table.partitioning.partitions[0];
         let taken_in = if incoming.must_be_copied { own.rewritten_to(storage) } else { own.clone() };
         edit.change.partitions.push(Partition { id: Some(id), parent: parent.branch, bounds, ..taken_in });
@@ -301,6 +303,8 @@ impl Definer<'_> {
             table.partitioning.partitions[0].rewritten_from = rewritten_from;
             table.partitioning.partitions[0].splits = splits;
         }
+        let root = self.catalog.root_table(partition).ok_or_else(changed_meanwhile)?;
+        table.partitioning.loads_after_restores.clone_from(&root.partitioning.loads_after_restores);
         table.checks = self.checks_of(partition);
         table.checks.iter_mut().for_each(|check| check.id = self.fresh_object());
         give_checks_distinct_names(&mut table);
