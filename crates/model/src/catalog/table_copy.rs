@@ -155,7 +155,9 @@ fn likely_column<'r>(old: &Relation, was: &TableColumn, new: &'r Relation) -> Op
     let may_be_renumbered = namesake.filter(|it| it.number != was.number).is_some_and(|it| {
         numbered(old, it.number).is_some_and(|other| !is_renamed || it.ty == was.ty || it.ty != other.ty)
     });
-    (!may_be_renumbered).then_some(is)
+    // Or the column with this number may be another, and the one that is wanted may have been renamed.
+    let may_be_another = namesake.is_none() && old.columns().iter().any(|it| (&it.name, it.ty) == (&is.name, is.ty));
+    (!may_be_renumbered && !may_be_another).then_some(is)
 }
 
 struct TableCopy<'a> {
