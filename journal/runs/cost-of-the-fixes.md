@@ -1,13 +1,66 @@
 # What the fixes cost in speed
 
-8069c2e0, the last release, against 559ba614. No fix was timed by itself, and nothing was profiled.
+Release 0.4.0 against 0.3.0. No fix was timed by itself, and nothing was profiled.
 
+- **An ON UPDATE CASCADE through two foreign keys that share a column takes twice as long.**
+- **A large `INSERT ... SELECT ... ON CONFLICT DO NOTHING` takes 1.42 times as long.**
+- **Single-row writes and small transactions a second fell 3 to 11%.** That is within the old build's range, but UPDATEs and upserts fell in all three comparisons here.
+- The close's rate is within the old build's range. Its heavy queries' p95 rose 10%, its writer's median commit 7%, and its processes' peaks 3%. No cost shows in loads or exports.
 - **A join that wants a few rare keys of a subquery that divides takes 2.7 times as long over a grouping, and 7.5 times over a window.** That is with 300,000 keys. With 30,000 it takes up to 1.35 times as long.
-- **A large `INSERT ... SELECT ... ON CONFLICT DO NOTHING` takes 1.37 times as long.**
-- **Single-row UPDATEs a second fell 6%, and upserts 4%.** That is within the old build's range, but [an earlier comparison](#an-earlier-comparison) showed much the same fall.
-- No cost shows in TPC-H, the close's rate, loads, exports, or EXISTS with a range. The close's processes peak 3% higher.
 
-## TPC-H
+Those joins, TPC-H, and EXISTS with a range were timed only [before the later fixes](#before-the-later-fixes). The last two showed no cost then.
+
+## Release 0.4.0
+
+8069c2e0, which is 0.3.0, against 0e49458a. In all six runs the close had nothing wrong, failed or retried, and no process over its cap. Every row count was right.
+
+| The close | 8069c2e0, runs in order | 0e49458a, runs in order | Medians | New over old |
+| --- | --- | --- | --- | ---: |
+| Correct queries an hour | 942086; 890019; 925862 | 889393; 918317; 947127 | 925862; 918317 | 0.99 |
+| Short queries' p95, ms | 29; 32; 36 | 37; 31; 32 | 32; 32 | 1.00 |
+| Medium queries' p95, ms | 712; 775; 770 | 789; 773; 803 | 770; 789 | 1.02 |
+| Heavy queries' p95, ms | 1445; 1546; 1541 | 1698; 1544; 1811 | 1541; 1698 | 1.10 |
+| The writer's median of 9 or 10 commits, ms | 194; 198; 195 | 216; 209; 199 | 195; 209 | 1.07 |
+| The writer's slowest, ms | 272; 460; 315 | 380; 304; 319 | 315; 319 | 1.01 |
+| COPY of 2,991 MB of CSV, s | 9.1; 7.4; 7.2 | 7.1; 6.9; 6.7 | 7.4; 6.9 | 0.93 |
+| A host process's peak, MiB | 26; 26; 26 | 27; 28; 28 | 26; 28 | 1.08 |
+| A primary's peak, MiB | 128; 138; 136 | 148; 136; 132 | 136; 136 | 1.00 |
+| All processes' peaks, MiB | 1581; 1588; 1580 | 1709; 1612; 1628 | 1581; 1628 | 1.03 |
+
+The new medians of the heavy queries' p95 and of the writer's commits are above the old build's range. Three runs cannot tell that from chance: [in five earlier ones](#the-close), the old build's own p95 went from 1422 to 1738 ms, and its commits from 178 to 201 ms.
+
+| Loads, writes and files | 8069c2e0, runs in order | 0e49458a, runs in order | Medians | New over old |
+| --- | --- | --- | --- | ---: |
+| Cascade to 6M rows by two foreign keys, ms | 230; 204; 209 | 466; 421; 409 | 209; 421 | 2.01 |
+| DO NOTHING of 8M rows, half new, ms | 297; 254; 276 | 400; 381; 391 | 276; 391 | 1.42 |
+| Single-row INSERT, commits/s | 123; 103; 138 | 110; 104; 114 | 123; 110 | 0.89 |
+| Single-row UPDATE, commits/s | 152; 166; 181 | 166; 144; 152 | 166; 152 | 0.92 |
+| Single-row upsert, commits/s | 88; 92; 106 | 89; 87; 94 | 92; 89 | 0.97 |
+| INSERT, then UPDATE of that row, commits/s | 65; 75; 84 | 68; 68; 71 | 75; 68 | 0.91 |
+| INSERT, then UPDATE of an older row, commits/s | 71; 81; 91 | 68; 72; 75 | 81; 72 | 0.89 |
+| UPDATE of 4M rows, ms | 81; 78; 90 | 81; 83; 92 | 81; 83 | 1.02 |
+| MERGE of 2M rows, half new, ms | 210; 194; 203 | 205; 189; 191 | 203; 191 | 0.94 |
+| COPY of 8M rows from a CSV folder, with a key, ms | 1125; 1192; 1025 | 1114; 1088; 1048 | 1125; 1088 | 0.97 |
+| Read of a CSV folder, 8M rows, ms | 741; 804; 694 | 752; 744; 681 | 741; 744 | 1.00 |
+| Read of a Parquet folder, ms | 259; 286; 239 | 262; 261; 253 | 259; 261 | 1.01 |
+| Export to a CSV folder, ms | 435; 493; 413 | 424; 433; 411 | 435; 424 | 0.97 |
+| Export to a Parquet folder, ms | 531; 561; 459 | 526; 511; 485 | 531; 511 | 0.96 |
+
+In this table, only the first two rows are slower beyond the runs' spread. The likely cause for the cascade is [its trail](../bugs/three-foreign-keys-to-a-pair-renumber-a-shared-column-twice.md). Its new keys are none of the old ones, so 0.3.0 gets it right too.
+
+The [method](#method) is as before, on a third such machine, with three runs of each commit. The machine waited 1.1, 12.3 and 7.3 processor seconds for its host in the old build's runs, and 4.9, 7.5 and 2.3 in the new one's.
+
+```sh
+bench/benchmarks/close.py --rows 30000000 --seed 196 --draw 9196 --decks 20
+PYTHONPATH=bench python w.py 8000000 600
+PYTHONPATH=bench python k.py 6000000 300   # 300 of each transaction from one client; the cascade once
+```
+
+## Before the later fixes
+
+8069c2e0 against 559ba614, which has only some of the release's fixes. DO NOTHING took 1.37 times as long. Single-row UPDATEs a second fell 6%, and upserts 4%.
+
+### TPC-H
 
 Scale 2, with each query's best of three. No query's median rose by over 6%. The new build's fourth run was the slowest of all, with 74 ms for Q16.
 All ten runs gave DuckDB's 22 answers, with no process over its cap.
@@ -39,7 +92,7 @@ All ten runs gave DuckDB's 22 answers, with no process over its cap.
 | **All 22, ms** | 616; 556; 586; 577; 576 | 547; 551; 569; 639; 558 | 577; 558 | 0.97 |
 | Load by COPY FROM STDIN, s | 8.1; 6.6; 7.6; 9.8; 7.7 | 7.3; 6.8; 7.1; 7.8; 7.8 | 7.7; 7.3 | 0.95 |
 
-## Loads, writes and files
+### Loads, writes and files
 
 DO NOTHING's ranges do not overlap. It now writes its key columns twice, which is the likely cause. For the single rows, the audit's appends are a candidate. Every row count was right.
 
@@ -57,7 +110,7 @@ DO NOTHING's ranges do not overlap. It now writes its key columns twice, which i
 | Export to a CSV folder, ms | 469; 400; 454; 478; 450 | 421; 415; 449; 481; 479 | 454; 449 | 0.99 |
 | Export to a Parquet folder, ms | 533; 451; 526; 511; 533 | 451; 467; 509; 543; 563 | 526; 509 | 0.97 |
 
-## The close
+### The close
 
 All sixteen runs had nothing wrong, failed or retried, and no process over its cap. The slowest was the new build's second, 10% under the old median.
 The queries ran for only 7 to 9 s a run, and 30 million events are not the published 100 million.
@@ -83,7 +136,7 @@ The load and the memory were recorded only on the second machine:
 | A primary's peak, MiB | 125; 125; 125 | 132; 130; 130 | 125; 130 | 1.04 |
 | All processes' peaks, MiB | 1538; 1571; 1545 | 1610; 1592; 1591 | 1545; 1592 | 1.03 |
 
-## Run-time filters that now stay above a grouping
+### Run-time filters that now stay above a grouping
 
 These are the queries of [the half groups that divided by zero](../bugs/a-run-time-filter-makes-half-groups-that-divide-by-zero.md), with ten times the test's lines: 21 million.
 Tier 0 has nine lines in ten. Tier 1 has a twentieth of the shippers, and about one line in 200.
@@ -132,7 +185,7 @@ With the test's 30,000 shippers, in ms:
 | HAVING, `tier = 1`, no zeros | 8.5; 8.4; 8.3; 9.2; 8.8 | 11.5; 9.9; 13.2; 11.6; 11.0 | 8.5; 11.5 | 1.35 |
 | Window, `tier = 1`, no zeros | 11.8; 12.3; 11.4; 14.4; 11.3 | 13.6; 13.6; 15.7; 13.1; 13.0 | 11.8; 13.6 | 1.15 |
 
-## EXISTS with an equal key and a range
+### EXISTS with an equal key and a range
 
 [The fix for one large key](../bugs/exists-within-thirty-days-tries-every-pair-of-a-large-shipper.md) shows no cost for small ones: 12 million rows, four to a key, and a range of 30 days.
 Only the last query is planned as a right join, which is the kind that the fix changed. Both builds gave the same counts.
@@ -159,7 +212,7 @@ ca81cd9a, which has only the earlier fixes, was timed against 8069c2e0 in the sa
 
 ## Method
 
-Two virtual machines, each of 32 AMD EPYC cores and 128 GiB, that ran nothing else. `cargo build --release --locked --bin ledgerline`.
+For 559ba614, two virtual machines, each of 32 AMD EPYC cores and 128 GiB, that ran nothing else. `cargo build --release --locked --bin ledgerline`.
 The commits ran in turn, old first, with no warm-up and no run left out: five times each on the first machine, and three on the second.
 Each command makes a fresh mirrored cluster of 4 hosts of 2 segments, without TLS or an archive.
 
@@ -175,7 +228,7 @@ The second machine ran only the close, and `q.py` with 300000 shippers and witho
 The machines' hosts have other tenants. The first machine waited 118 processor seconds for its host in the new build's third run, and 96 in the old build's fourth, and `q.py` was slower in both.
 In its other runs it waited 2 to 23, and the second machine waited under 1.
 
-Not measured: an archive, restores, failover, growth, buckets, folders of very many files, reject limits, foreign keys, many writers at once, reads of the past, data that is not cached, and the other plans that were given up (such as eager sums of floats).
+Not measured: an archive, restores, failover, growth, buckets, folders of very many files, reject limits, foreign keys other than in the one cascade, many writers at once, reads of the past, data that is not cached, and the other plans that were given up (such as eager sums of floats).
 
 `w.py`:
 
@@ -235,4 +288,27 @@ with Cluster() as c,c.connect(options='-c statement_timeout=20s') as d:
  for k,w in('ex',''),('nex','not'),('ex10','id%10=0 and'):
   q=f'select count(*) from s a where {w} exists(select from s b where b.k=a.k and b.d between a.d+1 and a.d+30)'
   ms(k+'R'*('Right' in str(x('explain '+q).fetchall())),q)
+```
+
+`k.py`:
+
+```python
+import sys,time
+from harness.cluster import Cluster
+N,K=map(int,sys.argv[1:])
+with Cluster() as c,c.connect(options='-c statement_timeout=40s') as d:
+ x=d.execute;now=time.monotonic
+ x("create table o(id bigint primary key,v int)")
+ for k,first,back in('own',0,0),('older',K,K):
+  b=now()
+  for i in range(first,first+K):
+   with d.transaction():x("insert into o values(%s,1)",[i]);assert x("update o set v=v+1 where id=%s",[i-back]).rowcount==1
+  print(f'{k}/s={K/(now()-b):.0f}',end=' ')
+ x("create table port(region int,code int,primary key(region,code))")
+ x("insert into port select i/100,i%100 from generate_series(0,9999) i")
+ F="foreign key(region,%s) references port on update cascade"
+ x(f"create table trip(id bigint,region int,a int,b int,{F%'a'},{F%'b'}) distributed by(id)")
+ x(f"insert into trip select i,i%100,i/100%100,i%97 from generate_series(1,{N}) i");x("analyze port");x("analyze trip")
+ b=now();x("update port set region=region+1000");print(f'cascade_ms={(now()-b)*1e3:.0f}')
+ assert x("select count(*) from trip where region=id%100+1000").fetchone()[0]==N
 ```
