@@ -77,3 +77,24 @@ One `rebalance` in that run had not ended in 100 s, amid four faults. A later on
 
 Data larger than the page cache, 2,000 sessions, more than 48 hosts, the rates of loads and of the scrub, the loss of unflushed writes, clients that vanish, fair shares, LDAP, the internal ports,
 TPC-H and TPC-DS, data folders of 0.1, the end of an upgrade from 0.3.0, and drivers other than psycopg and `pg_dump`.
+
+## Again, on the code of 0.4.0
+
+These ran once each on a test build of 0e49458a, at a load of 70 to 190. The release differs from that only in one more refusal of UNDROP below version 5.
+**Nothing was lost, doubled or wrong. One run failed, for `status`.**
+
+| Check | Seed | Faults | Result |
+| --- | ---: | ---: | --- |
+| `faults --faults 40 --clusters 2` | 885101 | 41 | **Failed**: `healthy` was true while a host could open no connection |
+| `faults --only 'fail_new_connections leader dials readers' --faults 6`, to repeat that | 885107 | 7 | It did not show |
+| `faults --archive --faults 10` | 885102 | 17 | Passed |
+| `faults --growth --faults 4` | 885103 | 6 | Passed |
+| `faults --policies --faults 8` | 885104 | 9 | Passed |
+| `faults --undo --faults 8` | 885105 | 9 | Passed |
+| `faults --maintenance --faults 4 --old-build` 0.3.0 | 885106 | 13 | Passed |
+| `mixed_builds.py` and `upgraded_close.py` from 0.3.0 | | | Passed |
+
+In the failure, the former leader's host could not dial, and there were only readers. It lost its roles, `status` became unhealthy, and every client was served. Then `status` said healthy again while the fault lasted. The cause was not found.
+
+An independent test of upgrades also made a cluster and an archive with 0.3.0, of every kind of object. It rolled that forward, back and forward under load and faults, raised and grew it, and restored moments of each stage. Its driver is not in the repository.
+The rows were equal throughout. Its comparison of dumps failed, since a partition now comes after its table. With their entries sorted, it passed on the release build.
