@@ -8,3 +8,5 @@
 - **Tests.** The reproduction of this name, and the module's.
 - **Cost.** One role's open transactions get 54000 at seven eighths of the former limit: some 130,000 files on a segment of 256 MiB.
 - **Left.** Committed rows of lasting tables have no quota. A new primary learns who holds what from each holder's next write.
+- **Open again, as a race.** In one full run of the tests, beside a soak, the role was stopped at its 148th INSERT and not its 131st, and the other role got 54000. That is the whole budget, so the share did not hold.
+  The cause was not found. A change of primary, or a limit that was met on the mirror, would fit. The reproduction is unchanged.

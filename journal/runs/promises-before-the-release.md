@@ -98,3 +98,5 @@ In the failure, the former leader's host could not dial, and there were only rea
 
 An independent test of upgrades also made a cluster and an archive with 0.3.0, of every kind of object. It rolled that forward, back and forward under load and faults, raised and grew it, and restored moments of each stage. Its driver is not in the repository.
 The rows were equal throughout. Its comparison of dumps failed, since a partition now comes after its table. With their entries sorted, it passed on the release build.
+
+`faults --soak 60 --seed 884100` passed on a release build of 74738884, which lacks the last few fixes. It had 112 faults, and nothing crept.
