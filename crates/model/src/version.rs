@@ -34,6 +34,8 @@ impl FormatVersion {
     pub const V4: FormatVersion = FormatVersion(4);
     /// Release 0.4.
     pub const V5: FormatVersion = FormatVersion(5);
+    /// Release 0.5.
+    pub const V6: FormatVersion = FormatVersion(6);
     /// A made-up successor to the newest real version, with which upgrades are tested.
     #[cfg(feature = "next-format")]
     pub const NEXT: FormatVersion = FormatVersion(NEWEST.0 + 1);
@@ -49,7 +51,7 @@ const OLDEST: FormatVersion = FormatVersion::FIRST;
 /// The oldest version at which this build runs a cluster.
 pub const OLDEST_SERVED: FormatVersion = FormatVersion::V3;
 /// The version of whatever no release has.
-pub const NEWEST: FormatVersion = FormatVersion::V5;
+pub const NEWEST: FormatVersion = FormatVersion::V6;
 /// The forms of this version and earlier ones are frozen, and have golden bytes.
 pub const LAST_RELEASED: FormatVersion = FormatVersion::V5;
 
