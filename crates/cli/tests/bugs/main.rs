@@ -1,6 +1,6 @@
 //! Makes a test of each reproduction of a bug. They are filed by subsystem, and `run` says how one is written.
 //!
-//! The README's known issues are the one list of open bugs, and the reproductions that they link to are expected to show.
+//! `docs/known-issues.md` is the one list of open bugs, and the reproductions that it links to are expected to show.
 //! Every other fails unless its first verdict is that the bug is gone. A run whose fault missed its moment has no verdict.
 
 use std::collections::HashMap;
@@ -61,19 +61,17 @@ fn folder() -> PathBuf {
     Path::new(REPOSITORY).join(FOLDER)
 }
 
-/// The items of that section of the README, each of one line.
+/// The items of that page, each of one line.
 fn known_issues() -> Vec<String> {
-    let readme = fs::read_to_string(format!("{REPOSITORY}/README.md")).unwrap();
-    let (_, rest) = readme.split_once("\n## Known issues\n").expect("the README has a section of known issues");
-    let section = rest.lines().take_while(|line| !line.starts_with("## "));
-    section.filter(|line| line.starts_with("- ")).map(str::to_owned).collect()
+    let page = fs::read_to_string(format!("{REPOSITORY}/docs/known-issues.md")).unwrap();
+    page.lines().filter(|line| line.starts_with("- ")).map(str::to_owned).collect()
 }
 
 /// The reproductions that a known issue links to. The text of a link says what to expect of it.
 fn reproductions_of(issue: &str) -> Vec<(PathBuf, State)> {
     let mut linked = Vec::new();
     for (text, state) in [("test", State::Open), ("race", State::OpenRace)] {
-        for target in issue.split(&format!("[{text}]({FOLDER}")).skip(1) {
+        for target in issue.split(&format!("[{text}](../{FOLDER}")).skip(1) {
             let (file, _) = target.split_once(')').expect("a link ends on its line");
             linked.push((PathBuf::from(file), state));
         }
