@@ -18,7 +18,7 @@ use columnar::RowSet;
 use futures::TryStreamExt;
 use memory::PageFile;
 use model::catalog::{Catalog, CatalogChange, Relation, Table};
-use model::version::{self, FormatVersion};
+use model::version::FormatVersion;
 use model::{CommitNumber, ObjectId, Result, SegmentId, SqlState, StorageId, codec};
 use protocol::{DEFAULT_KEEP, DatedCommit, Purge, RestoreSource, TableDrop};
 use storage::{FileChange, FileEvent, FileId, FileRecord};
@@ -196,8 +196,6 @@ impl Archive {
         mut next: Record,
         is_behind: bool,
     ) -> Result<CatchUp> {
-        // The segments of an earlier build take all that a manifest has.
-        let may_end_early = version::allows(FormatVersion::V5);
         let mut way = CatchUp { may_lack_files: finished.has_staged, ..CatchUp::new(from.clone(), catalog) };
         let serial = finished.history.as_ref().map_or(0, |update| update.serial);
         let mut ddl = Vec::new();
@@ -213,7 +211,7 @@ impl Archive {
                     .map(|table| TableDrop { commit: commit.number, id: table.id, name: table.name.clone() })
                     .collect();
                 let must_be_first = ddl_bytes > MAX_DDL_BYTES || !merges && !drops.is_empty();
-                if may_end_early && must_be_first && way.to.commit > from.commit {
+                if must_be_first && way.to.commit > from.commit {
                     break;
                 }
                 if merges {

@@ -19,7 +19,6 @@ use itertools::Itertools;
 use model::call::Call;
 use model::catalog::{DEFAULT_SCHEMA, QualifiedName};
 use model::config::{ArchiveSettings, ClusterConfig};
-use model::version::FormatVersion;
 use model::{ByteSize, MAX_NAME_BYTES, SegmentId, Value};
 use protocol::{RestoreSource, TableChoice};
 
@@ -170,15 +169,12 @@ impl Client {
     pub async fn connect(dir: &Path) -> Result<Client> {
         let cluster = ClusterFolder::open(dir)?;
         let client = Client { network: cluster.network()?, config: ClusterConfig::clone(&cluster.config) };
-        let version = client.version().await?;
-        if version < FormatVersion::V4 {
-            bail!("archives need cluster version 4, and this cluster is at {version}; see `ledgerline raise-version`");
-        }
+        client.await_leader().await?;
         Ok(client)
     }
 
-    async fn version(&self) -> Result<FormatVersion> {
-        Ok(leader::request(&self.network, &self.config, &GetClusterStatus, LEADER_TIMEOUT).await?.version)
+    async fn await_leader(&self) -> Result<()> {
+        leader::request(&self.network, &self.config, &GetClusterStatus, LEADER_TIMEOUT).await.map(drop)
     }
 
     /// Waits for the answer for as long as the cluster has a leader, and asks again after a failover.
@@ -186,7 +182,7 @@ impl Client {
         let leaderless = async {
             loop {
                 tokio::time::sleep(LEADER_CHECK_INTERVAL).await;
-                self.version().await?;
+                self.await_leader().await?;
             }
         };
         tokio::select! {

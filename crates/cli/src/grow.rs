@@ -75,7 +75,6 @@ pub fn racks_with_added_hosts(file: &ClusterConfig, layout: &ClusterLayout) -> V
 
 /// Puts the hosts in the layout, and returns the cluster's folder with them. They are still to be started.
 pub async fn add_hosts(dir: &Path, status: &Status, hosts: Vec<Host>, time_limit: Duration) -> Result<ClusterFolder> {
-    rebalance::require_version_4(status)?;
     let maintenance = maintenance::Options::new(dir, time_limit).open()?;
     let mut grown = maintenance.cluster.config.clone();
     for host in &hosts {

@@ -14,7 +14,6 @@ use std::time::Duration;
 
 use model::codec;
 use model::directory::Directory;
-use model::version::{self, FormatVersion};
 use protocol::VersionedLayout;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -33,11 +32,6 @@ pub fn read(dir: &Path) -> Option<VersionedLayout> {
 
 /// A crash leaves either the old file or the new one.
 pub fn write(dir: &Path, layout: &VersionedLayout) -> io::Result<()> {
-    if layout.layout.has_racks() || layout.layout.retiring().is_some() {
-        // The cluster has this version, though the news of the raise may not have reached this host.
-        folder_version::pin(dir, FormatVersion::V4).map_err(io::Error::other)?;
-        version::activate(FormatVersion::V4).map_err(io::Error::other)?;
-    }
     let record = codec::to_bytes(layout)?;
     replace(dir, LAYOUT_FILE, &[&xxh3_64(&record).to_le_bytes()[..], &record].concat())
 }

@@ -61,11 +61,8 @@ impl SwitchoverOptions {
             sleep(RENEWAL_INTERVAL).await;
             // The folder is read afresh, since coordinators move.
             let Ok(Maintenance { cluster, network, .. }) = self.cluster.open() else { continue };
-            let status = leader::ask(&network, &cluster.config, &GetClusterStatus, RENEWAL_TIMEOUT).await;
-            if status.is_some_and(|status| status.version >= FormatVersion::V4) {
-                let allowance = AllowWritePause { config_digest: cluster.config.digest(), limit };
-                leader::ask(&network, &cluster.config, &allowance, RENEWAL_TIMEOUT).await;
-            }
+            let allowance = AllowWritePause { config_digest: cluster.config.digest(), limit };
+            leader::ask(&network, &cluster.config, &allowance, RENEWAL_TIMEOUT).await;
         }
     }
 }

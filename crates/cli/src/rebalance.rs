@@ -7,7 +7,6 @@ use std::path::PathBuf;
 use anyhow::Result;
 use coordinator::{Replan, SetThrottle};
 use model::HostId;
-use model::version::FormatVersion;
 
 use crate::down;
 use crate::folder::read_config;
@@ -44,7 +43,6 @@ pub async fn rebalance(cluster: &maintenance::Options, options: &Options) -> Res
     let config = &maintenance.cluster.config;
     let status = await_status(cluster, "a leader", |_| Vec::new()).await?;
     if options.throttle.is_some() || options.pause || options.resume {
-        require_version_4(&status)?;
         let is_paused = (options.pause || options.resume).then_some(options.pause);
         maintenance
             .request(&SetThrottle { config_digest: config.digest(), percent: options.throttle, is_paused })
@@ -126,16 +124,7 @@ async fn replan(
     racks: Vec<(String, String)>,
     retiring: Option<HostId>,
 ) -> Result<()> {
-    require_version_4(status)?;
     maintenance.request(&Replan { config_digest: maintenance.cluster.config.digest(), racks, retiring }).await
-}
-
-pub fn require_version_4(status: &Status) -> Result<()> {
-    anyhow::ensure!(
-        status.version >= Some(FormatVersion::V4),
-        "that needs cluster version 4; upgrade every host, and then run `ledgerline raise-version`"
-    );
-    Ok(())
 }
 
 /// Returns the first status that has a leader and shows no obstacles.

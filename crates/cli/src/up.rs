@@ -17,7 +17,6 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use archive::Archive;
 use model::config::{COORDINATORS, ClusterConfig, FOUNDING_LAYOUT_VERSION};
-use model::version::FormatVersion;
 use model::{ByteSize, ClusterId, HostId};
 use protocol::{ClusterLayout, Host};
 use tokio::time::{Instant, sleep};
@@ -180,9 +179,7 @@ pub async fn up(options: &Options) -> Result<Status> {
     match racked_file {
         Some(file) => adopt_racks(&dir, &file, status).await,
         // The leader would take them from the file too, but only after this had printed a DSN that is about to change.
-        None if !status.layout.has_racks() && status.version >= Some(FormatVersion::V4) => {
-            adopt_racks(&dir, &read_config(&dir.join(CONFIG_FILE))?, status).await
-        }
+        None if !status.layout.has_racks() => adopt_racks(&dir, &read_config(&dir.join(CONFIG_FILE))?, status).await,
         None => Ok(status),
     }
 }

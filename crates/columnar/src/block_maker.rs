@@ -52,7 +52,7 @@ impl BlockMaker {
     pub fn new(columns: &[(ColumnNumber, Type)], options: &WriteOptions, file_rows: u32, memory: &Account) -> Self {
         Self {
             sorter: TimeSorter::new(columns, options, memory),
-            encodings: options.encodings.allowed(),
+            encodings: options.encodings,
             enough_rows: BATCH_ROWS.min(file_rows as usize),
             waiting: Waiting::default(),
             next: None,

@@ -118,7 +118,7 @@ impl Footer {
 
     /// A footer begins with a format version, which covers the whole file.
     pub fn encode(mut self) -> Result<Vec<u8>> {
-        if self.blocks() >= MIN_PACKED_BLOCKS && version::allows(FormatVersion::V4) {
+        if self.blocks() >= MIN_PACKED_BLOCKS {
             for column in &mut self.columns {
                 column.packed_blocks = packed_blocks::pack(&std::mem::take(&mut column.blocks));
             }

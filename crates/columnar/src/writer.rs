@@ -12,7 +12,6 @@ use std::io::Write;
 
 use memory::{Account, Pageable, Reservation};
 use model::batch::{BATCH_BYTES, BATCH_ROWS, concat, flat_bytes};
-use model::version::{self, FormatVersion};
 use model::{Batch, ColumnNumber, Layout, Result, SqlError, Type};
 
 use crate::block_maker::PreparedBlock;
@@ -128,7 +127,7 @@ impl<W: Write> FileWriter<W> {
         options: &WriteOptions,
         memory: &Account,
     ) -> Result<Self> {
-        let encodings = options.encodings.allowed();
+        let encodings = options.encodings;
         // A stripe of Bloom filters is of neighbouring blocks.
         let may_reorder = options.may_reorder && encodings.time_order && encodings.fingerprints;
         let needs_sizes = encodings.large_blocks || encodings.zstd_text || encodings.token_text;
@@ -280,7 +279,7 @@ impl<W: Write> FileWriter<W> {
             is_full,
             sorted_by: Vec::new(),
             base_bytes: 0,
-            is_chunked: version::allows(FormatVersion::V4),
+            is_chunked: true,
             footer,
             columns: Pageable::new(summaries),
         };

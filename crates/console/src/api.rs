@@ -4,7 +4,6 @@ use std::collections::HashSet;
 use std::time::Duration;
 
 use model::config::ClusterConfig;
-use model::version::{self, FormatVersion};
 use serde_json::{Value, json};
 use tokio_postgres::SimpleQueryRow;
 
@@ -31,9 +30,7 @@ pub(crate) async fn overview(session: &Session, config: &ClusterConfig, health: 
 }
 
 async fn views(session: &Session, config: &ClusterConfig) -> Result<Value, Refusal> {
-    // An upgraded cluster cannot list its locks until its version is raised.
-    let locks =
-        if version::allows(FormatVersion::V4) { select(session, &statements::locks()).await? } else { Value::Null };
+    let locks = select(session, &statements::locks()).await?;
     let processes = select(session, statements::PROCESSES).await?;
     Ok(json!({
         "user": select(session, statements::USER).await?[0]["current_user"],

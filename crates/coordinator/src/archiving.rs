@@ -244,8 +244,7 @@ impl Leader {
     /// The configuration file gives a cluster its first archive. After that the log has the settings.
     async fn adopt_configured_archive(&self) {
         let state = &self.applied().state;
-        if state.version() >= FormatVersion::V4
-            && state.archive_settings().is_none()
+        if state.archive_settings().is_none()
             && let Some(settings) = self.log.peers.config.archive_settings()
         {
             let _tried_again_soon = self.note(ArchiveChange::Configure { settings, at: self.log.clock.now() }).await;
@@ -302,7 +301,7 @@ impl Leader {
         let continued = last.filter(|last| last.through >= hold.after);
         let times = hold.commits.iter().map(|commit| commit.at).chain(last.map(|last| last.until));
         let until = times.fold(began, Ord::max);
-        let misdating = last.filter(|_| state.version() >= FormatVersion::V5).map(|last| {
+        let misdating = last.map(|last| {
             let new = hold.commits.iter().filter(|commit| commit.number > last.through).map(|commit| commit.at);
             last.misdating_after(new.chain([until, self.log.clock.now()]))
         });
@@ -341,9 +340,7 @@ impl Leader {
             has_staged: state.restore().is_some_and(|restore| restore.table.is_some()),
         };
         let archived = record.summary();
-        if state.version() >= FormatVersion::V5 {
-            self.note(ArchiveChange::Announce(number)).await?;
-        }
+        self.note(ArchiveChange::Announce(number)).await?;
         if !archive.append(record.clone()).await? {
             return Err(SqlError::interrupted("another leader has written to the archive"));
         }

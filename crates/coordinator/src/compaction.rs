@@ -14,7 +14,6 @@ use std::time::{Duration, Instant};
 
 use futures::future::try_join_all;
 use model::catalog::{Partitioning, Table};
-use model::version::{self, FormatVersion};
 use model::{CommitNumber, LockMode, Lockable, ObjectId, OwnWrites, Result, SegmentId, SqlError, SqlState};
 use model::{StatementNumber, StorageId, TxnId};
 use protocol::Compact;
@@ -273,7 +272,7 @@ impl Leader {
         effort: Effort,
     ) -> Result<bool> {
         let alone = self.lock_storage(transaction, table, storage, LockMode::Modify);
-        if !version::allows(FormatVersion::V4) || matches!(effort, Effort::Cluster { .. }) {
+        if matches!(effort, Effort::Cluster { .. }) {
             return alone.await;
         }
         if transaction.may_have_sorted

@@ -13,7 +13,6 @@ use std::time::Duration;
 use archive::{Archive, CatchUp, FollowFiles, ManifestRef};
 use futures::future::try_join_all;
 use model::catalog::{Catalog, CatalogChange, Distribution, Table, Translation};
-use model::version::FormatVersion;
 use model::{CommitNumber, OwnWrites, Result, SegmentId, SqlError, SqlState, StorageId, codec};
 use parking_lot::Mutex;
 use protocol::{
@@ -214,7 +213,7 @@ impl Leader {
         misses_drops: bool,
     ) -> Result<Option<HistoryLoss>> {
         let state = &self.applied().state;
-        let Some(timeline) = state.timeline().filter(|_| state.version() >= FormatVersion::V5) else {
+        let Some(timeline) = state.timeline() else {
             return Ok(None);
         };
         if let Some(keep) = way.keep_history.filter(|keep| *keep != timeline.keep) {

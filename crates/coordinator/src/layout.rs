@@ -12,7 +12,6 @@ use std::time::Duration;
 use interconnect::Network;
 use model::call::{Call, TrafficClass};
 use model::config::ClusterConfig;
-use model::version::{self, FormatVersion};
 use model::{CoordinatorId, Result, SqlError, SqlState};
 use protocol::{ClusterState, Command, LayoutChange, Rejection, VersionedLayout};
 use tokio::time::{Instant, sleep};
@@ -73,10 +72,12 @@ impl Leader {
         match &change {
             LayoutChange::AddHost { host, .. } => self.config().check_new_host(host.into())?,
             LayoutChange::MoveCoordinator { coordinator, .. } => self.prepare_move(*coordinator).await?,
-            LayoutChange::Found(_) | LayoutChange::MoveHome { .. } | LayoutChange::RetireHost(_) => {}
-            LayoutChange::Plan(_) | LayoutChange::BeginMove(_) | LayoutChange::Throttle(_) => {
-                version::require(FormatVersion::V4, "rebalancing")?
-            }
+            LayoutChange::Found(_)
+            | LayoutChange::MoveHome { .. }
+            | LayoutChange::RetireHost(_)
+            | LayoutChange::Plan(_)
+            | LayoutChange::BeginMove(_)
+            | LayoutChange::Throttle(_) => {}
         }
         if self.layout().has_racks() && matches!(change, LayoutChange::AddHost { .. } | LayoutChange::MoveHome { .. }) {
             let changed = self.applied().state.layout_after(&change)?;

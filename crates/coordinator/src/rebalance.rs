@@ -14,7 +14,6 @@ use futures::future::join_all;
 use interconnect::Network;
 use model::call::{Call, TrafficClass};
 use model::config::ConfigDigest;
-use model::version::{self, FormatVersion};
 use model::{CoordinatorId, HostId, Result, SqlError};
 use protocol::{ClusterLayout, Command, Host, LayoutChange, Plan, Throttle};
 use tokio::time::{sleep, timeout};
@@ -248,7 +247,7 @@ impl Leader {
 
     async fn take_next_step(self: &Arc<Self>) -> Result<()> {
         let layout = self.layout();
-        if !layout.has_racks() && version::allows(FormatVersion::V4) {
+        if !layout.has_racks() {
             let racks = self.log.peers.config.racks();
             // An added host is in no file, so only a command can give all the racks of a cluster that has one.
             let names_all = layout.host_ids().all(|host| usize::from(host.0) < racks.len());

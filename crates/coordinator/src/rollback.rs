@@ -14,7 +14,6 @@ use std::time::Duration;
 use archive::{Archive, ArchivedFile, MeasureRoom, SetAsideFiles};
 use futures::future::{join_all, try_join_all};
 use memory::PageFile;
-use model::version::FormatVersion;
 use model::{CommitNumber, Result, SegmentId, SqlError, SqlState};
 use protocol::{ClusterState, Restore, RestorePurpose, RestoreSource, RestoreStep};
 use tokio::time::{Instant, timeout};
@@ -172,9 +171,6 @@ impl Leader {
     /// Fails if some disk is sure to be too small for the files of the lost segments, which take so many bytes.
     async fn check_room_for(&self, lost: &BTreeMap<SegmentId, u64>) -> Result<()> {
         let state = &self.applied().state;
-        if state.version() < FormatVersion::V5 {
-            return Ok(());
-        }
         let takes_any = |host| state.copies_on(host).iter().any(|(segment, _)| lost.contains_key(segment));
         let measure = |(segment, place)| async move {
             let room =

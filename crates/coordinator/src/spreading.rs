@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use model::catalog::{Spreading, Table};
-use model::version::FormatVersion;
 use model::{LockMode, ObjectId, SqlError, SqlState, TxnId};
 
 use crate::Leader;
@@ -63,10 +62,10 @@ impl SpreadingProgress {
 }
 
 impl Leader {
-    /// There are none below cluster version 4, or while the whole cluster is being restored or follows an archive.
+    /// There are none while the whole cluster is being restored or follows an archive.
     pub fn tables_to_spread(&self) -> Vec<Arc<Table>> {
         let state = &self.applied().state;
-        if state.version() < FormatVersion::V4 || state.restore().is_some_and(|restore| restore.table.is_none()) {
+        if state.restore().is_some_and(|restore| restore.table.is_none()) {
             return Vec::new();
         }
         state.layout().tables_to_spread(state.catalog()).cloned().collect()

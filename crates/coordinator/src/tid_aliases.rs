@@ -3,13 +3,11 @@
 //! The log counts the numbers that have been reserved, and a leader gives out only those that its own entry added to the
 //! count. The count is no part of the catalog, so a rollback does not take it back, and a follower keeps its own.
 //!
-//! Invariant: from cluster version 5, no number is given out twice. See `journal/ctid.md`.
+//! Invariant: no number is given out twice. See `journal/ctid.md`.
 
 use std::ops::Range;
-use std::sync::atomic::{AtomicU32, Ordering};
 
 use model::tid::{ALIAS_NUMBERS, scattered};
-use model::version::FormatVersion;
 use model::{Result, SqlError, SqlState};
 use protocol::Command;
 use tokio::sync::Mutex;
@@ -24,17 +22,11 @@ const MAX_AHEAD: u32 = 1 << 16;
 #[derive(Default)]
 pub struct AliasNumbering {
     supply: Mutex<Supply>,
-    /// How many were given out below version 5, where the log cannot hold the count.
-    unlogged: AtomicU32,
 }
 
 impl AliasNumbering {
     /// The first of so many numbers in a row, modulo [`ALIAS_NUMBERS`]. Fails with 2200H once the cluster has too few left.
     pub async fn take(&self, leader: &Leader, count: u32) -> Result<u32> {
-        if leader.applied().state.version() < FormatVersion::V5 {
-            let position = self.unlogged.fetch_add(count, Ordering::Relaxed);
-            return Ok(scattered(leader.term().0).wrapping_add(position) % ALIAS_NUMBERS);
-        }
         let mut supply = self.supply.lock().await;
         loop {
             if let Some(position) = supply.take(count) {

@@ -10,7 +10,6 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use model::version::FormatVersion;
 use model::{CommitNumber, OwnWrites, Result, RoleId, SegmentId, SqlError, StatementNumber, StorageId, codec};
 use protocol::{
     Command, Page, PageContents, ReadPage, Rejection, Stretch, Timeline, TimelineChange, WritePage, micros,
@@ -266,7 +265,7 @@ impl Leader {
                 continue;
             };
             let step = (timeline.keep / FLOOR_STEPS).clamp(MIN_AGING_STEP, MAX_AGING_STEP);
-            if state.version() >= FormatVersion::V5 && now - timeline.aged_to >= step.as_micros() as i64 {
+            if now - timeline.aged_to >= step.as_micros() as i64 {
                 let _tried_again_soon = self.change_timeline(vec![TimelineChange::AgeTo(now)]).await;
             }
             let (by_one, by_both) = self.heartbeats.shed_floors(state);

@@ -165,11 +165,11 @@ mod tests {
 
     #[test]
     fn a_migrated_log_rises_no_further_than_a_folder_asks_and_every_running_host_supports() {
-        let [v3, v4] = [FormatVersion::V3, FormatVersion::V4];
+        let [old, new] = [OLDEST_SERVED, version::NEWEST];
         let host = |newest, pinned_at_start| HostVersions { newest, ..HostVersions::of_this_process(pinned_at_start) };
-        assert_eq!(after_migration(&[host(v4, None), host(v4, Some(v4)), host(v4, Some(v3))]), v4);
-        assert_eq!(after_migration(&[host(v4, Some(v3)), host(v4, None)]), v3);
-        assert_eq!(after_migration(&[host(v4, Some(v4)), host(v3, None)]), v3);
-        assert_eq!(after_migration(&[]), v3);
+        assert_eq!(after_migration(&[host(new, None), host(new, Some(new)), host(new, Some(old))]), new);
+        assert_eq!(after_migration(&[host(new, Some(old)), host(new, None)]), old);
+        assert_eq!(after_migration(&[host(new, Some(new)), host(old, None)]), old);
+        assert_eq!(after_migration(&[]), old);
     }
 }

@@ -8,7 +8,6 @@
 use arrow::array::AsArray;
 use expr::Context;
 use memory::packing::{self, Compression};
-use model::version::{self, FormatVersion};
 use model::{Batch, Result};
 use plan::logical::CopyIn;
 use plan::{CopyFormat, CopyOptions};
@@ -25,7 +24,7 @@ const MAX_UNPARSED_ROW_BYTES: usize = 31 << 20;
 const MAX_PARSED_ROW_BYTES: usize = 128 << 20;
 
 fn can_parse_ahead(options: &CopyOptions) -> bool {
-    matches!(options.format, CopyFormat::Text | CopyFormat::Csv) && version::allows(FormatVersion::V5)
+    matches!(options.format, CopyFormat::Text | CopyFormat::Csv)
 }
 
 pub(crate) fn max_stream_row_bytes(options: &CopyOptions) -> usize {

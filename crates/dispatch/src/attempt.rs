@@ -390,7 +390,7 @@ impl Attempt<'_> {
         participants: &Participants,
         admitted: Option<&Admitted>,
     ) -> Job {
-        let short_work = admitted.and_then(|admitted| admitted.grant).map_or(MIN_SHORT_WORK, |grant| grant.short_work);
+        let short_work = admitted.map_or(MIN_SHORT_WORK, |admitted| admitted.grant.short_work);
         let coordinator = (Site::Coordinator, self.dispatcher.address.clone());
         let segments = participants.iter().map(|(segment, route)| (Site::Segment(segment), route.address.clone()));
         Job {
@@ -583,7 +583,7 @@ impl Attempt<'_> {
             return;
         }
         let Admitted { routes, grant, .. } = admitted;
-        let estimate = self.expected_work(plan, routes.len()).max(grant.map_or(Duration::ZERO, |it| it.expected_work));
+        let estimate = self.expected_work(plan, routes.len()).max(grant.expected_work);
         let call = GetTimeSpent { query };
         let ask = async |route: &Route| {
             let answer = tokio::time::timeout(EARLIEST_RECALL, self.dispatcher.network.call(&route.address, &call));

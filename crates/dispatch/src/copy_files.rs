@@ -11,7 +11,6 @@ use copy::{FolderFilter, HostFiles, MatchedFiles, Sharing};
 use futures::future::try_join_all;
 use leader::{LeaderHandle, Route};
 use model::catalog::Catalog;
-use model::version::{self, FormatVersion};
 use model::{HostId, Result, Retry, Rule, SegmentId, SqlError, SqlState};
 use plan::logical::{CopyIn, Logical, Query};
 use plan::{CopyOrigin, LoadFile, Location, bucket_and_key};
@@ -104,9 +103,8 @@ impl Dispatch {
         let mut query = with_current_readers(&self.query, &self.view.leader, segments).await?;
         let mut listed: Vec<&CopyIn> = Vec::new();
         let is_external = |load: &&CopyIn| matches!(load.origin, CopyOrigin::External { .. });
-        let may_skip_folders = self.query.root.loads().iter().any(is_external)
-            && version::allows(FormatVersion::V4)
-            && self.context.rules.is_enabled(Rule::PartitionPruning);
+        let may_skip_folders =
+            self.query.root.loads().iter().any(is_external) && self.context.rules.is_enabled(Rule::PartitionPruning);
         let rewrite = || planner::rewritten(self.query.clone(), &self.context, options);
         let rewritten = may_skip_folders.then(|| self.run_planner(rewrite)).transpose()?;
         let loads = self.query.root.loads();

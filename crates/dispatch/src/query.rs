@@ -358,11 +358,7 @@ impl Dispatch {
                 ..options
             },
         };
-        let lost = if context.rules.version() >= model::version::FormatVersion::V5 {
-            leader.lost_segments()
-        } else {
-            Vec::new()
-        };
+        let lost = leader.lost_segments();
         let plan = |rewritten| planner::plan_around(rewritten, &environment, &lost);
         if let Some(rewritten) = rewritten {
             return self.run_planner(|| plan(rewritten.clone()));

@@ -15,7 +15,6 @@ use std::time::Duration;
 use interconnect::Network;
 use model::call::{Call, TrafficClass};
 use model::config::COORDINATORS;
-use model::version::{self, FormatVersion};
 use model::{CoordinatorId, Result, Site, SqlError, SqlState};
 use parking_lot::Mutex;
 use protocol::ClusterState;
@@ -36,7 +35,7 @@ pub(crate) struct Exports(Arc<Mutex<HashMap<u64, Arc<Exported>>>>);
 struct Exported {
     state: ClusterState,
     snapshot: ReleasableSnapshot,
-    /// Below version 5, an importer may not know that exports are released. And too short a history cannot stand in for a pin.
+    /// Too short a history cannot stand in for a pin.
     _lasting_pin: Option<Snapshot>,
 }
 
@@ -95,7 +94,7 @@ impl LeaderHandle {
     pub fn export_snapshot(&self, snapshot: &Snapshot) -> Export {
         let (exports, number) = (self.locator.exports.clone(), rand::random());
         let has_history = snapshot.state().timeline().is_some_and(|timeline| timeline.keep >= MIN_HISTORY);
-        let _lasting_pin = (!has_history || !version::allows(FormatVersion::V5)).then(|| snapshot.clone());
+        let _lasting_pin = (!has_history).then(|| snapshot.clone());
         let exported = Exported { state: snapshot.state().clone(), snapshot: snapshot.releasable(), _lasting_pin };
         exports.0.lock().insert(number, Arc::new(exported));
         Export { exports, coordinator: self.locator.coordinator().id(), number }

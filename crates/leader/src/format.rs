@@ -51,15 +51,6 @@ model::formats! {
         3 => queries_numbered: u64,
     }
 
-    #[since(V2)] call Admit {
-        0 => link: LinkId,
-        1 => lease: LeaseId,
-        2 => demand: Demand,
-        3 => segments: Vec<SegmentId>,
-        4 => preference: ReadPreference,
-        5 => txn: Option<TxnId>,
-    }
-
     #[since(V4)] call AdmitWithGrant {
         0 => link: LinkId,
         1 => lease: LeaseId,
@@ -94,8 +85,6 @@ model::formats! {
     #[since(V2)] call Count { 0 => link: LinkId, 1 => sequence: SequenceRef, 2 => operation: CounterOperation, #[advisory(V3)] 20 => txn: Option<TxnId>, #[advisory(V3)] 21 => session: Option<TxnId>, #[advisory(V3)] 22 => timeout: Option<Duration> }
     #[since(V2)] call Compact { 0 => link: LinkId, 1 => table: Arc<Table>, #[skippable(V3)] 2 => session: Option<TxnId>, #[skippable(V3)] 3 => timeout: Option<Duration> }
     #[since(V2)] call Cluster { 0 => link: LinkId, 1 => table: Arc<Table>, #[skippable(V3)] 2 => session: Option<TxnId>, #[skippable(V3)] 3 => timeout: Option<Duration> }
-    #[since(V4)] call KeepSnapshot { 0 => link: LinkId, 1 => name: String, 2 => owner: model::RoleId, 3 => made_at: std::time::SystemTime }
-    #[since(V4)] call ChangeTimeline { 0 => link: LinkId, 1 => change: protocol::TimelineChange }
     #[since(V5)] call ChangeHistory {
         0 => link: LinkId,
         1 => made_at: std::time::SystemTime,

@@ -119,8 +119,7 @@ pub struct Seat {
 pub struct Admitted {
     /// A member of each segment that was asked for, in the same order.
     pub routes: Vec<Route>,
-    /// `None` below cluster version 4.
-    pub grant: Option<WorkGrant>,
+    pub grant: WorkGrant,
     link: Arc<Link>,
     lease: Lease,
 }
@@ -317,7 +316,7 @@ impl LeaderHandle {
         link.call(request(&link)).await.map_err(|error| SqlError::from(error).retry(Retry::Never))
     }
 
-    /// The first of so many numbers for aliases of `ctid`s, which no other session is given. It needs cluster version 4.
+    /// The first of so many numbers for aliases of `ctid`s, which no other session is given.
     /// `None` once the cluster has used them up.
     pub async fn number_aliases(&self, count: u32) -> Result<Option<u32>> {
         match self.ask(|link| NumberAliases { link: link.id, count }).await {
@@ -342,23 +341,17 @@ impl LeaderHandle {
         txn: Option<TxnId>,
         mirrors: Option<Vec<SegmentId>>,
     ) -> Result<Admitted> {
-        if model::version::allows(model::version::FormatVersion::V4) {
-            let ask = |link: &Link, lease| AdmitWithGrant {
-                link: link.id,
-                lease,
-                demand,
-                segments: segments.to_vec(),
-                preference,
-                txn,
-                mirrors: mirrors.clone(),
-            };
-            let ((routes, grant), link, lease) = self.ask_for_lease(ask).await?;
-            return Ok(Admitted { routes, grant: Some(grant), link, lease });
-        }
-        let ask =
-            |link: &Link, lease| Admit { link: link.id, lease, demand, segments: segments.to_vec(), preference, txn };
-        let (routes, link, lease) = self.ask_for_lease(ask).await?;
-        Ok(Admitted { routes, grant: None, link, lease })
+        let ask = |link: &Link, lease| AdmitWithGrant {
+            link: link.id,
+            lease,
+            demand,
+            segments: segments.to_vec(),
+            preference,
+            txn,
+            mirrors: mirrors.clone(),
+        };
+        let ((routes, grant), link, lease) = self.ask_for_lease(ask).await?;
+        Ok(Admitted { routes, grant, link, lease })
     }
 
     /// The weight of each route's host, by which it is to share the work after a redistribution. Empty if none is unusual.

@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use coordinator::{Changes, HistoryChange, PAGE_SEGMENT};
 use model::catalog::{Catalog, Drift, Moment, Past};
-use model::version::{self, FormatVersion};
 use model::{CommitNumber, ObjectId, Result, Retry, SqlError, SqlState, StorageId};
 use protocol::{Holders, Page, PageContents, Stretch, Timeline};
 use tokio::sync::Mutex;
@@ -17,7 +16,7 @@ use tokio::time::{Instant, sleep};
 use crate::handle::RETRY_FOR;
 use crate::link::Link;
 use crate::locator::{RETRY_PAUSE, no_leader};
-use crate::requests::{ChangeHistory, ChangeTimeline, KeepSnapshot};
+use crate::requests::ChangeHistory;
 use crate::{LeaderHandle, Snapshot};
 
 /// The encodings of the cached pages take at most this much, besides the latest. So do those of the catalogs.
@@ -234,35 +233,16 @@ impl LeaderHandle {
     /// Any error but 08007 means that none of it was made.
     pub async fn change_history(&self, change: HistoryChange) -> Result<()> {
         let mut requests = 0;
-        let outcome = self.request_change(change, &mut requests).await;
+        let request = |link: &Link| {
+            requests += 1;
+            let HistoryChange { made_at, kept, dropped, others } = change.clone();
+            ChangeHistory { link: link.id, made_at, kept, dropped, others }
+        };
+        let outcome = self.ask(request).await.map(drop);
         outcome.map_err(|error| match requests > 1 || requests == 1 && error == no_leader() {
             true => SqlError::new(SqlState::TRANSACTION_RESOLUTION_UNKNOWN, "history may or may not have changed")
                 .detail(error.message.clone()),
             false => error,
         })
-    }
-
-    async fn request_change(&self, change: HistoryChange, requests: &mut usize) -> Result<()> {
-        let mut counted = |link: &Link| {
-            *requests += 1;
-            link.id
-        };
-        if version::allows(FormatVersion::V5) {
-            let request = |link: &Link| {
-                let HistoryChange { made_at, kept, dropped, others } = change.clone();
-                ChangeHistory { link: counted(link), made_at, kept, dropped, others }
-            };
-            return self.ask(request).await.map(drop);
-        }
-        // The leader may take only one part at a time, so those that destroy come last.
-        let made_at = change.made_at;
-        for (name, owner) in &change.kept {
-            self.ask(|link| KeepSnapshot { link: counted(link), name: name.clone(), owner: *owner, made_at }).await?;
-        }
-        let changes = change.changes_to(self.snapshot().await?.state().timeline());
-        for change in changes {
-            self.ask(|link| ChangeTimeline { link: counted(link), change: change.clone() }).await?;
-        }
-        Ok(())
     }
 }

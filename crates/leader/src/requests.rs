@@ -182,12 +182,7 @@ requests! {
     }
 
     /// Waits for a query's turn, and says which copies are to run it.
-    "leader.admit": Admit { lease: LeaseId, demand: Demand, segments: Vec<SegmentId>, preference: ReadPreference, txn: Option<TxnId> }
-        -> Vec<Route> = |server, table| {
-        Ok(admit(server, table, lease, demand, &segments, (preference, None), txn).await?.0)
-    }
-
-    /// The same from cluster version 4. `mirrors`, which are in order, overrule the balancer.
+    /// `mirrors`, which are in order, overrule the balancer.
     "leader.admit_with_grant": AdmitWithGrant { lease: LeaseId, demand: Demand, segments: Vec<SegmentId>, preference: ReadPreference, txn: Option<TxnId>, mirrors: Option<Vec<SegmentId>> }
         -> (Vec<Route>, WorkGrant) = |server, table| {
         admit(server, table, lease, demand, &segments, (preference, mirrors), txn).await
@@ -337,15 +332,6 @@ requests! {
 
     "leader.cluster": Cluster { table: Arc<Table>, session: Option<TxnId>, timeout: Option<Duration> } -> () = |server, _| {
         server.leader.cluster(&table, Caller { session, timeout }).await
-    }
-
-    "leader.keep_snapshot": KeepSnapshot { name: String, owner: RoleId, made_at: std::time::SystemTime } -> () = |server, _| {
-        server.leader.change_history(HistoryChange { kept: vec![(name, owner)], ..HistoryChange::new(made_at) }).await
-    }
-
-    "leader.change_timeline": ChangeTimeline { change: protocol::TimelineChange } -> () = |server, _| {
-        let made_at = model::clock::now();
-        server.leader.change_history(HistoryChange { others: vec![change], ..HistoryChange::new(made_at) }).await
     }
 
     "leader.change_history": ChangeHistory {

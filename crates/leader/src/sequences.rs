@@ -16,7 +16,6 @@ use std::time::Duration;
 
 use coordinator::{Changes, Leader, LocalLog};
 use model::catalog::{Catalog, CatalogChange, Counter, Position, Run, Sequence, SequenceOptions};
-use model::version::{self, FormatVersion};
 use model::{ObjectId, Result, SqlError, SqlState, TxnId};
 use parking_lot::Mutex;
 use protocol::TxnStatus;
@@ -147,9 +146,7 @@ impl Counters {
         operation: CounterOperation,
         txn: Option<TxnId>,
     ) -> Result<(Vec<Run>, Position)> {
-        let sole_user_of = |counter, catalog: &Catalog| {
-            txn.filter(|_| version::allows(FormatVersion::V4) && !is_defined(catalog, counter))
-        };
+        let sole_user_of = |counter, catalog: &Catalog| txn.filter(|_| !is_defined(catalog, counter));
         let stays_unsaved = matches!((sequence, operation), (SequenceRef::Own(own), CounterOperation::Set(_))
             if self.log.read(|state| sole_user_of(own.counter(), state.catalog())).is_some());
         // A leader that has been deposed must not give out the rest of its reserve after a `setval` on its successor.

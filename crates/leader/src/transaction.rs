@@ -106,7 +106,7 @@ impl LeaderHandle {
         })
     }
 
-    /// Who holds each lock, and who waits for it. It needs cluster version 4.
+    /// Who holds each lock, and who waits for it.
     pub async fn list_locks(&self) -> Result<Vec<LockStatus>> {
         self.await_rollbacks().await;
         Ok(self.ask(|link| ListLocks { link: link.id }).await?.0)
@@ -213,7 +213,7 @@ impl Transaction {
         Ok(is_granted)
     }
 
-    /// The same for many locks, which may be on rows. Also returns the last commit by then. It needs cluster version 4.
+    /// The same for many locks, which may be on rows. Also returns the last commit by then.
     pub async fn lock_all(
         &self,
         locks: &[(Lockable, LockMode)],

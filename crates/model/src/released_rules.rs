@@ -1,13 +1,13 @@
-//! The rules that each release added. Any other rule is off until the cluster version reaches [`NEWEST`].
+//! The rules that the previous cluster version has. Any other rule is off until the cluster version reaches [`NEWEST`].
 //!
-//! A list is added when a release is made, and a new rule goes in none of them.
+//! The list is extended when the next version is opened, and a new rule does not go in it.
 
 use crate::Rule::{self, *};
 use crate::RuleSet;
-use crate::version::{FormatVersion, NEWEST};
+use crate::version::{FormatVersion, NEWEST, OLDEST_SERVED};
 
 #[rustfmt::skip]
-const IN_V3: RuleSet = RuleSet::of(&[
+const RELEASED: RuleSet = RuleSet::of(&[
     ConstantFolding, NullPropagation, DeadBranchElimination, NegationPushdown, BooleanSimplification,
     CommonConjunctFactoring, CastUnwrapping, PeriodToRange, SpeculativeSubqueries, LimitBeforeInequality,
     SumWithoutZeros, DistinctAggregateExpansion, GroupingSetReuse, CteInlining, CteDuplication, OuterJoinSimplification,
@@ -32,10 +32,6 @@ const IN_V3: RuleSet = RuleSet::of(&[
     MetadataAggregation, DisjunctiveJoin, PartitionedHashJoin, HashDistinctAggregation, SingleGroupBatches,
     UncodedGroupKeys, HashedWindowPartitions, ColumnPatches, NarrowMotionBuffers, PartitionedMotion,
     DeferredMotionWakeups, MotionCollectors, LargeMotionAllowances, CommonSubexpressions, RegexShortcuts,
-]);
-
-#[rustfmt::skip]
-const IN_V4: RuleSet = RuleSet::of(&[
     EqualitiesToList, CompiledFunctions, AsOfJoin, RunningAggregate, ExistsToExtreme, RowInByNullPatterns, SplitScales,
     SharedDistinctArgument, BarrierRemoval, NullSafeEquality, ArrayJoin, LimitBeforeJoin, LimitBeforeUnion,
     WindowMerging, ScanHandover, NullableKeyColocation, OuterJoinReassociation, MagicSets, UnreadJoinReduction,
@@ -46,9 +42,8 @@ const IN_V4: RuleSet = RuleSet::of(&[
 ]);
 
 impl Rule {
-    /// The cluster version that introduced the rule.
+    /// The oldest served cluster version that has the rule.
     pub fn since(self) -> FormatVersion {
-        let releases = [(IN_V3, FormatVersion::V3), (IN_V4, FormatVersion::V4)];
-        releases.into_iter().find(|(rules, _)| rules.contains(self)).map_or(NEWEST, |(_, version)| version)
+        if RELEASED.contains(self) { OLDEST_SERVED } else { NEWEST }
     }
 }

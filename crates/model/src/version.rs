@@ -48,8 +48,8 @@ impl Default for FormatVersion {
 }
 
 const OLDEST: FormatVersion = FormatVersion::FIRST;
-/// The oldest version at which this build runs a cluster.
-pub const OLDEST_SERVED: FormatVersion = FormatVersion::V3;
+/// A build runs a cluster at its own version and the one before. Older data is migrated with the cluster stopped.
+pub const OLDEST_SERVED: FormatVersion = FormatVersion(NEWEST.0 - 1);
 /// The version of whatever no release has.
 pub const NEWEST: FormatVersion = FormatVersion::V6;
 /// The forms of this version and earlier ones are frozen, and have golden bytes.

@@ -9,7 +9,6 @@ use bytes::Bytes;
 use columnar::RowSet;
 use futures::TryStreamExt;
 use futures::stream::BoxStream;
-use model::version::{self, FormatVersion};
 use model::{Result, SegmentId, SegmentStamp, SqlState, StorageId};
 use parking_lot::Mutex;
 use protocol::RestoreSource;
@@ -96,12 +95,8 @@ impl Downloader {
                 self.damaged.lock().insert(storage);
                 let remains = self.archive.read_remains(from, &original).await?;
                 let builder = fill(statement.create_file(storage)?, remains).await?;
-                // The mirror of an earlier build takes only a file that has its checksum.
-                if version::allows(FormatVersion::V5) {
-                    let copy = blocking(move || builder.finish_remains(&original, base)).await?;
-                    return salvage::send_to_mirror(&self.server, copy.clone()).await.map(|()| copy);
-                }
-                builder
+                let copy = blocking(move || builder.finish_remains(&original, base)).await?;
+                return salvage::send_to_mirror(&self.server, copy.clone()).await.map(|()| copy);
             }
             filled => filled?,
         };

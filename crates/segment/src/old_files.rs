@@ -6,7 +6,6 @@
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::time::{Duration, Instant, SystemTime};
 
-use model::version::{self, FormatVersion};
 use model::{ByteSize, StorageId};
 use parking_lot::Mutex;
 use storage::Store;
@@ -24,9 +23,8 @@ impl OldFiles {
         Self { bytes_a_second: rate.0, next_step: Mutex::new(Instant::now()) }
     }
 
-    /// A file that was written below version 4 would count as old again.
     pub fn is_step_due(&self) -> bool {
-        version::allows(FormatVersion::V4) && Instant::now() >= *self.next_step.lock()
+        Instant::now() >= *self.next_step.lock()
     }
 
     /// A step that fails counts too, or it would be repeated without a pause.

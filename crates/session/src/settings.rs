@@ -11,7 +11,6 @@ use std::time::Duration;
 
 use model::catalog::{Catalog, Moment, Role};
 use model::units::{KILOBYTES, MILLISECONDS};
-use model::version::{self, FormatVersion};
 use model::{Result, Rule, RuleSet, SqlError, SqlState};
 use parking_lot::Mutex;
 
@@ -585,10 +584,7 @@ pub(crate) fn canonical(name: &str, value: &str) -> Result<String> {
         },
         Kind::Milliseconds => MILLISECONDS.parse(value).map(|time| MILLISECONDS.spell(time)).ok_or_else(invalid),
         Kind::Kilobytes if value.trim() == "-1" => Ok("-1".to_owned()),
-        Kind::Kilobytes => {
-            version::require(FormatVersion::V4, definition.name)?;
-            KILOBYTES.parse(value).map(|size| KILOBYTES.spell(size)).ok_or_else(invalid)
-        }
+        Kind::Kilobytes => KILOBYTES.parse(value).map(|size| KILOBYTES.spell(size)).ok_or_else(invalid),
         Kind::Rules => Ok(value.parse::<RuleSet>()?.to_string()),
         Kind::DateStyle => match letters.replacen("iso", "", 1).as_str() {
             "" if letters.is_empty() => Err(unsupported()),

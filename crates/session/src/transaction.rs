@@ -11,7 +11,6 @@ use dispatch::{OwnSequences, ReadView, Storages, Work};
 use leader::{Changes, LeaderHandle, LockState, ReleasableSnapshot, Snapshot};
 use memory::{Account, Reservation};
 use model::catalog::{CatalogChange, Premise, Relation, TEMPLATE, Table};
-use model::version::{self, FormatVersion};
 use model::{LockMode, Lockable, ObjectId, PastReads, Result, SqlError, SqlState, TxnId};
 use sql::{Isolation, Parsed, TransactionMode};
 
@@ -233,7 +232,7 @@ impl Transaction {
             let message = "cannot execute SELECT FOR UPDATE in a read-only transaction";
             return Err(SqlError::new(SqlState::READ_ONLY_SQL_TRANSACTION, message));
         }
-        if self.has_fixed_snapshot() && !(version::allows(FormatVersion::V4) && is_simple()) {
+        if self.has_fixed_snapshot() && !is_simple() {
             let refusal = SqlError::unsupported("FOR UPDATE or FOR SHARE in such a query under REPEATABLE READ");
             return Err(refusal.hint("Begin the transaction with LOCK TABLE ... IN EXCLUSIVE MODE instead."));
         }

@@ -3,7 +3,6 @@
 use expr::{Column, Expr};
 use itertools::Itertools;
 use model::catalog::{Privileges, Table};
-use model::version::{self, FormatVersion};
 use model::{LockMode, Result, Type, Value};
 use plan::logical::{CopyIn, LoadedPartitions, Logical};
 use plan::{CopyFormat, CopyOptions, CopyOrigin, RejectPolicy};
@@ -87,7 +86,7 @@ impl Definer<'_> {
         };
         let values = positions.into_iter().zip(&columns).map(value).collect::<Result<_>>()?;
         let mut row = self.with_defaults(&table, values)?;
-        let keeps_order = origin == CopyOrigin::Client && version::allows(FormatVersion::V4);
+        let keeps_order = origin == CopyOrigin::Client;
         let line = if keeps_order { self.number_by_line(&mut row)? } else { None };
         let copy = CopyIn {
             table_name: table.name.name.clone(),

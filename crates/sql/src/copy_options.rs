@@ -1,7 +1,6 @@
 //! The options of COPY, which external tables take too.
 
 use itertools::Itertools;
-use model::version::{self, FormatVersion};
 use model::{Result, SqlError, SqlState};
 use plan::{CopyFormat, CopyOptions, Encoding};
 
@@ -25,14 +24,12 @@ pub(crate) fn options(given: &[(String, OptionValue)], columns: &[String], is_in
         None | Some("text") => CopyFormat::Text,
         Some("csv") => CopyFormat::Csv,
         Some("binary") => CopyFormat::Binary,
-        Some("json" | "jsonl" | "ndjson") if is_in => {
-            version::require(FormatVersion::V4, "COPY of JSON lines").map(|()| CopyFormat::Json)?
-        }
+        Some("json" | "jsonl" | "ndjson") if is_in => CopyFormat::Json,
         Some("parquet") => return Err(not_available("COPY format \"parquet\" is only available for files")),
         Some(other) => return Err(invalid(format!("COPY format \"{other}\" not recognized"))),
     };
     let mut options = CopyOptions::new(format);
-    if is_in && version::allows(FormatVersion::V4) {
+    if is_in {
         options.column_names = columns.to_vec();
     }
     for (name, value) in given {
@@ -58,7 +55,6 @@ pub(crate) fn options(given: &[(String, OptionValue)], columns: &[String], is_in
                 if !is_in {
                     return Err(not_available("cannot use \"match\" with HEADER in COPY TO"));
                 }
-                version::require(FormatVersion::V4, "HEADER MATCH")?;
                 options.header = true;
                 options.matches_header = true;
             }
@@ -91,7 +87,6 @@ pub(crate) fn parquet_options(given: &[(String, OptionValue)], is_in: bool) -> R
             "format" if text(name, value)?.eq_ignore_ascii_case("parquet") => {}
             "encoding" if text(name, value)?.eq_ignore_ascii_case("utf8") => {}
             "fill_missing_fields" if is_in => {
-                version::require(FormatVersion::V4, "FILL MISSING FIELDS for Parquet")?;
                 options.fills_missing_fields = value.boolean(name)?;
             }
             _ => return Err(syntax_error("cannot specify other options in PARQUET mode")),

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use expr::{Column, Expr};
 use itertools::Itertools;
 use model::catalog::{Distribution, External, Privileges, QualifiedName, Relation, Table, TableColumn};
-use model::version::{self, FormatVersion};
 use model::{ColumnNumber, LockMode, ObjectId, Result, SqlError, SqlState, StorageId, Type, Value};
 use plan::logical::{CopyIn, Logical};
 use plan::{Compression, CopyFormat, CopyOptions, CopyOrigin, Export, Location, RejectLimit, RejectLog, RejectPolicy};
@@ -293,8 +292,8 @@ impl Binder<'_> {
     pub fn as_reject_log(&self, log: &Table) -> Result<RejectLog> {
         let has_the_columns = log.columns.iter().map(|column| (&*column.name, column.ty)).eq(RejectLog::COLUMNS);
         let is_constrained = log.constraints().next().is_some() || log.columns.iter().any(|column| column.not_null);
-        // From version 4, a log follows the cluster onto new segments by itself.
-        let follows = log.spreading.is_none() && version::allows(FormatVersion::V4);
+        // A log follows the cluster onto new segments by itself.
+        let follows = log.spreading.is_none();
         let is_everywhere =
             log.distribution == Distribution::Random && (follows || log.segments == self.environment.segments());
         // A partition takes only the rows within its bounds, and only REFRESH writes to a materialized view.

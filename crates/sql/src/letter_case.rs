@@ -51,7 +51,6 @@ impl LetterCases {
         let value =
             if value.ty() == Type::Unknown { expr::coerce(value, Type::Text, Coercion::Implicit)? } else { value };
         if collation == ICU_COLLATION {
-            model::version::require(model::version::FormatVersion::V4, format_args!("collation \"{collation}\""))?;
             self.has_named_icu = true;
             return expr::call(ICU_MARK, vec![value]);
         }

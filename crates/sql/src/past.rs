@@ -9,7 +9,6 @@ use std::sync::Arc;
 
 use expr::{Coercion, Expr};
 use model::catalog::{Moment, Past, PastUse, Table};
-use model::version::{self, FormatVersion};
 use model::{ObjectId, Result, SqlError, SqlState, StorageId, Type, Value};
 use plan::logical::Logical;
 
@@ -86,7 +85,6 @@ impl Binder<'_> {
     }
 
     pub fn past(&self, moment: &Moment) -> Result<Option<NumberedPast>> {
-        version::require(FormatVersion::V4, "history")?;
         match self.environment.past(moment) {
             Some((number, past)) => Ok(Some(NumberedPast { number, past })),
             None if self.will_run() => Err(SqlError::unsupported("reading history in this place")),

@@ -8,7 +8,6 @@ use std::sync::Arc;
 
 use expr::{Column, Expr};
 use model::catalog::{Distribution, Index, Table, TableColumn};
-use model::version::{self, FormatVersion};
 use model::{ColumnNumber, Result, Since, StatementNumber, StorageId};
 use plan::Columns;
 use plan::logical::{JoinKind, Logical, Query, Recent};
@@ -36,8 +35,7 @@ impl Binder<'_> {
     }
 
     pub fn record_proposed_keys(&mut self, table: &Arc<Table>, rows: NewRows) -> NewRows {
-        let can_be_locked = version::allows(FormatVersion::V4) && !table.name.is_temporary();
-        let Some(first) = table.keys().next().filter(|_| can_be_locked) else { return rows };
+        let Some(first) = table.keys().next().filter(|_| !table.name.is_temporary()) else { return rows };
         let target = self.target_of(table);
         let name = table.name.sibling(&format!("keys proposed for {}", table.name.name));
         let mut recorded = empty_table(first.id, name, StorageId::scratch(target.root));

@@ -8,7 +8,6 @@ use expr::{Column, ColumnId, Expr};
 use model::catalog::{
     Distribution, Partitioning, Privileges, QualifiedName, Relation, Table, TableColumn, View, changed_meanwhile,
 };
-use model::version::{self, FormatVersion};
 use model::{ColumnNumber, LockMode, ObjectId, Result, RoleId, SqlError, SqlState, StorageId, Type, Value};
 use plan::logical::{Logical, Scan, ScanColumn, SystemScan};
 
@@ -261,7 +260,7 @@ impl Binder<'_> {
             Field { name: SEGMENT_ID.to_owned(), column: segment_id },
             Field { name: "tableoid".to_owned(), column: table_oid },
         ];
-        if version::allows(FormatVersion::V4) && fields.iter().all(|field| field.name != "ctid") {
+        if fields.iter().all(|field| field.name != "ctid") {
             let tid = self.columns.add(format!("{alias}.ctid"), Type::Tid);
             columns.push((tid, ScanColumn::Tid));
             hidden.push(Field { name: "ctid".to_owned(), column: tid });
@@ -356,7 +355,7 @@ pub(crate) fn empty_table(id: ObjectId, name: QualifiedName, storage: StorageId)
         indexes: Vec::new(),
         materialized: None,
         log_of: None,
-        has_first_numbers: version::allows(FormatVersion::V5),
+        has_first_numbers: true,
         renumberings: Vec::new(),
         foreign_keys: Vec::new(),
         sequences: Vec::new(),

@@ -26,7 +26,6 @@ use std::sync::Arc;
 use arrow::array::*;
 use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer};
 use arrow::datatypes::*;
-use model::version::{self, FormatVersion};
 use model::{Layout, Result, SqlError};
 
 pub(crate) use dictionary::{Dictionary, Entries, PagedDictionary};
@@ -61,9 +60,9 @@ pub struct Encodings {
     pub large_blocks: bool,
     /// Floats that are decimals, stored as whole numbers.
     pub decimal_floats: bool,
-    /// Layers of runs, splits and deltas over packed [`integers`], and bitmaps as lists. Needs cluster version 4.
+    /// Layers of runs, splits and deltas over packed [`integers`], and bitmaps as lists.
     pub cascades: bool,
-    /// Key indexes of fingerprints instead of Bloom filters. Needs cluster version 4.
+    /// Key indexes of fingerprints instead of Bloom filters.
     pub fingerprints: bool,
     /// Rows and blocks brought nearer to the [order of their time](crate::time_order), where the statement allows it.
     pub time_order: bool,
@@ -85,12 +84,6 @@ impl Encodings {
         time_order: false,
         is_forced: false,
     };
-
-    /// Without the forms that the cluster's version does not allow yet.
-    pub(crate) fn allowed(self) -> Encodings {
-        let is_allowed = version::allows(FormatVersion::V4);
-        Encodings { cascades: self.cascades && is_allowed, fingerprints: self.fingerprints && is_allowed, ..self }
-    }
 }
 
 impl Default for Encodings {

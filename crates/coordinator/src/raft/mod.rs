@@ -40,7 +40,6 @@ use interconnect::{CallError, Network};
 use model::call::Call;
 use model::config::ClusterConfig;
 use model::directory::Directory;
-use model::version::{self, FormatVersion};
 use model::{CommitNumber, CoordinatorId, HostId, Term};
 use openraft::{EmptyNode, SnapshotPolicy, alias};
 use protocol::{Command, Rejection};
@@ -295,7 +294,7 @@ impl ReplicatedLog {
             let layout = applied.state.layout();
             let racks: Vec<_> = layout.host_ids().map(|host| (host, layout.rack_of(host))).collect();
             // There are no hosts until the log's first entries are applied.
-            if racks.is_empty() || !version::allows(FormatVersion::V5) {
+            if racks.is_empty() {
                 return Vec::new();
             }
             let hosts = hosts_to_read(layout.coordinator_host(self.peers.me), &racks).into_iter();

@@ -18,7 +18,6 @@ use futures::TryStreamExt;
 use futures::future::try_join;
 use interconnect::Leg;
 use memory::SpillFile;
-use model::version::FormatVersion;
 use model::{Batch, Layout, Result, Retry, Rule, Site, SqlError, Value};
 use plan::physical::{Gang, Node, NodeId, Operator};
 use plan::{BlockAddress, Checkpoint, MAX_STRETCHES, Rounds, ScanPosition, Stretch};
@@ -248,13 +247,12 @@ impl Run {
     /// Returns every segment's report, in the order of the segments. The coordinator's `own` is ignored.
     async fn exchange_reports(&self, node: &Node, rounds: &Rounds, own: Report) -> Result<Vec<Report>> {
         let local = &self.local;
-        let version = local.context.rules.version();
         let head = Site::Segment(local.grid.head());
         let to_coordinator = (rounds.report, Leg::First);
         let mut held = local.meter(node).memory.reservation();
         let all = if let Site::Segment(segment) = local.here {
             let may_jump = local.context.rules.is_enabled(Rule::SharedScans);
-            let own = vec![own.to_row(segment.0, version, if may_jump { MAX_STRETCHES } else { 0 })];
+            let own = vec![own.to_row(segment.0, if may_jump { MAX_STRETCHES } else { 0 })];
             let all = motion::all_gather(local, rounds.exchange, own, &mut held, |reports, _| Ok(reports)).await?;
             if local.here == head {
                 motion::send_rows(local, to_coordinator, &[Site::Coordinator], all.as_ref()).await?;
@@ -265,7 +263,7 @@ impl Run {
         };
         let mut reports = vec![None; local.grid.segments().into()];
         for row in all.iter().flat_map(|all| (0..all.rows()).map(|row| all.row(row))) {
-            let (segment, report) = Report::from_row(&row, version);
+            let (segment, report) = Report::from_row(&row);
             reports[segment] = Some(report);
         }
         reports.into_iter().collect::<Option<_>>().ok_or_else(|| SqlError::internal("a round lacks a segment's report"))
@@ -309,15 +307,13 @@ pub fn read_checkpoint(checkpoints: &Checkpoints, node: &Node) -> Result<Rows> {
 
 impl Report {
     /// The number of columns before those for stretches.
-    fn fixed_columns(version: FormatVersion) -> usize {
-        if version < FormatVersion::V4 { 5 } else { 8 }
-    }
+    const FIXED_COLUMNS: usize = 8;
 
     /// Every segment's row has the same number of columns for stretches. Those that it does not need are NULL.
-    fn to_row(&self, segment: u16, version: FormatVersion, stretch_columns: usize) -> Batch {
+    fn to_row(&self, segment: u16, stretch_columns: usize) -> Batch {
         let ScanPosition { file, block, listing, ref stretches } = self.position;
         assert!(stretches.len() <= stretch_columns, "a report has room for all that is unread");
-        let fixed = [
+        let fixed: [i128; Self::FIXED_COLUMNS] = [
             segment.into(),
             file.into(),
             block.into(),
@@ -327,7 +323,6 @@ impl Report {
             self.progress.rows_left.into(),
             self.progress.rows_per_second.into(),
         ];
-        let fixed = &fixed[..Self::fixed_columns(version)];
         let pack = |&Stretch { start, end }: &Stretch| {
             [start.file, start.block, end.file, end.block].into_iter().fold(0, |all, part| all << 32 | i128::from(part))
         };
@@ -336,9 +331,9 @@ impl Report {
         Batch::from_rows(&vec![Layout::I128; values.len()], &[values])
     }
 
-    fn from_row(row: &[Value], version: FormatVersion) -> (usize, Report) {
-        let (fixed, stretches) = row.split_at(Self::fixed_columns(version));
-        let value = |column: usize| fixed.get(column).map_or(0, |it| it.as_int().expect("only a stretch may be NULL"));
+    fn from_row(row: &[Value]) -> (usize, Report) {
+        let (fixed, stretches) = row.split_at(Self::FIXED_COLUMNS);
+        let value = |column: usize| fixed[column].as_int().expect("only a stretch may be NULL");
         let address = |bits: i128| BlockAddress { file: (bits >> 32) as u32, block: bits as u32 };
         let unpack = |bits: i128| Stretch { start: address(bits >> 64), end: address(bits) };
         let position = ScanPosition {

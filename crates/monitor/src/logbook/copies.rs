@@ -11,7 +11,6 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::{join_all, select_ok};
 use model::call::{Address, Call, TrafficClass};
-use model::version::{self, FormatVersion};
 use model::{CoordinatorId, Result, Site, SqlError};
 use tokio::time::timeout;
 
@@ -114,8 +113,7 @@ pub(super) async fn keep_up(logbook: Arc<Logbook>, book: Book) {
     let follow = async |peer| {
         loop {
             tokio::time::sleep(WRITE_INTERVAL).await;
-            if version::allows(FormatVersion::V4)
-                && logbook.others.locator.linked_peers().contains(&peer)
+            if logbook.others.locator.linked_peers().contains(&peer)
                 && let Err(error) = logbook.copy_from(peer, book).await
             {
                 tracing::debug!(%error, ?book, "cannot copy the logbook of coordinator {peer}");
@@ -160,9 +158,6 @@ impl Logbook {
 
     /// Waits until all that this coordinator has flushed of a book is on another's disk.
     pub async fn await_copy(self: &Arc<Self>, book: Book) -> Result<()> {
-        if !version::allows(FormatVersion::V4) {
-            return Ok(());
-        }
         let logbook = self.clone();
         let copy = async move {
             let old_address = logbook.has_moved.load(SeqCst).then(|| logbook.own_address.clone());

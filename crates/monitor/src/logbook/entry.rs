@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use model::version::{self, FormatVersion};
 use model::{RoleId, SqlState};
 
 /// Each has room of its own, so that a flood of one kind of entry pushes out no other.
@@ -72,8 +71,7 @@ impl Actor {
     /// Anyone can fail to log in under a role's name, so only the entries of a session are charged to its role.
     pub(super) fn owner(&self) -> Owner {
         let role = self.pid.and(self.role.as_ref()).map_or(RoleId::PUBLIC, |(id, _)| *id);
-        let owner = Owner { role: Some(role), sponsor: self.sponsor };
-        if version::allows(FormatVersion::V5) { owner } else { Owner::default() }
+        Owner { role: Some(role), sponsor: self.sponsor }
     }
 }
 

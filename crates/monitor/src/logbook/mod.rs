@@ -21,7 +21,6 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use model::call::Address;
-use model::version::{self, FormatVersion};
 use model::{CoordinatorId, Result, RoleId, SqlError};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
@@ -192,9 +191,6 @@ impl Logbook {
 
     /// Queues an entry, which reaches all three disks in a second or two. Returns whether the queue is filling up.
     pub fn record(&self, book: Book, actor: Actor, event: Event) -> bool {
-        if !version::allows(FormatVersion::V4) {
-            return false;
-        }
         let owner = actor.owner();
         let encoded = model::codec::to_bytes(&Entry { time: model::clock::now(), actor, event });
         let book = self.book(book);
@@ -219,7 +215,7 @@ impl Logbook {
         let writer = self.others.locator.coordinator().id();
         for &book in books {
             let open = self.book(book).clone();
-            if open.is_stalled.load(Relaxed) || !version::allows(FormatVersion::V4) {
+            if open.is_stalled.load(Relaxed) {
                 continue;
             }
             let write =
@@ -240,9 +236,6 @@ impl Logbook {
 
     /// Waits until all that this coordinator has recorded in a book would outlast a power cut.
     pub async fn flush(self: &Arc<Self>, book: Book) -> Result<()> {
-        if !version::allows(FormatVersion::V4) {
-            return Ok(());
-        }
         let logbook = self.clone();
         tokio::time::timeout(FLUSH_TIMEOUT, self.apart(async move { logbook.write_queued(book).await }))
             .await

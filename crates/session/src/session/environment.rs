@@ -140,7 +140,7 @@ impl sql::Environment for Environment<'_> {
     }
 
     fn pins_new_tables(&self) -> bool {
-        self.session.settings.table_segments().is_some() && model::version::allows(model::version::FormatVersion::V4)
+        self.session.settings.table_segments().is_some()
     }
 
     fn new_table_partitions(&self) -> u32 {

@@ -70,7 +70,6 @@ impl Session {
     }
 
     async fn view_at(&self, moment: &Moment, mut view: ReadView) -> Result<ReadView> {
-        model::version::require(model::version::FormatVersion::V4, AS_OF)?;
         let (past, now) = self.find_past(moment, &mut view, false).await?;
         if view.is_fresh {
             view.snapshot = now;

@@ -7,7 +7,6 @@ use std::collections::BTreeSet;
 
 use dispatch::ReadView;
 use leader::{Grant, MAX_ROW_LOCKS, Snapshot, Wait};
-use model::version::{self, FormatVersion};
 use model::{CommitNumber, LockMode, Lockable, Result, SqlError, SqlState};
 use sql::{Statement, Target};
 
@@ -246,7 +245,7 @@ impl Session {
             let locks = &mut self.open_transaction().conflict_locks;
             if mark != unnamed_freed_keys(table) {
                 locks.has_passed_freed_keys = true;
-            } else if version::allows(FormatVersion::V5) {
+            } else {
                 locks.passed_unnamed_keys.insert(table, last_change(grant));
             }
         }

@@ -7,7 +7,6 @@ use std::time::Instant;
 
 use dispatch::{QueryRecord, QueryStatus};
 use executor::SLOW_QUERY;
-use model::version::{self, FormatVersion};
 use model::{SqlError, SqlState};
 use monitor::logbook::{Actor, Book, Event, Execution, Logbook, RecordedQuery};
 use sql::{Parsed, Summary};
@@ -54,7 +53,7 @@ impl PendingEntry {
         let rows = if error.is_some() { 0 } else { execution.rows };
         let book = if execution.elapsed >= SLOW_QUERY { Book::SlowStatements } else { Book::QuickStatements };
         self.logbook.record(book, self.actor.clone(), Event::Statement(Execution { rows, ..execution }));
-        if let Some(key) = self.commit_key.filter(|_| version::allows(FormatVersion::V5)) {
+        if let Some(key) = self.commit_key {
             self.logbook.record(Book::QuickStatements, self.actor.clone(), Event::CommitEnded(key, execution.error));
         }
     }
@@ -127,7 +126,7 @@ impl Session {
             None => self.entry_of(&recording, 0).execution.take(),
         };
         self.recording = Some(recording);
-        if let Some(execution) = execution.filter(|_| version::allows(FormatVersion::V5)) {
+        if let Some(execution) = execution {
             let execution = Execution { error: Some(SqlState::TRANSACTION_RESOLUTION_UNKNOWN), ..*execution };
             let logbook = &self.warehouse.monitor.logbook;
             logbook.record(Book::QuickStatements, self.actor(), Event::Committing(key, execution));

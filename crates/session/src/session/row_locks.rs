@@ -15,7 +15,6 @@ use std::sync::Arc;
 use dispatch::{Delivery, Finished, ReadView};
 use executor::RowNaming;
 use leader::{Grant, LockState, Wait};
-use model::version::{self, FormatVersion};
 use model::{CommitNumber, LockMode, Lockable, ObjectId, Result, SqlError, SqlState};
 use plan::logical::{Logical, Query};
 use sql::{Bound, Statement, Target, WriteVerb};
@@ -126,7 +125,7 @@ pub(super) fn lock_timed_out() -> SqlError {
 
 impl Session {
     pub(super) fn locks_rows(&self) -> bool {
-        version::allows(FormatVersion::V4) && self.settings.is_on("ledgerline.row_locks")
+        self.settings.is_on("ledgerline.row_locks")
     }
 
     /// For a statement whose caller will run it again if need be.

@@ -27,7 +27,6 @@ use std::time::{Duration, Instant};
 
 use leader::{Leader, LeaderHandle, Leadership};
 use model::catalog::{Distribution, Relation, Spreading, Table};
-use model::version::{self, FormatVersion};
 use model::{LockMode, ObjectId, Result, SegmentId, SqlError, SqlState, StorageId, TxnId};
 use tokio::time::sleep;
 
@@ -233,9 +232,7 @@ impl<'a> Mover<'a> {
             Distribution::Replicated if table.is_copying() && table.written_segments() == to => {
                 self.settle_copies(table).await
             }
-            Distribution::Replicated
-                if table.is_copying() || (memory.has_met_a_writer && version::allows(FormatVersion::V5)) =>
-            {
+            Distribution::Replicated if table.is_copying() || memory.has_met_a_writer => {
                 memory.earlier_writers = None;
                 self.redirect_inserts(table, to).await
             }

@@ -10,7 +10,6 @@ use std::time::{Duration, SystemTime};
 use leader::{HistoryChange, LeaderHandle};
 use model::Type::{Bool, Interval, Text};
 use model::catalog::{DATABASE, Moment, Privileges, QualifiedName};
-use model::version::{self, FormatVersion};
 use model::{MAX_NAME_BYTES, ObjectId, Result, RoleId, SqlError, SqlState, Value};
 use parking_lot::Mutex;
 use protocol::{DroppedObject, NamedSnapshot, Timeline, TimelineChange};
@@ -96,8 +95,7 @@ impl PendingHistoryRequests {
                 Request::Purge(table) => {
                     let now = leader.snapshot().await?;
                     let storages = leader.storages_ever_of(table, &now).await?;
-                    let table = Some(table).filter(|_| now.state().version() >= model::version::FormatVersion::V5);
-                    change.others.push(TimelineChange::Purge { storages, floor: now.commit(), table });
+                    change.others.push(TimelineChange::Purge { storages, floor: now.commit(), table: Some(table) });
                     if now.state().timeline().is_some_and(|timeline| !timeline.snapshots.is_empty()) {
                         let warning = SqlError::new(SqlState::WARNING, "named snapshots keep their rows of the table");
                         notices.push(warning.hint("gp_snapshots lists them."));
@@ -225,7 +223,6 @@ fn keep_history(live: &Live, args: Args) -> Result<Value> {
 }
 
 fn request(live: &Live, args: Args, make: impl FnOnce() -> Result<Request>) -> Result<Value> {
-    version::require(FormatVersion::V4, "history")?;
     if args.values.iter().any(Value::is_null) {
         return Err(SqlError::new(SqlState::NULL_VALUE_NOT_ALLOWED, "the argument must not be null"));
     }

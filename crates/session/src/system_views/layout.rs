@@ -9,7 +9,6 @@ use std::sync::Arc;
 
 use leader::LeaderHandle;
 use model::Type::{Bool, Int4, Text};
-use model::version::{self, FormatVersion};
 use model::{CoordinatorId, Result, SegmentId, SqlError, SqlState, Value};
 use parking_lot::Mutex;
 use protocol::{ClusterLayout, Host, LayoutChange};
@@ -46,7 +45,6 @@ fn add_host(live: &Live, args: Args) -> Result<Value> {
 
 /// The last argument is its rack.
 fn add_host_to_rack(live: &Live, args: Args) -> Result<Value> {
-    version::require(FormatVersion::V4, "a rack")?;
     request_host(live, args, Some(args.text(4)))
 }
 

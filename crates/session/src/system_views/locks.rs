@@ -5,7 +5,6 @@ use std::collections::{BTreeSet, HashMap};
 use expr::system::Pending;
 use leader::LockStatus;
 use model::catalog::{Catalog, DATABASE};
-use model::version::{self, FormatVersion};
 use model::{LockMode, Lockable, ObjectId, Result, TxnId, Type, Value};
 use system::{Args, Module, NULL, function, relation};
 
@@ -102,7 +101,6 @@ fn blocking_pids(live: &Live, args: Args) -> Result<Value> {
 impl Watcher {
     async fn locks(&self) -> Result<&[SessionsLock]> {
         let list = async || {
-            version::require(FormatVersion::V4, "listing locks")?;
             let locks = self.view.leader.list_locks().await?;
             let mut pids = HashMap::<TxnId, i32>::new();
             for session in self.monitor.all_sessions().await {

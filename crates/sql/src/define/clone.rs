@@ -9,7 +9,6 @@ use model::catalog::{
     Access, Catalog, CatalogChange, CopiedTable, ForeignKey, Moment, Part, PastUse, Privileges, Relation, Subject,
     Table,
 };
-use model::version::{self, FormatVersion};
 use model::{ColumnNumber, CommitNumber, LockMode, ObjectId, Result, SqlError, SqlState, StorageId};
 
 use super::Definer;
@@ -30,7 +29,6 @@ fn names_of(table: &Table, numbers: &[ColumnNumber]) -> Vec<String> {
 impl Definer<'_> {
     pub fn clone_table(&mut self, command: &CloneTable) -> Result<Statement> {
         const TAG: &str = "CREATE TABLE";
-        version::require(FormatVersion::V4, "CLONE")?;
         let name = self.place(&command.name, command.is_temporary)?;
         if self.catalog.is_name_taken(&name) && command.if_not_exists {
             self.notice(SqlState::DUPLICATE_TABLE, format!("relation \"{}\" already exists, skipping", name.name));
@@ -81,7 +79,6 @@ impl Definer<'_> {
 
     pub fn undrop_table(&mut self, name: &[String]) -> Result<Statement> {
         const TAG: &str = "UNDROP TABLE";
-        version::require(FormatVersion::V4, "UNDROP")?;
         let found =
             self.candidates(name)?.find_map(|name| self.environment.dropped_table(&name, &self.catalog).transpose());
         let Some((id, commit, owner)) = found.transpose()? else {

@@ -1,7 +1,6 @@
 //! COMMENT ON. Only an owner may write a comment, and anyone may read it.
 
 use model::catalog::{CatalogChange, Part, Relation, Subject, no_such_schema};
-use model::version::{self, FormatVersion};
 use model::{Result, SqlError, SqlState};
 
 use crate::define::Definer;
@@ -82,7 +81,6 @@ impl Definer<'_> {
                 }
                 let found = relation.constraints().find(|constraint| constraint.name() == name);
                 if let Some(key) = inherited_keys(&self.catalog, relation.id()).iter().find(|key| key.name == *name) {
-                    version::require(FormatVersion::V4, "a comment on a partition's key")?;
                     return Ok(Subject::Object(relation.id(), Part::Constraint(key.id)));
                 }
                 let missing =

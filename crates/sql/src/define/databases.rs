@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use model::catalog::{Access, CatalogChange, DATABASE, DEFAULT_SCHEMA, Database, ObjectClass, Relation};
-use model::version::{self, FormatVersion};
 use model::{LockMode, Result, SqlError, SqlState};
 
 use crate::database_command::DatabaseAction;
@@ -14,7 +13,6 @@ use crate::{Statement, Vacancy};
 
 impl Definer<'_> {
     pub fn database_statement(&mut self, name: &str, action: &DatabaseAction) -> Result<Statement> {
-        version::require(FormatVersion::V4, "defining a database")?;
         match action {
             DatabaseAction::Create { owner } => self.create_database(name, owner.as_deref())?,
             DatabaseAction::Rename(new) => self.rename_database(name, new)?,

@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use model::catalog::{ForeignKey, Index, Privileges, Table, Timing, changed_meanwhile};
-use model::version::{self, FormatVersion};
 use model::{ColumnNumber, LockMode, ObjectId, Result, SqlError, SqlState};
 use plan::Columns;
 
@@ -89,7 +88,6 @@ impl Definer<'_> {
             return Err(invalid("number of referencing and referenced columns for foreign key disagree"));
         }
         let derived = || derived_name(&table.name.name, columns, "fkey", |name| has_constraint(table, name));
-        let can_enforce = version::allows(FormatVersion::V4);
         let foreign = ForeignKey {
             id: self.fresh_object(),
             name: name.map_or_else(derived, str::to_owned),
@@ -99,8 +97,8 @@ impl Definer<'_> {
             options: *options,
             set_on_delete: column_numbers(table, set_on_delete)?.into_iter().unique().collect(),
             is_unvalidated: *is_unvalidated,
-            is_enforced: *is_enforced && can_enforce,
-            key: key.filter(|_| can_enforce).map(|key| key.id),
+            is_enforced: *is_enforced,
+            key: key.map(|key| key.id),
         };
         if let Some(stranger) = set_on_delete.iter().find(|name| !columns.contains(name)) {
             let message =
@@ -110,10 +108,6 @@ impl Definer<'_> {
         if foreign.is_enforced {
             self.check_enforceable(table, parent, &foreign)?;
             self.keep_referenced_keys(&foreign);
-        } else if *is_enforced {
-            let message =
-                format!("foreign key \"{}\" is not enforced, and its actions are not carried out", foreign.name);
-            self.notice(SqlState::SUCCESSFUL_COMPLETION, message);
         }
         table.foreign_keys.push(foreign);
         Ok(())

@@ -4,7 +4,6 @@
 //! one object, the second to commit fails with 40001.
 
 use model::catalog::{Access, CatalogChange, DefaultScope, Grants, ObjectClass, Privileges, Relation, no_such_schema};
-use model::version::{self, FormatVersion};
 use model::{ColumnNumber, LockMode, ObjectId, Result, RoleId, SqlError, SqlState};
 
 use super::table::check_column_name;
@@ -174,7 +173,6 @@ impl Definer<'_> {
     /// `edit` says to whom, and each column says what.
     fn edit_column_grants(&mut self, object: ObjectId, columns: &[(String, Privileges)], edit: &Edit) -> Result<()> {
         let Some(relation) = self.catalog.get(object).filter(|_| !columns.is_empty()) else { return Ok(()) };
-        version::require(FormatVersion::V4, "a privilege on columns")?;
         let numbers: Vec<_> = columns.iter().map(|(name, _)| granted_column(relation, name)).collect::<Result<_>>()?;
         if !self.may_edit_grants(object, edit.verb)? {
             return Ok(());

@@ -7,7 +7,6 @@
 use std::sync::Arc;
 
 use model::catalog::{IndexMethod, Key, NamedPartition, Privileges, QualifiedName, Relation, Table};
-use model::version::{self, FormatVersion};
 use model::{Result, SqlError, SqlState};
 
 use super::derived_name;
@@ -51,7 +50,7 @@ impl Definer<'_> {
         let mut new = Table::clone(&old);
         self.add_index(&mut new, name, numbers, key)?;
         let added = new.indexes.last_mut().expect("an index was just added");
-        added.method = (method != IndexMethod::default() && version::allows(FormatVersion::V5)).then_some(method);
+        added.method = (method != IndexMethod::default()).then_some(method);
         self.reshape("CREATE INDEX", old, new, &RowChanges::default(), &[])
     }
 

@@ -4,7 +4,6 @@ use itertools::Itertools;
 use model::catalog::{
     CheckConstraint, Constraint, Definition, Distribution, Index, Key, KeyKind, QualifiedName, Relation, Table, Timing,
 };
-use model::version::{self, FormatVersion};
 use model::{ColumnNumber, Result, SqlError, SqlState};
 
 use super::derived_name;
@@ -198,7 +197,7 @@ impl Definer<'_> {
 
     /// Stores in each key whether it is enforced, so that the distribution no longer decides. A new key is by default.
     pub(super) fn settle_enforcement(old: Option<&Table>, new: &mut Table) {
-        for index in new.indexes.iter_mut().filter(|_| version::allows(FormatVersion::V4)) {
+        for index in &mut new.indexes {
             let before = old.and_then(|old| Some(old.enforces(old.keys().find(|key| key.id == index.id)?)));
             if let Some(key) = &mut index.key {
                 key.is_enforced = key.is_enforced.or(before).or(Some(true));
@@ -214,7 +213,6 @@ impl Definer<'_> {
         timing: Option<Timing>,
         is_enforced: Option<bool>,
     ) -> Result<()> {
-        version::require(FormatVersion::V4, "ALTER CONSTRAINT")?;
         if let Some(position) = table.foreign_keys.iter().position(|foreign| foreign.name == name) {
             return self.alter_foreign_key(table, position, timing, is_enforced);
         }
@@ -255,38 +253,6 @@ impl Definer<'_> {
             constraints.extend(found.iter().map(|constraint| constraint.id()));
         }
         Ok(Statement::SetConstraints { constraints: (!names.is_empty()).then_some(constraints), is_deferred })
-    }
-
-    /// Below cluster version 4, the distribution decides which keys are hints. This tells of each that has become one,
-    /// and refuses one that would seem to be enforced but could not be.
-    pub(super) fn note_hints(&mut self, old: Option<&Table>, new: &mut Table) -> Result<()> {
-        if version::allows(FormatVersion::V4) {
-            return Ok(());
-        }
-        for index in &mut new.indexes {
-            let is_declared_hint = index.key.as_mut().is_some_and(|key| key.is_enforced.take().is_some());
-            if is_declared_hint && new.distribution.keeps_together(&index.columns) {
-                version::require(FormatVersion::V4, "NOT ENFORCED on a key that includes the distribution key")?;
-            }
-        }
-        // Equal values of these types may be held differently, and so lie on different segments.
-        let scatters = |column: &&model::catalog::TableColumn| {
-            new.distribution.keys().contains(&column.number) && expr::needs_key(column.ty)
-        };
-        if let Some(column) = new.columns.iter().find(scatters).filter(|_| new.enforced_keys().next().is_some()) {
-            return Err(SqlError::unsupported(format!(
-                "a key of a table that is distributed by a column of type {}",
-                column.ty
-            ))
-            .hint("Distribute it by the key's other columns, or make it DISTRIBUTED REPLICATED."));
-        }
-        let was_hint = |key: &Index| old.is_some_and(|old| old.keys().any(|it| it.id == key.id && !old.enforces(it)));
-        for key in new.keys().filter(|key| !new.enforces(key) && !was_hint(key)) {
-            let message =
-                format!("key \"{}\" is not enforced, since it does not include the distribution key", key.name);
-            self.notice(SqlState::SUCCESSFUL_COMPLETION, message);
-        }
-        Ok(())
     }
 }
 

@@ -171,8 +171,7 @@ impl<'a> Definer<'a> {
     /// No history is kept of a temporary table's rows.
     fn fresh_storage_for(&self, table: &QualifiedName) -> model::StorageId {
         let id = self.environment.fresh_id();
-        let is_marked = table.is_temporary() && model::version::allows(model::version::FormatVersion::V4);
-        if is_marked { model::StorageId::temporary(id) } else { model::StorageId(id) }
+        if table.is_temporary() { model::StorageId::temporary(id) } else { model::StorageId(id) }
     }
 
     /// Where a new relation goes. Creates the session's temporary schema if that is the place.

@@ -6,7 +6,6 @@ use std::collections::HashMap;
 
 use itertools::Itertools;
 use model::catalog::{Access, CatalogChange, Definition, Policy, PolicyCommand, Relation, RowSecurity, Table};
-use model::version::{self, FormatVersion};
 use model::{ColumnNumber, ObjectId, Result, RoleId, SqlError, SqlState};
 
 use crate::Statement;
@@ -90,7 +89,6 @@ impl Definer<'_> {
     }
 
     pub(super) fn edit_row_security(&mut self, table: ObjectId, edit: impl FnOnce(&mut RowSecurity)) -> Result<()> {
-        version::require(FormatVersion::V4, "row-level security")?;
         self.require_plain_table(table)?;
         self.replace_access(table, |access| access.with_row_security(edit))
     }

@@ -105,7 +105,6 @@ impl Definer<'_> {
     ) -> Result<Statement> {
         Self::settle_enforcement(Some(&old), &mut new);
         let_new_key_choose(&old, &mut new);
-        self.note_hints(Some(&old), &mut new)?;
         let retyped = self.retype_checks(&old, &mut new);
         let is_rewritten =
             !rows.computed.is_empty() || rows.reorganizes || moves_rows(&old.distribution, &new.distribution);

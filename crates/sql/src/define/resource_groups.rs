@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use itertools::Itertools;
 use model::catalog::{CatalogChange, ResourceGroup};
-use model::version::{self, FormatVersion};
 use model::{Result, RoleId, SqlError, SqlState, units};
 
 use crate::Statement;
@@ -32,7 +31,6 @@ const IGNORED_ATTRIBUTES: [&str; 9] = [
 impl Definer<'_> {
     pub fn resource_group_command(&mut self, command: &ResourceGroupCommand) -> Result<Statement> {
         self.require_superuser_if(true, "manage resource groups")?;
-        version::require(FormatVersion::V4, "a resource group")?;
         let tag = match command {
             ResourceGroupCommand::Create { name, attributes } => {
                 self.create_resource_group(name, attributes)?;

@@ -10,7 +10,6 @@ use std::sync::Arc;
 use expr::{Coercion, Expr};
 use model::catalog::{CatalogChange, Role, RoleMembership, no_such_role};
 use model::scram::{self, Verifier};
-use model::version::{self, FormatVersion};
 use model::{Result, RoleId, SqlError, SqlState, Type, Value};
 
 use crate::Statement;
@@ -43,7 +42,7 @@ impl Definer<'_> {
         self.require_may_create_roles("create role")?;
         check_not_reserved(name)?;
         let id = self.environment.fresh_role()?;
-        let creator = self.catalog.roles().get(self.user()).filter(|_| version::allows(FormatVersion::V5));
+        let creator = self.catalog.roles().get(self.user());
         let sponsor = creator.filter(|it| !it.is_superuser).map(|it| it.sponsor.unwrap_or(it.id));
         let mut role = Role { can_log_in: is_user, sponsor, ..Role::new(id, name) };
         options.iter().try_for_each(|option| self.apply_option(&mut role, option))?;
@@ -108,10 +107,7 @@ impl Definer<'_> {
             Some(name) => {
                 let value = match value {
                     // As in PostgreSQL, the role is looked up, and membership is checked, when a session begins.
-                    Some(other) if name == "role" => {
-                        version::require(FormatVersion::V4, "a role to begin in")?;
-                        Some(other.to_owned())
-                    }
+                    Some(other) if name == "role" => Some(other.to_owned()),
                     _ => self.environment.check_setting(name, value)?,
                 };
                 settings.retain(|(other, _)| other != name);
@@ -178,7 +174,6 @@ impl Definer<'_> {
             RoleOption::CreateRole(is_on) => role.can_create_roles = *is_on,
             RoleOption::CreateDatabase(is_on) => role.can_create_databases = *is_on,
             RoleOption::BypassRowSecurity(is_on) => {
-                is_on.then(|| version::require(FormatVersion::V4, "BYPASSRLS")).transpose()?;
                 role.bypasses_row_security = *is_on;
             }
             RoleOption::Login(is_on) => role.can_log_in = *is_on,
@@ -189,7 +184,6 @@ impl Definer<'_> {
             RoleOption::ConnectionLimit(limit) => role.connection_limit = u32::try_from(*limit).ok(),
             RoleOption::ResourceGroup(name) => {
                 self.require_superuser_if(true, "assign resource groups")?;
-                version::require(FormatVersion::V4, "a resource group")?;
                 let group = name.as_ref().map(|name| self.catalog.roles().resource_group_named(name)).transpose()?;
                 if role.id == RoleId::BOOTSTRAP
                     && group.iter().any(|group| *group != self.catalog.roles().resource_group_of(role.id))

@@ -8,7 +8,6 @@ use model::catalog::{
     Bounds, CatalogChange, Distribution, Part, Partition, Privileges, QualifiedName, RangeBound, Relation, Subject,
     Table, TableColumn,
 };
-use model::version::{self, FormatVersion};
 use model::{ObjectId, Result, SqlError, SqlState, Type, Value};
 
 use super::keys::distribution_for_keys;
@@ -302,7 +301,7 @@ impl Definer<'_> {
             self.add_check(table, name, condition, false, check.is_uninherited)?;
         }
         for index in model.indexes.iter().filter(|_| including.indexes) {
-            let is_hint = !model.enforces(index) && version::allows(FormatVersion::V4);
+            let is_hint = !model.enforces(index);
             let key = index.key.map(|key| model::catalog::Key { is_enforced: is_hint.then_some(false), ..key });
             self.add_index(table, None, index.columns.iter().map(|number| numbers[number]).collect(), key)?;
         }
@@ -346,7 +345,6 @@ impl Definer<'_> {
         table.distribution = given.map_or(Ok(default), |given| declared_distribution(&table, given))?;
         table.has_default_distribution = given.is_none();
         Self::settle_enforcement(None, &mut table);
-        self.note_hints(None, &mut table)?;
         self.partition_for_tests(&mut table);
         let table = Arc::new(table);
         self.create_relation(Relation::Table(table.clone()))?;

@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use model::catalog::{Access, Relation, TableColumn, View};
-use model::version::{self, FormatVersion};
 use model::{ColumnNumber, ObjectId, Result, SqlError, SqlState, Type, Value};
 
 use crate::Statement;
@@ -83,9 +82,6 @@ impl Definer<'_> {
     pub(super) fn set_view_options(&mut self, view: ObjectId, options: ViewOptions) -> Result<()> {
         if !matches!(self.catalog.get(view), Some(Relation::View(_))) {
             return Err(SqlError::new(SqlState::INVALID_PARAMETER_VALUE, "only a view has this parameter"));
-        }
-        if [options.is_barrier, options.is_invoker].contains(&Some(true)) {
-            version::require(FormatVersion::V4, "a view's options")?;
         }
         self.replace_access(view, |old| Access {
             is_barrier: options.is_barrier.unwrap_or(old.is_barrier),

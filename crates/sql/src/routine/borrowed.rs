@@ -6,7 +6,6 @@
 use std::mem::{replace, take};
 
 use expr::Expr;
-use model::version::{self, FormatVersion};
 use model::{Result, SqlState, Type};
 
 use crate::binder::Binder;
@@ -14,7 +13,7 @@ use crate::syntax::ast;
 
 /// Each name, with the fewest arguments for which it is not PostgreSQL's own.
 const BORROWED: [(&str, usize); 3] = [("decode", 3), ("median", 0), ("pg_get_table_distributedby", 0)];
-/// These came with cluster version 4, and PostgreSQL 15 has none of them.
+/// PostgreSQL 15 has none of these.
 const WAREHOUSE_NAMES: [&str; 9] = [
     "nvl",
     "dateadd",
@@ -38,15 +37,6 @@ pub fn is_borrowed(name: &str, arguments: usize) -> bool {
 impl Binder<'_> {
     /// Whether a call has a borrowed name, and means a user's function.
     pub fn overrides_borrowed_name(&mut self, call: &ast::Call) -> Result<bool> {
-        let is_users = self.has_users_function_for(call)?;
-        if !is_users && WAREHOUSE_NAMES.contains(&call.name.as_str()) {
-            // A view that had such a call could not be read by a coordinator of the last release.
-            version::require(FormatVersion::V4, &call.name)?;
-        }
-        Ok(is_users)
-    }
-
-    fn has_users_function_for(&mut self, call: &ast::Call) -> Result<bool> {
         let is_plain = !call.is_built_in && call.aggregate_syntax().is_none() && call.over.is_none();
         if !is_plain || !is_borrowed(&call.name, call.args.len()) || !self.may_be_users(&call.name)? {
             return Ok(false);

@@ -10,7 +10,6 @@ use std::sync::Arc;
 use expr::program::{Action, Condition, Handler, Program, Step};
 use expr::{Aggregate, AggregateFunction, Column, ColumnId, Expr, Hazard};
 use model::catalog::{Language, Volatility};
-use model::version::{self, FormatVersion};
 use model::{Result, Rule, SqlError, Type};
 use plan::logical::Logical;
 
@@ -333,7 +332,7 @@ impl Binder<'_> {
             && callee.letters == Letters::Default
             && callee.zero_based.is_empty()
             && call.arguments.iter().all(|argument| self.letter_cases.is_plain(argument));
-        if !is_plain || !version::allows(FormatVersion::V4) || self.recorder.is_some() || !self.may_see_into(call) {
+        if !is_plain || self.recorder.is_some() || !self.may_see_into(call) {
             return Ok(None);
         }
         // A body that turns out unfit would leave its locks, denials and subqueries behind, so it is first tried apart.

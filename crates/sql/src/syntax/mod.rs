@@ -23,7 +23,6 @@ mod summary;
 mod text;
 
 pub(crate) use grammar::{syntax_error, too_complex};
-use model::version::{self, FormatVersion};
 use model::{Position, Result, SqlError, SqlState};
 pub use redact::without_passwords;
 use text::Text;
@@ -92,8 +91,6 @@ fn parse_statement(text: Text, is_stored: bool) -> Result<Command> {
         Some(outcome) => return outcome,
         None => {}
     }
-    // A view that had it could not be read by a coordinator of the last release.
-    version::require(FormatVersion::V4, "the syntax of other dialects")?;
     parse_translation()
 }
 

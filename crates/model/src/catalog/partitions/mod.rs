@@ -67,7 +67,7 @@ pub struct Partition {
 }
 
 /// Version 4 has no field for the moment of a restore. So its split follows one whose `whole` is the moment with this bit,
-/// which no storage has. Release 0.3 goes by the later of the two.
+/// which no storage has.
 const MOMENT_FLAG: u64 = 1 << 63;
 
 /// Where SPLIT PARTITION put a partition's rows. Each is named by its [first storage](Partition::first_storage).
@@ -128,7 +128,7 @@ impl Partition {
     /// The partition with a new storage, into which all its rows are copied.
     #[must_use]
     pub fn rewritten_to(&self, storage: StorageId) -> Self {
-        let rewritten_from = version::allows(FormatVersion::V4).then(|| self.first_storage());
+        let rewritten_from = Some(self.first_storage());
         Self { storage, rewritten_from, ..self.clone() }
     }
 
@@ -137,11 +137,7 @@ impl Partition {
     pub(super) fn name_as_restored_to(&mut self, moment: i64) {
         let Some(whole) = self.rewritten_from.take() else { return self.splits.clear() };
         let split = Split { whole, first: self.storage, rest: self.storage, restored_to: None };
-        if version::allows(FormatVersion::V5) {
-            self.splits.push(Split { restored_to: Some(moment), ..split });
-        } else {
-            self.splits.extend([Split { whole: StorageId(MOMENT_FLAG | moment as u64), ..split }, split]);
-        }
+        self.splits.push(Split { restored_to: Some(moment), ..split });
     }
 
     /// Its splits, with the moments of restores from before cluster version 5 filled in.

@@ -10,7 +10,6 @@ use model::catalog::{
     Branch, CatalogChange, CheckConstraint, Distribution, ForeignKey, Index, NamedPartition, OwnColumns, Part,
     Partition, Partitioning, QualifiedName, Relation, Renumbering, Subject, Table, TableColumn, changed_meanwhile,
 };
-use model::version::{self, FormatVersion};
 use model::{ColumnNumber, ObjectId, Result, SqlError, SqlState};
 
 use super::checks::CheckComments;
@@ -269,7 +268,7 @@ impl Definer<'_> {
         let must_be_copied = !reads_alike || !lies_alike || has_hidden_partitions;
         let comments_on_checks = self.comments_on_checks(table.id);
         // With a lower next number, a new column could take that of a dropped one.
-        let is_recorded = (is_renumbered || table.next_column > root.next_column) && version::allows(FormatVersion::V5);
+        let is_recorded = is_renumbered || table.next_column > root.next_column;
         let renumbering =
             is_recorded.then(|| table.columns.iter().map(|it| (it.number, numbers[&it.number])).collect());
         Ok(Incoming { table, numbers, renumbering, must_be_copied, comments, comments_on_checks })

@@ -9,7 +9,6 @@ use model::catalog::{
     Bounds, Branch, CatalogChange, NamedPartition, ObjectClass, QualifiedName, RangeBound, Relation, Split, Strategy,
     Table, TableColumn, changed_meanwhile,
 };
-use model::version::{self, FormatVersion};
 use model::{LockMode, ObjectId, Result, SqlError, SqlState};
 
 use super::bounds::{Planned, check_count, close_at_neighbours};
@@ -281,16 +280,14 @@ impl Definer<'_> {
         edit.change.removed.push(id);
         let [mut first, rest] =
             [(new, first), (id, rest)].map(|(id, it)| parent.leaf(id, it, self.fresh_storage_for(&parent.root.name)));
-        if version::allows(FormatVersion::V4) {
-            let whole = &old.partitioning.partitions[0];
-            first.splits.clone_from(&whole.splits);
-            first.splits.push(Split {
-                whole: whole.first_storage(),
-                first: first.storage,
-                rest: rest.storage,
-                restored_to: None,
-            });
-        }
+        let whole = &old.partitioning.partitions[0];
+        first.splits.clone_from(&whole.splits);
+        first.splits.push(Split {
+            whole: whole.first_storage(),
+            first: first.storage,
+            rest: rest.storage,
+            restored_to: None,
+        });
         edit.change.partitions.extend([first, rest]);
         self.apply_edit(edit)?;
         let mut halves = Table::clone(&*self.partition_as_table(parent.id())?);

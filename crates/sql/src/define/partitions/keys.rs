@@ -4,7 +4,6 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use model::catalog::{CatalogChange, ForeignKey, Index, Key, Part, Subject, Table, changed_meanwhile};
-use model::version::{self, FormatVersion};
 use model::{ColumnNumber, LockMode, ObjectId, Result};
 
 use super::Edit;
@@ -30,8 +29,7 @@ impl Definer<'_> {
             let new = to.keys().find(|new| form(to, new) == form(from, old))?;
             Some(CatalogChange::Comment(Subject::Object(holder, Part::Constraint(new.id)), Some(text.into())))
         };
-        let holders =
-            self.catalog.descendants(id).into_iter().chain([id]).filter(|_| version::allows(FormatVersion::V4));
+        let holders = self.catalog.descendants(id).into_iter().chain([id]);
         itertools::iproduct!(holders, &from.indexes).filter_map(moved).collect()
     }
 
