@@ -37,3 +37,15 @@ nobody asked for 4, and hosts of that release may still be running. So the leade
 | 7e1e6aaf | Upgraded and raised during the close, in 12 s | 10,000, and 100 afterwards | 0 | 0, with 6 retries |
 
 The first rolling run had only 2,000 queries. All were right, but they ended before the raise, so the script refused the run and its default was lengthened.
+
+## Only the version before
+
+By release 0.4.0 the checks had grown back, to about 110 of versions 4 and 5, and three of the open wrong answers could be had only there.
+So the floor is now a rule, not a number: `OLDEST_SERVED` is the newest version less one. The migration above needed no change, since this build reads all that versions 3 and 4 stored.
+
+The checks went, and with them three calls that only a cluster at version 3 or 4 made, the numbering of `ctid` aliases without the log, and the rules for keys that were hints.
+What stays asks about stored things: the state machine's replay of old entries, and the version of an archive's record.
+
+The cost is in the tests. Seven of them made their old state by running this build at version 3 or 4, which it no longer does.
+Their first halves are now frozen in `releases/crashed/0.2` and `0.3`, which release 0.4.0 wrote at those versions and was killed in.
+Four need dropped tables, so that folder keeps ten years of history, and must be made again before 2037.

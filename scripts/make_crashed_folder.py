@@ -3,6 +3,7 @@
 
 Makes crates/cli/tests/releases/crashed/NAME: the folder of a cluster that was killed amid commits, well after one of its hosts had been.
 PROGRAM founds it. If LATER_PROGRAM is given, that one runs it without raising its version.
+In that case PROGRAM may instead name a release in crates/cli/tests/releases, whose folder is the start.
 """
 
 import subprocess
@@ -55,23 +56,30 @@ def answer(cluster: Cluster, query: str) -> str:
 
 def pack(folder: Path, archive: Path) -> None:
     excluded = [f"--exclude={name}" for name in ("secrets", "logs", "run", "trash")]
-    subprocess.run(["tar", "-C", folder, *excluded, "--sort=name", "--owner=0", "--group=0", "-cJf", archive, "."], check=True)
+    subprocess.run(["tar", "-C", folder, *excluded, "--sort=name", "--owner=0", "--group=0", "-I", "xz -9", "-cf", archive, "."], check=True)
 
 
 def main(name: str, program: str, later_program: str | None = None) -> None:
-    with Cluster(hosts=3, segments_per_host=1, program=program) as cluster:
+    release = CRASHED.parent / program / "cluster.tar.xz"
+    cluster = Cluster(hosts=3, segments_per_host=1, program=program)
+    if later_program and release.exists():
+        subprocess.run(["tar", "-xJf", release, "-C", cluster.dir], check=True)
+        cluster.options = []
+        cluster.program = later_program
+    with cluster:
         if later_program:
             cluster.command("down")
             cluster.program = later_program
         assert cluster.heal()
         answers = ""
         version = cluster.status()["version"]
-        for script in sorted(CRASHED.glob(f"version-[1-{version}].sql")):
+        for script in [*sorted(CRASHED.glob(f"version-[1-{version}].sql")), *CRASHED.glob(f"only-version-{version}.sql")]:
+            db = cluster.connect()
             for statement in script.read_text().splitlines():
                 if statement.startswith("SELECT"):
                     answers += answer(cluster, statement)
                 else:
-                    cluster.connect().execute(statement)
+                    db.execute(statement)
         if version == 2:
             log_a_rejected_commit(cluster)
             answers += answer(cluster, "SELECT count(*) FROM pg_description WHERE description = 'Rejected'")

@@ -12,8 +12,8 @@ use protocol::{ClusterLayout, Host};
 
 use crate::folder::ClusterFolder;
 use crate::host::machine;
+use crate::maintenance;
 use crate::status::Status;
-use crate::{maintenance, rebalance};
 
 /// The hosts that the cluster needs in order to have `wanted`. Each joins the rack that has the fewest.
 pub fn new_hosts(dir: &Path, cluster: &ClusterFolder, wanted: Option<u16>, racks: Option<u16>) -> Result<Vec<Host>> {
@@ -74,7 +74,7 @@ pub fn racks_with_added_hosts(file: &ClusterConfig, layout: &ClusterLayout) -> V
 }
 
 /// Puts the hosts in the layout, and returns the cluster's folder with them. They are still to be started.
-pub async fn add_hosts(dir: &Path, status: &Status, hosts: Vec<Host>, time_limit: Duration) -> Result<ClusterFolder> {
+pub async fn add_hosts(dir: &Path, hosts: Vec<Host>, time_limit: Duration) -> Result<ClusterFolder> {
     let maintenance = maintenance::Options::new(dir, time_limit).open()?;
     let mut grown = maintenance.cluster.config.clone();
     for host in &hosts {

@@ -17,8 +17,6 @@ use model::directory::Directory;
 use protocol::VersionedLayout;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::folder_version;
-
 const LAYOUT_FILE: &str = "layout";
 /// While the layout is unconfirmed, this has the bytes of the one before it. It is empty if there was none.
 const CONFIRMED_FILE: &str = "layout.confirmed";

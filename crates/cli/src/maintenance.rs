@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use coordinator::{AllowWritePause, Drain, GetClusterStatus, RaiseVersion, Undrain};
+use coordinator::{AllowWritePause, Drain, RaiseVersion, Undrain};
 use interconnect::Network;
 use model::HostId;
 use model::call::Call;

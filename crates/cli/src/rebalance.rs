@@ -63,7 +63,7 @@ pub async fn rebalance(cluster: &maintenance::Options, options: &Options) -> Res
     let racks = from_file.into_iter().filter(|(host, _)| !is_overridden(host)).chain(options.racks.clone());
     let racks: Vec<_> = racks.collect();
     if !racks.is_empty() || !status.layout.planned_moves().is_empty() {
-        replan(&maintenance, &status, racks, None).await?;
+        replan(&maintenance, racks, None).await?;
     }
     if options.pause {
         println!("Moves are paused. `ledgerline rebalance --resume` goes on with them.");
@@ -89,7 +89,7 @@ pub async fn retire(options: &maintenance::Options, name: &str) -> Result<()> {
     let maintenance = options.open()?;
     let host = maintenance.cluster.config.host_named(name)?;
     let status = await_status(options, "a leader", |_| Vec::new()).await?;
-    replan(&maintenance, &status, Vec::new(), Some(host)).await?;
+    replan(&maintenance, Vec::new(), Some(host)).await?;
     let obstacles = |Status { placement, .. }: &Status| {
         if placement.awaits_only_absent_hosts { Vec::new() } else { placement.moving.clone() }
     };
@@ -109,21 +109,12 @@ pub async fn retire(options: &maintenance::Options, name: &str) -> Result<()> {
 }
 
 /// Tells the cluster its racks, and returns when the coordinators, which the DSN names, are where they will stay.
-pub async fn tell_racks(
-    options: &maintenance::Options,
-    status: &Status,
-    racks: Vec<(String, String)>,
-) -> Result<Status> {
-    replan(&options.open()?, status, racks, None).await?;
+pub async fn tell_racks(options: &maintenance::Options, racks: Vec<(String, String)>) -> Result<Status> {
+    replan(&options.open()?, racks, None).await?;
     await_status(options, "the coordinators", |status| status.placement.moving_coordinators.clone()).await
 }
 
-async fn replan(
-    maintenance: &Maintenance,
-    status: &Status,
-    racks: Vec<(String, String)>,
-    retiring: Option<HostId>,
-) -> Result<()> {
+async fn replan(maintenance: &Maintenance, racks: Vec<(String, String)>, retiring: Option<HostId>) -> Result<()> {
     maintenance.request(&Replan { config_digest: maintenance.cluster.config.digest(), racks, retiring }).await
 }
 

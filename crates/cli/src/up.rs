@@ -195,7 +195,7 @@ async fn adopt_racks(dir: &Path, file: &ClusterConfig, mut status: Status) -> Re
     let is_known = |id| status.layout.active_host(id).is_none_or(|host| host.rack == file.host(id).rack);
     if !file.host_ids().all(is_known) {
         let racks = grow::racks_with_added_hosts(file, &status.layout);
-        status = rebalance::tell_racks(&maintenance::Options::new(dir, TIME_LIMIT), &status, racks).await?;
+        status = rebalance::tell_racks(&maintenance::Options::new(dir, TIME_LIMIT), racks).await?;
     }
     if read_config(&dir.join(CONFIG_FILE))? != *file {
         write_config(dir, file)?;
@@ -290,7 +290,7 @@ async fn add_and_start(
 ) -> Result<Status> {
     while !hosts.is_empty() {
         let count = usize::from(status.layout.host_count() - 1).clamp(1, hosts.len());
-        let mut grown = grow::add_hosts(dir, &status, hosts.drain(..count).collect(), TIME_LIMIT).await?;
+        let mut grown = grow::add_hosts(dir, hosts.drain(..count).collect(), TIME_LIMIT).await?;
         grown.forget_retired_hosts();
         status = start_and_wait(dir, &grown, started).await?;
     }

@@ -122,18 +122,14 @@ async fn the_keys_that_an_open_transaction_has_removed_outlast_their_primary() {
 
 #[tokio::test]
 async fn a_hint_from_version_3_stays_one_after_the_raise() {
-    let cluster = crate::releases::start("0.2").await;
+    let cluster = crate::releases::start("crashed/0.2").await;
     cluster.await_health().await;
     let session = cluster.connect().await;
-    let create = |name| {
-        format!(
-            "CREATE TABLE {name} (id int PRIMARY KEY, code int UNIQUE, above int REFERENCES {name} ON DELETE CASCADE)"
-        )
-    };
-    session.run(&format!("{}; INSERT INTO old VALUES (1, 7, 99), (2, 7, 1)", create("old"))).await;
-    cluster.ledgerline(&["raise-version"]).await.unwrap();
     session.run("INSERT INTO old VALUES (3, 7, 99); ALTER TABLE old SET DISTRIBUTED BY (code)").await;
-    session.run(&format!("INSERT INTO old VALUES (4, 7, 99); {}", create("new"))).await;
+    session.run("INSERT INTO old VALUES (4, 7, 99)").await;
+    session
+        .run("CREATE TABLE new (id int PRIMARY KEY, code int UNIQUE, above int REFERENCES new ON DELETE CASCADE)")
+        .await;
     for (sql, state) in [
         ("INSERT INTO old VALUES (1, 8, NULL)", "23505"),
         ("DELETE FROM old WHERE id = 1", "0A000"),

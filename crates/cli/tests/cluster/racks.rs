@@ -127,14 +127,8 @@ async fn a_retirement_ends_although_the_new_home_of_a_copy_has_died() {
 }
 
 #[tokio::test]
-async fn a_cluster_of_release_0_2_takes_racks_once_its_version_is_raised() {
+async fn a_cluster_of_release_0_2_takes_racks_once_it_is_migrated() {
     let cluster = releases::start("0.2").await;
-    let refusal = cluster.try_up(&["--racks=3"]).await.unwrap_err();
-    assert!(refusal.contains("raise-version"), "{refusal}");
-    let file = std::fs::read_to_string(cluster.dir().join("cluster.toml")).unwrap();
-    assert!(!file.contains("rack ="), "the last release could not read this file");
-
-    cluster.ledgerline(&["raise-version"]).await.unwrap();
     cluster.try_up(&["--racks=3"]).await.unwrap();
     let status = cluster.await_health().await;
     assert_nothing_shares_a_rack(&status);

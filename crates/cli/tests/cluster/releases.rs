@@ -79,7 +79,7 @@ fn edit_config(cluster: &Cluster, edit: impl FnOnce(&mut ClusterConfig)) {
 pub async fn check_contents(session: &Session, release: &str) {
     let answers = fs::read_to_string(folder_of(release).join("answers.txt")).unwrap();
     // Below version 4 every foreign key was a hint, and did not say so.
-    let had_only_hints = release.starts_with("crashed/") || ["0.1", "220bd883", "0.2"].contains(&release);
+    let had_only_hints = ["0.1", "220bd883", "0.2"].iter().any(|old| release.contains(old));
     for paragraph in answers.trim_end().split("\n\n") {
         let lines: Vec<_> = paragraph.lines().collect();
         let mut rows = session.rows(lines[0]).await;
@@ -111,8 +111,8 @@ async fn check_writes(session: &Session) {
     assert_eq!(session.value(homes).await, "50");
 }
 
-/// Each worked in release 0.2. A statement that uses a later form once it may belongs here.
-const WORK_OF_VERSION_3: &[&str] = &[
+/// Each worked in release 0.4. A statement that uses a later form once it may belongs here.
+const WORK_OF_VERSION_5: &[&str] = &[
     "CREATE SCHEMA work; SET search_path = work",
     "SELECT stddev(id), var_pop(amount) FROM books.entries",
     "CREATE TABLE owner (id int PRIMARY KEY, name text CHECK (name <> '') NO INHERIT, ticket serial)",
@@ -140,16 +140,16 @@ const WORK_OF_VERSION_3: &[&str] = &[
 
 /// The session is on a standby, so that what it asks of the leader is encoded too.
 #[tokio::test]
-async fn what_worked_at_version_3_needs_no_later_form() {
-    let cluster = start("0.2").await;
+async fn what_worked_at_version_5_needs_no_later_form() {
+    let cluster = start("0.4").await;
     let status = cluster.await_health().await;
     let session = cluster.connect_at(&status.one(Role::Standby).host).await;
-    for version in [3, SUPPORTED.newest.0] {
+    for version in [5, SUPPORTED.newest.0] {
         assert_eq!(cluster.status().await.version, Some(version));
-        check_contents(&cluster.connect().await, "0.2").await;
+        check_contents(&cluster.connect().await, "0.4").await;
         let overview = cluster.status().await.console_overview().await;
         assert_eq!(overview["hosts"], serde_json::json!(["h0", "h1", "h2"]));
-        for sql in WORK_OF_VERSION_3 {
+        for sql in WORK_OF_VERSION_5 {
             session.run(sql).await;
         }
         let frame = "OVER (ORDER BY n % 2 GROUPS 1 PRECEDING EXCLUDE GROUP)";
@@ -166,32 +166,22 @@ async fn what_worked_at_version_3_needs_no_later_form() {
 
 #[tokio::test]
 async fn the_large_files_of_version_3_are_rewritten_once_the_version_is_raised() {
-    let cluster = start("0.2").await;
+    let cluster = start("crashed/0.2").await;
     let session = cluster.connect().await;
-    let rows = "SELECT n, n * 742938285 % 2147483647, CASE WHEN n % 2 = 0 THEN n * n % 2147483647 ELSE 1 END";
-    let create = async |table: &str| {
-        session.run(&format!("CREATE TABLE {table} (id bigint, parcel bigint, shipper int) DISTRIBUTED BY (id)")).await;
-        session.run(&format!("INSERT INTO {table} {rows} FROM generate_series(1::bigint, 600000) n")).await;
-    };
-    let answers = async || {
-        let totals = session.value("SELECT count(*), sum(id), sum(parcel), sum(shipper) FROM scan").await;
-        (totals, session.rows("SELECT id FROM scan WHERE parcel = 742938285").await)
-    };
     let bytes = async |table: &str| -> f64 {
         session.value(&format!("SELECT bytes FROM gp_table_size WHERE relname = '{table}'")).await.parse().unwrap()
     };
-    create("scan").await;
-    let before = answers().await;
-    let old_bytes = bytes("scan").await;
+    let old_bytes: f64 = session.value("TABLE scan_size").await.parse().unwrap();
     assert!(old_bytes > 4e6, "each of three segments has a file that counts as old");
 
-    cluster.ledgerline(&["raise-version"]).await.unwrap();
-    create("twin").await;
+    let rows = "SELECT n, n * 742938285 % 2147483647, CASE WHEN n % 2 = 0 THEN n * n % 2147483647 ELSE 1 END";
+    session.run("CREATE TABLE twin (id bigint, parcel bigint, shipper int) DISTRIBUTED BY (id)").await;
+    session.run(&format!("INSERT INTO twin {rows} FROM generate_series(1::bigint, 600000) n")).await;
     let saving = old_bytes - bytes("twin").await;
     assert!(saving > old_bytes / 10.0, "{saving} of {old_bytes} bytes");
     let is_rewritten = async || (old_bytes - bytes("scan").await > 0.8 * saving).then_some(());
     eventually("the files of every segment are rewritten", is_rewritten).await;
-    assert_eq!(answers().await, before);
+    check_contents(&session, "crashed/0.2").await;
     cluster.assert_nothing_panicked();
 }
 

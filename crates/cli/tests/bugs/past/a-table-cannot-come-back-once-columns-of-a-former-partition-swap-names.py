@@ -7,7 +7,7 @@ tell a swap of names from the new numbers that ATTACH and DETACH leave.
 Control: the first round, in which the other table is new and was never a partition.
 """
 
-import _unraised
+import _migrated
 import rig
 
 ALLOWED = "CREATE TABLE {0} AS SELECT 1 AS a, 2 AS b DISTRIBUTED BY (a); GRANT SELECT ON {0} TO PUBLIC"
@@ -15,11 +15,9 @@ SWAP = "ALTER TABLE {0} RENAME a TO c; ALTER TABLE {0} RENAME b TO a; ALTER TABL
 VISIT = """CREATE TABLE whole (a int, b int) DISTRIBUTED BY (a) PARTITION BY LIST (a);
            ALTER TABLE whole ATTACH PARTITION detached DEFAULT; ALTER TABLE whole DETACH PARTITION detached"""
 
-with _unraised.Cluster() as cluster:
-    cluster.connect().execute(ALLOWED.format("older"))
-    cluster.raise_version()
+with _migrated.Cluster() as cluster:
     db, clerk = cluster.connect(), cluster.connect()
-    for sql in ALLOWED.format("newer"), ALLOWED.format("detached"), VISIT, "CREATE ROLE outsider":
+    for sql in ALLOWED.format("newer"), ALLOWED.format("detached"), VISIT:
         db.execute(sql)
     clerk.execute("SET ROLE outsider")
 

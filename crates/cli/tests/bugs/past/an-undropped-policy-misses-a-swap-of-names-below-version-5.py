@@ -6,29 +6,11 @@ Cause: the catalog of version 4 has no place for the record of a renumbering. Af
 Control: a rename alone.
 """
 
-import _unraised
+import _migrated
 import rig
 
-SWAP = "ALTER TABLE allowed RENAME a TO c; ALTER TABLE allowed RENAME b TO a; ALTER TABLE allowed RENAME c TO b"
-VISIT = "ALTER TABLE whole ATTACH PARTITION allowed DEFAULT; ALTER TABLE whole DETACH PARTITION allowed"
-
-with _unraised.Cluster() as cluster:
-    db, clerk = cluster.connect(), cluster.connect()
-    db.execute("CREATE ROLE outsider")
-    clerk.execute("SET ROLE outsider")
-
-    def seen_after(*steps):
-        db.execute("""DROP TABLE IF EXISTS fee, allowed, whole;
-            CREATE TABLE allowed AS SELECT 0 AS k, 1 AS a, 2 AS b DISTRIBUTED BY (k);
-            CREATE TABLE whole (k int, a int, b int) DISTRIBUTED BY (k) PARTITION BY LIST (k);
-            CREATE TABLE fee AS SELECT generate_series(1, 2) AS id; ALTER TABLE fee ENABLE ROW LEVEL SECURITY;
-            CREATE POLICY few ON fee USING (id IN (SELECT a FROM allowed))""")
-        for sql in "DROP TABLE fee", *steps:
-            db.execute(sql)
-        outcome = rig.attempt(db, "UNDROP TABLE fee; GRANT SELECT ON fee, allowed TO outsider")
-        return outcome if outcome[0].isdigit() else rig.attempt(clerk, "TABLE fee")
-
-    if (control := seen_after("ALTER TABLE allowed RENAME a TO c")) != [(1,)]:
+with _migrated.Cluster() as cluster:
+    if (control := cluster.seen_after_undrop("renamed")) != [(1,)]:
         rig.undecided(f"the control gave {control}")
-    seen = [seen_after(SWAP), seen_after(SWAP, VISIT)]
-    rig.verdict(seen != [control] * 2, f"the role, which may see only row 1, got {seen}")
+    seen = [cluster.seen_after_undrop(schema) for schema in ("swapped", "swapped_and_attached")]
+    rig.verdict(seen[0] != control or seen[1] not in (control, "42703"), f"the role, which may see only row 1, got {seen}")

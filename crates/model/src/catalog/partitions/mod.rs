@@ -15,7 +15,6 @@ use std::collections::HashSet;
 pub use self::bounds::{Bounds, RangeBound};
 pub use self::index::PartitionIndex;
 pub(super) use self::index::require;
-use crate::version::{self, FormatVersion};
 use crate::{ColumnNumber, ObjectId, StorageId};
 
 #[derive(Clone, Debug, Default, PartialEq)]
