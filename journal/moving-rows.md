@@ -12,7 +12,7 @@ width, and so a buffer of a megabyte made messages of about 50 kB.
 
 ## What was chosen
 
-**Rows are narrowed in the pass that sorts them by target** ([narrow.rs](../crates/memory/src/packing/narrow.rs)), and stay so in a
+**Rows are narrowed in the pass that sorts them by target** ([narrow.rs](../crates/packing/src/narrow.rs)), and stay so in a
 motion's buffer, on the wire, in the receiver's inbox, in a bucket and in its file. That form is the one that was already sent, so no
 format changed. Packing is a copy, unpacking is none, and a reader widens 4,096 rows at a time, just before it uses them.
 Dictionary keys are integers like any other, and runs whose dictionaries grew from one another are joined without recoding.

@@ -1,6 +1,6 @@
 //! A batch as it is sent in a motion or written to a spill file.
 
-use memory::packing::{Compression, pack, unpack};
+use packing::{Compression, pack, unpack};
 
 use crate::rows::{self, SAMPLES};
 

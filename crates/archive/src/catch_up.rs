@@ -15,8 +15,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use columnar::RowSet;
+use disk::PageFile;
 use futures::TryStreamExt;
-use memory::PageFile;
 use model::catalog::{Catalog, CatalogChange, Relation, Table};
 use model::version::FormatVersion;
 use model::{CommitNumber, ObjectId, Result, SegmentId, SqlState, StorageId, codec};

@@ -7,9 +7,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use columnar::RowSet;
+use disk::PageFile;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
-use memory::PageFile;
 use model::{CommitNumber, Result, SegmentId, StorageId, codec};
 use storage::{ChangedFile, CommitRange, FileChange, FileEvent, FileRecord, Store};
 

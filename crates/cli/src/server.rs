@@ -10,12 +10,14 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use coordinator::{Coordinator, Leadership};
+use disk::FolderWatch;
 use interconnect::Network;
-use memory::{Broker, FolderWatch};
+use memory::Broker;
 use model::config::ClusterConfig;
 use model::directory::Directory;
 use model::{CoordinatorId, HostId, SegmentId, Slot};
 use nix::sys::signal::Signal;
+use spill::SpillArea;
 use tokio::net::TcpSocket;
 use tokio::runtime::{Builder, Runtime};
 use trust::Secrets;
@@ -139,8 +141,9 @@ pub fn run_coordinator(parent: &Parent, id: CoordinatorId, is_first_of_generatio
         let network = Network::new(credentials.clone());
         network.listen(&motions).await.with_context(|| format!("cannot listen on {motions}"))?;
         let broker = Broker::new(config.coordinator_memory.bytes(), dir.join("spill"))?;
+        disk::use_device_of(&dir.join("spill"));
         let disk_failure = spill_disk_failure(broker.clone());
-        control.spawn(memory::keep_watching(tokio::time::sleep));
+        control.spawn(disk::keep_watching(tokio::time::sleep));
         control.spawn(keep_trying_the_disk(broker.clone()));
         if config.load_folder.is_some() {
             control.spawn(keep_watching_the_load_folder(folder.clone(), process));
@@ -161,7 +164,7 @@ pub fn run_coordinator(parent: &Parent, id: CoordinatorId, is_first_of_generatio
             failure = disk_failure => bail!("the coordinator cannot go on, since its disk fails: {failure}"),
         }
     });
-    if !memory::disk_stuck_for().is_zero() {
+    if !disk::disk_stuck_for().is_zero() {
         hang_up::hang_up_on_everyone();
         nix::unistd::alarm::set(SECONDS_TO_EXIT);
     }
@@ -174,7 +177,7 @@ async fn spill_disk_failure(broker: Arc<Broker>) -> std::io::Error {
     loop {
         tokio::time::sleep(DISK_CHECK_INTERVAL).await;
         let broker = broker.clone();
-        if let Ok(Err(error)) = tokio::task::spawn_blocking(move || broker.check_spill_disk()).await {
+        if let Ok(Err(error)) = tokio::task::spawn_blocking(move || SpillArea::of(&broker).check_disk()).await {
             return error;
         }
     }
@@ -183,9 +186,9 @@ async fn spill_disk_failure(broker: Arc<Broker>) -> std::io::Error {
 /// An idle coordinator has nothing else by which to know its disk.
 async fn keep_trying_the_disk(broker: Arc<Broker>) {
     loop {
-        tokio::time::sleep(if memory::is_disk_in_doubt() { DISK_CHECK_INTERVAL } else { DISK_TRIAL_INTERVAL }).await;
+        tokio::time::sleep(if disk::is_disk_in_doubt() { DISK_CHECK_INTERVAL } else { DISK_TRIAL_INTERVAL }).await;
         let broker = broker.clone();
-        let _ = tokio::task::spawn_blocking(move || broker.try_spill_disk(true)).await;
+        let _ = tokio::task::spawn_blocking(move || SpillArea::of(&broker).try_the_disk(true)).await;
     }
 }
 

@@ -11,8 +11,9 @@
 
 use std::io::Write;
 
-use memory::{Account, Reservation, SpillBlocks};
+use memory::{Account, Reservation};
 use model::{Result, SqlError};
+use spill::{SpillBlocks, Spills};
 
 use crate::borrowing::borrow_spare;
 use crate::file::{BlockChecksum, Extent};

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use memory::{PageFile, Pageable};
+use disk::{PageFile, Pageable};
 use model::Result;
 use roaring::RoaringBitmap;
 

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use memory::{FileRange, PageFile, Pageable};
+use disk::{FileRange, PageFile, Pageable};
 use model::{ColumnNumber, Result, SqlError, Type};
 use xxhash_rust::xxh3::xxh3_64;
 

@@ -1,6 +1,6 @@
 //! The formats of a column file's footer, and of the summary that a segment's log holds for the file.
 
-use memory::Pageable;
+use disk::Pageable;
 use model::codec::{Budget, DecodeError, Decoder, EncodeError, Encoder, Format, Sampler, Write};
 use model::dictionary::DictionaryValues;
 use model::{ColumnNumber, Type};

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
-use memory::Pageable;
+use disk::Pageable;
 use model::{ColumnNumber, Result, SqlError, Type};
 
 use crate::file::{ColumnSummary, Extent};

@@ -10,7 +10,8 @@
 
 use std::io::Write;
 
-use memory::{Account, Pageable, Reservation};
+use disk::Pageable;
+use memory::{Account, Reservation};
 use model::batch::{BATCH_BYTES, BATCH_ROWS, concat, flat_bytes};
 use model::{Batch, ColumnNumber, Layout, Result, SqlError, Type};
 

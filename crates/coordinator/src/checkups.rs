@@ -75,7 +75,7 @@ pub fn serve(peers: &Arc<Peers>, coordinator: &Arc<Coordinator>) {
         if config_digest != own_digest {
             return std::future::ready(Err(SqlError::corrupted("the request is for a cluster of another shape")));
         }
-        if is_unfit && memory::disk_stuck_for() >= STUCK_DISK_THAT_ENDS_A_PROCESS {
+        if is_unfit && disk::disk_stuck_for() >= STUCK_DISK_THAT_ENDS_A_PROCESS {
             asked.give_up("its disk is stuck");
         }
         if is_unfit {
@@ -90,7 +90,7 @@ pub fn serve(peers: &Arc<Peers>, coordinator: &Arc<Coordinator>) {
         let keeps_dying = told_at.is_some();
         let failures = asked.checkups.sessions_network.get().map(|it| it.failed_dials()).unwrap_or_default();
         let failed_dials = FailedDial::list(&asked.config(), &failures);
-        let disk_trouble = memory::disk_trouble();
+        let disk_trouble = disk::disk_trouble();
         std::future::ready(Ok(Vitals { incarnation, disk_trouble, applied, keeps_dying, failed_dials }))
     });
     for other in peers.config.coordinator_ids() {

@@ -12,8 +12,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use archive::{Archive, ArchivedFile, MeasureRoom, SetAsideFiles};
+use disk::PageFile;
 use futures::future::{join_all, try_join_all};
-use memory::PageFile;
 use model::{CommitNumber, Result, SegmentId, SqlError, SqlState};
 use protocol::{ClusterState, Restore, RestorePurpose, RestoreSource, RestoreStep};
 use tokio::time::{Instant, timeout};

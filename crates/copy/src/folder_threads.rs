@@ -23,7 +23,7 @@ impl FolderThread {
     pub async fn run<T: Send + 'static>(self, work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
         let work = move || {
             let _permit = self.0;
-            memory::watched_on_folder(work)
+            disk::watched_on_folder(work)
         };
         // The runtime's own state is no query's, and must not be unwound.
         let task = memory::charge_to_process(|| tokio::task::spawn_blocking(work));

@@ -7,8 +7,8 @@
 
 use arrow::array::AsArray;
 use expr::Context;
-use memory::packing::{self, Compression};
 use model::{Batch, Result};
+use packing::Compression;
 use plan::logical::CopyIn;
 use plan::{CopyFormat, CopyOptions};
 

@@ -7,7 +7,7 @@ use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use memory::REQUEST_BYTES;
+use disk::REQUEST_BYTES;
 use model::{Result, SqlError};
 use parking_lot::Mutex;
 use plan::{FileVersion, LoadFile, bucket_and_key};
@@ -99,7 +99,7 @@ impl OpenFile {
         *hinted_end = read.start.max(*hinted_end);
         while ahead >= REQUEST_BYTES && *hinted_end < self.version.bytes.min(read.end + ahead) {
             let end = (*hinted_end + 1).next_multiple_of(REQUEST_BYTES);
-            memory::hint_at_read(file, *hinted_end..end);
+            disk::hint_at_read(file, *hinted_end..end);
             *hinted_end = end;
         }
     }

@@ -13,8 +13,9 @@ use std::time::Instant;
 use arrow::array::{AsArray, BooleanArray};
 use copy::Piece;
 use futures::FutureExt;
-use memory::{Account, Reservation, SpillFile, SpillWriter};
+use memory::{Account, Reservation};
 use model::{Batch, Result, SqlError, SqlState};
+use spill::{SpillFile, SpillWriter, Spills};
 use tokio::task::JoinHandle;
 
 /// A COPY that is no larger than this does not touch the coordinator's disk.

@@ -8,8 +8,9 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
-use memory::{Account, OVERSIZE_BYTES, Reservation, SpillFile, SpillReader, SpillWriter};
+use memory::{Account, OVERSIZE_BYTES, Reservation};
 use model::{Batch, ColumnNumber, ObjectId, Result, Type, Value};
+use spill::{SpillFile, SpillReader, SpillWriter, Spills};
 use tokio::sync::mpsc;
 
 use crate::on_demand::{Next, OnDemand, may_be_of_row};

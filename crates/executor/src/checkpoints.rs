@@ -8,10 +8,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use memory::SpillFile;
 use parking_lot::Mutex;
 use plan::ScanPosition;
 use plan::physical::{NodeId, Operator, Plan};
+use spill::SpillFile;
 use tokio::sync::watch;
 
 /// It belongs to one plan.

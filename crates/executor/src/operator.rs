@@ -6,8 +6,8 @@
 use std::sync::Arc;
 
 use memory::Account;
-use memory::packing::NarrowBatch;
 use model::{Batch, MotionId, Result};
+use packing::NarrowBatch;
 
 /// What any operator is made with, besides its plan node.
 #[derive(Clone)]

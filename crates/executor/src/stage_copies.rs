@@ -11,11 +11,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use interconnect::Network;
-use memory::{Broker, SpillQueue};
+use memory::Broker;
 use model::call::{Address, Call, TrafficClass};
 use model::{QueryId, Result, SegmentId, SqlError};
 use parking_lot::Mutex;
 use plan::physical::NodeId;
+use spill::{SpillQueue, Spills};
 use tokio::runtime::Handle;
 
 const LOST: &str = "the copy of a finished stage has been lost";

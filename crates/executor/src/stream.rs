@@ -9,8 +9,8 @@ use std::task::Poll;
 use columnar::ScanCursor;
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryStreamExt};
-use memory::packing::NarrowBatch;
 use model::{Batch, Result};
+use packing::NarrowBatch;
 use parking_lot::Mutex;
 
 use crate::operator::Transform;

@@ -12,7 +12,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use memory::{Account, SpillQueue};
+use memory::Account;
+use spill::{SpillQueue, Spills};
 use tokio::io::{AsyncRead, AsyncReadExt, ReadBuf};
 use tokio::time::{Instant, timeout_at};
 

@@ -8,9 +8,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use memory::Reservation;
-use memory::packing::NarrowBatch;
 use model::call::Address;
 use model::{QueryId, Result, Site, SqlError, Term};
+use packing::NarrowBatch;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 

@@ -5,10 +5,10 @@ use std::sync::atomic::{AtomicU16, Ordering::Relaxed};
 
 use bytes::Bytes;
 use futures::future::try_join_all;
-use memory::packing::{Compression, NarrowBatch};
-use memory::{Account, packing};
+use memory::Account;
 use model::call::{Address, TrafficClass};
 use model::{Batch, MotionId, QueryId, Result, Site, SqlError, SqlState};
+use packing::{Compression, NarrowBatch};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 

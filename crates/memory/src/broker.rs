@@ -5,10 +5,11 @@
 //!
 //! Invariant: no query waits here. An operator that is refused spills, so memory cannot be part of a deadlock.
 
+use std::any::Any;
 use std::collections::HashMap;
-use std::path::PathBuf;
-use std::sync::Arc;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::task::{Poll, Waker};
 use std::time::{Duration, Instant};
 
@@ -16,14 +17,12 @@ use model::catalog::ServiceTerms;
 use model::{Result, Retry, SqlError, SqlState};
 use parking_lot::Mutex;
 
-use crate::disk_waits::DiskUse;
+use crate::disk_use::DiskUse;
 use crate::guard;
 use crate::ledger::{Holding, Ledger, Purpose, Standing};
 use crate::owners::{QueryAllocations, charge_to_process};
 use crate::service::Service;
 use crate::shares::Shares;
-use crate::spill_area::SpillArea;
-use crate::spill_quota::SpillOwner;
 
 /// The ledger hears of a query's blocks when they have changed by this much.
 const REPORT_STRIDE: usize = 1 << 20;
@@ -45,7 +44,8 @@ pub struct Broker {
     /// How far into the guard's margin the process may go before a query is cancelled.
     tolerance: usize,
     registry: Mutex<AccountRegistry>,
-    spill_area: Arc<SpillArea>,
+    spill_dir: PathBuf,
+    spill_area: OnceLock<Arc<dyn Any + Send + Sync>>,
 }
 
 struct AccountRegistry {
@@ -128,7 +128,6 @@ impl Broker {
     /// `cap_bytes` is the whole process's. Spill files go in `spill_dir`.
     pub fn new(cap_bytes: usize, spill_dir: PathBuf) -> Result<Arc<Broker>> {
         std::fs::create_dir_all(&spill_dir)?;
-        crate::disk_traffic::use_device_of(&spill_dir);
         guard::watch(cap_bytes);
         Ok(Self::with_pool(lendable_bytes(cap_bytes), guard::margin(cap_bytes) / 3, spill_dir))
     }
@@ -146,7 +145,7 @@ impl Broker {
             next_id: 0,
             audited_at: None,
         });
-        Arc::new(Broker { tolerance, registry, spill_area: SpillArea::new(spill_dir) })
+        Arc::new(Broker { tolerance, registry, spill_dir, spill_area: OnceLock::new() })
     }
 
     /// Opens an account for a query or a background job, which is sure of the `minimum` that admission set aside.
@@ -207,19 +206,10 @@ impl Broker {
         self.registry.lock().ledger.claimed
     }
 
-    /// Fails if the disk has failed a spill since the last call, and now fails a trial write too. May wait for the disk.
-    pub fn check_spill_disk(&self) -> std::io::Result<()> {
-        self.spill_area.check_disk()
-    }
-
-    /// Makes, writes and reads back a temporary file, so that [`crate::disk_trouble`] is known though nothing spills.
-    pub fn try_spill_disk(&self, flushes: bool) {
-        self.spill_area.try_the_disk(flushes);
-    }
-
-    /// The bytes that spill files take on disk.
-    pub fn spill_bytes(&self) -> u64 {
-        self.spill_area.used()
+    /// What the crate `spill` knows of this broker's temporary files. `open` makes that from their folder, the first time.
+    pub fn spill_area<T: Any + Send + Sync>(&self, open: impl FnOnce(&Path) -> T) -> Arc<T> {
+        let area = charge_to_process(|| self.spill_area.get_or_init(|| Arc::new(open(&self.spill_dir))));
+        area.clone().downcast().expect("only one crate asks")
     }
 }
 
@@ -235,7 +225,6 @@ struct Holder {
     reported: AtomicUsize,
     /// Counts the reservations of [`crate::caching`].
     caches: Arc<Meter>,
-    /// What it has asked of [`crate::read_queue`].
     disk_use: Arc<DiskUse>,
     service: Arc<Service>,
 }
@@ -324,11 +313,18 @@ impl Drop for Holder {
     }
 }
 
+/// What one operator has held and spilled.
 #[derive(Default)]
-pub(crate) struct Meter {
+pub struct Meter {
     used: AtomicUsize,
     peak: AtomicUsize,
-    pub(crate) spilled: AtomicU64,
+    spilled: AtomicU64,
+}
+
+impl Meter {
+    pub fn add_spilled(&self, bytes: u64) {
+        self.spilled.fetch_add(bytes, Relaxed);
+    }
 }
 
 /// How fast a query that was not cancelled should go on.
@@ -343,7 +339,7 @@ pub enum QuerySpeed {
 #[derive(Clone)]
 pub struct Account {
     holder: Arc<Holder>,
-    pub(crate) meter: Arc<Meter>,
+    meter: Arc<Meter>,
 }
 
 impl Account {
@@ -367,7 +363,7 @@ impl Account {
         self.meter.peak.load(Relaxed)
     }
 
-    pub(crate) fn disk_use(&self) -> &Arc<DiskUse> {
+    pub fn disk_use(&self) -> &Arc<DiskUse> {
         &self.holder.disk_use
     }
 
@@ -451,12 +447,17 @@ impl Account {
         if reservation.resize(bytes, Purpose::Keep) { Ok(reservation) } else { Err(reservation.refusal(bytes)) }
     }
 
-    pub(crate) fn spill_owner(&self) -> SpillOwner {
-        SpillOwner {
-            area: self.holder.broker.spill_area.clone(),
-            account: self.holder.id,
-            service: self.service().clone(),
-        }
+    pub fn broker(&self) -> &Broker {
+        &self.holder.broker
+    }
+
+    /// Unique among its broker's accounts, and the same for all of its clones.
+    pub fn id(&self) -> u64 {
+        self.holder.id
+    }
+
+    pub fn meter(&self) -> &Arc<Meter> {
+        &self.meter
     }
 
     pub(crate) fn allocations(&self) -> Option<&Arc<QueryAllocations>> {

@@ -16,7 +16,7 @@ pub struct CacheRoom {
 /// Reserves `bytes` of cache for the query that this thread is running, or returns `None` if they are refused. Outside
 /// [`crate::Account::step`] it always succeeds.
 pub fn room_to_cache(bytes: usize) -> Option<CacheRoom> {
-    let reservation = match (bytes > NEGLIGIBLE_BYTES).then(step::account).flatten() {
+    let reservation = match (bytes > NEGLIGIBLE_BYTES).then(step::current_account).flatten() {
         Some(account) => Some(account.reserve_cache(bytes)?),
         None => None,
     };

@@ -157,7 +157,7 @@ pub fn keep_waiting() -> Result<()> {
 }
 
 /// Makes a call that blocks, without keeping a thread from the pool's other tasks.
-pub(crate) fn blocking<T>(call: impl FnOnce() -> T) -> T {
+pub fn blocking<T>(call: impl FnOnce() -> T) -> T {
     let mut call = Some(call);
     let mut outcome = None;
     let _ = with_stretch(|stretch| {
@@ -191,7 +191,8 @@ fn look() -> Result<()> {
     Ok(())
 }
 
-pub(crate) fn check_is_wanted() -> Result<()> {
+/// Fails if the work that this thread is doing has been cancelled.
+pub fn check_is_wanted() -> Result<()> {
     let mut next = WATCHER.get();
     // SAFETY: `watching` takes each watcher out of the list before it returns or unwinds.
     while let Some(watcher) = unsafe { next.as_ref() } {

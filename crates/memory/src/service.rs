@@ -17,11 +17,12 @@ pub struct Service {
     /// With the number of the process's workers. Work that nobody admitted has none.
     terms: OnceLock<(ServiceTerms, u32)>,
     work_nanos: AtomicU64,
-    pub(crate) temp_file_bytes: AtomicU64,
+    /// What its temporary files take on disk.
+    pub temp_file_bytes: AtomicU64,
 }
 
 impl Service {
-    pub(crate) fn set_terms(&self, terms: ServiceTerms, workers: usize) {
+    pub fn set_terms(&self, terms: ServiceTerms, workers: usize) {
         assert!(self.terms.set((terms, workers as u32)).is_ok(), "a query is admitted once");
     }
 
@@ -37,7 +38,7 @@ impl Service {
         self.work_nanos.fetch_add(time.as_nanos() as u64, Relaxed);
     }
 
-    pub(crate) fn add_disk_time(&self, time: Duration) {
+    pub fn add_disk_time(&self, time: Duration) {
         self.add_processor_time(time * self.terms.get().map_or(1, |(_, workers)| *workers));
     }
 

@@ -58,7 +58,7 @@ impl Account {
 }
 
 /// The account whose step this thread is doing.
-pub(crate) fn account() -> Option<Account> {
+pub fn current_account() -> Option<Account> {
     STEP.with_borrow(|step| step.as_ref().map(|step| step.account.clone()))
 }
 

@@ -64,7 +64,7 @@ impl ProcessHealth {
         ProcessHealth {
             resident_bytes: kibibytes("VmRSS:").unwrap_or(0) << 10,
             peak_resident_bytes: kibibytes("VmHWM:").unwrap_or(0) << 10,
-            spill_bytes: broker.spill_bytes(),
+            spill_bytes: spill::SpillArea::of(broker).used(),
             backfill: None,
             integrity: None,
             history_bytes: None,

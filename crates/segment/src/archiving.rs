@@ -74,7 +74,7 @@ pub async fn measure_room(server: Arc<Server>, dir: PathBuf) -> Result<Room> {
         let files = server.store.files();
         Ok(Room {
             device: dir.metadata()?.dev(),
-            free_bytes: files.free_bytes()?.saturating_sub(memory::KEPT_FOR_LOGS_BYTES),
+            free_bytes: files.free_bytes()?.saturating_sub(spill::KEPT_FOR_LOGS_BYTES),
             history_bytes: files.undo_log().usage().bytes,
         })
     })

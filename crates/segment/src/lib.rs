@@ -90,6 +90,7 @@ pub async fn run(settings: Settings) -> Result<Infallible> {
     let Settings { directory, credentials, segment, host, slot, dir } = settings;
     let config = directory.current();
     let broker = Broker::new(config.segment_memory.0 as usize, dir.join("spill"))?;
+    disk::use_device_of(&dir.join("spill"));
     let network = Network::new(credentials);
     let server = Server::open(&directory, segment, Place { host, slot }, &dir, &network)?;
     let cores = std::thread::available_parallelism().map_or(1, usize::from);

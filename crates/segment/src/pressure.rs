@@ -33,12 +33,12 @@ pub fn cores() -> u32 {
 /// Takes [`SAMPLE`].
 pub async fn measure(store: &Store) -> Pressure {
     let ticks_before = Ticks::now();
-    let reads_before = memory::scan_reads();
+    let reads_before = disk::scan_reads();
     tokio::time::sleep(SAMPLE).await;
     Pressure {
         cores: cores(),
         are_cores_full: Ticks::now().were_full_since(ticks_before),
-        is_disk_wanted: memory::scan_reads() > reads_before || store.files().disk().slowest_flush_lately().is_some(),
+        is_disk_wanted: disk::scan_reads() > reads_before || store.files().disk().slowest_flush_lately().is_some(),
     }
 }
 

@@ -49,7 +49,7 @@ pub async fn run(server: &Arc<Server>, broker: &Arc<Broker>) -> Result<Infallibl
         never = verify_after_start(server) => Ok(never),
         failure = scrub(server) => failure,
         never = try_the_disk(server, broker) => Ok(never),
-        never = memory::keep_watching(sleep) => Ok(never),
+        never = disk::keep_watching(sleep) => Ok(never),
         failure = tidy(server) => failure,
         failure = tend_backlog(server) => failure,
         error = server.store.broken() => Err(error),
@@ -280,7 +280,7 @@ async fn try_the_disk(server: &Server, broker: &Arc<Broker>) -> Infallible {
         let files = server.store.files().clone();
         let is_due = tried_at.elapsed() >= server.trial_interval;
         let is_in_doubt =
-            !server.replica.borrow().is_member() || !files.disk().slow_streak().is_zero() || memory::is_disk_in_doubt();
+            !server.replica.borrow().is_member() || !files.disk().slow_streak().is_zero() || disk::is_disk_in_doubt();
         let is_awaited = is_due || server.has_writers.load(Ordering::Relaxed);
         let flushes = is_in_doubt || (is_awaited && !files.disk().has_flushed_within(MAX_UNTRIED));
         if !is_due && !flushes {
@@ -291,7 +291,7 @@ async fn try_the_disk(server: &Server, broker: &Arc<Broker>) -> Infallible {
         // The disk and its watch keep their own records of how it went.
         let trial = move || {
             files.try_a_read();
-            broker.try_spill_disk(false);
+            spill::SpillArea::of(&broker).try_the_disk(false);
             Ok(if flushes { files.try_a_flush() } else { Ok(()) }?)
         };
         let _ = blocking(trial).await;

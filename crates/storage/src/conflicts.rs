@@ -10,7 +10,7 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use columnar::RowSet;
-use memory::PageFile;
+use disk::PageFile;
 use model::{CommitNumber, Result, SqlError, SqlState};
 
 use crate::fate::{LATEST, Lookup, Since, add_rows};

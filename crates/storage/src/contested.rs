@@ -6,7 +6,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use memory::PageFile;
+use disk::PageFile;
 use model::{CommitNumber, Result, SqlState, TxnId};
 
 use crate::fate::{Lookup, Since, add_rows};

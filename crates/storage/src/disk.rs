@@ -12,8 +12,9 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use memory::{DiskWork, KEPT_FOR_LOGS_BYTES, watched};
+use disk::{DiskWork, watched};
 use parking_lot::Mutex;
+use spill::KEPT_FOR_LOGS_BYTES;
 
 use crate::settings::Medium;
 

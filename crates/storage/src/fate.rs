@@ -10,7 +10,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use columnar::{Deleted, RowSet};
-use memory::PageFile;
+use disk::PageFile;
 use model::{CommitNumber, Result};
 use roaring::{RoaringBitmap, RoaringTreemap};
 

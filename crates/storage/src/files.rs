@@ -12,9 +12,9 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use ::disk::{DiskWork, FileRange, watched};
 use bytes::Bytes;
 use columnar::{BlockChecksum, FileBytes};
-use memory::{DiskWork, FileRange, watched};
 use model::{Result, SqlError, SqlState};
 use nix::fcntl::{OFlag, PosixFadviseAdvice, posix_fadvise};
 use parking_lot::Mutex;
@@ -120,7 +120,7 @@ impl Files {
 
     pub fn read_at(&self, id: FileId, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         let file = self.descriptor(id)?;
-        memory::read_exact_at(&file, buffer, offset)
+        ::disk::read_exact_at(&file, buffer, offset)
     }
 
     /// Reads a whole file, and notes whether it matches its checksum.

@@ -11,7 +11,7 @@ use std::fs::File;
 use std::io::{self, BufRead, BufReader, Read, Seek, SeekFrom};
 use std::sync::Arc;
 
-use memory::PageFile;
+use disk::PageFile;
 use model::version::FormatVersion;
 use model::{ClusterId, CommitNumber, SegmentId, StorageId, TxnId};
 use xxhash_rust::xxh3::Xxh3;

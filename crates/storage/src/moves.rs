@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use columnar::{RowSet, VisibleFile};
-use memory::PageFile;
+use disk::PageFile;
 use model::{Result, SqlError};
 use roaring::{RoaringBitmap, RoaringTreemap};
 

@@ -6,7 +6,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use columnar::{Deleted, RowSet};
-use memory::PageFile;
+use disk::PageFile;
 use model::{CommitNumber, Result, SqlError, StorageId};
 
 use crate::undo::{Chunk, Undo, first_gap};

@@ -7,7 +7,7 @@
 use std::fmt;
 use std::sync::Arc;
 
-use memory::{PageFile, Pageable};
+use disk::{PageFile, Pageable};
 use model::{Result, SqlError, SqlState};
 use roaring::RoaringTreemap;
 

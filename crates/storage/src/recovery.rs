@@ -11,7 +11,7 @@ use std::io::ErrorKind;
 use std::path::Path;
 use std::sync::Arc;
 
-use memory::PageFile;
+use disk::PageFile;
 use model::version::{self, FormatVersion};
 use model::{CommitNumber, Result, SqlError, SqlState, TxnId};
 use protocol::{Label, Watermark};

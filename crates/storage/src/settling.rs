@@ -6,12 +6,12 @@
 //!
 //! Invariant: settling changes nothing that any snapshot sees, and uses the disk only while it holds no lock.
 //!
-//! [`Pageable`]: memory::Pageable
+//! [`Pageable`]: disk::Pageable
 
 use std::sync::Arc;
 
 use columnar::SettledDeletes;
-use memory::PageFile;
+use disk::PageFile;
 use model::{CommitNumber, Result, StorageId};
 
 use crate::FileId;

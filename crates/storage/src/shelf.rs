@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use memory::{PageFile, Pageable};
+use disk::{PageFile, Pageable};
 use model::{Result, SqlError};
 use protocol::Label;
 use roaring::RoaringBitmap;

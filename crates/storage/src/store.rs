@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::time::{Duration, Instant};
 
-use memory::PageFile;
+use disk::PageFile;
 use model::{CommitNumber, Epoch, Result, SqlError, StorageId, TxnId};
 use parking_lot::Mutex;
 use protocol::OpenTransactions;

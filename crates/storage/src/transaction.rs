@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 
 use columnar::RowSet;
-use memory::PageFile;
+use disk::PageFile;
 use model::{Epoch, Result, SqlError, SqlState, StatementNumber, StorageId, TxnId, codec};
 use protocol::{Reception, WorkPosition};
 use roaring::RoaringBitmap;

@@ -81,7 +81,7 @@ impl Store {
         let mut log = File::open(&self.log_path)?;
         log.seek(SeekFrom::Start(offset))?;
         let mut bytes = Vec::new();
-        memory::watched(memory::DiskWork::Read, || log.take(most_bytes as u64).read_to_end(&mut bytes))?;
+        disk::watched(disk::DiskWork::Read, || log.take(most_bytes as u64).read_to_end(&mut bytes))?;
         Ok(bytes.into())
     }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use columnar::RowSet;
-use memory::PageFile;
+use disk::PageFile;
 use model::{CommitNumber, Result, SqlError, StorageId, TxnId};
 use protocol::{Label, WriteSetDigest};
 use roaring::RoaringBitmap;

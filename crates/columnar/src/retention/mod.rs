@@ -27,8 +27,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Instant;
 
+use disk::FileRange;
 use foldhash::{HashMap, HashSet};
-use memory::{FileRange, Global};
+use memory::Global;
 use parking_lot::Mutex;
 
 use crate::FileBytes;
@@ -159,7 +160,7 @@ struct State<S> {
 struct Review {
     /// The bytes that it found cached.
     held: u64,
-    /// What [`memory::pages_reclaimed`] then said.
+    /// What [`disk::pages_reclaimed`] then said.
     reclaimed: Option<u64>,
 }
 
@@ -289,7 +290,7 @@ impl<S: Cacheable> Retention<S> {
         is_admitted
     }
 
-    /// Takes the number of bytes that the process has ever read from the disk, and [`memory::pages_reclaimed`].
+    /// Takes the number of bytes that the process has ever read from the disk, and [`disk::pages_reclaimed`].
     pub fn review_if_due(&self, bytes_from_disk: u64, pages_reclaimed: impl FnOnce() -> Option<u64>) {
         let kept: Vec<(u64, S)> = {
             let state = &mut *self.state.lock();

@@ -10,7 +10,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, ready};
 
 use arrow::buffer::ScalarBuffer;
-use memory::{PendingReads, Reservation};
+use disk::PendingReads;
+use memory::Reservation;
 use model::batch::BATCH_BYTES;
 use model::{Batch, Layout, Result, Rule, SqlError};
 
@@ -242,9 +243,9 @@ impl ScanCursor {
         let end = row_id(file, place.first_row() + place.rows());
         let count = ids.partition_point(|&id| id < end).min(place.slice_rows(&self.scan.output));
         let positions = ids[..count].iter().map(|&id| id as u32 - place.first_row());
-        let waited_before = memory::time_waited_for_disk();
+        let waited_before = disk::time_waited_for_disk();
         let rows = place.decode(&mut self.columns, &self.scan.output, Some(&positions.collect()));
-        if memory::time_waited_for_disk() > waited_before {
+        if disk::time_waited_for_disk() > waited_before {
             self.fetch_ahead.note_miss();
         }
         // The query may go on for long, and has no more use for these pages.

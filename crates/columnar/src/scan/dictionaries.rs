@@ -70,7 +70,7 @@ impl Dictionaries {
         }
         *held = None;
         // Whoever waits for this lock while a dictionary is loaded most likely needs the same one.
-        let mut slot = memory::lock_behind_reader(&self.columns[demand.column]);
+        let mut slot = disk::lock_behind_reader(&self.columns[demand.column]);
         if slot.id != id {
             *slot = Slot { id, ..Slot::default() };
         }
@@ -92,7 +92,7 @@ impl Dictionaries {
         }
         let mut pages = Parts::of(scan, demand.visible);
         demand.dictionary.pages.iter().for_each(|&page| pages.add(page));
-        scan.memory.read_ahead(&pages.into_requests()).wait()?;
+        disk::read_ahead(&scan.memory, &pages.into_requests()).wait()?;
         let entries = demand.dictionary.load(&*demand.visible.bytes, demand.layout)?;
         self.held_bytes.fetch_add(reservation.size(), Relaxed);
         Ok(Some(Arc::new(LoadedDictionary { id, entries, reservation, scan_bytes: self.held_bytes.clone() })))

@@ -7,7 +7,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use memory::PendingReads;
+use disk::PendingReads;
 use model::Result;
 
 use super::Scan;
@@ -60,7 +60,7 @@ impl FetchAhead {
             // A long batch's first pages may have been evicted before its last had come.
             let is_in_doubt = self.has_missed && self.checked.replace(ids[0]) != Some(ids[0]);
             let requests = if is_in_doubt { first_block(scan, ids)?.into_requests() } else { Vec::new() };
-            return Ok((!requests.is_empty()).then(|| Arc::new(scan.memory.read_again(&requests))));
+            return Ok((!requests.is_empty()).then(|| Arc::new(disk::read_again(&scan.memory, &requests))));
         }
         let files = |ids| by_file(scan, ids).take(MAX_FILES_AHEAD);
         if !self.has_missed && !scan.evicts() && first_block(scan, ids)?.are_cached() {
@@ -89,7 +89,7 @@ impl FetchAhead {
                 break;
             }
         }
-        Ok((!requests.is_empty()).then(|| Arc::new(scan.memory.read_ahead(&requests))))
+        Ok((!requests.is_empty()).then(|| Arc::new(disk::read_ahead(&scan.memory, &requests))))
     }
 
     /// Notes that a read had to wait, though its block was taken to be cached.

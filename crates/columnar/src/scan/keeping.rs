@@ -10,7 +10,7 @@
 
 use std::ops::Range;
 
-use memory::REQUEST_BYTES;
+use disk::REQUEST_BYTES;
 use model::{ColumnNumber, Rule, Rules};
 
 use super::requests::request_cost;

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, BinaryArray, BooleanBufferBuilder, Int64Array, StringArray, UInt32Array};
 use arrow::buffer::{BooleanBuffer, ScalarBuffer};
-use memory::PendingReads;
+use disk::PendingReads;
 use model::batch::{BATCH_BYTES, BATCH_ROWS};
 use model::copying::take;
 use model::dictionary::{DictionaryValues, TextDictionary};
@@ -331,10 +331,10 @@ impl<'a> Place<'a> {
             Origin::File(position) => {
                 let stored = (position, self.scan.columns[column].0.layout());
                 let visible = &self.scan.files[*file];
-                let waited_before = memory::time_waited_for_disk();
+                let waited_before = disk::time_waited_for_disk();
                 let mut block = state.reader.read(visible, footer, stored, self.block, self.ahead)?;
                 if let Some(stripe) = self.stripe {
-                    stripe.note_read(column, self.block, memory::time_waited_for_disk() > waited_before);
+                    stripe.note_read(column, self.block, disk::time_waited_for_disk() > waited_before);
                 }
                 if let Some(Dictionary::Paged(dictionary, _)) = block.dictionary.filter(|_| block.zone.has_values()) {
                     let rows = positions.map_or(block.rows, <[u32]>::len);

@@ -14,8 +14,8 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
+use disk::PendingReads;
 use foldhash::HashMap;
-use memory::PendingReads;
 use model::Result;
 use parking_lot::Mutex;
 
@@ -94,7 +94,7 @@ impl State {
 impl Scan {
     /// Takes the next morsel of a range, or else of the queue.
     pub(super) fn take_with_stripes(&self, range: Option<&mut KeyRange>) -> Result<Taken> {
-        let state = &mut *memory::lock_behind_reader(&self.read_ahead.state);
+        let state = &mut *disk::lock_behind_reader(&self.read_ahead.state);
         let is_by_ranges = range.is_some();
         if !is_by_ranges {
             self.choose_next_visit(&mut self.queue.lock())?;
@@ -106,11 +106,11 @@ impl Scan {
             self.look_ahead(state)?;
             return Ok(Taken::Waiting(reads));
         }
-        let waited_before = memory::time_waited_for_disk();
+        let waited_before = disk::time_waited_for_disk();
         let Some(morsel) = range.map_or_else(|| self.take_morsel(), |range| range.take_morsel(self))? else {
             return Ok(Taken::End);
         };
-        if memory::time_waited_for_disk() > waited_before {
+        if disk::time_waited_for_disk() > waited_before {
             self.read_ahead.has_missed.store(true, Relaxed);
         }
         let mut has_moved_on = next_file.is_some_and(|file| state.files.remove(&file).is_some());
@@ -190,7 +190,7 @@ impl Scan {
                 return Ok(None);
             }
             let requests = parts.into_requests();
-            next.reads = (!requests.is_empty()).then(|| Arc::new(self.memory.read_ahead(&requests)));
+            next.reads = (!requests.is_empty()).then(|| Arc::new(disk::read_ahead(&self.memory, &requests)));
         }
     }
 
@@ -246,7 +246,7 @@ impl Scan {
                 Some(open) if open.blocks_handed_out > 0 => continue,
                 Some(open) => &*open,
                 None if self.read_ahead.history.iter().any(ColumnHistory::is_dense)
-                    && (is_slight || self.memory.should_read_further()) =>
+                    && (is_slight || disk::should_read_further(&self.memory)) =>
                 {
                     state.open(self, Stripe::new(self, position, footer.clone(), stored.clone(), blocks.to_vec()))
                 }
@@ -279,7 +279,7 @@ impl Scan {
                 requests.extend(parts.into_requests());
             }
         }
-        Ok((!requests.is_empty()).then(|| self.memory.read_ahead(&requests)))
+        Ok((!requests.is_empty()).then(|| disk::read_ahead(&self.memory, &requests)))
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use memory::{FileRange, REQUEST_BYTES, USUAL_REQUEST_COST_BYTES, request_cost_bytes};
+use disk::{FileRange, REQUEST_BYTES, USUAL_REQUEST_COST_BYTES, request_cost_bytes};
 use model::{Rule, Rules};
 
 use super::Scan;
@@ -147,7 +147,7 @@ impl<'a> Parts<'a> {
 
     /// Without the rule nothing is, so nothing is requested, and each block is read by the worker that needs it.
     fn is_missing(&self, range: &Range<u32>) -> bool {
-        let is_uncached = || self.on_disk(range).is_some_and(|range| !memory::is_ready_to_read(&range));
+        let is_uncached = || self.on_disk(range).is_some_and(|range| !disk::is_ready_to_read(&range));
         self.scan.rules.is_enabled(Rule::ReadAhead) && (self.scan.sharing().is_forced || is_uncached())
     }
 

@@ -386,7 +386,7 @@ impl Drop for Visit {
                 }
             }
             if self.file.summary.bytes >= SMALL_BYTES {
-                RETENTION.review_if_due(memory::bytes_read_from_disk(), memory::pages_reclaimed);
+                RETENTION.review_if_due(disk::bytes_read_from_disk(), disk::pages_reclaimed);
             }
         });
     }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use memory::{PendingReads, REQUEST_BYTES};
+use disk::{PendingReads, REQUEST_BYTES};
 use parking_lot::Mutex;
 
 use super::Scan;
@@ -247,7 +247,7 @@ impl Stripe {
             }
         }
         let bytes = parts.bytes();
-        let reads = Arc::new(scan.memory.read_ahead(&parts.into_requests()));
+        let reads = Arc::new(disk::read_ahead(&scan.memory, &parts.into_requests()));
         for &column in columns {
             self.chunks[column].requests.lock().batches.push((blocks.to_vec(), reads.clone()));
         }

@@ -8,9 +8,9 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
+use disk::FileRange;
 use expr::CompareOp;
 use ledgerline_columnar::{BlockChecksum, Encodings, FileBytes, RoundEnd, ScanRound, Sharing, VisibleFile};
-use memory::FileRange;
 use model::{Result, Rule, Rules, SqlError, Type, Value};
 use plan::ScanPosition;
 use plan::logical::ScanColumn;
@@ -46,7 +46,7 @@ impl FileBytes for OnDisk {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> Result<()> {
         let is_cached = FileRange::new(self.file.clone(), offset..offset + buffer.len() as u64).is_cached();
         self.misses.fetch_add(u64::from(!is_cached), Relaxed);
-        Ok(memory::read_exact_at(&self.file, buffer, offset)?)
+        Ok(disk::read_exact_at(&self.file, buffer, offset)?)
     }
 
     fn on_disk(&self, bytes: Range<u64>) -> Option<FileRange> {
@@ -132,7 +132,7 @@ fn a_scan_requests_all_that_it_reads_ahead_and_no_other_column() {
     assert!(query.rows(&table.files).unwrap() == expected);
     assert_eq!(table.misses(), 0);
     assert!((0.4..0.7).contains(&table.cached_share()), "{}", table.cached_share());
-    assert!(query.memory.time_with_pending_reads() > Duration::ZERO);
+    assert!(query.memory.disk_use().time_with_pending_reads() > Duration::ZERO);
 }
 
 #[test]
@@ -222,7 +222,7 @@ fn without_the_rule_a_scan_requests_nothing_and_gives_the_same_rows() {
     let query = Query { rules, ..with_first(CompareOp::Lt, 20) };
     assert!(query.rows(&table.files).unwrap() == table.rows_where(|row| matches!(row[0], Value::Int(..20))));
     assert!(table.misses() > 0);
-    assert_eq!(query.memory.time_with_pending_reads(), Duration::ZERO);
+    assert_eq!(query.memory.disk_use().time_with_pending_reads(), Duration::ZERO);
 }
 
 #[test]

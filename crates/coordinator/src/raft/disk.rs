@@ -215,7 +215,7 @@ impl Writer {
             return Ok(());
         }
         let (changes, callbacks): (Vec<_>, Vec<_>) = writes.drain(..).unzip();
-        let outcome = memory::watched(memory::DiskWork::Flush, || Ok(flush(&self.database, &changes)));
+        let outcome = disk::watched(disk::DiskWork::Flush, || Ok(flush(&self.database, &changes)));
         report(outcome.unwrap_or_else(|error| Err(error.into())), callbacks)
     }
 

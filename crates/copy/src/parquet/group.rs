@@ -10,9 +10,9 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{AsArray, BinaryArray};
-use memory::{SpillReader, SpillWriter};
 use model::codec::{self, CodecError};
 use model::{Batch, Result, SqlError};
+use spill::{SpillReader, SpillWriter, Spills};
 
 use super::decoder::{Decoder, Faults, Mapping};
 

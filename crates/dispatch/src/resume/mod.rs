@@ -21,9 +21,10 @@ mod tests;
 
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
-use memory::{Account, Reservation, SpillFile};
+use memory::{Account, Reservation};
 use model::batch::comparable;
 use model::{Batch, Result, Retry, SqlError};
+use spill::SpillFile;
 
 use fingerprint::{Digest, Fingerprint};
 pub(crate) use order::expose_sort_keys;

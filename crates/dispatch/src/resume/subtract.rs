@@ -9,9 +9,10 @@ use std::sync::Arc;
 use arrow::array::{AsArray, BooleanArray, Decimal128Array, UInt32Array};
 use arrow::datatypes::Decimal128Type;
 use foldhash::HashMap;
-use memory::{Account, Reservation, SpillFile, SpillWriter};
+use memory::{Account, Reservation};
 use model::batch::BATCH_ROWS;
 use model::{Batch, Result};
+use spill::{SpillFile, SpillWriter, Spills};
 use tokio::task::yield_now;
 
 use super::diverged;

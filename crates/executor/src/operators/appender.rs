@@ -239,7 +239,7 @@ impl<T> Progress<T> {
 impl<T: Send + 'static> Deferred<T> {
     fn new(work: impl FnOnce() -> Result<T> + Send + 'static) -> (Self, Task) {
         let progress = Arc::new(Mutex::new(Progress { work: Some(Box::new(work)), outcome: None }));
-        (Self(progress.clone()), Box::new(move || memory::lock_behind_reader(&progress).run()))
+        (Self(progress.clone()), Box::new(move || disk::lock_behind_reader(&progress).run()))
     }
 
     fn is_done(&self) -> bool {
@@ -247,7 +247,7 @@ impl<T: Send + 'static> Deferred<T> {
     }
 
     fn outcome(self) -> Result<T> {
-        let mut progress = memory::lock_behind_reader(&self.0);
+        let mut progress = disk::lock_behind_reader(&self.0);
         // If another worker was refused memory in the middle of the work, this unwinds too.
         memory::refusable(|| progress.run());
         progress.outcome.take().unwrap_or_else(|| Err(SqlError::internal("a worker stopped in the middle of a write")))

@@ -11,10 +11,11 @@
 use arrow::buffer::BooleanBuffer;
 use arrow::row::{RowConverter, SortField};
 use hashbrown::HashSet;
-use memory::{Account, Reservation, SpillPages};
+use memory::{Account, Reservation};
 use model::batch::comparable;
 use model::{Batch, Result};
 use sha2::{Digest as _, Sha256};
+use spill::{SpillPages, Spills};
 
 use crate::operators::rowwise::keep;
 use crate::rowset::may_hold;

@@ -8,9 +8,9 @@
 
 use std::sync::Arc;
 
-use memory::packing::NarrowBatch;
 use memory::{Account, Reservation};
 use model::{Batch, Result};
+use packing::NarrowBatch;
 use parking_lot::Mutex;
 
 use super::key::hash_keys;

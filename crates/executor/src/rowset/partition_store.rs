@@ -14,11 +14,12 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 
-use memory::packing::{NarrowBatch, NarrowRun};
-use memory::{Account, Reservation, SpillBlocks, SpillFile, SpillWriter};
+use memory::{Account, Reservation};
 use model::batch::{BATCH_BYTES, BATCH_ROWS};
 use model::{Batch, Result};
+use packing::{NarrowBatch, NarrowRun};
 use parking_lot::Mutex;
+use spill::{SpillBlocks, SpillFile, SpillWriter, Spills};
 
 use super::may_hold;
 use super::scatter::Vocabularies;
@@ -124,7 +125,7 @@ impl PartitionStore {
             state.kept_bytes += charge(&batch);
             kept.batches.push_back(batch);
         }
-        let parts = if memory::is_disk_congested() { PARTS_WHEN_CONGESTED } else { 1 };
+        let parts = if disk::is_disk_congested() { PARTS_WHEN_CONGESTED } else { 1 };
         let room = self.memory.share() / SHARE_PER_STORE * parts;
         if state.kept_bytes <= room && may_hold(&mut kept.held, state.kept_bytes, 0)? {
             return Ok(());

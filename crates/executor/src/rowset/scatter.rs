@@ -8,12 +8,12 @@
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, Int16Array};
-use memory::packing::{NarrowBatch, NarrowColumn, into_pages};
 use model::batch::{BATCH_BYTES, flatten};
 use model::dictionary::TextDictionary;
 use model::scattering::Scattering;
 use model::vocabulary::{Vocabulary, is_worth_keeping};
 use model::{Batch, Result, Rule, Rules};
+use packing::{NarrowBatch, NarrowColumn, into_pages};
 use parking_lot::Mutex;
 
 use super::spool::compact_column;

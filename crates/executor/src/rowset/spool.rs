@@ -7,11 +7,12 @@ use std::sync::Arc;
 
 use arrow::array::ArrayRef;
 use expr::ColumnId;
-use memory::{Account, Reservation, SpillFile, SpillWriter};
+use memory::{Account, Reservation};
 use model::batch::flat_bytes;
 use model::dictionary::TextDictionary;
 use model::{Batch, Result};
 use parking_lot::Mutex;
+use spill::{SpillFile, SpillWriter, Spills};
 
 use crate::operator::Writer;
 use crate::rowset::columns::position;

@@ -14,8 +14,9 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, AsArray, BooleanArray, BooleanBufferBuilder, UInt32Array, new_null_array};
 use arrow::buffer::BooleanBuffer;
 use arrow::compute;
-use memory::{Account, Reservation, SpillFile, SpillWriter};
+use memory::{Account, Reservation};
 use model::{Batch, Layout, Result, SqlError};
+use spill::{SpillFile, SpillWriter, Spills};
 
 use super::block::{self, BLOCK_BYTES};
 use super::key::{Key, Order, compare_rows};

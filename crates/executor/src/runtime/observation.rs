@@ -83,7 +83,7 @@ impl Run {
     }
 
     pub fn is_disk_bound(&self) -> bool {
-        self.local.memory.time_with_pending_reads() >= self.began.elapsed() / DISK_BOUND_DIVISOR
+        self.local.memory.disk_use().time_with_pending_reads() >= self.began.elapsed() / DISK_BOUND_DIVISOR
     }
 
     /// Returns what each node that has been opened has done so far.

@@ -17,10 +17,10 @@ use columnar::{RoundEnd, ScanRound};
 use futures::TryStreamExt;
 use futures::future::try_join;
 use interconnect::Leg;
-use memory::SpillFile;
 use model::{Batch, Layout, Result, Retry, Rule, Site, SqlError, Value};
 use plan::physical::{Gang, Node, NodeId, Operator};
 use plan::{BlockAddress, Checkpoint, MAX_STRETCHES, Rounds, ScanPosition, Stretch};
+use spill::{SpillFile, Spills};
 
 use crate::checkpoints::{Checkpoints, RoundProgress, ScanProgress, is_at_end};
 use crate::operators::{join, motion};

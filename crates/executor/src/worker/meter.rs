@@ -76,9 +76,9 @@ impl Meter {
 
     fn time_from<T>(&self, start: Instant, work: impl FnOnce() -> T) -> T {
         let before = CHARGED_NANOS.get();
-        let waited_before = memory::time_waited_for_disk();
+        let waited_before = disk::time_waited_for_disk();
         let result = work();
-        let waited = memory::time_waited_for_disk() - waited_before;
+        let waited = disk::time_waited_for_disk() - waited_before;
         let elapsed = start.elapsed().saturating_sub(waited).as_nanos() as u64;
         let inputs = CHARGED_NANOS.replace(before + elapsed) - before;
         self.busy_nanos.fetch_add(elapsed.saturating_sub(inputs), Relaxed);

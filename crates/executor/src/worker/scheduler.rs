@@ -494,7 +494,7 @@ mod tests {
         let scheduler = Scheduler::new(1);
         let [reader, other] = [(); 2].map(|()| scheduler.admit(Account::standalone(0)));
         let (sender, disk) = std::sync::mpsc::channel();
-        let read = reader.spawn(async move { Ok(memory::wait_for_disk(|| disk.recv())) });
+        let read = reader.spawn(async move { Ok(disk::wait_for_disk(|| disk.recv())) });
         let pause = Duration::from_millis(500);
         let answer = async move {
             std::thread::sleep(pause);

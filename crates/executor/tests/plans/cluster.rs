@@ -124,7 +124,7 @@ impl Cluster {
 
     /// Whether any query holds memory or spill files anywhere.
     pub fn holds_anything(&self) -> bool {
-        self.processes.iter().any(|(_, broker)| broker.claimed_bytes() > 0 || broker.spill_bytes() > 0)
+        self.processes.iter().any(|(_, broker)| broker.claimed_bytes() > 0 || spill::SpillArea::of(broker).used() > 0)
     }
 }
 

@@ -1,6 +1,6 @@
 """One host's disk has free bytes but no inodes. Until its roles had moved, 10 to 15 s later, every query that spilled failed with 53100.
 A reader should notice no single failure, as it does not when that disk turns read-only.
-Cause: `SpillArea::observe` in crates/memory/src/spill_area.rs took every ENOSPC for the statement's own fault.
+Cause: `SpillArea::observe` in crates/spill/src/area.rs took every ENOSPC for the statement's own fault.
 """
 
 import ctypes

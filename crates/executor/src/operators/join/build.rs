@@ -9,9 +9,9 @@
 use std::sync::Arc;
 
 use expr::Column;
-use memory::packing::NarrowBatch;
 use memory::{Account, Reservation};
 use model::{Batch, Result, Rule};
+use packing::NarrowBatch;
 use parking_lot::Mutex;
 use plan::physical::{Node, Operator, RuntimeFilter};
 

@@ -10,10 +10,11 @@ use arrow::array::{Array, AsArray};
 use arrow::buffer::BooleanBuffer;
 use expr::{Column, ColumnId, CompareOp, Context, Expr};
 use futures::TryStreamExt;
-use memory::{Account, SpillFile};
+use memory::Account;
 use model::{Batch, Result, Type};
 use plan::lookup::Sides;
 use plan::physical::{Join, JoinKey, JoinKind, Node, Operator};
+use spill::{SpillFile, Spills};
 
 use super::partitions::{Partitions, Splitter, fan_out};
 use super::probe::Prober;

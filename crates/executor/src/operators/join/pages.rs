@@ -9,9 +9,10 @@ use std::sync::{Arc, OnceLock};
 
 use arrow::array::{ArrayRef, AsArray, Int32Array};
 use arrow::datatypes::Int32Type;
-use memory::{Account, Reservation, SpillBlocks};
+use memory::{Account, Reservation};
 use model::batch::BATCH_ROWS;
 use model::{Batch, Result};
+use spill::{SpillBlocks, Spills};
 
 use super::partitions::{Partitions, Splitter};
 use super::spec::{JoinSpec, Side};

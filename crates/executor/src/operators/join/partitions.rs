@@ -6,10 +6,10 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use memory::packing::NarrowBatch;
 use memory::{Account, Reservation};
 use model::distribution::hash_rows;
 use model::{Batch, Result};
+use packing::NarrowBatch;
 
 use super::spec::Side;
 use crate::rowset::key::hash_comparable_keys;

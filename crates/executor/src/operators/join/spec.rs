@@ -4,9 +4,9 @@ use std::sync::atomic::AtomicBool;
 
 use arrow::array::ArrayRef;
 use expr::{Column, ColumnId, Context, Evaluator, Expr, Hazard};
-use memory::packing::NarrowBatch;
 use model::batch::comparable;
 use model::{Batch, Layout, Result, Rule, Rules, Type};
+use packing::NarrowBatch;
 use plan::physical::{Join, JoinKind, Node};
 
 use super::band::Band;

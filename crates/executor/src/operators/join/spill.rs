@@ -15,10 +15,11 @@ use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
 use arrow::array::{AsArray, BooleanArray, BooleanBufferBuilder};
-use memory::{Account, Reservation, SpillFile, SpillWriter};
+use memory::{Account, Reservation};
 use model::{Batch, Result};
 use parking_lot::Mutex;
 use plan::lookup::Side;
+use spill::{SpillFile, SpillWriter, Spills};
 
 use super::band::Band;
 use super::pages::KeptPartitions;

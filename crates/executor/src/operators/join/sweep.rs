@@ -13,8 +13,9 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, BinaryArray, BooleanArray, Int64Array};
 use arrow::buffer::BooleanBuffer;
-use memory::{Account, Reservation, SpillBlocks, SpillFile};
+use memory::{Account, Reservation};
 use model::{Batch, Result};
+use spill::{SpillBlocks, SpillFile, Spills};
 
 use super::band::{Band, CEILING, End, FLOOR, Values};
 use super::spec::{JoinSpec, Side};

@@ -15,8 +15,8 @@ use std::sync::Arc;
 
 use futures::StreamExt;
 use interconnect::{Leg, MotionReceiver, MotionSender};
-use memory::packing::NarrowBatch;
 use model::{Result, Rule, Site};
+use packing::NarrowBatch;
 use parking_lot::Mutex;
 use plan::Grid;
 use plan::physical::{Gang, Motion, Node, Routing};

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt};
 use interconnect::{Leg, MotionReceiver};
-use memory::packing::NarrowBatch;
 use model::{Result, Rule, Site};
+use packing::NarrowBatch;
 use plan::physical::{Gang, Motion, Node, Routing};
 
 use super::collector::Collectors;

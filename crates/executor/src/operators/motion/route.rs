@@ -9,9 +9,9 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use arrow::array::{Array, AsArray, Int16Array};
 use arrow::datatypes::{Int16Type, Int32Type};
 use expr::ColumnId;
-use memory::packing::NarrowBatch;
 use model::distribution::segments_of;
 use model::{Batch, Result, SegmentId, Site, SqlError};
+use packing::NarrowBatch;
 use plan::Grid;
 use plan::physical::{HotKeys, Node, Routing};
 

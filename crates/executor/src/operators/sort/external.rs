@@ -10,9 +10,10 @@ use std::iter::Take;
 
 use arrow::array::{BooleanArray, UInt32Array};
 use arrow::buffer::BooleanBuffer;
-use memory::{Account, Reservation, SpillFile, SpillReader, SpillWriter};
+use memory::{Account, Reservation};
 use model::batch::{BATCH_BYTES, BATCH_ROWS};
 use model::{Batch, Result, Rules};
+use spill::{SpillFile, SpillReader, SpillWriter, Spills};
 
 use super::merge::{Merge, MergeStep};
 use super::permutation::{grouped_positions, scratch_bytes};

@@ -14,10 +14,10 @@ use std::sync::{Arc, OnceLock};
 use arrow::array::{ArrayRef, AsArray, BooleanArray, Int32Array, Int64Array, UInt32Array};
 use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::{Int32Type, Int64Type};
-use memory::{SpillFile, SpillWriter};
 use model::{Batch, MotionId, Result, SqlError};
 use parking_lot::Mutex;
 use plan::physical::{Node, Operator, PiecewiseWindow};
+use spill::{SpillFile, SpillWriter, Spills};
 
 use super::frame::Spans;
 use super::function::Omitted;

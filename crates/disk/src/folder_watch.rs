@@ -1,6 +1,6 @@
 //! Whether some work on the load folder hangs.
 //!
-//! As with [the disk](crate::disk_watch), work ages by looks and only while its thread is blocked in the kernel. One piece of work
+//! As with [the disk](crate::watch), work ages by looks and only while its thread is blocked in the kernel. One piece of work
 //! may be thousands of calls on a slow server, so its thread must also not have woken since the last look.
 //!
 //! It is only for an operator to know. Statements that do not use the folder go on, and another host would have the same server.
@@ -8,7 +8,7 @@
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
-use crate::disk_watch::THREAD_ID;
+use crate::watch::THREAD_ID;
 
 /// Work beyond this much at once goes unwatched.
 const SLOTS: usize = 32;

@@ -9,8 +9,8 @@ use model::batch::flatten;
 use model::copying::prefetch;
 use model::scattering::Scattering;
 
-use super::identifiers::Identifiers;
-use super::narrow::{Distances, Form, Narrow, NarrowBatch, NarrowColumn, Span, with_unsigned};
+use crate::identifiers::Identifiers;
+use crate::narrow::{Distances, Form, Narrow, NarrowBatch, NarrowColumn, Span, with_unsigned};
 
 const LINE_BYTES: usize = 64;
 

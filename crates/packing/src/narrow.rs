@@ -17,8 +17,8 @@ use model::copying::{self, prefetch_start};
 use model::dictionary::{DictionaryValues, TextDictionary};
 use model::{Batch, Layout, Result};
 
-use super::identifiers::Identifiers;
-use super::{Integer, malformed};
+use crate::identifiers::Identifiers;
+use crate::{Integer, malformed};
 
 const RUNS_AHEAD: usize = 4;
 
@@ -198,7 +198,7 @@ impl NarrowColumn {
     pub fn of(array: &ArrayRef) -> Option<Self> {
         fn integers<T: ArrowPrimitiveType<Native: Integer>>(array: &ArrayRef, meaning: &Meaning) -> Option<Distances> {
             let values = array.as_primitive::<T>().values();
-            Distances::of(values, super::range_of(values), meaning)
+            Distances::of(values, crate::range_of(values), meaning)
         }
         let text = TextDictionary::of(array);
         let layout = Layout::of(array);
@@ -342,7 +342,7 @@ fn range_of_wide(values: &[i128]) -> (i128, i128) {
         greatest = greatest.max(low);
         lost_bits |= (value >> 64) as i64 ^ low >> 63;
     }
-    if lost_bits == 0 && least <= greatest { (least.into(), greatest.into()) } else { super::range_of(values) }
+    if lost_bits == 0 && least <= greatest { (least.into(), greatest.into()) } else { crate::range_of(values) }
 }
 
 impl Narrow {
@@ -491,7 +491,7 @@ impl NarrowBatch {
 
     /// Widens one or more runs of rows into one batch, which owns its buffers.
     pub fn widen_runs(runs: &[NarrowRun]) -> Result<Batch> {
-        let (columns, rows) = crate::refusable(|| Self::by_column(runs, NarrowColumn::widen_runs))?;
+        let (columns, rows) = memory::refusable(|| Self::by_column(runs, NarrowColumn::widen_runs))?;
         Ok(Batch::new(columns, rows))
     }
 
@@ -520,7 +520,7 @@ impl NarrowBatch {
     }
 
     fn widen_run(&self, run: Range<usize>) -> Result<Batch> {
-        let columns = crate::refusable(|| self.columns.iter().map(|column| column.widen(run.clone())).collect());
+        let columns = memory::refusable(|| self.columns.iter().map(|column| column.widen(run.clone())).collect());
         Result::map(columns, |columns| Batch::new(columns, run.len()))
     }
 

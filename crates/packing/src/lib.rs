@@ -15,6 +15,7 @@ use std::sync::Arc;
 use arrow::array::*;
 use arrow::buffer::{BooleanBuffer, Buffer, MutableBuffer, NullBuffer, ScalarBuffer};
 use arrow::datatypes::*;
+use memory::make_room;
 use model::batch::flatten;
 use model::dictionary::{DictionaryValues, TextDictionary};
 use model::vocabulary::is_worth_keeping;
@@ -24,7 +25,6 @@ use self::identifiers::{Identifiers, Spelling};
 use self::narrow::{Distances, Form, Meaning, Narrow, Span, are_partition_ends};
 pub use self::narrow::{NarrowBatch, NarrowColumn, NarrowRun};
 pub use self::pages::into_pages;
-use crate::make_room;
 
 /// A layout is written as its position here.
 const LAYOUTS: [Layout; 11] = {
@@ -59,7 +59,7 @@ pub enum Compression {
 }
 
 pub fn pack(batch: &NarrowBatch, compression: Compression, out: &mut Vec<u8>) -> Result<()> {
-    crate::refusable(|| {
+    memory::refusable(|| {
         let bytes = batch.held_bytes() + batch.dictionary_bytes();
         make_room(bytes)?;
         // Outgrowing the buffer by a header would double it.
@@ -157,7 +157,7 @@ pub fn unpack(bytes: &Buffer) -> Result<NarrowBatch> {
     if rows > MAX_ROWS {
         return Err(malformed());
     }
-    crate::refusable(|| {
+    memory::refusable(|| {
         let ends = input.partition_ends(rows)?;
         input.is_to_be_stored = ends.is_some();
         let mut batch = NarrowBatch::new((0..columns).map(|_| input.column(rows)).collect::<Result<_>>()?, rows);

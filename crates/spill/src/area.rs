@@ -6,20 +6,21 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
+use disk::{DiskWork, lacks_descriptors, note_failure, watched};
+use memory::Broker;
 use model::{Result, SqlError};
 use nix::errno::Errno;
 use nix::sys::statvfs::{Statvfs, statvfs};
 
-use crate::disk_watch::{DiskWork, lacks_descriptors, note_failure, watched};
-use crate::spill_extents::Descriptors;
-use crate::spill_quota::SpillQuota;
+use crate::extents::Descriptors;
+use crate::quota::SpillQuota;
 
 const MIN_BYTES_FOR_A_TRIAL: u64 = 32 << 20;
 /// One statement may need this many files at once, on the copies of one host.
 const MIN_FREE_INODES: u64 = 64;
 
 /// The folder that a process spills in.
-pub(crate) struct SpillArea {
+pub struct SpillArea {
     pub(crate) dir: PathBuf,
     pub(crate) quota: SpillQuota,
     pub(crate) descriptors: Descriptors,
@@ -28,16 +29,17 @@ pub(crate) struct SpillArea {
 }
 
 impl SpillArea {
-    pub(crate) fn new(dir: PathBuf) -> Arc<Self> {
-        Arc::new(Self {
-            dir,
+    pub fn of(broker: &Broker) -> Arc<Self> {
+        broker.spill_area(|dir| Self {
+            dir: dir.to_owned(),
             quota: SpillQuota::default(),
             descriptors: Descriptors::new(),
             is_suspect: AtomicBool::new(false),
         })
     }
 
-    pub(crate) fn used(&self) -> u64 {
+    /// The bytes that its files take on disk.
+    pub fn used(&self) -> u64 {
         self.quota.used()
     }
 
@@ -62,16 +64,19 @@ impl SpillArea {
         })
     }
 
-    pub(crate) fn check_disk(&self) -> io::Result<()> {
+    /// Fails if the disk has failed a spill since the last call, and now fails a trial write too. May wait for the disk.
+    pub fn check_disk(&self) -> io::Result<()> {
         if !self.is_suspect.swap(false, Relaxed) {
             return Ok(());
         }
         self.write_and_read_back(true).or_else(|error| if is_disk_failure(&error) { Err(error) } else { Ok(()) })
     }
 
+    /// Makes, writes and reads back a temporary file, so that [`disk::disk_trouble`] is known though nothing spills.
+    ///
     /// A disk that is short of bytes fails no trial, since a rollback may cure that. One that has them and still takes no
     /// file does, as when another program has used up its inodes.
-    pub(crate) fn try_the_disk(&self, flushes: bool) {
+    pub fn try_the_disk(&self, flushes: bool) {
         let trial = || {
             let disk = watched(DiskWork::Read, || Ok(statvfs(&self.dir)?))?;
             if lacks_bytes(&disk) {

@@ -19,7 +19,7 @@ use model::codec::{self, Budget, DecodeError, Decoder, EncodeError, Encoder, For
 use model::{Result, SqlError};
 use parking_lot::{Mutex, RwLock};
 
-use crate::disk_watch::{DiskWork, watched};
+use crate::watch::{DiskWork, watched};
 
 thread_local! {
     /// Where the values that this thread decodes go, during [`PageFile::page_decoded`].
@@ -142,7 +142,7 @@ impl Slot {
 
 impl Drop for Slot {
     fn drop(&mut self) {
-        crate::charge_to_process(|| self.owner.space.lock().free[size_class(self.length)].push(self.offset));
+        memory::charge_to_process(|| self.owner.space.lock().free[size_class(self.length)].push(self.offset));
     }
 }
 

@@ -4,7 +4,7 @@
 //! A call ages only while its thread is found blocked in the kernel, and by looks and not by the clock. So neither a process
 //! that is starved nor one that was paused takes its disk for stuck.
 //!
-//! Slow calls add up to trouble only while the disk is not [busy](crate::disk_traffic). One call that is stuck always does.
+//! Slow calls add up to trouble only while the disk is not [busy](crate::traffic). One call that is stuck always does.
 //!
 //! A process has one disk, so there is one watch. It only reports: trouble that every host shares is no reason to move anything.
 
@@ -15,9 +15,9 @@ use std::time::{Duration, Instant};
 use nix::errno::Errno;
 use parking_lot::Mutex;
 
-use crate::disk_traffic::{Completed, Traffic};
-use crate::disk_waits;
 use crate::request_cost::RequestCost;
+use crate::traffic::{Completed, Traffic};
+use crate::waits;
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 /// Calls beyond this many at once go unwatched. If the disk is stuck, older ones show it.
@@ -66,7 +66,7 @@ impl DiskWork {
 }
 
 /// Clients and their statements use those up, and would do the same on any other host.
-pub(crate) fn lacks_descriptors(error: &io::Error) -> bool {
+pub fn lacks_descriptors(error: &io::Error) -> bool {
     error.raw_os_error() == Some(Errno::EMFILE as i32)
 }
 
@@ -102,14 +102,14 @@ pub fn watched<T>(work: DiskWork, call: impl FnOnce() -> io::Result<T>) -> io::R
     let this = Call::new(thread, SERIALS.fetch_add(1, Relaxed), work);
     let mut slots = (0..SLOTS).map(|step| &UNDER_WAY[(thread as usize + step) % SLOTS]);
     let _slot = slots.find(|slot| slot.compare_exchange(0, this.0, Relaxed, Relaxed).is_ok()).map(Slot);
-    let outcome = disk_waits::timed(LONGEST_CACHED_CALL, call);
+    let outcome = waits::timed(LONGEST_CACHED_CALL, call);
     if outcome.as_ref().is_err_and(|error| work.is_failure_of_the_disk(error)) {
         note_failure();
     }
     outcome
 }
 
-pub(crate) fn note_failure() {
+pub fn note_failure() {
     FINDINGS.lock().note_failure(Instant::now());
 }
 

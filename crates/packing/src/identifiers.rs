@@ -182,8 +182,8 @@ mod tests {
     use model::Batch;
     use model::batch::concat;
 
-    use super::super::{Compression, NarrowBatch, NarrowColumn, into_pages, pack, unpack};
     use super::*;
+    use crate::{Compression, NarrowBatch, NarrowColumn, into_pages, pack, unpack};
 
     const DIGEST: &str = "c4ca4238a0b923820dcc509a6f75849b";
     const UUID: &str = "c81e728d-9d4c-2f63-6f06-7f89cc14862c";

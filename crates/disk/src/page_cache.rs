@@ -10,13 +10,14 @@ use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicI32, Ordering::Relaxed};
 
+use memory::Global;
 use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
 use nix::libc;
 use nix::sys::resource::{UsageWho, getrusage};
 
-use crate::disk_traffic::{self, SECTOR_BYTES};
+use crate::traffic::{self, SECTOR_BYTES};
 use crate::{
-    DiskWork, Global, REQUEST_BYTES, is_ready_to_read, request_cost_bytes, time_waited_for_disk, wait_for_disk, watched,
+    DiskWork, REQUEST_BYTES, is_ready_to_read, request_cost_bytes, time_waited_for_disk, wait_for_disk, watched,
 };
 
 /// The kernel cuts a hint short at the device's largest request, which is at least this.
@@ -263,7 +264,7 @@ pub fn read_exact_at(file: &Arc<File>, buffer: &mut [u8], offset: u64) -> io::Re
     let mut read = || watched(DiskWork::Read, || file.read_exact_at(buffer, offset));
     let outcome = if is_missing { wait_for_disk(read) } else { read() };
     if is_missing && outcome.is_ok() {
-        disk_traffic::note_read();
+        traffic::note_read();
     }
     if is_missing {
         note_miss();
@@ -273,7 +274,7 @@ pub fn read_exact_at(file: &Arc<File>, buffer: &mut [u8], offset: u64) -> io::Re
     outcome
 }
 
-pub(crate) fn has_missed_lately() -> bool {
+pub fn has_missed_lately() -> bool {
     WARY_READS.load(Relaxed) > 0
 }
 

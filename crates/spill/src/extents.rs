@@ -13,11 +13,11 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::{Arc, Weak};
 
+use disk::{FileRange, read_exact_at};
+use memory::charge_to_process;
 use nix::fcntl::{FallocateFlags, fallocate};
 use nix::sys::resource::{Resource, getrlimit};
 use parking_lot::Mutex;
-
-use crate::{FileRange, charge_to_process, read_exact_at};
 
 /// The rest of a process's limit is for its sockets and data files.
 const LIMIT_PER_BUDGET: u64 = 4;

@@ -27,7 +27,7 @@ static OWN_READS: AtomicU64 = AtomicU64::new(0);
 static SCAN_READS: AtomicU64 = AtomicU64::new(0);
 
 /// Says that the process's disk is the one that holds this folder.
-pub(crate) fn use_device_of(folder: &Path) {
+pub fn use_device_of(folder: &Path) {
     if let Ok(device) = folder.metadata().map(|metadata| metadata.dev()) {
         DEVICE_COUNTERS.get_or_init(|| format!("/sys/dev/block/{}:{}/stat", major(device), minor(device)).into());
     }

@@ -23,14 +23,13 @@ use std::task::{Context, Poll, Wake, Waker};
 use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 
+use memory::{Account, FairQueue, Flow, Global, PendingBatch, Service, charge_to_process};
 use model::Result;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
-use crate::disk_waits::{Waiting, wait_for_disk};
 use crate::page_cache::PAGE_BYTES;
-use crate::{
-    Account, FairQueue, FileRange, Flow, Global, Service, charge_to_process, disk_traffic, preemption, request_cost,
-};
+use crate::waits::wait_for_disk;
+use crate::{FileRange, request_cost, traffic};
 
 /// Many devices take 128 pieces of memory in one request, and cached pages are scattered. More would be split anyway.
 pub const REQUEST_BYTES: u64 = 512 << 10;
@@ -53,6 +52,9 @@ const CHECK_EVERY: Duration = Duration::from_millis(100);
 const MAX_PATIENT_THREADS: usize = 16;
 
 static BLOCKED_THREADS: AtomicUsize = AtomicUsize::new(0);
+/// A writer holds locks, so it ranks with queries that have read so many times less.
+const WRITERS_DIVISOR: u64 = 32;
+
 static QUEUE: Global<Mutex<Queue>> = Global::new(Mutex::default);
 static HAS_WORK: Condvar = Condvar::new();
 /// The queue's `threads` that are not idle. While there is none, nothing is under way.
@@ -71,7 +73,7 @@ struct Progress(Mutex<Outstanding>);
 struct Outstanding {
     requests: usize,
     wakers: Vec<Waker>,
-    waiting: Option<Waiting>,
+    waiting: Option<PendingBatch>,
 }
 
 impl Progress {
@@ -92,37 +94,41 @@ impl Progress {
     }
 }
 
-impl Account {
-    /// Asks for some ranges to be brought into the page cache, in this order.
-    pub fn read_ahead(&self, ranges: &[FileRange]) -> PendingReads {
-        self.submit_reads(ranges, |cost| self.rank_with(cost))
-    }
+/// Asks for some ranges to be brought into the page cache, in this order.
+pub fn read_ahead(account: &Account, ranges: &[FileRange]) -> PendingReads {
+    submit_reads(account, ranges, |cost| rank_with(account, cost))
+}
 
-    /// The same for ranges that were evicted while it waited for others. They are urgent, or those would be evicted in turn.
-    pub fn read_again(&self, ranges: &[FileRange]) -> PendingReads {
-        self.submit_reads(ranges, |_| self.rank_with(0) / OVERTAKING_FACTOR)
-    }
+/// The same for ranges that were evicted while it waited for others. They are urgent, or those would be evicted in turn.
+pub fn read_again(account: &Account, ranges: &[FileRange]) -> PendingReads {
+    submit_reads(account, ranges, |_| rank_with(account, 0) / OVERTAKING_FACTOR)
+}
 
-    fn submit_reads(&self, ranges: &[FileRange], rank_of_cost: impl FnOnce(u64) -> u64) -> PendingReads {
-        charge_to_process(|| {
-            let requests: VecDeque<_> = ranges.iter().flat_map(cut_into_requests).collect();
-            let rank = rank_of_cost(requests.iter().filter(|range| !range.is_cached()).map(FileRange::cost).sum());
-            if requests.is_empty() {
-                return PendingReads { number: 0, progress: Arc::default() };
-            }
-            let mut queue = QUEUE.lock();
-            let pending = queue.submit(requests, rank, self.service().clone());
-            pending.progress.0.lock().waiting = Some(Waiting::begin(self.disk_use()));
-            rouse_a_thread(queue);
-            pending
-        })
-    }
+fn submit_reads(account: &Account, ranges: &[FileRange], rank_of_cost: impl FnOnce(u64) -> u64) -> PendingReads {
+    charge_to_process(|| {
+        let requests: VecDeque<_> = ranges.iter().flat_map(cut_into_requests).collect();
+        let rank = rank_of_cost(requests.iter().filter(|range| !range.is_cached()).map(FileRange::cost).sum());
+        if requests.is_empty() {
+            return PendingReads { number: 0, progress: Arc::default() };
+        }
+        let mut queue = QUEUE.lock();
+        let pending = queue.submit(requests, rank, account.service().clone());
+        pending.progress.0.lock().waiting = Some(PendingBatch::begin(account.disk_use()));
+        rouse_a_thread(queue);
+        pending
+    })
+}
 
-    /// Whether the disk could run out of work that is as urgent as this query's. If not, reading further ahead would
-    /// only crowd the page cache.
-    pub fn should_read_further(&self) -> bool {
-        QUEUE.lock().has_room_at(self.service().flow(), self.rank_with(0))
-    }
+/// Whether the disk could run out of work that is as urgent as this query's. If not, reading further ahead would
+/// only crowd the page cache.
+pub fn should_read_further(account: &Account) -> bool {
+    QUEUE.lock().has_room_at(account.service().flow(), rank_with(account, 0))
+}
+
+/// Counts so many more bytes, and returns the query's rank in its flow. The lowest goes first.
+fn rank_with(account: &Account, bytes: u64) -> u64 {
+    let divisor = if account.service().terms().is_write { WRITERS_DIVISOR } else { 1 };
+    account.disk_use().add_bytes(bytes) / divisor
 }
 
 /// Whether a range can be read without waiting.
@@ -180,7 +186,7 @@ impl PendingReads {
             charge_to_process(|| {
                 let mut queue = QUEUE.lock();
                 if let Some(batch) = queue.withdraw(self.number) {
-                    let flow = Flow { class: crate::ServiceClass::Short, ..batch.flow };
+                    let flow = Flow { class: memory::ServiceClass::Short, ..batch.flow };
                     queue.insert(self.number, Batch { rank: 0, flow, ..batch });
                 }
             });
@@ -188,7 +194,7 @@ impl PendingReads {
         let outcome = wait_for_disk(|| {
             while self.poll(&Context::from_waker(&waker)).is_pending() {
                 thread::park_timeout(CHECK_EVERY);
-                preemption::check_is_wanted()?;
+                memory::check_is_wanted()?;
             }
             Ok(())
         });
@@ -439,7 +445,7 @@ fn serve() {
         let missing = range.missing_part();
         if let Some((part, _)) = &missing {
             part.load();
-            disk_traffic::note_scan_read();
+            traffic::note_scan_read();
         }
         let took = missing.as_ref().map(|_| start.elapsed());
         if took >= Some(CONGESTED) {
@@ -613,7 +619,7 @@ mod tests {
         let parts = [0, 1, 2, 3, 4].map(|number| whole.with_bytes(number * PART..(number + 1) * PART));
         whole.with_bytes(3 * PART..3 * PART + 1).load();
         let request = whole.with_gaps(&[parts[1].bytes.clone(), parts[3].bytes.clone()]);
-        Account::standalone(0).read_ahead(&[request]).wait().unwrap();
+        read_ahead(&Account::standalone(0), &[request]).wait().unwrap();
         assert_eq!(parts.map(|part| part.cached_bytes()), [PART, 0, PART, *PAGE_BYTES, PART]);
     }
 
@@ -624,8 +630,8 @@ mod tests {
             for part in (0..14).map(|start| whole.with_bytes(start * MIB + start..(start + 2) * MIB)) {
                 scope.spawn(move || {
                     let account = Account::standalone(0);
-                    drop(account.read_ahead(std::slice::from_ref(&part)));
-                    account.read_ahead(std::slice::from_ref(&part)).wait().unwrap();
+                    drop(read_ahead(&account, std::slice::from_ref(&part)));
+                    read_ahead(&account, std::slice::from_ref(&part)).wait().unwrap();
                     assert!(part.is_cached());
                 });
             }

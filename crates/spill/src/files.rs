@@ -8,17 +8,16 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 
 use arrow::buffer::Buffer;
+use disk::is_disk_congested;
+use memory::{Account, Meter};
 use model::{Batch, Result, SqlError};
+use packing::{Compression, NarrowBatch};
 use parking_lot::Mutex;
 
-use crate::broker::{Account, Meter};
-use crate::packing::{self, Compression, NarrowBatch};
-use crate::request_cost::is_disk_congested;
-use crate::spill_area::SpillArea;
-use crate::spill_quota::{SpillOwner, TemporaryFile};
+use crate::area::SpillArea;
+use crate::quota::{SpillOwner, TemporaryFile};
 
 const HEADER_BYTES: usize = 8;
 /// While a process's spill files are no larger, they are likely to be gone before the kernel writes them out. Then
@@ -26,21 +25,29 @@ const HEADER_BYTES: usize = 8;
 /// each byte that is spilled then takes the place of one that was cached.
 const CACHED_BYTES: u64 = 512 << 20;
 
-impl Account {
-    pub fn spill(&self) -> Result<SpillWriter> {
-        Ok(SpillWriter::new(self.spill_owner(), self.meter.clone()))
+/// Opens temporary files, which count against an account.
+pub trait Spills {
+    fn spill(&self) -> Result<SpillWriter>;
+    fn spill_blocks(&self) -> Result<SpillBlocks>;
+    fn spill_queue(&self) -> Result<SpillQueue>;
+    fn spill_pages(&self, pages: u64) -> Result<SpillPages>;
+}
+
+impl Spills for Account {
+    fn spill(&self) -> Result<SpillWriter> {
+        Ok(SpillWriter::new(SpillOwner::of(self), self.meter().clone()))
     }
 
-    pub fn spill_blocks(&self) -> Result<SpillBlocks> {
-        SpillBlocks::new(self.spill_owner(), self.meter.clone())
+    fn spill_blocks(&self) -> Result<SpillBlocks> {
+        SpillBlocks::new(SpillOwner::of(self), self.meter().clone())
     }
 
-    pub fn spill_queue(&self) -> Result<SpillQueue> {
+    fn spill_queue(&self) -> Result<SpillQueue> {
         Ok(SpillQueue { blocks: Arc::new(self.spill_blocks()?), unread: 0..0 })
     }
 
-    pub fn spill_pages(&self, pages: u64) -> Result<SpillPages> {
-        SpillPages::new(self.spill_owner(), &self.meter, pages)
+    fn spill_pages(&self, pages: u64) -> Result<SpillPages> {
+        SpillPages::new(SpillOwner::of(self), self.meter(), pages)
     }
 }
 
@@ -109,7 +116,7 @@ impl SpillWriter {
 
     /// Writes a batch without flattening it first, so that small dictionaries are read back as dictionaries.
     pub fn write_coded(&mut self, batch: &Batch) -> Result<()> {
-        self.write_narrow(&crate::refusable(|| batch.flatten_sparse())?.into())
+        self.write_narrow(&memory::refusable(|| batch.flatten_sparse())?.into())
     }
 
     /// Writes a batch as [`SpillWriter::write_coded`] does. It is read back widened.
@@ -127,7 +134,7 @@ impl SpillWriter {
         contents.bytes += block.len() as u64;
         contents.rows += batch.rows() as u64;
         contents.flat_bytes += batch.flat_bytes() as u64;
-        self.meter.spilled.fetch_add(block.len() as u64, Relaxed);
+        self.meter.add_spilled(block.len() as u64);
         Ok(())
     }
 
@@ -183,7 +190,7 @@ impl SpillReader {
         }
         let start = self.offset + HEADER_BYTES as u64;
         let length = body_length(&header).min((self.contents.bytes - start) as usize);
-        crate::make_room(length)?;
+        memory::make_room(length)?;
         let mut block = vec![0; (length + HEADER_BYTES).min((self.contents.bytes - start) as usize)];
         file.read_on_from(&mut block, start)?;
         let (body, next) = unseal(&header, &block)?;
@@ -231,7 +238,7 @@ impl SpillBlocks {
         self.file.grow_to(start + blocks.len() as u64)?;
         *length += blocks.len() as u64;
         drop(length);
-        self.meter.spilled.fetch_add(blocks.len() as u64, Relaxed);
+        self.meter.add_spilled(blocks.len() as u64);
         self.file.write_at(blocks, start)?;
         Ok(start)
     }
@@ -244,7 +251,7 @@ impl SpillBlocks {
     /// Reads the one block that lies at these bytes of the file.
     pub fn read(&self, place: Range<u64>) -> Result<NarrowBatch> {
         let length = (place.end - place.start) as usize;
-        crate::make_room(length)?;
+        memory::make_room(length)?;
         let mut block = vec![0; length];
         self.file.read_on_from(&mut block, place.start)?;
         let (header, rest) = block.split_at(HEADER_BYTES);
@@ -284,7 +291,7 @@ impl SpillQueue {
         file.read_on_from(&mut header, self.unread.start)?;
         self.unread.start += HEADER_BYTES as u64;
         let length = body_length(&header).min(self.unread.end.saturating_sub(self.unread.start) as usize);
-        crate::make_room(length)?;
+        memory::make_room(length)?;
         let mut piece = vec![0; length];
         file.read_on_from(&mut piece, self.unread.start)?;
         self.unread.start += length as u64;
@@ -308,7 +315,7 @@ impl SpillPages {
         let file = TemporaryFile::new(&owner)?;
         let length = pages * Self::PAGE_BYTES as u64;
         file.grow_to(length)?;
-        meter.spilled.fetch_add(length, Relaxed);
+        meter.add_spilled(length);
         let mut empty = [0; Self::PAGE_BYTES];
         seal(&mut empty[..HEADER_BYTES]);
         let run = empty.repeat(Self::PAGES_PER_WRITE);
@@ -355,7 +362,7 @@ mod tests {
         let file = spill(&account, 0..3);
         let rows: Vec<_> = file.reader().flat_map(|batch| batch.unwrap().row(0)).collect();
         assert_eq!(rows, [Value::Int(0), Value::Int(1), Value::Int(2)]);
-        let area = account.spill_owner().area;
+        let area = SpillArea::of(account.broker());
         assert!(area.used() > 0);
         drop(file);
         assert_eq!(area.used(), 0);

@@ -12,12 +12,13 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Weak};
 
+use disk::{FileRange, REQUEST_BYTES};
+use memory::{Account, Service, charge_to_process};
 use model::{Result, SqlError, SqlState};
 use parking_lot::Mutex;
 
-use crate::spill_area::SpillArea;
-use crate::spill_extents::Backing;
-use crate::{FileRange, REQUEST_BYTES, Service, charge_to_process, page_cache, step};
+use crate::area::SpillArea;
+use crate::extents::Backing;
 
 /// Neither temporary files nor data files take the last of a disk. Without their logs, the coordinators would stop.
 pub const KEPT_FOR_LOGS_BYTES: u64 = 32 << 20;
@@ -31,6 +32,12 @@ pub(crate) struct SpillOwner {
     pub area: Arc<SpillArea>,
     pub account: u64,
     pub service: Arc<Service>,
+}
+
+impl SpillOwner {
+    pub fn of(account: &Account) -> Self {
+        Self { area: SpillArea::of(account.broker()), account: account.id(), service: account.service().clone() }
+    }
 }
 
 /// The temporary files of a process.
@@ -144,12 +151,12 @@ impl TemporaryFile {
 
     /// Like [`Self::read_at`], for bytes after which the next will soon be read. A miss fetches a whole request's worth.
     pub fn read_on_from(&self, bytes: &mut [u8], offset: u64) -> Result<()> {
-        if let Some(account) = page_cache::has_missed_lately().then(step::account).flatten() {
+        if let Some(account) = disk::has_missed_lately().then(memory::current_account).flatten() {
             let end = offset + bytes.len() as u64;
             let on_disk = |end| self.owner.area.observe(self.backing.on_disk(offset..end));
             if !on_disk(end)?.iter().all(FileRange::is_cached) {
                 let window_end = (offset - offset % DISK_BLOCK_BYTES + REQUEST_BYTES).min(self.counted.load(Relaxed));
-                account.read_ahead(&on_disk(end.max(window_end))?).wait()?;
+                disk::read_ahead(&account, &on_disk(end.max(window_end))?).wait()?;
             }
         }
         self.read_at(bytes, offset)
@@ -190,7 +197,7 @@ mod tests {
 
     /// One file for each of some accounts, which are numbered from zero.
     fn files_of<const N: usize>(mebibytes: [u64; N]) -> (Arc<SpillArea>, [Arc<TemporaryFile>; N]) {
-        let area = SpillArea::new(std::env::temp_dir());
+        let area = SpillArea::of(Account::standalone(0).broker());
         let files = std::array::from_fn(|account| {
             let file = TemporaryFile::new(&SpillOwner {
                 area: area.clone(),

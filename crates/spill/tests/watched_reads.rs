@@ -3,7 +3,9 @@
 use std::fs::{self, File};
 use std::os::fd::AsRawFd;
 
-use ledgerline_memory::{Broker, is_disk_in_doubt};
+use disk::is_disk_in_doubt;
+use ledgerline_spill::Spills;
+use memory::Broker;
 
 #[test]
 fn a_failed_read_of_a_queue_counts_against_the_disk() {
