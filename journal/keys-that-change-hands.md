@@ -33,3 +33,25 @@ Each of these gives a needless 40001, and only for a key whose row or referrers 
 
 Under NO ACTION, a transaction that deletes one referrer and adds another to the same key is taken to have updated it.
 PostgreSQL lets some of these races pass under NO ACTION, and gives the row to the key's new holder. Here they fail like the others.
+
+## The locks, in full
+
+Besides the locks on values, each table has one *key lock*, and each foreign key has a lock of its own.
+
+1. A check reads the latest commit and the transaction's own rows, at every isolation level. A statement that has stored few keys locks their values first.
+2. Before COMMIT, a transaction that stored keys takes the table's key lock: shared if it has locked all of their values, and otherwise alone.
+   One that stored references takes the foreign key's lock, shared. One that removed referenced keys takes it alone.
+3. It then checks again, unless nothing has committed under a conflicting lock since its earlier check. It keeps the locks until its commit is in the log.
+
+Two transactions can break a key together only if both store the same value, or if one stores a reference and the other removes its key. Either way two of their locks conflict,
+so one has committed before the other's last check begins, and that check sees both. A statement outside a transaction block takes the locks that it needs alone, and those of foreign keys, before its first check or action, and so checks once.
+If that would be a deadlock, it gives a foreign key's lock up and goes by step 2.
+
+A check by value would pass if another row had taken over a removed key. So a remover also tells the leader its keys as it commits, and a referrer asks whether any of its own was removed since it stored the reference.
+A remover that has stored a key again looks for referrers that others have added since.
+
+Rows also come and go without a write. Adding a foreign key, or attaching or retyping referencing rows, locks the whole referenced table, and so waits for all who are removing keys.
+TRUNCATE, DETACH and ALTER of the referenced table wait for all who are storing references, since each of those holds ROW SHARE on it.
+ATTACH to the referenced table does not wait for them. A referrer counts every row of a partition that came after its reference as one that may have taken over a key.
+
+The locks are the leader's, and a transaction that has lost them with the leader cannot commit (40001). A mirror that takes over has the transaction's rows and its transition tables, or else the transaction fails.

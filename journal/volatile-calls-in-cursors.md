@@ -1,24 +1,31 @@
-# Volatile calls in cursors
+# Calls that could miss a change
 
-**Problem.** A volatile function in a cursor read its tables on the cursor's view, so it missed what the transaction wrote between fetches. A loop that fetched each order with the credit left spent 180 of 100.
+**Problem.** A cursor's query runs ahead of its reader, and a function of constants is called before its query. So each can miss an effect that PostgreSQL's would see.
+A loop that fetched each order with the credit left spent 180 of 100.
+
+## Writes between fetches
 
 | Option | Outcome |
 | --- | --- |
-| Refuse a fetch once the transaction has written a table that the function reads | Built and withdrawn. Functions are volatile by default, so it refused a loop that reads `balance(id)` for each account and posts interest to that account alone, which was right. |
 | Run the whole query again | Not built. Rows without an order cannot be resumed. |
 | Make every such call at its fetch | Not built. A loop that writes other tables would pay a query for each row, in place of one join. |
-| Compute ahead, and compute again at the fetch only after such a write | Chosen. |
+| Compute ahead, and bind the select list again after such a write | Built, and in 0.4.0. It took about 900 lines, and still missed calls in WHERE, views, subqueries and set operations, and all calls once a function was replaced. Binding again lost collations, time zones and roles, each a bug of its own. A COMMIT took 6 s for a stale held cursor of 100,000 rows. |
+| Refuse the fetch, going by the names in the function's body | Not kept. A view, a policy or dynamic SQL hides the table, so any write at all had to count. |
+| Refuse the fetch, going by the tables that the call has read | Chosen. |
 
-The query gives the inputs of those outputs as hidden columns: the columns, variables, aggregates, subqueries and stable calls in them. A fetch puts its rows' inputs in a VALUES list, and selects the outputs from that.
-As in PostgreSQL, a loop over a query in a function takes ten rows and then fifty at a time, and all that are left are computed at once when the transaction ends.
-Between writes, a fetch computes ever more rows ahead, so one write does not cost a query for each later row.
+Refusal was first built and withdrawn, since it stops a loop that reads `balance(id)` for each account and posts to that account alone, which is right. That judgement was wrong:
+the loop is mended by one word, STABLE, whereas a stale value is silent.
 
-**Left.** These still go by the cursor's view:
+The binder notes the tables that it meets inside an inlined or compiled VOLATILE function. For an interpreted one, the session notes those that its statements read.
+If none of them changes, the function would take the same branches again, so that set is exact. It joins the settings that a result already carried.
+A function in FROM has returned all its rows by the first fetch, so only a write before that counts.
 
-- a call in WHERE, a subquery, a view, a set operation or a query without FROM;
-- an output that has a CASE or the like and also a subquery or a stable call, that has a set-returning call or uses a sequence, or that stands between two `*`;
-- an output that differs from a key of ORDER BY, GROUP BY or a window only in qualifiers or casts, or has an input that is a whole row or whose collation is in doubt;
-- all outputs, once the transaction has defined or altered a function that they call, or renamed something that it names;
-- other sessions' commits, until the transaction has written those tables itself.
+## A `set_config` beside a function of constants
 
-A COMMIT that must compute a stale held cursor's outputs again took 6 s for 100,000 rows, in one run of a test build on a busy machine. It had taken 0.1 s, with stale values.
+0.4.0 put a select list's change in force during the calls to its right, and guessed from the syntax which outputs PostgreSQL computes first. Keys, aggregates and later rows each broke the guess.
+Now every such call notes the settings that it reads, and the plan may not change one, wherever the two stand. A plain `current_setting` had that rule already.
+Counting the time zone as read by every function was rejected: it refuses `SELECT set_config('timezone', zone, false) FROM account WHERE id = me()`.
+It counts if the function's queries depend on it, or if the function takes, gives or names a time.
+
+A statement that computes each expression once still makes its calls from left to right, since `VALUES (nextval('s'), reference())` is everyday SQL.
+Where an effect cannot be computed ahead, as in a whole `ROW(...)`, a function that could miss it is refused.

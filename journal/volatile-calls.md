@@ -50,3 +50,13 @@ Of 40 plans for everyday statements, those of INSERT ... SELECT with a serial co
 - A condition that calls `nextval` twice no longer gets adjacent values. It also no longer runs a row at a time on one segment.
 - `currval` in a subquery beside a `nextval` is refused, where some forms gave PostgreSQL's value. So is an effect beneath a LIMIT over a UNION ALL or a subquery.
 - A volatile LATERAL list, or a volatile condition on one item, may fail for a row that a later join drops.
+
+## Where the rules are kept
+
+| Module | Its part |
+| --- | --- |
+| [sql/src/query/conditions.rs](../crates/sql/src/query/conditions.rs) | Puts a volatile condition on its FROM item, and an effect after all other conditions. |
+| [planner/src/volatile](../crates/planner/src/volatile/mod.rs) | Keeps a volatile subquery correlated. Gives `nextval` and effects the rows that are taken, and puts a *fence* above them, which no later condition passes. |
+| [planner/src/census.rs](../crates/planner/src/census.rs) | Checks after each pass that no call is copied, hoisted or dropped, and that pushdown has taken no call past a fence. |
+
+[volatile_rules.sql](../crates/cli/tests/sql/scripts/volatile_rules.sql) and [the fuzzer](../crates/cli/tests/fuzz/volatile.rs) test the rules as properties.

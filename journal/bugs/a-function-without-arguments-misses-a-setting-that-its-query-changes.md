@@ -8,3 +8,4 @@
 - **Test.** The reproduction of this name.
 - **Cost.** After a real change of the zone, a function that works with instants is refused even if its result would be the same, as a plain expression is.
 - **Left.** A call to the left of a change is made by the old value for the later rows too. Nor is a function that cannot be compiled seen to depend on a style, or on the zone only through a table's columns. A call beside an aggregate in one output misses a change by another output.
+- **Since.** [A refusal](../volatile-calls-in-cursors.md) has replaced this, with tests of its own.

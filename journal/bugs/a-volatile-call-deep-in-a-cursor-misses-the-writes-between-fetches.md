@@ -7,3 +7,4 @@
   No narrower refusal was found. A second run of the query cannot tell whether its other answer is for a row that has been fetched already, and would cost a whole query for each fetch.
 - **Left to try.** Lift the calls of a simple subquery or view into the outermost list. Give a condition's inputs as hidden columns too, and test it at the fetch.
 - **Test.** `routines/a-volatile-call-deep-in-a-cursor-misses-the-writes-between-fetches.py`, an expected failure.
+- **Since.** [A refusal](../volatile-calls-in-cursors.md) has replaced this, with tests of its own.

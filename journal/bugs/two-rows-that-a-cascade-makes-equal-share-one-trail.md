@@ -9,3 +9,4 @@
 - **Left to try.** Have an UPDATE output the addresses of the rows that it stores, and find entries by those.
 - **Tests.** The reproduction of this name, and `keys/one-of-two-rows-that-a-cascade-makes-equal-is-renumbered-twice.py`, an expected failure.
 - **Cost.** None.
+- **Since.** [A refusal](../cascades-that-meet.md) has replaced this, with tests of its own.

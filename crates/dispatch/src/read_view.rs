@@ -32,7 +32,7 @@ pub struct Work {
 }
 
 impl Work {
-    /// Notes that a statement changed so many rows in these storages. The counts only steer plans.
+    /// Notes that a statement changed so many rows in these storages. The counts steer plans, and tell a cursor of a write.
     pub fn note_changed_rows(&mut self, mut storages: Storages, mut rows: u64) {
         let listed = || self.changed_rows.keys().map(Vec::len).sum::<usize>();
         if storages.len() > 1 && !self.changed_rows.contains_key(&storages) && listed() > MAX_LISTED_STORAGES {

@@ -270,12 +270,6 @@ impl Rows {
         Ok(self.has_row_at_hand())
     }
 
-    /// Some of the next rows, if any are in memory. They stay to be read.
-    pub fn peek(&self, limit: usize, bytes: usize) -> Option<Batch> {
-        let batch = self.batch.as_ref().filter(|batch| batch.rows() > 0)?;
-        Some(batch.slice(0, Self::rows_within(batch, bytes).min(limit)))
-    }
-
     fn rows_within(batch: &Batch, bytes: usize) -> usize {
         (bytes / (batch.flat_bytes() / batch.rows() + 1)).clamp(1, batch.rows())
     }

@@ -9,7 +9,7 @@ use crate::functions::resolved;
 use crate::{Aggregate, AggregateFunction, Context, Expr, equal_means_same, evaluate_constant, is_lossless_cast};
 
 /// It takes a hundred billion terms of so many digits to make a sum of more than 38.
-const MAX_SAFE_TERM_DIGITS: u8 = 27;
+pub const MAX_SAFE_TERM_DIGITS: u8 = 27;
 
 /// What could go wrong if something were computed needlessly, or again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -68,7 +68,7 @@ pub use functions::{
     DIGEST, MEAN, Meaning, SEGMENT_OF, bitmaps, has_function, parse_identifier, quote_identifier, signatures,
     split_identifiers, unit_length,
 };
-pub use hazards::Hazard;
+pub use hazards::{Hazard, MAX_SAFE_TERM_DIGITS};
 pub use record::{record_heading, record_values};
 pub use reg::{no_such_object, parts as reg_parts, reg_number, reg_value};
 pub use simplify::simplify;

@@ -77,5 +77,6 @@ pub enum Since {
     /// those of their statements that no longer count.
     Contested,
     /// Exactly the rows that the transaction's own statements have stored, from this one on. They keep their row ids.
+    /// Only a coordinator of 0.4.0 asks for it.
     Written(StatementNumber),
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use dispatch::{Basis, ReadView, Rows};
+use dispatch::{ReadView, Rows};
 use futures::future::BoxFuture;
 use model::{Notice, Result, SqlError, Type, Value};
 use sql::Parsed;
@@ -26,16 +26,6 @@ pub struct Postponed {
     pub _memory: memory::Reservation,
 }
 
-/// Where a loop leaves its rows while its body runs, so that the host can compute them before it ends a transaction.
-pub type ParkedRows = Arc<parking_lot::Mutex<Option<Box<Rows>>>>;
-
-/// Rows that end in hidden columns, from which [`Host::compute_late`] computes some of the others.
-pub struct LateResult {
-    pub calls: Basis,
-    pub hidden_columns: usize,
-    pub parked: ParkedRows,
-}
-
 /// What a SQL statement has given.
 #[derive(Default)]
 pub struct Reply {
@@ -47,7 +37,6 @@ pub struct Reply {
     pub is_of_write: bool,
     /// Stands in place of the rows, and only [`ON_OPEN`].
     pub postponed: Option<Box<Postponed>>,
-    pub late_calls: Option<LateResult>,
     /// See [`sql::Invocation::output_arguments`].
     pub output_arguments: Vec<Option<usize>>,
 }
@@ -85,15 +74,6 @@ pub trait Host: Send {
     /// Fails if the rows that are left would now be computed otherwise.
     fn check_basis<'a>(&'a mut self, _: &'a mut Rows) -> BoxFuture<'a, Result<()>> {
         Box::pin(async { Ok(()) })
-    }
-    /// If the volatile calls of a result would now give other values, takes `wanted` of its rows, and gives them with those.
-    fn compute_late<'a>(
-        &'a mut self,
-        _calls: Basis,
-        _: &'a mut Rows,
-        _wanted: u64,
-    ) -> BoxFuture<'a, Result<Option<Rows>>> {
-        Box::pin(async { Ok(None) })
     }
     fn may_end_transaction(&self) -> bool {
         false

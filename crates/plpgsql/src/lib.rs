@@ -21,7 +21,7 @@ mod settings;
 mod survey;
 
 pub use evaluator::{Evaluator, SessionFacts, constant_row};
-pub use host::{Host, LateResult, ON_DEMAND, ON_OPEN, ParkedRows, Postponed, Reply};
+pub use host::{Host, ON_DEMAND, ON_OPEN, Postponed, Reply};
 pub use interpreter::{call, too_deep};
 pub use per_row::with_routines;
 pub use runtime::{Notices, Runtime};

@@ -6,8 +6,7 @@ use std::sync::Arc;
 use expr::{Column, Expr};
 use model::{ObjectId, Value};
 
-use crate::command::HiddenOutputs;
-use crate::invocation::{CallKey, CallResult, EarlierEffect, Invocation, Place};
+use crate::invocation::{CallKey, CallResult, EarlierEffect, Invocation, Place, Repeats};
 use crate::mentions::ClosedCall;
 use crate::node_id::NodeId;
 use crate::variables::Variables;
@@ -42,6 +41,8 @@ pub(crate) struct Calls {
     pub tables_read: Vec<ObjectId>,
     /// Those that inlined volatile functions read, each with whether it is read once, as a whole set.
     pub volatile_reads: Vec<(ObjectId, bool)>,
+    /// The same, and those that the functions which they call read.
+    pub read_by_volatile: Vec<(ObjectId, Repeats)>,
     /// How many calls so far were of functions that are declared VOLATILE, whatever their bodies do.
     pub declared_volatile: usize,
     /// The names of all the functions that it calls, without their schemas.
@@ -60,7 +61,6 @@ pub(crate) struct Calls {
     pub uncomputed: Vec<(Place, Expr)>,
     /// Each value that such a result has replaced so far, with that result.
     pub replaced: Vec<(Expr, Expr)>,
-    pub hidden_outputs: Option<Arc<HiddenOutputs>>,
     /// The functions that are being inlined, outermost first.
     pub inlining: Vec<ObjectId>,
     /// Those of the body that is being inlined, if it becomes part of an expression of a query with grouping sets.
@@ -96,13 +96,14 @@ pub(crate) struct Calls {
     pub has_any: bool,
     /// Whether there has been a `set_config` so far.
     pub sets_any: bool,
-    pub setters: Setters,
-    /// The settings that are read after a function among those, though the plan has them as constants.
+    /// Whether a function that is called for each row may change a setting.
+    pub has_setting_routine: bool,
+    /// The settings that the plan has as constants.
     pub settings_read_early: Vec<String>,
+    /// Whether the call that is being bound stands to the right of an effect which only the plan will have.
+    pub follows_planned_effect: bool,
     /// Whether a `set_config` so far changes how times are read or written.
     pub sets_time_style: bool,
-    /// The names and values of those that are earlier items of the select lists that are being bound.
-    pub anticipated_settings: Vec<(String, Expr)>,
     /// Whether a `set_config` so far may change the search path.
     pub may_set_path: bool,
     /// Whether one names that setting by a constant.
@@ -113,20 +114,6 @@ pub(crate) struct Calls {
     pub has_result_of_rows: bool,
     /// Whether such a call is of a routine that the user may not name, which a view, a default or a check has led to.
     pub has_hidden_result: bool,
-}
-
-/// Whether something so far may change a setting while the plan runs, and whether that is a user's function.
-#[derive(Clone, Copy, Default, PartialEq)]
-pub(crate) struct Setters {
-    pub has_any: bool,
-    pub has_routine: bool,
-}
-
-impl Setters {
-    pub fn add(&mut self, other: Self) {
-        self.has_any |= other.has_any;
-        self.has_routine |= other.has_routine;
-    }
 }
 
 /// Counts the calls such as `nextval` that are not sure to be made, until an expression around them is.

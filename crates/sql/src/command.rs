@@ -14,7 +14,7 @@ use crate::partition_command::PartitionCommand;
 use crate::policy_command::PolicyStatement;
 use crate::routine_command::{CreateRoutine, RoutineAlteration, RoutineName};
 use crate::variables::Variables;
-use crate::{KeyChanges, Statement, TrailPosition, Validation, ast};
+use crate::{KeyChanges, Statement, Validation, ast};
 
 /// The dotted parts of a name.
 pub(crate) type Name = Vec<String>;
@@ -81,7 +81,7 @@ pub(crate) enum Command {
     /// The search for rows that break a check. It has no syntax either.
     Validate(Box<Validation>),
     /// What a foreign key does to the rows that refer to changed keys. It has no syntax either.
-    ReferentialAction(KeyChanges, TrailPosition),
+    ReferentialAction(KeyChanges),
     /// No names means ALL.
     SetConstraints {
         names: Vec<Name>,
@@ -539,7 +539,6 @@ pub struct Parsed {
     pub(crate) results: Vec<CallResult>,
     pub(crate) later_results: HashMap<crate::CallKey, CallResult>,
     pub(crate) earlier_values: HashMap<Place, Value>,
-    pub(crate) hidden_outputs: Option<Arc<HiddenOutputs>>,
     /// The time zone and clock by which its literals are read, if it was prepared.
     pub(crate) prepared_in: Option<Arc<expr::Context>>,
     /// Set if no more of its rows will be read.
@@ -550,30 +549,6 @@ pub struct Parsed {
     pub is_read_on_demand: bool,
     /// Set if a client sent it.
     pub summary: Option<Arc<Summary>>,
-}
-
-/// Outputs that a SELECT gives after those that were written.
-pub(crate) struct HiddenOutputs {
-    pub select: NodeId,
-    pub values: Vec<ast::Expr>,
-    /// The written outputs that may be computed again from them.
-    pub late: Vec<Slot>,
-}
-
-/// Where a column is among the written outputs, counted from a side on which there is no `*`.
-#[derive(Clone, Copy)]
-pub(crate) enum Slot {
-    FromFirst(usize),
-    FromLast(usize),
-}
-
-impl Slot {
-    pub fn position(self, width: usize) -> usize {
-        match self {
-            Self::FromFirst(count) => count,
-            Self::FromLast(count) => width - 1 - count,
-        }
-    }
 }
 
 /// A statement's text as it may be recorded: short, and without secrets.
@@ -597,7 +572,6 @@ impl Parsed {
             results: Vec::new(),
             later_results: HashMap::new(),
             earlier_values: HashMap::new(),
-            hidden_outputs: None,
             prepared_in: None,
             most_rows: None,
             feed_rows: None,

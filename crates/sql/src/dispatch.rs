@@ -35,6 +35,9 @@ pub struct Bound {
     pub frozen: Option<Arc<Table>>,
     /// Whether an inlined function reads a table, and should see what the statement's other calls have written.
     pub has_volatile_reads: bool,
+    /// The tables that it reads, and those that its plan reads for a VOLATILE function. A partition counts as its table.
+    pub tables_read: Vec<ObjectId>,
+    pub read_by_volatile: Vec<(ObjectId, crate::Repeats)>,
     /// Whether one of its constants, such as an OFFSET, may have another value the next time that it is bound.
     pub has_volatile_constant: bool,
     /// Whether its own `set_config` must not change the search path, since a function that it calls would miss that.
@@ -56,9 +59,8 @@ impl Bound {
         let calls = self.call.iter().chain(procedure);
         let effects = calls.clone().flat_map(|call| &call.earlier_effect).map(|effect| &effect.query);
         let values = calls.clone().flat_map(|call| &call.earlier_values).map(|values| &values.query);
-        let settings = calls.clone().flat_map(|call| &call.settings).map(|(_, query)| query);
         let arguments = calls.map(|call| &call.arguments);
-        self.statement.query().into_iter().chain(arguments).chain(effects).chain(values).chain(settings)
+        self.statement.query().into_iter().chain(arguments).chain(effects).chain(values)
     }
 }
 
@@ -152,7 +154,12 @@ impl Definer<'_> {
             frozen: binder.writes.frozen,
             has_volatile_reads: !binder.calls.volatile_reads.is_empty(),
             has_volatile_constant: binder.calls.has_volatile_constant,
-            settings_read_early: binder.calls.settings_read_early,
+            settings_read_early: match binder.calls.has_setting_routine {
+                true => binder.calls.settings_read_early,
+                false => Vec::new(),
+            },
+            tables_read: binder.calls.tables_read,
+            read_by_volatile: binder.calls.read_by_volatile,
             called_names: binder.calls.names.into_iter().collect(),
             call: binder.calls.pending.map(Box::new),
             later_calls: binder.calls.later.wanted,
@@ -249,7 +256,7 @@ impl Definer<'_> {
             Command::CreateMaterializedView(create) => self.create_materialized_view(create)?,
             Command::Refresh { name, with_data } => self.refresh(name, *with_data)?,
             Command::Validate(validation) => self.violations(validation)?,
-            Command::ReferentialAction(changes, position) => self.referential_action(changes, *position)?,
+            Command::ReferentialAction(changes) => self.referential_action(changes)?,
             Command::SetConstraints { names, is_deferred } => self.set_constraints(names, *is_deferred)?,
             Command::Refill(view) => self.refill_by_id(*view)?,
             Command::CreateRoutine(create) => self.create_routine(create)?,

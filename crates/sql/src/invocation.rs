@@ -35,6 +35,13 @@ impl Callee {
     }
 }
 
+/// How often PostgreSQL makes a call in one run of its query.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Repeats {
+    Once,
+    ForEachRow,
+}
+
 #[derive(Clone, Debug)]
 pub struct Invocation {
     pub callee: Callee,
@@ -46,11 +53,10 @@ pub struct Invocation {
     pub is_for_rows: bool,
     /// Whether it stands for a volatile call in each row that takes a column's default.
     pub is_in_default: bool,
-    /// The settings that the plan changes before each row needs the call, and a query that gives one row with their values.
-    pub settings: Option<(Vec<String>, Query)>,
-    /// Whether the plan may change a setting before a row needs the call, and whether the time zone would then matter.
-    pub follows_change: bool,
-    pub uses_zone: bool,
+    pub repeats: Repeats,
+    /// Whether the plan may change a setting before a row needs the call, and whether those of times would then matter.
+    pub may_miss_change: bool,
+    pub uses_times: bool,
     /// Whether it can be given up in the middle of a statement, and leave nothing behind.
     pub may_be_abandoned: bool,
     /// Whether the plan could make it instead, for each row that needs it.

@@ -92,7 +92,7 @@ pub use environment::{BodyPart, Environment, Repetition, Survey};
 pub use for_update::search_for_locked_rows;
 pub use guards::choices_of;
 pub use in_memory::InMemory;
-pub use invocation::{CallKey, CallResult, Callee, Invocation};
+pub use invocation::{CallKey, CallResult, Callee, Invocation, Repeats};
 pub use orphans::Orphans;
 pub use parameters::Parameters;
 pub use past::moment_of;
@@ -100,11 +100,11 @@ pub use prepared_literals::read_literals;
 pub use program_builder::{Label, ProgramBuilder};
 pub use proposed_keys::{contested_keys, recorded_values};
 pub use rebinding::check_restored_table;
-pub use routine::{LateOutputs, Redefinition, callee_of, column_types, is_borrowed, refuse_row_type};
+pub use routine::{callee_of, column_types, is_borrowed, refuse_row_type};
 pub use scan_of_rows::ScanOfRows;
 pub use statement::{
     Discard, ExplainStyle, Fetch, IfMet, Isolation, KeyChanges, KeyEvent, MatchedBy, ProposedKeys, Reference,
-    Reorganize, Reshape, Statement, TableClone, Target, TrailPosition, TransactionMode, Validation, Write, WriteVerb,
+    Reorganize, Reshape, Statement, TableClone, Target, TransactionMode, Validation, Write, WriteVerb,
 };
 pub use stored::{Printer, Reader};
 pub use syntax::{parse, parse_for_client, parse_name, parse_type, without_passwords};

@@ -277,17 +277,6 @@ pub struct KeyChanges {
     pub rows: Recent,
 }
 
-/// Where an action stands among those of one statement on one table.
-#[derive(Clone, Copy, Debug)]
-pub struct TrailPosition {
-    /// Greater for each later action.
-    pub step: u32,
-    /// The first ON UPDATE CASCADE that changed rows of the table, and about how many have been changed since.
-    pub earlier: Option<(model::StatementNumber, u64)>,
-    /// The next write that has updated the referenced key, if its action is still to come.
-    pub next_changes: Option<Recent>,
-}
-
 /// A change to a table's definition for which its rows must be checked or stored anew.
 ///
 /// Its locks let others go on adding rows. The session shuts them out only at the end, to deal with what they added.

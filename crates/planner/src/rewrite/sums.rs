@@ -3,20 +3,32 @@
 //! Such a term shows `12.50` in one row and `0` in the next, so it needs the slow numerics that each carry their scale.
 //! The amounts alone have one scale. All that the zeros do to the sum is to make it `0` where it would have been NULL.
 
-use expr::{Aggregate, AggregateFunction, Column, CompareOp, Expr};
+use expr::{Aggregate, AggregateFunction, Column, CompareOp, Expr, Meaning};
 use model::{Rule, Rules, Type, Value};
 use plan::Columns;
 use plan::logical::Logical;
 
 use super::map_inputs;
+use crate::scalar::ColumnSet;
 
 pub fn without_zeros(node: Logical, columns: &mut Columns, rules: &Rules) -> Logical {
-    let mut node = map_inputs(node, |input| without_zeros(input, columns, rules));
+    let mut averaged = ColumnSet::new();
+    let mut note = |part: &Expr| {
+        averaged.extend((part.meaning() == Some(Meaning::Average)).then(|| part.columns()).into_iter().flatten())
+    };
+    node.visit(&mut |node| node.exprs().into_iter().for_each(|expr| expr.visit(&mut note)));
+    rewrite(node, &averaged, columns, rules)
+}
+
+/// The sums that are `averaged` must not overflow, as one of a single scale can.
+fn rewrite(node: Logical, averaged: &ColumnSet, columns: &mut Columns, rules: &Rules) -> Logical {
+    let mut node = map_inputs(node, |input| rewrite(input, averaged, columns, rules));
     let (Logical::Aggregate { aggregates, .. } | Logical::GroupingSets { aggregates, .. }) = &mut node else {
         return node;
     };
     let mut sums = Vec::new();
     aggregates.retain(|(result, aggregate)| match Term::of(aggregate) {
+        Some(term) if term.may_overflow() && averaged.contains(&result.id) => true,
         Some(term) if rules.try_fire(Rule::SumWithoutZeros) => {
             sums.push((*result, aggregate.filter.clone(), term));
             false
@@ -38,6 +50,10 @@ struct Term {
 }
 
 impl Term {
+    fn may_overflow(&self) -> bool {
+        matches!(self.amount.ty(), Type::Decimal { precision, .. } if precision > expr::MAX_SAFE_TERM_DIGITS)
+    }
+
     fn of(sum: &Aggregate) -> Option<Term> {
         let (AggregateFunction::Sum, [term]) = (sum.function, sum.args.as_slice()) else { return None };
         if term.ty() != Type::Numeric || sum.distinct || sum.exprs().any(Expr::is_volatile) {

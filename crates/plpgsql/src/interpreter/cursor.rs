@@ -6,7 +6,7 @@ use model::{Result, SqlError, SqlState, Type, Value};
 use sql::DeclaredType;
 
 use crate::evaluator::Row;
-use crate::host::{Host, LateResult, Postponed, Reply};
+use crate::host::{Host, Postponed, Reply};
 
 pub(super) struct Cursor {
     pub columns: Vec<(String, Type)>,
@@ -16,14 +16,6 @@ pub(super) struct Cursor {
     pub is_of_write: bool,
     pub reader: Reader,
     source: Source,
-    late: Option<Box<Late>>,
-}
-
-struct Late {
-    result: LateResult,
-    /// They come before the source's own rows.
-    recomputed: Option<Rows>,
-    rows_read: u64,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -46,8 +38,6 @@ enum Source {
     /// What the evaluator has computed.
     Row(Option<(Vec<Value>, Reservation)>),
     Rows(Box<Rows>),
-    /// The rows are in [`LateResult::parked`].
-    Parked,
     /// `None` once it has failed to start.
     Postponed(Option<Box<Postponed>>),
 }
@@ -64,7 +54,6 @@ impl Cursor {
             is_of_write: false,
             reader: Reader::Statement,
             source: Source::Row(Some((values, memory))),
-            late: None,
         })
     }
 
@@ -78,13 +67,11 @@ impl Cursor {
                 is_of_write: false,
                 reader: Reader::Statement,
                 source,
-                late: None,
             });
         }
         let no_rows = || SqlError::new(SqlState::SYNTAX_ERROR, "a command that cannot return data was asked for rows");
         let rows = reply.rows.ok_or_else(no_rows)?;
-        let hidden = reply.late_calls.as_ref().map_or(0, |late| late.hidden_columns);
-        let fields = &rows.fields[..rows.fields.len() - hidden];
+        let fields = &rows.fields;
         let columns = fields.iter().map(|field| (field.name.clone(), field.ty)).collect();
         let declared =
             fields.iter().map(|field| DeclaredType::of_column(field.ty, field.modifier, field.letters)).collect();
@@ -95,7 +82,6 @@ impl Cursor {
             is_of_write: reply.is_of_write,
             reader: Reader::Statement,
             source: Source::Rows(Box::new(rows)),
-            late: reply.late_calls.map(|result| Box::new(Late { result, recomputed: None, rows_read: 0 })),
         })
     }
 
@@ -103,7 +89,7 @@ impl Cursor {
         let values = match &mut self.source {
             Source::Row(row) => row.take().map(|(values, _)| values),
             Source::Rows(rows) => rows.next(1).await?.map(|batch| batch.row(0)),
-            Source::Postponed(_) | Source::Parked => {
+            Source::Postponed(_) => {
                 return Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, "the cursor cannot be run"));
             }
         };
@@ -112,19 +98,6 @@ impl Cursor {
 
     /// The next row of a loop or a declared cursor, whose effects happen now.
     pub async fn fetch(&mut self, host: &mut dyn Host) -> Result<Option<Row>> {
-        if let Some(rows) = self.late.as_ref().and_then(|late| late.result.parked.lock().take()) {
-            self.source = Source::Rows(rows);
-        }
-        let row = self.fetch_from_source(host).await?;
-        if let Some(late) = self.late.as_ref().filter(|_| self.reader != Reader::Statement)
-            && let Source::Rows(rows) = std::mem::replace(&mut self.source, Source::Parked)
-        {
-            *late.result.parked.lock() = Some(rows);
-        }
-        Ok(row)
-    }
-
-    async fn fetch_from_source(&mut self, host: &mut dyn Host) -> Result<Option<Row>> {
         if let Source::Postponed(query) = &mut self.source
             && let Some(query) = query.take()
         {
@@ -136,37 +109,12 @@ impl Cursor {
         {
             host.check_basis(rows).await?;
         }
-        if let Some(values) = self.next_recomputed(host).await? {
-            return Ok(Some(self.named(values)));
-        }
         let has_effect = matches!(&self.source, Source::Rows(rows) if rows.has_effect());
         let row = self.next().await?;
         if has_effect {
             host.adopt_settings().await?;
         }
         Ok(row)
-    }
-
-    /// `None` if the source's own next row stands.
-    async fn next_recomputed(&mut self, host: &mut dyn Host) -> Result<Option<Vec<Value>>> {
-        let (Some(late), Source::Rows(rows)) = (&mut self.late, &mut self.source) else { return Ok(None) };
-        let wanted = match late.rows_read {
-            _ if self.reader != Reader::LoopOverQuery || host.may_end_transaction() => 1,
-            0 => FIRST_BATCH_ROWS,
-            read if begins_batch(read) => BATCH_ROWS,
-            _ => 0,
-        };
-        late.rows_read += 1;
-        if let Some(recomputed) = &mut late.recomputed
-            && !recomputed.has_more().await?
-        {
-            late.recomputed = None;
-        }
-        if late.recomputed.is_none() && wanted > 0 {
-            late.recomputed = host.compute_late(late.result.calls.clone(), rows, wanted).await?;
-        }
-        let Some(recomputed) = &mut late.recomputed else { return Ok(None) };
-        Ok(recomputed.next(1).await?.map(|batch| batch.row(0)))
     }
 
     /// What a target gets when there is no row.

@@ -70,10 +70,6 @@ impl Session {
     }
 
     pub(super) async fn commit(&mut self) -> Result<()> {
-        if let Err(error) = Box::pin(self.settle_held_cursors()).await {
-            self.roll_back();
-            return Err(error);
-        }
         self.settle_bases();
         if self.transaction.as_ref().is_some_and(Transaction::has_unconfirmed_keys) {
             // A procedure's COMMIT is part of the CALL, whose time is already running.

@@ -1,21 +1,23 @@
 //! Keeps a cursor, a portal or a loop from giving rows that PostgreSQL would compute otherwise by now.
 //!
 //! Its query runs ahead of its reader. PostgreSQL computes a row when it is fetched, by the settings of that moment.
-//! So such a result carries its [`Basis`].
+//! A VOLATILE function in it then also sees what the transaction has written. So such a result carries its [`Basis`].
 //!
 //! Invariant: no row is read once a part of the basis that bears on it has changed. The fetch fails with 0A000 instead.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock, Weak};
 
-use dispatch::{ReadView, Rows};
+use dispatch::{ReadView, Rows, Work};
 use expr::Expr;
-use model::{Result, SqlError, Type, Value};
+use model::catalog::{Catalog, CatalogChange};
+use model::{ObjectId, Result, SqlError, StorageId, Type, Value};
 use plan::logical::{Logical, Query};
-use sql::Bound;
+use sql::{Bound, Repeats, Statement};
 
 use super::Session;
-use super::setting_calls::{DATE_STYLE, TIME_ZONE, is_routine_call, settings_of, visit_with_bodies};
+use super::routines::any_node;
+use super::setting_calls::{DATE_STYLE, TIME_ZONE, is_routine_call, settings_in_use, settings_of, visit_with_bodies};
 use crate::system_views::pg_settings::CURRENT_SETTING;
 
 #[derive(Default)]
@@ -25,7 +27,81 @@ pub(super) struct ComputedAhead {
     /// Those of the statement that was bound last.
     calls: Calls,
     unsettled: Vec<Weak<Basis>>,
-    pub late_calls: super::late_outputs::Unsettled,
+    /// Set while a call is made for a statement that has yet to run.
+    pub reads_of_call: Option<Reads>,
+}
+
+/// What some statements, and the functions that they call, have read.
+#[derive(Default)]
+pub(super) struct Reads {
+    tables: BTreeSet<ObjectId>,
+    /// Those that were read for a VOLATILE function.
+    volatile: BTreeSet<(ObjectId, Repeats)>,
+    /// Views and functions.
+    definitions: BTreeSet<ObjectId>,
+    /// Those on which their expressions depend without naming them.
+    pub settings: BTreeSet<&'static str>,
+}
+
+impl Reads {
+    pub fn add_call(&mut self, call: Reads, is_volatile: bool, repeats: Repeats) {
+        let is_read_anew = |id: &&ObjectId| is_volatile || call.volatile.iter().any(|(table, _)| table == *id);
+        self.volatile.extend(call.tables.iter().filter(is_read_anew).map(|id| (*id, repeats)));
+        self.add(&Reads { volatile: BTreeSet::new(), ..call });
+    }
+
+    fn add(&mut self, other: &Reads) {
+        self.tables.extend(&other.tables);
+        self.volatile.extend(&other.volatile);
+        self.definitions.extend(&other.definitions);
+        self.settings.extend(&other.settings);
+    }
+
+    /// Watches the tables that are read for the VOLATILE calls of each kind, from the point of `work` on.
+    fn watches(&self, catalog: &Catalog, work: &Work) -> Vec<Watch> {
+        let watch = |repeats| {
+            let ids = self.volatile.iter().filter(|(_, it)| *it == repeats).map(|(id, _)| *id);
+            let tables = Vec::from_iter(ids.filter_map(|id| catalog.root_table(id)));
+            let relations = tables.iter().flat_map(|table| catalog.descendants(table.id).into_iter().chain([table.id]));
+            let storages = tables.iter().flat_map(|table| table.storages()).collect();
+            (!tables.is_empty()).then(|| Watch {
+                repeats,
+                objects: relations.chain(self.definitions.iter().copied()).collect(),
+                earlier_rows: rows_changed_in(&storages, work),
+                earlier_definitions: work.catalog.len(),
+                storages,
+            })
+        };
+        [Repeats::Once, Repeats::ForEachRow].into_iter().filter_map(watch).collect()
+    }
+}
+
+/// Tells whether a transaction has changed what some VOLATILE calls read.
+struct Watch {
+    repeats: Repeats,
+    objects: BTreeSet<ObjectId>,
+    storages: BTreeSet<StorageId>,
+    earlier_rows: u64,
+    earlier_definitions: usize,
+}
+
+impl Watch {
+    fn is_changed_by(&self, work: &Work) -> bool {
+        let is_watched = |change: &CatalogChange| match change {
+            CatalogChange::Replace { old, .. } => self.objects.contains(&old.id()),
+            CatalogChange::ReplaceRoutine { old, .. } => self.objects.contains(&old.id),
+            CatalogChange::Drop(id) => self.objects.contains(id),
+            CatalogChange::Repartition(change) => self.objects.contains(&change.table),
+            _ => false,
+        };
+        rows_changed_in(&self.storages, work) != self.earlier_rows
+            || work.catalog.iter().skip(self.earlier_definitions).any(is_watched)
+    }
+}
+
+fn rows_changed_in(storages: &BTreeSet<StorageId>, work: &Work) -> u64 {
+    let changed = work.changed_rows.iter().filter(|(written, _)| written.iter().any(|it| storages.contains(it)));
+    changed.map(|(_, rows)| rows).sum()
 }
 
 /// What a statement's functions depend on, as far as its plan does not show it.
@@ -33,6 +109,7 @@ pub(super) struct ComputedAhead {
 struct Calls {
     has_shared: bool,
     may_read_settings: bool,
+    watches: Vec<Watch>,
 }
 
 /// The last fetch on which a change bears.
@@ -48,12 +125,13 @@ pub(super) struct Basis {
     settings: BTreeMap<String, (Option<String>, Reach)>,
     /// All of the users' own, if it cannot be told which of them are read.
     own_settings: Option<BTreeMap<String, String>>,
+    watches: Vec<(Watch, Reach)>,
     /// What had changed when its transaction ended. PostgreSQL computes all the remaining rows then.
     settled: OnceLock<Option<Change>>,
 }
 
-/// With the words for what has changed.
-type Change = (Reach, String);
+/// With the refusal for the fetches that it reaches.
+type Change = (Reach, SqlError);
 
 /// Whether PostgreSQL computes all of a plan for its first row. It puts off a volatile call until after a sort.
 fn is_computed_at_once(plan: &Logical) -> bool {
@@ -89,21 +167,45 @@ fn refusal(what: &str) -> SqlError {
         .hint("Make the change before the query begins, or compute the value in a statement of its own.")
 }
 
+fn missed_write() -> SqlError {
+    SqlError::unsupported("fetching rows after a change to what their VOLATILE function reads")
+        .detail("The rows of a cursor, a portal or a loop are computed before they are fetched.")
+        .hint("Call the function after the fetch, or declare it STABLE if it need not see the change.")
+}
+
 impl Session {
     /// Follows the binding of each statement, once its calls have been made.
-    pub(super) fn note_calls(&mut self, bound: &Bound, view: &ReadView) {
+    /// `reads` are those of the calls.
+    pub(super) fn note_calls(&mut self, bound: &Bound, mut reads: Reads, view: &ReadView) -> Result<()> {
+        let work = self.open_transaction().work.clone();
+        // A portal's plan reads the tables as they were at its Bind.
+        if matches!(bound.statement, Statement::Query(_)) && !Arc::ptr_eq(&view.work, &work) {
+            let in_plan = Reads { volatile: bound.read_by_volatile.iter().copied().collect(), ..Reads::default() };
+            if in_plan.watches(&view.catalog, &view.work).iter().any(|watch| watch.is_changed_by(&work)) {
+                return Err(missed_write());
+            }
+        }
+        reads.volatile.extend(&bound.read_by_volatile);
+        reads.definitions.extend(&bound.relied_on);
+        if let Some(of_call) = &mut self.computed_ahead.reads_of_call {
+            of_call.add(&reads);
+            of_call.tables.extend(&bound.tables_read);
+            of_call.settings.extend(bound.statement.query().into_iter().flat_map(settings_in_use));
+        }
         if self.routines.scope.stands_for_many {
-            return;
+            return Ok(());
         }
         let may_read_settings = (bound.called_names.iter().flat_map(|name| view.catalog.routines_named(name)))
             .any(|routine| routine.body.to_lowercase().contains(CURRENT_SETTING));
         let has_shared = std::mem::take(&mut self.computed_ahead.has_shared_call);
-        self.computed_ahead.calls = Calls { has_shared, may_read_settings };
+        self.computed_ahead.calls =
+            Calls { has_shared, may_read_settings, watches: reads.watches(&view.catalog, &work) };
+        Ok(())
     }
 
     /// That of the query which has just been bound, unless nothing that can change bears on it.
     pub(super) fn basis_of(&mut self, query: &Query) -> Option<dispatch::Basis> {
-        let Calls { has_shared, may_read_settings } = std::mem::take(&mut self.computed_ahead.calls);
+        let Calls { has_shared, may_read_settings, watches } = std::mem::take(&mut self.computed_ahead.calls);
         let farthest = if query.root.has_at_most_one_row() { Reach::FirstRow } else { Reach::End };
         let mut settings = BTreeMap::new();
         let mut note = |name: &str, reach: Reach| {
@@ -126,11 +228,17 @@ impl Session {
                 settings_of(part).iter().for_each(|name| note(name, reach));
             }
         });
-        if settings.is_empty() && !reads_any {
+        let has_union = || any_node(&query.root, &|node| matches!(node, Logical::UnionAll { .. }));
+        let with_reach = |watch: Watch| match watch.repeats {
+            Repeats::Once if !has_union() => (watch, Reach::FirstRow),
+            _ => (watch, farthest),
+        };
+        let watches = Vec::from_iter(watches.into_iter().map(with_reach));
+        if settings.is_empty() && !reads_any && watches.is_empty() {
             return None;
         }
         let own_settings = reads_any.then(|| self.settings.users_own());
-        let basis = Arc::new(Basis { settings, own_settings, settled: OnceLock::new() });
+        let basis = Arc::new(Basis { settings, own_settings, watches, settled: OnceLock::new() });
         self.computed_ahead.unsettled.retain(|basis| basis.strong_count() > 0);
         self.computed_ahead.unsettled.push(Arc::downgrade(&basis));
         Some(basis)
@@ -164,16 +272,21 @@ impl Session {
         if let Some(change) = basis.settled.get() {
             return change.clone();
         }
-        let mut change = None;
+        let mut changes = Vec::new();
         for (name, (value, reach)) in &basis.settings {
             if self.show(name).ok() != *value {
-                change = change.max(Some((*reach, format!("{name}, on which they depend"))));
+                changes.push((*reach, refusal(&format!("{name}, on which they depend"))));
             }
         }
         if basis.own_settings.as_ref().is_some_and(|own| *own != self.settings.users_own()) {
-            change = change.max(Some((Reach::LastRow, "a setting, on which they may depend".to_owned())));
+            changes.push((Reach::LastRow, refusal("a setting, on which they may depend")));
         }
-        change
+        for (watch, reach) in &basis.watches {
+            if self.transaction.as_ref().is_some_and(|transaction| watch.is_changed_by(&transaction.work)) {
+                changes.push((*reach, missed_write()));
+            }
+        }
+        changes.into_iter().max_by_key(|(reach, _)| *reach)
     }
 
     fn change_for(&self, reading: dispatch::Reading) -> Option<Change> {
@@ -184,7 +297,7 @@ impl Session {
 
 async fn refuse_if_affected(rows: &mut Rows, change: Option<Change>) -> Result<()> {
     match change {
-        Some((reach, what)) if reach == Reach::End || rows.has_more().await? => Err(refusal(&what)),
+        Some((reach, refusal)) if reach == Reach::End || rows.has_more().await? => Err(refusal),
         _ => Ok(()),
     }
 }

@@ -38,19 +38,8 @@ impl Session {
         let _memory = self.memory.keep(ENTRY_BYTES)?;
         let held_since = hold.then_some(self.transactions_ended);
         let savepoints_before = self.savepoints_made;
-        self.cursors.insert(
-            name,
-            Cursor {
-                rows,
-                late_calls: None,
-                recomputed: None,
-                held_since,
-                savepoints_before,
-                assignments,
-                has_failed: false,
-                _memory,
-            },
-        );
+        self.cursors
+            .insert(name, Cursor { rows, held_since, savepoints_before, assignments, has_failed: false, _memory });
         done("DECLARE CURSOR")
     }
 
@@ -206,7 +195,6 @@ impl Session {
         self.portals.retain(|_, portal| portal.start.savepoints_before < number);
         self.rolled_back_to = Some(self.rolled_back_to.map_or(number, |earlier| earlier.min(number)));
         self.advisory.roll_back_to(number);
-        self.forget_undone_late_outputs();
         self.update_sequences_of_running_queries();
     }
 
@@ -238,17 +226,16 @@ impl Session {
                 .detail("An earlier FETCH failed, and may have lost some of its rows."));
         }
         let fields = self.cursor_fields(&cursor).unwrap_or_default();
-        let shown = Vec::from_iter(0..fields.len());
         self.fetching = Some(cursor.clone());
         let wanted = rows.unwrap_or(u64::MAX);
         let mut count = 0;
         let mut spool = Spool::new(self.memory.clone());
         while count < wanted
-            && let Some(batch) = Box::pin(self.next_of_cursor(&cursor, wanted - count)).await?
+            && let Some(batch) = self.cursor(&cursor)?.rows.next((wanted - count) as usize).await?
         {
             count += batch.rows() as u64;
             if !skip {
-                spool.push(batch.project(&shown))?;
+                spool.push(batch)?;
             }
         }
         let assigned = std::mem::take(&mut *self.cursor(&cursor)?.assignments.lock());
@@ -261,24 +248,6 @@ impl Session {
 
     pub(super) fn cursor(&mut self, name: &str) -> Result<&mut Cursor> {
         self.cursors.get_mut(name).ok_or_else(|| no_such_cursor(name))
-    }
-
-    async fn next_of_cursor(&mut self, name: &str, wanted: u64) -> Result<Option<Batch>> {
-        let cursor = self.cursor(name)?;
-        if let Some(recomputed) = &mut cursor.recomputed
-            && let Some(batch) = recomputed.next(wanted as usize).await?
-        {
-            return Ok(Some(batch));
-        }
-        if let Some(calls) = cursor.late_calls.clone() {
-            let mut rows = self.take_rows_of_cursor(name)?;
-            let recomputed = self.compute_late(&calls, &mut rows, wanted).await?;
-            self.fetching = Some(name.to_owned());
-            self.return_rows_to_cursor(name, rows)?;
-            self.cursor(name)?.recomputed = recomputed;
-        }
-        let cursor = self.cursor(name)?;
-        cursor.recomputed.as_mut().unwrap_or(&mut cursor.rows).next(wanted as usize).await
     }
 
     pub(super) async fn set(&mut self, name: &str, value: Option<&str>, local: bool) -> Result<()> {

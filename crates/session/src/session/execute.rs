@@ -148,8 +148,6 @@ impl Session {
             let view = self.view_for(parsed).await?;
             return Box::pin(self.run_restricted(self.current_role(), parsed, view, client)).await;
         }
-        let late = if parsed.is_query() { None } else { Box::pin(self.with_late_calls(parsed, parameters)).await? };
-        let parsed = late.as_ref().map_or(parsed, |(_, with_inputs)| with_inputs);
         let mut locking = self.locking_by_rows();
         let (statement, view) = loop {
             let before = self.before_attempt();
@@ -188,11 +186,6 @@ impl Session {
             }
             Some(view) => match statement {
                 Statement::Query(query) => self.select(query, view, parsed.is_read_on_demand).await,
-                Statement::Declare { cursor, query, hold } if let Some((calls, _)) = &late => {
-                    let outcome = Box::pin(self.declare(cursor.clone(), query, hold, view)).await?;
-                    self.cursor(&cursor)?.late_calls = Some(calls.clone());
-                    Ok(outcome)
-                }
                 statement => self.run_on_tables(statement, view, client).await,
             },
             None => self.run_on_session(statement).await,
@@ -347,6 +340,7 @@ impl Session {
                     is_final: false,
                     raised: Vec::new(),
                     settings_read: Default::default(),
+                    reads: Default::default(),
                     unneeded: UnneededCalls::default(),
                     memory: Vec::new(),
                 });
@@ -367,9 +361,10 @@ impl Session {
                 self.open_transaction().check_may_freeze(table)?;
             }
             self.settings_read_early = std::mem::take(&mut bound.settings_read_early);
-            self.settings_read_early.extend(called.into_iter().flat_map(|called| called.settings_read));
+            let (settings_read, reads) = called.map(|called| (called.settings_read, called.reads)).unwrap_or_default();
+            self.settings_read_early.extend(settings_read);
             Box::pin(self.make_setting_calls(&mut bound, &view)).await?;
-            self.note_calls(&bound, &view);
+            self.note_calls(&bound, reads, &view)?;
             self.notices.extend(bound.notices);
             self.bound_memory = Some(Arc::new(memory));
             self.open_transaction().dropped_at_commit.extend(bound.dropped_at_commit);

@@ -9,7 +9,8 @@ use model::{LockMode, ObjectId, Result, SqlError};
 use sql::{Bound, CallResult, Invocation, Parsed, Statement};
 
 use super::Session;
-use super::setting_calls::TIME_ZONE;
+use super::computed_ahead::Reads;
+use super::setting_calls::{DATE_STYLE, INTERVAL_STYLE, TIME_ZONE};
 use super::unneeded_calls::UnneededCalls;
 use crate::settings::Settings;
 
@@ -28,26 +29,21 @@ pub(super) struct Called {
     pub raised: Vec<SqlError>,
     /// The settings that they have read, and that the plan might have changed before it came to them.
     pub settings_read: BTreeSet<String>,
+    pub reads: Reads,
     pub unneeded: UnneededCalls,
     pub memory: Vec<Reservation>,
 }
 
 impl Session {
-    /// Makes a call that `statement` needs the result of, with the settings that its place in the plan will have.
+    /// Makes a call that `statement` needs the result of.
     pub(super) async fn call_function(
         &mut self,
-        mut call: Invocation,
+        call: Invocation,
         statement: &Statement,
         view: &ReadView,
     ) -> Result<(CallResult, Option<Reservation>)> {
         let draws = call.is_in_default.then_some(self.routines.draws);
-        let before = Box::pin(self.anticipate_settings(&mut call, view)).await?;
-        let outcome = Box::pin(self.call_as_set(call, statement, view)).await;
-        if let Some(before) = before {
-            self.settings = *before;
-            self.follow_settings();
-        }
-        match outcome? {
+        match Box::pin(self.make_call(call, statement, view)).await? {
             (CallResult::Rows(rows), memory) if draws.is_some_and(|draws| draws < self.routines.draws) => {
                 Ok((CallResult::Drawn(rows), memory))
             }
@@ -69,24 +65,29 @@ impl Session {
         while let Some((key, call)) = next {
             let is_final = call.is_made_once && call.callee.routine.volatility == Volatility::Volatile;
             let locks_before = bound.has_volatile_reads.then(|| self.open_transaction().locks());
-            let earlier_reads = (call.follows_change && call.earlier_effect.is_none())
+            let earlier_reads = (call.may_miss_change && call.earlier_effect.is_none())
                 .then(|| std::mem::take(&mut *self.setting_reads.lock()));
-            let anticipated = call.settings.as_ref().map(|(names, _)| names.clone()).unwrap_or_default();
-            let zone = call.uses_zone.then(|| TIME_ZONE.to_owned());
+            let of_times = if call.uses_times { &[TIME_ZONE, DATE_STYLE, INTERVAL_STYLE][..] } else { &[] };
+            let is_volatile = call.callee.routine.volatility == Volatility::Volatile;
+            let repeats = call.repeats;
+            let reads_of_caller = self.computed_ahead.reads_of_call.replace(Reads::default());
             let outcome = if key.is_some() {
-                Box::pin(self.call_unless_it_shows(call, &bound.statement, &called.view, &mut called.unneeded)).await?
+                Box::pin(self.call_unless_it_shows(call, &bound.statement, &called.view, &mut called.unneeded)).await
             } else {
                 let statement = (&called.parsed, &bound.statement);
-                Some(Box::pin(self.call_or_put_off(call, statement, &called.view, &mut called.unneeded)).await?)
+                Box::pin(self.call_or_put_off(call, statement, &called.view, &mut called.unneeded)).await.map(Some)
             };
+            let reads = std::mem::replace(&mut self.computed_ahead.reads_of_call, reads_of_caller).unwrap_or_default();
+            let outcome = outcome?;
             if let Some(earlier_reads) = earlier_reads {
-                let mut reads = self.setting_reads.lock();
+                let mut named = self.setting_reads.lock();
                 if !matches!(outcome, None | Some((CallResult::Varies, _))) {
-                    let read = reads.iter().cloned().chain(zone);
-                    called.settings_read.extend(read.filter(|name| !anticipated.contains(name)));
+                    let implied = reads.settings.iter().chain(of_times).map(|&name| name.to_owned());
+                    called.settings_read.extend(named.iter().cloned().chain(implied));
                 }
-                reads.extend(earlier_reads);
+                named.extend(earlier_reads);
             }
+            called.reads.add_call(reads, is_volatile, repeats);
             let Some((result, memory)) = outcome else { break };
             called.is_final |= is_final;
             if let CallResult::Failed(error) = &result

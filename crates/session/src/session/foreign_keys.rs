@@ -18,7 +18,7 @@ use dispatch::{ReadView, UnconfirmedForeignKey, Work};
 use model::catalog::{ReferentialAction, Table, changed_meanwhile};
 use model::{LockMode, ObjectId, Result, Since, SqlError, SqlState, StatementNumber, StorageId};
 use plan::logical::{Logical, Query, Recent};
-use sql::{KeyChanges, KeyEvent, Parsed, Reference, Reshape, Statement, Target, TrailPosition};
+use sql::{KeyChanges, KeyEvent, Parsed, Reference, Reshape, Statement, Target};
 
 use super::Session;
 use super::takeovers::ReadAt;
@@ -39,8 +39,6 @@ pub(super) struct Agenda {
     /// The transaction's work before the statement, if that has keys or foreign keys to check.
     earlier_work: Option<Arc<Work>>,
     changed_tables: BTreeSet<ObjectId>,
-    /// How many writes have changed rows.
-    writes: u32,
     /// As in PostgreSQL, older foreign keys act first. Deletes come before updates, which may take over their keys.
     actions: BTreeMap<(StatementNumber, KeyEvent, ObjectId), KeyChanges>,
     checks: Checks,
@@ -49,8 +47,8 @@ pub(super) struct Agenda {
     resets: Vec<KeyChanges>,
     /// The last write that changed rows, and about how many.
     last_write: Option<(StatementNumber, u64)>,
-    /// For each table, see [`TrailPosition::earlier`].
-    cascades: BTreeMap<ObjectId, (StatementNumber, u64)>,
+    /// For each foreign key, the rows in which the actions of others have set one of its columns.
+    overwrites: BTreeMap<ReferenceId, Recent>,
 }
 
 impl Agenda {
@@ -60,20 +58,13 @@ impl Agenda {
             read_at: ReadAt::of(&view.snapshot),
             earlier_work: (!pending.foreign_keys.is_empty() || !pending.keys.is_empty()).then(|| view.work.clone()),
             changed_tables: BTreeSet::new(),
-            writes: 0,
             actions: BTreeMap::new(),
             checks: Checks::new(),
             parents: BTreeMap::new(),
             resets: Vec::new(),
             last_write: None,
-            cascades: BTreeMap::new(),
+            overwrites: BTreeMap::new(),
         }
-    }
-
-    fn position_of(&self, KeyChanges { reference, .. }: KeyChanges) -> TrailPosition {
-        let next = self.actions.values().find(|it| it.reference == reference && it.event == KeyEvent::Update);
-        let earlier = self.cascades.get(&reference.0).copied();
-        TrailPosition { step: self.writes, earlier, next_changes: next.map(|it| it.rows) }
     }
 
     /// Notes that a statement has changed about so many rows of a table.
@@ -81,7 +72,6 @@ impl Agenda {
         let Some(first) = written.first_statement() else { return };
         let rows = Some(Recent { since: Since::Statement(first), estimated_rows });
         self.changed_tables.insert(target.root);
-        self.writes += 1;
         self.last_write = Some((first, estimated_rows));
         for reference in &target.references {
             self.parents.entry(reference.id()).or_insert_with(|| reference.parent.clone());
@@ -223,10 +213,14 @@ impl Session {
         let view = self.open_transaction().latest_view().await?;
         let Some(reference) = Reference::find(&view.catalog, changes.reference) else { return Ok(()) };
         let Reference { child, parent, foreign, .. } = &reference;
-        let position = agenda.position_of(changes);
+        if let Some(overwrites) = agenda.overwrites.get(&changes.reference) {
+            for assertion in reference.finds_its_rows(changes, *overwrites)? {
+                self.assert(assertion, false, &view).await?;
+            }
+        }
         let may_read_parent = view.may_read(self.current_role(), parent.id);
         if reference.action(changes.event) == ReferentialAction::Restrict {
-            return self.assert(reference.restriction(changes, position)?, may_read_parent, &view).await;
+            return self.assert(reference.restriction(changes)?, may_read_parent, &view).await;
         }
         let may_show = may_read_parent && view.may_read(self.current_role(), child.id);
         let owner = view.catalog.access(child.id).ok_or_else(changed_meanwhile)?.owner;
@@ -242,11 +236,13 @@ impl Session {
         // Leaving the frame restores every setting.
         let _ = self.settings.override_with(&[("search_path".to_owned(), ACTION_SEARCH_PATH.to_owned())], None);
         agenda.last_write = None;
-        let outcome = self.store_action(&changes.action(position), agenda).await;
+        let outcome = self.store_action(&changes.action(), agenda).await;
         self.leave(frame);
-        let is_cascade = changes.event == KeyEvent::Update && foreign.options.on_update == ReferentialAction::Cascade;
-        if let Some((statement, rows)) = agenda.last_write.filter(|_| is_cascade) {
-            agenda.cascades.entry(child.id).or_insert((statement, 0)).1 += rows;
+        if let Some((statement, rows)) = agenda.last_write {
+            for other in reference.overlapping(changes.event) {
+                let none = Recent { since: Since::Statement(statement), estimated_rows: 0 };
+                agenda.overwrites.entry((child.id, other.id)).or_insert(none).estimated_rows += rows;
+            }
         }
         // The detail may have values of the referencing table.
         outcome.map_err(|error| {

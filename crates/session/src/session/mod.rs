@@ -11,7 +11,6 @@
 //! | `unneeded_calls` | puts off a call that takes long or reports, until a row is known to need it |
 //! | `frames` | runs a function, a REFRESH or a check as the right role, with the right settings |
 //! | `portals` | holds the protocol's portals, and keeps cursors from going on past rows that were lost |
-//! | `late_outputs` | computes a cursor's volatile calls again, once its transaction has written what they read |
 //! | `explain`, `advisory_calls` | do so for EXPLAIN, and for a SELECT that takes or frees advisory locks |
 //! | `keys`, `hints` | check keys once rows have been written |
 //! | `sequences` | keeps running queries on the transaction's own counters |
@@ -46,7 +45,6 @@ mod frames;
 mod hints;
 mod history;
 mod keys;
-mod late_outputs;
 mod later_rows;
 mod loaded_rows;
 mod on_demand;
@@ -177,9 +175,6 @@ enum TempSchema {
 
 struct Cursor {
     pub rows: Rows,
-    pub late_calls: Option<Arc<late_outputs::LateCalls>>,
-    /// Rows whose late outputs have been computed again. They come before `rows`.
-    pub recomputed: Option<Rows>,
     /// For one declared WITH HOLD, the transaction that must commit for it to outlive that transaction.
     pub held_since: Option<u64>,
     /// How many savepoints had been made when it was declared. Rolling back to any of those closes it.

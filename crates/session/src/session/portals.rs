@@ -18,7 +18,6 @@ use monitor::TransactionStatus as Status;
 use sql::{Fetch, Parsed, Statement};
 
 use super::execute::transaction_has_failed;
-use super::late_outputs::LateCalls;
 use super::routines::NoClient;
 use super::{Cursor, ENTRY_BYTES, Outcome, Prepared, Session, Tag};
 use crate::copy_in::CopySource;
@@ -53,8 +52,6 @@ pub struct Portal {
 pub enum Progress {
     NotStarted,
     Reading(Box<Rows>, Tag),
-    /// The same for rows that end in the inputs of late outputs. The session reads those itself.
-    ReadingLate(Box<Rows>, Tag, Arc<LateCalls>),
     /// SQL has fetched from it, so its rows are with the cursor of the same name.
     InCursor(Tag),
     Done,
@@ -162,47 +159,23 @@ impl Session {
         client: &mut impl CopySource,
     ) -> Result<Outcome> {
         let statement = portal.prepared.statement.as_ref().ok_or_else(cannot_be_run)?;
-        let (mut outcome, late_calls) = match std::mem::replace(&mut portal.progress, Progress::Done) {
+        let outcome = match std::mem::replace(&mut portal.progress, Progress::Done) {
             Progress::NotStarted => {
                 self.return_to_bind(portal.start.view.take(), portal.start.names.take());
-                self.arm();
-                let may_be_stale = limit.is_some() || self.has_written_since_bind();
-                let late = match may_be_stale && statement.is_query() {
-                    true => self.guard().run(Box::pin(self.with_late_calls(statement, &portal.parameters))).await,
-                    false => Ok(None),
-                };
-                let late = late.inspect_err(|_| self.return_to_bind(None, None))?;
-                let statement = late.as_ref().map_or(statement, |(_, with_inputs)| with_inputs);
                 let limited = limit.map(|_| statement.clone().read_on_demand());
-                let outcome = self.execute(limited.as_ref().unwrap_or(statement), &portal.parameters, client).await?;
-                (outcome, late.map(|(calls, _)| calls))
+                self.execute(limited.as_ref().unwrap_or(statement), &portal.parameters, client).await?
             }
             Progress::Reading(mut rows, tag) => {
                 self.resume_portal(statement).await?;
                 self.guard().run(Box::pin(self.check_basis(&mut rows))).await?;
-                (Outcome::Rows(*rows, tag), None)
-            }
-            Progress::ReadingLate(mut rows, tag, calls) => {
-                self.resume_portal(statement).await?;
-                self.guard().run(Box::pin(self.check_basis(&mut rows))).await?;
-                (Outcome::Rows(*rows, tag), Some(calls))
+                Outcome::Rows(*rows, tag)
             }
             Progress::InCursor(_) | Progress::Done => return Err(cannot_be_run()),
         };
-        if let (Outcome::Rows(rows, tag), Some(calls)) = (&mut outcome, late_calls) {
-            let taken =
-                self.guard().run(Box::pin(self.take_late_rows(&calls, rows, limit.unwrap_or(u64::MAX)))).await?;
-            portal.start.check_result_type(&taken.fields)?;
-            portal.progress = Progress::ReadingLate(Box::new(std::mem::replace(rows, taken)), *tag, calls);
-        } else if let Outcome::Rows(rows, _) = &outcome {
+        if let Outcome::Rows(rows, _) = &outcome {
             portal.start.check_result_type(&rows.fields)?;
         }
         Ok(outcome)
-    }
-
-    fn has_written_since_bind(&self) -> bool {
-        let both = self.portal_view.as_ref().zip(self.transaction.as_ref());
-        both.is_some_and(|(view, transaction)| !Arc::ptr_eq(&view.work, &transaction.work))
     }
 
     /// Has the next statement bound as of a portal's Bind.
@@ -257,19 +230,15 @@ impl Session {
         };
         let fields = portal.start.fields.clone().ok_or_else(cannot_be_run)?;
         let savepoints_before = portal.start.savepoints_before;
-        let (outcome, late_calls) = match std::mem::replace(&mut portal.progress, Progress::Done) {
+        let outcome = match std::mem::replace(&mut portal.progress, Progress::Done) {
             Progress::NotStarted => self.begin_for_fetch(name).await?,
-            Progress::Reading(rows, tag) => (Outcome::Rows(*rows, tag), None),
-            Progress::ReadingLate(rows, tag, calls) => (Outcome::Rows(*rows, tag), Some(calls)),
+            Progress::Reading(rows, tag) => Outcome::Rows(*rows, tag),
             Progress::InCursor(_) | Progress::Done => return Err(cannot_be_run()),
         };
         let Outcome::Rows(rows, tag) = outcome else { return Err(cannot_be_run()) };
-        let shown = late_calls.as_ref().map(|calls| calls.without_hidden(&rows.fields));
-        check_result_type(Some(&fields), Some(shown.as_ref().unwrap_or(&rows.fields)))?;
+        check_result_type(Some(&fields), Some(&rows.fields))?;
         let cursor = Cursor {
             rows,
-            late_calls,
-            recomputed: None,
             held_since: None,
             savepoints_before,
             assignments: self.assignments.clone(),
@@ -284,7 +253,7 @@ impl Session {
 
     /// Runs a portal's statement as a part of a FETCH. Like a cursor's, it never has the rights of a function's owner.
     /// Nor has it that function's search path, by which the owner could have her code run as another role.
-    async fn begin_for_fetch(&mut self, name: &str) -> Result<(Outcome, Option<Arc<LateCalls>>)> {
+    async fn begin_for_fetch(&mut self, name: &str) -> Result<Outcome> {
         if self.routines.scope.portals >= MAX_NESTING {
             return Err(plpgsql::too_deep());
         }
@@ -303,8 +272,8 @@ impl Session {
         let had_several = std::mem::replace(&mut self.script_has_several, true);
         self.routines.scope.portals += 1;
         let outcome = match statement.is_call() {
-            true => Box::pin(self.call_for_client(statement, &parameters)).await.map(|outcome| (outcome, None)),
-            false => Box::pin(self.execute_for_fetch(statement, &parameters)).await,
+            true => Box::pin(self.call_for_client(statement, &parameters)).await,
+            false => Box::pin(self.execute_unguarded(statement, &parameters, &mut NoClient)).await,
         };
         self.routines.scope.portals -= 1;
         self.script_has_several = had_several;
@@ -313,17 +282,6 @@ impl Session {
             self.settings.restore(overridden);
         }
         outcome
-    }
-
-    async fn execute_for_fetch(
-        &mut self,
-        statement: &Parsed,
-        parameters: &[(Value, Type)],
-    ) -> Result<(Outcome, Option<Arc<LateCalls>>)> {
-        let late = if statement.is_query() { self.with_late_calls(statement, parameters).await? } else { None };
-        let statement = late.as_ref().map_or(statement, |(_, with_inputs)| with_inputs);
-        let outcome = self.execute_unguarded(statement, parameters, &mut NoClient).await?;
-        Ok((outcome, late.map(|(calls, _)| calls)))
     }
 
     /// The protocol's Execute of a cursor. `None` asks for all of its rows.
@@ -350,7 +308,6 @@ impl Session {
     /// The columns of a cursor or a portal.
     pub fn cursor_fields(&self, name: &str) -> Option<Fields> {
         match self.cursors.get(name) {
-            Some(Cursor { rows, late_calls: Some(calls), .. }) => Some(calls.without_hidden(&rows.fields)),
             Some(cursor) => Some(cursor.rows.fields.clone()),
             None => self.portals.get(name)?.start.fields.clone(),
         }

@@ -167,7 +167,7 @@ fn controls_transaction() -> SqlError {
     SqlError::unsupported("this way of controlling a transaction, in a function,")
 }
 
-fn any_node(node: &Logical, test: &impl Fn(&Logical) -> bool) -> bool {
+pub(super) fn any_node(node: &Logical, test: &impl Fn(&Logical) -> bool) -> bool {
     test(node) || node.inputs().into_iter().any(|input| any_node(input, test))
 }
 
@@ -226,8 +226,7 @@ impl Session {
         Ok(reply.rows.map_or_else(|| Outcome::Done(tag.to_owned()), |rows| Outcome::Rows(rows, Tag::Plain(tag))))
     }
 
-    /// Makes a call by the settings as they are now.
-    pub(super) async fn call_as_set(
+    pub(super) async fn make_call(
         &mut self,
         Invocation { callee, arguments, is_made_once, is_for_rows, is_silent, follows_write, earlier_effect, .. }: Invocation,
         statement: &Statement,
@@ -412,6 +411,7 @@ impl Session {
     pub(super) fn abandon_routines(&mut self) {
         self.routines.runtime.abandon();
         self.routines.scope = Scope::default();
+        self.computed_ahead.reads_of_call = None;
         if let Some(transaction) = &mut self.transaction {
             transaction.savepoints.retain(|savepoint| savepoint.name != SUBTRANSACTION);
         }
@@ -446,14 +446,10 @@ impl Session {
                     return Ok(Reply { postponed: Some(query), ..Reply::default() });
                 }
                 let most_rows = if most_rows == ON_OPEN { ON_DEMAND } else { most_rows };
-                let is_cursor = most_rows == ON_DEMAND && parsed.is_query();
-                let late = if is_cursor { Box::pin(self.with_late_calls(parsed, parameters)).await? } else { None };
-                let parsed = late.as_ref().map_or(parsed, |(_, with_inputs)| with_inputs);
                 let on_demand = (most_rows == ON_DEMAND).then(|| parsed.clone().read_on_demand());
                 let parsed = on_demand.as_ref().unwrap_or(parsed);
                 let outcome = self.execute_unguarded(parsed, parameters, &mut NoClient).await?;
-                let late_calls = late.map(|(calls, _)| calls.for_routine());
-                Ok(Reply { late_calls, ..self.reply_to(outcome, most_rows).await? })
+                self.reply_to(outcome, most_rows).await
             };
             guard.run(run).await
         };
@@ -595,18 +591,6 @@ impl Host for SessionHost<'_> {
         Box::pin(self.session.guard().run(self.session.check_basis(rows)))
     }
 
-    fn compute_late<'a>(
-        &'a mut self,
-        calls: dispatch::Basis,
-        rows: &'a mut Rows,
-        wanted: u64,
-    ) -> BoxFuture<'a, Result<Option<Rows>>> {
-        Box::pin(async move {
-            let calls = calls.downcast_ref().expect("the session made the reply");
-            self.session.guard().run(self.session.compute_late(calls, rows, wanted)).await
-        })
-    }
-
     fn may_end_transaction(&self) -> bool {
         self.session.routines.scope.may_end_transaction
     }
@@ -654,7 +638,6 @@ impl Host for SessionHost<'_> {
                 ));
             }
             session.guard.check()?;
-            session.guard().run(session.settle_loops()).await?;
             session.settle_bases();
             match commits {
                 true => session.commit().await?,

@@ -3,23 +3,22 @@
 //! Those settings travel with the plan, and cannot change while it runs. A function that the session calls beforehand can
 //! change them, and so can a `set_config` that is an item of a SELECT without FROM, which is made beforehand too, after the
 //! items to its left. Any other `set_config` fails if it changes a setting that the query uses.
-//! A function to its right that is called beforehand is given the new setting for the time of that call.
+//! So it does if a function that was called beforehand, in place of a call for each row, has read that setting.
 
 use dispatch::ReadView;
 use expr::system::FunctionId;
 use expr::{Column, ColumnId, Expr};
-use model::{Result, Type, Value};
+use model::{Result, Type};
 use plan::logical::{Logical, Query};
-use sql::{Bound, Invocation, Statement};
+use sql::{Bound, Statement};
 
 use super::Session;
 use super::advisory_calls::operand;
-use crate::settings::Settings;
 use crate::system_views::pg_settings::{CURRENT_SETTING, SET_CONFIG, names_passed_to, order_reads_of_one_row};
 
 pub(super) const TIME_ZONE: &str = "timezone";
 pub(super) const DATE_STYLE: &str = "datestyle";
-const INTERVAL_STYLE: &str = "intervalstyle";
+pub(super) const INTERVAL_STYLE: &str = "intervalstyle";
 const QUOTING: &str = "quote_all_identifiers";
 const SEARCH_PATH: &str = "search_path";
 
@@ -201,7 +200,7 @@ fn is_one_select_list(plan: &Logical) -> bool {
     is_one_select_list(input)
 }
 
-fn settings_in_use(query: &Query) -> Vec<&'static str> {
+pub(super) fn settings_in_use(query: &Query) -> Vec<&'static str> {
     let shows_instant = query.outputs.iter().any(|(_, column)| may_hold_instant(column.ty));
     let mut names = Vec::from_iter(shows_instant.then_some(TIME_ZONE));
     let mut note = |part: &Expr| names.extend(settings_of(part));
@@ -217,31 +216,6 @@ impl Session {
     pub(super) fn follow_settings(&mut self) {
         let expr::Context { transaction_start, statement_start, .. } = self.context;
         self.context = expr::Context { transaction_start, statement_start, ..self.next_context() };
-    }
-
-    /// Puts in force what the plan will have set when it comes to a call. Returns the settings to go back to.
-    pub(super) async fn anticipate_settings(
-        &mut self,
-        call: &mut Invocation,
-        view: &ReadView,
-    ) -> Result<Option<Box<Settings>>> {
-        let Some((names, query)) = call.settings.take().filter(|_| call.earlier_effect.is_none()) else {
-            return Ok(None);
-        };
-        // The plan raises a value's error, if it comes to that value.
-        let values = match self.arguments(query, view).await {
-            Err(error) if dispatch::may_be_of_row(&error) => return Ok(None),
-            values => values?,
-        };
-        self.memory.guarded(|| sql::read_literals(&mut call.arguments.root, self.context.clone()))?;
-        self.adopt_assignments().await?;
-        let before = Box::new(self.settings.clone());
-        for (name, value) in names.iter().zip(&values) {
-            let value = if let Value::Text(text) = value { Some(text.as_str()) } else { None };
-            _ = self.settings_to_change().set(name, value, true);
-        }
-        self.follow_settings();
-        Ok(Some(before))
     }
 
     pub(super) async fn make_setting_calls(&mut self, bound: &mut Bound, view: &ReadView) -> Result<()> {

@@ -3,14 +3,12 @@
 use std::sync::Arc;
 
 use expr::{Column, CompareOp, Expr};
-use model::catalog::{Distribution, Table};
+use model::catalog::Table;
 use model::{ColumnNumber, Result, SqlError, SqlState};
 use plan::Columns;
 use plan::logical::{JoinKind, Logical, Recent};
 
-use super::shared_columns::{Referrers, Trail, scan_with_address};
 use super::{KeyChanges, KeyEvent, Reference, stored_columns};
-use crate::TrailPosition;
 use crate::assertion::{Assertion, scan};
 use crate::orphans::{pick, same_key};
 use crate::scalar::{is_null, not};
@@ -61,23 +59,11 @@ impl Reference {
     }
 
     /// RESTRICT, for which it does not count that another row has the key now.
-    pub fn restriction(&self, of_write: KeyChanges, position: TrailPosition) -> Result<Assertion> {
+    pub fn restriction(&self, of_write: KeyChanges) -> Result<Assertion> {
         let mut columns = Columns::default();
         let changes =
             self.key_transition()?.read(of_write.rows, Some(of_write.event), &self.foreign.referenced, &mut columns)?;
-        let Some(mut trail) = Trail::of(&self.child, position).filter(|_| position.earlier.is_some()) else {
-            return self.none_referenced((changes.plan, changes.old), columns);
-        };
-        // The copies of a replicated table differ in their addresses, so the planner must not take one for another.
-        let child = Arc::new(Table { distribution: Distribution::Random, ..Table::clone(&self.child) });
-        let (mut plan, row, address) = scan_with_address(&child, &child.columns, None, &mut columns);
-        if self.child.distribution == Distribution::Replicated {
-            plan = plan.filter(expr::compare(CompareOp::Eq, address.segment_id.into(), Expr::bigint(0))?);
-        }
-        let rows = Referrers { plan, row: &row, address };
-        let referrers =
-            self.join_to_changes(JoinKind::Semi, (&child, rows), (of_write, changes), Some(&mut trail), &mut columns)?;
-        self.none_of((referrers, pick(&child, &row, &self.foreign.columns)), columns)
+        self.none_referenced((changes.plan, changes.old), columns)
     }
 
     /// That no row refers to a key which only `rows` had, now that they are not the referenced table's.
@@ -119,10 +105,7 @@ impl Reference {
 
     fn none_referenced(&self, keys: Keys, mut columns: Columns) -> Result<Assertion> {
         let rows = read(&self.child, &self.foreign.columns, None, &mut columns)?;
-        self.none_of(self.join(JoinKind::Semi, rows, keys)?, columns)
-    }
-
-    fn none_of(&self, (referrers, values): Keys, columns: Columns) -> Result<Assertion> {
+        let (referrers, values) = self.join(JoinKind::Semi, rows, keys)?;
         let Reference { child, parent, foreign, .. } = self;
         let message = format!(
             "update or delete on table \"{}\" violates foreign key constraint \"{}\" on table \"{}\"",

@@ -6,7 +6,7 @@
 
 mod actions;
 mod checks;
-mod shared_columns;
+mod overlaps;
 mod takeovers;
 mod transition;
 

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use expr::{Column, CompareOp, Expr};
 use itertools::Itertools;
-use model::catalog::{Distribution, Table, TableColumn};
+use model::catalog::{Distribution, Partitioning, Table, TableColumn};
 use model::{ColumnNumber, ObjectId, Result, StorageId, Type, Value};
 use plan::Columns;
 use plan::logical::{Logical, Recent};
@@ -94,6 +94,13 @@ impl Transition {
     /// row that an UPDATE moves out of it counts as deleted.
     pub fn seen_from(self, root: &Arc<Table>, partition: ObjectId) -> Self {
         Self { partition: Some((root.clone(), partition)), ..self }
+    }
+
+    pub fn stored_in(self, storage: StorageId) -> Self {
+        Self {
+            table: Arc::new(Table { partitioning: Partitioning::single(storage), ..Table::clone(&self.table) }),
+            ..self
+        }
     }
 
     pub fn id(&self) -> ObjectId {

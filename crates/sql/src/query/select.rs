@@ -71,20 +71,7 @@ impl Binder<'_> {
             }
             expr::ParameterInference::as_last_part(|| binder.define_windows(&select.windows))?;
             let doubtful_values = binder.doubtful_values();
-            let earlier_setters = binder.calls.setters;
-            let is_first = |output| Self::may_be_computed_first(select, ordering, output);
-            let (mut outputs, mut modifiers) = binder.select_list(&select.outputs, &is_first)?;
-            // The other clauses are computed before the list changes any setting.
-            let setters = std::mem::replace(&mut binder.calls.setters, earlier_setters);
-            let mut late_outputs = Vec::new();
-            if let Some(hidden) = binder.calls.hidden_outputs.clone().filter(|it| it.select == select.id()) {
-                let positions = hidden.late.iter().map(|slot| slot.position(outputs.len()));
-                late_outputs.extend(positions.map(|position| (position, modifiers[position].0)));
-                for value in &hidden.values {
-                    outputs.push(("?hidden?".to_owned(), binder.output(value, outputs.len())?));
-                    modifiers.push((None, None));
-                }
-            }
+            let (outputs, modifiers) = binder.select_list(&select.outputs)?;
             if is_where_late {
                 plan = binder.where_clause(plan, select.condition.as_ref())?;
             }
@@ -101,7 +88,6 @@ impl Binder<'_> {
             }
             expr::ParameterInference::as_last_part(|| binder.bind_unused_windows(&select.windows))?;
             binder.record_used_windows(select);
-            binder.calls.setters.add(setters);
             let grouping_keys = group_by.iter().flat_map(|it| it.exprs().cloned());
             sort_windows(binder.level(), targets.sort_keys().into_iter().chain(grouping_keys).collect());
 
@@ -205,16 +191,7 @@ impl Binder<'_> {
                     plan = plan.keeping_order();
                 }
             }
-            let mut rows = binder.deliver(plan, targets, ordering)?;
-            // A number's type has only the digits of the values that are known now.
-            for (position, modifier) in late_outputs {
-                let output = &mut rows.outputs[position].1;
-                let ty = output.ty();
-                let is_declared = modifier.is_some_and(|(declared, _)| declared == ty);
-                if !is_declared && matches!(ty.element().unwrap_or(ty), model::Type::Decimal { .. }) {
-                    *output = expr::coerce(output.clone(), ty.unconstrained(), expr::Coercion::Explicit)?;
-                }
-            }
+            let rows = binder.deliver(plan, targets, ordering)?;
             // An output may be a column of FROM, of which nothing else can be seen from here on.
             for ((_, output), (modifier, folded)) in rows.outputs.iter().zip(modifiers) {
                 if let Some(column) = output.as_column() {
@@ -257,7 +234,7 @@ impl Binder<'_> {
 
     /// An output whose modifier is not that of a column of the table is computed in a column of its own, which has it.
     pub fn returning_list(&mut self, items: &[ast::Output]) -> Result<Outputs> {
-        let (mut outputs, modifiers) = self.select_list(items, &|_| false)?;
+        let (mut outputs, modifiers) = self.select_list(items)?;
         for ((name, output), (modifier, _)) in outputs.iter_mut().zip(modifiers) {
             if self.modifier_of_column(output) != modifier {
                 let column = self.column_for(name.clone(), output);
@@ -269,16 +246,9 @@ impl Binder<'_> {
         Ok(outputs)
     }
 
-    /// `is_first` tells the items that miss the settings which those to their left change.
-    fn select_list(
-        &mut self,
-        items: &[ast::Output],
-        is_first: &dyn Fn(usize) -> bool,
-    ) -> Result<(Outputs, Vec<BothModifiers>)> {
+    fn select_list(&mut self, items: &[ast::Output]) -> Result<(Outputs, Vec<BothModifiers>)> {
         let mut outputs = Vec::new();
         let mut modifiers = Vec::new();
-        let outer_settings = self.calls.anticipated_settings.len();
-        let outer_setters = self.calls.setters;
         for (earlier, ast::Output { expr: item, alias, excluded }) in items.iter().enumerate() {
             self.show_aliases(earlier);
             if let ast::ExprKind::Star(qualifier) = &item.kind {
@@ -299,20 +269,9 @@ impl Binder<'_> {
                     modifiers.push((modifier, None));
                 }
             } else {
-                let has_change =
-                    self.calls.setters != outer_setters || self.calls.anticipated_settings.len() > outer_settings;
-                let hidden = (has_change && is_first(earlier)).then(|| {
-                    let settings = self.calls.anticipated_settings.split_off(outer_settings);
-                    (settings, std::mem::replace(&mut self.calls.setters, outer_setters))
-                });
                 let bound = self.output(item, outputs.len())?;
-                if let Some((settings, setters)) = hidden {
-                    self.calls.anticipated_settings.extend(settings);
-                    self.calls.setters.add(setters);
-                }
                 let name = alias.clone().unwrap_or_else(|| self.output_name(item));
                 self.record_label(item, outputs.len(), &name);
-                self.note_setting_changes(&bound);
                 outputs.push((name, bound));
                 modifiers.push((self.modifier_of(item), self.folded_modifier_of(item)));
             }
@@ -321,7 +280,6 @@ impl Binder<'_> {
                 return Err(SqlError::new(SqlState::TOO_MANY_COLUMNS, message));
             }
         }
-        self.calls.anticipated_settings.truncate(outer_settings);
         self.show_aliases(items.len());
         Ok((outputs, modifiers))
     }

@@ -2,7 +2,8 @@
 //!
 //! The session makes an interpreted call before the statement runs. So it first makes, in the same way, each call to the
 //! left of that one which changes or reads a sequence, a setting or an advisory lock. If a CASE or the like may skip that
-//! call, the session computes the smallest expression around it that is sure to be computed.
+//! call, the session computes the smallest expression around it that is sure to be computed. Where there is none, as in a
+//! whole `ROW(...)`, a function that could miss the effect is refused.
 //!
 //! Invariant: each binding of a statement meets those calls in the same order, so a number names one.
 
@@ -32,17 +33,17 @@ impl Binder<'_> {
             return Ok(value);
         }
         if self.is_made_once(call) && self.needs_no_row(&value) {
+            if call.name == "set_config" {
+                self.forget_shared_results();
+            }
             return self.as_earlier_effect(value);
         }
         if call.name != "current_setting" {
             self.calls.guarded_effects.others += 1;
-            self.calls.setters.has_any |= call.name == "set_config";
             return Ok(value);
         }
         self.calls.guarded_effects.setting_reads += 1;
-        if self.calls.setters.has_routine
-            && let Some(Expr::Literal(Value::Text(name), _)) = value.children().first()
-        {
+        if let Some(Expr::Literal(Value::Text(name), _)) = value.children().first() {
             self.calls.settings_read_early.push(name.to_lowercase());
         }
         Ok(value)

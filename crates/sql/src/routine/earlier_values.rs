@@ -10,11 +10,12 @@ use super::lookup::Call;
 use crate::binder::Binder;
 use crate::invocation::{EarlierValues, Place};
 
+pub(super) fn is_of_time(ty: Type) -> bool {
+    let ty = ty.element().unwrap_or(ty);
+    matches!(ty, Type::Date | Type::Time | Type::Timestamp | Type::TimestampTz | Type::Interval) || ty.has_records()
+}
+
 fn may_depend_on_setting(expr: &Expr) -> bool {
-    let is_of_time = |it: &Expr| {
-        let ty = it.ty().element().unwrap_or(it.ty());
-        matches!(ty, Type::Date | Type::Time | Type::Timestamp | Type::TimestampTz | Type::Interval) || ty.has_records()
-    };
     let mut is_found = false;
     expr.visit(&mut |part| {
         is_found |= match part {
@@ -23,7 +24,8 @@ fn may_depend_on_setting(expr: &Expr) -> bool {
             Expr::Cast { input, .. } if matches!(**input, Expr::Literal(_, Type::Unknown)) => false,
             Expr::Cast { input, to, .. } if input.ty() == Type::Interval && to.is_string() => true,
             Expr::Call { .. } | Expr::Cast { .. } => {
-                (is_of_time(part) || part.children().into_iter().any(is_of_time)) && !part.is_immutable()
+                (is_of_time(part.ty()) || part.children().into_iter().map(Expr::ty).any(is_of_time))
+                    && !part.is_immutable()
             }
             Expr::Program { .. } => !part.is_immutable(),
             _ => false,

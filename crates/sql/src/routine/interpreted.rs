@@ -16,7 +16,7 @@ use plan::logical::{Logical, Query};
 use super::lookup::{Call, callee_of};
 use crate::Statement;
 use crate::binder::Binder;
-use crate::calls::{CallingRow, TIME_SETTINGS};
+use crate::calls::CallingRow;
 use crate::invocation::{CallResult, Invocation};
 use crate::scope::Clause;
 use crate::syntax::Command;
@@ -41,11 +41,6 @@ fn failure(routine: &Routine, error: &SqlError, ty: Type) -> Expr {
     system_call(FunctionId::FAILURE, routine, is_volatile, args, ty)
 }
 
-/// Whether a setting is of time, or a user's own.
-fn may_be_anticipated(name: &str) -> bool {
-    TIME_SETTINGS.contains(&name) || name.contains('.') && !name.starts_with("ledgerline.")
-}
-
 fn needs_constant_arguments(call: &Call) -> SqlError {
     SqlError::unsupported(format!("calling {} for each row", call.callee.routine.signature())).hint(
         "Unless a function that returns rows is one SQL query, its arguments must be the same for every row. \
@@ -66,8 +61,7 @@ impl Binder<'_> {
         let mut call = system_call(FunctionId::ROUTINE, routine, is_volatile, args, callee.columns[0].1);
         if let Expr::SystemFunctionCall { function, .. } = &mut call {
             function.changes_state = is_volatile && self.may_change_state(routine)?;
-            self.calls.setters.has_any |= function.changes_state;
-            self.calls.setters.has_routine |= function.changes_state;
+            self.calls.has_setting_routine |= function.changes_state;
         }
         Ok(call)
     }
@@ -138,36 +132,6 @@ impl Binder<'_> {
 
     pub(super) fn is_call_of_default(&self, call: &Call) -> bool {
         self.calls.is_in_column_default && call.callee.routine.volatility == Volatility::Volatile
-    }
-
-    /// Takes an item of a select list, once it has been bound, and keeps the changes of settings that it is sure to make.
-    pub fn note_setting_changes(&mut self, item: &Expr) {
-        match item {
-            Expr::Cast { .. } | Expr::Call { .. } | Expr::Compare(..) | Expr::Not(_) | Expr::IsNull(_) => {
-                item.children().into_iter().for_each(|operand| self.note_setting_changes(operand));
-            }
-            Expr::SystemFunctionCall { function, args, .. } if function.name == "set_config" => {
-                if let [Expr::Literal(Value::Text(name), _), value, _] = &args[..]
-                    && may_be_anticipated(&name.to_lowercase())
-                    && self.needs_no_row(value)
-                    && !self.any_operand(value, Expr::is_volatile)
-                {
-                    self.calls.anticipated_settings.push((name.to_lowercase(), value.clone()));
-                }
-            }
-            _ => {}
-        }
-    }
-
-    fn settings_for(&mut self, call: &Call) -> Result<Option<(Vec<String>, Query)>> {
-        if call.is_made_once || self.calls.anticipated_settings.is_empty() {
-            return Ok(None);
-        }
-        let (names, values) = self.calls.anticipated_settings.iter().cloned().unzip();
-        let deferred = self.deferred.clone();
-        let query = self.query_of(values)?;
-        self.deferred = deferred;
-        Ok(Some((names, query)))
     }
 
     /// A call in the select list of a function that returns a set.
@@ -266,19 +230,17 @@ impl Binder<'_> {
         self.calls.has_result_of_rows |= call.arguments.iter().any(|argument| self.has_deferred(argument));
         self.calls.has_hidden_result |= !self.may_name(&call.callee.routine.name);
         let result = if call.is_made_once {
-            // It may write, or change a setting, and so change what an earlier call would give now.
+            if self.calls.follows_planned_effect && self.may_use_session_state(&call.callee.routine)? {
+                let what = format!("calling {} after an effect that it could miss", call.callee.routine.signature());
+                return Err(SqlError::unsupported(what)
+                    .hint("Call nextval, setval or set_config as an item of its own, or in an earlier statement."));
+            }
             if call.callee.routine.volatility == Volatility::Volatile {
-                self.calls.answered = HashMap::new();
-                self.calls.later.follows_volatile = true;
+                self.forget_shared_results();
             }
             self.next_result(call)?
         } else {
-            let mut key = (call.callee.routine.id, call.arguments.clone());
-            // Equal calls on two sides of a change of a setting may differ.
-            key.1.extend(self.calls.setters.has_any.then_some(Expr::TRUE));
-            for (name, value) in &self.calls.anticipated_settings {
-                key.1.extend([Expr::Literal(Value::Text(name.clone()), Type::Text), value.clone()]);
-            }
+            let key = (call.callee.routine.id, call.arguments.clone());
             let result = self.calls.answered.get(&key).cloned().map_or_else(|| self.next_result(call), Ok)?;
             if !matches!(result, CallResult::Drawn(_)) {
                 self.calls.answered.insert(key, result.clone());
@@ -288,6 +250,12 @@ impl Binder<'_> {
         let has_no_row = matches!(&result, CallResult::Rows(rows) if rows.is_empty());
         self.calls.later.unanswered += usize::from(has_no_row && self.calls.pending.is_some());
         Ok(result)
+    }
+
+    /// Follows a write or a change of a setting, after which an equal call may give another result.
+    pub(super) fn forget_shared_results(&mut self) {
+        self.calls.answered = HashMap::new();
+        self.calls.later.follows_volatile = true;
     }
 
     fn next_result(&mut self, call: &Call) -> Result<CallResult> {
@@ -305,8 +273,7 @@ impl Binder<'_> {
             let deferred = self.deferred.clone();
             let earlier_values = self.values_before(call)?;
             let earlier_effect = self.calls.first_effect.take();
-            let settings = self.settings_for(call)?;
-            let pending = Invocation { earlier_effect, earlier_values, settings, ..self.invocation(call)? };
+            let pending = Invocation { earlier_effect, earlier_values, ..self.invocation(call)? };
             self.note_pending(&pending)?;
             self.calls.pending = Some(pending);
             self.deferred = deferred;
@@ -334,20 +301,17 @@ impl Binder<'_> {
         let is_silent = !is_made_once && self.may_have_hidden_value();
         let follows_write = self.writes.has_read_one_in_with;
         let may_be_abandoned = !is_made_once && self.only_reads(&callee.routine)?;
-        let follows_change = !is_made_once && self.calls.setters.has_any;
-        let uses_zone = follows_change
-            && callee.routine.volatility != Volatility::Immutable
-            && (call.arguments.iter().any(|it| it.ty() == Type::TimestampTz)
-                || self.names_instants(&callee.routine)?);
+        let may_miss_change =
+            callee.routine.volatility != Volatility::Immutable && (!is_made_once || self.calls.follows_planned_effect);
         Ok(Invocation {
-            follows_change,
-            uses_zone,
+            may_miss_change,
+            uses_times: may_miss_change && self.works_with_times(call)?,
+            repeats: self.repeats_of(call),
             callee: callee.clone(),
             may_be_left_to_rows: may_be_abandoned && self.only_evaluates(&callee.routine)?,
             is_for_rows: self.calls.calling_row != CallingRow::None
                 && self.levels.iter().any(|it| !it.sources.is_empty()),
             is_in_default: self.is_call_of_default(call),
-            settings: None,
             may_be_abandoned,
             arguments,
             is_made_once,

@@ -12,8 +12,6 @@ mod earlier_values;
 mod inline;
 mod interpreted;
 mod joined_queries;
-mod late_outputs;
-mod late_reads;
 mod later_calls;
 mod lookup;
 mod once;
@@ -22,8 +20,6 @@ mod volatility;
 
 pub use borrowed::is_borrowed;
 use expr::{Column, Expr};
-pub use late_outputs::LateOutputs;
-pub use late_reads::Redefinition;
 pub(crate) use lookup::as_column;
 pub use lookup::{callee_of, column_types, refuse_row_type};
 use model::catalog::{Returns, Volatility};
@@ -31,6 +27,7 @@ use model::{ObjectId, Result, SqlError, SqlState};
 use plan::logical::Logical;
 
 use crate::binder::Binder;
+use crate::invocation::Repeats;
 use crate::node_id::NodeId;
 use crate::refusal::refuse;
 use crate::scalar::round_time;
@@ -55,7 +52,6 @@ impl Binder<'_> {
                 self.calls.inserts_one_row = calling_row::inserts_one_row(parsed);
                 self.calls.undrawn_defaults = calling_row::undrawn_defaults(parsed.command());
             }
-            self.calls.hidden_outputs.clone_from(&parsed.hidden_outputs);
             self.calls.results = parsed.results.iter().rev().cloned().collect();
             self.begin_later_calls(parsed);
         }
@@ -82,9 +78,15 @@ impl Binder<'_> {
             return Ok(None);
         }
         let awaited = self.awaited_results();
+        let follows_effect = self.calls.are_made_first && self.calls.guarded_effects.others > 0;
         match self.resolve_call(node, name, args, false)? {
             lookup::Resolved::BuiltIn(value) => Ok(Some(value)),
-            lookup::Resolved::Routine(call) => self.value_of_written_call(node, call, awaited).map(Some),
+            lookup::Resolved::Routine(call) => {
+                let outer = std::mem::replace(&mut self.calls.follows_planned_effect, follows_effect);
+                let value = self.value_of_written_call(node, call, awaited);
+                self.calls.follows_planned_effect = outer;
+                value.map(Some)
+            }
         }
     }
 
@@ -93,12 +95,37 @@ impl Binder<'_> {
         self.resolve_replacement(node, name, args)?.map(|call| self.value_of_call(call)).transpose()
     }
 
-    fn note_volatility(&mut self, call: &lookup::Call) {
-        self.calls.declared_volatile += usize::from(call.callee.routine.volatility == Volatility::Volatile);
+    /// How often PostgreSQL makes a call.
+    fn repeats_of(&self, call: &lookup::Call) -> Repeats {
+        let is_in_from = self.levels.last().is_none_or(|level| level.clause == Clause::From);
+        let has_constants = call.arguments.iter().all(|argument| self.needs_no_row(argument));
+        if call.is_made_once || is_in_from && has_constants { Repeats::Once } else { Repeats::ForEachRow }
+    }
+
+    /// Binds a call by `bind`, and notes what it reads if it is declared VOLATILE.
+    fn noting_volatility<T>(
+        &mut self,
+        call: lookup::Call,
+        bind: impl FnOnce(&mut Self, lookup::Call) -> Result<T>,
+    ) -> Result<T> {
+        if call.callee.routine.volatility != Volatility::Volatile {
+            return bind(self, call);
+        }
+        self.calls.declared_volatile += 1;
+        let repeats = self.repeats_of(&call);
+        let tables_before = self.calls.tables_read.len();
+        let inner_calls = self.calls.read_by_volatile.len();
+        let bound = bind(self, call)?;
+        self.calls.read_by_volatile.truncate(inner_calls);
+        self.calls.read_by_volatile.extend(self.calls.tables_read[tables_before..].iter().map(|it| (*it, repeats)));
+        Ok(bound)
     }
 
     fn value_of_call(&mut self, call: lookup::Call) -> Result<Expr> {
-        self.note_volatility(&call);
+        self.noting_volatility(call, Self::value_of_body)
+    }
+
+    fn value_of_body(&mut self, call: lookup::Call) -> Result<Expr> {
         refuse(call.callee.returns_row(), "calling a function that returns rows of several columns outside FROM")?;
         if call.callee.routine.returns_set {
             return self.interpreted_set(call);
@@ -160,16 +187,17 @@ impl Binder<'_> {
                 (plan, columns, vec![value_name.to_owned()])
             }
             lookup::Resolved::Routine(call) => {
-                self.note_volatility(&call);
                 if let Returns::Row(id) = call.callee.routine.returns {
                     relation = Some(id);
                 }
                 let named = |(name, _): &(String, _)| if name.is_empty() { value_name } else { name }.to_owned();
                 let names = call.callee.columns.iter().map(named).collect();
-                let inlined = if with_ordinality { None } else { self.inline_rows(&call)? };
                 let row_type = call.callee.routine.row_type();
                 let letters = self.letters_of_result(&call.callee)?;
-                let (plan, mut columns) = inlined.map_or_else(|| self.interpreted_rows(call), Ok)?;
+                let (plan, mut columns) = self.noting_volatility(call, |binder, call| {
+                    let inlined = if with_ordinality { None } else { binder.inline_rows(&call)? };
+                    inlined.map_or_else(|| binder.interpreted_rows(call), Ok)
+                })?;
                 let plan = self.as_declared(plan, &mut columns, row_type)?;
                 self.give_letters(columns.iter().copied().zip(letters))?;
                 (plan, columns, names)

@@ -11,6 +11,8 @@ use model::catalog::{Distribution, Relation, Routine, Volatility};
 use model::{LockMode, Result, SqlState, Type};
 
 use super::earlier_effects::{uses_sequence, uses_session_state};
+use super::earlier_values::is_of_time;
+use super::lookup::Call;
 use super::once::names_called_once;
 use crate::binder::Binder;
 use crate::calls::TIME_SETTINGS;
@@ -54,12 +56,18 @@ impl Binder<'_> {
         Ok(has_any(&["set_config", "execute", "reset"]) || has_any(&["set"]) && names_setting)
     }
 
-    /// Whether it plainly works with instants, and so may depend on the time zone.
-    pub(super) fn names_instants(&self, routine: &Arc<Routine>) -> Result<bool> {
-        const WORDS: [&str; 7] =
-            ["current_date", "current_timestamp", "localtime", "localtimestamp", "now", "timestamptz", "to_timestamp"];
-        let Survey { called, named, .. } = self.survey_with_callees(routine, |_| false)?;
-        Ok(WORDS.iter().any(|word| named.contains(*word) || called.contains(*word)))
+    /// Whether it takes, gives or names a date, a time or an interval, and so may depend on their settings.
+    pub(super) fn works_with_times(&self, Call { callee, arguments, .. }: &Call) -> Result<bool> {
+        const WORDS: &str = "age clock_timestamp current_date current_timestamp date interval localtime localtimestamp \
+            make_interval make_timestamptz now statement_timestamp timestamp timestamptz to_timestamp transaction_timestamp";
+        let mut types = arguments.iter().map(Expr::ty).chain(callee.columns.iter().map(|(_, ty)| *ty));
+        let Survey { called, named, .. } = self.survey_with_callees(&callee.routine, |_| false)?;
+        Ok(types.any(is_of_time) || WORDS.split(' ').any(|word| named.contains(word) || called.contains(word)))
+    }
+
+    /// Whether it may use a sequence or an advisory lock, change a setting, or run a statement that does.
+    pub(super) fn may_use_session_state(&self, routine: &Arc<Routine>) -> Result<bool> {
+        Ok(self.survey_with_callees(routine, |name| name != "current_setting" && uses_session_state(name))?.has_effect)
     }
 
     /// Whether its statements only read, and take no lock.

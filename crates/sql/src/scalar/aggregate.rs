@@ -109,6 +109,20 @@ impl Request<'_, '_> {
         self.add(AggregateFunction::Sum, vec![value], order_by, ty)
     }
 
+    /// A sum that nobody sees, and that so must not overflow where its terms fit.
+    pub fn unbounded_sum(&mut self, value: Expr) -> Result<Expr> {
+        Ok(match value.ty() {
+            Type::Int4 => {
+                let wide = Type::Decimal { precision: Type::MAX_PRECISION, scale: 0 };
+                self.add(AggregateFunction::Sum, vec![value], Vec::new(), wide)
+            }
+            Type::Decimal { precision, .. } if precision > expr::MAX_SAFE_TERM_DIGITS => {
+                self.sum(statistics::unconstrained(value)?)
+            }
+            _ => self.sum(value),
+        })
+    }
+
     /// The [`expr::Moments`] of pairs of floats.
     pub fn moments(&mut self, x: Expr, y: Expr) -> Result<Expr> {
         let pair = expr::call("(moments)", vec![x, y])?;
@@ -233,7 +247,7 @@ impl Request<'_, '_> {
         let value =
             if value.ty() == Type::Float4 { expr::coerce(value, Type::Float8, Coercion::Implicit)? } else { value };
         let count = self.binder.copy_of(&value).map(|value| self.count(vec![value]))?;
-        let mut sum = self.sum(value);
+        let mut sum = self.unbounded_sum(value)?;
         if sum.ty().is_integer() {
             sum = statistics::as_decimal(sum)?;
         }

@@ -38,6 +38,11 @@ pub(super) fn as_decimal(value: Expr) -> Result<Expr> {
     expr::coerce(value, Type::Decimal { precision, scale: 0 }, Coercion::Explicit)
 }
 
+/// An exact number in the type whose arithmetic does not end at 38 digits.
+pub(super) fn unconstrained(value: Expr) -> Result<Expr> {
+    expr::coerce(value, Type::Numeric, Coercion::Explicit)
+}
+
 fn float(value: Expr) -> Result<Expr> {
     expr::coerce(value, Type::Float8, Coercion::Implicit)
 }
@@ -65,8 +70,8 @@ impl Request<'_, '_> {
         }
         let a = as_decimal(pair[ys / 2].clone())?;
         let b = as_decimal(pair[ys.min(1)].clone())?;
-        let products = self.sum(apply("*", &a, &b)?);
-        let sum_a = self.sum(a);
+        let products = unconstrained(self.sum(apply("*", &a, &b)?))?;
+        let sum_a = unconstrained(self.sum(a))?;
         let sum_b = self.sum(b);
         apply("-", &apply("*", count, &products)?, &apply("*", &sum_a, &sum_b)?)
     }
@@ -118,7 +123,7 @@ impl Request<'_, '_> {
 
         let count = self.count(Vec::new());
         let n = float(count.clone())?;
-        let mean = |request: &mut Self, value: &Expr| apply("/", &float(request.sum(value.clone()))?, &n);
+        let mean = |request: &mut Self, value: &Expr| apply("/", &float(request.unbounded_sum(value.clone())?)?, &n);
         let moment = |request: &mut Self, ys: usize| float(request.co_moment(&count, [&x, &y], ys)?);
         let of_xx = 0;
         let of_xy = 1;

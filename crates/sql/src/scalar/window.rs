@@ -395,7 +395,12 @@ impl Binder<'_> {
         if size.as_int().is_some_and(|size| size > i32::MAX.into()) {
             offset = super::statistics::as_decimal(offset)?;
         }
-        expr::call(if is_added { "+" } else { "-" }, vec![value, offset])
+        let shift = |value| expr::call(if is_added { "+" } else { "-" }, vec![value, offset.clone()]);
+        let bound = shift(value.clone())?;
+        match bound.ty() {
+            Type::Decimal { precision: Type::MAX_PRECISION, .. } => shift(super::statistics::unconstrained(value)?),
+            _ => Ok(bound),
+        }
     }
 
     /// The value of an offset, which must be a constant. It is NULL if it is not known until the plan is to run.

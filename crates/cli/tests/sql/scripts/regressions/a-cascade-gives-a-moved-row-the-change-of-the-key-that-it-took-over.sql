@@ -2,8 +2,7 @@
 -- with the other stop as its destination, without an error. PostgreSQL's answer depends on no order of rows: in the other
 -- order its UPDATE fails with 23505.
 -- Promise: foreign keys and their actions hold, and a result equals PostgreSQL's.
--- Cause: the first cascade gives the trip region 1, and the second takes its (1, 2) for the old key. `join_to_changes` in
--- crates/sql/src/foreign_keys/shared_columns.rs spared such a row only if the second change altered the shared column too.
+-- Cause: the first cascade gives the trip region 1, and the second takes its (1, 2) for the old key. That is now refused.
 -- Control: the same two changes in two statements agree.
 CREATE TABLE stop (region int, id int, PRIMARY KEY (region, id));
 CREATE TABLE trip (

@@ -1,0 +1,18 @@
+-- Every value and each result fit in 38 digits. Only the hidden totals do not.
+CREATE TABLE holding (n int, units numeric(38,18), whole numeric(38,0));
+INSERT INTO holding SELECT n, 90000000000000000000 + n / 7.0, 9e37 + n FROM generate_series(1, 300) n;
+SELECT avg(units), avg(whole), avg(-whole), avg(DISTINCT units), avg(units) FILTER (WHERE n > 5) FROM holding;
+SELECT n % 3, avg(units), avg(coalesce(units, 0)), avg(CASE WHEN n > 5 THEN whole ELSE 0 END) FROM holding GROUP BY ROLLUP (1);
+SELECT avg(units) FROM (SELECT units FROM holding UNION ALL SELECT 0) s;
+SELECT avg(a.units) FROM holding a JOIN holding b ON a.n % 5 = b.n % 5;
+SELECT n FROM holding a WHERE units > (SELECT avg(units) FROM holding b WHERE b.n % 2 = a.n % 2);
+SELECT avg(total) FROM (SELECT sum(whole) AS total FROM holding GROUP BY n) s;
+SELECT n, avg(units) OVER (), avg(whole) OVER (ORDER BY n), avg(units) OVER (PARTITION BY n % 2 ORDER BY n ROWS 9 PRECEDING) FROM holding;
+SELECT variance(whole), stddev_pop(units), regr_avgx(n, units)::real, percentile_cont(0.5) WITHIN GROUP (ORDER BY whole) FROM holding;
+SELECT n, stddev(whole) OVER (ORDER BY n ROWS 9 PRECEDING) FROM holding;
+SELECT avg(2147483647 - n), avg(9223372036854775807 - n) FROM holding;
+
+-- The count times the sum of the squares passes 38 digits.
+CREATE TABLE price (amount numeric(12,0), n int);
+INSERT INTO price SELECT 999999999999 - n % 2 * 100000000000, n FROM generate_series(1, 3400) n;
+SELECT (regr_sxx(a.amount, a.amount) / 1e20)::real FROM price a, price b;
