@@ -9,7 +9,6 @@ use model::{LockMode, ObjectId, Position, RoleId, SqlError, Type, Value};
 
 use crate::database_command::DatabaseAction;
 use crate::invocation::{CallResult, EarlierValues, Place};
-use crate::node_id::NodeId;
 use crate::partition_command::PartitionCommand;
 use crate::policy_command::PolicyStatement;
 use crate::routine_command::{CreateRoutine, RoutineAlteration, RoutineName};

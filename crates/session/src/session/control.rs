@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use dispatch::{ReadView, Rows, Spool};
 use model::catalog::Relation;
-use model::{Batch, Result, SqlError, SqlState};
+use model::{Result, SqlError, SqlState};
 use monitor::TransactionStatus as Status;
 use plan::logical::Query;
 use sql::{Discard, Fetch, Isolation, Statement, TransactionMode};

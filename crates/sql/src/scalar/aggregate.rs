@@ -117,7 +117,7 @@ impl Request<'_, '_> {
                 self.add(AggregateFunction::Sum, vec![value], Vec::new(), wide)
             }
             Type::Decimal { precision, .. } if precision > expr::MAX_SAFE_TERM_DIGITS => {
-                self.sum(statistics::unconstrained(value)?)
+                self.sum(expr::coerce(value, Type::Numeric, Coercion::Explicit)?)
             }
             _ => self.sum(value),
         })

@@ -38,9 +38,10 @@ pub(super) fn as_decimal(value: Expr) -> Result<Expr> {
     expr::coerce(value, Type::Decimal { precision, scale: 0 }, Coercion::Explicit)
 }
 
-/// An exact number in the type whose arithmetic does not end at 38 digits.
+/// The same exact number, for arithmetic that must not end at 38 digits. Typing would see through a cast to `numeric`.
 pub(super) fn unconstrained(value: Expr) -> Result<Expr> {
-    expr::coerce(value, Type::Numeric, Coercion::Explicit)
+    let zero = expr::call("trim_scale", vec![as_decimal(Expr::bigint(0))?])?;
+    apply("+", &value, &zero)
 }
 
 fn float(value: Expr) -> Result<Expr> {

@@ -1,8 +1,8 @@
 """A driver fetches a query's rows one by one from a portal, and writes in between. A VOLATILE function in the select list does not see those writes.
 
-Promise: routines act as in PostgreSQL, where each call of a VOLATILE function sees what its transaction has written.
-Cause: only a declared cursor or a loop computed such calls again at a fetch. See journal/volatile-calls-in-cursors.md.
-Control: a declared cursor of the same query sees each write.
+Promise: a fetch after a write that a VOLATILE function would read gives 0A000.
+Cause: a portal's rows are computed ahead, on the view of its Bind. See journal/volatile-calls-in-cursors.md.
+Control: a write to a table that the function does not read.
 """
 
 import rig
@@ -18,20 +18,26 @@ with rig.Cluster(hosts=3, segments_per_host=1) as cluster:
     cluster.connect().execute(SETUP)
     client = Client(cluster)
 
-    def fetched(opening, fetch):
-        seen = client.exchange(query("BEGIN")) + client.exchange(*opening)
-        for _ in range(3):
-            seen += client.exchange(*fetch) + client.exchange(query("INSERT INTO spent VALUES (40)"))
+    def fetched(opening, fetch, table):
+        """The rows or SQLSTATE of a fetch that follows a write."""
+        client.exchange(query("BEGIN"))
+        client.exchange(*opening)
+        client.exchange(query(f"INSERT INTO {table} VALUES (40)"))
+        seen = client.exchange(*fetch)
         client.exchange(query("ROLLBACK"))
         return seen
 
-    control = fetched([query(f"DECLARE c CURSOR FOR {QUERY}")], [query("FETCH 1 c")])
-    if control != ["100", "60", "20"]:
-        rig.undecided(f"the control gave {control}")
-    seen = fetched([parse(QUERY), bind(portal="p"), SYNC], [execute("p", rows=1), SYNC])
-    client.exchange(query("BEGIN"))
-    client.exchange(parse(QUERY), bind(portal="p"), SYNC)
-    client.exchange(query("INSERT INTO spent VALUES (40)"))
-    after_bind = client.exchange(execute("p"), SYNC)
-    shows = seen != control or after_bind != ["60"] * 3
-    rig.verdict(shows, f"the cursor gave {control}, the portal {seen}, and one that was bound before a write {after_bind}")
+    BIND = [parse(QUERY), bind(portal="p")]
+    ONE = [execute("p", rows=1), SYNC]
+    READERS = [
+        ([*BIND, *ONE], ONE),
+        ([*BIND, SYNC], ONE),
+        ([*BIND, SYNC], [execute("p"), SYNC]),
+        ([*BIND, SYNC], [query("FETCH 1 p")]),
+        ([*BIND, *ONE], [query("FETCH 1 p")]),
+    ]
+    controls = [fetched(*reader, "purchase") for reader in READERS]
+    if any(set(control) != {"100"} for control in controls):
+        rig.undecided(f"the controls gave {controls}")
+    seen = [fetched(*reader, "spent") for reader in READERS]
+    rig.verdict(seen != [["0A000"]] * len(READERS), f"after the write, the portals gave {seen}")

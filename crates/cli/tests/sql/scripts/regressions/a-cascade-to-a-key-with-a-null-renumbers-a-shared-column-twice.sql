@@ -4,6 +4,7 @@
 -- Promise: foreign keys and their actions mean what they do in PostgreSQL.
 -- Cause: the rows of an earlier cascade were known by their new key, and one with a NULL equals none.
 -- Control: PostgreSQL.
+-- Such a statement is now refused, and keeps nothing.
 CREATE TABLE account (id int PRIMARY KEY, currency text, name text, UNIQUE (id, currency));
 CREATE TABLE payment (
     id int, currency text, payer text,
@@ -11,6 +12,7 @@ CREATE TABLE payment (
     FOREIGN KEY (id) REFERENCES account ON UPDATE CASCADE
 );
 INSERT INTO account VALUES (1, 'EUR', 'Acme'), (2, 'EUR', 'Bolt'), (3, 'EUR', 'Kite');
+-- expect: 0A000
 INSERT INTO payment TABLE account;
 UPDATE account SET id = id - 1, currency = NULL;
 SELECT payer, name FROM payment JOIN account USING (id);
@@ -37,9 +39,10 @@ INSERT INTO customer SELECT generate_series(1, 3), 'EUR';
 INSERT INTO rebate SELECT id, currency, id FROM customer UNION ALL SELECT id, NULL, -id FROM customer;
 INSERT INTO reminder TABLE customer;
 BEGIN;
+-- expect: 0A000
 INSERT INTO fee SELECT id, CASE WHEN n % 50 > 0 THEN currency END, id FROM customer, generate_series(1, 5000) n;
 UPDATE customer SET id = id - 1, currency = NULL;
-COMMIT;
+ROLLBACK;
 SELECT id, currency, payer, count(*) FROM fee GROUP BY 1, 2, 3;
 SELECT * FROM rebate;
 SELECT * FROM reminder;

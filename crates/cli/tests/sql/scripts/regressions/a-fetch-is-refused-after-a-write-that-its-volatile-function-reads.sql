@@ -114,3 +114,14 @@ INSERT INTO spent VALUES (60);
 COMMIT;
 -- expect: 0A000
 FETCH held;
+
+-- A loop in a function takes ten rows at once, as PostgreSQL's does.
+CREATE FUNCTION spend(times int) RETURNS bigint LANGUAGE plpgsql AS $$
+DECLARE r record; result bigint := 0;
+BEGIN
+    FOR r IN SELECT inlined(n) FROM generate_series(1, times) n LOOP INSERT INTO spent VALUES (1); result := result + r.inlined; END LOOP;
+    RETURN result;
+END $$;
+SELECT spend(9);
+-- expect: 0A000
+SELECT spend(11);

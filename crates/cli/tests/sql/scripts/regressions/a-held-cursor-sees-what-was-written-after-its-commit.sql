@@ -1,7 +1,7 @@
 -- A volatile function in a WITH HOLD cursor, or in a loop that commits, sees what later transactions wrote.
 --
 -- Promise: results are PostgreSQL's, which computes the remaining rows when the cursor's transaction ends.
--- Cause: `settle_late_calls` only notes that the rows are stale. The next fetch computes them, on its own view.
+-- Cause: the next fetch computed them again, on its own view.
 -- Control: the cursor `untouched`, whose transaction neither defines anything nor writes the function's table.
 CREATE TABLE account (id int, name text);
 INSERT INTO account VALUES (1, 'évian'), (2, 'zürich'), (3, 'école');
@@ -23,9 +23,18 @@ DECLARE item record;
 BEGIN
     FOR item IN SELECT id, balance(id) FROM account ORDER BY id LOOP
         INSERT INTO report VALUES (item.id, item.balance);
-        INSERT INTO entry VALUES (item.id, -1);
         COMMIT;
         INSERT INTO entry VALUES (3, 1);
     END LOOP;
 END $$;
 SELECT * FROM report;
+-- A write before the first COMMIT is one that the function would see.
+-- expect: 0A000
+DO $$
+DECLARE item record;
+BEGIN
+    FOR item IN SELECT id, balance(id) FROM account ORDER BY id LOOP
+        INSERT INTO entry VALUES (item.id, -1);
+        COMMIT;
+    END LOOP;
+END $$;

@@ -1,6 +1,7 @@
 -- Defaults, and functions that are called before their statement, go by another time zone than that of their place.
 -- Promise: a change of a setting is seen by the rest of its statement, and by nothing before it.
 -- Cause: the session makes its calls first, and leaves defaults and a view's `set_config` to the plan.
+-- A query over rows, or a view, that changes the zone of such a function is now refused.
 SET timezone = 'UTC';
 CREATE FUNCTION day_of(moment timestamptz) RETURNS text LANGUAGE plpgsql AS $$
 DECLARE day date; BEGIN EXECUTE 'SELECT $1::date' INTO day USING moment; RETURN day; END $$;
@@ -11,16 +12,24 @@ INSERT INTO booked (day, office) VALUES (DEFAULT, 1), (DEFAULT, go_to('Asia/Toky
 SELECT * FROM booked ORDER BY id;
 CREATE TABLE office AS SELECT 'Asia/Tokyo' AS zone;
 CREATE VIEW days (before, zone, after) AS
+-- expect: 0A000
 SELECT day_of('2024-01-31 20:00+00'), 'in ' || set_config('TimeZone', (SELECT zone FROM office), true), day_of('2024-01-31 20:00+00');
 TABLE days;
+-- expect: 0A000
 SHOW timezone;
 SELECT set_config('TimeZone', 'Asia/Tokyo', true), day_of('2024-01-31 20:00') FROM office;
 SELECT set_config('TimeZone', 'Nowhere', true), day_of('2024-01-31 20:00') FROM office;
+-- expect: 0A000
 -- Aggregates, windows and keys are computed before the list's `set_config`.
+-- expect: 0A000
 SELECT set_config('TimeZone', 'Asia/Tokyo', true), count(*) FILTER (WHERE day_of('2024-01-31 20:00+00') = '2024-01-31') FROM office;
+-- expect: 0A000
 SELECT set_config('TimeZone', 'Asia/Tokyo', true), max(day_of('2024-01-31 20:00+00')) OVER (), day_of('2024-01-31 20:00+00') FROM office;
+-- expect: 0A000
 SELECT set_config('TimeZone', 'Asia/Tokyo', true), day_of('2024-01-31 20:00+00') FROM office GROUP BY 2;
+-- expect: 0A000
 SELECT set_config('TimeZone', 'Asia/Tokyo', true), day_of('2024-01-31 20:00+00') AS day FROM office ORDER BY day;
+-- expect: 0A000
 SELECT set_config('TimeZone', 'Asia/Tokyo', true), day_of('2024-01-31 20:00+00') FROM office ORDER BY day_of('2024-01-31 20:00+00');
 SELECT set_config('TimeZone', 'Asia/Tokyo', true) FROM office HAVING day_of('2024-01-31 20:00+00') = '2024-01-31' OR count(*) = 0;
 SELECT (SELECT count(*) FROM (SELECT set_config('TimeZone', 'Asia/Tokyo', true), day_of('2024-01-31 20:00+00') FROM office WHERE zone = '') none),

@@ -5,6 +5,7 @@
 -- Cause: the key changes in two writes. The rows of an earlier cascade were known by its whole new key, which a later
 -- cascade had changed again.
 -- Control: PostgreSQL.
+-- Such a statement is now refused, and keeps nothing.
 CREATE TABLE port (id int PRIMARY KEY);
 CREATE TABLE lane (
     origin int REFERENCES port ON UPDATE CASCADE, destination int REFERENCES port ON UPDATE CASCADE, PRIMARY KEY (origin, destination)
@@ -17,6 +18,7 @@ CREATE TABLE tour (
 );
 INSERT INTO port VALUES (1), (2), (3);
 INSERT INTO lane SELECT a.id, b.id FROM port a, port b ORDER BY 1, 2;
+-- expect: 0A000
 INSERT INTO tour VALUES ('round', 1, 3, 1);
 UPDATE port SET id = id - 1;
 SELECT * FROM tour;
@@ -28,6 +30,7 @@ CREATE TABLE detour (
     FOREIGN KEY (stop, destination) REFERENCES lane ON UPDATE CASCADE DEFERRABLE INITIALLY DEFERRED,
     FOREIGN KEY (origin, stop) REFERENCES lane ON UPDATE CASCADE DEFERRABLE INITIALLY DEFERRED
 );
-INSERT INTO detour VALUES (0, 0, 1);
+-- expect: 0A000
+INSERT INTO detour VALUES (1, 1, 2);
 UPDATE port SET id = id - 1;
 SELECT * FROM detour;

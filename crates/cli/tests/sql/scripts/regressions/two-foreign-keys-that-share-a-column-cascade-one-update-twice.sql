@@ -5,6 +5,7 @@
 -- Cause: `enforce_foreign_keys` runs each foreign key's action for all changed keys at once. The second action takes the values that the
 -- first has just written for old keys. PostgreSQL runs both for one parent before it comes to the next.
 -- Control: PostgreSQL, and `note`, which has one foreign key.
+-- Such a statement is now refused, and keeps nothing.
 CREATE TABLE account (id int PRIMARY KEY, currency text, name text, UNIQUE (id, currency));
 CREATE TABLE payment (
     id int REFERENCES account ON UPDATE CASCADE, currency text, payer text,
@@ -13,6 +14,7 @@ CREATE TABLE payment (
 CREATE TABLE note (id int REFERENCES account ON UPDATE CASCADE, currency text, about text);
 INSERT INTO account VALUES (1, 'EUR', 'Acme'), (2, 'EUR', 'Bolt'), (3, 'EUR', 'Kite');
 INSERT INTO payment TABLE account;
+-- expect: 0A000
 INSERT INTO note TABLE account;
 UPDATE account SET id = id - 1;
 SELECT payer, name FROM payment JOIN account USING (id);
@@ -25,22 +27,28 @@ CREATE TABLE leg (
     FOREIGN KEY (region, destination) REFERENCES hub ON UPDATE CASCADE
 );
 INSERT INTO hub VALUES (1, 1), (1, 2), (2, 1), (2, 2);
+-- expect: 0A000
 INSERT INTO leg VALUES ('north', 1, 1, 2), ('south', 2, 1, 2);
 UPDATE hub SET region = region - 1;
 SELECT * FROM leg;
+UPDATE hub SET region = region + 10;
 UPDATE hub SET id = id - 1;
 SELECT * FROM leg;
 
--- The second foreign key's other actions find no row either.
+-- The second foreign key's other actions would find the wrong rows too.
 CREATE TABLE refund (
     id int REFERENCES account ON UPDATE CASCADE, currency text, payee text,
     FOREIGN KEY (id, currency) REFERENCES account (id, currency) ON UPDATE SET NULL,
     FOREIGN KEY (id, currency) REFERENCES account (id, currency) ON UPDATE SET DEFAULT,
     FOREIGN KEY (currency, id) REFERENCES account (currency, id) ON UPDATE RESTRICT
 ) DISTRIBUTED REPLICATED;
+-- expect: 0A000
 INSERT INTO refund TABLE account;
 UPDATE account SET id = id - 1;
 SELECT * FROM refund;
+UPDATE account SET id = id + 10;
+SELECT * FROM refund;
+SELECT payer, name FROM payment JOIN account USING (id);
 
 -- The shared column changes by way of two tables.
 CREATE TABLE tenant (id int PRIMARY KEY);
@@ -54,11 +62,12 @@ CREATE TABLE trip (
 INSERT INTO tenant VALUES (1), (2), (3);
 INSERT INTO truck SELECT id, 7 FROM tenant;
 INSERT INTO driver SELECT id, 8 FROM tenant;
+-- expect: 0A000
 INSERT INTO trip SELECT 'of ' || id, id, 7, 8 FROM tenant;
 UPDATE tenant SET id = id - 1;
 SELECT * FROM trip;
 
--- A key that changes in two steps takes along a row that has had the first step from elsewhere.
+-- A key changes in two steps, and a row has had the first step from elsewhere.
 CREATE TABLE port (id int PRIMARY KEY);
 CREATE TABLE lane (
     origin int REFERENCES port ON UPDATE CASCADE, destination int REFERENCES port ON UPDATE CASCADE, PRIMARY KEY (origin, destination)
@@ -69,6 +78,7 @@ CREATE TABLE booking (
 );
 INSERT INTO port VALUES (1), (2);
 INSERT INTO lane VALUES (1, 2);
+-- expect: 0A000
 INSERT INTO booking VALUES (1, 2);
 UPDATE port SET id = id + 10;
 SELECT * FROM booking;
@@ -78,6 +88,9 @@ CREATE TABLE staff (
     id int PRIMARY KEY, team int, boss int REFERENCES staff ON UPDATE CASCADE, UNIQUE (id, team),
     FOREIGN KEY (boss, team) REFERENCES staff (id, team) ON UPDATE CASCADE
 );
+-- expect: 0A000
 INSERT INTO staff VALUES (1, 5, NULL), (2, 5, 1), (3, 5, 2), (4, 5, 3);
 UPDATE staff SET id = id - 1;
+SELECT * FROM staff;
+UPDATE staff SET id = id + 10;
 SELECT * FROM staff;
