@@ -6,3 +6,4 @@
 - **Fix.** Inputs keep their collations, and literals the cursor's context. Keys of ORDER BY, GROUP BY and windows are compared without qualifiers or casts. A number beyond the written outputs, a collation in doubt, or a name that has changed its meaning leaves the values as they were first computed.
 - **Tests.** The regression script of this name, and `volatile_calls_computed_again.sql`.
 - **Cost.** In those last cases the function misses later writes, as it did before.
+- **Since.** [A refusal](../volatile-calls-in-cursors.md) has replaced this, with tests of its own.

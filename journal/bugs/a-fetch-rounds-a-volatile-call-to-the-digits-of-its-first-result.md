@@ -6,3 +6,4 @@
 - **Fix.** An output that may be computed again is an unconstrained `numeric`, or an array of those, unless its digits were declared.
 - **Tests.** The regression script of this name, and `volatile_calls_computed_again.sql`.
 - **Cost.** None measured.
+- **Since.** [A refusal](../volatile-calls-in-cursors.md) has replaced this, with tests of its own.

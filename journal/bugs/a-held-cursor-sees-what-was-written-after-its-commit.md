@@ -6,3 +6,4 @@
 - **Fix.** They are computed before the transaction ends. A loop leaves its rows with the session while its body runs, so a COMMIT in a procedure that it calls reaches them too.
 - **Tests.** The regression script of this name, and `volatile_calls_computed_again.sql`.
 - **Cost.** That COMMIT takes the time, and fails if a row does, as in PostgreSQL.
+- **Since.** [A refusal](../volatile-calls-in-cursors.md) has replaced this, with tests of its own.

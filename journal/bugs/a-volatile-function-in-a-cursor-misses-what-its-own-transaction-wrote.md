@@ -7,3 +7,4 @@
 - **Tests.** The reproduction of this name, and `volatile_calls_at_each_fetch.sql`.
 - **Cost.** One small query for each such fetch, or for each 1,024 of its rows.
 - **Still open.** See the same entry.
+- **Since.** [A refusal](../volatile-calls-in-cursors.md) has replaced this, with tests of its own.

@@ -6,3 +6,4 @@
 - **Fix.** Only definitions of what the functions name count. After eight rows with no write, a fetch also computes as many rows ahead as have passed since the write, up to 1,024.
 - **Tests.** `volatile_calls_computed_again.sql` checks the answers. No test asserts on the time.
 - **Cost.** A write throws away at most as many computed rows as were fetched since the last.
+- **Since.** [A refusal](../volatile-calls-in-cursors.md) has replaced this, with tests of its own.

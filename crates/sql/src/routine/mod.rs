@@ -97,7 +97,8 @@ impl Binder<'_> {
 
     /// How often PostgreSQL makes a call.
     fn repeats_of(&self, call: &lookup::Call) -> Repeats {
-        let is_in_from = self.levels.last().is_none_or(|level| level.clause == Clause::From);
+        let is_in_from =
+            self.calls.inlining.is_empty() && self.levels.last().is_none_or(|level| level.clause == Clause::From);
         let has_constants = call.arguments.iter().all(|argument| self.needs_no_row(argument));
         if call.is_made_once || is_in_from && has_constants { Repeats::Once } else { Repeats::ForEachRow }
     }

@@ -304,15 +304,10 @@ impl Binder<'_> {
     ) -> Result<Expr> {
         let is_default = written.kind == ast::ExprKind::Default;
         let bind = |binder: &mut Self| {
-            let guarded_effects = binder.calls.guarded_effects;
             let value = binder.inserted_value(table, position, overriding, written)?;
             let is_in_turn = takes_default_in_turn(table, position, &value) || row.is_some() && reads_setting(&value);
             let is_effect = is_default && is_in_turn && !binder.writes.has_any_in_with;
-            if !is_effect {
-                return Ok(value);
-            }
-            binder.calls.guarded_effects = guarded_effects;
-            binder.as_earlier_effect(value)
+            if is_effect { binder.as_earlier_effect(value) } else { Ok(value) }
         };
         match row.filter(|_| is_default) {
             Some(row) => self.by_settings_of(Place::Default { row, position }, bind),

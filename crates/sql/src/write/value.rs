@@ -44,7 +44,10 @@ impl Binder<'_> {
             Some((sequence, _)) => assign(self.next_identity(sequence)?, column, "expression"),
             None => {
                 let outer = std::mem::replace(&mut self.calls.is_in_column_default, true);
+                // An INSERT gives its defaults their turns itself, and may bind one only to look at it.
+                let guarded_effects = self.calls.guarded_effects;
                 let default = self.default_of(column);
+                self.calls.guarded_effects = guarded_effects;
                 self.calls.is_in_column_default = outer;
                 default
             }

@@ -16,7 +16,7 @@ BEGIN;
 UPDATE stop SET id = 1 WHERE region = 1;
 UPDATE stop SET region = 1 WHERE region = 3;
 SELECT * FROM trip;
--- expect: 0A000
 ROLLBACK;
+-- expect: 0A000
 UPDATE stop SET region = 1, id = CASE region WHEN 1 THEN 1 ELSE id END;
 SELECT * FROM trip;

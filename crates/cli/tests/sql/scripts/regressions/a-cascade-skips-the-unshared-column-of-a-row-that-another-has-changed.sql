@@ -12,7 +12,7 @@ CREATE TABLE tour (
     FOREIGN KEY (origin, stop) REFERENCES lane ON UPDATE CASCADE
 );
 INSERT INTO lane VALUES (2, 1), (2, 2);
--- expect: 0A000
 INSERT INTO tour VALUES (2, 2, 1);
+-- expect: 0A000
 UPDATE lane SET origin = 1;
 SELECT * FROM tour;

@@ -12,8 +12,8 @@ CREATE TABLE payment (
     FOREIGN KEY (id) REFERENCES account ON UPDATE CASCADE
 );
 INSERT INTO account VALUES (1, 'EUR', 'Acme'), (2, 'EUR', 'Bolt'), (3, 'EUR', 'Kite');
--- expect: 0A000
 INSERT INTO payment TABLE account;
+-- expect: 0A000
 UPDATE account SET id = id - 1, currency = NULL;
 SELECT payer, name FROM payment JOIN account USING (id);
 
@@ -39,8 +39,8 @@ INSERT INTO customer SELECT generate_series(1, 3), 'EUR';
 INSERT INTO rebate SELECT id, currency, id FROM customer UNION ALL SELECT id, NULL, -id FROM customer;
 INSERT INTO reminder TABLE customer;
 BEGIN;
--- expect: 0A000
 INSERT INTO fee SELECT id, CASE WHEN n % 50 > 0 THEN currency END, id FROM customer, generate_series(1, 5000) n;
+-- expect: 0A000
 UPDATE customer SET id = id - 1, currency = NULL;
 ROLLBACK;
 SELECT id, currency, payer, count(*) FROM fee GROUP BY 1, 2, 3;

@@ -14,6 +14,7 @@ CREATE FUNCTION wrapped(price int) RETURNS bigint STABLE LANGUAGE sql AS 'SELECT
 CREATE FUNCTION doubled(price int) RETURNS int LANGUAGE plpgsql AS $$ BEGIN RETURN 2 * price; END $$;
 CREATE FUNCTION amounts() RETURNS SETOF int LANGUAGE plpgsql AS $$ BEGIN RETURN QUERY SELECT 5 FROM spent, purchase; END $$;
 CREATE FUNCTION above(price int) RETURNS SETOF int LANGUAGE sql AS 'SELECT amount + price FROM spent';
+CREATE FUNCTION highest(price int) RETURNS int STABLE LANGUAGE sql AS 'SELECT max(above) + price FROM above(1)';
 CREATE VIEW judged AS SELECT compiled(amount) FROM purchase;
 CREATE PROCEDURE fetch_around(query text, change text) LANGUAGE plpgsql AS $$
 DECLARE c refcursor; r record;
@@ -54,6 +55,8 @@ CALL fetch_around('SELECT above(amount) FROM purchase', 'INSERT INTO spent VALUE
 CALL fetch_around('SELECT * FROM purchase, above(amount)', 'INSERT INTO spent VALUES (60)');
 -- expect: 0A000
 CALL fetch_around('SELECT inlined(amount) FROM purchase ORDER BY id', 'INSERT INTO spent VALUES (60)');
+-- expect: 0A000
+CALL fetch_around('SELECT highest(amount) FROM purchase', 'INSERT INTO spent VALUES (60)');
 
 -- Whatever the change is.
 -- expect: 0A000

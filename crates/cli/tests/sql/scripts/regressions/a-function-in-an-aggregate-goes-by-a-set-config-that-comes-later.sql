@@ -7,7 +7,6 @@
 SET timezone = 'UTC';
 CREATE TABLE parcel AS SELECT generate_series(1, 3) AS id;
 CREATE FUNCTION day_of(moment timestamptz) RETURNS text LANGUAGE plpgsql AS $$
--- expect: 0A000
 DECLARE day date; BEGIN EXECUTE 'SELECT $1::date' INTO day USING moment; RETURN day; END $$;
 -- expect: 0A000
 SELECT set_config('TimeZone', 'Asia/Tokyo', true), day_of('2024-01-31 20:00+00') FROM parcel;
@@ -15,6 +14,7 @@ SELECT set_config('TimeZone', 'Asia/Tokyo', true), day_of('2024-01-31 20:00+00')
 SELECT set_config('TimeZone', 'Asia/Tokyo', true), count(*) FILTER (WHERE day_of('2024-01-31 20:00+00') = '2024-01-31') FROM parcel;
 -- expect: 0A000
 SELECT set_config('TimeZone', 'Asia/Tokyo', true), max(day_of('2024-01-31 20:00+00')) OVER () FROM parcel;
+-- expect: 0A000
 SELECT set_config('TimeZone', 'Asia/Tokyo', true), day_of('2024-01-31 20:00+00') FROM parcel WHERE id = 1 GROUP BY 2;
 SELECT day_of('2024-01-31 20:00+00')
 FROM (SELECT set_config('TimeZone', 'Asia/Tokyo', true), day_of('2024-01-31 20:00+00') FROM parcel LIMIT 0) s RIGHT JOIN parcel ON true;

@@ -12,6 +12,10 @@ SELECT variance(whole), stddev_pop(units), regr_avgx(n, units)::real, percentile
 SELECT n, stddev(whole) OVER (ORDER BY n ROWS 9 PRECEDING) FROM holding;
 SELECT avg(2147483647 - n), avg(9223372036854775807 - n) FROM holding;
 
+-- These overflow in PostgreSQL too.
+SELECT avg(interval '2000000000 days' + n * interval '1 day') FROM holding;
+SELECT avg(1e308::float8 - n) FROM holding;
+
 -- The count times the sum of the squares passes 38 digits.
 CREATE TABLE price (amount numeric(12,0), n int);
 INSERT INTO price SELECT 999999999999 - n % 2 * 100000000000, n FROM generate_series(1, 3400) n;

@@ -12,14 +12,13 @@ INSERT INTO booked (day, office) VALUES (DEFAULT, 1), (DEFAULT, go_to('Asia/Toky
 SELECT * FROM booked ORDER BY id;
 CREATE TABLE office AS SELECT 'Asia/Tokyo' AS zone;
 CREATE VIEW days (before, zone, after) AS
--- expect: 0A000
 SELECT day_of('2024-01-31 20:00+00'), 'in ' || set_config('TimeZone', (SELECT zone FROM office), true), day_of('2024-01-31 20:00+00');
-TABLE days;
 -- expect: 0A000
+TABLE days;
 SHOW timezone;
+-- expect: 0A000
 SELECT set_config('TimeZone', 'Asia/Tokyo', true), day_of('2024-01-31 20:00') FROM office;
 SELECT set_config('TimeZone', 'Nowhere', true), day_of('2024-01-31 20:00') FROM office;
--- expect: 0A000
 -- Aggregates, windows and keys are computed before the list's `set_config`.
 -- expect: 0A000
 SELECT set_config('TimeZone', 'Asia/Tokyo', true), count(*) FILTER (WHERE day_of('2024-01-31 20:00+00') = '2024-01-31') FROM office;
@@ -31,6 +30,7 @@ SELECT set_config('TimeZone', 'Asia/Tokyo', true), day_of('2024-01-31 20:00+00')
 SELECT set_config('TimeZone', 'Asia/Tokyo', true), day_of('2024-01-31 20:00+00') AS day FROM office ORDER BY day;
 -- expect: 0A000
 SELECT set_config('TimeZone', 'Asia/Tokyo', true), day_of('2024-01-31 20:00+00') FROM office ORDER BY day_of('2024-01-31 20:00+00');
+-- expect: 0A000
 SELECT set_config('TimeZone', 'Asia/Tokyo', true) FROM office HAVING day_of('2024-01-31 20:00+00') = '2024-01-31' OR count(*) = 0;
 SELECT (SELECT count(*) FROM (SELECT set_config('TimeZone', 'Asia/Tokyo', true), day_of('2024-01-31 20:00+00') FROM office WHERE zone = '') none),
     day_of('2024-01-31 20:00+00');

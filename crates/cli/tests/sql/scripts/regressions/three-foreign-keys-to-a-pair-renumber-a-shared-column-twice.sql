@@ -18,8 +18,8 @@ CREATE TABLE tour (
 );
 INSERT INTO port VALUES (1), (2), (3);
 INSERT INTO lane SELECT a.id, b.id FROM port a, port b ORDER BY 1, 2;
--- expect: 0A000
 INSERT INTO tour VALUES ('round', 1, 3, 1);
+-- expect: 0A000
 UPDATE port SET id = id - 1;
 SELECT * FROM tour;
 
@@ -30,7 +30,7 @@ CREATE TABLE detour (
     FOREIGN KEY (stop, destination) REFERENCES lane ON UPDATE CASCADE DEFERRABLE INITIALLY DEFERRED,
     FOREIGN KEY (origin, stop) REFERENCES lane ON UPDATE CASCADE DEFERRABLE INITIALLY DEFERRED
 );
--- expect: 0A000
 INSERT INTO detour VALUES (1, 1, 2);
+-- expect: 0A000
 UPDATE port SET id = id - 1;
 SELECT * FROM detour;

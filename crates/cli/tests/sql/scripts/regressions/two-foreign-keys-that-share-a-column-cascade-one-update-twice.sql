@@ -14,8 +14,8 @@ CREATE TABLE payment (
 CREATE TABLE note (id int REFERENCES account ON UPDATE CASCADE, currency text, about text);
 INSERT INTO account VALUES (1, 'EUR', 'Acme'), (2, 'EUR', 'Bolt'), (3, 'EUR', 'Kite');
 INSERT INTO payment TABLE account;
--- expect: 0A000
 INSERT INTO note TABLE account;
+-- expect: 0A000
 UPDATE account SET id = id - 1;
 SELECT payer, name FROM payment JOIN account USING (id);
 SELECT about, name FROM note JOIN account USING (id);
@@ -27,8 +27,8 @@ CREATE TABLE leg (
     FOREIGN KEY (region, destination) REFERENCES hub ON UPDATE CASCADE
 );
 INSERT INTO hub VALUES (1, 1), (1, 2), (2, 1), (2, 2);
--- expect: 0A000
 INSERT INTO leg VALUES ('north', 1, 1, 2), ('south', 2, 1, 2);
+-- expect: 0A000
 UPDATE hub SET region = region - 1;
 SELECT * FROM leg;
 UPDATE hub SET region = region + 10;
@@ -42,8 +42,8 @@ CREATE TABLE refund (
     FOREIGN KEY (id, currency) REFERENCES account (id, currency) ON UPDATE SET DEFAULT,
     FOREIGN KEY (currency, id) REFERENCES account (currency, id) ON UPDATE RESTRICT
 ) DISTRIBUTED REPLICATED;
--- expect: 0A000
 INSERT INTO refund TABLE account;
+-- expect: 0A000
 UPDATE account SET id = id - 1;
 SELECT * FROM refund;
 UPDATE account SET id = id + 10;
@@ -62,8 +62,8 @@ CREATE TABLE trip (
 INSERT INTO tenant VALUES (1), (2), (3);
 INSERT INTO truck SELECT id, 7 FROM tenant;
 INSERT INTO driver SELECT id, 8 FROM tenant;
--- expect: 0A000
 INSERT INTO trip SELECT 'of ' || id, id, 7, 8 FROM tenant;
+-- expect: 0A000
 UPDATE tenant SET id = id - 1;
 SELECT * FROM trip;
 
@@ -78,8 +78,8 @@ CREATE TABLE booking (
 );
 INSERT INTO port VALUES (1), (2);
 INSERT INTO lane VALUES (1, 2);
--- expect: 0A000
 INSERT INTO booking VALUES (1, 2);
+-- expect: 0A000
 UPDATE port SET id = id + 10;
 SELECT * FROM booking;
 
@@ -88,8 +88,8 @@ CREATE TABLE staff (
     id int PRIMARY KEY, team int, boss int REFERENCES staff ON UPDATE CASCADE, UNIQUE (id, team),
     FOREIGN KEY (boss, team) REFERENCES staff (id, team) ON UPDATE CASCADE
 );
--- expect: 0A000
 INSERT INTO staff VALUES (1, 5, NULL), (2, 5, 1), (3, 5, 2), (4, 5, 3);
+-- expect: 0A000
 UPDATE staff SET id = id - 1;
 SELECT * FROM staff;
 UPDATE staff SET id = id + 10;
