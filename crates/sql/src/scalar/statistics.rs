@@ -38,6 +38,12 @@ pub(super) fn as_decimal(value: Expr) -> Result<Expr> {
     expr::coerce(value, Type::Decimal { precision, scale: 0 }, Coercion::Explicit)
 }
 
+/// The same exact number, for arithmetic that must not end at 38 digits. Typing would see through a cast to `numeric`.
+pub(super) fn unconstrained(value: Expr) -> Result<Expr> {
+    let zero = expr::call("trim_scale", vec![as_decimal(Expr::bigint(0))?])?;
+    apply("+", &value, &zero)
+}
+
 fn float(value: Expr) -> Result<Expr> {
     expr::coerce(value, Type::Float8, Coercion::Implicit)
 }
@@ -65,8 +71,8 @@ impl Request<'_, '_> {
         }
         let a = as_decimal(pair[ys / 2].clone())?;
         let b = as_decimal(pair[ys.min(1)].clone())?;
-        let products = self.sum(apply("*", &a, &b)?);
-        let sum_a = self.sum(a);
+        let products = unconstrained(self.sum(apply("*", &a, &b)?))?;
+        let sum_a = unconstrained(self.sum(a))?;
         let sum_b = self.sum(b);
         apply("-", &apply("*", count, &products)?, &apply("*", &sum_a, &sum_b)?)
     }
@@ -118,7 +124,7 @@ impl Request<'_, '_> {
 
         let count = self.count(Vec::new());
         let n = float(count.clone())?;
-        let mean = |request: &mut Self, value: &Expr| apply("/", &float(request.sum(value.clone()))?, &n);
+        let mean = |request: &mut Self, value: &Expr| apply("/", &float(request.unbounded_sum(value.clone())?)?, &n);
         let moment = |request: &mut Self, ys: usize| float(request.co_moment(&count, [&x, &y], ys)?);
         let of_xx = 0;
         let of_xy = 1;
