@@ -21,7 +21,7 @@ from .with_undo import INTERRUPTIONS
 PAUSE = 0.3
 ROWS = 50_000
 READS_PER_TRANSACTION = 4
-READS = ["SELECT id FROM guarded", "SELECT id FROM guarded FOR SYSTEM_TIME AS OF 'before any policy'"]
+READS = ["SELECT id FROM guarded", *(f"SELECT id FROM {it} FOR SYSTEM_TIME AS OF 'before any policy'" for it in ("guarded", "report"))]
 TABLE = "CREATE TABLE guarded AS SELECT id, current_database()::text AS secret FROM generate_series(0, {}) id"
 # A session of the database may outlive its client, while its host is cut off or paused.
 IN_USE = "55006"
@@ -43,6 +43,7 @@ class Governor:
             connection.execute("CREATE ROLE clerk; CREATE DATABASE vault")
         with self.connect("vault") as connection:
             connection.execute(TABLE.format(ROWS))
+            connection.execute("CREATE VIEW report AS SELECT id FROM guarded; GRANT SELECT ON report TO clerk")
             connection.execute("SELECT ledgerline.keep_snapshot('before any policy')")
             connection.execute("ALTER TABLE guarded ENABLE ROW LEVEL SECURITY; CREATE POLICY one ON guarded USING (id = 0)")
             connection.execute("GRANT SELECT (id) ON guarded TO clerk")

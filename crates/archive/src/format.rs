@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 use model::catalog::Table;
 use model::version::FormatVersion;
 use model::{ClusterId, CommitNumber, SegmentId, SegmentStamp, StorageId, TxnId};
-use protocol::{DatedCommit, HistoryUpdate, Misdating, OpenTransactions, RestoreSource};
+use protocol::{DatedCommit, HistoryUpdate, OpenTransactions, RestoreSource, Setbacks};
 
 use crate::calls::{
     ArchiveEarly, ArchiveFiles, FilesRestored, MeasureHeldBack, PruneFiles, RestoreFiles, RestoredTable,
@@ -32,7 +32,7 @@ model::formats! {
         #[since(V4)] 10 => has_staged: bool,
         #[advisory(V5)] 11 => keep_history: Option<Duration>,
         #[advisory(V5)] 12 => history: Option<HistoryUpdate>,
-        #[advisory(V5)] 13 => misdating: Option<Misdating>,
+        #[advisory(V5)] 13 => setbacks: Option<Setbacks>,
     }
 
     struct Increment { 0 => after: CommitNumber, 1 => commits: Vec<DatedCommit>, 2 => manifests: Vec<ManifestRef> }

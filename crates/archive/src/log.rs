@@ -14,7 +14,7 @@ use futures::{StreamExt, TryStreamExt};
 use model::catalog::Catalog;
 use model::version::FormatVersion;
 use model::{ClusterId, CommitNumber, Result, SqlError, SqlState, TxnId};
-use protocol::{Archived, DatedCommit, HistoryUpdate, Misdating, OpenTransactions, micros};
+use protocol::{Archived, DatedCommit, HistoryUpdate, OpenTransactions, Setbacks, micros};
 
 use crate::sealed::{blocking, seal};
 use crate::{Archive, ManifestRef};
@@ -46,7 +46,7 @@ pub struct Record {
     /// From cluster version 5. With a base it has all that the cluster remembers, and otherwise what is new.
     pub history: Option<HistoryUpdate>,
     /// From cluster version 5. It covers all the records so far.
-    pub misdating: Option<Misdating>,
+    pub setbacks: Option<Setbacks>,
 }
 
 #[derive(Clone, Debug)]
@@ -70,14 +70,14 @@ impl Record {
     }
 
     /// The next record's account of the clocks, which have shown these times since, in this order.
-    pub fn misdating_after(&self, times: impl Iterator<Item = SystemTime>) -> Misdating {
-        let mut misdating = self.misdating.clone().unwrap_or_default();
+    pub fn setbacks_after(&self, times: impl Iterator<Item = SystemTime>) -> Setbacks {
+        let mut setbacks = self.setbacks.clone().unwrap_or_default();
         let mut given = self.until;
         for shown in times {
-            misdating.note(micros(shown), micros(given));
+            setbacks.note(micros(shown), micros(given));
             given = given.max(shown);
         }
-        misdating
+        setbacks
     }
 }
 

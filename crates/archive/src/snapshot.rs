@@ -62,13 +62,13 @@ impl Archive {
 
     /// Fails if the dates of the records cannot tell which commits came before a moment.
     async fn check_is_dated(&self, moment: SystemTime, kept: RangeInclusive<u64>) -> Result<()> {
-        let misdating = self.first_sound(kept.rev(), drop).await?.and_then(|last| last.misdating);
-        if misdating.is_some_and(|it| it.spoils(micros(moment), model::clock::now_micros())) {
+        let setbacks = self.first_sound(kept.rev(), drop).await?.and_then(|last| last.setbacks);
+        if setbacks.is_some_and(|it| it.put_in_doubt(micros(moment))) {
             let problem = format!(
                 "{} cannot be restored: the clocks had been set back, and its commits have later dates",
                 printed(moment)
             );
-            return Err(SqlError::new(SqlState::INVALID_PARAMETER_VALUE, problem)
+            return Err(SqlError::new(SqlState::SNAPSHOT_TOO_OLD, problem)
                 .hint("Give a moment before the clocks went wrong, or none for the latest. A new archive starts with right dates."));
         }
         Ok(())

@@ -302,9 +302,9 @@ impl Leader {
         let continued = last.filter(|last| last.through >= hold.after);
         let times = hold.commits.iter().map(|commit| commit.at).chain(last.map(|last| last.until));
         let until = times.fold(began, Ord::max);
-        let misdating = last.filter(|_| state.version() >= FormatVersion::V5).map(|last| {
+        let setbacks = last.filter(|_| state.version() >= FormatVersion::V5).map(|last| {
             let new = hold.commits.iter().filter(|commit| commit.number > last.through).map(|commit| commit.at);
-            last.misdating_after(new.chain([until, self.log.clock.now()]))
+            last.setbacks_after(new.chain([until, self.log.clock.now()]))
         });
 
         let mut increment = None;
@@ -337,7 +337,7 @@ impl Leader {
             fenced_by: state.fenced_by(),
             keep_history: state.timeline().and_then(Timeline::chosen_keep),
             history,
-            misdating,
+            setbacks,
             has_staged: state.restore().is_some_and(|restore| restore.table.is_some()),
         };
         let archived = record.summary();

@@ -13,7 +13,8 @@ use std::time::{Duration, SystemTime};
 use model::version::FormatVersion;
 use model::{CommitNumber, OwnWrites, Result, RoleId, SegmentId, SqlError, StatementNumber, StorageId, codec};
 use protocol::{
-    Command, Page, PageContents, ReadPage, Rejection, Stretch, Timeline, TimelineChange, WritePage, micros,
+    Command, MAX_CLOCK_LAG, Page, PageContents, ReadPage, Rejection, Stretch, Timeline, TimelineChange, WritePage,
+    micros,
 };
 use roaring::RoaringBitmap;
 use tokio::time::{Instant, sleep, timeout};
@@ -28,6 +29,7 @@ const READ_TIMEOUT: Duration = Duration::from_secs(30);
 /// A snapshot is never released before it is so many checks old.
 const YOUNG_FOR_CHECKS: usize = 8;
 const RELEASE_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+const CLOCK_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// Each step of the floor has the copies rewrite a chunk, so it takes only so many in the time that history is kept.
 const FLOOR_STEPS: u32 = 1000;
 /// After the clock has leapt, or the cluster has been down, history ages at most so many times as fast as time passes.
@@ -171,6 +173,26 @@ impl Leader {
             never = self.write_pages() => never,
             never = self.expire_history() => never,
             never = self.release_old_snapshots() => never,
+            never = self.note_setbacks() => never,
+        }
+    }
+
+    /// Commits show a setback only from the first after it, and only as far as the last before it. This sees all of it.
+    async fn note_setbacks(&self) -> Infallible {
+        let mut given = self.applied().state.timeline().map_or(0, |timeline| timeline.tail.until());
+        let mut looked_at = Instant::now();
+        loop {
+            sleep(CLOCK_CHECK_INTERVAL).await;
+            let now = micros(self.log.clock.now());
+            // The clock may have gone back at any time since the last look.
+            let unseen = looked_at.elapsed().as_micros() as i64;
+            let change = TimelineChange::SetBack { shown: now - unseen, given: given + unseen };
+            let must_note = now < given + unseen - MAX_CLOCK_LAG && self.applied().state.version() >= FormatVersion::V6;
+            let noted_at = Instant::now();
+            if !must_note || self.change_timeline(vec![change]).await.is_ok() {
+                given = now;
+                looked_at = noted_at;
+            }
         }
     }
 

@@ -142,9 +142,11 @@ impl LeaderHandle {
     }
 
     async fn commit_at(&self, time: i64, timeline: &Timeline, now: &Snapshot) -> Result<CommitNumber> {
-        if timeline.is_misdated(time, model::clock::now_micros()) {
-            return Err(SqlError::history_gone("the clocks had been set back, and its commits have later dates")
-                .hint("Named snapshots and UNDROP do not go by the clocks."));
+        if timeline.is_in_doubt(time, model::clock::now_micros()) {
+            return Err(SqlError::history_gone(
+                "the clocks were set back, so its commits cannot be told by their dates",
+            )
+            .hint("Named snapshots and UNDROP do not go by the clocks."));
         }
         if time >= timeline.tail.since {
             return Ok(timeline.tail.commit_at(time));

@@ -33,6 +33,9 @@ pub struct PastReads {
 }
 
 impl PastReads {
+    /// Under `ledgerline.as_of`, the position among the moments of the present, which policies read.
+    pub const PRESENT: usize = 0;
+
     /// The storage that a name stands for, and the commit at which to read it, if that is an old one.
     pub fn resolve(&self, name: StorageId) -> Option<(StorageId, CommitNumber)> {
         match name.split_moment() {

@@ -13,7 +13,6 @@ mod evaluator;
 mod host;
 mod interpreter;
 mod parser;
-mod parts;
 mod per_row;
 mod program;
 mod runtime;

@@ -7,7 +7,6 @@ use model::catalog::Routine;
 use sql::{Parsed, Survey};
 
 use crate::parser;
-use crate::parts::parts_of;
 use crate::program::{Block, Declared, Iteration, Level, Source, Statement, Step};
 use crate::runtime::Runtime;
 
@@ -15,7 +14,6 @@ impl Runtime {
     pub fn survey(&self, routine: &Arc<Routine>) -> Result<Survey> {
         let compiled = self.compile(routine)?;
         let mut survey = parser::names_in(&routine.body)?;
-        survey.parts = parts_of(&compiled.program.block)?;
         let mut blocks = vec![&compiled.program.block];
         let mut lists: Vec<&[Step]> = Vec::new();
         while let Some(Block { declarations, body, handlers, .. }) = blocks.pop() {

@@ -26,7 +26,7 @@ use crate::outcomes::{Outcomes, TxnStatus};
 use crate::probes::ProbeTarget;
 use crate::state::history_update::{Erasure, HistoryLoss, HistoryUpdate, TableDrop};
 use crate::state::layout_changes::LayoutChange;
-use crate::state::misdating::{Misdated, Misdating};
+use crate::state::setbacks::{Setback, Setbacks};
 use crate::state::{ArchiveChange, ArchiveState, Archived, DatedCommit, Hold};
 use crate::state::{ClusterState, Command, CommitRecord, Rejection, Segment};
 use crate::state::{FinishedRestore, Restore, RestoreChange, RestoreProgress, RestoreSource, RestoreStep, TableChoice};
@@ -337,9 +337,10 @@ model::formats! {
         8 => shed_at: Option<SystemTime>,
         9 => since: i64,
         10 => released_before: CommitNumber,
-        #[since(V5)] 11 => misdating: Option<Misdating>,
+        #[since(V5)] 11 => setbacks: Option<Setbacks>,
         #[since(V5)] 12 => aged_to: i64,
         #[since(V5)] 13 => erasure: Option<Erasure>,
+        #[since(V6)] 14 => forgotten: Option<Vector<DroppedObject>>,
     }
 
     struct Stretch {
@@ -377,8 +378,8 @@ model::formats! {
         #[since(V5)] 5 => schema: Option<model::ObjectId>,
     }
 
-    struct Misdating { 0 => stretches: Vector<Misdated>, 1 => longest_step: i64 }
-    struct Misdated { 0 => from: i64, 1 => through: i64, 2 => given: i64 }
+    struct Setbacks { 0 => stretches: Vector<Setback>, 1 => longest_step: i64 }
+    struct Setback { 0 => from: i64, 1 => through: i64, 2 => given: i64 }
 
     struct HistoryUpdate {
         0 => serial: u64,
@@ -401,6 +402,7 @@ model::formats! {
         6 => ReleaseBefore(0 => commit: CommitNumber),
         5 => Purge { 0 => storages: Vec<StorageId>, 1 => floor: CommitNumber, #[since(V5)] 2 => table: Option<model::ObjectId> },
         #[since(V5)] 7 => AgeTo(0 => time: i64),
+        #[since(V6)] 8 => SetBack { 0 => shown: i64, 1 => given: i64 },
     }
 
     custom CommitRecord {}

@@ -65,7 +65,7 @@ pub use replica::{CommitStore, Preparation, Readiness, Replica};
 pub use retention::{HistoryOrder, Retention};
 pub use state::history_update::{Erasure, HistoryLoss, HistoryUpdate, TableDrop};
 pub use state::holders::Holders;
-pub use state::misdating::Misdating;
+pub use state::setbacks::{MAX_CLOCK_LAG, Setbacks};
 pub use state::timeline::{DEFAULT_KEEP, micros, no_such_snapshot};
 pub use state::timeline::{DroppedObject, NamedSnapshot, Page, PageContents, Purge, Stretch, Timeline, TimelineChange};
 pub use state::{ArchiveChange, ArchiveState, Archived, DatedCommit, Hold};

@@ -83,7 +83,8 @@ impl Provisions {
     pub fn add_moments_to(&self, view: &mut ReadView) {
         if self.has_moments() {
             let as_of = view.past_commit();
-            let moments = self.pasts.iter().map(|(_, past)| past.commit).collect();
+            let present = view.as_of.as_ref().map(|_| view.snapshot.commit());
+            let moments = present.into_iter().chain(self.pasts.iter().map(|(_, past)| past.commit)).collect();
             view.past = Some(Arc::new(PastReads { as_of, moments }));
         }
     }

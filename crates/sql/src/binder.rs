@@ -67,8 +67,10 @@ pub(crate) struct Binder<'a> {
     pub writes: Writes,
     pub relied_on: Vec<ObjectId>,
     pub locks_rows: bool,
-    /// How many tables it reads with FOR SYSTEM_TIME.
+    /// How many tables it reads at another moment than its own.
     pub past_reads: u32,
+    /// Set while a part is bound that is of another moment than the statement. `catalog` is then of that one.
+    pub other_moment: Option<crate::past::OtherMoment>,
     pub sequence_uses: SequenceUses,
     /// The outputs of queries that have one value in all their rows.
     pub constant_columns: std::collections::HashSet<ColumnId>,
@@ -166,6 +168,7 @@ impl<'a> Binder<'a> {
             locks: Vec::new(),
             locks_rows: false,
             past_reads: 0,
+            other_moment: None,
             notices: Vec::new(),
             depth: 0,
             joins: 0,

@@ -33,7 +33,7 @@ impl Binder<'_> {
         }
         let still_holds =
             |drift: &Drift| drift.check_right(role, relation, privilege).and(drift.check_numbering(relation));
-        self.environment.drift().map_or(Ok(()), still_holds)
+        self.drift().map_or(Ok(()), still_holds)
     }
 
     pub fn require_on_columns(&mut self, relation: ObjectId, privilege: Privileges, columns: &[ColumnNumber]) {

@@ -514,6 +514,8 @@ pub(crate) struct Grant {
     pub verb: GrantVerb,
     pub privileges: Privileges,
     pub of_columns: Vec<(String, Privileges)>,
+    /// Whether HISTORY is named, or ALL is revoked.
+    pub has_history: bool,
     pub grantees: Vec<RoleName>,
 }
 

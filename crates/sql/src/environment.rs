@@ -8,7 +8,7 @@ use model::catalog::{Catalog, Drift, Moment, Past, QualifiedName, Routine};
 use model::scram::Salt;
 use model::{CommitNumber, ObjectId, Result, RoleId, SqlError, Type, Value};
 
-use crate::{Callee, Parsed, ProgramBuilder};
+use crate::{Callee, ProgramBuilder};
 
 /// What a routine's own body may do, apart from what it calls.
 #[derive(Default)]
@@ -22,29 +22,6 @@ pub struct Survey {
     /// The names in it that stand before a parenthesis, and the others. A qualified name counts as its parts.
     pub called: HashSet<String>,
     pub named: HashSet<String>,
-    /// All its statements and expressions, in no order.
-    pub parts: Vec<BodyPart>,
-}
-
-/// A statement or an expression of a routine's body, and what becomes of its result.
-#[derive(Default)]
-pub struct BodyPart {
-    /// `None` for what a cursor or GET DIAGNOSTICS gives.
-    pub source: Option<Parsed>,
-    /// The names of the variables that take it, with their labels and fields.
-    pub targets: Vec<String>,
-    /// Whether it decides what runs next.
-    pub is_condition: bool,
-    pub repetition: Repetition,
-}
-
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Repetition {
-    #[default]
-    Once,
-    InLoop,
-    /// It runs for each row of a query, so it can carry something from one row to the next.
-    ForEachRow,
 }
 
 pub trait Environment {

@@ -120,8 +120,9 @@ impl Binder<'_> {
         };
         let hides_values = !may_read(&self.user()) || !self.environment.callers_of_definers().iter().all(may_read);
         // A date is converted before a barrier drops its row, and under a reject limit even if no view selects it.
-        let is_behind_barrier =
-            self.views.iter().any(|view| self.catalog.access(view.id).is_some_and(|it| it.is_barrier));
+        // A SECURITY DEFINER function may hide rows as a barrier does.
+        let is_behind_barrier = !self.environment.callers_of_definers().iter().all(may_read)
+            || self.views.iter().any(|view| self.catalog.access(view.id).is_some_and(|it| it.is_barrier));
         let converts_hidden_dates = hides_values && (is_behind_barrier || external.rejects.is_some());
         let load = CopyIn {
             table_name: table.log_label().to_owned(),

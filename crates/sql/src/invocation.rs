@@ -42,6 +42,8 @@ pub struct Invocation {
     pub arguments: Query,
     /// Whether PostgreSQL would make the call exactly once. Otherwise it may have no effect, and nothing may vary in it.
     pub is_made_once: bool,
+    /// Whether a policy makes it under `ledgerline.as_of`, so that it must read the present.
+    pub is_of_present: bool,
     /// Whether it stands for a volatile call in each row of a FROM clause.
     pub is_for_rows: bool,
     /// Whether it stands for a volatile call in each row that takes a column's default.

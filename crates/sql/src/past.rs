@@ -1,16 +1,16 @@
-//! Reads a table as it was at an old commit.
+//! Reads a table or a view as it was at an old commit, and lets a policy read the present from there.
 //!
-//! The plan gets the old definition, under an id and storages that nothing else has. So no rewrite, statistic or shared
-//! scan can take it for the table of today, or of another moment.
+//! A table of another moment than its statement's gets an id and storages that nothing else has. So no rewrite, statistic
+//! or shared scan can take it for the table of today, or of another moment.
 //!
-//! Invariant: the rows are read only by a role that [`Past::check_may_read`] lets. Today's policies choose among them.
+//! Invariant: old rows are read under today's grants. Today's policies choose among them, by today's rows of other tables.
 
 use std::sync::Arc;
 
 use expr::{Coercion, Expr};
-use model::catalog::{Moment, Past, PastUse, Table};
+use model::catalog::{Catalog, Drift, Moment, Past, PastUse, Relation, Table};
 use model::version::{self, FormatVersion};
-use model::{ObjectId, Result, SqlError, SqlState, StorageId, Type, Value};
+use model::{ObjectId, PastReads, Result, SqlError, SqlState, StorageId, Type, Value};
 use plan::logical::Logical;
 
 use crate::binder::Binder;
@@ -20,6 +20,7 @@ use crate::scope::{Clause, Source};
 use crate::syntax::ast;
 
 /// An old snapshot, with its position among those that the statement reads.
+#[derive(Clone)]
 pub(crate) struct NumberedPast {
     pub number: usize,
     pub past: Arc<Past>,
@@ -27,12 +28,29 @@ pub(crate) struct NumberedPast {
 
 impl NumberedPast {
     pub fn storage(&self, storage: StorageId) -> Result<StorageId> {
-        storage.at_moment(self.number).ok_or_else(|| {
-            let problem = format!("a statement may read at most {} moments", StorageId::MAX_MOMENTS);
-            SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, problem)
-        })
+        storage_at(storage, self.number)
     }
 }
+
+fn storage_at(storage: StorageId, moment: usize) -> Result<StorageId> {
+    storage.at_moment(moment).ok_or_else(|| {
+        let problem = format!("a statement may read at most {} moments", StorageId::MAX_MOMENTS);
+        SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, problem)
+    })
+}
+
+/// The moment of a part of a statement, where that is not the statement's own.
+#[derive(Clone)]
+pub(crate) enum OtherMoment {
+    /// Within a view that is read FOR SYSTEM_TIME.
+    Past(NumberedPast),
+    /// Within a policy, under `ledgerline.as_of`.
+    Present,
+}
+
+/// The system relations that are the same at every moment, since roles are always today's.
+const ROLE_RELATIONS: [&str; 7] =
+    ["pg_roles", "pg_user", "pg_group", "pg_authid", "pg_auth_members", "enabled_roles", "applicable_roles"];
 
 /// A text is a time if it can be read as one, and otherwise the name of a snapshot.
 pub fn moment_of(text: &str, context: &expr::Context) -> Result<Moment> {
@@ -51,19 +69,115 @@ impl Binder<'_> {
         let is_cte = matches!(&read.name[..], [simple] if self.ctes.iter().any(|cte| cte.name == *simple));
         refuse(is_cte, "FOR SYSTEM_TIME of a WITH query")?;
         let Some(numbered) = self.past_at(&read.moment)? else { return self.read_relation(&read.name, alias) };
-        let mut table = Table::clone(&*self.table_at(&read.name, &numbered.past, PastUse::Filtered)?);
-        for partition in &mut table.partitioning.partitions {
-            partition.storage = numbered.storage(partition.storage)?;
-            partition.id = partition.id.or(Some(table.id));
+        let relation = self.relation_at(&read.name, &numbered.past)?;
+        if matches!(relation, Relation::View(_)) {
+            if let Err(denial) = numbered.past.check_may_name(self.reader(), &relation) {
+                self.deny(denial);
+            }
+            let catalog = numbered.past.catalog.clone();
+            let read = |binder: &mut Self| binder.beyond_row_locks(|binder| binder.read_stored(&relation, alias));
+            return self.at_other_moment(Some(OtherMoment::Past(numbered)), catalog, read);
         }
+        let table = self.table_at(&read.name, &numbered.past, PastUse::Filtered)?;
         let id = table.id;
-        self.past_reads += 1;
-        table.id = ObjectId(u32::MAX - self.past_reads);
-        table.foreign_keys.clear();
-        let table = Arc::new(table);
+        let table = self.renamed_for_moment(&table, numbered.number)?;
         let (scan, source) = self.scan(&if read.only { without_partitions(&table) } else { table }, alias);
         self.forbid_ungranted(id, &scan.table.columns, &source);
         Ok((self.beyond_row_locks(|binder| binder.visible_rows(scan, id))?, source))
+    }
+
+    fn renamed_for_moment(&mut self, table: &Table, moment: usize) -> Result<Arc<Table>> {
+        let mut table = table.clone();
+        for partition in &mut table.partitioning.partitions {
+            partition.storage = storage_at(partition.storage, moment)?;
+            partition.id = partition.id.or(Some(table.id));
+        }
+        self.past_reads += 1;
+        table.id = ObjectId(u32::MAX - self.past_reads);
+        table.foreign_keys.clear();
+        Ok(Arc::new(table))
+    }
+
+    /// A table of the binder's catalog, as the plan must name it.
+    pub fn at_moment_in_force(&mut self, table: &Arc<Table>) -> Result<Arc<Table>> {
+        match &self.other_moment {
+            Some(OtherMoment::Past(numbered)) => self.renamed_for_moment(table, numbered.number),
+            Some(OtherMoment::Present) if !table.name.is_temporary() => {
+                self.renamed_for_moment(table, PastReads::PRESENT)
+            }
+            _ => Ok(table.clone()),
+        }
+    }
+
+    /// The old snapshot that the part which is being bound is of, if any.
+    pub fn past_in_force(&self) -> Option<&Past> {
+        match &self.other_moment {
+            Some(OtherMoment::Past(numbered)) => Some(&numbered.past),
+            Some(OtherMoment::Present) => None,
+            None => self.environment.as_of(),
+        }
+    }
+
+    /// Set if the binder's catalog has the rights of a later commit than its definitions.
+    pub fn drift(&self) -> Option<&Drift> {
+        match self.other_moment {
+            Some(_) => self.past_in_force().map(|past| &*past.drift),
+            None => self.environment.drift(),
+        }
+    }
+
+    pub fn in_the_present<T>(&mut self, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        match self.environment.as_of() {
+            _ if self.past_in_force().is_none() => bind(self),
+            Some(past) => self.at_other_moment(Some(OtherMoment::Present), past.drift.now.clone(), bind),
+            None => self.at_other_moment(None, self.environment.catalog().clone(), bind),
+        }
+    }
+
+    fn at_other_moment<T>(
+        &mut self,
+        moment: Option<OtherMoment>,
+        catalog: Catalog,
+        bind: impl FnOnce(&mut Self) -> Result<T>,
+    ) -> Result<T> {
+        let outer_moment = std::mem::replace(&mut self.other_moment, moment);
+        let outer_catalog = std::mem::replace(&mut self.catalog, catalog);
+        // Equal calls at two moments may differ.
+        let answered = std::mem::take(&mut self.calls.answered);
+        let bound = bind(self);
+        self.calls.answered = answered;
+        self.catalog = outer_catalog;
+        self.other_moment = outer_moment;
+        bound
+    }
+
+    /// The plan can use a system relation, or call a function by itself, only at its statement's own moment.
+    pub fn refuse_at_other_moment(&self, what: &str) -> Result<()> {
+        match self.other_moment {
+            None => Ok(()),
+            Some(OtherMoment::Past(_)) => Err(SqlError::unsupported(format!("FOR SYSTEM_TIME of a view that {what}"))
+                .hint("SET ledgerline.as_of instead.")),
+            Some(OtherMoment::Present) => Err(SqlError::unsupported(format!(
+                "under ledgerline.as_of, a policy that {what}"
+            ))
+            .hint("Have the policy read a table, or call a function that is one query or has constant arguments.")),
+        }
+    }
+
+    pub fn check_system_relation_suits_moment(&self, name: &str) -> Result<()> {
+        if ROLE_RELATIONS.contains(&name) { Ok(()) } else { self.refuse_at_other_moment(&format!("reads {name}")) }
+    }
+
+    /// The names in a view were looked up with its owner's rights, which an old one lends only with HISTORY.
+    pub fn require_name_in_old_view(&mut self, relation: &Relation) {
+        let (Some(past), Some(view)) = (self.past_in_force(), self.views.last()) else { return };
+        let user = self.user();
+        if self.reader() == user
+            && !past.lends_to(user, view.id)
+            && let Err(denial) = past.check_may_name(user, relation)
+        {
+            self.deny(denial);
+        }
     }
 
     /// `None` if the moment is not known, and the plan will not run.
@@ -94,15 +208,19 @@ impl Binder<'_> {
         }
     }
 
-    /// The table that has this name today, if it existed then, and otherwise the one that had it then.
-    pub fn table_at(&mut self, name: &[String], past: &Past, usage: PastUse) -> Result<Arc<Table>> {
+    /// The relation that has this name today, if it existed then, and otherwise the one that had it then.
+    fn relation_at(&self, name: &[String], past: &Past) -> Result<Relation> {
         let today = self.find_relation(name)?;
         refuse(today.as_ref().is_some_and(|it| it.name().is_temporary()), "the history of a temporary table")?;
         let by_name = self.candidates(name)?.find_map(|candidate| past.catalog.find(&candidate));
         let relation = today.and_then(|today| past.catalog.get(today.id())).or(by_name);
-        let relation = relation.ok_or_else(|| no_such_relation(name).detail("It did not exist at that moment."))?;
+        relation.cloned().ok_or_else(|| no_such_relation(name).detail("It did not exist at that moment."))
+    }
+
+    pub fn table_at(&mut self, name: &[String], past: &Past, usage: PastUse) -> Result<Arc<Table>> {
+        let relation = &self.relation_at(name, past)?;
         let table = past.catalog.table_of(relation).ok_or_else(|| {
-            SqlError::unsupported(format!("FOR SYSTEM_TIME of a {}", relation.noun()))
+            SqlError::unsupported(format!("this use of FOR SYSTEM_TIME with a {}", relation.noun()))
                 .hint("SET ledgerline.as_of shows every kind of relation as it was.")
         })?;
         if table.external.is_some() {

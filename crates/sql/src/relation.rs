@@ -163,6 +163,7 @@ impl Binder<'_> {
                 return self.read_stored(&relation, alias);
             }
             if let Some(heading) = self.system_relation(&candidate) {
+                self.check_system_relation_suits_moment(heading.name)?;
                 return Ok(self.system_scan(heading, alias));
             }
         }
@@ -196,9 +197,10 @@ impl Binder<'_> {
         (plan, Source { name, hidden, ..Source::anonymous(fields) })
     }
 
-    fn read_stored(&mut self, relation: &Relation, alias: Option<&str>) -> Result<(Logical, Source)> {
+    pub fn read_stored(&mut self, relation: &Relation, alias: Option<&str>) -> Result<(Logical, Source)> {
         self.require_on_columns(relation.id(), Privileges::SELECT, &[]);
         self.usage.relations.push((relation.id(), self.reader()));
+        self.require_name_in_old_view(relation);
         let (plan, mut source) = match relation {
             Relation::Table(table) if let Some(external) = &table.external => {
                 self.read_external(table, external, alias)?
@@ -212,9 +214,10 @@ impl Binder<'_> {
                     self.denial = Some(error.hint("Use the REFRESH MATERIALIZED VIEW command."));
                 }
                 if self.denial.is_none() {
-                    self.denial = self.environment.as_of().and_then(|past| past.check_is_kept(&table).err());
+                    self.denial = self.past_in_force().and_then(|past| past.check_is_kept(&table).err());
                 }
-                let (scan, source) = self.scan(&table, alias);
+                let scanned = self.at_moment_in_force(&table)?;
+                let (scan, source) = self.scan(&scanned, alias);
                 if table.materialized.is_some() {
                     let letters = self.letters_of_columns(relation)?;
                     self.give_letters(source.fields.iter().map(|field| field.column).zip(letters))?;
@@ -309,13 +312,17 @@ impl Binder<'_> {
             let message = format!("infinite recursion detected in rules for relation \"{}\"", view.name.name);
             return Err(SqlError::new(SqlState::INVALID_OBJECT_DEFINITION, message));
         }
-        self.check_old_view(view.id)?;
+        self.drift().map_or(Ok(()), |drift| drift.check_owner(self.user(), view.id))?;
+        let may_explain = self.denial.is_none() && !self.lends_to(self.reader(), view.id);
         let query = self.stored_query(&view.query)?;
         self.views.push(view.clone());
         let bind = |binder: &mut Self| binder.query(&query).and_then(|rows| binder.materialize(rows));
         let has_its_types = |(_, fields): &(Logical, Vec<Field>)| have_types_of(fields, view);
         let rows = self.in_either_reading(|binder| binder.apart(|binder| binder.unrecorded(bind)), has_its_types);
         self.views.pop();
+        if let Some((past, denial)) = self.past_in_force().zip(self.denial.clone()).filter(|_| may_explain) {
+            self.denial = Some(past.explain_denial(denial, view.id));
+        }
         rows
     }
 

@@ -2,13 +2,14 @@
 //!
 //! Rights are checked by the binder, because every way to reach a table passes through it, and passes again each time
 //! that a prepared statement runs. Whatever a view names is checked against the view's owner, unless it has `security_invoker`.
+//! In the past that is so only for a role that has HISTORY on the view.
 //!
 //! As in PostgreSQL, a missing right to a table's rows is reported only once the whole statement is bound, and not at
 //! all while it is only described or stored, or for a part that is thrown away. Any other missing right is reported at once.
 //!
 //! Invariant: a statement that lacks a right yields no plan and takes no lock.
 
-use model::catalog::{Access, Privileges, QualifiedName, Relation, no_such_role};
+use model::catalog::{Privileges, QualifiedName, Relation, no_such_role};
 use model::{ObjectId, Result, RoleId, SqlError};
 
 use crate::binder::Binder;
@@ -43,11 +44,20 @@ impl Binder<'_> {
 
     /// The role against which relations are checked here.
     pub fn reader(&self) -> RoleId {
-        let of_view = |access: &Access| if access.is_invoker { self.user() } else { access.owner };
-        match self.views.last() {
-            Some(view) => self.catalog.access(view.id).map_or(RoleId::PUBLIC, of_view),
-            None => self.policies.last().map_or(self.user(), |guarded| guarded.role),
-        }
+        let outermost = self.policies.last().map_or(self.user(), |guarded| guarded.role);
+        self.views.iter().fold(outermost, |caller, view| match self.catalog.access(view.id) {
+            Some(access) if access.is_invoker || !self.lends_to(caller, view.id) => self.user(),
+            Some(access) => access.owner,
+            None => RoleId::PUBLIC,
+        })
+    }
+
+    /// Whether a view may use its owner's rights, when it is read by the right of `caller`.
+    pub fn lends_to(&self, caller: RoleId, view: ObjectId) -> bool {
+        self.past_in_force().is_none_or(|past| {
+            let was_invoker = past.drift.then.access(view).is_some_and(|access| access.is_invoker);
+            !was_invoker && (past.lends_to(caller, view) || past.lends_to(self.user(), view))
+        })
     }
 
     /// Has the statement fail if it comes to be run. The first denial stands.
@@ -104,7 +114,7 @@ impl Binder<'_> {
 
     pub fn check(&self, role: RoleId, object: ObjectId, any_of: Privileges) -> Result<()> {
         match self.catalog.privileges(role, object).intersects(any_of) {
-            true => self.environment.drift().map_or(Ok(()), |drift| drift.check_right(role, object, any_of)),
+            true => self.drift().map_or(Ok(()), |drift| drift.check_right(role, object, any_of)),
             false => Err(SqlError::denied(format!("permission denied for {}", self.describe(object)))),
         }
     }

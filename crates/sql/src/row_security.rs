@@ -163,7 +163,25 @@ impl Binder<'_> {
         Err(SqlError::unsupported("this use of a table with row-level security"))
     }
 
+    /// Whatever moment the rows are of, the policies read the present, so an entitlement that is withdrawn opens nothing.
     fn guard_scan(&mut self, scan: Scan, guarded: Guarded, commands: &[PolicyCommand]) -> Result<Logical> {
+        if let Some(past) = self.past_in_force() {
+            let policies = commands.iter().flat_map(|command| self.policies_for(guarded, *command));
+            policies.filter_map(|it| it.using).try_for_each(|using| past.drift.check_columns(guarded.table, &using))?;
+        }
+        self.in_the_present(|binder| binder.filter_by_policies(scan, guarded, commands))
+    }
+
+    fn policies_for(&self, guarded: Guarded, command: PolicyCommand) -> Vec<Policy> {
+        let roles = self.catalog.roles().inherited_by(guarded.role);
+        let applies = |policy: &&Policy| {
+            [PolicyCommand::All, command].contains(&policy.command)
+                && policy.roles.iter().any(|role| *role == RoleId::PUBLIC || roles.contains(role))
+        };
+        self.catalog.policies_of(guarded.table).iter().filter(applies).cloned().collect()
+    }
+
+    fn filter_by_policies(&mut self, scan: Scan, guarded: Guarded, commands: &[PolicyCommand]) -> Result<Logical> {
         let row = self.scanned_row(&scan, guarded.table);
         let mut conditions = Vec::new();
         for &command in commands {
@@ -205,15 +223,9 @@ impl Binder<'_> {
         row: &Source,
         is_new: bool,
     ) -> Result<Vec<(Option<String>, Expr)>> {
-        let security = self.catalog.access(guarded.table).and_then(|access| access.row_security.clone());
-        let roles = self.catalog.roles().inherited_by(guarded.role);
-        let applies = |policy: &&Policy| {
-            [PolicyCommand::All, command].contains(&policy.command)
-                && policy.roles.iter().any(|role| *role == RoleId::PUBLIC || roles.contains(role))
-        };
         let mut permissive = Vec::new();
         let mut conditions = Vec::new();
-        for policy in security.iter().flat_map(|security| &security.policies).filter(applies) {
+        for policy in self.policies_for(guarded, command) {
             let Some(definition) = policy.check.as_ref().filter(|_| is_new).or(policy.using.as_ref()) else { continue };
             let passes = self.policy_condition(guarded, definition, row)?;
             match policy.is_restrictive {
@@ -238,7 +250,7 @@ impl Binder<'_> {
             self.denial = Some(SqlError::new(SqlState::INVALID_OBJECT_DEFINITION, message));
             return Ok(Expr::FALSE);
         }
-        if let Some(drift) = self.environment.drift() {
+        if let Some(drift) = self.drift() {
             drift.check_columns(table, definition)?;
             drift.check_policy(table, definition)?;
         }

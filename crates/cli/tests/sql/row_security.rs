@@ -98,7 +98,7 @@ async fn history_obeys_todays_rules(admin: &Session, ann: &Session) {
 
     admin.run("ALTER POLICY own ON pay USING (id IN (SELECT id FROM allowed)); DELETE FROM allowed WHERE id > 1").await;
     assert_eq!(ann.value(&count).await, "1");
-    assert_denied(ann, in_the_past).await;
+    assert_eq!(ann.value(in_the_past).await, "1");
 
     admin.run("REVOKE ALL ON pay FROM ann; GRANT SELECT (id) ON pay TO ann").await;
     assert_eq!(ann.value(&format!("SELECT id {OF_THEN}")).await, "1");

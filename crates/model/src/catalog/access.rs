@@ -164,6 +164,9 @@ pub struct Access {
     pub is_barrier: bool,
     /// A view's `security_invoker`: it reads with the current user's rights, and not its owner's.
     pub is_invoker: bool,
+    /// The roles that have HISTORY on a view or a routine: in the past, it lends its owner's rights only to them.
+    /// This is no [`Privileges`], since ALL must not give it, and PostgreSQL's clients know no letter for it.
+    pub history: Vec<RoleId>,
 }
 
 impl Access {
@@ -177,6 +180,7 @@ impl Access {
             row_security: None,
             is_barrier: false,
             is_invoker: false,
+            history: Vec::new(),
         }
     }
 
@@ -221,7 +225,7 @@ impl Access {
     /// All the roles that it names.
     pub fn roles(&self) -> impl Iterator<Item = RoleId> {
         let grants = self.grants.iter().chain(self.columns.iter().map(|(_, grants)| grants));
-        let targets = self.policies().iter().flat_map(|policy| &policy.roles).copied();
+        let targets = self.policies().iter().flat_map(|policy| &policy.roles).chain(&self.history).copied();
         grants.flat_map(Grants::roles).chain(targets.filter(|role| *role != RoleId::PUBLIC)).chain([self.owner])
     }
 }
@@ -248,6 +252,12 @@ impl Catalog {
     /// Whether `role` may alter and drop the object, and grant it to others.
     pub fn owns(&self, role: RoleId, object: ObjectId) -> bool {
         self.access(object).is_some_and(|access| self.roles.has_privileges_of(role, access.owner))
+    }
+
+    /// Whether `role` owns a view or a routine, or has been granted HISTORY on it.
+    pub fn has_history_of(&self, role: RoleId, object: ObjectId) -> bool {
+        let mut grantees = self.access(object).into_iter().flat_map(|access| &access.history);
+        self.owns(role, object) || grantees.any(|to| *to == RoleId::PUBLIC || self.roles.has_privileges_of(role, *to))
     }
 
     /// All that `role` may do with the object, by any route.
@@ -296,6 +306,9 @@ impl Catalog {
             // PostgreSQL still takes the name of this privilege, which nobody has any more.
             if lower == "rule" && possible.contains(Privileges::SELECT) {
                 return Ok(false);
+            }
+            if lower == "history" && own.intersects(Privileges::TRIGGER | Privileges::EXECUTE) {
+                return Ok(self.has_history_of(role, object));
             }
             let to_grant = lower.strip_suffix(" with grant option");
             let privilege = Privileges::named(to_grant.unwrap_or(&lower)).filter(|named| possible.contains(*named));

@@ -13,7 +13,7 @@ use imbl::Vector;
 
 use super::questions::Questions;
 use super::{
-    Access, Catalog, CatalogChange, Choices, Definition, PolicyCommand, Privileges, Relation, Routine, TableColumn,
+    Access, Catalog, CatalogChange, Definition, PolicyCommand, Privileges, Relation, Routine, TableColumn,
     changed_meanwhile,
 };
 use crate::{CommitNumber, ObjectId, Result, RoleId, SqlError};
@@ -129,7 +129,16 @@ impl Drift {
         {
             return Err(self.denied(object));
         }
-        if is_new && self.has_changed(object) { Err(self.refusal(object)) } else { Ok(()) }
+        let has_changed = || if self.is_history { self.has_lost_column(object) } else { self.has_changed(object) };
+        if is_new && has_changed() { Err(self.refusal(object)) } else { Ok(()) }
+    }
+
+    /// A right to a table is a right to its past rows, but not to columns that had gone before it was given.
+    fn has_lost_column(&self, object: ObjectId) -> bool {
+        let Some(then) = self.then.get(object) else { return false };
+        let kept = self.now.get(object).map_or(&[][..], Relation::columns);
+        let has_lost = then.columns().iter().any(|old| kept.iter().all(|new| new.number != old.number));
+        has_lost || then.as_partition().is_some_and(|partition| self.has_lost_column(partition.table))
     }
 
     fn is_newly_granted(&self, role: RoleId, object: ObjectId, any_of: Privileges) -> bool {
@@ -182,10 +191,10 @@ impl Drift {
     }
 
     /// Fails if the old text of a view or of a SECURITY DEFINER function would run with rights that it never had, or
-    /// may not lend them to `user`.
-    pub fn check_owner(&self, user: RoleId, object: ObjectId, choices: impl FnOnce() -> Result<Choices>) -> Result<()> {
+    /// may not lend them to `user`. In history, [`Past::lends_to`](super::Past::lends_to) decides instead.
+    pub fn check_owner(&self, user: RoleId, object: ObjectId) -> Result<()> {
         if self.is_history {
-            self.check_hides_as_much(user, object, choices)?;
+            return Ok(());
         }
         let Some(owner) = self.then.access(object).map(|access| access.owner) else { return Ok(()) };
         let is_invoker = |catalog: &Catalog| catalog.access(object).is_some_and(|access| access.is_invoker);
@@ -195,7 +204,7 @@ impl Drift {
             Some(view) => self.has_any_lender_gained(owner, view),
             None => self.has_gained_anything(owner),
         };
-        let is_guard = !self.is_history && !is_invoker(&self.then) && !self.then.roles().has_privileges_of(user, owner);
+        let is_guard = !is_invoker(&self.then) && !self.then.roles().has_privileges_of(user, owner);
         let is_new = has_new_rights || is_guard && self.may_admit(user, object);
         if is_new && self.has_changed(object) { Err(self.refusal(object)) } else { Ok(()) }
     }
@@ -208,8 +217,7 @@ impl Drift {
             if self.has_gained(role, on) {
                 return true;
             }
-            let inner =
-                self.then.get(on).filter(|it| !self.is_history && it.query().is_some() && seen.insert((role, on)));
+            let inner = self.then.get(on).filter(|it| it.query().is_some() && seen.insert((role, on)));
             if let Some((inner, access)) = inner.zip(self.then.access(on)) {
                 let lender = if access.is_invoker { role } else { access.owner };
                 pending.extend(inner.references().map(|on| (lender, on)));
@@ -222,7 +230,8 @@ impl Drift {
         let mut columns = self.now.access(on).into_iter().flat_map(|it| &it.columns).map(|(number, _)| Some(*number));
         let is_new = |it| !self.then.column_privileges(role, on, it).contains(self.now.column_privileges(role, on, it));
         !self.then.privileges(role, on).contains(self.now.privileges(role, on))
-            || !self.is_history && (columns.any(is_new) || self.may_see_more_rows(role, on))
+            || columns.any(is_new)
+            || self.may_see_more_rows(role, on)
     }
 
     fn regranted(&self) -> impl Iterator<Item = ObjectId> {
@@ -254,12 +263,6 @@ impl Drift {
 
     /// Fails unless a condition of one of today's policies means the same among the old definitions.
     pub fn check_policy(&self, table: ObjectId, condition: &Definition) -> Result<()> {
-        if self.is_history && condition.objects().next().is_some() {
-            return Err(self
-                .denied(table)
-                .detail("A policy reads a table or calls a function, which would be those of that moment.")
-                .hint("Use FOR SYSTEM_TIME AS OF, under which a policy reads the present."));
-        }
         let is_old = self.then.access(table).is_some_and(|then| then.definitions().any(|it| it == condition));
         let differs = |id| self.then.access(id).is_none() || self.has_changed(id);
         let is_outdated = if is_old { self.uses_redefined(condition) } else { condition.objects().any(differs) };
@@ -299,7 +302,7 @@ impl Drift {
 
     fn refusal(&self, object: ObjectId) -> SqlError {
         match self.is_history {
-            true => self.denied(object).detail("It was defined otherwise at that moment, and the right is newer."),
+            true => self.denied(object).detail("It had other columns at that moment, and the right is newer."),
             false => changed_meanwhile(),
         }
     }
@@ -328,7 +331,7 @@ impl Drift {
             }
             pending.extend(relation.as_partition().map(|partition| partition.table));
             pending.extend(relation.references());
-            let policies = self.now.access(id).filter(|_| !self.is_history).into_iter().flat_map(Access::definitions);
+            let policies = self.now.access(id).into_iter().flat_map(Access::definitions);
             pending.extend(policies.flat_map(Definition::objects));
             pending.extend(relation.query().into_iter().flat_map(|query| query.routines()));
         }
@@ -344,12 +347,6 @@ impl Drift {
     fn differs(&self, relation: &Relation) -> bool {
         match (relation, self.now.get(relation.id())) {
             (Relation::Table(then), Some(Relation::Table(now))) if Arc::ptr_eq(then, now) => false,
-            // A right to a table is a right to its past rows, but not to columns that had gone before it was given.
-            (Relation::Table(_) | Relation::Partition(_), Some(now))
-                if self.is_history && relation.query().is_none() =>
-            {
-                relation.columns().iter().any(|then| now.columns().iter().all(|now| now.number != then.number))
-            }
             (Relation::Partition(then), Some(Relation::Partition(now))) if Arc::ptr_eq(then, now) => false,
             (then, now) => now != Some(then),
         }

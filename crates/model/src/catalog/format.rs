@@ -48,6 +48,7 @@ crate::formats! {
         #[since(V4)] 5 => row_security: Option<Arc<RowSecurity>>,
         #[since(V4)] 6 => is_barrier: bool,
         #[since(V4)] 7 => is_invoker: bool,
+        #[since(V6)] 8 => history: Vec<RoleId>,
     }
 
     struct RowSecurity { 0 => is_enabled: bool, 1 => is_forced: bool, 2 => policies: Vec<Policy> }

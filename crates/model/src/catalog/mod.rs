@@ -24,6 +24,7 @@ mod past_rights;
 mod policies;
 mod premises;
 mod questions;
+mod redefinitions;
 mod removal;
 mod resource_groups;
 mod restored;
@@ -54,7 +55,7 @@ pub use partitions::{
     Template,
 };
 pub use past::{Moment, Past};
-pub use past_rights::{Choices, PastUse};
+pub use past_rights::PastUse;
 pub use policies::{Policy, PolicyCommand, RowSecurity};
 pub use premises::Premise;
 pub use removal::Removal;

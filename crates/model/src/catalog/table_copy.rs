@@ -139,25 +139,13 @@ fn numbered(relation: &Relation, number: ColumnNumber) -> Option<&TableColumn> {
     relation.columns().iter().find(|it| it.number == number)
 }
 
-/// The column that `was` has become, if no renumbering is on record but one may have been made below cluster version 5.
-/// That looks like a swap of names, so there is none where the name and the number lead to different columns.
-fn likely_column<'r>(old: &Relation, was: &TableColumn, new: &'r Relation) -> Option<&'r TableColumn> {
-    let namesake = new.columns().iter().find(|it| it.name == was.name);
-    let parent = |relation: &Relation| relation.as_partition().map(|it| it.table);
-    if parent(new).is_some_and(|it| Some(it) != parent(old)) {
-        let is_told_by_type =
-            |relation: &Relation| relation.columns().iter().all(|it| (it.ty == was.ty) == (it.name == was.name));
-        return namesake.filter(|it| it.number == was.number || (is_told_by_type(old) && is_told_by_type(new)));
+/// A renumbering copies the rows, so a relation that still has one of its storages has had none.
+fn has_kept_storage(source: &Catalog, old: &Relation, target: &Catalog, new: &Relation) -> bool {
+    match source.table_of(old).zip(target.table_of(new)) {
+        Some((old, new)) => old.storages().any(|storage| new.storages().any(|it| it == storage)),
+        // Only tables are renumbered.
+        None => true,
     }
-    // A renumbering changes no name and no type, so it does not explain a new name here and another type under the old one.
-    let is = numbered(new, was.number)?;
-    let is_renamed = is.ty == was.ty && old.columns().iter().all(|it| it.name != is.name);
-    let may_be_renumbered = namesake.filter(|it| it.number != was.number).is_some_and(|it| {
-        numbered(old, it.number).is_some_and(|other| !is_renamed || it.ty == was.ty || it.ty != other.ty)
-    });
-    // Or the column with this number may be another, and the one that is wanted may have been renamed.
-    let may_be_another = namesake.is_none() && old.columns().iter().any(|it| (&it.name, it.ty) == (&is.name, is.ty));
-    (!may_be_renumbered && !may_be_another).then_some(is)
 }
 
 struct TableCopy<'a> {
@@ -302,12 +290,10 @@ impl TableCopy<'_> {
         let steps = renumberings(new).strip_prefix(renumberings(old));
         let step = |number, step: &Renumbering| step.iter().find(|(from, _)| *from == number).map(|(_, to)| *to);
         let followed = steps.and_then(|steps| numbered(new, steps.iter().try_fold(number, step)?));
-        let found = match steps {
-            _ if old.id() != new.id() || self.origin == Origin::OtherCluster => namesake,
-            _ if self.is_on_record => followed,
-            Some([]) => likely_column(old, was, new),
-            _ => followed.filter(|it| it.name == was.name),
-        };
+        let is_namesake = old.id() != new.id() || self.origin == Origin::OtherCluster;
+        // Below cluster version 5 a renumbering left no record.
+        let is_certain = is_namesake || self.is_on_record || has_kept_storage(self.source, old, self.target, new);
+        let found = if is_namesake { namesake } else { followed.filter(|_| is_certain) };
         found.map(|found| (was, found)).ok_or_else(|| {
             let problem = format!(
                 "table \"{}\" needs the column \"{}\" that {} had",
@@ -315,10 +301,13 @@ impl TableCopy<'_> {
                 was.name,
                 self.target.describe(new.id())
             );
-            SqlError::new(SqlState::UNDEFINED_COLUMN, problem).hint(match followed.and(namesake) {
-                Some(_) if old.id() == new.id() => "Another column has taken its name. Rename that one, and try again.",
-                _ => "FOR SYSTEM_TIME AS OF can still read its rows.",
-            })
+            let error = SqlError::new(SqlState::UNDEFINED_COLUMN, problem);
+            match is_certain {
+                true => error.hint("FOR SYSTEM_TIME AS OF can still read its rows."),
+                false => error
+                    .detail("That table has been rewritten since, and no record says which column this has become.")
+                    .hint("Replace that table by a new one of its name. Its columns are then found by name."),
+            }
         })
     }
 

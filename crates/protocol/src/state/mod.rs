@@ -10,10 +10,10 @@ mod archiving;
 pub(crate) mod history_update;
 pub(crate) mod holders;
 pub(crate) mod layout_changes;
-pub(crate) mod misdating;
 #[cfg(test)]
 mod rack_tests;
 mod restoring;
+pub(crate) mod setbacks;
 pub(crate) mod timeline;
 
 use std::collections::{BTreeMap, BTreeSet};

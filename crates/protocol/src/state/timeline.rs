@@ -16,7 +16,7 @@ use model::version::FormatVersion;
 use model::{CommitNumber, ObjectId, RoleId, SqlError, SqlState, StorageId, codec};
 
 use super::{ClusterState, CommitRecord, Rejection, require};
-use crate::{Erasure, HistoryOrder, Misdating};
+use crate::{Erasure, HistoryOrder, MAX_CLOCK_LAG, Setbacks};
 
 pub const DEFAULT_KEEP: Duration = Duration::from_secs(7 * 24 * 3600);
 const BYTES_PER_TIME: usize = 9;
@@ -47,6 +47,9 @@ pub struct Timeline {
     pub purged: OrdMap<StorageId, Purge>,
     /// Oldest first.
     pub dropped: Vector<DroppedObject>,
+    /// Tables whose past is gone from here, though a follower may still have it. A purge can name them. Oldest first.
+    /// It is kept from cluster version 6, once the cluster has an archive.
+    pub(crate) forgotten: Option<Vector<DroppedObject>>,
     /// When history was last given up for lack of room.
     pub shed_at: Option<SystemTime>,
     /// Transactions must let go of their snapshots of earlier commits, and read them as history.
@@ -54,7 +57,7 @@ pub struct Timeline {
     /// About the time by which history last expired. It trails clocks that have leapt. Zero below cluster version 5.
     pub aged_to: i64,
     /// It is kept from cluster version 5.
-    pub(crate) misdating: Option<Misdating>,
+    pub(crate) setbacks: Option<Setbacks>,
     /// It is kept from cluster version 5.
     pub(crate) erasure: Option<Erasure>,
 }
@@ -131,6 +134,11 @@ pub enum TimelineChange {
     },
     ReleaseBefore(CommitNumber),
     AgeTo(i64),
+    /// The leader's clock has gone back from `given` to `shown`.
+    SetBack {
+        shown: i64,
+        given: i64,
+    },
     Stage(StorageId),
     /// Adds the staged page, whose rows have been committed.
     Seal {
@@ -218,17 +226,21 @@ impl Timeline {
             snapshots,
             purged,
             dropped,
+            forgotten: None,
             shed_at,
             released_before,
             aged_to: 0,
-            misdating: None,
+            setbacks: None,
             erasure: None,
         }
     }
 
-    /// Whether commits that were made before a time may be dated after it. `now` is what the clocks show.
-    pub fn is_misdated(&self, time: i64, now: i64) -> bool {
-        self.misdating.as_ref().is_some_and(|misdating| misdating.spoils(time, now))
+    /// Whether the clocks may have shown a time twice. `now` is what they show, which the log may not have heard of yet.
+    pub fn is_in_doubt(&self, time: i64, now: i64) -> bool {
+        let latest = self.tail.until();
+        let just_now = now - model::clock::TOLERANCE.as_micros() as i64;
+        self.setbacks.as_ref().is_some_and(|setbacks| setbacks.put_in_doubt(time))
+            || now < latest - MAX_CLOCK_LAG && (just_now..latest).contains(&time)
     }
 
     /// For how long history is kept, unless that is the default.
@@ -266,10 +278,15 @@ impl Timeline {
         &'a self,
         catalog: &'a Catalog,
     ) -> impl Iterator<Item = (&'a QualifiedName, &'a DroppedObject)> {
-        let mut seen = std::collections::HashSet::new();
-        let shown = self.dropped.iter().rev().filter(|it| catalog.shows_under(&it.access));
-        let last = shown.filter(move |it| catalog.get(it.id).is_none() && seen.insert(it.id));
-        last.filter_map(|dropped| Some((dropped.table.as_ref()?, dropped)))
+        last_drops(self.dropped.iter(), catalog)
+    }
+
+    /// The same, with those that only a follower may remember.
+    pub fn purgeable_tables<'a>(
+        &'a self,
+        catalog: &'a Catalog,
+    ) -> impl Iterator<Item = (&'a QualifiedName, &'a DroppedObject)> {
+        last_drops(self.forgotten.iter().flatten().chain(&self.dropped), catalog)
     }
 
     pub fn dropped_access(&self) -> DroppedAccess {
@@ -316,7 +333,7 @@ impl Timeline {
         }
         let oldest = self.snapshots.values().map(|snapshot| snapshot.page.through).fold(self.floor, Ord::min);
         while self.dropped.front().is_some_and(|dropped| dropped.commit <= oldest) {
-            self.dropped.pop_front();
+            self.forget_oldest_drop();
         }
         before != (self.pages.len(), self.purged.len())
     }
@@ -345,7 +362,22 @@ impl Timeline {
             self.dropped.push_back(DroppedObject { commit, at: self.tail.until(), id, access, table, schema });
         }
         while self.dropped.len() > MAX_DROPPED {
-            self.dropped.pop_front();
+            self.forget_oldest_drop();
+        }
+    }
+
+    fn forget_oldest_drop(&mut self) {
+        if let Some(dropped) = self.dropped.pop_front() {
+            self.note_forgotten(dropped);
+        }
+    }
+
+    fn note_forgotten(&mut self, dropped: DroppedObject) {
+        let Some(forgotten) = self.forgotten.as_mut().filter(|_| dropped.table.is_some()) else { return };
+        let Access { class, owner, database, .. } = dropped.access;
+        forgotten.push_back(DroppedObject { access: Access { database, ..Access::new(class, owner) }, ..dropped });
+        if forgotten.len() > MAX_DROPPED {
+            forgotten.pop_front();
         }
     }
 
@@ -362,6 +394,16 @@ impl Timeline {
         self.raise_floor(if excess > 0 { self.pages[excess].through } else { self.floor });
         Ok(())
     }
+}
+
+fn last_drops<'a>(
+    drops: impl DoubleEndedIterator<Item = &'a DroppedObject>,
+    catalog: &'a Catalog,
+) -> impl Iterator<Item = (&'a QualifiedName, &'a DroppedObject)> {
+    let mut seen = std::collections::HashSet::new();
+    let shown = drops.rev().filter(|it| catalog.shows_under(&it.access));
+    let last = shown.filter(move |it| catalog.get(it.id).is_none() && seen.insert(it.id));
+    last.filter_map(|dropped| Some((dropped.table.as_ref()?, dropped)))
 }
 
 pub fn no_such_snapshot(name: &str) -> SqlError {
@@ -399,6 +441,12 @@ impl ClusterState {
             timeline.pages.clear();
             timeline.snapshots.clear();
             timeline.staged = None;
+            // Those that are newer than the archive's moment do not come back, and no DROP says so.
+            for table in self.catalog.tables().filter(|table| !table.name.is_temporary()) {
+                let Some(access) = self.catalog.access(table.id).cloned() else { continue };
+                let (commit, at, name) = (self.commit, timeline.tail.until(), Some(table.name.clone()));
+                timeline.note_forgotten(DroppedObject { commit, at, id: table.id, access, table: name, schema: None });
+            }
         }
     }
 
@@ -421,11 +469,15 @@ impl ClusterState {
         let is_restored = self.replaced_catalog == Some(record.txn);
         // A follower's later catalogs have the same ids as its earlier ones, so its history keeps its meaning.
         let is_caught_up = self.version >= FormatVersion::V5 && self.follower().is_some_and(|it| it.progress.shown > 1);
+        let may_be_followed = self.version >= FormatVersion::V6 && self.archive().is_some();
         let timeline = self.timeline.get_or_insert_with(|| Timeline::beginning(CommitNumber(commit.0 - 1), micros(at)));
+        if may_be_followed {
+            timeline.forgotten.get_or_insert_default();
+        }
         let tail = &mut timeline.tail;
         // A timeline that was begun before any commit has no date yet.
         if self.version >= FormatVersion::V5 && tail.until() > 0 {
-            timeline.misdating.get_or_insert_default().note(micros(at), tail.until());
+            timeline.setbacks.get_or_insert_default().note(micros(at), tail.until());
         }
         tail.times.push_back(micros(at).max(tail.until()));
         if let Some(before) = before {
@@ -465,6 +517,10 @@ impl ClusterState {
             }
             TimelineChange::AgeTo(time) => {
                 timeline.aged_to = time;
+                must_sweep = false;
+            }
+            TimelineChange::SetBack { shown, given } => {
+                timeline.setbacks.get_or_insert_default().note(shown, given);
                 must_sweep = false;
             }
             TimelineChange::Stage(storage) => must_sweep = timeline.staged.replace(storage).is_some(),

@@ -6,7 +6,7 @@
 
 use itertools::Itertools;
 use memory::Reservation;
-use model::catalog::{Access, Catalog, CatalogChange, QualifiedName, Role};
+use model::catalog::{Access, Catalog, CatalogChange, Grants, QualifiedName, Role};
 use model::{ObjectId, Result, SqlError, SqlState};
 use monitor::logbook::{Action, ActionKind, Book, Event, Outcome};
 
@@ -186,6 +186,10 @@ fn objects_of(change: &CatalogChange, all_changes: &[CatalogChange], catalog: &C
         CatalogChange::ReplaceAccess { object, old, new } => {
             let name = name_of(*object)?;
             let mut objects = listed(&name, &new.effective_grants().items(new.owner, roles));
+            if new.history != old.history {
+                let grantees = new.history.iter().map(|role| format!("{}=HISTORY", Grants::spell(*role, roles)));
+                objects.extend(listed(&format!("{name} (HISTORY)"), &grantees.collect_vec()));
+            }
             for column in catalog.get(*object).iter().flat_map(|relation| relation.columns()) {
                 let grants = new.column_grants(column.number);
                 if grants != old.column_grants(column.number) {

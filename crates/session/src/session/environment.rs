@@ -54,7 +54,8 @@ impl sql::Environment for Environment<'_> {
     }
 
     fn past(&self, moment: &Moment) -> Option<(usize, Arc<Past>)> {
-        self.supply.past(moment)
+        // Under `ledgerline.as_of` the present comes first.
+        self.supply.past(moment).map(|(position, past)| (position + usize::from(self.view.as_of.is_some()), past))
     }
 
     fn dropped_table(

@@ -42,7 +42,10 @@ impl Session {
     ) -> Result<(CallResult, Option<Reservation>)> {
         let draws = call.is_in_default.then_some(self.routines.draws);
         let before = Box::pin(self.anticipate_settings(&mut call, view)).await?;
-        let outcome = Box::pin(self.call_as_set(call, statement, view)).await;
+        let outcome = match call.is_of_present {
+            true => Box::pin(self.call_in_the_present(call, statement, view)).await,
+            false => Box::pin(self.call_as_set(call, statement, view)).await,
+        };
         if let Some(before) = before {
             self.settings = *before;
             self.follow_settings();

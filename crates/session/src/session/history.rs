@@ -3,9 +3,10 @@
 use std::sync::Arc;
 
 use dispatch::ReadView;
+use memory::Reservation;
 use model::catalog::{Distribution, Moment, Past, changed_meanwhile};
 use model::{ObjectId, PastReads, Result, SqlError, SqlState};
-use sql::TableClone;
+use sql::{CallResult, Invocation, Statement, TableClone};
 
 use super::Session;
 use super::statements::Outcome;
@@ -72,18 +73,43 @@ impl Session {
     async fn view_at(&self, moment: &Moment, mut view: ReadView) -> Result<ReadView> {
         model::version::require(model::version::FormatVersion::V4, AS_OF)?;
         let (past, now) = self.find_past(moment, &mut view, false).await?;
-        if view.is_fresh {
-            view.snapshot = now;
+        if !view.is_fresh {
+            check_includes(&view, &past)?;
         }
-        check_includes(&view, &past)?;
         Ok(ReadView {
             is_fresh: false,
             catalog: past.catalog.clone(),
             drift: Some(past.drift.clone()),
-            past: Some(Arc::new(PastReads { as_of: Some(past.commit), moments: Vec::new() })),
+            past: Some(Arc::new(PastReads { as_of: Some(past.commit), moments: vec![now.commit()] })),
             as_of: Some(past),
+            snapshot: now,
             ..view
         })
+    }
+
+    /// Makes a policy's call at the latest commit, though its statement is of an old one.
+    pub(super) async fn call_in_the_present(
+        &mut self,
+        call: Invocation,
+        statement: &Statement,
+        view: &ReadView,
+    ) -> Result<(CallResult, Option<Reservation>)> {
+        let past = view.as_of.as_ref().ok_or_else(|| SqlError::internal("a call leaves a past that it is not in"))?;
+        let present = ReadView {
+            catalog: past.drift.now.clone(),
+            drift: None,
+            past: view.past.as_ref().map(|reads| Arc::new(PastReads { as_of: None, moments: reads.moments.clone() })),
+            as_of: None,
+            ..view.clone()
+        };
+        let mut scope = self.routines.scope.clone();
+        scope.definers_commit = None;
+        scope.only_reads = true;
+        let frame = self.enter_function(scope, &[(AS_OF.to_owned(), String::new())], None).await?;
+        let outcome = Box::pin(self.call_as_set(call, statement, &present)).await;
+        self.leave(frame);
+        self.follow_settings();
+        outcome
     }
 
     /// A moment may include commits that were under way when `view` was taken. That is then taken anew if it `is_unused`.

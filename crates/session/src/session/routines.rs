@@ -11,7 +11,7 @@ use bytes::Bytes;
 use dispatch::{Delivery, Field, Fields, ReadView, Rows, Spool};
 use futures::future::BoxFuture;
 use memory::{Account, Reservation};
-use model::catalog::{Catalog, CatalogChange, Relation, Routine, Table, Volatility, changed_meanwhile};
+use model::catalog::{Catalog, CatalogChange, Past, Relation, Routine, Table, Volatility, changed_meanwhile};
 use model::{Batch, CommitNumber, Notice, ObjectId, Result, RoleId, SqlError, SqlState, Type, Value};
 use monitor::Guard;
 use plan::CopyOptions;
@@ -52,7 +52,7 @@ pub(super) struct Scope {
     /// Set inside a SECURITY DEFINER function of an old commit, which may see no other.
     pub definers_commit: Option<CommitNumber>,
     /// Set if it may write nothing.
-    only_reads: bool,
+    pub only_reads: bool,
     /// Set if one call stands for any number of them, so that nothing may vary in it.
     pub stands_for_many: bool,
     /// Set if those are volatile calls in the rows of a FROM clause.
@@ -194,8 +194,7 @@ pub(super) fn output_fields(callee: &Callee) -> Option<Fields> {
 impl Session {
     fn check_definer(&self, Callee { routine, .. }: &Callee, view: &ReadView) -> Result<()> {
         let Some(drift) = view.drift.as_ref().filter(|_| routine.is_security_definer) else { return Ok(()) };
-        let choices = || sql::choices_of(&drift.then, routine.id, &|routine| self.routines.runtime.survey(routine));
-        drift.check_owner(self.current_role(), routine.id, choices)
+        drift.check_owner(self.current_role(), routine.id)
     }
 
     /// CALL or DO.
@@ -210,10 +209,10 @@ impl Session {
         let scope = Scope { may_end_transaction: self.may_procedure_commit(), ..self.routines.scope.clone() };
         self.check_definer(&callee, &view)?;
         let catalog = view.catalog.clone();
-        let as_of = view.as_of_commit();
+        let as_of = view.as_of.clone();
         // Its snapshot would keep every replaced file on the disk for as long as the procedure runs.
         drop(view);
-        let (rows, _memory) = self.interpret(&callee, arguments, scope, &catalog, as_of).await?;
+        let (rows, _memory) = self.interpret(&callee, arguments, scope, &catalog, as_of.as_deref()).await?;
         let Some(fields) = output_fields(&callee) else { return Ok(Reply::default()) };
         let mut spool = Spool::new(self.memory.clone());
         spool.push(Batch::from_rows(&Vec::from_iter(fields.iter().map(|field| field.ty.layout())), &rows))?;
@@ -268,7 +267,7 @@ impl Session {
         }
         let was_silent = is_silent.then(|| self.routines.notices.set_silent(true));
         let outcome = match self.arguments(arguments, view).await {
-            Ok(arguments) => self.interpret(&callee, arguments, scope, &view.catalog, view.as_of_commit()).await,
+            Ok(arguments) => self.interpret(&callee, arguments, scope, &view.catalog, view.as_of.as_deref()).await,
             Err(error) => Err(error),
         };
         if let Some(was_silent) = was_silent {
@@ -329,7 +328,7 @@ impl Session {
         Ok(rows.next(1).await?.ok_or_else(|| SqlError::internal("a call's arguments gave no row"))?.row(0))
     }
 
-    /// `as_of` is the commit of `catalog`, if that is an old one.
+    /// `as_of` is the snapshot of `catalog`, if that is an old one.
     ///
     /// If this is abandoned, [`Session::fail`] restores what it would have.
     async fn interpret(
@@ -338,27 +337,28 @@ impl Session {
         mut arguments: Vec<Value>,
         mut scope: Scope,
         catalog: &Catalog,
-        as_of: Option<CommitNumber>,
+        as_of: Option<&Past>,
     ) -> Result<(Vec<Vec<Value>>, Reservation)> {
         if scope.stack.len() >= MAX_NESTING {
             return Err(plpgsql::too_deep());
         }
         let Routine { id, is_security_definer, settings, .. } = &*callee.routine;
-        let owner = catalog.access(*id).filter(|_| *is_security_definer).and_then(|it| catalog.roles().get(it.owner));
+        let lends = *is_security_definer && as_of.is_none_or(|past| past.lends_to(self.current_role(), *id));
+        let owner = catalog.access(*id).filter(|_| lends).and_then(|it| catalog.roles().get(it.owner));
         if *is_security_definer {
             // The calling statement may have changed the setting since it found the function.
             if as_of.is_some() != self.is_in_the_past() {
                 return Err(definer_of_another_moment());
             }
-            scope.definers_commit = as_of;
+            scope.definers_commit = as_of.map(|past| past.commit);
         }
         if settings.iter().any(|(name, _)| name == AS_OF) {
             scope.callers_view = None;
         }
         scope.stack.push(*id);
         scope.body_owner = catalog.access(*id).map(|it| it.owner).or(scope.body_owner);
-        scope.has_owners_rights |= is_security_definer;
-        scope.callers_of_definers.extend(is_security_definer.then(|| self.current_role()));
+        scope.has_owners_rights |= lends;
+        scope.callers_of_definers.extend(lends.then(|| self.current_role()));
         scope.may_end_transaction &= !is_security_definer && settings.is_empty();
         let statement_start = self.context.statement_start;
         let frame = self.enter_function(scope, settings, owner.map(|it| &**it)).await?;
@@ -379,7 +379,10 @@ impl Session {
         self.leave(frame);
         self.context.statement_start = statement_start;
         self.follow_settings();
-        let (mut rows, memory) = outcome?;
+        let (mut rows, memory) = outcome.map_err(|error| match as_of {
+            Some(past) if *is_security_definer && !lends => past.explain_denial(error, *id),
+            _ => error,
+        })?;
         if may_have_own_path || callee.routine.volatility == Volatility::Volatile {
             let types = Vec::from_iter(callee.columns.iter().map(|(_, ty)| *ty));
             Box::pin(self.name_anew(&mut rows, &types)).await?;

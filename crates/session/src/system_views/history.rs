@@ -95,7 +95,11 @@ impl PendingHistoryRequests {
                 Request::Keep(keep) => change.others.push(TimelineChange::Keep(keep)),
                 Request::Purge(table) => {
                     let now = leader.snapshot().await?;
-                    let storages = leader.storages_ever_of(table, &now).await?;
+                    let mut storages = leader.storages_ever_of(table, &now).await?;
+                    // Followers hear of a purge by its storages, so a forgotten table needs a name that no storage has.
+                    if storages.is_empty() {
+                        storages.push(model::StorageId::temporary(table.0.into()));
+                    }
                     let table = Some(table).filter(|_| now.state().version() >= model::version::FormatVersion::V5);
                     change.others.push(TimelineChange::Purge { storages, floor: now.commit(), table });
                     if now.state().timeline().is_some_and(|timeline| !timeline.snapshots.is_empty()) {
@@ -196,7 +200,7 @@ fn own_tables_named(live: &Live, text: &str) -> Result<Vec<ObjectId>> {
             return Err(SqlError::new(SqlState::WRONG_OBJECT_TYPE, format!("\"{text}\" is not a whole table")));
         }
         let present = present.and_then(|table| Some((table.id(), catalog.access(table.id())?.owner)));
-        let dropped = live.watcher.timeline().into_iter().flat_map(|timeline| timeline.dropped_tables(catalog));
+        let dropped = live.watcher.timeline().into_iter().flat_map(|timeline| timeline.purgeable_tables(catalog));
         let dropped = dropped.filter(|(had, _)| **had == name).map(|(_, it)| (it.id, it.access.owner));
         let (own, others): (Vec<_>, Vec<_>) =
             present.into_iter().chain(dropped).partition(|it| live.watcher.acts_for(it.1));

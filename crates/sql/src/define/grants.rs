@@ -3,6 +3,8 @@
 //! These take no lock, so nobody can put off a REVOKE by holding one. Of two transactions that change the grants of
 //! one object, the second to commit fails with 40001.
 
+use std::collections::BTreeSet;
+
 use model::catalog::{Access, CatalogChange, DefaultScope, Grants, ObjectClass, Privileges, Relation, no_such_schema};
 use model::version::{self, FormatVersion};
 use model::{ColumnNumber, LockMode, ObjectId, Result, RoleId, SqlError, SqlState};
@@ -54,6 +56,7 @@ impl Definer<'_> {
             GrantCommand::OnObjects(granted, grant) => {
                 let objects = self.granted_objects(granted)?;
                 let edit = self.edit(grant)?;
+                let is_of_schemas = matches!(granted, Granted::AllIn(ObjectClass::Relation, _));
                 for object in objects {
                     self.check_privileges_suit(object, edit.privileges)?;
                     if !edit.privileges.is_empty() {
@@ -61,6 +64,13 @@ impl Definer<'_> {
                         self.revoke_from_partitions(object, &edit)?;
                     }
                     self.edit_column_grants(object, &grant.of_columns, &edit)?;
+                    if grant.has_history && self.can_have_history(object) {
+                        self.edit_history(object, &edit)?;
+                    } else if grant.has_history && grant.verb == GrantVerb::Grant && !is_of_schemas {
+                        let message = format!("invalid privilege type HISTORY for {}", self.describe(object));
+                        return Err(SqlError::new(SqlState::INVALID_GRANT_OPERATION, message)
+                            .hint("HISTORY is for views and functions. SELECT on a table covers its past."));
+                    }
                 }
                 if grant.verb == GrantVerb::Grant { "GRANT" } else { "REVOKE" }
             }
@@ -190,6 +200,29 @@ impl Definer<'_> {
                     .apply_to_column(&mut new, number);
             }
             new
+        })
+    }
+
+    fn can_have_history(&self, object: ObjectId) -> bool {
+        matches!(self.catalog.get(object), Some(Relation::View(_))) || self.catalog.routine(object).is_some()
+    }
+
+    pub(super) fn edit_history(&mut self, object: ObjectId, edit: &Edit) -> Result<()> {
+        // Any other privilege of the statement has given the warning already.
+        let is_warned = !edit.privileges.is_empty() && !self.catalog.owns(self.user(), object);
+        if is_warned || !self.may_edit_grants(object, edit.verb)? {
+            return Ok(());
+        }
+        if edit.verb == GrantVerb::Grant {
+            version::require(FormatVersion::V6, "GRANT HISTORY")?;
+        }
+        self.replace_access(object, |old| {
+            let mut history = BTreeSet::from_iter(old.history.iter().copied());
+            match edit.verb {
+                GrantVerb::Grant => history.extend(&edit.grantees),
+                GrantVerb::Revoke => history.retain(|role| !edit.grantees.contains(role)),
+            }
+            Access { history: history.into_iter().collect(), ..old.clone() }
         })
     }
 

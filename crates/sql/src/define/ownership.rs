@@ -93,6 +93,7 @@ impl Definer<'_> {
             // Their databases stay theirs.
             if is_granted && !roles.contains(&access.owner) {
                 self.edit_grants(object, &revoke)?;
+                self.edit_history(object, &revoke)?;
             }
         }
         before.defaults().try_for_each(|(scope, _)| match roles.contains(&scope.creator) {

@@ -18,6 +18,7 @@ use crate::Statement;
 use crate::binder::Binder;
 use crate::calls::{CallingRow, TIME_SETTINGS};
 use crate::invocation::{CallResult, Invocation};
+use crate::past::OtherMoment;
 use crate::scope::Clause;
 use crate::syntax::Command;
 
@@ -56,6 +57,9 @@ fn needs_constant_arguments(call: &Call) -> SqlError {
 impl Binder<'_> {
     fn for_each_row(&mut self, Call { callee, arguments, .. }: Call, is_volatile: bool) -> Result<Expr> {
         let routine = &callee.routine;
+        if self.other_moment.is_some() && !self.is_the_same_at_every_moment(routine)? {
+            self.refuse_at_other_moment(&format!("calls {} for each row", routine.signature()))?;
+        }
         let oid = |oid: Option<u32>| Expr::Literal(oid.map_or(Value::Null, |oid| Value::Int(oid.into())), Type::Oid);
         let letters = Expr::bigint(callee.letters as i64);
         let zero_based = Expr::Literal(Value::Bytes(callee.zero_based), Type::Bytea);
@@ -259,6 +263,16 @@ impl Binder<'_> {
         if self.recorder.is_some() || self.calls.is_compiling || !can_be_known || !self.has_constant_arguments(call) {
             return Ok(CallResult::Varies);
         }
+        // The session can leave the past for a call, but not enter it.
+        if let Some(OtherMoment::Past(_)) = self.other_moment
+            && !self.is_the_same_at_every_moment(&call.callee.routine)?
+        {
+            return match call.callee.routine.returns_set {
+                true => self.refuse_at_other_moment(&format!("calls {}", call.callee.routine.signature())),
+                false => Ok(()),
+            }
+            .map(|()| CallResult::Varies);
+        }
         // Only a call that is made once waits for the effects to its left.
         if self.may_follow_path_change() && !call.is_made_once {
             return Ok(CallResult::Varies);
@@ -340,10 +354,13 @@ impl Binder<'_> {
             && (call.arguments.iter().any(|it| it.ty() == Type::TimestampTz)
                 || self.names_instants(&callee.routine)?);
         Ok(Invocation {
+            is_of_present: matches!(self.other_moment, Some(OtherMoment::Present)),
             follows_change,
             uses_zone,
             callee: callee.clone(),
-            may_be_left_to_rows: may_be_abandoned && self.only_evaluates(&callee.routine)?,
+            may_be_left_to_rows: may_be_abandoned
+                && self.other_moment.is_none()
+                && self.only_evaluates(&callee.routine)?,
             is_for_rows: self.calls.calling_row != CallingRow::None
                 && self.levels.iter().any(|it| !it.sources.is_empty()),
             is_in_default: self.is_call_of_default(call),

@@ -55,8 +55,10 @@ impl Binder<'_> {
     }
 
     pub(super) fn key_of(&mut self, call: &Call) -> Option<CallKey> {
-        let is_its_own =
-            self.is_call_of_default(call) || self.calls.setters.has_any || !self.calls.anticipated_settings.is_empty();
+        let is_its_own = self.is_call_of_default(call)
+            || self.other_moment.is_some()
+            || self.calls.setters.has_any
+            || !self.calls.anticipated_settings.is_empty();
         let later = &mut self.calls.later;
         let node = later.ready.take().filter(|_| later.is_open || !later.results.is_empty())?;
         match call.is_made_once {

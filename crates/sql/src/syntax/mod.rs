@@ -104,7 +104,7 @@ fn parse_as_written(mut text: Text) -> Result<Command> {
     if let Some(external) = external_clauses::take_from(&mut text)? {
         return parse_with_grammar(text).map(|command| external.around(command));
     }
-    let text = labels::as_alter_table(&text)?.unwrap_or(text);
+    let text = labels::as_statement(&text)?.unwrap_or(text);
     match partition_clauses::alter_table(&text) {
         Some(Ok(command)) => Ok(command),
         // A column may be called `partition`.

@@ -38,7 +38,10 @@ fn dependencies_on_roles(snapshot: &Snapshot) -> impl Iterator<Item = (ObjectId,
         let owner = snapshot.owner(object);
         let grants = catalog.access(object).map(|access| access.effective_grants()).unwrap_or_default();
         let mut roles = vec![(owner, 'o')];
-        roles.extend(grants.iter().filter(|(grantee, _)| *grantee != owner).map(|(grantee, _)| (grantee, 'a')));
+        let history = catalog.access(object).into_iter().flat_map(|access| access.history.iter().copied());
+        let only_history = history.filter(|role| grants.iter().all(|(grantee, _)| grantee != *role));
+        let grantees = grants.iter().map(|(grantee, _)| grantee).chain(only_history);
+        roles.extend(grantees.filter(|grantee| *grantee != owner).map(|grantee| (grantee, 'a')));
         roles.into_iter().map(move |(role, kind)| (class, object, role, kind))
     });
     rights.chain(policies).filter(|(_, _, role, _)| ![RoleId::BOOTSTRAP, RoleId::PUBLIC].contains(role))

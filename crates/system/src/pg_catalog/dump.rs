@@ -1,20 +1,21 @@
 //! What `pg_dump` asks for and few others do.
 
 use expr::{Coercion, Expr};
-use model::catalog::{Grants, ObjectClass, Part, Relation, Subject};
+use model::catalog::{Grants, ObjectClass, Part, QualifiedName, Subject};
 use model::oids::TYPES;
-use model::{Result, RoleId, SqlError, Type, Value};
+use model::{ObjectId, Registry, Result, RoleId, SqlError, Type, Value};
 
 use super::NO_OID;
 use super::definitions::distributed_by;
 use super::partitions::subpartition_clauses;
 use super::relations::PG_CLASS;
+use super::routines::PG_PROC;
 use crate::{Args, Module, Snapshot, array, function, relation};
 
 type System = crate::Relation<Snapshot>;
 
 /// A table's security labels are its DISTRIBUTED and SUBPARTITION BY clauses, and its name as a partition.
-/// That is how a dump comes to have them.
+/// That of a view or a routine is who has HISTORY on it. That is how a dump comes to have them.
 const PROVIDER: &str = "ledgerline";
 const FIRST_CAST: usize = 10_000;
 
@@ -23,22 +24,40 @@ pub const MODULE: Module<Snapshot> = Module {
     functions: &[function("acldefault", &[Type::InternalChar, Type::Oid], Type::ACL, default_acl)],
 };
 
-/// Each table and partition, with each of its labels.
-fn labels(snapshot: &Snapshot) -> impl Iterator<Item = (&Relation, String)> {
-    snapshot.catalog.relations().flat_map(|relation| {
+/// The class and the id of each object, with each of its labels.
+fn labels(snapshot: &Snapshot) -> impl Iterator<Item = (ObjectId, ObjectId, String)> {
+    let of_relations = snapshot.catalog.relations().flat_map(|relation| {
         let root = snapshot.catalog.root_table(relation.id()).filter(|root| root.external.is_none());
         let levels = relation.as_table().and_then(|table| subpartition_clauses(snapshot, table));
         let name = relation.as_partition().and_then(|partition| partition.label.as_deref());
         let name = name.or(snapshot.catalog.comment(Subject::Object(relation.id(), Part::PartitionLabel)));
         let name = name.map(|name| format!("PARTITION {}", expr::quote_identifier(name)));
-        root.map(|root| distributed_by(root)).into_iter().chain(levels).chain(name).map(move |label| (relation, label))
-    })
+        let all = root.map(|root| distributed_by(root)).into_iter().chain(levels).chain(name);
+        all.chain(history_label(snapshot, relation.id())).map(|label| (PG_CLASS.heading.id, relation.id(), label))
+    });
+    let routines = snapshot.catalog.routines();
+    of_relations.chain(routines.filter_map(|it| Some((PG_PROC.heading.id, it.id, history_label(snapshot, it.id)?))))
+}
+
+fn history_label(snapshot: &Snapshot, object: ObjectId) -> Option<String> {
+    let spell = |role: &RoleId| match *role {
+        RoleId::PUBLIC => "PUBLIC".to_owned(),
+        role => expr::quote_identifier(&snapshot.catalog.roles().name_of(role)),
+    };
+    let grantees: Vec<_> = snapshot.catalog.access(object)?.history.iter().map(spell).collect();
+    (!grantees.is_empty()).then(|| format!("HISTORY TO {}", grantees.join(", ")))
+}
+
+/// The kind and the name of a relation or a routine.
+fn titled(snapshot: &Snapshot, object: ObjectId) -> Option<(&str, &QualifiedName, Registry)> {
+    let relation = snapshot.catalog.get(object).map(|it| (it.noun(), it.name(), Registry::Class));
+    relation.or_else(|| snapshot.catalog.routine(object).map(|it| (it.noun(), &it.name, Registry::Procedure)))
 }
 
 const PG_SECLABEL: System = relation!(pg_catalog.pg_seclabel(3596), |snapshot|
-    for (relation, label) in labels(snapshot) => {
-        objoid: Oid = relation.id(),
-        classoid: Oid = PG_CLASS.heading.id,
+    for (class, object, label) in labels(snapshot) => {
+        objoid: Oid = *object,
+        classoid: Oid = *class,
         objsubid: Int4 = 0,
         provider: Text = PROVIDER,
         label: Text = label,
@@ -46,13 +65,13 @@ const PG_SECLABEL: System = relation!(pg_catalog.pg_seclabel(3596), |snapshot|
 );
 
 const PG_SECLABELS: System = relation!(pg_catalog.pg_seclabels(12099), |snapshot|
-    for (relation, label) in labels(snapshot) => {
-        objoid: Oid = relation.id(),
-        classoid: Oid = PG_CLASS.heading.id,
+    for (class, object, label) in labels(snapshot) => {
+        objoid: Oid = *object,
+        classoid: Oid = *class,
         objsubid: Int4 = 0,
-        objtype: Text = relation.noun(),
-        objnamespace: Oid = snapshot.schema_of(relation),
-        objname: Text = snapshot.spell_relation(relation),
+        objtype: Text = titled(snapshot, *object).map(|(noun, ..)| noun),
+        objnamespace: Oid = titled(snapshot, *object).and_then(|(_, name, _)| snapshot.schema_id(&name.schema)),
+        objname: Text = titled(snapshot, *object).and_then(|(.., registry)| snapshot.spell(registry, *object)),
         provider: Text = PROVIDER,
         label: Text = label,
     }

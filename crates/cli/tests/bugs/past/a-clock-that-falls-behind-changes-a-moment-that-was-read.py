@@ -1,6 +1,6 @@
 """A moment is read. Then the clocks go back, as they do when a leader whose clock is behind takes over, and the next commit is dated before that moment.
 
-Promise: docs/undo.md: a timestamp gives one snapshot.
+Promise: docs/undo.md: a timestamp gives one snapshot, until it is refused as one that the clocks showed twice.
 Cause: nothing in the log said that the moment had been read, so a later commit only had to follow the last one.
 Control: with CONTROL=1 no clock is set.
 """
@@ -24,4 +24,4 @@ with _clocks.Cluster(hosts=3, segments_per_host=1) as cluster:
     for host in "h0", "h1", "h2":
         cluster.set_clock(host, 0)
     second = rig.attempt(session, count)
-    rig.verdict([first, second] != [[(1,)]] * 2, f"the moment gave {first}, and then {second}")
+    rig.verdict([first, second] != [[(1,)], [(1,)] if "CONTROL" in os.environ else "72000"], f"the moment gave {first}, and then {second}")

@@ -22,4 +22,5 @@ with rig.Cluster(hosts=3, segments_per_host=1) as cluster:
         rig.undecided(f"the control gave {today}")
     clerk.execute(f"SET ledgerline.as_of = '{moment}'")
     seen = [rig.attempt(clerk, f"SELECT {name}({pid})") for name in BODIES]
-    rig.verdict(seen != ["42501"] * 2, f"the clerk got {seen}")
+    is_alive = rig.attempt(other, "SELECT 1") == [(1,)]
+    rig.verdict(seen != [[("<insufficient privilege>",)], "42501"] or not is_alive, f"the clerk got {seen}")

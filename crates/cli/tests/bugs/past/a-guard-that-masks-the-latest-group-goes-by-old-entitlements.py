@@ -1,8 +1,7 @@
 """A barrier view shows the latest day's pay only if that day is open. A closed day is added, but a clerk still reads the pay under ledgerline.as_of.
 
-Promise: docs/undo.md: the past of a guard that may choose one row by another is refused.
-Cause: `Tracer::pick` in crates/sql/src/guards weighs only outputs of one row, and not those of one group. `is_masked` is not set by an outer join or by `concat_ws`,
-and an ordered aggregate in which the last row wins is not in `PICKING`.
+Promise: docs/undo.md: in the past a view runs as its caller, unless she has HISTORY on it.
+Cause: the past lent the rights of a view's owner wherever no mask was recognized in its text.
 Control: the same mask with no GROUP BY is refused.
 """
 

@@ -3,7 +3,7 @@
 They gain a day in six steps here, and that day passes by setting the clocks.
 
 Promise: docs/undo.md: a timestamp gives "every commit that was acknowledged before it".
-Cause: `Misdating::note` takes a setback for a correction only after one step forward of a quarter of its size.
+Cause: a setback was taken for a correction only after one step forward of a quarter of its size.
 Control: with CONTROL=1 they gain the day in one step, and the moment is refused.
 """
 

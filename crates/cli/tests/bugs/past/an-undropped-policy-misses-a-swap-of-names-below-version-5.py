@@ -2,7 +2,7 @@
 If an ATTACH there has then swapped their numbers too, UNDROP succeeds, and the policy shows a role rows that it was never allowed.
 
 Promise: docs/undo.md: policies "go on using" what they used.
-Cause: the catalog of version 4 has no place for the record of a renumbering. After both changes, the table's columns look as they did before.
+Cause: the catalog of version 4 has no place for the record of a renumbering. A table that has kept its storage has had none, and any other is refused.
 Control: a rename alone.
 """
 
@@ -31,4 +31,4 @@ with _unraised.Cluster() as cluster:
     if (control := seen_after("ALTER TABLE allowed RENAME a TO c")) != [(1,)]:
         rig.undecided(f"the control gave {control}")
     seen = [seen_after(SWAP), seen_after(SWAP, VISIT)]
-    rig.verdict(seen != [control] * 2, f"the role, which may see only row 1, got {seen}")
+    rig.verdict(seen[0] != control or seen[1] not in (control, "42703"), f"the role, which may see only row 1, got {seen}")

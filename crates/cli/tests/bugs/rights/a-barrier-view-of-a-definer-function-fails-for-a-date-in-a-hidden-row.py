@@ -2,7 +2,7 @@
 if that row's date is after the 12th, and so learns that it is.
 
 Promise: docs/security.md: "through a barrier view, a date such as `01/02/2024` fails her query with `42501`".
-Cause: `Binder::read_external` in crates/sql/src/external.rs looks for a barrier only among the views of the statement that it binds, which is the function's.
+Cause: `Binder::read_external` in crates/sql/src/external.rs looked for a barrier only among the views of the statement that it binds, which is the function's.
 Control: she reads both views under the database's order.
 """
 

@@ -70,6 +70,19 @@ fn ways_to_hide() -> Vec<(&'static str, String, String)> {
         ("f()", format!("{DEFINER} 'SELECT secret FROM t'"), "ALTER FUNCTION f OWNER TO team".into()),
         ("f()", format!("{DEFINER} 'SELECT secret FROM t'"), "ALTER FUNCTION f SET SCHEMA vault".into()),
         ("v", view("AS SELECT secret FROM t"), view(masked)),
+        (
+            "v",
+            view("AS SELECT secret FROM t") + "; GRANT HISTORY ON v TO clerk",
+            "REVOKE SELECT ON v FROM clerk".into(),
+        ),
+        (
+            "v",
+            view("AS SELECT secret FROM t") + "; GRANT HISTORY ON v TO clerk",
+            format!("DROP VIEW v; {}", view(masked)),
+        ),
+        ("v", format!("{GRANT}; ALTER TABLE t SET SCHEMA vault; {}", view("AS SELECT secret FROM vault.t")), {
+            format!("DROP VIEW v; {}", view("AS SELECT 'masked' AS secret"))
+        }),
         ("v", view("AS SELECT secret FROM t"), format!("DROP VIEW v; {}", view(masked))),
         ("v", view("AS SELECT secret FROM t"), "ALTER VIEW v SET (security_invoker)".into()),
         (
@@ -181,7 +194,7 @@ async fn every_way_of_reading_the_past_shows_what_is_not_hidden() {
 #[tokio::test]
 async fn what_is_still_shown_today_can_be_read_in_the_past() {
     let (_cluster, db, clerk) = with_clerk().await;
-    let view = |rest: &str| format!("CREATE VIEW v {rest}; GRANT SELECT ON v TO clerk");
+    let view = |rest: &str| format!("CREATE VIEW v {rest}; GRANT SELECT, HISTORY ON v TO clerk");
     let unrelated = || "DROP TABLE assigned".to_owned();
     for (source, show, change) in [
         ("t", GRANT.into(), format!("{REBUILD}; {GRANT}")),
@@ -192,10 +205,10 @@ async fn what_is_still_shown_today_can_be_read_in_the_past() {
         ("v", format!("{MASK} 'SELECT $1'; {}", view("AS SELECT mask(secret) AS secret FROM t")), unrelated()),
         (
             "v",
-            format!("{GRANT}; {}", view(&format!("AS SELECT secret FROM t WHERE {ASSIGNED}"))),
+            format!("{GRANT}; CREATE VIEW v AS SELECT secret FROM t WHERE {ASSIGNED}; GRANT SELECT ON v TO clerk"),
             "CREATE OR REPLACE VIEW v AS SELECT 'masked' AS secret".into(),
         ),
-        ("f()", format!("{DEFINER} 'SELECT t.secret FROM t'"), unrelated()),
+        ("f()", format!("{DEFINER} 'SELECT t.secret FROM t'; GRANT HISTORY ON FUNCTION f TO clerk"), unrelated()),
     ] {
         start_afresh(&db).await;
         db.run(&show).await;

@@ -2,8 +2,8 @@
 
 mod faults;
 mod gate;
-mod guards;
 mod keeping;
+mod lending;
 mod rights;
 mod statements;
 

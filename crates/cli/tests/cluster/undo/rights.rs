@@ -58,6 +58,8 @@ async fn a_definers_function_runs_only_at_its_own_moment() {
     assert_eq!(state_of(&db, "SELECT mended('')").await, "42501");
     db.run("RESET ROLE").await;
     assert_eq!(db.value("SELECT mended('')").await, "40000");
+    db.run("RESET ledgerline.as_of").await;
+    db.run("GRANT HISTORY ON FUNCTION newer TO clerk").await;
     db.run(&format!("SET ROLE clerk; SET ledgerline.as_of = '{second}'")).await;
     assert_eq!(db.value("SELECT newer('')").await, "10");
     db.run("RESET ledgerline.as_of").await;
@@ -65,30 +67,36 @@ async fn a_definers_function_runs_only_at_its_own_moment() {
 }
 
 #[tokio::test]
-async fn a_guard_of_one_table_is_refused_only_if_it_may_choose_a_row_by_another() {
+async fn a_guard_of_any_shape_needs_history() {
     let (_cluster, db) = with_payments(3).await;
     db.run("CREATE ROLE clerk; CREATE TABLE staff AS SELECT session_user::text AS login, 1 AS dept, 7 AS pay").await;
     let cases = [
-        (true, "WITH s AS (SELECT * FROM staff) SELECT s.pay FROM s WHERE s.login = session_user"),
-        (true, "SELECT max(pay) OVER (PARTITION BY dept) FROM staff WHERE login = session_user"),
-        (true, "SELECT max(pay) FROM staff WHERE login = session_user GROUP BY dept HAVING count(*) > 0"),
-        (true, "SELECT max(pay) OVER w FROM staff WINDOW w AS (ORDER BY dept)"),
-        (false, "SELECT max(pay) FROM staff GROUP BY dept HAVING bool_or(login = session_user)"),
-        (false, "SELECT pay FROM (SELECT pay, array_agg(login) OVER () l FROM staff) s WHERE session_user = ANY (l)"),
-        (false, "WITH s (l, d, p) AS MATERIALIZED (TABLE staff) SELECT a.p FROM s a, s b WHERE b.l = session_user"),
+        "WITH s AS (SELECT * FROM staff) SELECT s.pay FROM s WHERE s.login = session_user",
+        "SELECT max(pay) OVER (PARTITION BY dept) FROM staff WHERE login = session_user",
+        "SELECT max(pay) FROM staff WHERE login = session_user GROUP BY dept HAVING count(*) > 0",
+        "SELECT max(pay) OVER w FROM staff WINDOW w AS (ORDER BY dept)",
+        "SELECT max(pay) FROM staff GROUP BY dept HAVING bool_or(login = session_user)",
+        "SELECT pay FROM (SELECT pay, array_agg(login) OVER () l FROM staff) s WHERE session_user = ANY (l)",
+        "WITH s (l, d, p) AS MATERIALIZED (TABLE staff) SELECT a.p FROM s a, s b WHERE b.l = session_user",
     ];
-    for (n, (_, query)) in cases.iter().enumerate() {
+    for (n, query) in cases.iter().enumerate() {
         db.run(&format!("CREATE VIEW v{n} WITH (security_barrier) AS {query}; GRANT SELECT ON v{n} TO clerk")).await;
         db.run(&format!("CREATE FUNCTION f{n}() RETURNS int SECURITY DEFINER LANGUAGE sql AS $$ {query} $$")).await;
     }
-    db.run(&format!("SET ROLE clerk; SET ledgerline.as_of = '{}'", now(&db).await)).await;
-    for (n, (is_allowed, query)) in cases.into_iter().enumerate() {
-        for sql in [format!("TABLE v{n}"), format!("SELECT f{n}()")] {
-            match is_allowed {
-                true => assert_eq!(db.value(&sql).await, "7", "{sql}: {query}"),
-                false => assert_eq!(state_of(&db, &sql).await, "42501", "{sql}: {query}"),
+    let then = now(&db).await;
+    for has_history in [false, true] {
+        db.run(&format!("SET ROLE clerk; SET ledgerline.as_of = '{then}'")).await;
+        for (n, query) in cases.into_iter().enumerate() {
+            for sql in [format!("TABLE v{n}"), format!("SELECT f{n}()")] {
+                match has_history {
+                    true => assert_eq!(db.value(&sql).await, "7", "{sql}: {query}"),
+                    false => assert_eq!(state_of(&db, &sql).await, "42501", "{sql}: {query}"),
+                }
             }
         }
+        db.run("RESET ROLE; RESET ledgerline.as_of").await;
+        db.run("GRANT HISTORY ON ALL TABLES IN SCHEMA public TO clerk").await;
+        db.run("GRANT HISTORY ON ALL FUNCTIONS IN SCHEMA public TO clerk").await;
     }
 }
 

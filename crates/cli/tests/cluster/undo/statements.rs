@@ -187,7 +187,7 @@ async fn bad_moments_and_misplaced_clauses_are_refused() {
         ("SELECT * FROM payment FOR SYSTEM_TIME AS OF clock_timestamp()", "0A000"),
         ("SELECT * FROM payment FOR SYSTEM_TIME AS OF", "42601"),
         ("SELECT * FROM payment FOR SYSTEM_TIME AS OF (now()", "42601"),
-        ("SELECT * FROM v FOR SYSTEM_TIME AS OF now()", "0A000"),
+        ("CREATE TABLE c CLONE v FOR SYSTEM_TIME AS OF now()", "0A000"),
         ("SELECT * FROM scratch FOR SYSTEM_TIME AS OF now()", "0A000"),
         ("SELECT * FROM missing FOR SYSTEM_TIME AS OF now()", "42P01"),
         ("WITH payment AS (SELECT 1) SELECT * FROM payment FOR SYSTEM_TIME AS OF now()", "0A000"),

@@ -51,6 +51,9 @@ pub(super) fn by_default(statement: &raw::AlterDefaultPrivilegesStmt) -> Result<
     if !grant.of_columns.is_empty() {
         return Err(invalid_grant("default privileges cannot be set for columns".into()));
     }
+    if grant.has_history && !action.privileges.is_empty() {
+        return Err(invalid_grant("HISTORY cannot be a default privilege".into()));
+    }
     Ok(GrantCommand::ByDefault { creators, schemas, class, grant })
 }
 
@@ -111,9 +114,12 @@ fn grant(statement: &raw::GrantStmt, class: ObjectClass, also: Privileges) -> Re
     };
     let mut privileges = if statement.privileges.is_empty() { class.privileges() } else { Privileges::empty() };
     let mut of_columns = Vec::new();
+    let mut has_history = statement.privileges.is_empty() && !statement.is_grant;
     for node in &statement.privileges {
         let raw::AccessPriv { priv_name: word, cols } = contents!(node, AccessPriv)?;
-        if cols.is_empty() {
+        if cols.is_empty() && word == "history" {
+            has_history = true;
+        } else if cols.is_empty() {
             privileges |= named(word, class.privileges() | also, class.noun())?;
         } else if class == ObjectClass::Relation {
             let all = Privileges::OF_COLUMNS;
@@ -123,7 +129,13 @@ fn grant(statement: &raw::GrantStmt, class: ObjectClass, also: Privileges) -> Re
             return Err(invalid_grant("column privileges are only valid for relations".into()));
         }
     }
-    Ok(Grant { verb: verb(statement.is_grant), privileges, of_columns, grantees: role_names(&statement.grantees)? })
+    Ok(Grant {
+        verb: verb(statement.is_grant),
+        privileges,
+        of_columns,
+        has_history,
+        grantees: role_names(&statement.grantees)?,
+    })
 }
 
 fn granted_role(node: &Node) -> Result<String> {
