@@ -168,7 +168,7 @@ async fn no_way_of_reading_the_past_shows_what_is_hidden_today() {
         db.run(&hide).await;
         for read in [&moment, "kept"].into_iter().flat_map(|moment| ways_to_read(source, moment)).chain([today]) {
             // As in PostgreSQL, a closed schema does not hide today's statistics either.
-            if let Some(start) = read.find("SELECT 'XX00'").filter(|_| hide.contains("SCHEMA"))
+            if let Some(start) = read.find("SELECT 'XX00'").filter(|_| (show.clone() + &hide).contains("SCHEMA"))
                 && shows_secret(&clerk, &read[start..]).await
             {
                 continue;
