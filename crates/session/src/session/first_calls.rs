@@ -43,7 +43,11 @@ impl Session {
         view: &ReadView,
     ) -> Result<(CallResult, Option<Reservation>)> {
         let draws = call.is_in_default.then_some(self.routines.draws);
-        match Box::pin(self.make_call(call, statement, view)).await? {
+        let outcome = match call.is_of_present {
+            true => Box::pin(self.call_in_the_present(call, statement, view)).await,
+            false => Box::pin(self.make_call(call, statement, view)).await,
+        };
+        match outcome? {
             (CallResult::Rows(rows), memory) if draws.is_some_and(|draws| draws < self.routines.draws) => {
                 Ok((CallResult::Drawn(rows), memory))
             }
