@@ -2,6 +2,8 @@
 
 The configuration file names only the founders, and a cluster can outlive them all. Three reproductions showed what followed: a second cluster was founded, the real one's hosts obeyed its leader, or an added host waited for ever.
 
+The wait and the leader's message below have since given way to [`ledgerline init`](founding.md).
+
 ## What was chosen
 
 - The coordinators' hosts offer the layout to every host once a second. A host that is about to start an empty coordinator first waits five seconds for an offer, a later layout or a leader.

@@ -65,6 +65,7 @@ class Measured:
         self.machines.configure(self.machines.configuration(names, args.segments_per_host))
         for name in names:
             self.machines.start_host(name)
+        self.machines.found()
         status = await_health(args.ledgerline, self.machines.disk(names[0]))
         self.dsn = status["dsn"].replace("@", f":{self.machines.password}@")
         self.pids = [process["pid"] for process in status["processes"]]

@@ -3,6 +3,7 @@
 
     separate.py prepare KIT --machines 'm{}' --hosts 48 --racks 6       # once; copy KIT, bench/ and the program to every machine
     separate_host.py KIT --address m17 ...                              # on each host's machine
+    ledgerline init --config KIT/cluster.toml                           # once, where KIT was made
     separate.py load KIT --rows 1920000000                              # this and the next two on a machine for the clients
     separate.py alone KIT --rows 1920000000
     separate.py close KIT --rows 1920000000 --record first.jsonl

@@ -1,4 +1,4 @@
-"""A cluster as docs/deploy.md builds one: `ledgerline secrets`, then `ledgerline host` on machines that are network namespaces.
+"""A cluster as docs/deploy.md builds one: `ledgerline secrets`, `ledgerline host` on machines that are network namespaces, then `ledgerline init`.
 
 The caller must be root, in a network namespace of its own. That namespace has the switch, and is the clients' machine.
 """
@@ -86,6 +86,12 @@ class Machines:
         self.file.write_text(text)
         subprocess.run([self.program, "secrets", "--config", self.file], check=True, stdout=subprocess.DEVNULL)
         self.password = (self.dir / "secrets/password").read_text().strip()
+
+    def found(self) -> None:
+        """Founds the cluster, once its hosts have been started. Those of release 0.4.0 and before do that by themselves."""
+        program = self.programs.get(next(iter(self.numbers)), self.program)
+        if subprocess.run([program, "init", "--help"], capture_output=True).returncode == 0:
+            subprocess.run([program, "init", "--config", self.file, "--timeout=300"], check=True, stdout=subprocess.DEVNULL)
 
     def start_host(self, name: str, *options: str, prefix: Sequence[str] = ()) -> None:
         words: list[str | Path] = [self.programs.get(name, self.program), "host", "--config", self.file, "--name", name, "--dir", self.disk(name), *options]

@@ -102,6 +102,7 @@ class Rig(Machines):
         # The disks vanish with the namespace, so a trial that ends in an exception must save the logs too.
         atexit.register(self.stop)
         self.start(*self.names)
+        self.found()
         self.dsn = self.await_health()["dsn"].replace("@", f":{self.password}@")
 
     def with_racks(self, configuration):

@@ -9,6 +9,7 @@ use protocol::VersionedLayout;
 
 use crate::folder::{HostFolder, Notes, Process};
 use crate::host::OfferLayout;
+use crate::init::KnowsOfCluster;
 use crate::list_processes::ListProcesses;
 
 model::formats! {
@@ -21,5 +22,6 @@ model::formats! {
     struct Notes { 0 => error: Option<String>, 1 => last_scrub: Option<SystemTime> }
     newtype HostFolder(PathBuf)
     call ListProcesses {}
+    #[since(V6)] call KnowsOfCluster { 0 => config_digest: ConfigDigest }
     #[since(V5)] call OfferLayout { 0 => config_digest: ConfigDigest, 1 => layout: VersionedLayout }
 }

@@ -4,6 +4,7 @@
 #![recursion_limit = "256"]
 
 mod backup;
+mod configure;
 mod declare_lost;
 mod demo;
 mod disaster;
@@ -15,6 +16,7 @@ mod format;
 mod grow;
 mod hang_up;
 mod host;
+mod init;
 mod kill_timer;
 mod layout_file;
 mod leader;
@@ -112,8 +114,12 @@ enum Command {
         #[arg(long)]
         host: String,
     },
+    /// Write a real cluster's file from its machines' addresses, and make its secrets
+    Configure(configure::Options),
     /// Run one machine of a real cluster
     Host(host::Options),
+    /// Found a real cluster, once its hosts are running for the first time
+    Init(init::Options),
     /// Make a real cluster's secrets, certificates and first password, in a folder beside its file
     Secrets {
         /// The file that all the cluster's machines share
@@ -197,7 +203,9 @@ fn run(command: Command) -> Result<()> {
         }
         Command::Retire { options, host } => block_on(options.apply_to(rebalance::retire(&options.cluster, &host))),
         Command::RaiseVersion(options) => block_on(raise_version::raise_version(&options)),
+        Command::Configure(options) => configure::configure(&options),
         Command::Host(options) => block_on(host::run(options)),
+        Command::Init(options) => block_on(init::init(&options)),
         Command::Secrets { config, also_named, no_longer_named } => {
             secrets::make(&config, &also_named, &no_longer_named)
         }

@@ -17,8 +17,7 @@ use crate::folder::{HostFolder, read_config, secrets_in};
 pub fn make(config_file: &Path, other_names: &[String], dropped_names: &[String]) -> Result<()> {
     let config = read_config(config_file)?;
     let folder = SecretsFolder::beside(config_file);
-    let [member, authority, password] =
-        [folder.member_file(), folder.authority_file(), folder.password_file()].map(|path| path.display().to_string());
+    let [member, authority] = [folder.member_file(), folder.authority_file()].map(|path| path.display().to_string());
     if folder.member_file().exists() {
         folder.reissue_certificate(&config, other_names, dropped_names)?;
         println!("The secrets were kept, and the coordinators have a new certificate for their present addresses.");
@@ -26,13 +25,22 @@ pub fn make(config_file: &Path, other_names: &[String], dropped_names: &[String]
         return Ok(());
     }
     folder.make(&config, other_names)?;
-    println!("Copy {member} to the same place on every host, readable by its owner alone.");
-    println!("Give {authority} to clients. Keep the rest of that folder to yourself.");
-    println!("Once the hosts are running, connect with:\n");
-    let verification =
-        if config.encrypts_clients() { format!("&sslmode=verify-full&sslrootcert={authority}") } else { String::new() };
-    println!("    PGPASSWORD=$(cat {password}) psql \"{}{verification}\"", config.dsn());
+    let file = config_file.display();
+    println!("Made the secrets. Give {authority} to clients, and keep the rest of its folder private. Next:\n");
+    println!("1. Copy {file} and {member} to every host. The package's service reads both from /etc/ledgerline.");
+    println!("2. Start every host. With the package, that is `systemctl enable --now ledgerline`.");
+    println!("3. Run `ledgerline init --config {file}` here, once.");
     Ok(())
+}
+
+/// The command by which the first superuser connects.
+pub fn psql_command(config: &ClusterConfig, folder: &SecretsFolder) -> String {
+    let authority = folder.authority_file();
+    let verification = match config.encrypts_clients() {
+        true => format!("&sslmode=verify-full&sslrootcert={}", authority.display()),
+        false => String::new(),
+    };
+    format!("PGPASSWORD=$(cat {}) psql \"{}{verification}\"", folder.password_file().display(), config.dsn())
 }
 
 /// The file that was `named`, or else the one beside the configuration, or else the host's own copy from its last start.

@@ -27,7 +27,7 @@ use crate::down::down;
 use crate::folder::{CONFIG_FILE, ClusterFolder, HostFolder, Process, names_in, read_config, write_config};
 use crate::host::{machine, told_to_stop};
 use crate::status::{State, Status};
-use crate::{grow, maintenance, rebalance, secrets};
+use crate::{grow, init, maintenance, rebalance, secrets};
 
 const TIME_LIMIT: Duration = Duration::from_secs(120);
 /// Once the cluster takes writes, how much longer to wait for the processes that it can do without.
@@ -268,7 +268,12 @@ fn agree<T: PartialEq + std::fmt::Display>(dir: &Path, flag: &str, given: Option
 
 async fn start_and_wait(dir: &Path, cluster: &ClusterFolder, started: &mut BTreeMap<HostId, Child>) -> Result<Status> {
     let network = cluster.network()?;
-    let look = async || {
+    // That is also so after a first `up` that was interrupted. The hosts themselves have the last word.
+    let is_empty = |(_, folder): &(HostId, HostFolder)| folder.stored_segments().is_ok_and(|copies| copies.is_empty());
+    let mut may_be_new =
+        cluster.config.layout_version() == FOUNDING_LAYOUT_VERSION && cluster.hosts.iter().all(is_empty);
+    let began = Instant::now();
+    let mut look = async || {
         // Looked at every time round, since a host that was killed a moment ago may have still seemed alive.
         for (host, folder) in &cluster.hosts {
             let name = &cluster.config.host(*host).name;
@@ -279,9 +284,22 @@ async fn start_and_wait(dir: &Path, cluster: &ClusterFolder, started: &mut BTree
             }
         }
         sleep(POLL_INTERVAL).await;
-        Ok(Status::of(cluster, &network).await)
+        may_be_new = may_be_new && init::found_if_empty(&network, &cluster.config).await.is_err();
+        if may_be_new && began.elapsed() < ERROR_TIMEOUT {
+            // A status would wait for a leader, which there cannot be yet.
+            return Ok(None);
+        }
+        let mut status = Status::of(cluster, &network).await;
+        // It would ask for the `init` that this is running.
+        status.error.take_if(|_| may_be_new);
+        anyhow::Ok(Some(status))
     };
-    wait_until_writable(dir, look).await
+    let next_status = async || loop {
+        if let Some(status) = look().await? {
+            return Ok(status);
+        }
+    };
+    wait_until_writable(dir, next_status).await
 }
 
 /// Half of the hosts must record each commit. So fewer are added at a time than there are, and started before the next.
@@ -300,7 +318,7 @@ async fn add_and_start(
     Ok(status)
 }
 
-async fn wait_until_writable(dir: &Path, mut look: impl AsyncFnMut() -> Result<Status>) -> Result<Status> {
+pub async fn wait_until_writable(dir: &Path, mut look: impl AsyncFnMut() -> Result<Status>) -> Result<Status> {
     let began = Instant::now();
     let mut writable_since = None;
     let mut blocked_since = None;
@@ -338,9 +356,7 @@ pub fn start_host(dir: &Path, config: &ClusterConfig, name: &str, folder: &HostF
     let mut command = Command::new(std::env::current_exe()?);
     command.args(["host", "--overcommit", "--join", "--name", name]).arg("--config").arg(dir.join(CONFIG_FILE));
     command.arg("--dir").arg(&folder.0).current_dir("/");
-    if config.layout_version() == FOUNDING_LAYOUT_VERSION {
-        command.arg("--as-founded");
-    } else if read_config(&dir.join(CONFIG_FILE))?.host_named(name).is_err() {
+    if read_config(&dir.join(CONFIG_FILE))?.host_named(name).is_err() {
         let known = config.coordinator_ids().map(|id| config.host(config.coordinator_host(id)));
         command.args(known.map(|host| format!("--via={}:{}", host.address, host.port)));
     }

@@ -35,7 +35,6 @@ use crate::layout::GetLayout;
 use crate::locks::{Grant, LockBatch, LockStatus};
 use crate::raft::{Attestation, Fence, IsCoordinatorStarved};
 use crate::rebalance::{AllowWritePause, CheckCertificate, CheckMemory, Grow, Replan, SetThrottle};
-use crate::second_founding::Supersede;
 use crate::spreading::SpreadingStatus;
 use crate::succession::GetFinalLocks;
 use crate::version::{HostVersions, PinFolder, RaiseVersion, SupportedVersions};
@@ -175,7 +174,7 @@ model::formats! {
     #[since(V2)] call AskWitness { 0 => config_digest: ConfigDigest, 1 => update: Option<WitnessUpdate> }
     #[since(V2)] call ShareContinuity { 0 => config_digest: ConfigDigest, 1 => is_log_current: Option<bool>, 2 => fence: Option<Fence> }
     #[since(V5)] call ReadClock {}
-    #[since(V5)] call Supersede { 0 => config_digest: ConfigDigest }
+    // The name "supersede" is taken. A leader of version 5 still sends it, and ignores the refusal.
     #[since(V3)] call ExcuseHost { 0 => config_digest: ConfigDigest, 1 => host: HostId }
     #[since(V2)] call PauseClients { 0 => is_paused: bool, #[advisory(V3)] 1 => passes: Vec<TxnId> }
     #[since(V2)] call CountClients {}

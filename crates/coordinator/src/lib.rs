@@ -61,7 +61,6 @@ mod restoring;
 mod rollback;
 mod roster_file;
 mod routes;
-mod second_founding;
 mod snapshot;
 mod spreading;
 mod succession;
@@ -94,6 +93,7 @@ pub use raft::fuzzing;
 pub use raft::{
     Arrivals, Attestation, DeclareLost, IsCoordinatorStarved, Predecessors, last_scrub, serve_retired_logs,
 };
+pub use raft::{Found, FoundingState, GetFoundingState};
 pub use rebalance::{AllowWritePause, CheckCertificate, CheckMemory, Grow, Replan, SetThrottle};
 pub use routes::{ReadPreference, Route};
 pub use snapshot::{ABSENCE_GRACE, ReleasableSnapshot, Snapshot};
@@ -103,4 +103,4 @@ pub use timeline::{HistoryChange, PAGE_SEGMENT};
 pub use transaction::{Changes, Transaction, outcome_unknown};
 pub use version::{HostVersions, PinFolder, RaiseVersion, SupportedVersions};
 pub use vouching::ExcuseHost;
-pub use witness_file::serve_as_witness;
+pub use witness_file::{AskWitness, serve_as_witness};

@@ -10,7 +10,6 @@
 use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -27,7 +26,7 @@ use tokio::time::{sleep, timeout};
 use crate::raft::{Continuity, Fence, Fenced, Peers};
 use crate::routes::{FAILOVER_TIMEOUT, RECHECK_INTERVAL};
 use crate::witness_file::AskWitness;
-use crate::{Changes, Coordinator, Leader, second_founding};
+use crate::{Changes, Coordinator, Leader};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 /// For a process that refuses connections, as one does that is about to start.
@@ -49,7 +48,6 @@ impl Call for ExcuseHost {
 }
 
 pub fn serve(network: &Network, coordinator: &Arc<Coordinator>) {
-    second_founding::serve(network, coordinator);
     let asked = coordinator.clone();
     network.handle(move |ExcuseHost { config_digest, host }| {
         let coordinator = asked.clone();
@@ -98,8 +96,6 @@ pub(crate) struct Vouching {
     awaited: watch::Sender<Option<CommitNumber>>,
     /// Set once the log is proven to have lost commits.
     alarm: watch::Sender<bool>,
-    /// Set once the cluster is known to be a [second founding](second_founding), which lacks all of the first's commits.
-    is_superseded: AtomicBool,
     continuity: Continuity,
     /// The standbys that have said that they have continuity.
     continuous_standbys: Mutex<BTreeSet<CoordinatorId>>,
@@ -111,7 +107,6 @@ impl Vouching {
             witnesses: watch::Sender::new(Witnesses::new(state)),
             awaited: watch::Sender::new(None),
             alarm: watch::Sender::new(false),
-            is_superseded: false.into(),
             continuity,
             continuous_standbys: Mutex::default(),
         }
@@ -123,10 +118,6 @@ impl Vouching {
 
     pub async fn vouched_for(&self) {
         let _sender_is_here = self.witnesses.subscribe().wait_for(Witnesses::is_vouched_for).await.is_ok();
-    }
-
-    pub fn note_superseded(&self) {
-        self.is_superseded.store(true, Ordering::Relaxed);
     }
 
     pub fn is_alarmed(&self) -> bool {
@@ -154,7 +145,7 @@ impl Leader {
     /// Whether some host or copy holds a commit that the log does not know. Either this leader has been deposed, or its
     /// log has lost commits.
     pub(crate) fn has_met_unknown_commit(&self) -> bool {
-        self.unknown_commit().is_some() || self.vouching.is_superseded.load(Ordering::Relaxed)
+        self.unknown_commit().is_some()
     }
 
     /// Returns the holder's name, and its watermark.
@@ -173,11 +164,7 @@ impl Leader {
         // A deposed leader also meets commits that it does not know. So one proves that the log has lost commits only
         // if the leadership is confirmed after it was found.
         let unknown = self.unknown_commit();
-        let is_superseded = self.vouching.is_superseded.load(Ordering::Relaxed);
         self.confirm().await?;
-        if is_superseded {
-            return Ok(Some(second_founding::refusal()));
-        }
         if let Some((holder, Watermark { applied, txn })) = unknown {
             let problem = format!(
                 "the coordinators' log has lost commits: {holder} is ahead of it, at commit {applied} and transaction {txn}"
@@ -266,7 +253,7 @@ impl Leader {
     pub(crate) async fn consult_witnesses(&self) -> Infallible {
         let calls = async {
             let standbys = join_all(self.log.peers.others().map(|standby| self.keep_sharing_continuity(standby)));
-            tokio::join!(self.keep_asking_witnesses(), self.keep_superseding(), standbys)
+            tokio::join!(self.keep_asking_witnesses(), standbys)
         };
         tokio::join!(self.reach_verdict(), calls);
         std::future::pending().await

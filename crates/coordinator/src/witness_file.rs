@@ -23,7 +23,7 @@ const FILE: &str = "witness";
 const FILE_BYTES: usize = 128;
 
 /// Asks a host for its watermark, after it has applied the update if there is one.
-pub(crate) struct AskWitness {
+pub struct AskWitness {
     pub config_digest: ConfigDigest,
     pub update: Option<WitnessUpdate>,
 }

@@ -17,6 +17,11 @@ pub(crate) fn names_in(certificate: &[u8]) -> Option<Vec<String>> {
     Some(elements(first_in(value)?).filter_map(as_text).collect())
 }
 
+/// Whether it is an IP address or a DNS name, which is what a certificate can name.
+pub fn is_address(text: &str) -> bool {
+    rustls::pki_types::ServerName::try_from(text).is_ok()
+}
+
 /// An address can be spelled in many ways, and the case of a DNS name means nothing.
 pub(crate) fn is_same_name(one: &str, other: &str) -> bool {
     one.eq_ignore_ascii_case(other) || one.parse::<IpAddr>().is_ok_and(|address| other.parse() == Ok(address))

@@ -23,6 +23,7 @@ mod pre_auth;
 mod secrets;
 mod tls;
 
+pub use certificate_names::is_address;
 pub use handshake::Credentials;
 pub use ldap::{Ldap, LdapUnavailable};
 pub use local_peer::{LocalPeer, PASSWORD_REQUEST};

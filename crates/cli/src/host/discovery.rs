@@ -10,6 +10,7 @@
 //! Invariants: a layout is on this host's disk before any of its processes acts on it. No leader is followed whose layout
 //! is older than one that a leader has confirmed to this process, since its log is not the cluster's.
 
+use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -20,16 +21,17 @@ use coordinator::GetLayout;
 use futures::FutureExt;
 use futures::future::join_all;
 use interconnect::Network;
-use model::HostId;
 use model::call::{Address, Call, TrafficClass};
 use model::config::{ClusterConfig, ConfigDigest, FOUNDING_LAYOUT_VERSION, has_ports_for, host_process_address};
 use model::directory::Directory;
+use model::{HostId, SqlError, SqlState};
 use protocol::VersionedLayout;
 use rand::seq::IteratorRandom;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use crate::folder::HostFolder;
+use crate::init::KnowsOfCluster;
 use crate::{layout_file, leader};
 
 const TIMEOUT: Duration = Duration::from_secs(1);
@@ -37,9 +39,7 @@ const IDLE_INTERVAL: Duration = Duration::from_secs(3);
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 /// How many hosts are asked at a time, besides those of the coordinators.
 const RANDOM_HOSTS: usize = 5;
-const OFFER_INTERVAL: Duration = Duration::from_secs(1);
-/// Long enough for several offers.
-const FOUNDING_DELAY: Duration = Duration::from_secs(5);
+pub const OFFER_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Tells a host the layout, in case it knows nobody to ask.
 pub struct OfferLayout {
@@ -80,6 +80,20 @@ impl Discovery {
             }
             std::future::ready(Ok(()))
         });
+        let offers = offered.subscribe();
+        let folder = HostFolder(dir.clone());
+        network.handle(move |KnowsOfCluster { config_digest }| {
+            let has_offer = offers.borrow().is_some();
+            let folder = folder.clone();
+            async move {
+                if config_digest != own_digest {
+                    return Err(SqlError::new(SqlState::CONFIG_FILE_ERROR, "the configuration files differ"));
+                }
+                let look = move || Ok(layout_file::read(&folder.0).is_some() || !folder.stored_segments()?.is_empty());
+                let looked: anyhow::Result<bool> = tokio::task::spawn_blocking(look).await.map_err(io::Error::other)?;
+                Ok(has_offer || looked.map_err(io::Error::other)?)
+            }
+        });
         Discovery { network, directory, dir, confirmed_version: FOUNDING_LAYOUT_VERSION.into(), offered }
     }
 
@@ -96,19 +110,6 @@ impl Discovery {
                 Ok(()) => self.confirmed_version.store(known, Relaxed),
                 Err(error) => tracing::error!("cannot record the layout: {error}"),
             }
-        }
-    }
-
-    /// Gives a running cluster the time to make itself known, before an empty coordinator helps to found another.
-    pub async fn look_before_founding(&self) {
-        let config = self.directory.current();
-        tokio::select! {
-            () = self.next_layout(true) => {}
-            _ = leader::ask(&self.network, &config, &GetLayout, FOUNDING_DELAY) => {}
-        }
-        // An offer may have come since the last look.
-        if self.offered.borrow().is_some() && self.directory.current().layout_version() == FOUNDING_LAYOUT_VERSION {
-            self.learn().await;
         }
     }
 
@@ -168,8 +169,8 @@ impl Discovery {
     }
 }
 
-/// Tells every host the layout, for as long as this one has a coordinator. Retired hosts are told too, since one that is
-/// started with an empty folder would take itself for a founder.
+/// Tells every host the layout, for as long as this one has a coordinator. Retired hosts are told too, so that `init` is
+/// refused on empty machines under their names.
 pub async fn keep_offering(network: Arc<Network>, directory: Directory, dir: PathBuf, host: HostId) {
     loop {
         let next_round = sleep(OFFER_INTERVAL);

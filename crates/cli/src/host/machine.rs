@@ -78,3 +78,18 @@ pub fn raise_open_file_limit() -> Result<()> {
     let (_, most) = getrlimit(Resource::RLIMIT_NOFILE)?;
     Ok(setrlimit(Resource::RLIMIT_NOFILE, most, most)?)
 }
+
+/// The name of the one host of the file that has an address of this machine.
+pub fn own_name(file: &ClusterConfig) -> Result<String> {
+    let is_here = |address: &str| std::net::UdpSocket::bind((address, 0)).is_ok();
+    let mut here = file.hosts.iter().filter(|host| is_here(&host.address)).map(|host| &host.name);
+    match (here.next(), here.next()) {
+        (Some(name), None) => Ok(name.clone()),
+        (Some(one), Some(other)) => {
+            anyhow::bail!("both {one} and {other} have an address of this machine; give --name")
+        }
+        (None, _) => anyhow::bail!(
+            "no host of the file has an address of this machine; for an added one, give --name and --join"
+        ),
+    }
+}

@@ -1,6 +1,6 @@
 //! The host process: starts, restarts and stops the processes of one machine.
 //!
-//! It decides nothing. The layout says whether it has a coordinator, and the leader says which segment copies it
+//! It decides nothing, and founds no cluster: [`crate::init`] does. The layout says whether it has a coordinator, and the leader says which segment copies it
 //! has. While there is no leader, it keeps running what it was last told to.
 //!
 //! Invariant: a segment's folder is deleted only when a leader, asked after everything else that this host has acted
@@ -37,7 +37,7 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use self::child::{Arguments, Child};
 use self::discovery::Discovery;
-pub use self::discovery::OfferLayout;
+pub use self::discovery::{OFFER_INTERVAL, OfferLayout};
 use self::frozen::Pulse;
 use crate::disks::Disks;
 use crate::folder::{HostFolder, Process, read_config, secrets_in, write_config};
@@ -57,18 +57,15 @@ pub struct Options {
     /// The file that all the cluster's machines share
     #[arg(long)]
     config: PathBuf,
-    /// This machine's name in that file, or the name under which it was added
+    /// This machine's name in that file, or the name under which it was added [default: the host that has this machine's address]
     #[arg(long)]
-    name: String,
+    name: Option<String>,
     /// If the file has no such name, wait until `gp_add_host` has added it to the running cluster
-    #[arg(long)]
+    #[arg(long, requires = "name")]
     join: bool,
-    /// A running host of the cluster, which an empty folder joins instead of ever founding one; may be repeated
+    /// A running host of the cluster, for an empty folder to ask if none of the file's is left; may be repeated
     #[arg(long, value_name = "ADDRESS:PORT", value_parser = discovery::parse_via)]
     via: Vec<Address>,
-    /// The caller has seen every host's folder, and the layout is still the file's
-    #[arg(long, hide = true)]
-    as_founded: bool,
     /// Where this machine keeps its state
     #[arg(long)]
     dir: PathBuf,
@@ -85,12 +82,12 @@ pub struct Options {
 
 /// Runs until it is told to stop.
 pub async fn run(options: Options) -> Result<()> {
-    let Options { config: config_file, name, join, via, as_founded, dir, disks: disk_paths, secrets, overcommit } =
-        options;
+    let Options { config: config_file, name, join, via, dir, disks: disk_paths, secrets, overcommit } = options;
     version::join_cluster();
     folder_version::check(&dir)?;
     folder_version::check_served(&dir)?;
     let file = read_config(&config_file)?;
+    let name = name.map_or_else(|| machine::own_name(&file), Ok)?;
     let folder = HostFolder(std::path::absolute(dir)?);
     if folder.pid_of(Process::Host).is_none() {
         layout_file::forget_unconfirmed(&folder.0).context("cannot record the layout")?;
@@ -170,9 +167,6 @@ pub async fn run(options: Options) -> Result<()> {
     let witness = coordinator::serve_as_witness(&network, config.digest(), &folder.0);
     witness.with_context(|| format!("cannot read the witness file in {}", folder.0.display()))?;
     let address = config.host_process_address(host);
-    let may_found = layout.is_none()
-        && !as_founded
-        && config.coordinators_on(host).any(|id| !folder.dir_of(Process::Coordinator(id)).exists());
     let directory = Directory::new(Arc::new(config));
     let coordinator_dirs = std::array::from_fn(|id| folder.dir_of(Process::Coordinator(CoordinatorId(id as u8))));
     coordinator::serve_retired_logs(&network, host, directory.clone(), coordinator_dirs);
@@ -191,14 +185,8 @@ pub async fn run(options: Options) -> Result<()> {
         coordinators: BTreeMap::new(),
         running: BTreeMap::new(),
     };
-    let following = async {
-        if may_found {
-            discovery.look_before_founding().await;
-        }
-        children.follow_the_leader(&discovery, host).await
-    };
     tokio::select! {
-        followed = following => followed?,
+        followed = children.follow_the_leader(&discovery, host) => followed?,
         signalled = told_to_stop() => signalled?,
     }
     tracing::info!("stopping");

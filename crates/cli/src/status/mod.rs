@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
-use coordinator::{ClusterStatus, CopyStatus, GetClusterStatus, Roster};
+use coordinator::{ClusterStatus, CopyStatus, FoundingState, GetClusterStatus, Roster};
 use futures::StreamExt;
 use interconnect::Network;
 use model::config::ClusterConfig;
@@ -30,8 +30,8 @@ pub use self::console::health_check;
 use self::placement::Placement;
 use self::restore::RestoreReport;
 use crate::folder::{ClusterFolder, HostFolder, Notes, Process};
-use crate::leader;
 use crate::list_processes::ListProcesses;
+use crate::{init, leader};
 
 const LEADER_TIMEOUT: Duration = Duration::from_secs(3);
 /// The leader calls every copy before it answers, and its answer lists them all.
@@ -41,6 +41,8 @@ const HOST_TIMEOUT: Duration = Duration::from_secs(1);
 const LIVE_HOST_TIMEOUT: Duration = Duration::from_secs(5);
 /// Dialling every host at once would make the dials time out, and use up this process's descriptors.
 pub const HOSTS_ASKED_AT_ONCE: usize = 64;
+const UNFOUNDED: &str = "no coordinator has a log. If this cluster is new, run `ledgerline init --config FILE`. \
+    If it is not, stop the hosts and put the coordinators' folders back; see \"Damage\" in docs/operating.md.";
 
 #[derive(Serialize)]
 #[cfg_attr(test, derive(Default))]
@@ -58,7 +60,7 @@ pub struct Status {
     /// Whether it would take writes, were it not fenced, following or being restored.
     #[serde(skip)]
     pub is_serving: bool,
-    /// Why the leader refuses every statement, and what to do about it.
+    /// Why the cluster refuses every statement, and what to do about it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub error: Option<String>,
     /// Rises with each election. `None` if there is no leader.
@@ -231,6 +233,10 @@ impl Status {
         let leader = cluster_status.as_ref().map(|cluster_status| cluster_status.leader);
         let error = cluster_status.as_ref().and_then(|cluster_status| cluster_status.error.as_ref());
         let error = error.map(|error| format!("{}. {}", error.message, error.hint.as_deref().unwrap_or_default()));
+        let is_unfounded = leader.is_none()
+            && config.coordinator_ids().all(|id| is_running(&id))
+            && init::founding_states(network, config, config.coordinator_ids()).await.contains(&FoundingState::Awaited);
+        let error = error.or_else(|| is_unfounded.then(|| UNFOUNDED.to_owned()));
         let waiting = if leader.is_some() { awaited_copies(&roster, &layout) } else { awaited_coordinator(&processes) };
         let hung = processes.iter().filter(|process| process.has_hung_load_folder);
         let hung_load_folders: Vec<_> = hung.map(|process| process.host.clone()).collect();

@@ -73,6 +73,7 @@ async fn hosts_started_one_by_one_from_one_file_form_a_cluster() {
     let config = write_config(&cluster, cluster.config());
     let start = |name| cluster.command(&cluster.scratch(name), &["host", &config, "--name", name]).spawn().unwrap();
     let _hosts = ["h2", "h0", "h1"].map(start);
+    crate::founding::run(&["init", &config]).await.unwrap();
     let status = eventually("one host sees that all are up", async || {
         let json = cluster.ledgerline_in(&cluster.scratch("h2"), &["status", "--json"]).await.ok()?;
         serde_json::from_str::<Status>(&json).ok().filter(|status| status.healthy)
@@ -96,6 +97,7 @@ async fn of_two_hosts_that_cannot_reach_each_other_one_gives_up_its_primaries() 
         cluster.command(&cluster.scratch(name), &["host", "--name", name]).arg("--config").arg(file).spawn().unwrap()
     };
     let _hosts = [("h0", None), ("h1", None), ("h2", None), ("h3", Some(4)), ("h4", Some(3))].map(start);
+    crate::founding::run(&["init", &write_config(&cluster, cluster.config())]).await.unwrap();
     let is_settled = async || {
         let json = cluster.ledgerline_in(&cluster.scratch("h0"), &["status", "--json"]).await.ok()?;
         let status = serde_json::from_str::<Status>(&json).ok().filter(|status| status.takes_writes)?;

@@ -311,7 +311,7 @@ async fn a_host_does_not_delete_the_last_copy_of_a_segment_that_it_was_not_assig
 }
 
 #[tokio::test]
-async fn a_host_with_data_does_not_follow_a_cluster_that_was_founded_anew() {
+async fn no_cluster_is_founded_anew_over_a_host_with_data() {
     let (cluster, _) = loaded_cluster(3).await;
     let copies = cluster.status().await.copies_of(0).0;
     cluster.down().await;
@@ -328,7 +328,8 @@ async fn a_host_with_data_does_not_follow_a_cluster_that_was_founded_anew() {
             forget_witness_files(&cluster);
         }
         let complaint = cluster.try_up(&[]).await.unwrap_err();
-        assert!(complaint.contains(LOST_COMMITS), "{complaint}");
+        assert!(complaint.contains("no coordinator has a log"), "{complaint}");
+        assert_eq!(cluster.status().await.term, None);
         cluster.down().await;
         assert!(stored() == before, "the last copy was changed");
     }

@@ -69,10 +69,9 @@ async fn a_product_with_a_long_literal_keeps_its_places_in_parquet() {
 /// The unit is only read, since the tests have no systemd to run it.
 #[test]
 fn the_documented_unit_says_how_to_make_the_load_folder_writable() {
-    let unit =
-        include_str!("../../../../docs/deploy.md").split("```").find(|block| block.contains("[Service]")).unwrap();
+    let unit = include_str!("../../../../packaging/ledgerline.service");
     let has = |key: &str| unit.lines().any(|line| line.trim_start_matches('#').starts_with(key));
-    assert!(!has("DynamicUser=yes") || has("ReadWritePaths=") && has("SupplementaryGroups="));
+    assert!(has("ReadWritePaths=") && has("SupplementaryGroups="));
 }
 
 #[tokio::test]

@@ -13,6 +13,7 @@ mod disks;
 mod exports;
 mod failover;
 mod foreign_keys;
+mod founding;
 mod growth;
 mod keys;
 mod layout;

@@ -17,6 +17,7 @@ use protocol::{Command, Incarnation};
 
 use super::confirm::WhichTerm;
 use super::fence::Fence;
+use super::founding::{Found, FoundingState, GetFoundingState};
 use super::lost::DeclareLost;
 use super::pieces::{CopyImage, CopyPiece, Piece};
 use super::predecessor::{InspectPredecessor, Retire};
@@ -102,6 +103,9 @@ model::formats! {
     }
 
     call DeclareLost(0 => coordinator: CoordinatorId)
+    #[since(V6)] call Found { 0 => config_digest: ConfigDigest }
+    #[since(V6)] call GetFoundingState {}
+    enum FoundingState { 0 => Unknown, 1 => Awaited, 2 => Founded }
     struct Fence { 0 => from: CoordinatorId, 1 => generations: Generations }
 }
 

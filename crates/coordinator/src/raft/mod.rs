@@ -3,7 +3,7 @@
 //! openraft elects and replicates. We give it a `store` on a `disk`, a `transport` and a state `machine`, and add two
 //! things: `rejoin`, because a disk may go back in time, and `confirm`, the check of leadership that every statement makes.
 //! `bounds` and `backlog` keep the log and its snapshots small enough to hold in memory, and `pieces` copies them. `scrub` reads the disk back.
-//! `election` decides when a standby stands. `lost` keeps an operator's word that a peer is gone.
+//! `election` decides when a standby stands. `lost` keeps an operator's word that a peer is gone, and `founding` that the cluster is new.
 //! The members never change. A coordinator that moves keeps its id, and `fence` shuts out the process that it replaces.
 //! Before that, `departure` puts the whole log on the two that stay. `predecessor` lets the move finish if one of those dies,
 //! and `retired_logs` reads back the old process's folder if both fail.
@@ -16,6 +16,7 @@ mod disk;
 mod election;
 mod fence;
 mod format;
+mod founding;
 pub mod fuzzing;
 mod lost;
 mod machine;
@@ -53,6 +54,8 @@ use self::departure::Departure;
 use self::disk::Disk;
 pub use self::election::{IsCoordinatorStarved, Punctuality};
 pub use self::fence::{Fence, Fenced};
+use self::founding::Founding;
+pub use self::founding::{Found, FoundingState, GetFoundingState};
 pub use self::lost::DeclareLost;
 pub use self::machine::Applied;
 use self::machine::Machine;
@@ -169,6 +172,7 @@ pub struct Joining {
     had_a_log: bool,
     continuity: Continuity,
     first_callers: Arc<FirstCallers>,
+    founding: Founding,
 }
 
 impl Joining {
@@ -183,13 +187,14 @@ impl Joining {
         lost::serve(&peers, &store);
         transport::serve(&peers, &raft, &store);
         confirm::serve(&peers, &raft, &store);
-        Ok(Joining { peers, store, raft, dir: dir.to_owned(), had_a_log, continuity, first_callers })
+        let founding = Founding::serve(&peers, &store, had_a_log);
+        Ok(Joining { peers, store, raft, dir: dir.to_owned(), had_a_log, continuity, first_callers, founding })
     }
 
-    /// Waits to hear from both peers.
+    /// Waits to hear from both peers, and for an operator too if none of the three has a log.
     pub async fn join(self) -> io::Result<ReplicatedLog> {
-        let Joining { peers, store, raft: running, dir, had_a_log, continuity, first_callers } = self;
-        rejoin::recover_memory(&peers, &store, had_a_log, &continuity).await?;
+        let Joining { peers, store, raft: running, dir, had_a_log, continuity, first_callers, founding } = self;
+        rejoin::recover_memory(&peers, &store, had_a_log, &continuity, &founding).await?;
         first_callers.note_joined(peers.generations());
         predecessor::serve(&peers, &store, &continuity);
         tokio::spawn(lost::watch_for_return(peers.clone(), store.clone()));

@@ -17,7 +17,7 @@
 //! [logs that moves left behind](super::retired_logs) consulted.
 //!
 //! A coordinator whose log was damaged or removed knows that it has forgotten, and says so. Two that have forgotten do
-//! not rejoin, since the third may lack a commit. Nor is a new cluster founded while any of them remembers an old one.
+//! not rejoin, since the third may lack a commit. Nor is a new cluster [founded](super::founding) while any of them remembers an old one.
 //!
 //! Invariant: if at most one disk has gone back in time, no committed entry is lost and no term has two leaders.
 
@@ -34,6 +34,7 @@ use protocol::{Incarnation, LogStatus, Rejoin};
 use tokio::time::Instant;
 
 use super::format::InspectReply;
+use super::founding::Founding;
 use super::machine::generations_in;
 use super::pieces::copy_image;
 use super::predecessor::{FirstCallers, inspect_predecessor};
@@ -112,6 +113,8 @@ enum Obstacle {
     StillRunning(HostId),
     /// No log within reach has all that a coordinator committed before it moved.
     ShortLogs,
+    /// No coordinator has a log, and no operator has said that the cluster is new.
+    Unfounded,
     Fatal(io::Error),
 }
 
@@ -156,7 +159,13 @@ pub(super) fn serve(
 }
 
 /// Returns once the store holds all that this coordinator may ever have promised.
-pub async fn recover_memory(peers: &Peers, store: &Store, had_a_log: bool, continuity: &Continuity) -> io::Result<()> {
+pub async fn recover_memory(
+    peers: &Peers,
+    store: &Store,
+    had_a_log: bool,
+    continuity: &Continuity,
+    founding: &Founding,
+) -> io::Result<()> {
     let mut complain_at = Instant::now() + FIRST_COMPLAINT_AFTER;
     let incarnation = Incarnation(rand::random());
     let mut ask_predecessor_at = Instant::now() + PREDECESSOR_RETRY_INTERVAL;
@@ -166,7 +175,13 @@ pub async fn recover_memory(peers: &Peers, store: &Store, had_a_log: bool, conti
             ask_predecessor_at = Instant::now() + PREDECESSOR_RETRY_INTERVAL;
         }
         let obstacle = match try_to_recover(peers, store, had_a_log, incarnation, asks_predecessor).await {
-            Ok(Recovered { change, heard, predecessor }) => {
+            // A peer that was declared lost may have the only log.
+            Ok(Recovered { has_log: false, heard, .. }) if heard.len() < 2 => {
+                let is_silent = |peer: &CoordinatorId| heard.iter().all(|(other, _)| other != peer);
+                Obstacle::Silent(peers.others().find(is_silent).expect("a peer was not heard"))
+            }
+            Ok(Recovered { has_log: false, .. }) if !founding.may_begin_log() => Obstacle::Unfounded,
+            Ok(Recovered { change, heard, predecessor, has_log: _ }) => {
                 store.save(change).await?;
                 for (peer, _) in &heard {
                     store.note_alive(*peer).await?;
@@ -179,7 +194,13 @@ pub async fn recover_memory(peers: &Peers, store: &Store, had_a_log: bool, conti
             }
             Err(obstacle) => obstacle,
         };
+        if !matches!(obstacle, Obstacle::Unfounded) {
+            founding.withdraw();
+        }
         let (complaint, pause) = match obstacle {
+            Obstacle::Unfounded => {
+                ("no coordinator has a log; if this cluster is new, run `ledgerline init`".to_owned(), RETRY_INTERVAL)
+            }
             Obstacle::Fatal(error) => return Err(error),
             Obstacle::Silent(silent) => {
                 let complaint = format!(
@@ -213,6 +234,8 @@ struct Recovered {
     heard: Vec<(CoordinatorId, Memory)>,
     /// Set if it answered in place of a silent peer.
     predecessor: Option<Memory>,
+    /// Whether any log was found, here or elsewhere.
+    has_log: bool,
 }
 
 async fn try_to_recover(
@@ -296,7 +319,7 @@ async fn try_to_recover(
         }
         None => Change::Vote(vote),
     };
-    Ok(Recovered { change, heard, predecessor })
+    Ok(Recovered { change, heard, predecessor, has_log: findings.last.is_some() })
 }
 
 /// What one attempt has learned from others so far.

@@ -1,10 +1,9 @@
-"""A cluster has outlived the three hosts of its file. While it is stopped, empty machines are started under their names, without `--via`. They found a second cluster.
-That goes on acknowledging writes at the first DSN even when the real one is back and tells them its layout.
+"""A cluster has outlived the three hosts of its file. While it is stopped, empty machines are started under their names, without `--via`. They founded a second cluster.
 
-The real cluster must come back with its rows, whatever the other does.
+They must found none, and take no write before or after the real cluster is back. That must come back with its rows.
 
 Promise: docs/deploy.md: a retired host is "gone for good".
-Cause: crates/cli/src/host/discovery.rs: a host that has copies ignores an offered layout, and nothing that hosts exchange tells one founding from another.
+Cause: empty coordinators that heard nothing for five seconds founded a cluster.
 """
 
 import shutil
@@ -35,15 +34,14 @@ with Machines("abc", spare="def") as cluster:
         disk = cluster.disk(name)
         assert _machines.eventually(lambda disk=disk: shutil.rmtree(disk, ignore_errors=True) or not disk.exists(), 30)
         cluster.start(name)
-    if not _machines.eventually(lambda: cluster.status("a").get("healthy"), 120):
-        rig.undecided("no second cluster was founded")
-    session = cluster.connect()
-    session.execute("CREATE TABLE stray AS SELECT 1")
+    if not _machines.eventually(lambda: "ledgerline init" in cluster.status("a").get("error", ""), 120):
+        rig.verdict(True, f"the empty machines do not await the founding: {cluster.status('a')}")
+    stray = "CREATE TABLE stray AS SELECT 1"
+    outcomes = [cluster.attempt(stray)]
 
     for name in "def":
         cluster.start(name, "--join")
     if not _machines.eventually(lambda: cluster.attempt("SELECT count(*) FROM payment", on="def") == [(1000,)], 120):
         rig.verdict(True, "the real cluster has not come back with its rows")
-    has_stopped = _machines.eventually(lambda: "has retired" in str(cluster.attempt("INSERT INTO stray VALUES (2)")), 60)
-    outcome = rig.attempt(session, "INSERT INTO stray VALUES (3)")
-    rig.verdict(not has_stopped or outcome == "INSERT 0 1", f"the real cluster has its rows, and a session of the second one gets {outcome}")
+    outcomes.append(cluster.attempt(stray))
+    rig.verdict("SELECT 1" in outcomes, f"the real cluster has its rows, and a write to the empty machines gets {outcomes}")

@@ -1,18 +1,17 @@
 """The file's three hosts are replaced by others and retired. Empty machines are then started under their names without `--via`, while the real cluster is cut off.
-They found an empty cluster, which acknowledges writes at the first DSN. The real one never has those.
+They founded an empty cluster, which acknowledged writes at the first DSN. The real one never had those.
 
-Promise: an acknowledged write survives, and a cluster that cannot tell whether it has every commit waits. docs/deploy.md admits the fault.
-Cause: crates/cli/src/host/discovery.rs: empty coordinators that hear nothing for five seconds see just what the first ones saw at the founding.
-Control: with CONTROL=1 they are given `--via`, and take no write in 90 s.
+They must wait for `ledgerline init`, and that must be refused once the real cluster can reach them, even if they have only just started.
+
+Promise: an acknowledged write survives, and a cluster that cannot tell whether it has every commit waits.
+Cause: empty coordinators that heard nothing for five seconds founded a cluster, since they saw just what the first ones saw.
 """
 
-import os
 import shutil
+import subprocess
 
 import _machines
 import rig
-
-FLAGS = [f"--via={_machines.address('d')}:5432"] if "CONTROL" in os.environ else []
 
 
 class Machines(_machines.Machines):
@@ -33,12 +32,25 @@ with Machines("abc", spare="def") as cluster:
 
     for name in "def":
         cluster.cable(name, "down")
-    for name in "abc":
-        cluster.stop(name)
-        disk = cluster.disk(name)
-        assert _machines.eventually(lambda disk=disk: shutil.rmtree(disk, ignore_errors=True) or not disk.exists(), 30)
-    for name in "abc":
-        cluster.start(name, *FLAGS)
+
+    def start_empty():
+        for name in "abc":
+            cluster.stop(name)
+            disk = cluster.disk(name)
+            assert _machines.eventually(lambda disk=disk: shutil.rmtree(disk, ignore_errors=True) or not disk.exists(), 30)
+        for name in "abc":
+            cluster.start(name)
+
+    start_empty()
     write = "DROP TABLE IF EXISTS payment; CREATE TABLE payment AS SELECT 1 AS id"
-    has_written = _machines.eventually(lambda: cluster.attempt(write) == "DROP TABLE", 90)
-    rig.verdict(has_written, f"the empty machines {'took a' if has_written else 'took no'} write")
+    if _machines.eventually(lambda: cluster.attempt(write) == "DROP TABLE", 90):
+        rig.verdict(True, "the empty machines took a write")
+    assert "ledgerline init" in cluster.status("a")["error"]
+
+    for name in "def":
+        cluster.cable(name, "up")
+    if not _machines.eventually(lambda: cluster.status("f").get("healthy") and (cluster.disk("a") / "layout").exists(), 120):
+        rig.undecided("the cluster did not recover")
+    start_empty()
+    init = subprocess.run([rig.BINARY, "init", "--config", cluster.file], capture_output=True, text=True)
+    rig.verdict("founded already" not in init.stderr, f"the empty machines took no write, and init says {init.stdout}{init.stderr}")

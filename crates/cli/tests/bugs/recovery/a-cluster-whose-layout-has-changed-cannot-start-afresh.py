@@ -1,8 +1,9 @@
-"""A copy is moved, and later all three coordinators lose their folders. The operator starts afresh as the manual says, by moving every copy and witness away.
+"""A copy is moved, and later all three coordinators lose their folders. The operator starts afresh as the manual says.
+While the hosts still know the old layout, `up` must refuse and say why. Once their folders are empty, it must found a new cluster.
 
 The coordinators elect a leader, but no host ever starts a copy. So the cluster never takes writes, and nothing says why.
 
-Promise: docs/operating.md: "To start afresh, move every `segment-N` folder and `witness` file away."
+Promise: docs/operating.md: "To start afresh, stop every host, empty its folder".
 Cause: crates/cli/src/host/discovery.rs, `may_follow` passes over a leader whose layout is older than the host's `layout` file, though there is no other leader.
 Control: with CONTROL=1 no copy is moved, and the cluster starts.
 """
@@ -25,6 +26,13 @@ with rig.Cluster(hosts=4, segments_per_host=1) as cluster:
         shutil.rmtree(folder)
     for witness in cluster.dir.glob("*/witness"):
         witness.unlink()
+    if "CONTROL" not in os.environ:
+        refused = cluster.command("up", "--detach")
+        if "no coordinator has a log" not in refused.stderr:
+            rig.verdict(True, f"with the old layout, up says {refused.stdout}{refused.stderr}")
+        cluster.command("down").check_returncode()
+        for folder in cluster.dir.glob("h?"):
+            shutil.rmtree(folder)
     started = cluster.command("up", "--detach")
     if started.returncode:
         rig.verdict(True, started.stderr + cluster.command("status").stdout)
