@@ -25,6 +25,8 @@ use crate::host::OFFER_INTERVAL;
 use crate::status::{HOSTS_ASKED_AT_ONCE, Status};
 use crate::{leader, secrets, up};
 
+/// A running cluster tells the hosts that it has retired of itself within this time, even if they have only just started.
+pub const OFFER_TIMEOUT: Duration = OFFER_INTERVAL.saturating_mul(2);
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const REPORT_INTERVAL: Duration = Duration::from_secs(5);
@@ -68,8 +70,7 @@ pub async fn init(options: &Options) -> Result<()> {
     let network = Network::new(Secrets::read(&member_file)?.credentials(&config)?);
 
     await_empty_hosts(&network, &config, deadline).await?;
-    // A running cluster that has retired these hosts tells them so, but they may have only just started.
-    sleep(2 * OFFER_INTERVAL).await;
+    sleep(OFFER_TIMEOUT).await;
     await_empty_hosts(&network, &config, deadline).await?;
 
     let cluster = ClusterFolder { layout: Arc::new((&config).into()), config, secrets: folder, hosts: Vec::new() };

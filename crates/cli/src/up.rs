@@ -164,7 +164,7 @@ pub async fn up(options: &Options) -> Result<Status> {
         secrets::make_if_missing(&dir.join(CONFIG_FILE), &cluster.config)?;
     }
     let mut started = BTreeMap::new();
-    let outcome = match start_and_wait(&dir, &cluster, &mut started).await {
+    let outcome = match start_and_wait(&dir, &cluster, is_new, &mut started).await {
         Ok(status) => add_and_start(&dir, status, new_hosts, &mut started).await,
         failure => failure,
     };
@@ -266,9 +266,14 @@ fn agree<T: PartialEq + std::fmt::Display>(dir: &Path, flag: &str, given: Option
     }
 }
 
-async fn start_and_wait(dir: &Path, cluster: &ClusterFolder, started: &mut BTreeMap<HostId, Child>) -> Result<Status> {
+/// Also founds the cluster, if none of its hosts knows of one. That is so after a first `up` that was interrupted, too.
+async fn start_and_wait(
+    dir: &Path,
+    cluster: &ClusterFolder,
+    is_new: bool,
+    started: &mut BTreeMap<HostId, Child>,
+) -> Result<Status> {
     let network = cluster.network()?;
-    // That is also so after a first `up` that was interrupted. The hosts themselves have the last word.
     let is_empty = |(_, folder): &(HostId, HostFolder)| folder.stored_segments().is_ok_and(|copies| copies.is_empty());
     let mut may_be_new =
         cluster.config.layout_version() == FOUNDING_LAYOUT_VERSION && cluster.hosts.iter().all(is_empty);
@@ -284,7 +289,9 @@ async fn start_and_wait(dir: &Path, cluster: &ClusterFolder, started: &mut BTree
             }
         }
         sleep(POLL_INTERVAL).await;
-        may_be_new = may_be_new && init::found_if_empty(&network, &cluster.config).await.is_err();
+        if may_be_new && (is_new || began.elapsed() > init::OFFER_TIMEOUT) {
+            may_be_new = init::found_if_empty(&network, &cluster.config).await.is_err();
+        }
         if may_be_new && began.elapsed() < ERROR_TIMEOUT {
             // A status would wait for a leader, which there cannot be yet.
             return Ok(None);
@@ -313,7 +320,7 @@ async fn add_and_start(
         let count = usize::from(status.layout.host_count() - 1).clamp(1, hosts.len());
         let mut grown = grow::add_hosts(dir, &status, hosts.drain(..count).collect(), TIME_LIMIT).await?;
         grown.forget_retired_hosts();
-        status = start_and_wait(dir, &grown, started).await?;
+        status = start_and_wait(dir, &grown, false, started).await?;
     }
     Ok(status)
 }

@@ -17,7 +17,7 @@ use anyhow::Result;
 use coordinator::{ClusterStatus, CopyStatus, FoundingState, GetClusterStatus, Roster};
 use futures::StreamExt;
 use interconnect::Network;
-use model::config::ClusterConfig;
+use model::config::{COORDINATORS, ClusterConfig};
 use model::version::FormatVersion;
 use model::{CoordinatorId, HostId, SegmentId};
 use monitor::{GetLiveStatus, LiveStatus, ProcessKind};
@@ -235,7 +235,8 @@ impl Status {
         let error = error.map(|error| format!("{}. {}", error.message, error.hint.as_deref().unwrap_or_default()));
         let is_unfounded = leader.is_none()
             && config.coordinator_ids().all(|id| is_running(&id))
-            && init::founding_states(network, config, config.coordinator_ids()).await.contains(&FoundingState::Awaited);
+            && init::founding_states(network, config, config.coordinator_ids()).await
+                == [FoundingState::Awaited; COORDINATORS];
         let error = error.or_else(|| is_unfounded.then(|| UNFOUNDED.to_owned()));
         let waiting = if leader.is_some() { awaited_copies(&roster, &layout) } else { awaited_coordinator(&processes) };
         let hung = processes.iter().filter(|process| process.has_hung_load_folder);

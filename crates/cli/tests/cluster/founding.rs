@@ -74,7 +74,8 @@ async fn init_founds_a_cluster_once_and_only_when_every_host_is_empty() {
         stop(&cluster, name).await;
     }
     let set_aside = |name: &str| fs::rename(cluster.scratch(name), cluster.scratch(&format!("{name}-kept"))).unwrap();
-    ["h0", "h1"].map(set_aside);
+    set_aside("h0");
+    set_aside("h1");
     hosts.extend(["h0", "h1"].map(|name| start(&cluster, &config, name)));
     assert_refused(run(&["init", &config, "--timeout=2"]).await, "h2 does not answer");
 
