@@ -8,8 +8,8 @@ use model::{CoordinatorId, SegmentId};
 use protocol::VersionedLayout;
 
 use crate::folder::{HostFolder, Notes, Process};
+use crate::founding::KnowsOfCluster;
 use crate::host::OfferLayout;
-use crate::init::KnowsOfCluster;
 use crate::list_processes::ListProcesses;
 
 model::formats! {

@@ -1,34 +1,24 @@
-//! Founds a cluster on hosts that are running and empty.
-//!
-//! The coordinators see to it that no log is begun while any of them has one. This command also asks every other host of
-//! the file, since a cluster may have lost all three logs, or have moved its coordinators, and still have its rows.
-//!
-//! Invariant: no coordinator is told to found a cluster until every host of the file has said that it knows of none.
+//! The command that [founds](crate::founding) a real cluster, or says why it must not.
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use coordinator::{AskWitness, Found, FoundingState, GetFoundingState, GetLayout};
-use futures::future::join_all;
-use futures::{StreamExt, stream};
-use interconnect::{CallError, Network};
-use model::call::{Call, TrafficClass};
-use model::config::{ClusterConfig, ConfigDigest};
-use model::{HostId, SqlError, SqlState};
-use tokio::time::{Instant, sleep, timeout};
+use coordinator::GetLayout;
+use interconnect::Network;
+use model::config::ClusterConfig;
+use model::{SqlError, SqlState};
+use tokio::time::{Instant, sleep};
 use trust::{Secrets, SecretsFolder};
 
 use crate::folder::{ClusterFolder, read_config};
-use crate::host::OFFER_INTERVAL;
-use crate::status::{HOSTS_ASKED_AT_ONCE, Status};
+use crate::founding::{OFFER_TIMEOUT, found_if_empty, hosts_that_know_of_cluster};
+use crate::status::Status;
 use crate::{leader, secrets, up};
 
-/// A running cluster tells the hosts that it has retired of itself within this time, even if they have only just started.
-pub const OFFER_TIMEOUT: Duration = OFFER_INTERVAL.saturating_mul(2);
-const CALL_TIMEOUT: Duration = Duration::from_secs(3);
-const POLL_INTERVAL: Duration = Duration::from_millis(50);
+const LEADER_TIMEOUT: Duration = Duration::from_secs(3);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const REPORT_INTERVAL: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
@@ -42,19 +32,6 @@ pub struct Options {
     /// How long to wait for hosts that do not answer yet
     #[arg(long, value_name = "SECONDS", default_value_t = 60)]
     timeout: u32,
-}
-
-/// Asks a host whether it has a copy of a segment, or has heard of a layout.
-pub struct KnowsOfCluster {
-    pub config_digest: ConfigDigest,
-}
-
-impl Call for KnowsOfCluster {
-    type Reply = bool;
-    const NAME: &'static str = "knows_of_cluster";
-    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
-    /// There is no cluster version yet. A host of an earlier build refuses the call.
-    const IS_NEGOTIATED: bool = true;
 }
 
 /// Returns once the new cluster takes writes.
@@ -86,23 +63,6 @@ pub async fn init(options: &Options) -> Result<()> {
     Ok(())
 }
 
-/// Founds the cluster unless some host knows of one. Fails with the reasons if the hosts cannot tell yet.
-pub async fn found_if_empty(network: &Arc<Network>, config: &ClusterConfig) -> Result<(), String> {
-    let found = Found { config_digest: config.digest() };
-    let deadline = Instant::now() + CALL_TIMEOUT;
-    while Instant::now() < deadline {
-        if !hosts_that_know_of_cluster(network, config).await?.is_empty() {
-            return Ok(());
-        }
-        // Coordinator 0 is told last, since it asks for the others' votes at once.
-        for id in Vec::from_iter(config.coordinator_ids()).into_iter().rev() {
-            call(network, &config.coordinator_address(id), &found).await?;
-        }
-        sleep(POLL_INTERVAL).await;
-    }
-    Err("the coordinators have not begun a log".to_owned())
-}
-
 async fn await_empty_hosts(network: &Arc<Network>, config: &ClusterConfig, deadline: Instant) -> Result<()> {
     let mut report_at = Instant::now() + REPORT_INTERVAL;
     loop {
@@ -127,7 +87,7 @@ async fn await_empty_hosts(network: &Arc<Network>, config: &ClusterConfig, deadl
 
 async fn refusal(network: &Arc<Network>, config: &ClusterConfig, hosts: &[String]) -> SqlError {
     let refuse = |problem| SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, problem);
-    if leader::ask(network, config, &GetLayout, CALL_TIMEOUT).await.is_some() {
+    if leader::ask(network, config, &GetLayout, LEADER_TIMEOUT).await.is_some() {
         return refuse("the cluster has been founded already, and is running; nothing was changed".to_owned())
             .hint("`init` is only for a new cluster. `ledgerline status --dir DIR` on any host shows this one.");
     }
@@ -136,59 +96,4 @@ async fn refusal(network: &Arc<Network>, config: &ClusterConfig, hosts: &[String
             "Start all of its hosts, and see `ledgerline status --dir DIR` on one. \
          To give up its data and begin anew, stop every host and empty its folder.",
         )
-}
-
-/// Fails with the reasons if none does, but some cannot tell.
-async fn hosts_that_know_of_cluster(network: &Arc<Network>, config: &ClusterConfig) -> Result<Vec<String>, String> {
-    let ask = async |host| (config.host(host).name.clone(), knows_of_cluster(network, config, host).await);
-    let answers: Vec<_> = stream::iter(config.host_ids()).map(ask).buffered(HOSTS_ASKED_AT_ONCE).collect().await;
-    let mut founded = Vec::new();
-    let mut obstacles = Vec::new();
-    for (name, answer) in answers {
-        match answer {
-            Ok(true) => founded.push(name),
-            Ok(false) => {}
-            Err(obstacle) => obstacles.push(format!("{name} {obstacle}")),
-        }
-    }
-    if founded.is_empty() && !obstacles.is_empty() { Err(obstacles.join("; ")) } else { Ok(founded) }
-}
-
-/// Fails with the reason why the host cannot tell.
-async fn knows_of_cluster(network: &Arc<Network>, config: &ClusterConfig, host: HostId) -> Result<bool, String> {
-    let config_digest = config.digest();
-    let address = config.host_process_address(host);
-    // The witness comes first, since a host of an earlier build answers that too.
-    if call(network, &address, &AskWitness { config_digest, update: None }).await?.is_some()
-        || call(network, &address, &KnowsOfCluster { config_digest }).await?
-    {
-        return Ok(true);
-    }
-    let states = founding_states(network, config, config.coordinators_on(host)).await;
-    if states.contains(&FoundingState::Founded) {
-        return Ok(true);
-    }
-    match states.contains(&FoundingState::Unknown) {
-        true => Err("has a coordinator that has not heard from the other two".to_owned()),
-        false => Ok(false),
-    }
-}
-
-/// That of a coordinator that does not answer is unknown.
-pub async fn founding_states(
-    network: &Arc<Network>,
-    config: &ClusterConfig,
-    coordinators: impl Iterator<Item = model::CoordinatorId>,
-) -> Vec<FoundingState> {
-    let ask = async |id| call(network, &config.coordinator_address(id), &GetFoundingState).await.unwrap_or_default();
-    join_all(coordinators.map(ask)).await
-}
-
-async fn call<C: Call>(network: &Arc<Network>, address: &str, question: &C) -> Result<C::Reply, String> {
-    match timeout(CALL_TIMEOUT, network.call(address, question)).await {
-        Ok(Ok(reply)) => Ok(reply),
-        Ok(Err(CallError::Refused(error))) => Err(format!("refuses ({})", error.message)),
-        Ok(Err(CallError::NotSent(cause) | CallError::Lost(cause))) => Err(format!("does not answer ({cause})")),
-        Err(_) => Err(format!("does not answer (at {address})")),
-    }
 }

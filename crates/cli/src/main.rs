@@ -13,6 +13,7 @@ mod down;
 mod folder;
 mod folder_version;
 mod format;
+mod founding;
 mod grow;
 mod hang_up;
 mod host;

@@ -27,7 +27,7 @@ use crate::down::down;
 use crate::folder::{CONFIG_FILE, ClusterFolder, HostFolder, Process, names_in, read_config, write_config};
 use crate::host::{machine, told_to_stop};
 use crate::status::{State, Status};
-use crate::{grow, init, maintenance, rebalance, secrets};
+use crate::{founding, grow, maintenance, rebalance, secrets};
 
 const TIME_LIMIT: Duration = Duration::from_secs(120);
 /// Once the cluster takes writes, how much longer to wait for the processes that it can do without.
@@ -289,8 +289,8 @@ async fn start_and_wait(
             }
         }
         sleep(POLL_INTERVAL).await;
-        if may_be_new && (is_new || began.elapsed() > init::OFFER_TIMEOUT) {
-            may_be_new = init::found_if_empty(&network, &cluster.config).await.is_err();
+        if may_be_new && (is_new || began.elapsed() > founding::OFFER_TIMEOUT) {
+            may_be_new = founding::found_if_empty(&network, &cluster.config).await.is_err();
         }
         if may_be_new && began.elapsed() < ERROR_TIMEOUT {
             // A status would wait for a leader, which there cannot be yet.

@@ -31,7 +31,7 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use crate::folder::HostFolder;
-use crate::init::KnowsOfCluster;
+use crate::founding::{KnowsOfCluster, OFFER_INTERVAL};
 use crate::{layout_file, leader};
 
 const TIMEOUT: Duration = Duration::from_secs(1);
@@ -39,7 +39,6 @@ const IDLE_INTERVAL: Duration = Duration::from_secs(3);
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 /// How many hosts are asked at a time, besides those of the coordinators.
 const RANDOM_HOSTS: usize = 5;
-pub const OFFER_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Tells a host the layout, in case it knows nobody to ask.
 pub struct OfferLayout {

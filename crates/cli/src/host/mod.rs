@@ -1,6 +1,6 @@
 //! The host process: starts, restarts and stops the processes of one machine.
 //!
-//! It decides nothing, and founds no cluster: [`crate::init`] does. The layout says whether it has a coordinator, and the leader says which segment copies it
+//! It decides nothing, and founds no cluster: `ledgerline init` does. The layout says whether it has a coordinator, and the leader says which segment copies it
 //! has. While there is no leader, it keeps running what it was last told to.
 //!
 //! Invariant: a segment's folder is deleted only when a leader, asked after everything else that this host has acted
@@ -37,7 +37,7 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use self::child::{Arguments, Child};
 use self::discovery::Discovery;
-pub use self::discovery::{OFFER_INTERVAL, OfferLayout};
+pub use self::discovery::OfferLayout;
 use self::frozen::Pulse;
 use crate::disks::Disks;
 use crate::folder::{HostFolder, Process, read_config, secrets_in, write_config};

@@ -31,7 +31,7 @@ use self::placement::Placement;
 use self::restore::RestoreReport;
 use crate::folder::{ClusterFolder, HostFolder, Notes, Process};
 use crate::list_processes::ListProcesses;
-use crate::{init, leader};
+use crate::{founding, leader};
 
 const LEADER_TIMEOUT: Duration = Duration::from_secs(3);
 /// The leader calls every copy before it answers, and its answer lists them all.
@@ -235,7 +235,7 @@ impl Status {
         let error = error.map(|error| format!("{}. {}", error.message, error.hint.as_deref().unwrap_or_default()));
         let is_unfounded = leader.is_none()
             && config.coordinator_ids().all(|id| is_running(&id))
-            && init::founding_states(network, config, config.coordinator_ids()).await
+            && founding::founding_states(network, config, config.coordinator_ids()).await
                 == [FoundingState::Awaited; COORDINATORS];
         let error = error.or_else(|| is_unfounded.then(|| UNFOUNDED.to_owned()));
         let waiting = if leader.is_some() { awaited_copies(&roster, &layout) } else { awaited_coordinator(&processes) };

@@ -3,7 +3,8 @@
 use std::fs;
 use std::process::Output;
 
-use testbed::{Cluster, Status, eventually};
+use serde_json::Value;
+use testbed::{Cluster, eventually};
 use tokio::process::{Child, Command};
 
 use crate::LEDGERLINE;
@@ -30,8 +31,8 @@ async fn stop(cluster: &Cluster, name: &str) {
 async fn await_unfounded(cluster: &Cluster) {
     let says_so = async || {
         let json = cluster.ledgerline_in(&cluster.scratch("h0"), &["status", "--json"]).await.ok()?;
-        let status: Status = serde_json::from_str(&json).unwrap();
-        assert_eq!(status.term, None, "the hosts founded a cluster by themselves");
+        let status: Value = serde_json::from_str(&json).unwrap();
+        assert_eq!(status["term"], Value::Null, "the hosts founded a cluster by themselves");
         json.contains(UNFOUNDED).then_some(())
     };
     eventually("the coordinators say that they await the founding", says_so).await
@@ -40,7 +41,7 @@ async fn await_unfounded(cluster: &Cluster) {
 async fn count_rows(cluster: &Cluster) -> String {
     let is_healthy = async || {
         let json = cluster.ledgerline_in(&cluster.scratch("h0"), &["status", "--json"]).await.ok()?;
-        serde_json::from_str::<Status>(&json).unwrap().healthy.then_some(())
+        serde_json::from_str::<Value>(&json).unwrap()["healthy"].as_bool()?.then_some(())
     };
     eventually("the cluster is healthy", is_healthy).await;
     cluster.connect().await.value("SELECT count(*) FROM t").await
