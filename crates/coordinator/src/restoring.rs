@@ -9,7 +9,9 @@ use std::sync::Arc;
 
 use archive::{Archive, FilesRestored, ManifestRef, RestoreFiles, RestoredTable, printed};
 use futures::future::try_join_all;
-use model::catalog::{Catalog, CatalogChange, Distribution, Partitioning, Premise, Table, Translation};
+use model::catalog::{
+    Catalog, CatalogChange, Distribution, Partitioning, Premise, QualifiedName, Relation, Table, Translation,
+};
 use model::{CommitNumber, OwnWrites, Result, SegmentId, SqlError, SqlState, StatementNumber, StorageId, codec};
 use protocol::{
     Command, Restore, RestoreChange, RestoreProgress, RestorePurpose, RestoreSource, RestoreStep, TableChoice,
@@ -66,7 +68,10 @@ impl RestorePlan {
             let find =
                 |choice: TableChoice| Some(archived.within_named(&choice.database).ok()?.find(&choice.name)?.id());
             let chosen = choice.map(find);
-            let is_chosen = |table: &Table| chosen.is_none_or(|id| id == Some(table.id));
+            let logs = chosen.flatten().map(|id| archived.file_logs(id)).unwrap_or_default();
+            let is_chosen = |table: &Table| {
+                chosen.is_none_or(|id| id == Some(table.id)) || logs.iter().any(|log| log.id == table.id)
+            };
             let tables = archived.tables().zip(catalog.tables()).filter(|(old, _)| is_chosen(old)).map(pair).collect();
             Ok(RestorePlan {
                 first_id,
@@ -403,16 +408,23 @@ impl Leader {
             let archived = archived.with_table_restored_alone(table, moment);
             let present = leader.applied().state.catalog().within_named(&database)?;
             let fresh_id = || leader.numbering.fresh_object(&present);
-            let copied = archived.copy_table(
-                archived.restorable_table(&name)?,
-                &present,
-                &new_name,
-                is_own_archive,
-                fresh_id,
-            )?;
-            sql::check_restored_table(&present, &copied)?;
-            let premises = present.premises(&copied.changes).into_iter().collect();
-            Ok((copied.changes, premises))
+            let source = archived.restorable_table(&name)?;
+            let copy_into = |target: &Catalog, table: &Table, name: &QualifiedName| {
+                let copied = archived.copy_table(table, target, name, is_own_archive, fresh_id)?;
+                sql::check_restored_table(target, &copied)?;
+                let after = target.with(&copied.changes)?;
+                let copy = after.find(name).and_then(Relation::as_table).cloned();
+                Ok::<_, SqlError>((copied.changes, copy.ok_or_else(|| SqlError::internal("a copy has no table"))?))
+            };
+            let (mut changes, copy) = copy_into(&present, source, &new_name)?;
+            for log in archived.file_logs(table) {
+                let target = present.with(&changes)?;
+                let (name, owner) = archived.place_file_log(&log, source, &target, &copy)?;
+                let (creation, log) = copy_into(&target, &log, &name)?;
+                changes.extend(creation.into_iter().chain([log.give_file_log(owner)]));
+            }
+            let premises = present.premises(&changes).into_iter().collect();
+            Ok((changes, premises))
         };
         tokio::task::spawn_blocking(define).await.map_err(interconnect::task_failed)?
     }

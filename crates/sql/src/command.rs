@@ -418,6 +418,8 @@ pub(crate) enum Alteration {
     EnableRowSecurity(bool),
     ForceRowSecurity(bool),
     ViewOptions(ViewOptions),
+    /// The table that a file log is to belong to, if any.
+    FileLogOf(Option<String>),
 }
 
 /// A role as a statement names it.

@@ -103,8 +103,9 @@ pub use rebinding::check_restored_table;
 pub use routine::{LateOutputs, Redefinition, callee_of, column_types, is_borrowed, refuse_row_type};
 pub use scan_of_rows::ScanOfRows;
 pub use statement::{
-    Discard, ExplainStyle, Fetch, IfMet, Isolation, KeyChanges, KeyEvent, MatchedBy, ProposedKeys, Reference,
-    Reorganize, Reshape, Statement, TableClone, Target, TrailPosition, TransactionMode, Validation, Write, WriteVerb,
+    ClonedRows, Discard, ExplainStyle, Fetch, IfMet, Isolation, KeyChanges, KeyEvent, MatchedBy, ProposedKeys,
+    Reference, Reorganize, Reshape, Statement, TableClone, Target, TrailPosition, TransactionMode, Validation, Write,
+    WriteVerb,
 };
 pub use stored::{Printer, Reader};
 pub use syntax::{parse, parse_for_client, parse_name, parse_type, without_passwords};

@@ -356,6 +356,7 @@ pub(crate) fn empty_table(id: ObjectId, name: QualifiedName, storage: StorageId)
         indexes: Vec::new(),
         materialized: None,
         log_of: None,
+        file_log_of: None,
         has_first_numbers: version::allows(FormatVersion::V5),
         renumberings: Vec::new(),
         foreign_keys: Vec::new(),

@@ -144,8 +144,16 @@ pub struct TableClone {
     pub table: Arc<Table>,
     /// Each storage to read, with the one that gets its rows.
     pub storages: Vec<(model::StorageId, model::StorageId)>,
+    pub logs: Vec<ClonedRows>,
     /// The foreign keys that the rows are not known to keep.
     pub references: Vec<Reference>,
+}
+
+/// A file log that is cloned with its table.
+#[derive(Clone, Debug)]
+pub struct ClonedRows {
+    pub table: Arc<Table>,
+    pub storages: Vec<(model::StorageId, model::StorageId)>,
 }
 
 /// A change to the catalog that holds only if the stored rows suit it, or that moves some of them.

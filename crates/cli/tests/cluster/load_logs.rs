@@ -91,7 +91,7 @@ async fn no_second_file_log_is_made_because_the_loader_may_not_read_the_first() 
     session.run("REVOKE CREATE ON SCHEMA public FROM PUBLIC; SET ROLE ann").await;
     session.run(LOAD).await;
     session.run("SET ROLE bob").await;
-    assert!(session.error(LOAD).await.starts_with("55000"));
+    assert!(session.error(LOAD).await.starts_with("42501"));
     assert_eq!(session.value("SELECT current_user").await, "bob");
 }
 
@@ -110,8 +110,11 @@ async fn a_file_log_is_found_whatever_the_search_path() {
     assert_eq!([load("bob, public").await, load("bob").await], [Ok(0), Ok(0)]);
 
     session.run("ALTER TABLE public.loaded SET SCHEMA ann").await;
-    assert_eq!([load("public").await, load("bob").await], [Ok(0), Err("55000".to_owned())]);
-    session.run("TRUNCATE ann.loaded").await;
+    assert_eq!([load("public").await, load("bob").await], [Ok(0), Ok(0)]);
+    session.run("ALTER TABLE ann.loaded RESET (file_log_of)").await;
+    let refused = Err("55000".to_owned());
+    assert_eq!([load("public").await, load("bob").await, load("ann").await], [refused.clone(), refused, Ok(0)]);
+    session.run("TRUNCATE public.t").await;
     assert_eq!(load("ann").await, Ok(1));
 }
 
@@ -235,6 +238,8 @@ async fn a_load_runs_no_code_of_a_file_log_that_another_role_has_planted() {
         loaded.map_err(|error| testbed::sqlstate(&error).unwrap().to_owned())
     };
     assert_eq!(load("a.csv").await, Err("55000".to_owned()));
+    session.run("ALTER TABLE hers.loaded SET (file_log_of = t)").await;
+    assert_eq!(load("a.csv").await, Err("55000".to_owned()));
     ann.run("ALTER TABLE hers.loaded ALTER bait DROP DEFAULT").await;
     assert_eq!(load("a.csv").await, Ok(1));
 
@@ -270,69 +275,20 @@ async fn a_load_runs_no_code_of_a_file_log_that_is_hidden_behind_the_loaders_own
 }
 
 #[tokio::test]
-async fn a_file_log_that_has_outlived_its_rows_fails_the_load() {
-    let (_cluster, session, folder) = cluster_with_folder(3, 1).await;
-    let load = async |table: &str, path: &str| {
-        let loaded =
-            session.execute(&format!("COPY {table} FROM '{path}' (FORMAT csv, FILE_LOG 'public.loaded')"), &[]).await;
-        loaded.map_err(|error| testbed::sqlstate(&error).unwrap().to_owned())
-    };
-    let stale = Err("55000".to_owned());
-    write(&folder, "low.csv", "1,a\n");
-    write(&folder, "high.csv", "11,bb\n");
-    let rewrite = "ALTER TABLE p SET WITH (reorganize = true)";
-    let create = "CREATE TABLE p (LIKE t) PARTITION BY RANGE (id);
-        CREATE TABLE low PARTITION OF p FOR VALUES FROM (0) TO (10);
-        CREATE TABLE high PARTITION OF p FOR VALUES FROM (10) TO (20)";
-    let attach = "ALTER TABLE p ATTACH PARTITION low FOR VALUES FROM (0) TO (10)";
-    let splits = "ALTER TABLE p SPLIT PARTITION FOR (1) AT (5); ALTER TABLE p SPLIT PARTITION FOR (1) AT (2)";
-    let refill = "INSERT INTO p VALUES (2), (12)";
-    for (change, [low_stays, high_stays]) in [
-        (format!("TRUNCATE p; {refill}"), [false, false]),
-        (format!("DROP TABLE p; {create}; {refill}"), [false, false]),
-        ("DELETE FROM p".to_owned(), [false, false]),
-        ("DROP TABLE low".to_owned(), [false, true]),
-        ("ALTER TABLE p DETACH PARTITION low".to_owned(), [false, true]),
-        (format!("{rewrite}; TRUNCATE low; {refill}; {rewrite}"), [false, true]),
-        (format!("{rewrite}; ALTER TABLE p ALTER note TYPE char(5)"), [true, true]),
-        (format!("{splits}; {rewrite}"), [true, true]),
-        (format!("{splits}; ALTER TABLE p TRUNCATE PARTITION FOR (1)"), [false, true]),
-        (format!("{splits}; ALTER TABLE p DROP PARTITION FOR (7)"), [false, true]),
-        ("BEGIN; TRUNCATE p; ROLLBACK".to_owned(), [true, true]),
-        (format!("{rewrite}; ALTER TABLE p DETACH PARTITION high"), [true, true]),
-        (format!("{rewrite}; ALTER TABLE p DETACH PARTITION low; {attach}"), [true, true]),
-    ] {
-        session.run(&format!("DROP TABLE IF EXISTS p, loaded; DROP TABLE IF EXISTS low, high; {create}")).await;
-        assert_eq!([load("p", "low.csv").await, load("high", "high.csv").await], [Ok(1), Ok(1)]);
-        session.run(&change).await;
-        let expected = [low_stays, high_stays].map(|stays| if stays { Ok(0) } else { stale.clone() });
-        assert_eq!([load("p", "low.csv").await, load("high", "high.csv").await], expected, "{change}");
+async fn a_truncate_beside_loads_never_parts_a_file_log_from_its_table() {
+    let (cluster, session, folder) = cluster_with_folder(3, 1).await;
+    (0..4).for_each(|n| write(&folder, &format!("feed/{n}.csv"), format!("{n},a\n")));
+    let other = cluster.connect().await;
+    session.run("SET ledgerline.load_round_bytes = 1").await;
+    let load = "COPY u FROM 'feed' (FORMAT csv, FILE_LOG loaded)";
+    for turn in 0..10 {
+        session.run("DROP TABLE IF EXISTS u; CREATE TABLE u (LIKE t)").await;
+        let truncate = async {
+            tokio::time::sleep(Duration::from_millis(20 * turn)).await;
+            other.run("TRUNCATE u").await;
+        };
+        tokio::join!(session.run(load), truncate);
+        session.run(load).await;
+        assert_eq!(session.rows("SELECT id FROM u ORDER BY id").await, ["0", "1", "2", "3"]);
     }
-
-    session.run("TRUNCATE p; UPDATE loaded SET storages = ''; DELETE FROM loaded WHERE filename = 'low.csv'").await;
-    assert_eq!([load("p", "low.csv").await, load("high", "high.csv").await], [Ok(1), Ok(0)]);
-
-    // An older log has no storages, so only an empty table shows that its rows are gone.
-    session.run("ALTER TABLE loaded DROP storages").await;
-    assert_eq!(load("p", "low.csv").await, Ok(0));
-    assert_eq!(session.value("SELECT count(storages) FROM loaded").await, "0");
-    session.run("TRUNCATE p").await;
-    assert_eq!(load("p", "low.csv").await, stale);
-}
-
-#[tokio::test]
-async fn an_emptied_staging_table_can_keep_its_file_log_at_cluster_version_3() {
-    let cluster = crate::releases::start("0.2").await;
-    let session = cluster.connect().await;
-    let folder = cluster.scratch("load");
-    let load = "COPY staging FROM 'inbox' (FORMAT csv, FILE_LOG staged)";
-    session.run("CREATE TABLE staging (id int)").await;
-    write(&folder, "inbox/monday.csv", "1\n");
-    assert_eq!(session.execute(load, &[]).await.unwrap(), 1);
-
-    session.run("TRUNCATE staging").await;
-    write(&folder, "inbox/tuesday.csv", "2\n3\n");
-    assert!(session.error(load).await.starts_with("55000"));
-    session.run("UPDATE staged SET storages = ''").await;
-    assert_eq!(session.execute(load, &[]).await.unwrap(), 2);
 }

@@ -316,7 +316,9 @@ async fn a_load_with_a_file_log_commits_as_it_goes_and_loads_each_file_once() {
     assert_eq!(session.value(TALLY).await, tally(30));
 
     session.run("CREATE TABLE u (id bigint, note text)").await;
-    assert!(session.error(&LOAD.replace("COPY t", "COPY u")).await.ends_with("loaded into another table, public.t"));
+    assert!(
+        session.error(&LOAD.replace("COPY t", "COPY u")).await.ends_with("the file log of another table, public.t")
+    );
     write(&folder, &name(3), csv(0..1));
     assert!(session.error(LOAD).await.ends_with("has changed since it was loaded"));
     assert!(session.error(&format!("SELECT 1; {LOAD}")).await.starts_with("25001"));

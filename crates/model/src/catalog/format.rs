@@ -10,6 +10,7 @@ use crate::catalog::comments::{Part, Subject};
 use crate::catalog::databases::{Database, Namespace};
 use crate::catalog::definition::{Definition, RangeEntry, RangeIndex, Term};
 use crate::catalog::external::{External, ExternalRejects};
+use crate::catalog::file_logs::FileLogOf;
 use crate::catalog::index_method::IndexMethod;
 use crate::catalog::keys::{ForeignKey, ForeignKeyOptions, Key, KeyKind, ReferentialAction, Timing};
 use crate::catalog::named_partitions::{NamedPartition, Relations, Repartition};
@@ -129,7 +130,10 @@ crate::formats! {
         #[since(V4)] 18 => spreading: Option<Spreading>,
         #[since(V5)] 19 => has_first_numbers: bool,
         #[since(V5)] 20 => renumberings: Vec<Renumbering>,
+        #[since(V6)] 30 => file_log_of: Option<FileLogOf>,
     }
+
+    struct FileLogOf { 0 => table: ObjectId, 1 => former_names: Vec<String> }
 
     enum Spreading {
         0 => Pinned,

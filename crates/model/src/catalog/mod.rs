@@ -12,6 +12,7 @@ mod databases;
 mod definition;
 mod drift;
 mod external;
+mod file_logs;
 mod format;
 mod index_method;
 mod keys;
@@ -44,6 +45,7 @@ pub use databases::{DATABASE, DATABASE_NAME, Database, TEMPLATE, TEMPLATE_NAME};
 pub use definition::{Definition, RangeEntry, RangeIndex, Term};
 pub use drift::{Drift, DroppedAccess, LastSchema};
 pub use external::{External, ExternalRejects};
+pub use file_logs::FileLogOf;
 pub use index_method::IndexMethod;
 pub use keys::{Constraint, ForeignKey, ForeignKeyOptions, Key, KeyKind, ReferentialAction, Timing};
 pub use named_partitions::{NamedPartition, Repartition};
@@ -107,6 +109,8 @@ pub struct Table {
     pub materialized: Option<Materialized>,
     /// Set if a load created it to log that table's rejected rows. It then follows the table, whoever renames that.
     pub log_of: Option<ObjectId>,
+    /// Set if it lists the files that were loaded into another table.
+    pub file_log_of: Option<FileLogOf>,
     /// Whether each column is known to have always had its number. A table that was once a partition may have taken
     /// its parent's, and below cluster version 5 that left no trace.
     pub has_first_numbers: bool,
@@ -128,12 +132,6 @@ impl Table {
     /// One for each partition.
     pub fn storages(&self) -> impl ExactSizeIterator<Item = StorageId> + Clone {
         self.partitioning.storages()
-    }
-
-    /// Whether it has the columns by which a FILE_LOG is known.
-    pub fn is_like_file_log(&self) -> bool {
-        let has_column = |name: &str| self.columns.iter().any(|column| column.name == name);
-        self.external.is_none() && has_column("relname") && has_column("modified_ns")
     }
 
     /// The columns that an index gives Bloom filters, ascending. A number by which the rows are sorted needs none.

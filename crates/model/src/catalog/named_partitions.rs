@@ -75,6 +75,7 @@ impl Catalog {
         let partitioning = root.partitioning.subtree(partition.id)?;
         let mut table = Table { id: partition.id, name: partition.name.clone(), partitioning, ..Table::clone(root) };
         table.has_first_numbers = false;
+        table.file_log_of = None;
         table.renumberings.clone_from(&partition.renumberings);
         if let Some(own) = &partition.own {
             table.columns = own.applied_to(&root.columns);

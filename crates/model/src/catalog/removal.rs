@@ -52,9 +52,14 @@ impl Catalog {
         for routine in self.routines() {
             routine.used_objects().for_each(|used| users.entry(used).or_default().push(routine.id));
         }
+        let mut logs: HashMap<ObjectId, Vec<ObjectId>> = HashMap::new();
+        for log in self.tables() {
+            log.file_log_of.iter().for_each(|of| logs.entry(of.table).or_default().push(log.id));
+        }
         let mut pending: Vec<_> = gone.iter().copied().collect();
         while let Some(id) = pending.pop() {
             let mut parts = self.descendants(id);
+            parts.extend(logs.remove(&id).unwrap_or_default());
             if let Some(table) = self.get(id).and_then(Relation::as_table) {
                 parts.extend(table.sequences.iter().map(|owned| owned.sequence));
                 parts.extend(table.external.as_ref().and_then(|external| external.own_log()));

@@ -103,7 +103,7 @@ impl Catalog {
         renumbered
     }
 
-    /// A [restored](Catalog::restored) catalog, of which only this table goes back to `moment`, and not its file logs.
+    /// A [restored](Catalog::restored) catalog, of which only this table goes back to `moment`, and no log that it has yet to adopt.
     #[must_use]
     pub fn with_table_restored_alone(mut self, table: ObjectId, moment: i64) -> Catalog {
         if let Some(mut table) = self.get(table).and_then(Relation::as_table).cloned() {

@@ -41,7 +41,9 @@ impl Catalog {
         };
         let kind = match relation {
             Relation::Table(table) if table.external.is_some() => "an external table".to_owned(),
-            Relation::Table(table) if table.materialized.is_none() => return Ok(table),
+            Relation::Table(table) if table.materialized.is_none() => {
+                return self.check_is_no_file_log(table, "restore").map(|()| table);
+            }
             Relation::Partition(_) => "a partition".to_owned(),
             _ => format!("a {}", relation.noun()),
         };
@@ -207,6 +209,7 @@ impl TableCopy<'_> {
         table.name = self.name.clone();
         table.foreign_keys.clear();
         table.log_of = None;
+        table.file_log_of = None;
         let partitions = table.partitioning.partitions.iter_mut().flat_map(|it| it.id.iter_mut().chain(&mut it.parent));
         let branches = table.partitioning.branches.iter_mut().flat_map(|it| it.parent.iter_mut().chain([&mut it.id]));
         let sequences = table.sequences.iter_mut().map(|owned| &mut owned.sequence);

@@ -587,6 +587,7 @@ mod tests {
             indexes: Vec::new(),
             materialized: None,
             log_of: None,
+            file_log_of: None,
             has_first_numbers: false,
             renumberings: Vec::new(),
             external: None,

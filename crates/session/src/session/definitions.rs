@@ -92,7 +92,11 @@ fn is_changed((object, mode): (ObjectId, LockMode), defines: bool, then: &Catalo
                 |catalog| Catalog::foreign_keys_to(catalog, object).map(|(_, it)| it).filter(|it| it.is_enforced);
             let may_alter = matches!(mode.escalated(), LockMode::Exclusive | LockMode::Modify);
             let is_same = |new| new == relation || !defines && part_in_use(new, mode) == part_in_use(relation, mode);
-            !now.get(object).is_some_and(is_same) || may_alter && referrers(then).ne(referrers(now))
+            // TRUNCATE and DROP must take along a file log that has come to belong to it.
+            let logs = |catalog| Catalog::file_logs(catalog, object).into_iter().map(|log| log.id);
+            !now.get(object).is_some_and(is_same)
+                || may_alter && referrers(then).ne(referrers(now))
+                || mode == LockMode::Exclusive && logs(then).ne(logs(now))
         }
         // A schema, or an object that this transaction has made.
         None => {

@@ -12,7 +12,6 @@ use model::{Result, SqlError, SqlState};
 use plan::{LoadFile, bucket_and_key};
 
 use super::file_log::Entry;
-use super::loaded_rows::check_rows_remain;
 
 pub(super) struct Aliases<'a> {
     /// The log's entries by host, size and time of change.
@@ -31,8 +30,7 @@ impl<'a> Aliases<'a> {
     /// Whether the file has been loaded into its table under another name. `listed` is the entry that it would get.
     pub async fn have(&mut self, file: &LoadFile, listed: &Entry, log: &str, dispatch: &Dispatch) -> Result<bool> {
         let alike = self.alike.get(&likeness(listed)).into_iter().flatten();
-        let may_be_its =
-            |entry: &&Entry| entry.table == listed.table && !give_other_values(&entry.key.1, &listed.key.1);
+        let may_be_its = |entry: &&Entry| !give_other_values(&entry.key.1, &listed.key.1);
         let alike: Vec<_> = alike.copied().filter(may_be_its).collect();
         if alike.is_empty() {
             return Ok(false);
@@ -47,7 +45,7 @@ impl<'a> Aliases<'a> {
             };
             self.inodes.insert(&entry.key, inode);
             if inode.is_some() && inode == own {
-                return check_rows_remain(entry, log).map(|()| true);
+                return Ok(true);
             }
             if inode.is_none() && Path::new(name).file_name() == Path::new(&listed.key.1).file_name() {
                 moved = Some(name);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use dispatch::ReadView;
 use model::catalog::{Distribution, Moment, Past, changed_meanwhile};
 use model::{ObjectId, PastReads, Result, SqlError, SqlState};
-use sql::TableClone;
+use sql::{ClonedRows, TableClone};
 
 use super::Session;
 use super::statements::Outcome;
@@ -156,7 +156,7 @@ impl Session {
     }
 
     pub(super) async fn clone_table(&mut self, clone: TableClone, mut view: ReadView) -> Result<Outcome> {
-        let TableClone { tag, changes, source, table, storages, references } = clone;
+        let TableClone { tag, changes, source, table, storages, logs, references } = clone;
         if source == table.id {
             self.check_drop_is_the_last(source, &view).await?;
         }
@@ -171,15 +171,21 @@ impl Session {
         }
         view.is_mirrored = self.settings.mirrors_statements() && (self.is_in_block() || !references.is_empty());
         let role = self.service_terms().tenant.role;
-        let mut written = Written::default();
-        for (segment, statement, cloned) in
-            self.warehouse.dispatcher.clone_storages(&storages, table.segments, role, &view).await?
-        {
-            written.statements.extend(cloned.wrote.then(|| (statement, vec![segment])));
-            written.rows += cloned.rows;
+        for ClonedRows { table, storages } in [ClonedRows { table: table.clone(), storages }].into_iter().chain(logs) {
+            let mut written = Written::default();
+            for (segment, statement, cloned) in
+                self.warehouse.dispatcher.clone_storages(&storages, table.segments, role, &view).await?
+            {
+                written.statements.extend(cloned.wrote.then(|| (statement, vec![segment])));
+                written.rows += cloned.rows;
+            }
+            let copies = if table.distribution == Distribution::Replicated { table.segments } else { 1 };
+            self.open_transaction().record_write(
+                &written,
+                table.storages().collect(),
+                written.rows / u64::from(copies),
+            );
         }
-        let copies = if table.distribution == Distribution::Replicated { table.segments } else { 1 };
-        self.open_transaction().record_write(&written, table.storages().collect(), written.rows / u64::from(copies));
         drop(view);
         for key in table.enforced_keys().filter(|_| has_unconfirmed_keys) {
             let view = self.open_transaction().latest_view().await?;

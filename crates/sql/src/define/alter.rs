@@ -265,6 +265,7 @@ impl Definer<'_> {
             | Alteration::EnableRowSecurity(_)
             | Alteration::ForceRowSecurity(_)
             | Alteration::ViewOptions(_) => self.alter_relation(table.id, &mut table.name, action)?,
+            Alteration::FileLogOf(owner) => self.set_file_log_of(table, owner.as_deref())?,
             Alteration::AddColumn { column, if_not_exists } if has(&column.name) => {
                 self.skip_or_fail(*if_not_exists, column_exists(table, &column.name))?;
             }

@@ -13,7 +13,6 @@ use model::version::{self, FormatVersion};
 use model::{ColumnNumber, CommitNumber, LockMode, ObjectId, Result, SqlError, SqlState, StorageId};
 
 use super::Definer;
-use super::file_log_marks::mark_as_set_back;
 use crate::foreign_keys::stored_columns;
 use crate::past::NumberedPast;
 use crate::refusal::refuse;
@@ -59,12 +58,14 @@ impl Definer<'_> {
         };
         refuse(catalog.partition(source.id).is_some(), "cloning a partition by itself")?;
         refuse(source.materialized.is_some(), "cloning a materialized view")?;
+        catalog.check_is_no_file_log(&source, "clone")?;
         let copied = catalog.duplicate_table(&source, &self.catalog, &name, |_| self.fresh_object())?;
         let (table, storages) = self.create_duplicate(&copied, &source, past.as_ref(), false)?;
         if !source.foreign_keys.is_empty() {
             self.notice(SqlState::SUCCESSFUL_COMPLETION, "a clone does not get the table's foreign keys".to_owned());
         }
-        Ok(self.cloned(TAG, source.id, table, storages, Vec::new()))
+        let logs = self.duplicate_file_logs(&catalog, &source, &table, past.as_ref(), false)?;
+        Ok(self.cloned(TAG, source.id, table, storages, logs, Vec::new()))
     }
 
     /// A transaction with an old snapshot may have numbered its own rows past where that has the table's sequences.
@@ -102,6 +103,10 @@ impl Definer<'_> {
         let source =
             then.get(id).and_then(Relation::as_table).ok_or_else(|| SqlError::internal("a drop had no table"))?;
         numbered.past.check_is_kept(source)?;
+        // A log whose table lives on was freed by the transaction that dropped it.
+        if source.file_log_of.as_ref().is_some_and(|of| self.catalog.get(of.table).is_none()) {
+            then.check_is_no_file_log(source, "undrop")?;
+        }
         if self.catalog.is_name_taken(&source.name) {
             let message = format!("relation \"{}\" already exists", source.name.name);
             return Err(SqlError::new(SqlState::DUPLICATE_TABLE, message).hint("Rename it, and then UNDROP again."));
@@ -131,12 +136,13 @@ impl Definer<'_> {
         }
         let valid = table.foreign_keys.iter().filter(|foreign| !foreign.is_unvalidated);
         let references = valid.filter_map(|foreign| Reference::find(&self.catalog, (table.id, foreign.id))).collect();
-        Ok(self.cloned(TAG, id, table, storages, references))
+        let logs = self.duplicate_file_logs(then, source, &table, Some(&numbered), true)?;
+        Ok(self.cloned(TAG, id, table, storages, logs, references))
     }
 
     /// Makes the changes of [`Catalog::duplicate_table`], with new storages and counters. Returns the table, and each
     /// storage to read with the one that gets its rows.
-    fn create_duplicate(
+    pub(super) fn create_duplicate(
         &mut self,
         copied: &CopiedTable,
         source: &Table,
@@ -167,8 +173,6 @@ impl Definer<'_> {
                         // A file log names the storages that it has loaded, and must still find them.
                         let pairs = new.partitioning.partitions.iter_mut().zip(&table.partitioning.partitions);
                         pairs.for_each(|(new, old)| *new = old.rewritten_to(new.storage));
-                    } else if new.is_like_file_log() || past.is_some() && new.partitioning.partitions.len() == 1 {
-                        mark_as_set_back(&mut new.partitioning.partitions);
                     }
                     *table = created.insert(Arc::new(new)).clone();
                 }
@@ -232,9 +236,10 @@ impl Definer<'_> {
         source: ObjectId,
         table: Arc<Table>,
         storages: StoragePairs,
+        logs: Vec<crate::ClonedRows>,
         references: Vec<Reference>,
     ) -> Statement {
         let changes = std::mem::take(&mut self.changes);
-        Statement::CloneTable(Box::new(TableClone { tag, changes, source, table, storages, references }))
+        Statement::CloneTable(Box::new(TableClone { tag, changes, source, table, storages, logs, references }))
     }
 }

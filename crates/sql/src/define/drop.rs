@@ -91,6 +91,7 @@ impl Definer<'_> {
     /// Drops relations or routines, and whatever depends on them.
     pub(super) fn drop_relations(&mut self, named: Vec<ObjectId>, cascade: bool) -> Result<()> {
         let Removal { changes, casualties, gone } = self.catalog.removal(named);
+        self.check_logs_go_with_tables(&gone, "drop")?;
         for (dependent, cause) in casualties {
             if !cascade {
                 let cause = self.catalog.describe(cause);

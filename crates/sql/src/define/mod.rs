@@ -10,7 +10,7 @@ mod databases;
 mod drop;
 mod earlier_views;
 mod external;
-mod file_log_marks;
+mod file_logs;
 mod foreign_keys;
 mod grants;
 mod index;
@@ -108,7 +108,6 @@ impl<'a> Definer<'a> {
             }
             _ => {}
         }
-        self.mark_lost_rows(&mut change)?;
         memory::checkpoint();
         self.catalog = self.catalog.with(std::slice::from_ref(&change))?;
         // The catalog's copy has its columns, so no view of the transaction needs a copy of its own.

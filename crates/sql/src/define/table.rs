@@ -395,6 +395,7 @@ impl Definer<'_> {
         ids.iter().for_each(|id| self.require_on_rows(*id, Privileges::TRUNCATE));
         if self.denial.is_none() {
             self.check_may_truncate(&ids)?;
+            self.check_logs_go_with_tables(&ids.iter().copied().collect(), "truncate")?;
         }
         for id in ids {
             let Some(old) = self.catalog.get(id).and_then(Relation::as_table).cloned() else {
@@ -410,9 +411,9 @@ impl Definer<'_> {
                 )?;
             }
             let mut new = self.emptied(&old);
-            new.partitioning.lost_rows_at = super::file_log_marks::present();
             super::reshape::end_move(&mut new);
             self.replace(Relation::Table(old), Relation::Table(Arc::new(new)))?;
+            self.truncate_file_logs(id)?;
         }
         Ok(self.defined("TRUNCATE TABLE"))
     }

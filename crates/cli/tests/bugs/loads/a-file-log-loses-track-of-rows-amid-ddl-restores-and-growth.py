@@ -1,9 +1,8 @@
 """A feed with a FILE_LOG runs after each of many changes to its table, which come in a seeded order.
 
-After a change that keeps the table's rows, the load must succeed. After any other it may give 55000 instead.
-Whenever it succeeds, the table must have each file's rows exactly once. SEED chooses another order.
+After each, the load must succeed, and the table must have each file's rows exactly once. SEED chooses another order.
 
-Promise: docs/loading.md: "no file is doubled or missed", and "A logged file whose rows are gone gives 55000".
+Promise: docs/loading.md: "no file is doubled or missed".
 """
 
 import os
@@ -18,7 +17,7 @@ LOAD = "COPY {} FROM 'feed' (FORMAT csv, FILE_LOG '{}')"
 
 
 class Feed:
-    """The log stays in the schema east. The table moves, and the search path follows it."""
+    """The log begins in the schema east. The table moves, and the search path follows it."""
 
     def __init__(self, cluster, folder, archive):
         self.cluster, self.folder, self.archive = cluster, folder, archive
@@ -30,17 +29,13 @@ class Feed:
     def run(self, sql):
         self.db.execute(sql.format(self.table))
 
-    def load(self, may_refuse=False):
-        """Adds a file and loads the folder. After a refusal it starts afresh, as the error's hint says."""
+    def load(self):
+        """Adds a file and loads the folder."""
         number = len(self.rows)
         rows = [(number, day) for day in self.random.choice([[1], [101], [1, 99, 101]])]
         (self.folder / f"{number}.csv").write_text("".join(f"{number},{day}\n" for _, day in rows))
         self.rows += rows
         outcome = rig.attempt(self.db, LOAD.format(self.table, "files"))
-        if outcome == "55000" and may_refuse:
-            self.run("TRUNCATE {}; DELETE FROM east.files")
-            # An empty log is no table's, so it is named in full.
-            outcome = rig.attempt(self.db, LOAD.format(self.table, "east.files"))
         found = rig.attempt(self.db, f"SELECT file, day FROM {self.table} ORDER BY 1, 2")
         if not outcome.startswith("COPY") or found != self.rows:
             rig.verdict(True, f"seed {SEED}: after {done} the load gave {outcome}, and the table has {len(found)} rows of {len(self.rows)}")
@@ -50,12 +45,11 @@ class Feed:
         self.load()
         return moment
 
-    def restore(self, *tables):
+    def restore(self):
         moment = self.moment_before_a_load()
         self.cluster.command("backup").check_returncode()
-        for table in tables:
-            self.db.execute(f"DROP TABLE {table}")
-            self.cluster.command("restore", "--from", self.archive, "--at", moment, "--table", table).check_returncode()
+        self.run("DROP TABLE {}")
+        self.cluster.command("restore", "--from", self.archive, "--at", moment, "--table", f"{self.schema}.{self.table}").check_returncode()
 
     def rename(self):
         self.run("ALTER TABLE {0} RENAME TO {0}s")
@@ -72,57 +66,44 @@ class Feed:
         self.top -= 10
         self.run(f"ALTER TABLE {{}} SPLIT PARTITION FOR (1) AT ({self.top})")
 
-    def exchange(self, times=1):
+    def exchange_and_back(self):
         self.run("CREATE TABLE spare (LIKE {})")
-        for _ in range(times):
+        for _ in range(2):
             self.run("ALTER TABLE {} EXCHANGE PARTITION FOR (101) WITH TABLE spare")
         self.run("DROP TABLE spare")
 
-    def exchange_and_back(self):
-        self.exchange(2)
-
     def undrop(self):
-        self.run("DROP TABLE {}, east.files")
-        self.run("UNDROP TABLE {}; UNDROP TABLE east.files")
+        self.run("DROP TABLE {}")
+        self.run("UNDROP TABLE {}")
 
     def roll_back(self):
         self.run("BEGIN; TRUNCATE {}; ROLLBACK")
-
-    def restore_both(self):
-        self.restore(f"{self.schema}.{self.table}", "east.files")
 
     def grow(self):
         self.cluster.command("up", "--detach", "--hosts=4").check_returncode()
         self.cluster.command("rebalance").check_returncode()
 
-    def truncate_partition(self):
-        self.run(f"ALTER TABLE {{}} TRUNCATE PARTITION FOR ({self.random.choice([1, 99, 101])})")
+    def truncate(self):
+        self.run("TRUNCATE {}")
 
     def clone_the_past(self):
         moment = self.moment_before_a_load()
         self.run("DROP TABLE {}")
         self.run(f"CREATE TABLE {{0}} CLONE {{0}} FOR SYSTEM_TIME AS OF '{moment}'")
 
-    def restore_table(self):
-        self.restore(f"{self.schema}.{self.table}")
 
-    def restore_log(self):
-        self.restore("east.files")
-
-
-KEEPING = [Feed.rename, Feed.move, Feed.rewrite, Feed.split, Feed.exchange_and_back, Feed.undrop, Feed.roll_back, Feed.restore_both]
-LOSING = [Feed.truncate_partition, Feed.exchange, Feed.clone_the_past, Feed.restore_table, Feed.restore_log]
+CHANGES = [Feed.rename, Feed.move, Feed.rewrite, Feed.split, Feed.exchange_and_back, Feed.undrop, Feed.roll_back, Feed.restore, Feed.truncate, Feed.clone_the_past]
 done = []
 with tempfile.TemporaryDirectory() as folder:
     archive, loads = f"{folder}/archive", Path(folder, "loads")
     (loads / "feed").mkdir(parents=True)
     with rig.Cluster("--archive", archive, "--load-folder", loads, hosts=3, segments_per_host=1) as cluster:
         feed = Feed(cluster, loads / "feed", archive)
-        changes = [*2 * (KEEPING + LOSING), Feed.grow]
+        changes = [*2 * CHANGES, Feed.grow]
         feed.random.shuffle(changes)
         feed.load()
         for change in changes:
             done.append(change.__name__)
             change(feed)
-            feed.load(may_refuse=change in LOSING)
+            feed.load()
         rig.verdict(False, f"each of {len(feed.rows)} rows came once through {len(changes)} changes")

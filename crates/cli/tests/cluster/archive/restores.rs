@@ -287,7 +287,9 @@ async fn a_restored_file_log_skips_what_is_loaded_and_notices_every_truncate() {
     let session = target.connect().await;
     session.run(load).await;
     assert_eq!(session.rows("TABLE numbers").await, ["1"]);
-    // If both clusters counted from the same number, one of these would get the storage id that the log has.
+    assert!(session.error("TRUNCATE loaded").await.starts_with("2BP01"));
+    // If both clusters counted from the same number, one of these would get a storage id that an old log has.
+    session.run("ALTER TABLE loaded RESET (file_log_of)").await;
     for _ in 0..20 {
         session.run("TRUNCATE numbers; INSERT INTO numbers VALUES (2)").await;
         assert!(session.error(load).await.starts_with("55000"));

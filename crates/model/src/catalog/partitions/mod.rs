@@ -30,7 +30,7 @@ pub struct Partitioning {
     pub branches: Vec<Branch>,
     /// How Greenplum's ADD PARTITION divides a new partition, for each level below the first.
     pub templates: Vec<Template>,
-    /// When the table last lost a partition's rows, in microseconds since 1970. Old entries of file logs go by it.
+    /// Only release 0.4 sets or reads this field and the next, for its file logs.
     pub lost_rows_at: Option<i64>,
     pub loads_after_restores: Vec<LoadAfterRestore>,
 }

@@ -82,7 +82,6 @@ impl Definer<'_> {
         self.make_room(parent, &table.name.name, &bounds, edit)?;
 
         let own = &table.partitioning;
-        edit.change.loads_after_restores.extend(&own.loads_after_restores);
         let taken_in = |it: &Partition| {
             if incoming.must_be_copied {
                 it.rewritten_to(self.fresh_storage_for(&parent.root.name))
@@ -186,7 +185,6 @@ impl Definer<'_> {
             table.partitioning.partitions[0].storage
         };
         edit.change.removed.push(id);
-        edit.change.loads_after_restores.extend(&table.partitioning.loads_after_restores);
         let own = &table.partitioning.partitions[0];
         let taken_in = if incoming.must_be_copied { own.rewritten_to(storage) } else { own.clone() };
         edit.change.partitions.push(Partition { id: Some(id), parent: parent.branch, bounds, ..taken_in });
@@ -224,6 +222,7 @@ impl Definer<'_> {
         if table.id == root.id {
             return Err(SqlError::new(SqlState::DUPLICATE_TABLE, "circular inheritance not allowed"));
         }
+        self.catalog.check_is_no_file_log(&table, "make a partition of")?;
         check_same_lifetime(parent, table.name.is_temporary())?;
         let numbers = matching_columns(&table, &*self.partition_as_table(model)?)?;
         refuse(!table.sequences.is_empty(), "a partition with a sequence of its own")?;
@@ -316,8 +315,6 @@ impl Definer<'_> {
             table.partitioning.partitions[0].rewritten_from = rewritten_from;
             table.partitioning.partitions[0].splits = splits;
         }
-        let root = self.catalog.root_table(partition).ok_or_else(changed_meanwhile)?;
-        table.partitioning.loads_after_restores.clone_from(&root.partitioning.loads_after_restores);
         table.checks = self.checks_of(partition);
         table.checks.iter_mut().for_each(|check| check.id = self.fresh_object());
         give_checks_distinct_names(&mut table);

@@ -269,7 +269,8 @@ impl Definer<'_> {
             removed: old.clone().filter_map(|partition| partition.id).collect(),
             partitions: old.map(|old| old.truncated_to(self.fresh_storage_for(&root.name))).collect(),
             ..Repartition::default()
-        }))
+        }))?;
+        self.truncate_file_logs(id)
     }
 
     /// ALTER TABLE on a partition's own name. But for their defaults, its columns can be altered only with its table's.

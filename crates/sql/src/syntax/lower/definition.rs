@@ -285,6 +285,20 @@ impl Lowering<'_> {
             {
                 Alteration::ViewOptions(view_options(given, kind == AlterTableType::AtResetRelOptions)?)
             }
+            AlterTableType::AtSetRelOptions
+                if let [("file_log_of", Some(table))] = super::options(items(required(&action.def)?))?[..] =>
+            {
+                // The grammar takes a name without quotes for a type.
+                Alteration::FileLogOf(Some(match kind(table)? {
+                    Kind::TypeName(name) => strings(&name.names)?.join("."),
+                    _ => super::value_text(table)?,
+                }))
+            }
+            AlterTableType::AtResetRelOptions
+                if let [("file_log_of", None)] = super::options(items(required(&action.def)?))?[..] =>
+            {
+                Alteration::FileLogOf(None)
+            }
             _ => return Err(SqlError::unsupported("this form of ALTER TABLE")),
         })
     }

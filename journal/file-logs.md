@@ -1,4 +1,25 @@
-# A file log that outlives its rows
+# A file log belongs to its table
+
+**Problem.** A log was any table that a load named, so each load had to infer whether the two still matched. About 20 reproductions were mended one by one,
+with storages in each entry, dates of lost partitions, marks on clones, and a row that asked the user a question. Three remained, each of which skipped or doubled files.
+
+**Decision.** The catalog says whose log it is, and TRUNCATE, DROP, CLONE, UNDROP and `restore --table` move both or neither. A file is skipped exactly when the log has it.
+
+| Question | Chosen | Rejected |
+| --- | --- | --- |
+| Where is the link? | On the log. Adoption changes only the log, which the round has locked anyway. | A list on the table. Each first load would lock out the table's readers, and fail its REPEATABLE READ writers. |
+| A partition loses its rows | As DELETE: the table's log stays. A log of the partition itself goes with it. | Deleting the entries of that partition. A round fills many, so files would be doubled in the others. |
+| A clone takes its source's name | The copied log remembers its old name, so the same job finds it. | Only renaming it after the clone. The job would make an empty log, and load every file again. |
+| A dump | The log comes back free, and is refused until its owner sets `file_log_of`. | A storage parameter in the dump. pg_dump may create the log before its table. |
+| An old log | Adopted by its next load if every entry's storages are still the table's, and it was made in this log. | Adoption at the raise, which would have to read every log. Trusting `relname`, which was one of the three bugs. |
+| A log and table that were restored to one moment before adoption | Refused, unless the log has a later entry. | Trusting equal moments, which was the other two. |
+
+A load now locks its table before its log, as TRUNCATE does. The reverse order would deadlock.
+
+**Cost.** A job that truncates a staging table now empties its log too, and must use DELETE. An old log that outlived a dropped partition needs one ALTER.
+A table that comes back from before its log's adoption comes without it. Entries still record storages, since a cluster at version 5 cannot store the link.
+
+## The earlier design, which inferred it
 
 **Problem.** After `TRUNCATE`, a load with `FILE_LOG` skipped every file and left the table empty. So it did after DROP and CREATE, or the loss of a partition.
 

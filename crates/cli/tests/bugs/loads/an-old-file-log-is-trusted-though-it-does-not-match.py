@@ -1,0 +1,88 @@
+"""A FILE_LOG from cluster version 5 or earlier belongs to no table. Its next load must adopt it if it matches, and give 55000 if that cannot be shown.
+
+Promise: docs/loading.md: "no file is doubled or missed". An entry from before version 4 is staged by clearing its `storages`.
+"""
+
+import re
+import subprocess
+import tempfile
+from pathlib import Path
+
+import rig
+
+CREATE = """CREATE TABLE {0} (day int) PARTITION BY RANGE (day); CREATE TABLE {0}_0 PARTITION OF {0} FOR VALUES FROM (0) TO (10)"""
+OLDER = "UPDATE {0}_files SET storages = NULL; "
+MATCHING = [
+    "SELECT",
+    "ALTER TABLE {0} SPLIT PARTITION FOR (1) AT (5); ALTER TABLE {0} SET WITH (reorganize = true)",
+    "ALTER TABLE {0} DETACH PARTITION {0}_0; ALTER TABLE {0} ATTACH PARTITION {0}_0 DEFAULT",
+    "TRUNCATE {0}; UPDATE {0}_files SET storages = ''",
+]
+LOSING = ["TRUNCATE {0}; INSERT INTO {0} VALUES (5)", "TRUNCATE {0}_0", "ALTER TABLE {0} DETACH PARTITION {0}_0", f"DROP TABLE {{0}}; {CREATE}; INSERT INTO {{0}} VALUES (5)"]
+COPIED = [f"CREATE TABLE kept {how} {{0}}_files; DROP TABLE {{0}}_files; ALTER TABLE kept RENAME TO {{0}}_files" for how in ("CLONE", "AS TABLE")]
+CHANGES = MATCHING + LOSING + [OLDER + change for change in LOSING] + COPIED + ["ALTER TABLE {0}_files DROP storages"]
+
+
+class Cluster(rig.Cluster):
+    def up(self):
+        subprocess.run(["tar", "-xJf", Path(__file__).parents[2] / "releases/0.4/cluster.tar.xz", "-C", self.dir], check=True)
+        self.options = []
+        for config in self.dir.glob("**/cluster.toml"):
+            config.write_text(f'load_folder = "{files}"\n' + re.sub(r"(?m)^load_folder.*\n", "", config.read_text()))
+        super().up()
+
+
+def load(table, days=1):
+    return rig.attempt(db, f"COPY {table} FROM '{days}.csv' (FORMAT csv, FILE_LOG {table}_files)")
+
+
+def expect(what, found, wanted):
+    if found != wanted:
+        wrong.append(f"{what} gave {found}, and not {wanted}")
+
+
+def restore(*tables):
+    for table in tables:
+        db.execute(f"DROP TABLE {table}")
+        cluster.command("restore", "--from", archive, "--at", moment, "--table", table).check_returncode()
+
+
+wrong = []
+with tempfile.TemporaryDirectory() as folder:
+    files, archive = Path(folder, "files"), f"{folder}/archive"
+    files.mkdir()
+    for day in 1, 2:
+        (files / f"{day}.csv").write_text(f"{day}\n")
+    with Cluster() as cluster:
+        cluster.command("archive set", "--to", archive).check_returncode()
+        db = cluster.connect()
+        changes = {f"t{number}": change for number, change in enumerate(CHANGES)}
+        for table, change in changes.items():
+            db.execute(CREATE.format(table))
+            expect("the first load", load(table), "COPY 1")
+            db.execute(change.format(table))
+            expect(f"at version 5, {change}", load(table), "COPY 0" if change in MATCHING else "55000")
+
+        restored = ["rows_alone", "log_alone", "again"]
+        for table in restored:
+            db.execute(CREATE.format(table))
+            load(table)
+        db.execute("UPDATE log_alone_files SET storages = ''")
+        [(moment,)] = db.execute("SELECT clock_timestamp()::text")
+        expect("the second loads", [load(table, 2) for table in restored], ["COPY 1"] * 3)
+        cluster.command("backup").check_returncode()
+        restore("rows_alone", "log_alone_files", "again", "again_files")
+        db.execute("UPDATE again_files SET storages = '', loaded_at = now()")
+        expect("a log that was vouched for", load("again", "*"), "COPY 1")
+        restore("again_files")
+        expect("at version 5, restores", [load(table, 2) for table in restored], ["55000"] * 3)
+
+        if not rig.processes.wait_for(lambda: cluster.command("raise-version").returncode == 0, 120, every=0.5):
+            rig.undecided("the version was not raised")
+        expect("restores", [load(table, 2) for table in restored], ["55000"] * 3)
+        for table, change in changes.items():
+            if change not in MATCHING:
+                expect(change, [load(table, days) for days in (1, 2)], ["55000"] * 2)
+                db.execute(f"ALTER TABLE {table}_files SET (file_log_of = 'public.{table}')")
+            expect(f"after {change}, the log", [load(table), rig.attempt(db, f"TRUNCATE {table}_files")], ["COPY 0", "2BP01"])
+rig.verdict(bool(wrong), "\n".join(wrong) or "each log was adopted or refused")

@@ -1,0 +1,81 @@
+//! The part that a table's file logs have in the statements that define it.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use model::catalog::{Catalog, FileLogOf, Relation, Table};
+use model::version::{self, FormatVersion};
+use model::{LockMode, ObjectId, Result, SqlError, SqlState};
+
+use super::Definer;
+use crate::ClonedRows;
+use crate::past::NumberedPast;
+
+impl Definer<'_> {
+    /// `ALTER TABLE log SET (file_log_of = 'table')`, by which the owner of both says that they match, or RESET.
+    pub(super) fn set_file_log_of(&mut self, log: &mut Table, table: Option<&str>) -> Result<()> {
+        let Some(name) = table else {
+            log.file_log_of = None;
+            return Ok(());
+        };
+        version::require(FormatVersion::V6, "file_log_of")?;
+        let table = self.table(&name.split('.').map(str::to_owned).collect::<Vec<_>>())?;
+        self.require_owner(table.id)?;
+        self.lock(table.id, LockMode::Append);
+        if !self.catalog.may_be_file_log_of(log, &table) {
+            let message = format!("\"{}\" cannot be a file log of \"{}\"", log.name.name, table.name.name);
+            return Err(SqlError::new(SqlState::WRONG_OBJECT_TYPE, message).detail(
+                "A log has the columns that FILE_LOG writes, no log of its own, and is temporary if its table is.",
+            ));
+        }
+        let former_names = log.file_log_of.take().map(|of| of.former_names).unwrap_or_default();
+        log.file_log_of = Some(FileLogOf { table: table.id, former_names });
+        Ok(())
+    }
+
+    /// Fails if a log is among these relations, and its table is not.
+    pub(super) fn check_logs_go_with_tables(&self, ids: &BTreeSet<ObjectId>, verb: &str) -> Result<()> {
+        let goes = |id: ObjectId| ids.contains(&id) || self.catalog.ancestors(id).iter().any(|it| ids.contains(it));
+        let tables = ids.iter().filter_map(|id| self.catalog.get(*id)?.as_table());
+        let mut alone = tables.filter(|log| log.file_log_of.as_ref().is_some_and(|of| !goes(of.table)));
+        alone.try_for_each(|log| self.catalog.check_is_no_file_log(log, verb))
+    }
+
+    pub(super) fn truncate_file_logs(&mut self, table: ObjectId) -> Result<()> {
+        for log in self.catalog.file_logs(table) {
+            self.check_may_truncate(&[log.id])?;
+            self.notice(SqlState::SUCCESSFUL_COMPLETION, format!("truncate empties file log \"{}\"", log.name.name));
+            let mut new = self.emptied(&log);
+            super::reshape::end_move(&mut new);
+            self.replace(Relation::Table(log), Relation::Table(Arc::new(new)))?;
+        }
+        Ok(())
+    }
+
+    /// Gives `copy` the logs that `source` has in `then`. A clone gets only those that its maker may read.
+    pub(super) fn duplicate_file_logs(
+        &mut self,
+        then: &Catalog,
+        source: &Table,
+        copy: &Table,
+        past: Option<&NumberedPast>,
+        is_undrop: bool,
+    ) -> Result<Vec<ClonedRows>> {
+        let mut cloned = Vec::new();
+        for log in then.file_logs(source.id) {
+            if !is_undrop && !then.may_read_all_of(self.user(), log.id) {
+                let message = format!("the clone does not get file log \"{}\", which you may not read", log.name.name);
+                self.notice(SqlState::WARNING, message);
+                continue;
+            }
+            past.map_or(Ok(()), |numbered| numbered.past.check_is_kept(&log))?;
+            let (name, owner) = then.place_file_log(&log, source, &self.catalog, copy)?;
+            let new_id = |old| if is_undrop && self.catalog.get(old).is_none() { old } else { self.fresh_object() };
+            let copied = then.duplicate_table(&log, &self.catalog, &name, new_id)?;
+            let (table, storages) = self.create_duplicate(&copied, &log, past, is_undrop)?;
+            self.change(table.give_file_log(owner))?;
+            cloned.push(ClonedRows { table, storages });
+        }
+        Ok(cloned)
+    }
+}
