@@ -108,6 +108,12 @@ pub fn take_stops(rows: &mut NarrowBatch, receivers: u16, partitions: u16) -> Re
     Ok(rows.pop_column()?.as_primitive::<Int16Type>().values().iter().map(stop).collect())
 }
 
+/// How far from its own segment a sender begins a round robin. It differs by statement, so that small ones do not all fill one segment.
+pub fn first_turn(local: &SiteContext, node: &Node, is_relay: bool) -> usize {
+    let seed = 2 * u64::from(node.id.0) + u64::from(is_relay);
+    usize::from(model::xxh3::hash(&local.query.number().to_le_bytes(), seed) as u16)
+}
+
 /// Whether rows of one batch may go different ways.
 pub fn is_by_row(routing: &Routing) -> bool {
     !matches!(routing, Routing::Gather { .. } | Routing::Broadcast | Routing::RoundRobin)
@@ -137,7 +143,9 @@ impl Destination {
                 Rule::Hash { keys: Placement::new(keys, input, context)?, hot, hot_target }
             }
             Routing::Explicit(column) => Rule::Explicit { column: position(column.id, input)? },
-            Routing::Narrow { keys, .. } if keys.is_empty() => Rule::RoundRobin { batches: usize::from(home).into() },
+            Routing::Narrow { keys, .. } if keys.is_empty() => {
+                Rule::RoundRobin { batches: (usize::from(home) + first_turn(local, node, false)).into() }
+            }
             Routing::Narrow { keys, .. } | Routing::CappedBroadcast { keys, .. } | Routing::Standby { keys } => {
                 Rule::Hash {
                     keys: Placement::new(keys, input, context)?,

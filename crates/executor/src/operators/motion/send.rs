@@ -65,6 +65,8 @@ struct Outlet {
     receivers: u16,
     /// Where this sender's rows go first, so that senders do not all queue at one receiver.
     home: u16,
+    /// The receiver of the first whole batch.
+    first_turn: u16,
     shape: MessageShape,
     /// Whether rows should not wait long in a buffer.
     is_hurried_gather: bool,
@@ -188,15 +190,20 @@ async fn send_leg(
     let mut narrower = Narrower::default();
     narrower.keeps_widths = !(is_by_row && !is_loading && local.context.rules.try_fire(Rule::NarrowMotionBuffers));
     narrower.rules = Some(local.context.rules.clone());
+    let keeps_batches = has_few_parsers && leg == Leg::Second && matches!(motion.routing, Routing::RoundRobin);
+    let home = stops.iter().position(|stop| *stop == local.here).unwrap_or(0);
+    let is_in_turns = matches!(motion.routing, Routing::RoundRobin) && !keeps_batches;
+    let shift = if is_in_turns { super::route::first_turn(local, node, leg == Leg::Second) } else { 0 };
     let outlet = Arc::new(Outlet {
         sender,
         buffer: RowBuffer::new(limits, workers.len(), &local.meter(node).memory),
         narrower,
-        keeps_batches: has_few_parsers && leg == Leg::Second && matches!(motion.routing, Routing::RoundRobin),
+        keeps_batches,
         handover: collectors
             .and_then(|collectors| collectors.handover(local, motion, if is_by_row { 1 } else { workers.len() })),
         receivers: stops.len() as u16,
-        home: stops.iter().position(|stop| *stop == local.here).unwrap_or(0) as u16,
+        home: home as u16,
+        first_turn: ((home + shift) % stops.len().max(1)) as u16,
         shape: MessageShape {
             most_rows: 2 * MESSAGE_ROWS,
             partitions: if is_last_leg && local.partitioned_motions.contains(&node.id) { PARTITIONS } else { 1 },
@@ -372,7 +379,7 @@ impl Outlet {
             true => (MESSAGE_ROWS, self.buffer_bytes.min(BATCH_BYTES)),
             false => (BATCH_ROWS, self.buffer_bytes.min(BATCH_BYTES / 4)),
         };
-        let mut turn = self.home;
+        let mut turn = self.first_turn;
         let mut due: Option<Instant> = None;
         let mut under_way = FuturesUnordered::new();
         loop {
