@@ -1,35 +1,78 @@
 //! Columns whose values are in the names of folders, such as `day=2024-01-31`, as Hive and Spark write them.
+//!
+//! Invariant: every row that is read has the value of the outermost folder that names its column. So a folder can be
+//! passed over for its name alone.
 
-use arrow::array::ArrayRef;
+use arrow::array::{ArrayRef, Scalar};
+use arrow::compute::kernels::cmp::distinct;
 use expr::{Context, ValueReader};
-use model::{Result, SqlError, SqlState, Type, Value};
+use model::{Batch, Result, SqlError, SqlState, Type, Value};
+use plan::logical::CopyIn;
 
 use crate::exact::read_exactly;
+use crate::listed::split_name;
 use crate::names::is_same_name;
 
 const NULL_IN_A_FOLDERS_NAME: &str = "__HIVE_DEFAULT_PARTITION__";
 
-/// What follows `=` in each folder above a file that names this column, innermost first.
-pub fn folders_of<'a>(path: &'a str, column: &str) -> impl Iterator<Item = &'a str> {
-    let folders = path.rsplit('/').skip(1).filter_map(|folder| folder.split_once('='));
+/// What follows `=` in each folder above a file that names this column, outermost first.
+fn folders_of<'a>(path: &'a str, column: &str) -> impl Iterator<Item = &'a str> {
+    let folders = split_name(path).0.split('/').filter_map(|folder| folder.split_once('='));
     let is_named = |name: &str| is_same_name(&String::from_utf8_lossy(&unescape(name.as_bytes(), b"%")), column);
     folders.filter_map(move |(name, value)| is_named(name).then_some(value))
 }
 
 /// The text of a column's value, if a folder gives one. The inner `None` is NULL.
 pub fn spelling_in_path(path: &str, column: &str) -> Option<Option<Vec<u8>>> {
-    let value = folders_of(path, column).next()?;
-    Some((value != NULL_IN_A_FOLDERS_NAME).then(|| unescape(value.as_bytes(), b"%")))
+    folders_of(path, column).next().map(spelling_of)
+}
+
+fn spelling_of(value: &str) -> Option<Vec<u8>> {
+    (value != NULL_IN_A_FOLDERS_NAME).then(|| unescape(value.as_bytes(), b"%"))
 }
 
 /// The value that a folder gives a column, if that is the same for any file.
 pub fn certain_value(path: &str, column: &str, ty: Type, context: &Context) -> Option<Value> {
-    match spelling_in_path(path, column)? {
+    read_certainly(folders_of(path, column).next()?, ty, context)
+}
+
+fn read_certainly(value: &str, ty: Type, context: &Context) -> Option<Value> {
+    match spelling_of(value) {
         None => Some(Value::Null),
         // What these mean depends on the program that wrote each file.
         Some(text) if text == b"NULL" || ty == Type::Bytea => None,
         Some(text) => Some(Value::from_array(&read_exactly(str::from_utf8(&text).ok()?, ty, context).ok()?, 0)),
     }
+}
+
+/// Fails if some rows of a file, or a folder above it, disagree with the outermost folder that names a column.
+pub fn check_against_folders(path: &str, rows: &Batch, copy: &CopyIn, context: &Context) -> Result<()> {
+    if rows.rows() == 0 || !path.contains('=') {
+        return Ok(());
+    }
+    let is_same = |one: &Value, other: &Value| one == other || one.compare(other).is_some_and(|it| it.is_eq());
+    for ((column, name), values) in copy.columns.iter().zip(rows.columns()) {
+        let mut folders = folders_of(path, name);
+        let Some(outermost) = folders.next() else { continue };
+        let read = |value| read_certainly(value, column.ty, context);
+        let value = read(outermost);
+        let repeats_it = |inner| {
+            inner == outermost || read(inner).zip(value.as_ref()).is_some_and(|(inner, value)| is_same(&inner, value))
+        };
+        let fills_rows = |value: &Value| {
+            let expected = Scalar::new(Value::to_array(column.ty.layout(), std::slice::from_ref(value)));
+            // Values may be equal though their bytes are not, as 1.0 and 1.00 are.
+            distinct(values, &expected).is_ok_and(|differs| differs.true_count() == 0)
+                || (0..rows.rows()).all(|row| is_same(&Value::from_array(values, row), value))
+        };
+        if !folders.all(repeats_it) || !value.as_ref().is_none_or(fills_rows) {
+            let message = format!("column \"{name}\" of file \"{path}\" contradicts its folder's name");
+            return Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
+                .detail("The outermost folder that names a column gives its value in all the rows beneath it.")
+                .hint("Move the file or rename the folder, or read it through a link whose name has no \"=\"."));
+        }
+    }
+    Ok(())
 }
 
 /// An array of the one value that a folder gives a column of a Parquet file, whose footer names its `writer`.

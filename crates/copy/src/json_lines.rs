@@ -108,47 +108,17 @@ pub(crate) fn has_several_objects(line: &[u8]) -> bool {
     objects > 1 || memchr::memmem::find_iter(line, b"}{\"").count() > 1
 }
 
-/// What a bad line would be in an array that has an object on each line.
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) enum ArrayPart {
-    /// It opens or closes the array.
-    Bracket,
-    /// A whole object, with a comma before or after it.
-    Element,
-    /// Both at once.
-    EndElement,
-    /// A comma by itself.
-    Comma,
-}
-
-impl ArrayPart {
-    pub fn of(line: &[u8]) -> Option<Self> {
-        let line = String::from_utf8_lossy(line);
-        let line = content_of(&line)?;
-        let object = line.trim_start_matches(['[', ',', ' ', '\t']).trim_end_matches([']', ',', ' ', '\t']);
-        // A stray line such as `[WARN] late` has brackets too, but none beside an object.
-        let is_bare = object.is_empty();
-        let opens = line.ends_with('[') || line.starts_with('[') && (is_bare || object.starts_with('{'));
-        let closes = line.starts_with(']') || line.ends_with(']') && (is_bare || object.ends_with('}'));
-        let has_bracket = opens || closes;
-        let has_comma = line.starts_with(',') || line.ends_with(',');
-        match has_comma && object.starts_with('{') && json::check(object).is_ok() {
-            true if has_bracket => Some(Self::EndElement),
-            true => Some(Self::Element),
-            false if line == "," => Some(Self::Comma),
-            false => (has_bracket && json::check(line).is_err()).then_some(Self::Bracket),
-        }
-    }
-
-    /// Whether a line and the one before it show an array. One stray comma among good lines does not.
-    pub fn show_array(previous: Option<Self>, line: Option<Self>) -> bool {
-        matches!(
-            (previous, line),
-            (_, Some(Self::EndElement))
-                | (Some(Self::Element), Some(Self::Element | Self::Bracket))
-                | (Some(Self::Bracket), Some(Self::Element))
-                | (Some(Self::Bracket), Some(Self::Comma))
-        )
+/// Fails unless the first line that is not blank is one whole object. Returns whether there is such a line.
+///
+/// An array, or an object that is spread over lines, would otherwise pass for some bad rows among good ones.
+pub(crate) fn check_first_line(lines: &[u8]) -> Result<bool> {
+    let mut lines = lines.split(|&byte| byte == b'\n').map(String::from_utf8_lossy);
+    let is_object = |line: &str| line.starts_with('{') && json::check(line).is_ok();
+    match lines.find_map(|line| content_of(&line).map(is_object)) {
+        Some(false) => Err(bad_format("the first line of JSON lines is not one whole object")
+            .detail("A reject limit does not leave out the first line, since that shows the form of the data.")
+            .hint("Put each object on a line of its own, without brackets or commas around it.")),
+        found => Ok(found.is_some()),
     }
 }
 

@@ -9,7 +9,7 @@ pub struct Listed {
     pub inode: u64,
     /// Its own path inside the folder, if it was reached through a link.
     pub real_name: Option<String>,
-    /// The columns that it takes from its folders' names, if the listing has looked.
+    /// Only a coordinator of release 0.4 reads this. It lets any file of the listing take these columns from its folders.
     pub lacked: Vec<String>,
 }
 

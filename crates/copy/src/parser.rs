@@ -10,12 +10,12 @@ use plan::{CopyFormat, CopyOptions};
 
 use crate::encoding::to_utf8;
 use crate::folder_values::spelling_in_path;
-use crate::json_lines::{self, ArrayPart, Keys};
+use crate::json_lines::{self, Keys};
 use crate::marks::Marks;
 use crate::partitions::PartitionCheck;
 use crate::piece::{Piece, Rejection, fault_of_row, place};
 use crate::splitter::rows_of;
-use crate::{ABSENT, PIECE_BYTES, bad_format, count_of, fields, first_null, null_in};
+use crate::{ABSENT, bad_format, count_of, fields, first_null, null_in};
 
 /// No table has more columns.
 const MAX_FIELDS_OF_ONE_ROW: usize = 1600;
@@ -37,8 +37,8 @@ struct Column {
     reader: ValueReader,
     /// The text of its value, or NULL, if the piece's rows take that from the name of a folder.
     from_folder: Option<Option<Vec<u8>>>,
-    /// Whether any row of the piece did.
-    is_lacked: bool,
+    /// The text of its value in a row that is too short to have it. That is a folder's, or else NULL.
+    filler: Option<Vec<u8>>,
     /// Whether the spelling of NULL means NULL when it is bare, and when it is quoted.
     is_null_if: [bool; 2],
 }
@@ -58,7 +58,7 @@ impl Parser {
         let columns = copy.columns.iter().enumerate().map(|(position, (column, name))| {
             let is_null_if = [!options.force_not_null.contains(&position), options.force_null.contains(&position)];
             let reader = ValueReader::new(column.ty, format, context)?;
-            Ok(Column { name: name.clone(), ty: column.ty, reader, from_folder: None, is_lacked: false, is_null_if })
+            Ok(Column { name: name.clone(), ty: column.ty, reader, from_folder: None, filler: None, is_null_if })
         });
         let columns = columns.collect::<Result<_>>()?;
         Ok(Self {
@@ -72,17 +72,13 @@ impl Parser {
         })
     }
 
-    /// Has the next pieces take from the folders of this path the columns that those name.
-    pub fn take_columns_from(&mut self, path: Option<&str>) {
+    /// Says which file the next pieces are of, and whether their rows lack the columns that its folders name.
+    pub fn take_columns_from(&mut self, path: Option<&str>, lacks_them: bool) {
         for column in &mut self.columns {
-            column.from_folder = path.and_then(|path| spelling_in_path(path, &column.name));
-            column.is_lacked = column.from_folder.is_some() && self.options.format != CopyFormat::Json;
+            let spelling = path.and_then(|path| spelling_in_path(path, &column.name));
+            column.filler = spelling.clone().flatten();
+            column.from_folder = spelling.filter(|_| lacks_them);
         }
-    }
-
-    /// Whether a row has since taken the column at this position from a folder.
-    pub fn lacks(&self, position: usize) -> bool {
-        self.columns[position].is_lacked
     }
 
     pub fn parse(&mut self, piece: Piece) -> Result<Batch> {
@@ -108,9 +104,7 @@ impl Parser {
             }
         }
         let mut sound = Vec::new();
-        let mut array_part = None;
         for (row, is_ended) in rows_of(piece, &self.options.clone()) {
-            let previous_part = array_part.take();
             let raw = row.bytes;
             let raw = raw.strip_suffix(b"\r\n").or(raw.strip_suffix(b"\n")).unwrap_or(raw);
             let (column, rows, error) = match self.try_text(row)? {
@@ -127,14 +121,6 @@ impl Parser {
             };
             if self.options.format == CopyFormat::Json && json_lines::has_several_objects(raw) {
                 return Err(error.detail("The line holds several objects, so it cannot be left out as one row."));
-            }
-            array_part = (self.options.format == CopyFormat::Json).then(|| ArrayPart::of(raw)).flatten();
-            // So long a line may have no neighbour in its piece.
-            let previous_part = previous_part.or(array_part.filter(|_| raw.len() > PIECE_BYTES / 2));
-            if ArrayPart::show_array(previous_part, array_part) {
-                return Err(error
-                    .detail("The line is part of a JSON array, whose other objects would be left out too.")
-                    .hint("Put each object on a line of its own, without brackets or commas around it."));
             }
             if self.swallows_rows(Piece { bytes: raw, ..row }, is_ended)? {
                 return Err(error
@@ -246,7 +232,7 @@ impl Parser {
                     if piece.get(position) != Some(&delimiter) {
                         // As in Greenplum, an empty line is no row.
                         if options.fills_missing_fields && position > row_start {
-                            column.reader.push(None).map_err(|error| row_fault(position, error))?;
+                            column.reader.push(column.filler.as_deref()).map_err(|error| row_fault(position, error))?;
                             continue;
                         }
                         return Err(row_fault(
@@ -299,7 +285,6 @@ impl Parser {
             let Some(line) = json_lines::content_of(line) else { continue };
             let values = self.keys.values_in(line).map_err(|error| Fault { error, position, field: None })?;
             for (index, (column, value)) in self.columns.iter_mut().zip(values).enumerate() {
-                column.is_lacked |= value.is_none() && column.from_folder.is_some();
                 let from_folder = column.from_folder.as_ref().and_then(Option::as_deref);
                 let spelling =
                     value.map_or(Ok(from_folder.map(Into::into)), |value| json_lines::spell(value, column.ty));

@@ -9,11 +9,12 @@ use std::sync::Arc;
 
 use memchr::{memchr2, memchr3, memmem, memrchr};
 use memory::{Account, Reservation};
-use model::{Batch, Result, SqlError, SqlState};
+use model::{Batch, Result, SqlError, SqlState, Type};
+use plan::logical::CopyIn;
 use plan::{CopyFormat, CopyOptions, LoadFile};
 
 use crate::header::{DoubtfulField, WidthVote};
-use crate::json_lines::{self, Keys};
+use crate::json_lines;
 use crate::long_rows::max_stream_row_bytes;
 use crate::not_text::check_is_text;
 use crate::piece::{Piece, numbered_from, place};
@@ -52,6 +53,10 @@ pub struct Splitter {
     doubtful_fields: Vec<DoubtfulField>,
     /// `None` until the start of the data has been looked at.
     had_byte_order_mark: Option<bool>,
+    /// Whether that character could be the start of the first value.
+    may_begin_with_mark: bool,
+    /// Whether JSON lines have yet to show their first. Without a reject limit, the parser fails at any bad one.
+    awaits_object: bool,
 }
 
 /// How far something extends from the start of the bytes.
@@ -79,7 +84,17 @@ impl Splitter {
             vote: None,
             doubtful_fields: Vec::new(),
             had_byte_order_mark: None,
+            may_begin_with_mark: false,
+            awaits_object: options.format == CopyFormat::Json && options.may_reject_rows(),
         }
+    }
+
+    /// For a client's stream. A dump is text without a header, and may begin with any character that its first column holds.
+    pub fn of_stream(copy: &CopyIn) -> Self {
+        let holds_mark = |ty| matches!(ty, Type::Text | Type::Varchar(_) | Type::Char(_) | Type::Name);
+        let is_like_dump = copy.options.format == CopyFormat::Text && !copy.options.header;
+        let may_begin_with_mark = is_like_dump && copy.columns.first().is_some_and(|(column, _)| holds_mark(column.ty));
+        Self { may_begin_with_mark, ..Self::new(&copy.options) }.numbering_rows(copy.line.is_some())
     }
 
     /// Has each piece carry [the number of its first row](Piece::first_row).
@@ -128,6 +143,10 @@ impl Splitter {
             return Ok(false);
         }
         let has_mark = self.pending.starts_with(BYTE_ORDER_MARK.as_bytes());
+        if has_mark && self.may_begin_with_mark {
+            return Err(bad_format("the COPY data begins with U+FEFF, which may be a byte order mark or a part of the first value")
+                .hint("If it is a byte order mark, remove those three bytes. If it is data, as in a dump, write \\357\\273\\277 in their place."));
+        }
         if has_mark {
             self.pending.drain(..BYTE_ORDER_MARK.len());
         }
@@ -215,6 +234,9 @@ impl Splitter {
         if self.had_byte_order_mark == Some(true) && self.options.encoding.is_some() && !piece.is_ascii() {
             let message = "the COPY data begins with the byte order mark of UTF-8, but is read in another encoding";
             return Err(bad_format(message).hint("Load it with ENCODING 'UTF8'."));
+        }
+        if self.awaits_object {
+            self.awaits_object = !json_lines::check_first_line(&piece)?;
         }
         if let Some(vote) = &mut self.vote {
             let rows = rows_of(Piece { file: None, first_line: self.line, bytes: &piece }, &self.options);
@@ -387,22 +409,6 @@ impl FileSplitter {
         let text = file.uncompressed().map_err(|error| file.explain(error));
         let text = text.map_err(|error| error.context(place(None, Some(&file.version.name))))?;
         Ok(Self { file, text, splitter: Some(splitter), buffer: Vec::new(), _request })
-    }
-
-    /// Those of these columns, which its folders name, that the start of the file lacks. `None` if it has no rows.
-    pub(crate) fn lacked_among(mut self, columns: Vec<String>) -> Result<Option<Vec<String>>> {
-        let is_json = self.splitter.as_ref().is_some_and(|it| it.options.format == CopyFormat::Json);
-        let Some(first) = self.next_piece()? else { return Ok(None) };
-        if !is_json {
-            return Ok(Some(if Piece::uses_folders(&first, 0) { columns } else { Vec::new() }));
-        }
-        let mut keys = Keys::new(columns.iter());
-        let text = String::from_utf8_lossy(Piece::unpack(&first, 0).bytes);
-        let objects = text.lines().filter_map(|line| keys.values_in(json_lines::content_of(line)?).ok());
-        let in_all =
-            objects.reduce(|one, other| one.into_iter().zip(other).map(|(one, other)| one.and(other)).collect());
-        let if_lacked = |(column, value): (String, Option<_>)| value.is_none().then_some(column);
-        Ok(in_all.map(|values| columns.into_iter().zip(values).filter_map(if_lacked).collect()))
     }
 
     pub fn next_piece(&mut self) -> Result<Option<Batch>> {

@@ -27,10 +27,6 @@ impl FileYields {
     pub fn of(&self, file: &str) -> FileYield {
         self.by_name.get(&hash_of(file)).copied().unwrap_or_default()
     }
-
-    pub fn rows(&self) -> u64 {
-        self.by_name.values().map(|file| file.rows).sum()
-    }
 }
 
 impl FileYield {

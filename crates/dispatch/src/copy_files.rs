@@ -5,7 +5,7 @@
 //! An external table's files are listed for each attempt, since no attempt keeps anything of another.
 
 use std::borrow::Cow;
-use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::collections::{BTreeMap, HashSet};
 
 use copy::{FolderFilter, HostFiles, MatchedFiles, Sharing};
 use futures::future::try_join_all;
@@ -65,7 +65,7 @@ impl Dispatch {
                 Err(error) if error.retry == Retry::AfterInterruption && Instant::now() < give_up_at => {
                     tokio::time::sleep(MAX_PAUSE).await;
                 }
-                files => return Ok(copy::divide_into_rounds(files?.0, round_bytes)),
+                files => return Ok(copy::divide_into_rounds(files?, round_bytes)),
             }
         }
     }
@@ -123,25 +123,21 @@ impl Dispatch {
             if filter.as_ref().is_some_and(FolderFilter::may_skip) {
                 self.context.rules.record(Rule::PartitionPruning);
             }
-            let mut lacked = BTreeSet::new();
             for location in locations {
                 let context = |error: SqlError| error.context(format!("external table {}", load.table_name));
                 let found = self.list(location, filter.as_ref(), *is_parquet, segments, &mut matched).await;
-                let (found, lacked_there) = found.map_err(context)?;
-                files.extend(found);
-                lacked.extend(lacked_there);
+                files.extend(found.map_err(context)?);
             }
             // Several of Greenplum's locations often name one folder, so that more servers share the work.
             let mut seen = HashSet::new();
             files.retain(|file| seen.insert((file.host, file.version.name.clone())));
-            let decided = filter.map(|_| Vec::from_iter(lacked));
+            let decided = filter.map(|filter| filter.columns);
             fill_in_external(&mut query.to_mut().root, load, &files, decided.as_deref());
         }
         Ok(query)
     }
 
-    /// The files go only to `segments`, though the cluster may have more by now. With them come the columns that some
-    /// were seen to take from their folders.
+    /// The files go only to `segments`, though the cluster may have more by now.
     async fn list(
         &self,
         location: &str,
@@ -149,9 +145,12 @@ impl Dispatch {
         is_parquet: bool,
         segments: u16,
         matched: &mut MatchedFiles,
-    ) -> Result<(Vec<LoadFile>, Vec<String>)> {
-        let mut lacked = Vec::new();
-        let mut note = |files: &[copy::Listed]| lacked.extend(files.iter().flat_map(|file| file.lacked.clone()));
+    ) -> Result<Vec<LoadFile>> {
+        let mut has_any = false;
+        let mut keep_wanted = |files: &mut Vec<copy::Listed>| {
+            has_any |= !files.is_empty();
+            files.retain(|file| !filter.is_some_and(|filter| filter.drops_all_of(&file.version.name)));
+        };
         let location = Location::parse(location)?;
         let Dispatch { dispatcher, view: ReadView { leader, .. }, .. } = self;
         let (files, place) = if let Some((bucket, key)) = bucket_and_key(&location.path) {
@@ -159,33 +158,28 @@ impl Dispatch {
             let bucket = bucket.to_owned();
             let key = key.to_owned();
             let filter = filter.cloned();
-            let memory = self.memory.clone();
-            let no_folder = copy::LoadFolder { host: HostId(0), path: None };
-            let list = move || {
-                copy::list_filtered(filter.as_ref(), &no_folder, &memory, |skip| copy::list_bucket(&bucket, &key, skip))
-            };
-            let objects = tokio::task::spawn_blocking(list).await;
-            let objects = objects.map_err(interconnect::task_failed)??;
-            note(&objects);
+            let list = move || copy::list_filtered(filter.as_ref(), |skip| copy::list_bucket(&bucket, &key, skip));
+            let mut objects = tokio::task::spawn_blocking(list).await.map_err(interconnect::task_failed)??;
+            keep_wanted(&mut objects);
             (copy::share_out_bucket(objects, segments, is_parquet), "bucket")
         } else {
             let is_shared = dispatcher.config.load_folder.is_some();
             let sharing = if is_shared { Sharing::OneFolder } else { Sharing::FolderOnEachHost };
             let ask = || ask_hosts(&location, filter, sharing, dispatcher, leader, segments);
             let mut hosts = ask().await?;
+            hosts.iter_mut().for_each(|host| keep_wanted(&mut host.files));
             let arrivals = if is_shared { copy::files_seen_by_some(&hosts) } else { Vec::new() };
             if !arrivals.is_empty() {
                 copy::add_arrivals(&mut hosts, &arrivals, &ask().await?);
             }
             matched.add(&hosts, sharing)?;
-            hosts.iter().for_each(|host| note(&host.files));
             (copy::share_out(hosts, sharing, is_parquet)?, "load folder")
         };
-        if files.is_empty() {
+        if !has_any {
             let message = format!("no file in the {place} matches \"{}\"", location.path);
             return Err(SqlError::new(SqlState::UNDEFINED_FILE, message));
         }
-        Ok((files, lacked))
+        Ok(files)
     }
 }
 

@@ -47,7 +47,7 @@ pub struct CopyOptions {
     pub matches_header: bool,
     /// The names of the columns that are read. There are none below cluster version 4.
     pub column_names: Vec<String>,
-    /// An external table's columns whose values its folders decide. `None` if no query of it would pass over a folder.
+    /// Has a segment of release 0.4 hold these columns to their folders' values, as a later one always does.
     pub decided_by_folders: Option<Vec<String>>,
     pub quote: u8,
     pub escape: u8,

@@ -131,11 +131,9 @@ pub async fn run(settings: Settings) -> Result<Infallible> {
     answer(&network, &server, |server, MeasurePressure| async move { Ok(pressure::measure(&server.store).await) });
     network.handle(|Probe| std::future::ready(Ok(())));
     network.handle(|_: BandwidthProbe| std::future::ready(Ok(())));
-    let lender = broker.clone();
-    answer(&network, &server, move |server, ListFiles { pattern, filter }| {
+    answer(&network, &server, |server, ListFiles { pattern, filter }| {
         let folder = server.load_folder.clone();
-        let memory = lender.account(0, false);
-        let list = move || copy::list_filtered(filter.as_ref(), &folder, &memory, |skip| folder.list(&pattern, skip));
+        let list = move || copy::list_filtered(filter.as_ref(), |skip| folder.list(&pattern, skip));
         async move { copy::FolderThread::acquire().await.run(list).await }
     });
     let lender = broker.clone();

@@ -13,8 +13,8 @@ use arrow::datatypes::*;
 use expr::{Context, Format, ValueReader};
 use model::{Interval, Layout, Numeric, Result, SqlError, SqlState, Type, Value, numeric};
 
-use super::calendar::Calendar;
-use super::spark;
+use super::leaves::Leaf;
+use super::{intervals, spark};
 use crate::exact::{check_nothing_is_cut, inexact, out_of_range};
 use crate::piece::fault_of_row;
 
@@ -24,19 +24,24 @@ const MICROSECONDS: u8 = 6;
 pub type Fault<'a> = dyn FnMut(usize, SqlError) + 'a;
 
 /// Whether any value of the one type could be a value of the other.
-pub fn check(from: &DataType, to: Type, is_int96: bool) -> Result<()> {
+pub fn check(from: &DataType, to: Type, leaf: Leaf) -> Result<()> {
+    let is_int96 = leaf.is_int96;
     let is_text = matches!(to, Type::Text | Type::Varchar(_) | Type::Char(_));
     let is_bytes = matches!(to, Type::Bytea | Type::Uuid);
     let is_float = matches!(to, Type::Float4 | Type::Float8);
     let is_possible = match from {
         DataType::Null => true,
-        DataType::List(element) if let Type::Array(to) = to => return check(element.data_type(), to.ty(), is_int96),
+        DataType::List(element) if let Type::Array(to) = to => return check(element.data_type(), to.ty(), leaf),
         // Nothing says whether it is an instant, as Spark means it, or what a clock showed, as Hive does.
         DataType::FixedSizeBinary(_) if is_int96 => matches!(to, Type::Timestamp | Type::TimestampTz),
         DataType::Boolean => to == Type::Bool,
-        DataType::Float32 | DataType::Float64 => to.is_exact_number() || is_float,
-        DataType::Decimal128(..) => to.is_exact_number(),
+        DataType::Float16 | DataType::Float32 | DataType::Float64 => to.is_exact_number() || is_float,
+        DataType::Decimal128(..) | DataType::Decimal256(..) => to.is_exact_number(),
+        DataType::FixedSizeBinary(_) if leaf.meant == Some(Type::Interval) => to == Type::Interval,
+        DataType::Int64 if to == Type::Interval => leaf.duration_unit.is_some(),
         DataType::Date32 => to == Type::Date,
+        // fastparquet writes a duration as a time.
+        DataType::Time64(_) if to == Type::Interval => true,
         DataType::Time32(_) | DataType::Time64(_) => to == Type::Time,
         DataType::Timestamp(_, zone) => to == if zone.is_some() { Type::TimestampTz } else { Type::Timestamp },
         DataType::Utf8View if matches!(to, Type::Name | Type::Oid | Type::InternalChar) => true,
@@ -53,6 +58,7 @@ pub fn check(from: &DataType, to: Type, is_int96: bool) -> Result<()> {
         DataType::Utf8View => "string".to_owned(),
         DataType::BinaryView => "binary".to_owned(),
         DataType::FixedSizeBinary(_) if is_int96 => "INT96".to_owned(),
+        DataType::FixedSizeBinary(_) if leaf.meant == Some(Type::Interval) => "interval".to_owned(),
         DataType::List(_) => "list".to_owned(),
         DataType::Timestamp(_, Some(_)) => Type::TimestampTz.to_string(),
         DataType::Timestamp(_, None) => Type::Timestamp.to_string(),
@@ -63,13 +69,7 @@ pub fn check(from: &DataType, to: Type, is_int96: bool) -> Result<()> {
 }
 
 /// The types have passed [`check`].
-pub fn convert(
-    array: &ArrayRef,
-    to: Type,
-    calendar: Calendar,
-    context: &Context,
-    fault: &mut Fault,
-) -> Result<ArrayRef> {
+pub fn convert(array: &ArrayRef, to: Type, leaf: Leaf, context: &Context, fault: &mut Fault) -> Result<ArrayRef> {
     macro_rules! counts {
         ($type:ty, $scale:expr) => {
             counts!($type, $scale, Ok)
@@ -80,12 +80,16 @@ pub fn convert(
             exact(&mut array.as_primitive::<$type>().iter().map(|value| value.map(number)), to, fault)
         }};
     }
+    let calendar = leaf.calendar;
     let date = |days: Scaled| Ok(Scaled::new(calendar.rebase_days(days.mantissa), 0));
     // Spark's timestamps without a time zone are newer than its legacy calendar, and never in it.
     let timestamp = |time| if to == Type::TimestampTz { calendar.rebase_instant(time) } else { Ok(time) };
     Ok(match array.data_type() {
         DataType::Null => new_null_array(&to.layout().data_type(), array.len()),
         DataType::Boolean => array.clone(),
+        DataType::Int64 | DataType::Time64(_) | DataType::FixedSizeBinary(_) if to == Type::Interval => {
+            intervals::convert(array, leaf, fault)?
+        }
         DataType::Int8 => counts!(Int8Type, 0),
         DataType::Int16 => counts!(Int16Type, 0),
         DataType::Int32 => counts!(Int32Type, 0),
@@ -95,6 +99,10 @@ pub fn convert(
         DataType::UInt32 => counts!(UInt32Type, 0),
         DataType::UInt64 => counts!(UInt64Type, 0),
         DataType::Decimal128(_, scale @ 0..=38) => counts!(Decimal128Type, *scale as u8),
+        DataType::Decimal256(_, scale @ 0..) => {
+            let values = array.as_primitive::<Decimal256Type>().iter();
+            exact(&mut values.map(|value| Some(narrow_decimal(value?, *scale as u8, to))), to, fault)
+        }
         DataType::Date32 => counts!(Date32Type, 0, date),
         DataType::Time32(TimeUnit::Millisecond) => counts!(Time32MillisecondType, 3),
         DataType::Time64(TimeUnit::Microsecond) => counts!(Time64MicrosecondType, 6),
@@ -104,6 +112,7 @@ pub fn convert(
         DataType::Timestamp(TimeUnit::Nanosecond, _) => {
             counts!(TimestampNanosecondType, 9, |time| Ok(to_microseconds(time)))
         }
+        DataType::Float16 => floats(array.as_primitive::<Float16Type>().iter().map(|it| it.map(f32::from)), to, fault),
         DataType::Float32 => floats(array.as_primitive::<Float32Type>().iter(), to, fault),
         DataType::Float64 => floats(array.as_primitive::<Float64Type>().iter(), to, fault),
         DataType::Utf8View => {
@@ -115,7 +124,7 @@ pub fn convert(
             let instants = spark::int96_seconds(array.as_fixed_size_binary());
             exact(&mut instants.map(|instant| Some(calendar.rebase_instant(to_microseconds(instant?)))), to, fault)
         }
-        DataType::List(_) => arrays(array, to, calendar, context, fault)?,
+        DataType::List(_) => arrays(array, to, leaf, context, fault)?,
         DataType::FixedSizeBinary(_) => {
             strings(array.as_fixed_size_binary().iter(), to, Format::Binary, context, fault)?
         }
@@ -123,8 +132,20 @@ pub fn convert(
     })
 }
 
+/// Drops as many zeros from the end as it takes to leave 38 digits.
+fn narrow_decimal(mut mantissa: i256, mut scale: u8, to: Type) -> Result<Scaled> {
+    let ten = i256::from_i128(10);
+    loop {
+        match mantissa.to_i128().filter(|it| units_of(Type::Numeric).1.contains(it) && scale <= Type::MAX_PRECISION) {
+            Some(narrow) => return Ok(Scaled::new(narrow, scale)),
+            None if scale > 0 && mantissa % ten == i256::ZERO => (mantissa, scale) = (mantissa / ten, scale - 1),
+            None => return Err(out_of_range(format!("{mantissa}e-{scale}"), to)),
+        }
+    }
+}
+
 /// Rounds to the nearest microsecond, or to the even one of two, as a time that is read from text is rounded.
-fn to_microseconds(nanoseconds: Scaled) -> Scaled {
+pub fn to_microseconds(nanoseconds: Scaled) -> Scaled {
     // DuckDB's infinities are the same numbers in every unit.
     if nanoseconds.mantissa.abs() == i64::MAX.into() {
         return Scaled::new(nanoseconds.mantissa, MICROSECONDS);
@@ -149,12 +170,12 @@ pub fn row_of_element(starts: &[usize], element: usize) -> usize {
     starts.partition_point(|start| *start <= element) - 1
 }
 
-fn arrays(lists: &ArrayRef, to: Type, calendar: Calendar, context: &Context, fault: &mut Fault) -> Result<ArrayRef> {
+fn arrays(lists: &ArrayRef, to: Type, leaf: Leaf, context: &Context, fault: &mut Fault) -> Result<ArrayRef> {
     let Some((element, (starts, elements))) = to.element().zip(elements_of(lists)) else {
         return Err(SqlError::internal("only an array can hold a list"));
     };
     let mut in_row = |position, error| fault(row_of_element(&starts, position), error);
-    let elements = convert(&elements, element, calendar, context, &mut in_row)?;
+    let elements = convert(&elements, element, leaf, context, &mut in_row)?;
     let array = |row: usize| {
         let values = (starts[row]..starts[row + 1]).map(|position| Value::from_array(&elements, position));
         match lists.is_valid(row).then(|| expr::array_value(to, &values.collect::<Vec<_>>())) {

@@ -14,6 +14,7 @@ use model::batch::{BATCH_BYTES, BATCH_ROWS};
 use model::{Batch, Result, SqlError, Type};
 use parquet::arrow::ProjectionMask;
 use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ParquetRecordBatchReader, ParquetRecordBatchReaderBuilder};
+use parquet::file::metadata::{FileMetaData, ParquetMetaData};
 
 use super::footer::{Footer, Source, with_views};
 use super::pages::Pages;
@@ -75,6 +76,13 @@ impl Decoder {
             if let Some(widened) = wide_deltas::widened(metadata.metadata().file_metadata(), group)? {
                 metadata = ArrowReaderMetadata::try_new(Arc::new(widened), with_views())?;
                 position = 0;
+            } else if metadata.metadata().file_metadata().num_rows() < group.num_rows() {
+                // Early versions of the library left the total at 0, and it makes no batch larger than the total.
+                let schema = group.schema_descr_ptr();
+                let file = FileMetaData::new(1, group.num_rows(), None, None, schema, None);
+                let counted = ParquetMetaData::new(file, vec![group.clone()]);
+                metadata = ArrowReaderMetadata::try_new(Arc::new(counted), with_views())?;
+                position = 0;
             }
             let builder = ParquetRecordBatchReaderBuilder::new_with_metadata(pages.clone(), metadata)
                 .with_projection(projection.clone())
@@ -106,8 +114,8 @@ impl Decoder {
                     if nested::is_wanted(declared, column.ty) {
                         nested::convert(&values, column.ty, leaves, &mapping.context, &mut fault)?
                     } else {
-                        let calendar = leaves::next(&mut leaves.iter())?.calendar;
-                        convert::convert(&values, column.ty, calendar, &mapping.context, &mut fault)?
+                        let leaf = leaves::next(&mut leaves.iter())?;
+                        convert::convert(&values, column.ty, leaf, &mapping.context, &mut fault)?
                     }
                 }
                 Source::Constant(value) => {

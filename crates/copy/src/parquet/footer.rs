@@ -8,11 +8,13 @@ use memory::Account;
 use model::{Result, SqlError, SqlState, Type, Value};
 use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions};
 use parquet::arrow::{ArrowBinaryType, ArrowStringType};
-use parquet::schema::types::TypePtr;
+use parquet::basic::{ConvertedType, Type as PhysicalType};
+use parquet::errors::ParquetError;
+use parquet::schema::types::{SchemaDescriptor, Type as StoredType, TypePtr};
 
 use super::leaves::{self, Leaf};
 use super::pages::Pages;
-use super::{convert, nested, schema, spark};
+use super::{convert, intervals, nested, schema, spark};
 use crate::folder_values::value_in_path;
 use crate::names::best_matches;
 use crate::source::OpenFile;
@@ -20,7 +22,7 @@ use crate::source::OpenFile;
 pub struct Footer {
     pub file: Arc<OpenFile>,
     pub metadata: ArrowReaderMetadata,
-    /// The file's columns as it declares them. In `metadata`, an INT96 is only bytes.
+    /// The file's columns as it declares them. In `metadata`, an INT96 or an interval is only bytes.
     declared: Vec<TypePtr>,
     /// Holds the memory of `metadata`.
     _pages: Pages,
@@ -42,6 +44,22 @@ pub fn with_views() -> ArrowReaderOptions {
         .with_arrow_binary_type(Some(ArrowBinaryType::BinaryView))
 }
 
+/// Makes each INT96 and interval its twelve bytes. The decoder would wrap times beyond 2262, and drop an interval's months.
+fn with_raw_bytes(stored: &TypePtr) -> Result<TypePtr, ParquetError> {
+    let about = stored.get_basic_info();
+    Ok(match &**stored {
+        StoredType::GroupType { fields, .. } => {
+            let fields = fields.iter().map(with_raw_bytes).collect::<Result<_, _>>()?;
+            Arc::new(StoredType::GroupType { basic_info: about.clone(), fields })
+        }
+        _ if stored.get_physical_type() == PhysicalType::INT96 || about.converted_type() == ConvertedType::INTERVAL => {
+            let bytes = StoredType::primitive_type_builder(stored.name(), PhysicalType::FIXED_LEN_BYTE_ARRAY);
+            Arc::new(bytes.with_length(spark::INT96_BYTES).with_repetition(about.repetition()).build()?)
+        }
+        _ => stored.clone(),
+    })
+}
+
 impl Footer {
     pub fn read(file: Arc<OpenFile>, memory: &Account) -> Result<Self> {
         let options = with_views();
@@ -53,8 +71,10 @@ impl Footer {
         let load = |options| pages.decode(|| ArrowReaderMetadata::load(&pages, options));
         let mut metadata = load(options.clone())?;
         let declared = metadata.parquet_schema().root_schema().get_fields().to_vec();
-        if declared.iter().any(|field| spark::has_int96(field)) {
-            metadata = load(options.with_parquet_schema(spark::with_int96_as_bytes(metadata.parquet_schema())))?;
+        let stored = metadata.parquet_schema().root_schema_ptr();
+        let readable = pages.decode(|| with_raw_bytes(&stored))?;
+        if readable != stored {
+            metadata = load(options.with_parquet_schema(Arc::new(SchemaDescriptor::new(readable))))?;
         }
         Ok(Self { file, metadata, declared, _pages: pages })
     }
@@ -62,10 +82,13 @@ impl Footer {
     pub fn source(&self, name: &str, ty: Type, may_be_missing: bool, context: &Context) -> Result<Source> {
         let about_file = self.metadata.metadata().file_metadata();
         if let Some(field) = self.find_column(name)? {
-            let leaves = leaves::of(&self.declared[field], about_file)?;
+            let mut leaves = leaves::of(&self.declared[field], about_file)?;
+            if let (Type::Interval, [leaf]) = (ty, &mut leaves[..]) {
+                leaf.duration_unit = intervals::duration_unit(about_file, field);
+            }
             match self.metadata.schema().field(field).data_type() {
                 stored if nested::is_wanted(stored, ty) => nested::check(stored, &mut leaves.iter(), 0)?,
-                stored => convert::check(stored, ty, leaves.iter().any(|leaf| leaf.is_int96))?,
+                stored => convert::check(stored, ty, leaves::next(&mut leaves.iter())?)?,
             }
             return Ok(Source::Stored(field, leaves));
         }
@@ -79,7 +102,7 @@ impl Footer {
     }
 
     /// The position of the file's column of this name, or else of the only one whose name differs just in case.
-    pub fn find_column(&self, name: &str) -> Result<Option<usize>> {
+    fn find_column(&self, name: &str) -> Result<Option<usize>> {
         let fields = self.metadata.schema().fields();
         let mut found = best_matches(name, fields.iter().map(|field| field.name()));
         if found.len() > 1 {

@@ -1,5 +1,6 @@
 //! What a file says of the values at each leaf of a column, beyond the Arrow type in which they are decoded.
 
+use arrow::datatypes::TimeUnit;
 use model::{Result, SqlError, Type};
 use parquet::basic::{ConvertedType, LogicalType, Type as PhysicalType};
 use parquet::file::metadata::FileMetaData;
@@ -13,6 +14,8 @@ pub struct Leaf {
     pub calendar: Calendar,
     /// The type of values that are decoded as mere bytes or strings.
     pub meant: Option<Type>,
+    /// What its integers count, if they are Arrow's durations and are read as intervals.
+    pub duration_unit: Option<TimeUnit>,
 }
 
 /// The leaves of a column, depth first. Fails if they are the encoding of some other value.
@@ -44,9 +47,10 @@ fn leaf(stored: &StoredType, footer: &FileMetaData) -> Leaf {
         (Some(LogicalType::Uuid), _) => Some(Type::Uuid),
         (Some(LogicalType::Json), _) | (_, ConvertedType::JSON) => Some(Type::Json),
         (Some(LogicalType::Enum), _) | (_, ConvertedType::ENUM) => Some(Type::Text),
+        (_, ConvertedType::INTERVAL) => Some(Type::Interval),
         _ => None,
     };
-    Leaf { is_int96, calendar: Calendar::of(footer, is_int96), meant }
+    Leaf { is_int96, calendar: Calendar::of(footer, is_int96), meant, duration_unit: None }
 }
 
 /// Spark 4.0 marks a variant only in its own schema, which is a property of the footer.

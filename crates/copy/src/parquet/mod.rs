@@ -5,6 +5,7 @@ mod convert;
 mod decoder;
 mod footer;
 mod group;
+mod intervals;
 mod leaves;
 mod nested;
 mod pages;
@@ -24,7 +25,7 @@ use plan::LoadFile;
 use plan::logical::CopyIn;
 
 use self::decoder::{Faults, Mapping, TableColumn};
-pub(crate) use self::footer::Footer;
+use self::footer::Footer;
 use self::group::{GroupReader, Step};
 use crate::partitions::PartitionCheck;
 use crate::piece::place;
@@ -75,11 +76,6 @@ impl ParquetReader {
             mapping: Mapping { footer, columns, place, context: context.clone(), memory: memory.clone() },
             decoded: None,
         })
-    }
-
-    /// Whether the file lacks the table's column at this position.
-    pub fn lacks(&self, position: usize) -> bool {
-        matches!(self.mapping.columns[position].source, footer::Source::Constant(_))
     }
 
     /// Does the next batch's worth of the work that reads the file. Returns false once all is done.

@@ -36,9 +36,7 @@ pub fn check(from: &DataType, leaves: &mut Iter<Leaf>, depth: usize) -> Result<(
     match from {
         DataType::Struct(fields) => fields.iter().try_for_each(|field| check(field.data_type(), leaves, depth + 1)),
         DataType::List(inner) | DataType::Map(inner, _) => check(inner.data_type(), leaves, depth + 1),
-        scalar => {
-            leaves::next(leaves).and_then(|leaf| convert::check(scalar, natural_type(scalar, leaf), leaf.is_int96))
-        }
+        scalar => leaves::next(leaves).and_then(|leaf| convert::check(scalar, natural_type(scalar, leaf), leaf)),
     }
 }
 
@@ -46,9 +44,9 @@ fn natural_type(scalar: &DataType, leaf: Leaf) -> Type {
     match scalar {
         _ if let Some(meant) = leaf.meant => meant,
         DataType::Boolean => Type::Bool,
-        DataType::Float32 => Type::Float4,
+        DataType::Float16 | DataType::Float32 => Type::Float4,
         DataType::Float64 => Type::Float8,
-        DataType::UInt64 | DataType::Decimal128(..) => Type::Numeric,
+        DataType::UInt64 | DataType::Decimal128(..) | DataType::Decimal256(..) => Type::Numeric,
         DataType::Date32 => Type::Date,
         DataType::Time32(_) | DataType::Time64(_) => Type::Time,
         DataType::Timestamp(_, None) => Type::Timestamp,
@@ -98,7 +96,7 @@ impl Values {
         }
         let leaf = leaves::next(leaves)?;
         let column = Column { id: ColumnId(0), ty: natural_type(array.data_type(), leaf) };
-        let scalars = Batch::new(vec![convert::convert(array, column.ty, leaf.calendar, context, fault)?], array.len());
+        let scalars = Batch::new(vec![convert::convert(array, column.ty, leaf, context, fault)?], array.len());
         let to_json = Evaluator::new(&expr::call("to_json", vec![column.into()])?, &[column.id], context)?;
         Ok(Self::Scalars(model::batch::flatten(&to_json.evaluate(&scalars)?)?.as_string().clone()))
     }

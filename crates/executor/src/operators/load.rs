@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use copy::{FileSplitter, FolderCheck, LoadFolder, ParquetReader, Parser, Piece};
+use copy::{FileSplitter, LoadFolder, ParquetReader, Parser, Piece};
 use futures::TryStreamExt;
 use model::{Result, SqlError};
 use plan::logical::CopyIn;
@@ -47,7 +47,8 @@ pub fn split_files(local: &SiteContext, node: &Node, files: &[LoadFile], options
 
 pub fn parse(local: &SiteContext, node: &Node, copy: &CopyIn, mut input: Rows) -> Result<Rows> {
     let mut parser = Parser::new(copy, &context_for(copy, &local.context))?;
-    let folders = FolderCheck::of(copy, &local.context);
+    let load = copy.clone();
+    let session = local.context.clone();
     let has_lines = copy.line.is_some();
     let outputs = outputs(node, copy)?;
     let mut rejects = Rejects::new(local, node, copy)?;
@@ -56,7 +57,7 @@ pub fn parse(local: &SiteContext, node: &Node, copy: &CopyIn, mut input: Rows) -
             let pieces = batch.rows();
             for (row, batch) in std::iter::repeat_n(batch, pieces).enumerate() {
                 let piece = Piece::unpack(&batch, row);
-                parser.take_columns_from(piece.file.filter(|_| Piece::uses_folders(&batch, row)));
+                parser.take_columns_from(piece.file, Piece::uses_folders(&batch, row));
                 let parsed = match (Piece::parsed_row(&batch, row)?, &mut rejects) {
                     (Some(row), _) => row,
                     (None, Some(rejects)) => parser.sift(piece, &mut |row| rejects.add(row))?,
@@ -65,8 +66,8 @@ pub fn parse(local: &SiteContext, node: &Node, copy: &CopyIn, mut input: Rows) -
                 if let Some((rejects, path)) = rejects.as_mut().zip(piece.file) {
                     rejects.end_piece(path, parsed.rows());
                 }
-                if let Some((folders, path)) = folders.as_ref().zip(piece.file) {
-                    folders.check(path, &parsed, |position| parser.lacks(position))?;
+                if let Some(path) = piece.file {
+                    copy::check_against_folders(path, &parsed, &load, &session)?;
                 }
                 let parsed =
                     if has_lines { copy::numbered_from(Piece::first_row(&batch, row), &parsed) } else { parsed };
@@ -87,7 +88,8 @@ pub fn read_parquet(local: &SiteContext, node: &Node, files: &[LoadFile], copy: 
     let (folder, files) = share_of(local, files)?;
     let outputs = outputs(node, copy)?;
     let Setup { context, memory, .. } = local.setup(node, 1);
-    let folders = FolderCheck::of(copy, &context);
+    let load = copy.clone();
+    let session = local.context.clone();
     let shared = Arc::new((folder, copy.clone(), context_for(copy, &context), memory.clone()));
     let mut rejects = Rejects::new(local, node, copy)?;
     let wanted = local.tasks.wanted.clone();
@@ -109,8 +111,8 @@ pub fn read_parquet(local: &SiteContext, node: &Node, files: &[LoadFile], copy: 
                 if let Some((rejects, batch)) = rejects.as_mut().zip(batch.as_ref()) {
                     rejects.end_piece(&path, batch.rows());
                 }
-                if let Some((folders, batch)) = folders.as_ref().zip(batch.as_ref()) {
-                    folders.check(&path, batch, |position| reader.lacks(position))?;
+                if let Some(batch) = &batch {
+                    copy::check_against_folders(&path, batch, &load, &session)?;
                 }
                 match batch {
                     Some(batch) => output.emit(batch.project(&outputs)).await,

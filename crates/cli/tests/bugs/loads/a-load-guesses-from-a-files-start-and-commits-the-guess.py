@@ -45,9 +45,16 @@ CASES = [
     ("a", CSV.replace(b"\n", b"|"), "CSV HEADER", "one line"),
     ("a", b"depot,n\n" + b"a,1|" * 2000, "CSV HEADER SEGMENT REJECT LIMIT 100", "limit reached"),
     ("a", b"a,1\n\x00\x01\x02\x03\x04\x05\xff\nb,2\n", f"CSV {LIMIT}", [("a", 1), ("b", 2)]),
-    ("a", b" ".join([OBJECT] * 3), f"(FORMAT json) {LIMIT}", "several objects"),
-    ("a", b'{"dep' + OBJECT * 3, f"(FORMAT json) {LIMIT}", "several objects"),
-    ("a", b'{"parts": [{"a": 1}, {"a": 2}\n' + OBJECT, f"(FORMAT json) {LIMIT}", [("a", 1)]),
+    ("a", OBJECT + b"\n" + b" ".join([OBJECT] * 3), f"(FORMAT json) {LIMIT}", "several objects"),
+    ("a", OBJECT + b'\n{"dep' + OBJECT * 3, f"(FORMAT json) {LIMIT}", "several objects"),
+    ("a", OBJECT + b'\n{"parts": [{"a": 1}, {"a": 2}\n', f"(FORMAT json) {LIMIT}", [("a", 1)]),
+    ("a", b" ".join([OBJECT] * 3), f"(FORMAT json) {LIMIT}", "one whole object"),
+    ("n=5/a", b"a,5\nb,6\n", f"CSV {LIMIT}", "contradicts"),
+    ("n=5/a", b'{"depot": "a", "n": null}', "(FORMAT json)", "contradicts"),
+    ("n=5/a", parquet({"depot": ["a"], "n": [6]}), "(FORMAT parquet)", "contradicts"),
+    ("n=5/n=6/a", b"a\n", "CSV", "contradicts"),
+    ("n=5/n=05/a", b"a,5\n", "CSV", [("a", 5)]),
+    ("n=5/a", b"a\nb,5\n", "CSV FILL MISSING FIELDS", [("a", 5), ("b", 5)]),
     ("n=5/a", b"x,y,z\na\nb\n", f"CSV {LIMIT}", [("a", 5), ("b", 5)]),
     ("n=5/a", b"x,1\ny,2\na\nb\nc\n", f"CSV {LIMIT}", [("a", 5), ("b", 5), ("c", 5)]),
     ("n=5/a", b"x,1\na\n", f"CSV {LIMIT}", "cannot tell"),
@@ -103,15 +110,18 @@ with tempfile.TemporaryDirectory() as folder, rig.Cluster("--load-folder", folde
     expect("SELECT doc FROM nested", [({"seen": "2025-03-01T00:00:00+00:00", "parcel": str(parcel), "facts": {"kg": 7}},)])
     expect("COPY t FROM '[[:digit:]]' CSV", "0A000")
 
-    # The outermost folders have no rows, so the next ones decide whether folders may be passed over.
-    for lake, ends, wanted in [("own", b"a,3\n", "55000"), ("bare", b"a\n", [("b", 3)])]:
+    # A folder is passed over for its name alone, whatever its files hold.
+    for lake, ends in [("own", b"a,3\n"), ("bare", b"a\n")]:
         for number, content in enumerate([b"", b"", ends, b"b\n", ends, b""]):
             save(f"{lake}/zone={number // 3}/n={number}/a", content)
         db.execute(f"CREATE EXTERNAL TABLE {lake} (LIKE t) LOCATION ('{lake}') FORMAT 'csv'")
-        expect(f"SELECT * FROM {lake} WHERE n = 3", wanted)
+        expect(f"SELECT * FROM {lake} WHERE n = 3", [("b", 3)])
+    expect("TABLE own", "55000")
+    expect("SELECT * FROM own WHERE n = 9", [])
     expect("SELECT * FROM bare WHERE n = 9", [])
 
     # An entry without storages, as release 0.2 wrote it, cannot show that it is a moved table's.
+    db.execute("ALTER TABLE csv_files RESET (file_log_of); ALTER TABLE parquet_files RESET (file_log_of)")
     db.execute("UPDATE csv_files SET storages = NULL; CREATE SCHEMA live; ALTER TABLE t SET SCHEMA live; SET search_path = live")
     expect(f"COPY t FROM 'csv' (FORMAT csv, FILE_LOG csv_files) {LIMIT}", "55000")
     # Nor can one whose rows have since been copied into a new table.

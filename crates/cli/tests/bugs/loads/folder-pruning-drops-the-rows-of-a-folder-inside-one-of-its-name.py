@@ -1,10 +1,8 @@
 """An external table has a file under `day=2/day=1`, as a move into an existing folder leaves it. Its row shows with day 1, but
 `WHERE day = 1` leaves it out, without an error.
 
-Promise: rows are the same whichever rules are disabled, and a folder is passed over only if a WHERE would drop all its rows.
-Cause: `FolderFilter::ends_that_lack` looks for nested folders only among the kept files and those at the ends. The innermost folder
-gives the value, and no reader refuses an outer one that contradicts it.
-Control: the query without a WHERE. Refusing that one, as for a file that contradicts its folder, would do.
+Promise: docs/loading.md: the outermost folder gives the value, and an inner one that disagrees is an error when it is read.
+Cause: the innermost folder gave the value, while pruning judged the outer one.
 """
 
 import tempfile
@@ -18,5 +16,5 @@ with tempfile.TemporaryDirectory() as folder, rig.Cluster("--load-folder", folde
         (place / "part.csv").write_text(f"{number}\n")
     session = cluster.connect()
     session.execute("CREATE EXTERNAL TABLE scan (id int, day int) LOCATION ('scans') FORMAT 'csv'")
-    whole, some = (rig.attempt(session, f"SELECT * FROM scan {where} ORDER BY id") for where in ("", "WHERE day = 1"))
-    rig.verdict("55000" not in (whole, some) and some != [row for row in whole if row[1] == 1], f"the table has {whole}, and day 1 has {some}")
+    seen = [rig.attempt(session, f"SELECT * FROM scan {where} ORDER BY id") for where in ("", "WHERE day = 2", "WHERE day = 1")]
+    rig.verdict(seen != ["55000", "55000", [(0, 1)]], f"the table, day 2 and day 1 gave {seen}")
