@@ -6,3 +6,5 @@
 - **Fix.** It is written to the root, and read from there.
 - **Test.** The reproduction of this name.
 - **Cost.** None.
+
+A log now [belongs to its table](../file-logs.md), which has replaced this code and this reproduction.

@@ -5,3 +5,5 @@
 - **Cause.** Version 4 has no field for the record of that load, so the two still seem to share their restore.
 - **Left to try.** Store the record as a flagged split, as the moment is. That was not built: it would rewrite a partition's definition in each first load.
 - **Test.** The reproduction of this name.
+
+A log now [belongs to its table](../file-logs.md), which has replaced this code and this reproduction.

@@ -4,7 +4,7 @@
 
 **Cause.** The restored partitions kept the names by which a log knows their rows, though the log had not gone back with them.
 
-**Fix.** Such a partition gets a new name, and records the old one with the moment. An entry is trusted only if its log and its rows came through the same restores, and otherwise the load gives 55000. [The options](../stale-file-logs.md).
+**Fix.** Such a partition gets a new name, and records the old one with the moment. An entry is trusted only if its log and its rows came through the same restores, and otherwise the load gives 55000. [The options](../file-logs.md).
 
 **Tests.** The reproduction of this name, and `bugs/loads/a-file-log-loses-track-of-rows-amid-ddl-restores-and-growth.py`.
 

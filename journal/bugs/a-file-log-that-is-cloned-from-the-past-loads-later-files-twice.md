@@ -7,3 +7,5 @@
 - **Test.** `loads/` has the reproduction of this name.
 - **Cost.** A clone of a moment after the last load must be vouched for too.
 - **See also** [a log that is copied in the present](a-file-log-that-is-copied-and-swapped-back-loads-files-twice.md).
+
+A log now [belongs to its table](../file-logs.md), which has replaced this code and this reproduction.

@@ -7,3 +7,5 @@
 - **Test.** The reproduction of this name.
 - **Cost.** Two more queries in each round that loads a file. A log that is rebuilt on purpose must be vouched for.
 - **What is left.** A copy that is not a clone goes unnoticed if the log is partitioned, or if all its entries were vouched for or are from before version 5. So does the original, if it is put back after loads into its copy. Only a record in the table of each load would show those.
+
+A log now [belongs to its table](../file-logs.md), which has replaced this code and this reproduction.

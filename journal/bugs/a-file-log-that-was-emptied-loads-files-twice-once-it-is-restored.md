@@ -5,3 +5,5 @@
 - **Cause.** A restored table records which copy of which log has loaded it, and an emptied log counts as another log.
 - **Left to try.** Record every log that loads the table. That was the first form of the fix, and refused a table's second log for no reason.
 - **Test.** The reproduction of this name.
+
+A log now [belongs to its table](../file-logs.md), which has replaced this code and this reproduction.

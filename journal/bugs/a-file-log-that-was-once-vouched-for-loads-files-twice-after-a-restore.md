@@ -7,3 +7,5 @@
 - **Rejected.** Rows have no commit number by which to date a vouching. Reading the log as of its restore works only while history lasts.
 - **Test.** The reproduction of this name.
 - **Cost.** Whoever vouches before any load has run is refused once, and must vouch again. The row stays in the log. One new field in the catalog, from version 5.
+
+A log now [belongs to its table](../file-logs.md), which has replaced this code and this reproduction.

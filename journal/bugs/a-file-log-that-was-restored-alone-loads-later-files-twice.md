@@ -6,3 +6,5 @@
 - **Fix.** Before a load reads a file that the log lacks, it compares the restores of the two tables themselves. It gives 55000 until the user has vouched for the log, dropped it, or emptied the table.
 - **Tests.** The reproduction of this name.
 - **Cost.** One more query in each round, only for such a log.
+
+A log now [belongs to its table](../file-logs.md), which has replaced this code and this reproduction.

@@ -6,3 +6,5 @@
 - **Fix.** It records which copy of which log (`LoadAfterRestore`), and only another copy of that log is doubted. A statement that defines nothing disregards the record.
 - **Test.** The reproduction of this name.
 - **Cost.** Three numbers in the catalog for each log and restore. Logs are matched by their first storage. So one that was truncated or made again after the table's restore, and is then restored to the same moment, passes for having been restored with the table.
+
+A log now [belongs to its table](../file-logs.md), which has replaced this code and this reproduction.

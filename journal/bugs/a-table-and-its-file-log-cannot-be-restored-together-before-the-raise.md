@@ -7,3 +7,5 @@
 - **Rejected.** Keeping the old name, as 0.3.0 did, would again skip the files of a table that is restored alone.
 - **Test.** The reproduction of this name.
 - **Cost.** A log that is restored alone is refused at version 4 too, until it is vouched for. A second restore of it to the same moment as its table's is noticed only if the table was loaded at version 5.
+
+A log now [belongs to its table](../file-logs.md), which has replaced this code and this reproduction.

@@ -6,3 +6,5 @@
 - **Fix.** It looks at the root.
 - **Test.** The reproduction of this name.
 - **Cost.** Such an entry is also doubted once another partition has lost its rows, as it is if the load names the table.
+
+A log now [belongs to its table](../file-logs.md), which has replaced this code and this reproduction.

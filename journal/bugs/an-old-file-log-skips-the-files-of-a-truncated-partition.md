@@ -4,7 +4,7 @@
 - **How it showed.** After a partition was truncated or dropped, the same load gave `COPY 0`, if the log's entries were from before cluster version 4.
 - **Cause.** Those entries do not say which partitions a file filled. The catalog did not say when a partition was truncated, and kept no trace of one that was dropped.
 - **Fix.** From cluster version 5, a table records when it was last truncated or lost a partition. An entry without storages from before that gives 55000.
-- **Tests.** The reproduction of this name, and `an-old-file-log-skips-the-files-of-a-partition-that-has-left.py`.
+- **Tests.** `an-old-file-log-is-trusted-though-it-does-not-match.py`. [Ownership](../file-logs.md) has since replaced this fix.
 - **Cost.** A feed that still lists such a file stops at the first loss of any partition, though it may be another's, until the log is vouched for. One new field in the catalog.
 - **What is left.** A partition that went before version 5 left no trace.
 
