@@ -106,6 +106,7 @@ impl Session {
         client: &mut impl CopySource,
     ) -> Result<(usize, u64)> {
         // TRUNCATE too locks the table before its log. Whatever the isolation level, the snapshot is taken after both waits.
+        self.begin_statement(None)?;
         self.take_locks(&load.locks).await?;
         let name = quoted(&load.log.name);
         let lock = self.parse_own(&format!("LOCK TABLE {name} IN EXCLUSIVE MODE")).await?;

@@ -14,7 +14,8 @@ MANY = 60_000
 CASES = [
     ("2025-03-01", "id,sale_day,n\n1,2025-03-01,5\n", [(1, "2025-03-01", 5, 1)]),
     ("2025-03-01", 'ID,"Sold on",N\r\n1,"2025-03-01",5', [(1, "2025-03-01", 5, 1)]),
-    ("07", "id,sale_day,n\n" + "1,7,5\n" * MANY, [(1, "7", 5, MANY)]),
+    ("07", "id,sale_day,n\n1,7,5\n", "55000"),
+    ("7", "id,sale_day,n\n" + "1,7,5\n" * MANY, [(1, "7", 5, MANY)]),
     ("__HIVE_DEFAULT_PARTITION__", "id,sale_day,n\n1,,5\n", [(1, None, 5, 1)]),
     ("7", "id,sale_day,n\n", []),
     ("7", "id,pallets,n\n" + "1,7,5\n" * MANY + "1,8,5\n", "22P04"),

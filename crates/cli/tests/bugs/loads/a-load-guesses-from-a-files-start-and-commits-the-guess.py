@@ -58,7 +58,7 @@ CASES = [
     ("n=5/a", b"x,y,z\na\nb\n", f"CSV {LIMIT}", [("a", 5), ("b", 5)]),
     ("n=5/a", b"x,1\ny,2\na\nb\nc\n", f"CSV {LIMIT}", [("a", 5), ("b", 5), ("c", 5)]),
     ("n=5/a", b"x,1\na\n", f"CSV {LIMIT}", "cannot tell"),
-    ("n=5/a", (b"x" * 200_000).join([b"", b",1\n", b"\n", b"\n"]), f"CSV {LIMIT}", "cannot tell"),
+    ("n=5/a", (b"x" * 200_000).join([b"", b",5\n", b"\n", b"\n"]), f"CSV {LIMIT}", "cannot tell"),
 ]
 with tempfile.TemporaryDirectory() as folder, rig.Cluster("--load-folder", folder, hosts=3, segments_per_host=1) as cluster:
     db, wrong = cluster.connect(), []

@@ -81,9 +81,9 @@ def text_formats():
     load("id int, name text", "'h.csv' (FORMAT csv, HEADER) WHERE id IN (SELECT 1)", "0A000")
     save("scans/day=2025-03-01/0.csv", '1,"a,"\n')
     save("scans/day=__HIVE_DEFAULT_PARTITION__/0.csv", "2,b\n")
-    save("scans/day=2025-03-03/0.csv", "3,2020-01-01,c\n")
-    load("id int, day date, name text", "'scans' CSV", ["1|2025-03-01|a,", "2|-|b", "3|2020-01-01|c"])
-    save("scans/day=2025-03-04/0.csv", "4,2020-01-01,d\n5,2020-01-01\n")
+    save("scans/day=2025-03-03/0.csv", "3,2025-03-03,c\n")
+    load("id int, day date, name text", "'scans' CSV", ["1|2025-03-01|a,", "2|-|b", "3|2025-03-03|c"])
+    save("scans/day=2025-03-04/0.csv", "4,2025-03-04,d\n5,2025-03-04\n")
     load("id int, day date, name text", "'scans' CSV", "22P04")
 
 
@@ -106,11 +106,11 @@ def skipped_folders():
     requests.clear()
     load("id int", "'s3://lake/csv/year=*5/month=[3-9]' CSV", ["7"])
     expect("a pattern", [request for request in requests if "2024" in request or "month=2" in request], [])
-    # A file's own column comes before its folder's.
+    # A file's own column must agree with its folder's.
     save("own/n=1/0", {"n": [2]})
     save("own/n=2/0", {"n": [1]})
     db.execute("CREATE EXTERNAL TABLE own (n int) LOCATION ('own') FORMAT 'parquet'")
-    expect("own", rig.attempt(db, "SELECT n FROM own WHERE n = 2"), [(2,)])
+    expect("own", rig.attempt(db, "SELECT n FROM own WHERE n = 2"), "55000")
     # Where only some files have it, either they agree with their folders or the table cannot be read whole.
     for case, (own, outcome) in enumerate([((0, 2, 3), [(6,)]), ((1, 2, 0), [(6,)]), ((0, 1, 3), "55000"), ((2, 0, 3), "55000")]):
         for kind in "parquet", "csv", "json":
