@@ -5,7 +5,7 @@ Promise: docs/loading.md, "Parquet".
 
 import tempfile
 import uuid
-from datetime import date, datetime, time, timedelta, timezone
+from datetime import date, datetime, time, timedelta, UTC
 from decimal import Decimal
 
 import duckdb
@@ -45,7 +45,7 @@ DUCK_COLUMNS = [
     ("numeric", "1.5::decimal(4, 1)", Decimal("1.5")),
     ("jsonb", "'[1]'::json", [1]),
     ("date", "DATE '2025-03-01'", date(2025, 3, 1)),
-    ("timestamptz", "TIMESTAMPTZ '2025-03-01 12:00+00'", NOON.replace(tzinfo=timezone.utc)),
+    ("timestamptz", "TIMESTAMPTZ '2025-03-01 12:00+00'", NOON.replace(tzinfo=UTC)),
     ("int[]", "[1, 2]", [1, 2]),
     ("jsonb", "{'span': INTERVAL '1 month'}", {"span": "1 mon"}),
 ]
