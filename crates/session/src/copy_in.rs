@@ -141,7 +141,7 @@ impl Load<'_> {
 
     /// If this fails, a round may take the data that it has for complete. That round is never recorded.
     async fn start_rounds(&self, client: &mut impl CopySource, started: mpsc::Sender<Round>) -> Result<()> {
-        let splitter = Some(copy::Splitter::of_stream(&self.copy));
+        let splitter = Some(copy::Splitter::of_stream(self.copy));
         let memory = self.dispatch.memory.reservation();
         let mut pieces = Pieces {
             client,
