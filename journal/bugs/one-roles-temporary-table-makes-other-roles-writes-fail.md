@@ -8,5 +8,8 @@
 - **Tests.** The reproduction of this name, and the module's.
 - **Cost.** One role's open transactions get 54000 at seven eighths of the former limit: some 130,000 files on a segment of 256 MiB.
 - **Left.** Committed rows of lasting tables have no quota. A new primary learns who holds what from each holder's next write.
-- **Open again, as a race.** In one full run of the tests, beside a soak, the role was stopped at its 148th INSERT and not its 131st, and the other role got 54000. That is the whole budget, so the share did not hold.
-  The cause was not found. A change of primary, or a limit that was met on the mirror, would fit. The reproduction is unchanged.
+- **It came back, as a race.** Once the role was stopped at its 148th INSERT and not its 131st, and the other role got 54000. A change of primary, or a limit that was met on the mirror, were guessed. Both were wrong.
+- **The cause of that.** Admission charged a statement for each file, but the count of each second also found an entry for each partition that it had written, which is as large again.
+  So between two counts only half of the growth was seen, and the role overshot by half a second's work: to 136 INSERTs on a busy machine, and to the whole budget once 35 fitted between two counts.
+  A count also forgot the files of statements that were still running, so many sessions of one role could overshoot together.
+- **The fix of that.** One function admits files and deletes, and charges exactly what the next count will find. The count includes the running statements. The role now stops at the same INSERT at any speed.

@@ -4,11 +4,12 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use model::{CommitNumber, Epoch, OwnWrites, Result, SqlError, StorageId, TxnId, codec};
+use parking_lot::Mutex;
 use protocol::{CommitStore, Label, OpenTransactions, Watermark, WriteSetDigest};
 use roaring::RoaringBitmap;
 
 use crate::footprint::Footprint;
-use crate::footprint_shares::Writer;
+use crate::footprint_shares::{Admitted, Writer};
 use crate::log::Record;
 use crate::manifest::{Listing, Manifest};
 use crate::shelf::{BACKLOG_BYTES, Shelved};
@@ -281,24 +282,9 @@ impl Store {
         self.file_numbers.fetch_add(1, Ordering::Relaxed)
     }
 
-    pub(crate) fn admit_file(&self, writer: Writer) -> Result<()> {
+    pub(crate) fn admit(&self, writer: Writer, statement: &Arc<Mutex<Admitted>>, growth: Footprint) -> Result<()> {
         let state = &mut *self.state.lock();
-        state.footprint_shares.admit(writer, Footprint::new(1, 0), state.footprint, state.footprint_limit_bytes)?;
-        state.footprint.admit_file(writer.earlier, state.footprint_limit_bytes)
-    }
-
-    /// For one statement's deletes from so many files.
-    pub(crate) fn admit_deletes(&self, files: usize, writer: Writer) -> Result<()> {
-        let state = &mut *self.state.lock();
-        if state.footprint.may_refuse_deletes(writer.earlier, state.footprint_limit_bytes) {
-            state.footprint_shares.admit(
-                writer,
-                Footprint::new(0, files),
-                state.footprint,
-                state.footprint_limit_bytes,
-            )?;
-        }
-        state.footprint.admit_deletes(files, writer.earlier, state.footprint_limit_bytes)
+        state.footprint_shares.admit(writer, statement, growth, &mut state.footprint, state.footprint_limit_bytes)
     }
 
     pub(crate) fn admit_inline(&self, bytes: usize) -> bool {

@@ -1,8 +1,8 @@
 //! Bounds the part of a copy's state that is never paged out.
 //!
 //! That is some hundreds of bytes for each file and each partition, and a hundred for each statement's deletes from a
-//! file until the horizon passes them. It is recounted each second, and in between only grows. A statement that would
-//! add to it beyond the limit is refused, and all else goes on: queries, compaction, DROP and TRUNCATE.
+//! file until the horizon passes them. It is recounted each second, and in between grows by all that the next count will find.
+//! A statement that would add to it beyond the limit is refused, and all else goes on: queries, compaction, DROP and TRUNCATE.
 //!
 //! Invariant: the limit leaves room for a copy to take another's manifest, which shares with its own all that they both have.
 
@@ -30,6 +30,15 @@ pub(crate) struct Footprint {
 impl Footprint {
     pub fn new(files: usize, deletes: usize) -> Footprint {
         Footprint { tables: 0, files, deletes }
+    }
+
+    /// The same with the entry that a statement gets for each storage that it writes, if this is its first write there.
+    pub fn with_table(self, is_first: bool) -> Footprint {
+        Footprint { tables: self.tables + usize::from(is_first), ..self }
+    }
+
+    pub fn has_files(&self) -> bool {
+        self.files > 0
     }
 
     pub fn limit_within(memory_cap_bytes: usize) -> usize {
@@ -94,34 +103,18 @@ impl Footprint {
         self.tables * TABLE_BYTES + self.files * FILE_BYTES + self.deletes * DELETE_BYTES
     }
 
-    /// `earlier` is how many statements and files the transaction has behind it.
-    pub fn admit_file(&mut self, earlier: usize, limit_bytes: usize) -> Result<()> {
-        if self.is_full(earlier, limit_bytes) {
-            return Err(self.refusal());
-        }
-        self.files += 1;
-        Ok(())
-    }
-
     /// Deleting rows is a way to be rid of files, so it is refused only if deletes are a good part of the trouble.
-    pub fn admit_deletes(&mut self, files: usize, earlier: usize, limit_bytes: usize) -> Result<()> {
-        if self.is_full(earlier, limit_bytes) && self.may_refuse_deletes(earlier, limit_bytes) {
-            return Err(self.refusal());
-        }
-        self.deletes += files;
-        Ok(())
-    }
-
     pub fn may_refuse_deletes(&self, earlier: usize, limit_bytes: usize) -> bool {
         self.deletes * DELETE_BYTES > limit_bytes / 8 || earlier >= MANY_STATEMENTS
     }
 
-    fn is_full(&self, earlier: usize, limit_bytes: usize) -> bool {
+    /// `earlier` is how many statements and files the transaction has behind it.
+    pub fn is_full(&self, earlier: usize, limit_bytes: usize) -> bool {
         let reserved_bytes = if earlier < FEW_WRITES { 0 } else { limit_bytes / RESERVE_DIVISOR };
         self.bytes() > limit_bytes - reserved_bytes
     }
 
-    fn refusal(&self) -> SqlError {
+    pub fn refusal(&self) -> SqlError {
         let Footprint { files, deletes, .. } = self;
         SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, "a segment has no memory to keep track of more changes")
             .detail(format!("It has {files} files, and {deletes} deletes that some transaction does not see."))

@@ -19,7 +19,8 @@ use crate::compaction::Goal;
 use crate::conflicts;
 use crate::contested::add_changed_rows;
 use crate::fate::{self, LATEST, all_rows};
-use crate::footprint_shares::Writer;
+use crate::footprint::Footprint;
+use crate::footprint_shares::{Admitted, Writer};
 use crate::manifest::{Listing, Manifest};
 use crate::moves::Move;
 use crate::past::PastFile;
@@ -61,6 +62,7 @@ pub struct Statement {
     bitmap_bytes: AtomicUsize,
     writes_history: AtomicBool,
     role: OnceLock<RoleId>,
+    admitted: Arc<Mutex<Admitted>>,
 }
 
 impl Statement {
@@ -82,6 +84,7 @@ impl Statement {
             bitmap_bytes,
             writes_history: false.into(),
             role: OnceLock::new(),
+            admitted: Arc::default(),
         }))
     }
 
@@ -247,7 +250,8 @@ impl Statement {
     pub fn create_file(self: &Arc<Self>, storage: StorageId) -> Result<FileBuilder> {
         // Compaction and bundling lead to fewer files.
         if matches!(*self.purpose.lock(), Purpose::NewRows) {
-            self.store.admit_file(self.writer(storage, self.files_begun.fetch_add(1, Relaxed))?)?;
+            let writer = self.writer(storage, self.files_begun.fetch_add(1, Relaxed))?;
+            self.store.admit(writer, &self.admitted, Footprint::new(1, 0))?;
         }
         let is_temporary = storage.is_temporary() && !self.writes_history.load(Relaxed);
         let number = self.store.next_file_number() | if is_temporary { FileId::TEMPORARY } else { 0 };
@@ -304,7 +308,7 @@ impl Statement {
     /// Deletes rows, by their file's position in [`Statement::files`].
     pub fn delete(&self, storage: StorageId, rows: BTreeMap<u32, RoaringBitmap>) -> Result<()> {
         let Listing { ids, files } = self.listing(storage)?;
-        self.store.admit_deletes(rows.len(), self.writer(storage, 0)?)?;
+        self.store.admit(self.writer(storage, 0)?, &self.admitted, Footprint::new(0, rows.len()))?;
         let mut writes = self.writes.lock();
         for (position, mut rows) in rows.into_iter().filter(|(_, rows)| !rows.is_empty()) {
             let file = files.get(position as usize).filter(|file| rows.max() < Some(file.summary.rows));
@@ -425,6 +429,7 @@ impl Statement {
         let checked = tables.iter().filter(|_| checks_conflicts).try_for_each(check);
         // If the tenure has ended, that is the error to report, since the statement can be run again.
         self.with_transaction(|transaction, _| checked.and_then(|()| transaction.add(current, tables)))?;
+        *self.admitted.lock() = Admitted::default();
         Ok(true)
     }
 

@@ -290,8 +290,8 @@ impl State {
     pub fn review_footprint(&mut self) {
         let mut footprint = Footprint::of(&self.logged.manifest);
         self.work.values().for_each(|work| work.add_to(&mut footprint));
+        footprint.merge(self.footprint_shares.recount(&self.logged.manifest, &self.work));
         self.footprint = footprint;
-        self.footprint_shares.recount(&self.logged.manifest, &self.work);
         self.pressure.review(&self.logged.manifest, footprint, footprint.spare_bytes(self.footprint_limit_bytes));
     }
 }
