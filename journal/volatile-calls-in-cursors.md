@@ -20,6 +20,11 @@ The binder notes the tables that it meets inside an inlined or compiled VOLATILE
 If none of them changes, the function would take the same branches again, so that set is exact. It joins the settings that a result already carried.
 A function in FROM has returned all its rows by the first fetch, so only a write before that counts.
 
+An independent review found that this refused `FOR r IN SELECT ... WHERE balance(id) > 0 ORDER BY id LOOP`, which 0.4.0 got right: a sort has tested every row by the first fetch.
+So the FROM and WHERE of an outermost query that sorts or groups count as a function in FROM does. Its select list does not, since PostgreSQL puts off a volatile output until after the sort.
+The review also found stale values for a call in a later row of VALUES or in the argument of a lateral function, and for a function that reads a system view. Those are now refused,
+as is a fetch after a change of the table's policies. A built-in that looks up a name, such as `to_regclass`, is not watched, nor is a new object that shadows a name.
+
 ## A `set_config` beside a function of constants
 
 0.4.0 put a select list's change in force during the calls to its right, and guessed from the syntax which outputs PostgreSQL computes first. Keys, aggregates and later rows each broke the guess.

@@ -36,13 +36,15 @@ pub(crate) struct Calls {
     /// Whether a session will make the pending call, and then bind the statement again.
     pub are_made_first: bool,
     /// What each call that stands for many has given, so that an equal call is an equal expression.
-    pub answered: HashMap<(ObjectId, Vec<Expr>), CallResult>,
+    pub answered: HashMap<(ObjectId, Vec<Expr>, Repeats), CallResult>,
     /// The tables that the statement has read so far. A partition counts as its table.
     pub tables_read: Vec<ObjectId>,
     /// Those that inlined volatile functions read, each with whether it is read once, as a whole set.
     pub volatile_reads: Vec<(ObjectId, bool)>,
     /// The same, and those that the functions which they call read.
     pub read_by_volatile: Vec<(ObjectId, Repeats)>,
+    /// Whether the FROM or WHERE of an outermost query that sorts or groups is being bound.
+    pub is_beneath_sort: bool,
     /// How many calls so far were of functions that are declared VOLATILE, whatever their bodies do.
     pub declared_volatile: usize,
     /// The names of all the functions that it calls, without their schemas.

@@ -35,7 +35,8 @@ pub struct Bound {
     pub frozen: Option<Arc<Table>>,
     /// Whether an inlined function reads a table, and should see what the statement's other calls have written.
     pub has_volatile_reads: bool,
-    /// The tables that it reads, and those that its plan reads for a VOLATILE function. A partition counts as its table.
+    /// The tables and system views that it reads, and those that its plan reads for a VOLATILE function.
+    /// A partition counts as its table.
     pub tables_read: Vec<ObjectId>,
     pub read_by_volatile: Vec<(ObjectId, crate::Repeats)>,
     /// Whether one of its constants, such as an OFFSET, may have another value the next time that it is bound.

@@ -35,10 +35,10 @@ impl Callee {
     }
 }
 
-/// How often PostgreSQL makes a call in one run of its query.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+/// When PostgreSQL makes a call, in one run of its query.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
 pub enum Repeats {
-    Once,
+    ForFirstRow,
     ForEachRow,
 }
 
@@ -123,5 +123,5 @@ pub struct CallKey(pub(crate) Key);
 pub(crate) enum Key {
     MadeOnce(NodeId),
     /// It stands for all equal calls.
-    Shared(ObjectId, Vec<Expr>),
+    Shared(ObjectId, Vec<Expr>, Repeats),
 }

@@ -187,6 +187,7 @@ impl Binder<'_> {
         let fields: Vec<_> = heading.columns.iter().map(field).collect();
         let version = heading.is_catalog().then(|| self.field("xmin".to_owned(), Type::Xid));
         let columns = fields.iter().chain(&version).map(|field| field.column).zip(0..).collect();
+        self.calls.tables_read.push(heading.id);
         let scan = SystemScan { relation: heading.id, name: heading.name.to_owned(), columns };
         let name = vec![heading.schema.to_owned(), heading.name.to_owned()];
         let own_id = self.field("tableoid".to_owned(), Type::Oid);

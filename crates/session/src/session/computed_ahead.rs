@@ -61,24 +61,28 @@ impl Reads {
     fn watches(&self, catalog: &Catalog, work: &Work) -> Vec<Watch> {
         let watch = |repeats| {
             let ids = self.volatile.iter().filter(|(_, it)| *it == repeats).map(|(id, _)| *id);
-            let tables = Vec::from_iter(ids.filter_map(|id| catalog.root_table(id)));
+            let tables = Vec::from_iter(ids.clone().filter_map(|id| catalog.root_table(id)));
+            let reads_catalog = ids.count() > tables.len();
             let relations = tables.iter().flat_map(|table| catalog.descendants(table.id).into_iter().chain([table.id]));
             let storages = tables.iter().flat_map(|table| table.storages()).collect();
-            (!tables.is_empty()).then(|| Watch {
+            (reads_catalog || !tables.is_empty()).then(|| Watch {
                 repeats,
+                reads_catalog,
                 objects: relations.chain(self.definitions.iter().copied()).collect(),
                 earlier_rows: rows_changed_in(&storages, work),
                 earlier_definitions: work.catalog.len(),
                 storages,
             })
         };
-        [Repeats::Once, Repeats::ForEachRow].into_iter().filter_map(watch).collect()
+        [Repeats::ForFirstRow, Repeats::ForEachRow].into_iter().filter_map(watch).collect()
     }
 }
 
 /// Tells whether a transaction has changed what some VOLATILE calls read.
 struct Watch {
     repeats: Repeats,
+    /// Whether they read a system view, which may show any definition.
+    reads_catalog: bool,
     objects: BTreeSet<ObjectId>,
     storages: BTreeSet<StorageId>,
     earlier_rows: u64,
@@ -92,10 +96,13 @@ impl Watch {
             CatalogChange::ReplaceRoutine { old, .. } => self.objects.contains(&old.id),
             CatalogChange::Drop(id) => self.objects.contains(id),
             CatalogChange::Repartition(change) => self.objects.contains(&change.table),
+            CatalogChange::ReplaceAccess { object, old, new } => {
+                self.objects.contains(object) && old.row_security != new.row_security
+            }
             _ => false,
         };
         rows_changed_in(&self.storages, work) != self.earlier_rows
-            || work.catalog.iter().skip(self.earlier_definitions).any(is_watched)
+            || work.catalog.iter().skip(self.earlier_definitions).any(|it| self.reads_catalog || is_watched(it))
     }
 }
 
@@ -230,7 +237,7 @@ impl Session {
         });
         let has_union = || any_node(&query.root, &|node| matches!(node, Logical::UnionAll { .. }));
         let with_reach = |watch: Watch| match watch.repeats {
-            Repeats::Once if !has_union() => (watch, Reach::FirstRow),
+            Repeats::ForFirstRow if !has_union() => (watch, Reach::FirstRow),
             _ => (watch, farthest),
         };
         let watches = Vec::from_iter(watches.into_iter().map(with_reach));

@@ -45,7 +45,10 @@ fn sort_windows(level: &mut Level, mut met: Vec<Expr>) {
 
 impl Binder<'_> {
     pub(super) fn select(&mut self, select: &ast::Select, ordering: &ast::Ordering) -> Result<Rows> {
-        self.in_level(Level::default(), |binder| {
+        let was_beneath_sort = self.calls.is_beneath_sort;
+        let is_outermost = self.levels.is_empty() && self.calls.inlining.is_empty();
+        self.calls.is_beneath_sort |= is_outermost && !(ordering.order_by.is_empty() && select.group_by.is_empty());
+        let rows = self.in_level(Level::default(), |binder| {
             let earlier = binder.usage.relations.len();
             let earlier_guarded = binder.usage.guarded_scans.len();
             let mut plan = binder.cross_join_items(None, &select.from)?;
@@ -61,6 +64,7 @@ impl Binder<'_> {
             let lateral_tests = binder.take_lateral_tests(&mut conjuncts);
             let mut plan = binder.filter_items(plan, conjuncts)?;
 
+            binder.calls.is_beneath_sort = was_beneath_sort;
             binder.level().clause = Clause::Select;
             binder.note_written_keys(select);
             binder.level().mentions.is_kept =
@@ -201,7 +205,9 @@ impl Binder<'_> {
             }
             binder.modifiers.constant_outputs = if is_simple && !select.locks_rows { constants } else { Vec::new() };
             Ok(rows)
-        })
+        });
+        self.calls.is_beneath_sort = was_beneath_sort;
+        rows
     }
 
     /// GROUP BY ALL: each output that has no aggregate or window function. A constant beside aggregates is no key.

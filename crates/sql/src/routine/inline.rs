@@ -315,7 +315,8 @@ impl Binder<'_> {
         self.calls.inlining.pop();
         (self.calls.variables, self.calls.made_once, self.views, self.policies) = outer;
         if routine.volatility == Volatility::Volatile {
-            let tables = self.calls.tables_read[tables_before..].iter();
+            let tables =
+                self.calls.tables_read[tables_before..].iter().filter(|id| self.catalog.root_table(**id).is_some());
             self.calls.volatile_reads.extend(tables.map(|table| (*table, call.is_made_once && routine.returns_set)));
         }
         rows

@@ -240,7 +240,7 @@ impl Binder<'_> {
             }
             self.next_result(call)?
         } else {
-            let key = (call.callee.routine.id, call.arguments.clone());
+            let key = (call.callee.routine.id, call.arguments.clone(), self.repeats_of(call));
             let result = self.calls.answered.get(&key).cloned().map_or_else(|| self.next_result(call), Ok)?;
             if !matches!(result, CallResult::Drawn(_)) {
                 self.calls.answered.insert(key, result.clone());

@@ -56,12 +56,13 @@ impl Binder<'_> {
 
     pub(super) fn key_of(&mut self, call: &Call) -> Option<CallKey> {
         let is_its_own = self.is_call_of_default(call);
+        let repeats = self.repeats_of(call);
         let later = &mut self.calls.later;
         let node = later.ready.take().filter(|_| later.is_open || !later.results.is_empty())?;
         match call.is_made_once {
             true => later.certain.contains(&node).then_some(CallKey(Key::MadeOnce(node))),
             false if later.follows_volatile || is_its_own => None,
-            false => Some(CallKey(Key::Shared(call.callee.routine.id, call.arguments.clone()))),
+            false => Some(CallKey(Key::Shared(call.callee.routine.id, call.arguments.clone(), repeats))),
         }
     }
 

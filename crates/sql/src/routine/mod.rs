@@ -95,12 +95,17 @@ impl Binder<'_> {
         self.resolve_replacement(node, name, args)?.map(|call| self.value_of_call(call)).transpose()
     }
 
-    /// How often PostgreSQL makes a call.
     fn repeats_of(&self, call: &lookup::Call) -> Repeats {
         let is_in_from =
             self.calls.inlining.is_empty() && self.levels.last().is_none_or(|level| level.clause == Clause::From);
+        // One that returns no set may be an argument of a function that is called for each row of an earlier item.
+        let is_alone = call.callee.routine.returns_set || self.levels.iter().all(|level| level.sources.is_empty());
         let has_constants = call.arguments.iter().all(|argument| self.needs_no_row(argument));
-        if call.is_made_once || is_in_from && has_constants { Repeats::Once } else { Repeats::ForEachRow }
+        let is_single = call.is_made_once && self.levels.iter().all(|level| level.clause != Clause::Values);
+        match self.calls.is_beneath_sort || is_single || is_in_from && is_alone && has_constants {
+            true => Repeats::ForFirstRow,
+            false => Repeats::ForEachRow,
+        }
     }
 
     /// Binds a call by `bind`, and notes what it reads if it is declared VOLATILE.

@@ -15,6 +15,7 @@ CREATE FUNCTION doubled(price int) RETURNS int LANGUAGE plpgsql AS $$ BEGIN RETU
 CREATE FUNCTION amounts() RETURNS SETOF int LANGUAGE plpgsql AS $$ BEGIN RETURN QUERY SELECT 5 FROM spent, purchase; END $$;
 CREATE FUNCTION above(price int) RETURNS SETOF int LANGUAGE sql AS 'SELECT amount + price FROM spent';
 CREATE FUNCTION highest(price int) RETURNS int STABLE LANGUAGE sql AS 'SELECT max(above) + price FROM above(1)';
+CREATE FUNCTION relations(more int) RETURNS bigint LANGUAGE sql AS 'SELECT count(*) + more FROM pg_class';
 CREATE VIEW judged AS SELECT compiled(amount) FROM purchase;
 CREATE PROCEDURE fetch_around(query text, change text) LANGUAGE plpgsql AS $$
 DECLARE c refcursor; r record;
@@ -57,8 +58,20 @@ CALL fetch_around('SELECT * FROM purchase, above(amount)', 'INSERT INTO spent VA
 CALL fetch_around('SELECT inlined(amount) FROM purchase ORDER BY id', 'INSERT INTO spent VALUES (60)');
 -- expect: 0A000
 CALL fetch_around('SELECT highest(amount) FROM purchase', 'INSERT INTO spent VALUES (60)');
+-- expect: 0A000
+CALL fetch_around('VALUES (dynamic()), (dynamic())', 'INSERT INTO spent VALUES (60)');
+-- expect: 0A000
+CALL fetch_around('SELECT * FROM purchase, unnest(ARRAY[dynamic() + id])', 'INSERT INTO spent VALUES (60)');
+-- expect: 0A000
+CALL fetch_around('SELECT * FROM purchase, unnest(ARRAY[inlined(1) + id])', 'INSERT INTO spent VALUES (60)');
 
 -- Whatever the change is.
+-- expect: 0A000
+CALL fetch_around('SELECT relations(id) FROM purchase', 'CREATE TABLE fresh (id int)');
+-- expect: 0A000
+CALL fetch_around('SELECT compiled(amount) FROM purchase', 'ALTER TABLE spent ENABLE ROW LEVEL SECURITY');
+-- expect: 0A000
+CALL fetch_around('SELECT compiled(amount) FROM purchase', 'CREATE TABLE spent_most PARTITION OF spent FOR VALUES FROM (500) TO (600); INSERT INTO spent_most VALUES (500)');
 -- expect: 0A000
 CALL fetch_around('SELECT compiled(amount) FROM purchase', 'UPDATE spent SET amount = 2');
 -- expect: 0A000
@@ -86,6 +99,9 @@ CALL fetch_around('SELECT inlined(amount), compiled(amount), dynamic(), wrapped(
 CALL fetch_around('SELECT inlined(amount), compiled(amount), dynamic(), wrapped() FROM purchase', 'CREATE TABLE fresh (id int)');
 CALL fetch_around('SELECT total(), doubled(amount) FROM purchase', 'INSERT INTO spent VALUES (60)');
 CALL fetch_around('SELECT doubled(total()::int + id) FROM purchase', 'INSERT INTO spent VALUES (60)');
+CALL fetch_around('SELECT relations(id) FROM purchase', 'INSERT INTO other VALUES (2)');
+CALL fetch_around('SELECT inlined(amount) FROM purchase', 'GRANT SELECT ON spent TO PUBLIC');
+CALL fetch_around('SELECT * FROM generate_series(1, dynamic() + 1)', 'INSERT INTO spent VALUES (60)');
 CALL fetch_around('SELECT * FROM amounts()', 'INSERT INTO spent VALUES (60)');
 CALL fetch_around('SELECT * FROM purchase, above(1) WHERE above > 0', 'INSERT INTO spent VALUES (60)');
 TABLE spent;
