@@ -1,4 +1,4 @@
-# A volatile call deep in a cursor misses the writes between fetches (open)
+# A volatile call deep in a cursor misses the writes between fetches
 
 - **Found by** the work on [volatile calls in cursors](../volatile-calls-in-cursors.md), which left this case.
 - **How it shows.** A cursor over `WHERE can_afford(amount)` gives three purchases of 60 on a credit of 100, though each is spent before the next fetch. PostgreSQL gives one. A call in a subquery or a view is as stale.

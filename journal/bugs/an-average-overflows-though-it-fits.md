@@ -7,5 +7,8 @@
 - **Fix.** A hidden sum of terms of over 27 digits is an unconstrained `numeric`, as are a bound of 38 digits and a co-moment. That of `integer` has 38 digits.
   The rule that takes the zeros out of a sum leaves such an average alone.
 - **Test.** `an-average-of-wide-decimals-overflows-though-it-fits.sql` and `a-range-frame-overflows-when-its-offset-has-more-places-than-its-key.sql`.
-- **Cost.** An average of such wide terms adds in 256 bits, after a cast. It was not timed. A fold of its own would be quicker, but is a new kind of plan.
+- **Cost.** An average of such wide terms adds in 256 bits, after a cast. A fold of its own would be quicker, but is a new kind of plan.
+  On six million rows (test build, busy machine, best of seven), `avg` of `numeric(38,2)` took 251 ms, and `sum` with `count`, which is its old plan, 52 ms.
+  For a product of two `numeric(15,2)` it was 245 and 58 ms. Averages of `integer` and of `numeric(15,2)` took no longer than their sum and count.
+  Those of `integer` and of wide terms no longer share their total with a written `sum`.
 - **Left.** A written `sum` keeps its limit, since most sums of products have a wide type. Averages of floats and intervals overflow where PostgreSQL's do.

@@ -1,4 +1,4 @@
-# Two rows that a cascade makes equal share one entry in the trail (partly open)
+# Two rows that a cascade makes equal share one entry in the trail
 
 - **Found by** an independent test of [the trail](three-foreign-keys-to-a-pair-renumber-a-shared-column-twice.md), which caused it.
 - **How it showed.** A cascade gave two rows the same key with a NULL, and changed the shared column of only one. The other missed the second foreign key's cascade, and silently referred to another parent.

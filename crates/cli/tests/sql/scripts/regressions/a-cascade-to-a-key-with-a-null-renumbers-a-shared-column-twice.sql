@@ -46,3 +46,9 @@ ROLLBACK;
 SELECT id, currency, payer, count(*) FROM fee GROUP BY 1, 2, 3;
 SELECT * FROM rebate;
 SELECT * FROM reminder;
+
+-- To unused values, all the actions are PostgreSQL's.
+UPDATE customer SET id = id + 10, currency = NULL;
+SELECT id, currency, payer, count(*) FROM fee GROUP BY 1, 2, 3;
+SELECT * FROM rebate;
+SELECT * FROM reminder;

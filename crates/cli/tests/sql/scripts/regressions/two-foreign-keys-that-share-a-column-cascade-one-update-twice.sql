@@ -82,6 +82,9 @@ INSERT INTO booking VALUES (1, 2);
 -- expect: 0A000
 UPDATE port SET id = id + 10;
 SELECT * FROM booking;
+UPDATE port SET id = 11 WHERE id = 1;
+UPDATE port SET id = 12 WHERE id = 2;
+SELECT * FROM booking;
 
 -- A table refers to itself twice.
 CREATE TABLE staff (
