@@ -8,7 +8,7 @@ CREATE FUNCTION last_ticket(id int) RETURNS bigint LANGUAGE sql AS 'SELECT last_
 CREATE FUNCTION is_made(id int) RETURNS boolean LANGUAGE sql AS $$ SELECT to_regclass('made_' || id) IS NOT NULL $$;
 BEGIN;
 DECLARE tickets CURSOR FOR SELECT last_ticket(id) FROM item ORDER BY id;
-DECLARE names CURSOR FOR SELECT is_made(id) FROM item ORDER BY id;
+DECLARE names CURSOR FOR SELECT is_made(id) FROM generate_series(1, 2) id;
 FETCH tickets;
 FETCH names;
 SELECT setval('ticket', 50);
