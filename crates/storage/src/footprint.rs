@@ -6,7 +6,7 @@
 //!
 //! Invariant: the limit leaves room for a copy to take another's manifest, which shares with its own all that they both have.
 
-use model::{Result, SqlError, SqlState};
+use model::{SqlError, SqlState};
 
 use crate::compaction::{FILES_WORTH_MERGING, TINY_BYTES};
 use crate::manifest::{Entry, Manifest};

@@ -6,6 +6,7 @@
 use std::collections::BTreeSet;
 
 use model::catalog::{Access, CatalogChange, DefaultScope, Grants, ObjectClass, Privileges, Relation, no_such_schema};
+use model::version::{self, FormatVersion};
 use model::{ColumnNumber, LockMode, ObjectId, Result, RoleId, SqlError, SqlState};
 
 use super::table::check_column_name;
