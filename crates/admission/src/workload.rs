@@ -39,7 +39,7 @@ pub fn shape(query: &Logical, role: RoleId, estimate: Duration) -> u64 {
         let mut add = |part: &Expr| match part {
             Expr::Literal(..) | Expr::Parameter(..) => {}
             Expr::Column(column) => column.id.hash(&mut hasher),
-            Expr::Call { name, .. } => name.hash(&mut hasher),
+            Expr::Call { function, .. } => function.hash(&mut hasher),
             _ => discriminant(part).hash(&mut hasher),
         };
         node.exprs().into_iter().for_each(|expr| expr.visit(&mut add));

@@ -74,7 +74,7 @@ pub(crate) struct Attempt<'a> {
     /// Whether it does something that giving it up would not undo.
     pub has_effect: bool,
     /// Whether the query may be run again from its start, while its client has seen no row.
-    pub is_repeatable: bool,
+    pub may_retry: bool,
     /// What earlier attempts with the same plan have kept. This one adds to it.
     pub checkpoints: Arc<Checkpoints>,
     pub stages: Option<Arc<KeptStages>>,
@@ -560,7 +560,7 @@ impl Attempt<'_> {
         admitted.recalled(Recall::Asked).await;
         let must_stop = async {
             self.proven_misjudged(query, plan, admitted, began).await;
-            let can_start_again = self.is_repeatable && !self.delivery.has_begun();
+            let can_start_again = self.may_retry && !self.delivery.has_begun();
             if !can_start_again {
                 admitted.recalled(Recall::Forced).await;
             }

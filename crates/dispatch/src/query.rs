@@ -125,7 +125,7 @@ pub fn fields(query: &Query) -> Fields {
             origin: origin(column.id),
             row_type: query.columns.row_types.get(&column.id).copied(),
             modifier: query.columns.modifier(*column),
-            letters: query.columns.letters_of(*column),
+            collation: query.columns.collation_of(*column),
         })
         .collect()
 }
@@ -209,13 +209,12 @@ impl Dispatch {
         let is_gathered = client.as_ref().is_some_and(|client| client.is_gathered);
         let mut client_data = client.map(|client| client.pieces);
         // A client's data cannot be asked for twice, so it must be kept.
-        let is_repeatable = (client_data.is_none() || self.view.is_mirrored) && self.is_repeatable();
-        let mut replay =
-            client_data.take_if(|_| is_repeatable || is_gathered).map(|live| Replay::new(live, &self.memory));
+        let may_retry = (client_data.is_none() || self.view.is_mirrored) && self.may_retry();
+        let mut replay = client_data.take_if(|_| may_retry || is_gathered).map(|live| Replay::new(live, &self.memory));
         if let Some(replay) = replay.as_mut().filter(|_| is_gathered) {
             replay.gather().await?;
         }
-        let mut must_retry = options.force_retries && is_repeatable && !matches!(delivery, Delivery::Stream(_));
+        let mut must_retry = options.force_retries && may_retry && !matches!(delivery, Delivery::Stream(_));
         let mut give_up_at = None;
         let mut long_attempts = 0;
         let mut pause = FIRST_PAUSE;
@@ -257,7 +256,7 @@ impl Dispatch {
                 give_up_at = None;
                 long_attempts += 1;
             }
-            if !is_repeatable
+            if !may_retry
                 || replay.as_ref().is_some_and(|replay| !replay.is_complete())
                 || delivery.has_begun() && !(error.retry == Retry::AfterInterruption && delivery.can_resume())
                 || Instant::now() > *give_up_at.get_or_insert(Instant::now() + RETRY_FOR)
@@ -287,13 +286,13 @@ impl Dispatch {
 
     /// A lost primary takes a transaction's earlier writes with it, unless they are mirrored. Nor does a failed attempt
     /// undo what `set_config` or `pg_cancel_backend` did.
-    fn is_repeatable(&self) -> bool {
+    fn may_retry(&self) -> bool {
         (self.view.is_mirrored || self.view.work.statements.is_empty()) && !self.query.root.has_effect()
     }
 
     /// Whether what one attempt has done may be combined with what another does.
     fn may_keep_work(&self) -> bool {
-        self.is_repeatable() && !self.query.root.is_volatile() && copy_files::load_of(&self.query).is_none()
+        self.may_retry() && !self.query.root.is_volatile() && copy_files::load_of(&self.query).is_none()
     }
 
     async fn choose_plan(
@@ -512,7 +511,7 @@ impl Dispatch {
             record,
             delivery,
             has_effect: self.query.root.has_effect(),
-            is_repeatable: self.is_repeatable(),
+            may_retry: self.may_retry(),
             checkpoints: Arc::default(),
             handovers: Arc::default(),
             stages: None,

@@ -33,7 +33,7 @@ pub struct Field {
     /// The oid of its type, if it holds a relation's rows.
     pub row_type: Option<u32>,
     pub modifier: Option<plan::Modifier>,
-    pub letters: plan::Letters,
+    pub collation: expr::Collation,
 }
 
 impl Field {

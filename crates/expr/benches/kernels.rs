@@ -61,7 +61,11 @@ fn kernels(criterion: &mut Criterion) {
         ("price - coalesce(paid, 0)", f("-", price(), or_zero())),
         (
             "the same with a scale for each value",
-            Expr::Call { name: "-".into(), args: vec![loose(price()), or_zero()], ty: Type::Numeric },
+            Expr::Call {
+                function: f("-", price(), price()).function().unwrap().clone(),
+                args: vec![loose(price()), or_zero()],
+                ty: Type::Numeric,
+            },
         ),
         ("price / int", f("/", price(), int())),
         ("round(price, 1)", f("round", price(), number("1"))),

@@ -36,11 +36,11 @@ impl Expr {
             Expr::Cast { input, to, .. } if is_lossless_cast(input.ty(), *to) => input.to_sql(name),
             Expr::Cast { input, to, .. } => format!("{}::{}", operand(input), type_name(*to)),
             Expr::Call { args, .. } if self.meaning() == Some(crate::Meaning::Average) => joined(args, " / "),
-            Expr::Call { name, args, .. } if self.looseness() == 0 => {
-                format!("{}({})", name.trim_matches(['(', ')']), list(args))
+            Expr::Call { function, args, .. } if self.looseness() == 0 => {
+                format!("{}({})", function.to_string().trim_matches(['(', ')']), list(args))
             }
-            Expr::Call { name, args, .. } if args.len() == 1 => format!("{name}{}", operand(&args[0])),
-            Expr::Call { name, args, .. } => joined(args, &format!(" {name} ")),
+            Expr::Call { function, args, .. } if args.len() == 1 => format!("{function}{}", operand(&args[0])),
+            Expr::Call { function, args, .. } => joined(args, &format!(" {function} ")),
             Expr::SystemFunctionCall { function, args, .. } => format!("{}({})", function.name, list(args)),
             Expr::Program { program, args } => format!("{}({})", program.name, list(args)),
             Expr::Compare(op, left, right) => format!("{} {} {}", operand(left), op.symbol(), operand(right)),
@@ -71,9 +71,12 @@ impl Expr {
     /// An operand needs parentheses unless it binds more tightly than its operator.
     fn looseness(&self) -> u8 {
         match self {
-            // The binder's own functions have their names in parentheses.
-            Expr::Call { name, .. } if name.starts_with('(') && self.meaning() != Some(crate::Meaning::Average) => 0,
-            Expr::Call { name, .. } if !name.starts_with(char::is_alphabetic) => 1,
+            Expr::Call { function, .. }
+                if function.is_internal() && self.meaning() != Some(crate::Meaning::Average) =>
+            {
+                0
+            }
+            Expr::Call { function, .. } if function.is_symbolic() => 1,
             Expr::Compare(..) | Expr::IsNull(_) | Expr::InList(..) | Expr::Not(_) => 2,
             Expr::And(_) | Expr::Or(_) => 3,
             _ => 0,

@@ -7,6 +7,7 @@ use model::{Rules, SqlState, Type, Value};
 
 use crate::aggregate::{Aggregate, AggregateFunction, SortKey};
 use crate::context::Context;
+use crate::functions::{Function, resolve_decoded};
 use crate::program::{Action, Condition, Handler, Program, Step};
 use crate::system::SystemFunction;
 use crate::tree::{Column, ColumnId, CompareOp};
@@ -64,7 +65,7 @@ model::formats! {
         1 => Literal(0 => value: Value, 1 => ty: Type),
         2 => Parameter(0 => number: u16, 1 => ty: Type),
         3 => Cast { 0 => input: Box<Expr>, 1 => to: Type, 2 => explicit: bool },
-        4 => Call { 0 => name: String, 1 => args: Vec<Expr>, 2 => ty: Type },
+        4 => Call { 0 => function: Function, 1 => args: Vec<Expr>, 2 => ty: Type } then resolve_decoded,
         5 => SystemFunctionCall { 0 => function: Box<SystemFunction>, 1 => args: Vec<Expr>, 2 => ty: Type },
         6 => Compare(0 => op: CompareOp, 1 => left: Box<Expr>, 2 => right: Box<Expr>),
         7 => And(0 => parts: Vec<Expr>),

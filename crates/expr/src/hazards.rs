@@ -5,7 +5,7 @@
 
 use model::{SqlState, Type, Value};
 
-use crate::functions::resolved;
+use crate::functions::{Meaning, Operator};
 use crate::{Aggregate, AggregateFunction, Context, Expr, equal_means_same, evaluate_constant, is_lossless_cast};
 
 /// It takes a hundred billion terms of so many digits to make a sum of more than 38.
@@ -59,8 +59,9 @@ impl Expr {
     /// The same, but for a mean, and for exact arithmetic that fails only by outgrowing 38 digits.
     pub fn can_fail_in_postgres(&self) -> bool {
         self.any_node(|node| match node {
-            Expr::Call { name, ty: Type::Numeric | Type::Decimal { .. }, .. }
-                if ["+", "-", "*", crate::MEAN].contains(&&**name) =>
+            Expr::Call { function, ty: Type::Numeric | Type::Decimal { .. }, .. }
+                if matches!(function.operator(), Some(Operator::Plus | Operator::Minus | Operator::Times))
+                    || function.meaning() == Some(Meaning::Average) =>
             {
                 false
             }
@@ -77,9 +78,7 @@ impl Expr {
                     || (input.ty(), *to) == (Type::Timestamp, Type::Date);
                 !is_total && !is_lossless_cast(input.ty(), *to)
             }
-            Expr::Call { name, args, ty } => {
-                resolved(name, args).is_none_or(|overload| !(overload.is_infallible)(args, *ty))
-            }
+            Expr::Call { function, args, ty } => !function.is_infallible(args, *ty),
             Expr::SystemFunctionCall { .. } | Expr::Program { .. } => true,
             _ => false,
         }
@@ -92,9 +91,8 @@ impl Expr {
 
     fn may_leak_itself(&self) -> bool {
         self.can_fail_itself()
-            || self.volatile_function().is_some()
-            || matches!(self, Expr::Call { name, args, ty }
-                if resolved(name, args).is_none_or(|overload| !(overload.is_leakproof)(args, *ty)))
+            || self.is_volatile_call()
+            || matches!(self, Expr::Call { function, args, ty } if !function.is_leakproof(args, *ty))
     }
 
     /// Whether it may be evaluated for any row, any number of times.

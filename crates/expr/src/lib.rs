@@ -26,6 +26,7 @@ macro_rules! fail {
 mod aggregate;
 mod array;
 mod byte_search;
+mod collation;
 mod context;
 mod effects;
 mod errors;
@@ -60,13 +61,14 @@ mod vector;
 
 pub use aggregate::{Aggregate, AggregateFunction, SortKey};
 pub use array::{ArrayDirectory, MAX_ARRAY_BYTES, array_elements, array_value};
+pub use collation::{Collation, Derivation};
 pub use context::{Context, IntervalStyle, Sequences};
 pub use eval::{Evaluation, Evaluator, EvaluatorList, as_join_key, evaluate_constant};
 pub use functions::moments::Moments;
 pub use functions::power_sums::PowerSums;
 pub use functions::{
-    DIGEST, MEAN, Meaning, SEGMENT_OF, bitmaps, has_function, parse_identifier, quote_identifier, signatures,
-    split_identifiers, unit_length,
+    Case, DIGEST, Function, MEAN, Meaning, Operator, SEGMENT_OF, bitmaps, has_function, names_volatile_function,
+    parse_identifier, quote_identifier, signatures, split_identifiers, unit_length,
 };
 pub use hazards::Hazard;
 pub use record::{record_heading, record_values};
@@ -79,9 +81,10 @@ pub use time::{DATES, TIMESTAMPS, timestamp_to_date};
 pub use tree::{Column, ColumnId, CompareOp, Expr};
 pub use type_properties::{equal_means_same, is_immutable_cast, is_lossless_cast, needs_key};
 pub use typing::{
-    Coercion, ParameterInference, Scaled, array_type, bound, call, call_as, call_system_function, coerce, common_type,
-    compare, compare_any, empty_array, fits, fixed_scale, ignoring_subscripts, in_list, is_passable, items_of_in,
-    keep_best_overloads, key_of, number_literal, operand_types, spell_casts_to_text, split_scales, unify,
+    Coercion, ParameterInference, Scaled, array_type, bound, call, call_as, call_system_function, call_under, coerce,
+    collate, common_type, compare, compare_any, compare_by_keys, empty_array, fits, fixed_scale, ignoring_subscripts,
+    in_list, is_passable, items_of_in, keep_best_overloads, key_of, key_of_text, key_with_padding, number_literal,
+    operand_types, spell_casts_to_text, split_scales, text_of_key, type_behind_key, unify,
 };
 pub use unnest::Unnester;
 pub use value_formats::{Format, MAX_NAME_BYTES, ValueReader, ValueWriter};

@@ -2,7 +2,7 @@
 
 use model::Type;
 
-use crate::functions::{Meaning, overloads, resolved};
+use crate::functions::{Function, Meaning, Operator};
 use crate::{ColumnId, CompareOp, Expr, is_immutable_cast};
 
 impl CompareOp {
@@ -38,37 +38,60 @@ impl Expr {
         found
     }
 
+    /// Its function, if it is a call of a built-in one.
+    pub fn function(&self) -> Option<&Function> {
+        if let Expr::Call { function, .. } = self { Some(function) } else { None }
+    }
+
     /// What its function is declared to mean, if it is a call.
     pub fn meaning(&self) -> Option<Meaning> {
-        let Expr::Call { name, args, .. } = self else { return None };
-        resolved(name, args)?.meaning
+        self.function()?.meaning()
+    }
+
+    /// Its arguments, if it is a call with this meaning.
+    pub fn arguments_of(&self, meaning: Meaning) -> Option<&[Expr]> {
+        match self {
+            Expr::Call { function, args, .. } if function.meaning() == Some(meaning) => Some(args),
+            _ => None,
+        }
+    }
+
+    /// Its operator and operands, if it is a call of an [`Operator`].
+    pub fn as_operation(&self) -> Option<(Operator, &[Expr])> {
+        let Expr::Call { function, args, .. } = self else { return None };
+        Some((function.operator()?, args))
+    }
+
+    /// Whether any part of it is a call with one of these meanings.
+    pub fn calls_any(&self, meanings: &[Meaning]) -> bool {
+        self.any_node(|node| node.meaning().is_some_and(|meaning| meanings.contains(&meaning)))
     }
 
     /// Whether it is a call whose result is the same wherever the subscripts of its arrays start.
     pub fn ignores_subscripts(&self) -> bool {
-        matches!(self, Expr::Call { name, args, .. } if resolved(name, args).is_some_and(|it| it.ignores_subscripts))
+        self.function().and_then(Function::overload).is_some_and(|it| it.ignores_subscripts)
     }
 
     /// Whether it is a call that runs a regular expression over its first argument.
     pub fn uses_regex(&self) -> bool {
-        matches!(self, Expr::Call { name, args, .. } if resolved(name, args).is_some_and(|it| it.uses_regex()))
+        self.function().is_some_and(Function::uses_regex)
     }
 
     /// Whether it is a call that was written as an operator, such as `a % b`, rather than by name.
     pub fn is_operator(&self) -> bool {
-        matches!(self, Expr::Call { name, .. } if !name.starts_with(char::is_alphabetic))
+        self.function().is_some_and(Function::is_symbolic)
     }
 
     /// Whether two evaluations on one row may differ, as `random()` does.
     pub fn is_volatile(&self) -> bool {
-        self.any_node(|node| node.volatile_function().is_some())
+        self.any_node(Expr::is_volatile_call)
     }
 
     /// Whether its value depends only on its columns, so that PostgreSQL would compute it while planning if it had none.
     /// A cast of a constant may have been made already, and then leaves no trace here.
     pub fn is_immutable(&self) -> bool {
         !self.any_node(|node| match node {
-            Expr::Call { name, args, .. } => resolved(name, args).is_none_or(|it| it.is_volatile || it.is_stable),
+            Expr::Call { function, .. } => !function.is_immutable(),
             Expr::Cast { input, to, .. } => !is_immutable_cast(input.ty(), *to),
             Expr::SystemFunctionCall { .. } | Expr::Parameter(..) => true,
             Expr::Program { program, .. } => program.is_volatile || !program.exprs().all(Expr::is_immutable),
@@ -76,14 +99,19 @@ impl Expr {
         })
     }
 
-    /// The name of the function, if this node itself is a call of a volatile one.
-    pub fn volatile_function(&self) -> Option<&str> {
+    /// Whether this node itself is a call of a volatile function.
+    pub fn is_volatile_call(&self) -> bool {
         match self {
-            Expr::Call { name, .. } if overloads(name).iter().any(|f| f.is_volatile) => Some(name),
-            Expr::SystemFunctionCall { function, .. } if function.is_volatile => Some(&function.name),
-            Expr::Program { program, .. } if program.is_volatile => Some(&program.name),
-            _ => None,
+            Expr::Call { function, .. } => function.is_volatile(),
+            Expr::SystemFunctionCall { function, .. } => function.is_volatile,
+            Expr::Program { program, .. } => program.is_volatile,
+            _ => false,
         }
+    }
+
+    /// Whether a volatile call may give another result on a second run. A check that fails is volatile, but does not.
+    pub fn has_varying_call(&self) -> bool {
+        self.any_node(|node| node.is_volatile_call() && node.meaning() != Some(Meaning::Fail))
     }
 
     /// Whether PostgreSQL would compute it only in the select list in which it is written, and never copy it into a
@@ -117,7 +145,7 @@ impl Expr {
     }
 
     pub fn moves_sequence(&self) -> bool {
-        self.any_node(|node| matches!(node, Expr::Call { name, .. } if ["(nextval)", "(setval)"].contains(&&**name)))
+        self.calls_any(&[Meaning::NextValue, Meaning::SetValue])
     }
 
     /// Whether a needless call would do harm, as one of `setval`, `set_config` or `pg_terminate_backend` would, or of a
@@ -133,12 +161,12 @@ impl Expr {
 
     /// Whether it calls `currval` or `lastval`.
     pub fn reads_sequence(&self) -> bool {
-        self.any_node(|node| matches!(node, Expr::Call { name, .. } if ["(currval)", "(lastval)"].contains(&&**name)))
+        self.calls_any(&[Meaning::CurrentValue])
     }
 
     /// Whether it calls `setval`. To repeat that would give out again the values that others have taken meanwhile.
     pub fn sets_sequence(&self) -> bool {
-        self.any_node(|node| matches!(node, Expr::Call { name, .. } if &**name == "(setval)"))
+        self.calls_any(&[Meaning::SetValue])
     }
 
     pub fn needs_coordinator(&self) -> bool {
@@ -162,7 +190,7 @@ impl Expr {
             Expr::Cast { input, .. } | Expr::Not(input) => null(input),
             Expr::InList(sought, items) => !items.is_empty() && null(sought),
             Expr::Call { args, .. } if self.meaning() == Some(Meaning::FirstOrNull) => null(&args[0]),
-            Expr::Call { name, args, .. } => resolved(name, args).is_some_and(|f| f.is_strict) && args.iter().any(null),
+            Expr::Call { function, args, .. } => function.is_strict() && args.iter().any(null),
             Expr::Compare(_, left, right) => null(left) || null(right),
             Expr::And(parts) | Expr::Or(parts) | Expr::Coalesce(parts) => !parts.is_empty() && parts.iter().all(null),
             Expr::Case { branches, otherwise } => branches.iter().all(|(_, then)| null(then)) && null(otherwise),

@@ -58,11 +58,7 @@ fn fields_of(part: &Expr, is_negated: bool) -> Option<(Vec<&Expr>, Vec<&Expr>)> 
 fn lookup(subjects: &[&Expr], rows: &[Vec<&Expr>], clock: &Clock) -> Option<Expr> {
     let key = |row: &[&Expr], fields: &[usize]| match fields {
         [field] => row[*field].clone(),
-        _ => Expr::Call {
-            name: "(row_key)".to_owned(),
-            args: fields.iter().map(|field| row[*field].clone()).collect(),
-            ty: Type::Bytea,
-        },
+        _ => Expr::resolved_call("(row_key)", fields.iter().map(|field| row[*field].clone()).collect(), Type::Bytea),
     };
     let is_listed = |fields: &[usize]| {
         let item = |row: &Vec<&Expr>| match key(row, fields) {

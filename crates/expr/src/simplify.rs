@@ -7,7 +7,7 @@ use model::{Rule, Rules, Type, Value};
 
 use crate::context::Clock;
 use crate::eval::constant_value;
-use crate::functions::{Meaning, resolved};
+use crate::functions::Meaning;
 use crate::typing::bare_operand;
 use crate::{CompareOp, Context, Expr, is_lossless_cast, periods, row_lists};
 
@@ -90,9 +90,9 @@ fn rewrite(expr: Expr, clock: &Clock) -> Expr {
             }
             operand => Expr::IsNull(Box::new(operand)),
         },
-        Expr::Call { name, args, .. }
+        Expr::Call { function, args, .. }
             if args.iter().any(is_null)
-                && resolved(&name, &args).is_some_and(|f| f.is_strict)
+                && function.is_strict()
                 && !args.iter().any(|arg| has_failing_constant(arg, clock))
                 && rules.try_fire(Rule::NullPropagation) =>
         {

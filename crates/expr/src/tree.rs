@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use model::{Type, Value};
 
+use crate::Function;
 use crate::program::Program;
 use crate::system::SystemFunction;
 
@@ -43,9 +44,9 @@ pub enum Expr {
         to: Type,
         explicit: bool,
     },
-    /// A function or operator, with arguments already coerced to one of its overloads.
+    /// A built-in function or operator, with arguments already coerced to its overload.
     Call {
-        name: String,
+        function: Function,
         args: Vec<Expr>,
         ty: Type,
     },
@@ -86,7 +87,7 @@ impl Clone for Expr {
             Expr::Literal(value, ty) => Expr::Literal(value.clone(), *ty),
             Expr::Parameter(number, ty) => Expr::Parameter(*number, *ty),
             Expr::Cast { input, to, explicit } => Expr::Cast { input: input.clone(), to: *to, explicit: *explicit },
-            Expr::Call { name, args, ty } => Expr::Call { name: name.clone(), args: args.clone(), ty: *ty },
+            Expr::Call { function, args, ty } => Expr::Call { function: function.clone(), args: args.clone(), ty: *ty },
             Expr::SystemFunctionCall { function, args, ty } => {
                 Expr::SystemFunctionCall { function: function.clone(), args: args.clone(), ty: *ty }
             }
@@ -116,8 +117,8 @@ impl PartialEq for Expr {
             Expr::Cast { input, to, explicit } => {
                 matches!(other, Expr::Cast { input: a, to: b, explicit: c } if (to, explicit, input) == (b, c, a))
             }
-            Expr::Call { name, args, ty } => {
-                matches!(other, Expr::Call { name: a, args: b, ty: c } if (name, ty, args) == (a, c, b))
+            Expr::Call { function, args, ty } => {
+                matches!(other, Expr::Call { function: a, args: b, ty: c } if (function, ty, args) == (a, c, b))
             }
             Expr::SystemFunctionCall { function, args, ty } => {
                 matches!(other, Expr::SystemFunctionCall { function: a, args: b, ty: c } if (function, ty, args) == (a, c, b))

@@ -2,7 +2,7 @@
 
 use std::collections::{HashMap, HashSet};
 
-use expr::{Column, ColumnId, Expr};
+use expr::{Collation, Column, ColumnId, Expr};
 use model::{ColumnNumber, ObjectId, Type};
 
 use crate::logical::CteId;
@@ -17,7 +17,7 @@ pub struct Columns {
     /// The oid of the type of each output that holds a relation's rows.
     pub row_types: HashMap<ColumnId, u32>,
     /// The collation of each output that has one which knows Unicode.
-    pub letters: HashMap<ColumnId, Letters>,
+    pub collations: HashMap<ColumnId, Collation>,
     /// The modifier of each column that has one in PostgreSQL. A column's own type may have a scale or a length that it
     /// only happens to have, and never has the digits of a second.
     pub modifiers: HashMap<ColumnId, Modifier>,
@@ -36,24 +36,6 @@ pub struct Columns {
 /// A type with its length, precision or scale, and the digits of a second that it keeps.
 pub type Modifier = (Type, Option<u8>);
 
-/// The letters that have cases under a collation.
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
-pub enum Letters {
-    /// No collation was named, so any that this meets wins.
-    #[default]
-    Default,
-    Ascii,
-    Unicode,
-    InDoubt,
-    /// "und-x-icu", which changes the order of texts too.
-    Icu,
-}
-
-impl Letters {
-    /// Each is at the position of its number.
-    pub const ALL: [Self; 5] = [Self::Default, Self::Ascii, Self::Unicode, Self::InDoubt, Self::Icu];
-}
-
 impl Columns {
     pub fn add(&mut self, name: impl Into<String>, ty: Type) -> Column {
         self.names.push(name.into());
@@ -70,8 +52,8 @@ impl Columns {
         new
     }
 
-    pub fn letters_of(&self, output: Column) -> Letters {
-        self.letters.get(&output.id).copied().unwrap_or_default()
+    pub fn collation_of(&self, output: Column) -> Collation {
+        self.collations.get(&output.id).copied().unwrap_or_default()
     }
 
     pub fn modifier(&self, column: Column) -> Option<Modifier> {

@@ -52,7 +52,7 @@ fn range_of(value: &Expr, ranges: &Ranges) -> Range {
         Expr::Column(column) => ranges.get(&column.id).copied().unwrap_or(Range::Open),
         Expr::Case { branches, otherwise } => widest(branches.iter().map(|it| &it.1).chain([&**otherwise]).collect()),
         Expr::Coalesce(_) | Expr::Cast { .. } => widest(value.children()),
-        _ if value.volatile_function().is_some() => Range::Open,
+        _ if value.is_volatile_call() => Range::Open,
         _ => match (value.meaning(), Vec::from_iter(value.children().into_iter().map(of)).as_slice()) {
             (_, operands) if operands.iter().all(|operand| *operand == Range::Fixed) => Range::Fixed,
             (Some(Meaning::Remainder), [_, Range::Fixed])
@@ -62,7 +62,9 @@ fn range_of(value: &Expr, ranges: &Ranges) -> Range {
             }
             // None of these is further from zero than what it is made of.
             (Some(Meaning::IntegerQuotient | Meaning::FirstOrNull), [first, _]) => Range::Carried.max(*first),
-            (Some(Meaning::Extreme), operands) => operands.iter().copied().fold(Range::Carried, Range::max),
+            (Some(Meaning::Greatest | Meaning::Least), operands) => {
+                operands.iter().copied().fold(Range::Carried, Range::max)
+            }
             _ => Range::Open,
         },
     }

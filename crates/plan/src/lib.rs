@@ -23,7 +23,7 @@ mod weighted;
 mod window;
 
 pub use checkpoint::{BlockAddress, Checkpoint, MAX_STRETCHES, Rounds, ScanPosition, Stretch};
-pub use columns::{Columns, Letters, Modifier};
+pub use columns::{Columns, Modifier};
 pub use copy::{
     Compression, CopyFormat, CopyOptions, CopyOrigin, Encoding, Export, FileVersion, LoadFile, RejectLimit, RejectLog,
     RejectPolicy,

@@ -25,14 +25,14 @@ fn membership(condition: &Expr) -> Option<(&Expr, &Expr)> {
         let [element] = array.children()[..] else { return None };
         (array.meaning() == Some(Meaning::ArrayOfArguments)).then_some(element)
     }
-    let Expr::Call { name, args, .. } = condition else { return None };
+    let Expr::Call { function, args, .. } = condition else { return None };
     let [a, b] = &args[..] else { return None };
     let within = |(one, array)| Some((only_element(one)?, array));
-    match name.as_str() {
-        "=any" => Some((a, b)),
-        "<@" => within((a, b)),
-        "@>" => within((b, a)),
-        "&&" => within((a, b)).or_else(|| within((b, a))),
+    match function.meaning()? {
+        Meaning::EqualsAny => Some((a, b)),
+        Meaning::ContainedIn => within((a, b)),
+        Meaning::Contains => within((b, a)),
+        Meaning::Overlaps => within((a, b)).or_else(|| within((b, a))),
         _ => None,
     }
 }

@@ -130,11 +130,7 @@ impl Census {
         let is_condition = matches!(node, Logical::Filter { .. } | Logical::Join { .. });
         for expr in node.exprs().into_iter().filter(|_| is_limited) {
             expr.visit(&mut |part| {
-                let name = match part {
-                    Expr::Call { name, .. } => name.to_string(),
-                    Expr::SystemFunctionCall { function, .. } => function.name.clone(),
-                    _ => return,
-                };
+                let Some(name) = label(part).filter(|_| !matches!(part, Expr::Program { .. })) else { return };
                 if is_fenced && is_condition {
                     self.tested_beneath_fences.insert(name.clone());
                 }
@@ -167,8 +163,8 @@ impl Census {
     fn add(&mut self, exprs: Vec<&Expr>, tables: &Tables, must_stay: bool) {
         for expr in exprs {
             expr.visit(&mut |part| {
-                let Some(name) = part.volatile_function().filter(|_| !part.is_stand_in()) else { return };
-                let calls = self.functions.entry(name.to_owned()).or_default();
+                let Some(name) = label(part).filter(|_| part.is_volatile_call() && !part.is_stand_in()) else { return };
+                let calls = self.functions.entry(name).or_default();
                 calls.count += 1;
                 calls.with_effect += usize::from(must_stay && part.runs_even_if_unused());
                 if !calls.places.contains(tables) {
@@ -179,6 +175,15 @@ impl Census {
     }
 }
 
+/// What a call is counted as, and called in a complaint.
+fn label(call: &Expr) -> Option<String> {
+    match call {
+        Expr::Call { function, .. } => Some(function.to_string()),
+        Expr::SystemFunctionCall { function, .. } => Some(function.name.clone()),
+        Expr::Program { program, .. } => Some(program.name.clone()),
+        _ => None,
+    }
+}
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -168,14 +168,15 @@ fn is_list_of_calls(node: &Logical) -> bool {
 
 /// Such an expression depends on no setting, and takes no time to compute.
 fn is_constant_arithmetic(expr: &Expr, constants: &[(Column, Expr)]) -> bool {
+    use expr::Operator::{Divide, Minus, Modulo, Plus, SquareRoot, Times};
     let is_number = expr.ty().is_exact_number() || matches!(expr.ty(), Type::Float4 | Type::Float8);
     is_number
         && match expr {
             Expr::Literal(..) => true,
             Expr::Column(column) => constants.iter().any(|(constant, _)| constant == column),
             Expr::Cast { input, .. } => is_constant_arithmetic(input, constants),
-            Expr::Call { name, args, .. } => {
-                matches!(name.as_str(), "+" | "-" | "*" | "/" | "%" | "|/" | "sqrt")
+            Expr::Call { function, args, .. } => {
+                matches!(function.operator(), Some(Plus | Minus | Times | Divide | Modulo | SquareRoot))
                     && args.iter().all(|arg| is_constant_arithmetic(arg, constants))
             }
             _ => false,

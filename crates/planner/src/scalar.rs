@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeSet, HashMap};
 
-use expr::{Column, ColumnId, CompareOp, Expr, equal_means_same};
+use expr::{Column, ColumnId, CompareOp, Expr, Meaning, equal_means_same};
 use model::{Type, Value};
 use plan::Window;
 use plan::logical::{JoinKind, Logical, ScanColumn};
@@ -24,9 +24,7 @@ pub fn is_swayed_by_order(expr: &Expr) -> bool {
 }
 
 pub fn advances_sequence(expr: &Expr) -> bool {
-    let mut has_identity = false;
-    expr.visit(&mut |part| has_identity |= matches!(part, Expr::Call { name, .. } if &**name == "(identity)"));
-    has_identity || expr.moves_sequence()
+    expr.moves_sequence() || expr.calls_any(&[Meaning::NextIdentity])
 }
 
 pub fn size(expr: &Expr) -> usize {
@@ -48,15 +46,27 @@ pub fn rename(expr: &mut Expr, names: &HashMap<ColumnId, Column>) {
 
 /// Looks through casts that change neither a value nor the segment that it hashes to.
 pub fn uncast(expr: &Expr) -> &Expr {
-    let Expr::Cast { input, to, .. } = expr else { return expr };
-    let preserves = match (input.ty(), *to) {
+    beneath_casts(expr, |from, to| match (from, to) {
         (from, to) if from.is_integer() => to.is_exact_number(),
         (Type::Decimal { scale: from, .. }, Type::Decimal { scale: to, .. }) => from <= to,
         (Type::Decimal { .. }, Type::Numeric) => true,
         (Type::Text | Type::Varchar(_) | Type::Char(Some(_)), Type::Text | Type::Varchar(None)) => true,
         _ => false,
-    };
-    if preserves { uncast(input) } else { expr }
+    })
+}
+
+/// Looks through casts that keep values distinct and in their order. The result may hash to another segment.
+pub fn order_source(expr: &Expr) -> &Expr {
+    beneath_casts(expr, |from, to| {
+        (from, to) == (Type::Date, Type::Timestamp) || expr::is_lossless_cast(from, to) && !expr::needs_key(from)
+    })
+}
+
+fn beneath_casts(expr: &Expr, is_transparent: fn(Type, Type) -> bool) -> &Expr {
+    match expr {
+        Expr::Cast { input, to, .. } if is_transparent(input.ty(), *to) => beneath_casts(input, is_transparent),
+        _ => expr,
+    }
 }
 
 /// The column, if the expression is one or only widens an integer one. Its [`Value`]s are then the expression's.

@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use expr::system::FunctionId;
-use expr::{Column, ColumnId, Context, Expr};
+use expr::{Column, ColumnId, Context, Expr, Meaning};
 use futures::FutureExt;
 use model::catalog::{Catalog, Routine};
 use model::scram::Salt;
@@ -110,7 +110,7 @@ impl Evaluator {
             };
             let Some(values) = constant_row(&query, context, self.tentative.is_none())? else { return Ok(None) };
             let declared = |column: Column| {
-                DeclaredType::of_column(column.ty, query.columns.modifier(column), query.columns.letters_of(column))
+                DeclaredType::of_column(column.ty, query.columns.modifier(column), query.columns.collation_of(column))
             };
             let outputs = query.outputs.into_iter().zip(values);
             Ok(Some(outputs.map(|((name, it), value)| (name, value, it.ty, declared(it))).collect()))
@@ -154,10 +154,8 @@ pub fn constant_row(query: &Query, context: &Context, allows_volatile: bool) -> 
 
 fn can_evaluate(node: &Expr, context: &Context, allows_volatile: bool) -> bool {
     match node {
-        Expr::Call { name, .. } if name.starts_with("pg_sleep") => false,
-        Expr::Call { name, ty, .. } => {
-            allows_volatile || !Expr::Call { name: name.clone(), args: Vec::new(), ty: *ty }.is_volatile()
-        }
+        _ if node.meaning() == Some(Meaning::Sleep) => false,
+        Expr::Call { function, .. } => allows_volatile || !function.is_volatile(),
         _ if node.is_stand_in() => false,
         Expr::SystemFunctionCall { function, .. } if function.id == FunctionId::ROUTINE => true,
         Expr::SystemFunctionCall { function, .. } => {

@@ -13,7 +13,7 @@ use futures::future::{BoxFuture, ready};
 use model::catalog::QualifiedName;
 use model::{Notice, ObjectId, Result, RoleId, SqlError, SqlState, Type, Value};
 use parking_lot::Mutex;
-use sql::{Callee, Letters, Parsed};
+use sql::{Callee, Collation, Parsed};
 
 use crate::evaluator::{Evaluator, SessionFacts, needs_session};
 use crate::host::{Host, Reply};
@@ -73,7 +73,7 @@ impl Routines {
         &self,
         id: ObjectId,
         element: Option<Type>,
-        letters: Letters,
+        collation: Collation,
         zero_based: &[u8],
         arguments: &[Value],
     ) -> Result<Value> {
@@ -93,7 +93,8 @@ impl Routines {
             return Err(interpreter::too_deep());
         }
         let _restore = Restore(DEPTH.replace(depth + 1));
-        let callee = Callee { letters, zero_based: zero_based.to_vec(), ..sql::callee_of(catalog, routine, element)? };
+        let callee =
+            Callee { collation, zero_based: zero_based.to_vec(), ..sql::callee_of(catalog, routine, element)? };
         let mut evaluator = self.evaluator(catalog.access(id).map(|it| it.owner));
         evaluator.is_nested = true;
         let mut host = RowHost { evaluator: Arc::new(evaluator) };
@@ -131,10 +132,16 @@ impl System for Routines {
         match (function, args) {
             (
                 FunctionId::ROUTINE,
-                [Value::Int(id), element, Value::Int(letters), Value::Bytes(zero_based), arguments @ ..],
+                [Value::Int(id), element, Value::Int(collation), Value::Bytes(zero_based), arguments @ ..],
             ) => {
                 let element = element.as_int().and_then(|oid| Type::from_oid(oid as u32));
-                self.interpret(ObjectId(*id as u32), element, Letters::ALL[*letters as usize], zero_based, arguments)
+                self.interpret(
+                    ObjectId(*id as u32),
+                    element,
+                    Collation::ALL[*collation as usize],
+                    zero_based,
+                    arguments,
+                )
             }
             (
                 FunctionId::FAILURE,

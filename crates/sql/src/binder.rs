@@ -12,10 +12,10 @@ use plan::logical::CteId;
 
 use crate::ast::MAX_DEPTH;
 use crate::calls::Calls;
+use crate::collation::Collations;
 use crate::deferred::Deferred;
 use crate::earlier_writes::EarlierWrites;
 use crate::feed::Feed;
-use crate::letter_case::LetterCases;
 use crate::modifiers::Modifiers;
 use crate::node_id::NodeId;
 use crate::orphans::Referrers;
@@ -81,7 +81,7 @@ pub(crate) struct Binder<'a> {
     pub collation: Option<String>,
     /// Those that the views, defaults and checks which it reads name.
     pub stored_collations: BTreeSet<String>,
-    pub letter_cases: LetterCases,
+    pub collations: Collations,
     /// The fields of the records that the statement makes. A [`model::RowShape`] is a position here.
     pub shapes: Vec<Shape>,
     /// The first right to a relation's rows that the plan needs and lacks.
@@ -156,7 +156,7 @@ impl<'a> Binder<'a> {
             modifiers: Modifiers::default(),
             collation: None,
             stored_collations: BTreeSet::new(),
-            letter_cases: LetterCases::default(),
+            collations: Collations::default(),
             shapes: Vec::new(),
             denial: None,
             is_only_checked: false,
@@ -235,7 +235,7 @@ impl<'a> Binder<'a> {
         memory::checkpoint();
         let column = self.columns.add(name, expr.ty());
         self.columns.set_modifier(column, self.modifier_of_column(expr));
-        self.letter_cases.note(column, expr);
+        self.collations.note(column, expr);
         let origin = expr.as_column().and_then(|copied| self.columns.origins.get(&copied.id).copied());
         self.columns.origins.extend(origin.map(|origin| (column.id, origin)));
         column

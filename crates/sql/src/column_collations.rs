@@ -12,50 +12,52 @@ use model::{Result, SqlState};
 use crate::binder::Binder;
 use crate::invocation::Callee;
 use crate::type_name::knows_unicode;
-use crate::variables::Letters;
+use crate::variables::Collation;
 
 impl Binder<'_> {
     /// One for each column.
-    pub fn letters_of_columns(&self, relation: &Relation) -> Result<Vec<Letters>> {
+    pub fn collations_of_columns(&self, relation: &Relation) -> Result<Vec<Collation>> {
         let columns = relation.own_columns();
         // A view may call a function that returns the view's own rows.
-        let is_sought = self.letter_cases.sought.contains(&relation.id());
+        let is_sought = self.collations.sought.contains(&relation.id());
         let Some(query) = relation.query().filter(|query| !is_sought && self.leads_to_unicode(query)) else {
-            return Ok(vec![Letters::Default; columns.len()]);
+            return Ok(vec![Collation::Default; columns.len()]);
         };
         let view =
             View { id: relation.id(), name: relation.name().clone(), columns: columns.to_vec(), query: query.clone() };
         let mut binder = self.describing();
-        binder.letter_cases.sought = [&self.letter_cases.sought[..], &[view.id]].concat();
+        binder.collations.sought = [&self.collations.sought[..], &[view.id]].concat();
         // No function's body has a part in the collation of its result.
         binder.calls.are_only_defined = true;
         match binder.nested(|binder| binder.expand_view(&Arc::new(view))) {
             Ok((_, fields)) => Ok(fields
                 .iter()
-                .map(|field| binder.letter_cases.passed_on_by(field.column).unwrap_or_default())
+                .map(|field| binder.collations.passed_on_by(field.column).unwrap_or_default())
                 .collect()),
             // The stored rows can still be read, by whatever needs no collation.
             Err(error) if matches!(error.state, SqlState::FEATURE_NOT_SUPPORTED | SqlState::INSUFFICIENT_PRIVILEGE) => {
-                Ok(vec![Letters::InDoubt; columns.len()])
+                Ok(vec![Collation::Indeterminate; columns.len()])
             }
             Err(error) => Err(error),
         }
     }
 
     /// One for each column that a call has in FROM.
-    pub fn letters_of_result(&self, callee: &Callee) -> Result<Vec<Letters>> {
+    pub fn collations_of_result(&self, callee: &Callee) -> Result<Vec<Collation>> {
         if let Returns::Row(id) = callee.routine.returns
             && let Some(relation) = self.catalog.get(id)
         {
-            return self.letters_of_columns(relation);
+            return self.collations_of_columns(relation);
         }
-        let letters = match callee.letters {
-            letters if !callee.returns_row() => letters,
+        let collation = match callee.collation {
+            collation if !callee.returns_row() => collation,
             // Of several outputs, only those that are polymorphic have the collation of the call.
-            Letters::Unicode | Letters::Icu | Letters::InDoubt if callee.element.is_some() => Letters::InDoubt,
-            _ => Letters::Default,
+            Collation::CUtf8 | Collation::Icu | Collation::Indeterminate if callee.element.is_some() => {
+                Collation::Indeterminate
+            }
+            _ => Collation::Default,
         };
-        Ok(vec![letters; callee.columns.len()])
+        Ok(vec![collation; callee.columns.len()])
     }
 
     /// Whether a collation that knows Unicode is named by the query, or by any whose columns it can read.

@@ -1,6 +1,6 @@
 //! COPY: in, it is an INSERT of the rows of a client or of files; out, it is a query.
 
-use expr::{Column, Expr};
+use expr::{Column, Expr, Meaning};
 use itertools::Itertools;
 use model::catalog::{Privileges, Table};
 use model::version::{self, FormatVersion};
@@ -125,28 +125,29 @@ impl Definer<'_> {
         if row.iter().any(|value| value.reads_sequence() || value.sets_sequence()) {
             return Ok(None);
         }
-        let calls = row.iter_mut().flat_map(arguments_of_nextval).into_group_map_by(|args| args[0].clone());
+        let calls = row.iter_mut().flat_map(calls_of_nextval).into_group_map_by(|call| call.children()[0].clone());
         if calls.is_empty() {
             return Ok(None);
         }
         let line = self.columns.add("line", Type::Int8);
         for of_sequence in calls.into_values() {
             let earlier_calls = expr::call("*", vec![line.into(), Expr::bigint(of_sequence.len() as i64)])?;
-            for (args, position) in of_sequence.into_iter().zip(0..) {
-                args.push(expr::call("+", vec![earlier_calls.clone(), Expr::bigint(position)])?);
+            for (call, position) in of_sequence.into_iter().zip(0..) {
+                let Expr::Call { function, args, .. } = &*call else { continue };
+                let number = expr::call("+", vec![earlier_calls.clone(), Expr::bigint(position)])?;
+                *call = function.call(vec![args[0].clone(), number])?;
             }
         }
         Ok(Some(line))
     }
 }
 
-/// The arguments of each call of `nextval` whose sequence is a constant.
-fn arguments_of_nextval(value: &mut Expr) -> Vec<&mut Vec<Expr>> {
-    let is_such_a_call = matches!(value, Expr::Call { name, args, .. }
-        if matches!(&**name, "(nextval)" | "(identity)") && matches!(args[..], [Expr::Literal(Value::Int(_), _)]));
-    match (is_such_a_call, value) {
-        (true, Expr::Call { args, .. }) => vec![args],
-        (_, other) => other.children_mut().into_iter().flat_map(arguments_of_nextval).collect(),
+/// Each call of `nextval` whose sequence is a constant.
+fn calls_of_nextval(value: &mut Expr) -> Vec<&mut Expr> {
+    let args = value.arguments_of(Meaning::NextValue).or(value.arguments_of(Meaning::NextIdentity));
+    match args {
+        Some([Expr::Literal(Value::Int(_), _)]) => vec![value],
+        _ => value.children_mut().into_iter().flat_map(calls_of_nextval).collect(),
     }
 }
 

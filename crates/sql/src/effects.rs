@@ -90,7 +90,7 @@ impl Binder<'_> {
                 self.nested(|binder| binder.repeat_deferred(part, copies))?;
             }
             let copy = *copies.entry(column.id).or_insert_with(|| self.columns.add_like(column));
-            self.letter_cases.note(copy, &column.into());
+            self.collations.note(copy, &column.into());
             if let Deferred::Computed(made, _) | Deferred::Subquery { kind: JoinKind::Mark { mark: made, .. }, .. } =
                 &mut deferred
             {

@@ -109,7 +109,7 @@ impl Binder<'_> {
             (self.columns.add(format!("{alias}.{}", stored.name), stored.ty), stored.name.clone())
         };
         let columns = table.columns.iter().map(column).collect_vec();
-        columns.iter().for_each(|(column, _)| self.letter_cases.note_stored(*column));
+        columns.iter().for_each(|(column, _)| self.collations.note_stored(*column));
         let value = |((column, _), stored): (&(Column, String), &TableColumn)| {
             Ok((format!("{alias}.{}", stored.name), round_time((*column).into(), stored.second_digits)?))
         };

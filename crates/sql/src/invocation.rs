@@ -12,7 +12,7 @@ use model::{ObjectId, SqlError, Type, Value};
 use plan::logical::Query;
 
 use crate::node_id::NodeId;
-use crate::variables::Letters;
+use crate::variables::Collation;
 
 /// A routine, with the types that one call of it has chosen.
 #[derive(Clone, Debug)]
@@ -21,7 +21,7 @@ pub struct Callee {
     /// What `anyelement` stands for.
     pub element: Option<Type>,
     /// The collation of its arguments.
-    pub letters: Letters,
+    pub collation: Collation,
     /// The positions of the arguments that are arrays which start at subscript 0.
     pub zero_based: Vec<u8>,
     /// The columns of its result.

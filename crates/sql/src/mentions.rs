@@ -102,7 +102,7 @@ impl Binder<'_> {
         let mut stand_in = value.clone();
         if log.window_keys.iter().any(|it| it.value == value) && !self.has_deferred(&value) {
             let column = self.columns.add("key", value.ty());
-            self.letter_cases.note(column, &value);
+            self.collations.note(column, &value);
             self.deferred.insert(column.id, Deferred::Computed(column, value.clone()));
             stand_in = column.into();
         }

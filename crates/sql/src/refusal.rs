@@ -4,15 +4,13 @@ use expr::{Column, Expr};
 use model::{Result, SqlError, Type, Value};
 use plan::logical::{Check, Logical};
 
-pub(crate) const FAIL: &str = "(fail)";
-
 pub(crate) fn refuse(present: bool, what: &str) -> Result<()> {
     if present { Err(SqlError::unsupported(what)) } else { Ok(()) }
 }
 
 /// A condition that raises an error for any row that evaluates it.
 pub(crate) fn fail(error: &SqlError) -> Result<Expr> {
-    raising(FAIL, error)
+    raising("(fail)", error)
 }
 
 /// A condition that raises the error of the first check that a row violates, and is otherwise `passed`.

@@ -181,7 +181,7 @@ impl Binder<'_> {
     fn system_scan(&mut self, heading: &Heading, alias: Option<&str>) -> (Logical, Source) {
         let field = |&(name, ty): &(&str, Type)| {
             let column = self.columns.add(format!("{}.{name}", alias.unwrap_or(heading.name)), ty);
-            self.letter_cases.note_stored(column);
+            self.collations.note_stored(column);
             Field { name: name.to_owned(), column }
         };
         let fields: Vec<_> = heading.columns.iter().map(field).collect();
@@ -216,8 +216,8 @@ impl Binder<'_> {
                 }
                 let (scan, source) = self.scan(&table, alias);
                 if table.materialized.is_some() {
-                    let letters = self.letters_of_columns(relation)?;
-                    self.give_letters(source.fields.iter().map(|field| field.column).zip(letters))?;
+                    let collation = self.collations_of_columns(relation)?;
+                    self.give_collations(source.fields.iter().map(|field| field.column).zip(collation))?;
                 }
                 (self.visible_rows(scan, table.id)?, source)
             }
@@ -250,7 +250,7 @@ impl Binder<'_> {
         for stored in &table.columns {
             let column = self.columns.add(format!("{alias}.{}", stored.name), stored.ty);
             self.columns.set_modifier(column, Some((stored.ty, stored.second_digits)));
-            self.letter_cases.note_stored(column);
+            self.collations.note_stored(column);
             columns.push((column, ScanColumn::Stored(stored.clone())));
             fields.push(Field { name: stored.name.clone(), column });
         }

@@ -53,7 +53,7 @@ impl CallerSearch {
         let mut callers = Callers { moving: own(Expr::moves_sequence), reading: own(Expr::reads_sequence) };
         for expr in node.exprs() {
             expr.visit(&mut |part| {
-                if part.moves_sequence() && part.volatile_function().is_some() {
+                if part.moves_sequence() && part.is_volatile_call() {
                     self.arguments.push(part.columns());
                 }
             });
@@ -143,9 +143,7 @@ impl SequenceUses {
         if !plan.has_at_most_one_row() || has_write(plan) {
             return Err(refusal);
         }
-        if !calls_for_many_rows(plan, &["(nextval)", "(setval)"])
-            || !calls_for_many_rows(plan, &["(currval)", "(lastval)"])
-        {
+        if !calls_for_many_rows(plan, Expr::moves_sequence) || !calls_for_many_rows(plan, Expr::reads_sequence) {
             return Ok(());
         }
         if calls_in_one_pass(plan) {
@@ -219,7 +217,7 @@ fn has_write(plan: &Logical) -> bool {
 }
 
 /// A query of one row may have made that row from many.
-fn calls_for_many_rows(mut plan: &Logical, names: &[&str]) -> bool {
+fn calls_for_many_rows(mut plan: &Logical, calls: fn(&Expr) -> bool) -> bool {
     if let Logical::Limit { limit: Some(0 | 1), input, .. } = plan {
         plan = input;
         // These are computed only for the row that is kept.
@@ -229,16 +227,9 @@ fn calls_for_many_rows(mut plan: &Logical, names: &[&str]) -> bool {
     }
     let inputs = plan.inputs();
     let is_repeated = || !inputs.iter().all(|input| input.has_at_most_one_row()) || !plan.free_columns().is_empty();
-    plan.exprs().into_iter().any(|expr| calls(expr, names)) && is_repeated()
-        || inputs.iter().any(|input| calls_for_many_rows(input, names))
+    plan.exprs().into_iter().any(calls) && is_repeated() || inputs.iter().any(|input| calls_for_many_rows(input, calls))
 }
 
 pub(crate) fn uses_sequence(expr: &Expr) -> bool {
-    calls(expr, &["(nextval)", "(setval)", "(currval)", "(lastval)"])
-}
-
-fn calls(expr: &Expr, names: &[&str]) -> bool {
-    let mut is_used = false;
-    expr.visit(&mut |part| is_used |= matches!(part, Expr::Call { name, .. } if names.contains(&&**name)));
-    is_used
+    expr.moves_sequence() || expr.reads_sequence()
 }

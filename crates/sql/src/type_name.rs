@@ -1,5 +1,6 @@
 //! From the names of types to [`Type`]s.
 
+use expr::Collation;
 use model::catalog::LAST_ID;
 use model::oids::TYPES;
 use model::{Result, SqlError, SqlState, Type};
@@ -132,11 +133,9 @@ pub(crate) fn by_name(name: &str, modifiers: &[u64]) -> Result<NamedType> {
     Ok(NamedType { ty, second_digits })
 }
 
-/// Text is always compared as bytes, so only the names for that are accepted.
 pub(crate) fn check_collation(name: &[String]) -> Result<()> {
     match name.last().map(String::as_str) {
-        Some("C" | "POSIX" | "default" | "ucs_basic") => Ok(()),
-        Some(name) if knows_unicode(name) => Ok(()),
+        Some(name) if Collation::named(name).is_some() => Ok(()),
         _ => Err(SqlError::unsupported(format!("collation \"{}\"", name.join("."))).hint(
             "For the order of a dictionary, and for upper and lower case beyond ASCII, use COLLATE \"und-x-icu\".",
         )),
@@ -145,9 +144,9 @@ pub(crate) fn check_collation(name: &[String]) -> Result<()> {
 
 pub(crate) const ICU_COLLATION: &str = "und-x-icu";
 
-/// Whether letters beyond ASCII have a case under this collation. The last name is PostgreSQL 17's.
+/// Whether letters beyond ASCII have a case under this collation.
 pub(crate) fn knows_unicode(collation: &str) -> bool {
-    matches!(collation, ICU_COLLATION | "C.utf8" | "C.UTF-8" | "pg_c_utf8")
+    Collation::named(collation).is_some_and(|it| !it.is_plain())
 }
 
 /// A column's collation is not kept. If it could be another than "C", two columns could conflict unnoticed.

@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 use std::sync::{Mutex, PoisonError};
 
+pub use expr::Collation;
 use expr::{ArrayDirectory, ColumnId, Expr};
 use model::{Result, SqlError, SqlState, Type};
-pub use plan::Letters;
 
 /// The type of a variable.
 #[derive(Clone, Copy)]
@@ -13,7 +13,7 @@ pub struct DeclaredType {
     pub ty: Type,
     pub second_digits: Option<u8>,
     /// The collation of the column that it comes from. Any other variable has that of the call.
-    pub letters: Option<Letters>,
+    pub collation: Option<Collation>,
 }
 
 #[derive(Clone, Default)]
@@ -24,7 +24,7 @@ pub struct Variables {
     pub numbered: usize,
     pub on_conflict: NameConflict,
     /// As in PostgreSQL, a text variable has the collation of the call's arguments, unless its type gives it one.
-    pub letters: Letters,
+    pub collation: Collation,
     /// Whether earlier statements of the routine may have renamed what a `regclass` stands for, or hidden its name.
     pub may_have_stale_names: bool,
 }

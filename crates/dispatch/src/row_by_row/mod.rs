@@ -17,7 +17,7 @@ mod window;
 
 use std::time::Duration;
 
-use expr::Expr;
+use expr::{Expr, Meaning};
 use futures::future::BoxFuture;
 use futures::{StreamExt, TryStreamExt};
 use memory::Reservation;
@@ -59,8 +59,7 @@ fn may_be_endless_recursion(node: &Logical) -> bool {
 fn shows(node: &Logical) -> bool {
     let mut is_shown = node.writes();
     for expr in node.exprs() {
-        is_shown |= expr.runs_even_if_unused() || expr.reads_sequence();
-        expr.visit(&mut |it| is_shown |= matches!(it, Expr::Call { name, .. } if name.starts_with("pg_sleep")));
+        is_shown |= expr.runs_even_if_unused() || expr.reads_sequence() || expr.calls_any(&[Meaning::Sleep]);
     }
     is_shown
 }

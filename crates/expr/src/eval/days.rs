@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use super::dictionary::{MAX_TABLE_BYTES, Table};
 use super::sharing::Known;
 use super::{Input, Node};
-use crate::functions::{Meaning, Overload, resolved};
+use crate::functions::{Meaning, Overload};
 use crate::template::datetime::Template;
 use crate::time::DATES;
 use crate::time::unit::Unit;
@@ -39,9 +39,9 @@ pub(super) fn split(expr: &Expr) -> Option<(Expr, Expr)> {
     let mut is_costly = false;
     function.visit(&mut |node| {
         is_costly |= match node {
-            Expr::Call { name, args, ty } => {
+            Expr::Call { function, ty, .. } => {
                 let is_wide = *ty != Type::Date && !ty.is_exact_number();
-                is_wide || resolved(name, args).is_some_and(Overload::is_costly)
+                is_wide || function.overload().is_some_and(Overload::is_costly)
             }
             Expr::Cast { to, .. } => to.is_string(),
             _ => false,
@@ -63,19 +63,19 @@ fn of_day(expr: &Expr, source: &mut Option<Column>, nodes_left: &mut usize) -> O
     match expr {
         Expr::Column(column) => day(*column).filter(|_| column.ty == Type::Date),
         Expr::Cast { input, to: Type::Date, .. } if let Some(column) = timestamp(input) => day(column),
-        Expr::Call { name, args, ty }
+        Expr::Call { function, args, ty }
             if let (Some(Meaning::CalendarField | Meaning::PeriodStart), [unit, at]) = (expr.meaning(), &args[..])
                 && let Some(column) = timestamp(at).filter(|_| ignores_the_time(unit)) =>
         {
             let args = vec![unit.clone(), cast(day(column)?, Type::Timestamp)];
-            Some(Expr::Call { name: name.clone(), args, ty: *ty })
+            Some(Expr::Call { function: function.clone(), args, ty: *ty })
         }
-        Expr::Call { name, args, ty }
+        Expr::Call { function, args, ty }
             if let (Some(Meaning::TimestampText), [at, template]) = (expr.meaning(), &args[..])
                 && let Some(column) = timestamp(at).filter(|_| shows_only_the_date(template)) =>
         {
             let args = vec![cast(day(column)?, Type::Timestamp), template.clone()];
-            Some(Expr::Call { name: name.clone(), args, ty: *ty })
+            Some(Expr::Call { function: function.clone(), args, ty: *ty })
         }
         Expr::Literal(Value::Text(text), _) if text.len() > MAX_TEXT_BYTES => None,
         Expr::Literal(Value::Bytes(_), _) | Expr::SystemFunctionCall { .. } | Expr::Program { .. } => None,

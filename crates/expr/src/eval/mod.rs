@@ -31,7 +31,7 @@ use self::sharing::{Known, Repeated};
 use self::system_function::SystemFunctionCall;
 use crate::context::Clock;
 use crate::functions::call::Call;
-use crate::functions::{self, cast};
+use crate::functions::cast;
 use crate::vector::cell::check_size;
 use crate::vector::{Datum, all_or_none, comparison};
 use crate::{Coercion, ColumnId, CompareOp, Context, Expr, call_system_function, coerce};
@@ -396,9 +396,8 @@ impl Compiler<'_> {
                 let args = std::slice::from_ref(&**input);
                 Kind::Call(Call::new(overload, args, *to, self.clock).into(), self.compile_all(args)?)
             }
-            Expr::Call { name, args, ty } => {
-                let overload = functions::resolved(name, args)
-                    .ok_or_else(|| SqlError::internal(format!("no overload of {name} takes its arguments")))?;
+            Expr::Call { function, args, ty } => {
+                let overload = function.overload_for(args)?;
                 Kind::Call(Call::new(overload, args, *ty, self.clock).into(), self.compile_all(args)?)
             }
             Expr::SystemFunctionCall { function, args, .. } => {

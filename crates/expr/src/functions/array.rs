@@ -75,17 +75,20 @@ pub const FUNCTIONS: &[Overload] = &[
     })
     .sees_nulls(),
     function("@>", &[ANY_ARRAY, ANY_ARRAY], Bool, |r| ok(found_in(r, 0)?.all(|found| found)))
-        .means(Meaning::Containment)
-        .ignores_subscripts(),
+        .ignores_subscripts()
+        .means(Meaning::Contains),
     function("<@", &[ANY_ARRAY, ANY_ARRAY], Bool, |r| ok(found_in(r, 1)?.all(|found| found)))
-        .means(Meaning::Containment)
-        .ignores_subscripts(),
+        .ignores_subscripts()
+        .means(Meaning::ContainedIn),
     function("&&", &[ANY_ARRAY, ANY_ARRAY], Bool, |r| {
         ok(found_in(r, usize::from(r.call.are_literals(&[1])))?.any(|found| found))
     })
-    .means(Meaning::Containment)
-    .ignores_subscripts(),
-    function("=any", &[ANY, ANY_ARRAY], Bool, |r| any(r, CompareOp::Eq)).sees_nulls().ignores_subscripts(),
+    .ignores_subscripts()
+    .means(Meaning::Overlaps),
+    function("=any", &[ANY, ANY_ARRAY], Bool, |r| any(r, CompareOp::Eq))
+        .sees_nulls()
+        .ignores_subscripts()
+        .means(Meaning::EqualsAny),
     function("<>any", &[ANY, ANY_ARRAY], Bool, |r| any(r, CompareOp::NotEq)).sees_nulls().ignores_subscripts(),
     function("<any", &[ANY, ANY_ARRAY], Bool, |r| any(r, CompareOp::Lt)).sees_nulls().ignores_subscripts(),
     function("<=any", &[ANY, ANY_ARRAY], Bool, |r| any(r, CompareOp::LtEq)).sees_nulls().ignores_subscripts(),

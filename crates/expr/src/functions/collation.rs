@@ -8,8 +8,8 @@ use icu_collator::options::CollatorOptions;
 use memory::Global;
 use model::Type::{Bytea, Text};
 
-use super::{ANY, Overload, WRITTEN, function, ok, writer};
-use crate::Expr;
+use super::{ANY, Case, Meaning, Overload, WRITTEN, function, ok, writer};
+use crate::{Collation, Expr};
 
 static ROOT: Global<CollatorBorrowed<'static>> = Global::new(|| {
     CollatorBorrowed::try_new(Default::default(), CollatorOptions::default()).expect("the root collation is built in")
@@ -17,19 +17,31 @@ static ROOT: Global<CollatorBorrowed<'static>> = Global::new(|| {
 
 pub const FUNCTIONS: &[Overload] = &[
     // It marks a value for the binder.
-    function("(collate_icu)", &[ANY], ANY, |r| Ok(r.cell(0))).refined(|args| args.first().map(Expr::ty)).infallible(),
+    function("(collate_icu)", &[ANY], ANY, |r| Ok(r.cell(0)))
+        .refined(|args| args.first().map(Expr::ty))
+        .infallible()
+        .means(Meaning::Collate)
+        .under(Collation::Icu),
     writer("(icu_key)", &[Text], Bytea, |r, out| {
         let Ok(()) = ROOT.write_sort_key_to(r.text(0), out);
         out.push(0);
         out.extend_from_slice(r.text(0).as_bytes());
         WRITTEN
     })
-    .infallible(),
+    .infallible()
+    .means(Meaning::CollationKey)
+    .under(Collation::Icu),
     function("(icu_text)", &[Bytea], Text, |r| {
         let text = r.bytes(0).rsplit(|byte| *byte == 0).next().unwrap_or_default();
         ok(String::from_utf8_lossy(text).into_owned())
     })
     .infallible(),
-    function("(icu_lower)", &[Text], Text, |r| ok(r.text(0).to_lowercase())).infallible(),
-    function("(icu_upper)", &[Text], Text, |r| ok(r.text(0).to_uppercase())).infallible(),
+    function("(icu_lower)", &[Text], Text, |r| ok(r.text(0).to_lowercase()))
+        .infallible()
+        .means(Meaning::ChangeOfCase(Case::Lower))
+        .under(Collation::Icu),
+    function("(icu_upper)", &[Text], Text, |r| ok(r.text(0).to_uppercase()))
+        .infallible()
+        .means(Meaning::ChangeOfCase(Case::Upper))
+        .under(Collation::Icu),
 ];

@@ -22,21 +22,23 @@ pub const FUNCTIONS: &[Overload] = &[
     .kernel(null_if)
     .means(Meaning::FirstOrNull),
     choosing(function("greatest", &[ANY], ANY, |r| extreme(r, Ordering::Greater)))
-        .means(Meaning::Extreme)
         .variadic()
-        .kernel(|call, args| extremes(call, args, CompareOp::Gt)),
+        .kernel(|call, args| extremes(call, args, CompareOp::Gt))
+        .means(Meaning::Greatest),
     choosing(function("least", &[ANY], ANY, |r| extreme(r, Ordering::Less)))
-        .means(Meaning::Extreme)
         .variadic()
-        .kernel(|call, args| extremes(call, args, CompareOp::Lt)),
+        .kernel(|call, args| extremes(call, args, CompareOp::Lt))
+        .means(Meaning::Least),
     function("num_nulls", &[ANY], Type::Int4, |r| ok(null_count(r))).variadic().sees_nulls(),
     function("num_nonnulls", &[ANY], Type::Int4, |r| ok(r.count() - null_count(r))).variadic().sees_nulls(),
-    function("(limit)", &[Type::Int8], Type::Int8, |r| not_negative(r, "LIMIT", SqlState::INVALID_ROW_COUNT_IN_LIMIT)),
+    function("(limit)", &[Type::Int8], Type::Int8, |r| not_negative(r, "LIMIT", SqlState::INVALID_ROW_COUNT_IN_LIMIT))
+        .means(Meaning::Limit),
     function("(offset)", &[Type::Int8], Type::Int8, |r| {
         not_negative(r, "OFFSET", SqlState::INVALID_ROW_COUNT_IN_OFFSET)
-    }),
+    })
+    .means(Meaning::Offset),
     // It takes a SQLSTATE and a message. It is volatile so that the planner leaves it where the binder put it.
-    function("(fail)", &[Type::Text, Type::Text], Type::Bool, raise).volatile(),
+    function("(fail)", &[Type::Text, Type::Text], Type::Bool, raise).volatile().means(Meaning::Fail),
     // The same, for a constant that is not valid. It keeps no subquery from being decorrelated.
     function("(failure)", &[Type::Text, Type::Text], Type::Bool, raise),
 ];

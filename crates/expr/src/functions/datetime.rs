@@ -7,7 +7,7 @@ use model::Type::{Bool, Date, Float8, Int4, Interval, Text, Time, Timestamp, Tim
 
 use super::call::{Call, Row};
 use super::cast::midnights;
-use super::{Overload, function, ok};
+use super::{Meaning, Overload, function, ok};
 use crate::numeric::division_by_zero;
 use crate::time::calendar::Civil;
 use crate::time::interval::{self, add_to, negate};
@@ -25,7 +25,8 @@ pub const FUNCTIONS: &[Overload] = &[
         }
         None => fail!(FEATURE_NOT_SUPPORTED, "pg_sleep is not supported here"),
     })
-    .volatile(),
+    .volatile()
+    .means(Meaning::Sleep),
     function("+", &[Date, Int4], Date, |r| add_days(r.int(0), r.int(1))).kernel(|_, a| shift_dates(&a[0], &a[1], 1)),
     function("+", &[Int4, Date], Date, |r| add_days(r.int(1), r.int(0))).kernel(|_, a| shift_dates(&a[1], &a[0], 1)),
     function("-", &[Date, Int4], Date, |r| add_days(r.int(0), -r.int(1))).kernel(|_, a| shift_dates(&a[0], &a[1], -1)),
@@ -86,12 +87,16 @@ pub const FUNCTIONS: &[Overload] = &[
     function("isfinite", &[Timestamp], Bool, |r| ok(is_finite(r.int(0)))),
     function("isfinite", &[TimestampTz], Bool, |r| ok(is_finite(r.int(0)))),
     function("isfinite", &[Interval], Bool, |_| ok(true)),
-    function("timezone", &[Text, TimestampTz], Timestamp, |r| ok(zone_at(r, 0)?.to_local(r.int(1)))),
-    function("timezone", &[Text, Timestamp], TimestampTz, |r| ok(zone_at(r, 0)?.to_instant(r.int(1))?)),
-    function("timezone", &[Interval, TimestampTz], Timestamp, |r| ok(add_to(r.int(1), offset(r)?, &Zone::Utc)?)),
+    function("timezone", &[Text, TimestampTz], Timestamp, |r| ok(zone_at(r, 0)?.to_local(r.int(1))))
+        .means(Meaning::AtTimeZone),
+    function("timezone", &[Text, Timestamp], TimestampTz, |r| ok(zone_at(r, 0)?.to_instant(r.int(1))?))
+        .means(Meaning::AtTimeZone),
+    function("timezone", &[Interval, TimestampTz], Timestamp, |r| ok(add_to(r.int(1), offset(r)?, &Zone::Utc)?))
+        .means(Meaning::AtTimeZone),
     function("timezone", &[Interval, Timestamp], TimestampTz, |r| {
         ok(add_to(r.int(1), negate(offset(r)?)?, &Zone::Utc)?)
-    }),
+    })
+    .means(Meaning::AtTimeZone),
     function("(nullif_instant)", &[Timestamp, TimestampTz], Timestamp, |r| match (r.cell(0), r.cell(1)) {
         (Cell::Int(local), Cell::Int(instant)) if r.zone().to_instant(local)? == instant => Ok(Cell::Null),
         (first, _) => Ok(first),
@@ -105,12 +110,13 @@ pub const FUNCTIONS: &[Overload] = &[
     }),
     function("make_timestamptz", &[Int4, Int4, Int4, Int4, Int4, Float8, Text], TimestampTz, make_timestamptz)
         .stable()
-        .optional(1),
+        .optional(1)
+        .means(Meaning::Instant),
     function("make_interval", &[Int4, Int4, Int4, Int4, Int4, Int4, Float8], Interval, make_interval).optional(7),
     function("(round_seconds)", &[Time, Int4], Time, round_seconds).infallible(),
     function("(round_seconds)", &[Timestamp, Int4], Timestamp, round_seconds).infallible(),
     function("(round_seconds)", &[TimestampTz, Int4], TimestampTz, round_seconds).infallible(),
-    function("to_timestamp", &[Float8], TimestampTz, from_epoch),
+    function("to_timestamp", &[Float8], TimestampTz, from_epoch).means(Meaning::Instant),
     function("now transaction_timestamp current_timestamp", &[], TimestampTz, |r| ok(r.call.clock.transaction_start))
         .stable(),
     function("statement_timestamp", &[], TimestampTz, |r| ok(r.call.clock.statement_start))

@@ -26,13 +26,15 @@ pub const FUNCTIONS: &[Overload] = &[
     function("to_date", &[Text, Text], Date, |r| {
         ok(checked_date(read_datetime::read(r.text(0), &*template(r)?)?.days)?)
     })
-    .stable(),
+    .stable()
+    .means(Meaning::DateFromText),
     function("to_timestamp", &[Text, Text], TimestampTz, |r| {
         let datetime = read_datetime::read(r.text(0), &*template(r)?)?;
         let zone = datetime.offset.map_or_else(|| r.zone().clone(), Zone::Fixed);
         ok(time::round_to_places(zone.instant_on(datetime.days, datetime.time)?, datetime.places, time::POSTGRES_EPOCH))
     })
-    .stable(),
+    .stable()
+    .means(Meaning::Instant),
     function("to_char", &[Int4, Text], Text, |r| ok(picture(r)?.write_integer(r.int(0), Int4)?)).stable(),
     function("to_char", &[Int8, Text], Text, |r| ok(picture(r)?.write_integer(r.int(0), Int8)?)).stable(),
     function("to_char", &[Numeric, Text], Text, |r| ok(picture(r)?.write_exact(&r.numeric(0))?)).stable(),
@@ -43,8 +45,8 @@ pub const FUNCTIONS: &[Overload] = &[
         _ => ok(picture(r)?.read(r.text(0))?),
     })
     .stable(),
-    function("format", &[Text], Text, format).stable(),
-    function("format", &[Text, ANY], Text, format).stable().variadic().sees_nulls(),
+    function("format", &[Text], Text, format).stable().means(Meaning::Format),
+    function("format", &[Text, ANY], Text, format).stable().variadic().sees_nulls().means(Meaning::Format),
     function("pg_size_pretty", &[Int8], Text, |r| ok(pretty_size(r.int(0).into()))),
     function("pg_size_pretty", &[Numeric], Text, |r| {
         match to_integer(&round(&r.numeric(0), 0, Rounding::TowardsZero)?).ok_or_else(overflow)? {
@@ -52,7 +54,7 @@ pub const FUNCTIONS: &[Overload] = &[
             bytes => ok(pretty_size(bytes)),
         }
     }),
-    function("quote_ident", &[Text], Text, |r| ok(quote_as_set(r.call, r.text(0)))),
+    function("quote_ident", &[Text], Text, |r| ok(quote_as_set(r.call, r.text(0)))).means(Meaning::QuotedIdentifier),
     function("quote_literal", &[ANY], Text, |r| ok(quote_literal(as_text(r).as_deref()))),
     function("quote_nullable", &[ANY], Text, |r| ok(quote_literal(as_text(r).as_deref()))).sees_nulls(),
 ];

@@ -39,13 +39,13 @@ pub const FUNCTIONS: &[Overload] = &[
         .kernel(|c, a| like_all(c, a, true))
         .infallible()
         .leakproof_if(has_sound_pattern)
-        .means(Meaning::Like),
+        .means(Meaning::ILike),
     function("!~~*", &[Text, Text], Bool, |r| ok(!like(r, true)?))
         .sees_padding()
         .kernel(|c, a| negated(like_all(c, a, true)))
         .infallible()
         .leakproof_if(has_sound_pattern)
-        .means(Meaning::Mismatch),
+        .means(Meaning::NotILike),
     function("like_escape", &[Text, Text], Text, with_backslashes),
     // What every match of a pattern starts with.
     function("(fixed_prefix)", &[Text], Text, |r| ok(r.text(0).split(['%', '_', '\\']).next())).infallible(),

@@ -18,6 +18,7 @@ mod decimal;
 mod distribution;
 mod fields;
 mod formatting;
+mod handle;
 mod identifiers;
 mod json_access;
 mod json_arguments;
@@ -27,6 +28,7 @@ mod json_expand;
 mod like;
 mod long_search;
 mod math;
+mod meaning;
 pub(crate) mod moments;
 mod positions;
 pub(crate) mod power_sums;
@@ -54,13 +56,16 @@ use self::call::{Call, Row};
 pub use self::distribution::SEGMENT_OF;
 pub(crate) use self::fields::start_of;
 pub use self::formatting::quote_identifier;
+pub use self::handle::Function;
+pub(crate) use self::handle::resolve_decoded;
 pub use self::identifiers::{parse_identifier, split_identifiers};
-use crate::Expr;
+pub use self::meaning::{Case, Meaning, Operator};
 use crate::system::Signature;
 use crate::vector::Datum;
 use crate::vector::cell::{Cell, View, Written};
+use crate::{Collation, Expr};
 
-const FAMILIES: &[&[Overload]] = &[
+static FAMILIES: &[&[Overload]] = &[
     arithmetic::FUNCTIONS,
     array::FUNCTIONS,
     bitmaps::FUNCTIONS,
@@ -124,59 +129,6 @@ type Refine = fn(&[Expr]) -> Option<Type>;
 /// Whether a call with these arguments and this type of result is sure not to fail.
 type Proof = fn(&[Expr], Type) -> bool;
 
-/// What rules and estimates may assume of a function, beyond its signature.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Meaning {
-    /// Takes a unit and a timestamp, and gives the start of the timestamp's period of that unit.
-    PeriodStart,
-    /// Takes a unit and a timestamp, and gives that field of the timestamp.
-    CalendarField,
-    /// Takes a timestamp without a zone and a template, and spells the one by the other.
-    TimestampText,
-    /// Takes a unit and an interval, or a timestamp with a zone of its own, and drops all smaller units.
-    OtherTruncation,
-    /// Takes a unit and a time of day or an interval, and gives that field of it.
-    DurationField,
-    /// Gives the time at which the statement began.
-    StatementStart,
-    /// Adds two integers.
-    IntegerSum,
-    /// Subtracts its second integer from its first.
-    IntegerDifference,
-    /// Divides one integer by another, and drops the fraction.
-    IntegerQuotient,
-    /// Gives what is left of its first argument after dividing it by its second.
-    Remainder,
-    /// Gives the same result for each run of 64 integers.
-    BitmapWord,
-    /// Tests whether a text matches a LIKE pattern, with or without regard to case.
-    Like,
-    /// Tests whether a text fails to match a LIKE pattern or a regular expression.
-    Mismatch,
-    /// Divides a sum by the number of its terms.
-    Average,
-    /// Gives its first argument, or NULL.
-    FirstOrNull,
-    /// Gives the greatest or the least of its arguments.
-    Extreme,
-    /// Adds or subtracts two numerics. The result has the larger of their scales.
-    NumericSum,
-    /// Multiplies two numerics. The result has the sum of their scales.
-    NumericProduct,
-    /// Gives its one numeric argument, perhaps with the other sign.
-    NumericWithSign,
-    /// Gives the array of its arguments.
-    ArrayOfArguments,
-    /// Tests whether the elements of one array are in another.
-    Containment,
-    /// Gives a part or a digest of a text, which is usually much shorter.
-    Excerpt,
-    /// Rounds a numeric to the nearest value that has so many places.
-    Rounding,
-    /// Gives the element of an array at a subscript, or NULL.
-    Subscript,
-}
-
 pub(crate) struct Overload {
     /// Synonyms, separated by spaces.
     names: &'static str,
@@ -205,6 +157,25 @@ pub(crate) struct Overload {
     /// Some calls count as infallible since only absurd arguments fail them. This says that not even those can.
     pub is_leakproof: Proof,
     pub meaning: Option<Meaning>,
+    /// Whether it runs a regular expression over its first argument.
+    pub uses_regex: bool,
+    /// The collation for which it stands in for the plain overload of the same meaning.
+    pub collation: Collation,
+}
+
+/// An overload under one of its names.
+pub(crate) struct NamedOverload {
+    name: &'static str,
+    overload: &'static Overload,
+    operator: Option<Operator>,
+}
+
+impl std::ops::Deref for NamedOverload {
+    type Target = Overload;
+
+    fn deref(&self) -> &Overload {
+        self.overload
+    }
 }
 
 const fn function(names: &'static str, parameters: &'static [Type], returns: Type, compute: Returner) -> Overload {
@@ -234,6 +205,8 @@ const fn overload(names: &'static str, parameters: &'static [Type], returns: Typ
         is_infallible: |_, _| false,
         is_leakproof: |_, _| true,
         meaning: None,
+        uses_regex: false,
+        collation: Collation::Default,
     }
 }
 
@@ -307,13 +280,17 @@ impl Overload {
         Self { meaning: Some(meaning), ..self }
     }
 
+    const fn uses_regex(self) -> Self {
+        Self { uses_regex: true, ..self }
+    }
+
+    const fn under(self, collation: Collation) -> Self {
+        Self { collation, ..self }
+    }
+
     /// Whether a row takes much longer than looking its result up would.
     pub fn is_costly(&self) -> bool {
         self.kernel.is_none() || matches!(self.meaning, Some(Meaning::PeriodStart | Meaning::CalendarField))
-    }
-
-    pub fn uses_regex(&self) -> bool {
-        regex::FUNCTIONS.iter().any(|other| (other.names, other.parameters) == (self.names, self.parameters))
     }
 
     pub fn takes(&self, count: usize) -> bool {
@@ -333,14 +310,14 @@ impl Overload {
     }
 }
 
-type OverloadsByName = HashMap<&'static str, Vec<&'static Overload>>;
+type OverloadsByName = HashMap<&'static str, Vec<NamedOverload>>;
 
 /// The overloads that the cluster version allows. Hiding the others makes old and new builds choose alike.
-pub(crate) fn overloads(name: &str) -> &'static [&'static Overload] {
+pub(crate) fn overloads(name: &str) -> &'static [NamedOverload] {
     overloads_at(version::active().min(NEWEST), name)
 }
 
-pub(crate) fn overloads_at(version: FormatVersion, name: &str) -> &'static [&'static Overload] {
+pub(crate) fn overloads_at(version: FormatVersion, name: &str) -> &'static [NamedOverload] {
     static BY_VERSION: Global<Vec<OverloadsByName>> =
         Global::new(|| (OLDEST_SERVED.0..=NEWEST.0).map(|version| table_at(FormatVersion(version))).collect());
     BY_VERSION[usize::from(version.0 - OLDEST_SERVED.0)].get(name).map_or(&[], Vec::as_slice)
@@ -350,7 +327,7 @@ fn table_at(version: FormatVersion) -> OverloadsByName {
     let releases = released::Releases::read();
     let mut by_name = OverloadsByName::new();
     for (name, overload) in named_overloads().filter(|(name, overload)| releases.since(name, overload) <= version) {
-        by_name.entry(name).or_default().push(overload);
+        by_name.entry(name).or_default().push(NamedOverload { name, overload, operator: Operator::named(name) });
     }
     by_name
 }
@@ -370,6 +347,16 @@ pub fn signatures() -> impl Iterator<Item = Signature> {
         let callable = names.split(' ').filter(is_callable);
         callable.map(move |name| Signature { name, parameters, returns, is_volatile, is_strict })
     })
+}
+
+/// The name of the overload that has this meaning under a collation.
+pub(crate) fn name_under(meaning: Meaning, collation: Collation) -> Option<&'static str> {
+    named_overloads().find(|(_, it)| (it.meaning, it.collation) == (Some(meaning), collation)).map(|(name, _)| name)
+}
+
+/// Whether any overload of this name is volatile, for a call that has not been resolved yet.
+pub fn names_volatile_function(name: &str) -> bool {
+    overloads(name).iter().any(|overload| overload.is_volatile)
 }
 
 pub fn has_function(name: &str) -> bool {
@@ -419,15 +406,6 @@ pub(crate) fn family(ty: Type) -> Type {
         _ if ty.element().is_some() => ANY_ARRAY,
         other => other,
     }
-}
-
-/// The overload that was chosen for a call, whose arguments therefore match its parameters.
-pub(crate) fn resolved(name: &str, args: &[Expr]) -> Option<&'static Overload> {
-    let admits = |parameter: Type, ty: Type| {
-        [ANY, family(ty), ty].contains(&parameter) || (parameter, ty) == (Type::Text, Type::Unknown)
-    };
-    let candidates = overloads(name).iter().copied().filter(|overload| overload.takes(args.len()));
-    candidates.into_iter().find(|overload| (0..).zip(args).all(|(i, arg)| admits(overload.parameter(i), arg.ty())))
 }
 
 #[cfg(test)]

@@ -2,7 +2,7 @@
 
 use model::Type::{Bool, Bytea, Int4};
 
-use super::{ANY, Overload, WRITTEN, function, ok, writer};
+use super::{ANY, Meaning, Overload, WRITTEN, function, ok, writer};
 use crate::array;
 use crate::record::{ANY_RECORD, fields};
 use crate::vector::cell::{Cell, append};
@@ -15,12 +15,14 @@ pub const FUNCTIONS: &[Overload] = &[
     })
     .variadic()
     .optional(1)
-    .sees_nulls(),
+    .sees_nulls()
+    .means(Meaning::Row),
     // Takes a field's position, from 0.
     function("(field)", &[ANY_RECORD, Int4], ANY, |r| {
         Ok(fields(r.bytes(0)).nth(r.int(1) as usize).map_or(Cell::Null, |field| field.cell()))
     })
-    .infallible(),
+    .infallible()
+    .means(Meaning::Field),
     // IS NULL if it is given true, and IS NOT NULL if false.
     function("(all_fields_null)", &[ANY_RECORD, Bool], Bool, |r| {
         let is_null = r.int(1) != 0;

@@ -30,42 +30,56 @@ use crate::vector::cell::{Written, append};
 pub const FUNCTIONS: &[Overload] = &[
     function("~", &[Text, Text], Bool, |r| ok(is_match(r, "")?))
         .sees_padding()
-        .kernel(|call, args| match_all(call, args, "")),
+        .kernel(|call, args| match_all(call, args, ""))
+        .uses_regex(),
     function("!~", &[Text, Text], Bool, |r| ok(!is_match(r, "")?))
         .sees_padding()
         .kernel(|call, args| negated(match_all(call, args, "")))
-        .means(Meaning::Mismatch),
+        .means(Meaning::Mismatch)
+        .uses_regex(),
     function("~*", &[Text, Text], Bool, |r| ok(is_match(r, "i")?))
         .sees_padding()
-        .kernel(|call, args| match_all(call, args, "i")),
-    function("!~*", &[Text, Text], Bool, |r| ok(!is_match(r, "i")?)).sees_padding().means(Meaning::Mismatch),
-    function("regexp_like", &[Text, Text, Text], Bool, |r| ok(single(r, 2)?.is_match(r.text(0)))).optional(1),
-    function("substring", &[Text, Text], Text, |r| ok(pattern(r, 2)?.extract(r.text(0))?)),
+        .kernel(|call, args| match_all(call, args, "i"))
+        .uses_regex(),
+    function("!~*", &[Text, Text], Bool, |r| ok(!is_match(r, "i")?))
+        .sees_padding()
+        .means(Meaning::Mismatch)
+        .uses_regex(),
+    function("regexp_like", &[Text, Text, Text], Bool, |r| ok(single(r, 2)?.is_match(r.text(0))))
+        .optional(1)
+        .uses_regex(),
+    function("substring", &[Text, Text], Text, |r| ok(pattern(r, 2)?.extract(r.text(0))?)).uses_regex(),
     function("substring", &[Text, Text, Text], Text, |r| {
         let compile = || Pattern::new(&from_similar(r.text(1), r.text(2))?, "", &r.call.clock.rules);
         ok(r.call.compiled_with_scratch(&[1, 2], SCRATCH_BYTES, compile)?.extract(r.text(0))?)
-    }),
+    })
+    .uses_regex(),
     function("similar_to_escape", &[Text, Text], Text, |r| ok(from_similar(r.text(0), r.text_or(1, "\\"))?))
         .optional(1),
-    writer("regexp_replace", &[Text, Text, Text, Text], Text, |r, out| replace(r, 3, 0, None, out)).optional(1),
+    writer("regexp_replace", &[Text, Text, Text, Text], Text, |r, out| replace(r, 3, 0, None, out))
+        .optional(1)
+        .uses_regex(),
     writer("regexp_replace", &[Text, Text, Text, Int4, Int4, Text], Text, |r, out| {
         let nth = (r.count() > 4).then(|| at_least(r, 4, 0, "n")).transpose()?;
         replace(r, 5, start(r, 3)?, nth, out)
     })
-    .optional(2),
-    writer("regexp_match", &[Text, Text, Text], Type::TEXT_ARRAY, groups).optional(1),
+    .optional(2)
+    .uses_regex(),
+    writer("regexp_match", &[Text, Text, Text], Type::TEXT_ARRAY, groups).optional(1).uses_regex(),
     // There are no arrays of arrays, so each row of `regexp_matches` travels as the bytes of its array.
-    writer("(regexp_matches)", &[Text, Text, Text], Type::BYTEA_ARRAY, groups_of_each).optional(1),
+    writer("(regexp_matches)", &[Text, Text, Text], Type::BYTEA_ARRAY, groups_of_each).optional(1).uses_regex(),
     function("(as_text_array)", &[Type::Bytea], Type::TEXT_ARRAY, |r| ok(r.bytes(0))).infallible(),
-    writer("regexp_split_to_array", &[Text, Text, Text], Type::TEXT_ARRAY, pieces).optional(1),
+    writer("regexp_split_to_array", &[Text, Text, Text], Type::TEXT_ARRAY, pieces).optional(1).uses_regex(),
     function("regexp_count", &[Text, Text, Int4, Text], Int4, |r| {
         ok(single(r, 3)?.matches(r.text(0), start(r, 2)?).try_fold(0usize, |count, found| found.map(|_| count + 1))?)
     })
-    .optional(2),
+    .optional(2)
+    .uses_regex(),
     function("regexp_substr", &[Text, Text, Int4, Int4, Text, Int4], Text, |r| {
         ok(nth_span(r, 4)?.map(|span| &r.text(0)[span]))
     })
-    .optional(4),
+    .optional(4)
+    .uses_regex(),
     function("regexp_instr", &[Text, Text, Int4, Int4, Int4, Text, Int4], Int4, |r| {
         let position = |offset: usize| r.text(0)[..offset].chars().count() + 1;
         match (nth_span(r, 5)?, r.int_or(4, 0)) {
@@ -74,7 +88,8 @@ pub const FUNCTIONS: &[Overload] = &[
             (_, other) => fail!(INVALID_PARAMETER_VALUE, "invalid value for parameter \"endoption\": {other}"),
         }
     })
-    .optional(5),
+    .optional(5)
+    .uses_regex(),
 ];
 
 /// The most that an automaton remembers of the states that it has been in.

@@ -6,7 +6,7 @@ use model::Type::{Int2, Numeric};
 
 use super::call::{Call, Row};
 use super::cast::fixed_scale_of;
-use super::{Overload, function, ok};
+use super::{Meaning, Overload, function, ok};
 use crate::numeric::{self, Rounding, pow10};
 use crate::vector::Datum;
 use crate::vector::cell::{Cell, View};
@@ -19,7 +19,10 @@ pub const SCALE_OF_SUM: &str = "(scale_of_sum)";
 pub const SCALE_OF_PRODUCT: &str = "(scale_of_product)";
 
 pub const FUNCTIONS: &[Overload] = &[
-    function(WITH_SCALE, &[Numeric, Int2], Numeric, with_scale).kernel(with_scales).infallible(),
+    function(WITH_SCALE, &[Numeric, Int2], Numeric, with_scale)
+        .kernel(with_scales)
+        .infallible()
+        .means(Meaning::WithScale),
     function(SCALE, &[Numeric], Int2, |r| ok(r.numeric(0).scale())).kernel(scales).infallible(),
     function(SCALE_OF_SUM, &[Int2, Int2], Int2, |r| ok(r.int(0).max(r.int(1))))
         .kernel(|_, args| zip(&args[0], &args[1], |a: i16, b: i16| (a.max(b), false)))

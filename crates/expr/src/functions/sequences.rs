@@ -8,26 +8,35 @@ use model::catalog::{Position, Run, SequenceOperation};
 use model::{ObjectId, Result, SqlError};
 
 use super::call::{Call, Row};
-use super::{Definition, Overload, function, ok, overload};
+use super::{Definition, Meaning, Overload, function, ok, overload};
 use crate::vector::cell::View;
 
 pub const FUNCTIONS: &[Overload] = &[
     overload("(nextval)", &[Oid], Int8, Definition::Batch(|call, args, rows| next(call, &args[0], rows, false)))
-        .volatile(),
+        .volatile()
+        .means(Meaning::NextValue),
     overload("(identity)", &[Oid], Int8, Definition::Batch(|call, args, rows| next(call, &args[0], rows, true)))
-        .volatile(),
+        .volatile()
+        .means(Meaning::NextIdentity),
     overload("(nextval)", &[Oid, Int8], Int8, Definition::Batch(|call, args, rows| nth(call, args, rows, false)))
-        .volatile(),
+        .volatile()
+        .means(Meaning::NextValue),
     overload("(identity)", &[Oid, Int8], Int8, Definition::Batch(|call, args, rows| nth(call, args, rows, true)))
-        .volatile(),
+        .volatile()
+        .means(Meaning::NextIdentity),
     function("(setval)", &[Oid, Int8, Bool], Int8, |r| {
         let is_called = r.count() < 3 || r.cell(2) == true.into();
         ok(one_value(r, SequenceOperation::Set(Position { last_value: r.int(1), is_called }))?)
     })
     .optional(1)
-    .volatile(),
-    function("(currval)", &[Oid], Int8, |r| ok(one_value(r, SequenceOperation::Current)?)).volatile(),
-    function("(lastval)", &[], Int8, |r| ok(one_value(r, SequenceOperation::Latest)?)).volatile(),
+    .volatile()
+    .means(Meaning::SetValue),
+    function("(currval)", &[Oid], Int8, |r| ok(one_value(r, SequenceOperation::Current)?))
+        .volatile()
+        .means(Meaning::CurrentValue),
+    function("(lastval)", &[], Int8, |r| ok(one_value(r, SequenceOperation::Latest)?))
+        .volatile()
+        .means(Meaning::CurrentValue),
     function("(last_value)", &[Oid], Int8, |r| ok(one_value(r, SequenceOperation::LastValue)?)).volatile(),
     function("(is_called)", &[Oid], Bool, |r| ok(one_value(r, SequenceOperation::IsCalled)? == Some(1))).volatile(),
 ];

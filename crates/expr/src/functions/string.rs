@@ -15,7 +15,7 @@ use model::{Result, Value};
 
 use super::call::{Call, Compiled, Row};
 use super::like::subject;
-use super::{ANY, Meaning, Overload, WRITTEN, function, ok, writer};
+use super::{ANY, Case, Meaning, Overload, WRITTEN, function, ok, writer};
 use crate::Expr;
 use crate::byte_search::find_byte;
 use crate::value_formats::text;
@@ -33,7 +33,8 @@ pub const FUNCTIONS: &[Overload] = &[
         .variadic()
         .sees_nulls()
         .infallible()
-        .not_leakproof(),
+        .not_leakproof()
+        .means(Meaning::Concat),
     writer(
         "concat_ws",
         &[Text, ANY],
@@ -60,24 +61,28 @@ pub const FUNCTIONS: &[Overload] = &[
     function("bit_length", &[Text], Int4, |r| ok(r.text(0).len() * 8)),
     writer("lower", &[Text], Text, |r, out| write_changed(r.text(0), <[u8]>::make_ascii_lowercase, out))
         .kernel(|_, args| map_bytes(&args[0], <[u8]>::to_ascii_lowercase))
-        .infallible(),
+        .infallible()
+        .means(Meaning::ChangeOfCase(Case::Lower)),
     writer("upper", &[Text], Text, |r, out| write_changed(r.text(0), <[u8]>::make_ascii_uppercase, out))
         .kernel(|_, args| map_bytes(&args[0], <[u8]>::to_ascii_uppercase))
-        .infallible(),
-    writer("initcap", &[Text], Text, |r, out| write_changed(r.text(0), capitalise, out)).infallible(),
+        .infallible()
+        .means(Meaning::ChangeOfCase(Case::Upper)),
+    writer("initcap", &[Text], Text, |r, out| write_changed(r.text(0), capitalise, out))
+        .infallible()
+        .means(Meaning::ChangeOfCase(Case::Title)),
     function("substring substr", &[Text, Int4, Int4], Text, |r| {
         let (skip, take) = span(r.int(1), (r.count() > 2).then(|| r.int(2)))?;
         ok(split(split(r.text(0), skip).1, take).0)
     })
     .optional(1)
     .kernel(substring_all)
-    .means(Meaning::Excerpt)
-    .infallible_if(|args, ty| args.len() == 2 || super::has_valid_span(args, ty)),
+    .infallible_if(|args, ty| args.len() == 2 || super::has_valid_span(args, ty))
+    .means(Meaning::Substring),
     function("overlay", &[Text, Text, Int4, Int4], Text, overlay).optional(1),
     function("left", &[Text, Int4], Text, |r| ok(left(r.text(0), r.int(1))))
         .kernel(|call, args| counted_excerpts(call, args, left))
-        .means(Meaning::Excerpt)
-        .infallible(),
+        .infallible()
+        .means(Meaning::Left),
     function("right", &[Text, Int4], Text, |r| ok(right(r.text(0), r.int(1))))
         .kernel(|call, args| counted_excerpts(call, args, right))
         .means(Meaning::Excerpt)
@@ -86,7 +91,9 @@ pub const FUNCTIONS: &[Overload] = &[
         ok(Needle::of(r)?.find(r.text(0)).map_or(0, |found| r.text(0)[..found.start].chars().count() + 1))
     })
     .infallible(),
-    function("starts_with ^@", &[Text, Text], Bool, |r| ok(r.text(0).starts_with(r.text(1)))).infallible(),
+    function("starts_with ^@", &[Text, Text], Bool, |r| ok(r.text(0).starts_with(r.text(1))))
+        .infallible()
+        .means(Meaning::StartsWith),
     function("btrim", &[Text, Text], Text, |r| ok(r.text(0).trim_matches(trimmed(r)?)))
         .optional(1)
         .kernel(|call, args| {

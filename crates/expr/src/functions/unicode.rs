@@ -5,14 +5,23 @@
 use model::SqlError;
 use model::Type::{Bool, Text};
 
-use super::{ANY, Overload, function, ok};
-use crate::Expr;
+use super::{ANY, Case, Meaning, Overload, function, ok};
+use crate::{Collation, Expr};
 
 pub const FUNCTIONS: &[Overload] = &[
-    // It marks a value for the binder: with true if its collation knows Unicode's cases.
-    function("(collate)", &[ANY, Bool], ANY, |r| Ok(r.cell(0))).refined(|args| args.first().map(Expr::ty)).infallible(),
-    function("(unicode_lower)", &[Text], Text, |r| ok(r.text(0).chars().map(lower).collect::<String>())).infallible(),
-    function("(unicode_upper)", &[Text], Text, |r| ok(r.text(0).chars().map(upper).collect::<String>())).infallible(),
+    // It marks a value for the binder. The second argument is true under "C.utf8", and only EXPLAIN reads it.
+    function("(collate)", &[ANY, Bool], ANY, |r| Ok(r.cell(0)))
+        .refined(|args| args.first().map(Expr::ty))
+        .infallible()
+        .means(Meaning::Collate),
+    function("(unicode_lower)", &[Text], Text, |r| ok(r.text(0).chars().map(lower).collect::<String>()))
+        .infallible()
+        .means(Meaning::ChangeOfCase(Case::Lower))
+        .under(Collation::CUtf8),
+    function("(unicode_upper)", &[Text], Text, |r| ok(r.text(0).chars().map(upper).collect::<String>()))
+        .infallible()
+        .means(Meaning::ChangeOfCase(Case::Upper))
+        .under(Collation::CUtf8),
     function("(unicode_initcap)", &[Text], Text, |r| {
         let mut is_in_word = false;
         let capitalise = |c: char| {
@@ -23,7 +32,9 @@ pub const FUNCTIONS: &[Overload] = &[
             Ok(if std::mem::replace(&mut is_in_word, c.is_alphanumeric()) { lower(c) } else { upper(c) })
         };
         ok(r.text(0).chars().map(capitalise).collect::<Result<String, _>>()?)
-    }),
+    })
+    .means(Meaning::ChangeOfCase(Case::Title))
+    .under(Collation::CUtf8),
 ];
 
 /// Only a dotted capital I becomes two characters, of which the second is the dot.

@@ -40,7 +40,8 @@ pub(super) fn with_one_element_type(name: &str, args: Vec<Expr>) -> Result<Vec<E
         return Ok(args);
     };
     let types: Vec<Type> = args.iter().map(Expr::ty).collect();
-    if overload.meaning == Some(Meaning::Containment) && types.contains(&Type::Jsonb) {
+    let is_containment = matches!(overload.meaning, Some(Meaning::Contains | Meaning::ContainedIn | Meaning::Overlaps));
+    if is_containment && types.contains(&Type::Jsonb) {
         return Ok(args);
     }
     let mismatch = || no_such_function(name, &types);
@@ -55,9 +56,7 @@ pub(super) fn with_one_element_type(name: &str, args: Vec<Expr>) -> Result<Vec<E
     if elements == [Type::Unknown] {
         return fail!(DATATYPE_MISMATCH, "could not determine polymorphic type because input has type unknown");
     }
-    if overload.meaning == Some(Meaning::Containment)
-        && let [a, b] = &types[..]
-    {
+    if is_containment && let [a, b] = &types[..] {
         comparison_type(*a, *b).ok_or_else(mismatch)?;
     }
     let element = common_type(name, &elements).map_err(|_| mismatch())?;

@@ -110,7 +110,7 @@ pub fn key_of(expr: Expr) -> Expr {
         Type::Char(None) => coerce(expr, Type::Text, Coercion::Implicit).expect("any string converts to text"),
         ty => {
             let name = if ty.element().is_some() { "array_key" } else { "(key)" };
-            Expr::Call { name: name.to_owned(), args: vec![expr], ty: Type::Bytea }
+            Expr::resolved_call(name, vec![expr], Type::Bytea)
         }
     }
 }

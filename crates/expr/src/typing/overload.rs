@@ -48,7 +48,8 @@ pub fn call(name: &str, args: Vec<Expr>) -> Result<Expr> {
         let others = [args[1].ty(), args[0].ty()];
         args = args.into_iter().zip(others).map(|(term, other)| scale::beside(term, other)).collect();
     }
-    Ok(Expr::Call { name: name.to_owned(), ty: overload.result_type(&args), args })
+    let ty = overload.result_type(&args);
+    Ok(Expr::resolved_call(name, args, ty))
 }
 
 /// Writes out the cast by which PostgreSQL gives a `varchar` to whatever takes `text`. Here none is needed.
@@ -58,8 +59,8 @@ pub fn spell_casts_to_text(expr: &mut Expr) {
     let takes_text: Vec<bool> = match &mut *expr {
         Expr::Cast { to: Type::Text, explicit, .. } => return *explicit = true,
         Expr::Compare(..) | Expr::InList(..) => vec![true; types.len()],
-        Expr::Call { name, .. } if name == "nullif" => vec![true; types.len()],
-        Expr::Call { name, .. } if let Ok(overload) = choose(name, &types) => {
+        Expr::Call { function, .. } if function.meaning() == Some(Meaning::FirstOrNull) => vec![true; types.len()],
+        Expr::Call { function, .. } if let Some(overload) = function.overload() => {
             (0..types.len()).map(|position| overload.parameter(position) == Type::Text).collect()
         }
         _ => return,
@@ -75,7 +76,7 @@ pub fn spell_casts_to_text(expr: &mut Expr) {
 /// For one of the binder's own functions, whose result is of whichever type it is asked for.
 pub fn call_as(name: &str, args: Vec<Expr>, ty: Type) -> Result<Expr> {
     match call(name, args)? {
-        Expr::Call { name, args, .. } => Ok(Expr::Call { name, args, ty }),
+        Expr::Call { function, args, .. } => Ok(Expr::Call { function, args, ty }),
         other => Ok(other),
     }
 }
@@ -122,7 +123,7 @@ fn null_if(args: Vec<Expr>) -> Result<Expr> {
         _ if matches!(shared, Type::Varchar(_)) || second == Type::Text => Type::Text,
         _ => shared,
     };
-    coerce(Expr::Call { name: "nullif".to_owned(), args, ty: shared }, ty, Coercion::Explicit)
+    coerce(Expr::resolved_call("nullif", args, shared), ty, Coercion::Explicit)
 }
 
 fn pass(arg: Expr, parameter: Type) -> Result<Expr> {
@@ -203,12 +204,12 @@ pub(super) fn choose(name: &str, types: &[Type]) -> Result<&'static Overload> {
     let all = |overload: &Overload, test: &dyn Fn(Type, Type) -> bool| {
         (0..).zip(types).all(|(i, &ty)| test(ty, overload.parameter(i)))
     };
-    let mut candidates = overloads(name).to_vec();
+    let mut candidates: Vec<&'static Overload> = overloads(name).iter().map(|it| &**it).collect();
     let fits = |overload: &&Overload| overload.takes(types.len()) && all(overload, &is_passable);
     candidates.retain(fits);
     let mut versions = (OLDEST_SERVED.0..=NEWEST.0).map(FormatVersion);
     if candidates.is_empty()
-        && let Some(since) = versions.find(|version| overloads_at(*version, name).iter().any(fits))
+        && let Some(since) = versions.find(|version| overloads_at(*version, name).iter().any(|it| fits(&&**it)))
     {
         version::require(since, signature(name, types))?;
     }

@@ -5,7 +5,7 @@
 
 use model::{Numeric, Result, Type, Value};
 
-use super::{Coercion, call, coerce};
+use super::{Coercion, coerce};
 use crate::numeric::{MAX_DIGITS, QUOTIENT_DIGITS, digit_count, digits::parse};
 use crate::type_properties::digits;
 use crate::{Expr, Meaning};
@@ -74,17 +74,19 @@ impl Fixed {
                     }
                 })
             }
-            Expr::Call { name, args, .. } if expr.meaning() == Some(Meaning::Extreme) => {
-                Fixed::of_choice(args.iter(), |args| Expr::Call { name: name.clone(), ty: args[0].ty(), args })
+            Expr::Call { function, args, .. }
+                if matches!(function.meaning(), Some(Meaning::Greatest | Meaning::Least)) =>
+            {
+                Fixed::of_choice(args.iter(), |args| Expr::Call { function: function.clone(), ty: args[0].ty(), args })
             }
-            Expr::Call { name, args, .. }
+            Expr::Call { function, args, .. }
                 if let Some(meaning @ (Meaning::NumericSum | Meaning::NumericProduct | Meaning::NumericWithSign)) =
                     expr.meaning() =>
             {
                 let args = args.iter().map(Fixed::of).collect::<Option<Vec<_>>>()?;
                 let scales = args.iter().map(|arg| arg.least_scale);
                 let least_scale = if meaning == Meaning::NumericProduct { scales.sum() } else { scales.max()? };
-                let expr = call(name, args.into_iter().map(|arg| arg.expr).collect()).ok()?;
+                let expr = function.call(args.into_iter().map(|arg| arg.expr).collect()).ok()?;
                 (expr.ty() != Type::Numeric).then_some(Fixed { expr, least_scale })
             }
             _ => None,

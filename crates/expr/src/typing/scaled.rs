@@ -9,10 +9,10 @@
 use model::{Type, Value};
 
 use super::scale::{covering, fixed_scale};
-use super::{Coercion, call, coerce, compare, in_list};
-use crate::functions::Meaning;
+use super::{Coercion, coerce, compare, in_list};
 use crate::functions::cast::fixed_scale_of;
 use crate::functions::scales::{SCALE, SCALE_OF_PRODUCT, SCALE_OF_SUM, WITH_SCALE};
+use crate::functions::{Function, Meaning};
 use crate::type_properties::digits;
 use crate::{ColumnId, CompareOp, Expr};
 
@@ -34,7 +34,7 @@ impl Scaled {
     /// The halves of a `Decimal`, a constant, or what [`Self::into_numeric`] gave.
     pub fn of(expr: &Expr) -> Option<Scaled> {
         let value = match expr {
-            Expr::Call { name, args, .. } if name == WITH_SCALE => {
+            _ if let Some(args) = expr.arguments_of(Meaning::WithScale) => {
                 return Some(Scaled { value: args[0].clone(), scale: Some(args[1].clone()) });
             }
             Expr::Literal(Value::Null, Type::Numeric) => Expr::null(Type::Decimal { precision: 1, scale: 0 }),
@@ -48,7 +48,7 @@ impl Scaled {
 
     pub fn into_numeric(self) -> Expr {
         match self.scale {
-            Some(scale) => Expr::Call { name: WITH_SCALE.to_owned(), args: vec![self.value, scale], ty: Type::Numeric },
+            Some(scale) => Expr::resolved_call(WITH_SCALE, vec![self.value, scale], Type::Numeric),
             None => Expr::Cast { input: Box::new(self.value), to: Type::Numeric, explicit: false },
         }
     }
@@ -83,7 +83,7 @@ impl Scaled {
 }
 
 fn scale_call(name: &str, args: Vec<Expr>) -> Expr {
-    Expr::Call { name: name.to_owned(), args, ty: Type::Int2 }
+    Expr::resolved_call(name, args, Type::Int2)
 }
 
 /// Rewrites whatever in an expression can be computed from `Decimal`s. It keeps its type, its values and their scales.
@@ -118,9 +118,9 @@ fn by_values(expr: &Expr) -> Option<Expr> {
         Expr::Cast { input, to, explicit } if to.is_exact_number() || *to == Type::Float8 => {
             Some(Expr::Cast { input: Box::new(value(input)?), to: *to, explicit: *explicit })
         }
-        Expr::Call { name, args, ty } if expr.meaning() == Some(Meaning::Rounding) => {
+        Expr::Call { function, args, ty } if expr.meaning() == Some(Meaning::Rounding) => {
             let args = [value(&args[0])?].into_iter().chain(args[1..].iter().cloned()).collect();
-            Some(Expr::Call { name: name.clone(), args, ty: *ty })
+            Some(Expr::Call { function: function.clone(), args, ty: *ty })
         }
         _ => None,
     }
@@ -134,16 +134,17 @@ fn split(expr: &Expr, bounds: Bounds) -> Option<Scaled> {
             let results = branches.iter().map(|(_, then)| then).chain([&**otherwise]);
             choice(results, |results| case(branches.iter().map(|(when, _)| when.clone()), results))
         }
-        Expr::Call { name, args, .. } => match expr.meaning()? {
+        Expr::Call { function, args, .. } => match expr.meaning()? {
             Meaning::FirstOrNull => {
                 let first = Scaled::of(&args[0])?;
                 let is_equal = compare(CompareOp::Eq, first.value.clone(), Scaled::of(&args[1])?.value).ok()?;
                 let unless_equal = |half: Expr| case([is_equal.clone()], vec![Expr::null(half.ty()), half]);
                 Some(Scaled { value: unless_equal(first.value), scale: first.scale.map(unless_equal) })
             }
-            Meaning::Extreme => extreme(name, args),
+            Meaning::Greatest | Meaning::Least => extreme(function, args),
             meaning @ (Meaning::NumericSum | Meaning::NumericProduct | Meaning::NumericWithSign) => {
-                arithmetic(name, meaning, args).filter(|result| fits(bound(&result.value, bounds), result.held_scale()))
+                arithmetic(function, meaning, args)
+                    .filter(|result| fits(bound(&result.value, bounds), result.held_scale()))
             }
             _ => None,
         },
@@ -170,17 +171,17 @@ fn choice<'a>(alternatives: impl IntoIterator<Item = &'a Expr>, choose: impl Fn(
 }
 
 /// Of equal arguments, the first is the result.
-fn extreme(name: &str, args: &[Expr]) -> Option<Scaled> {
+fn extreme(function: &Function, args: &[Expr]) -> Option<Scaled> {
     let (values, scales) = halves(args)?;
-    let value = call(name, values.clone()).ok()?;
+    let value = function.call(values.clone()).ok()?;
     let is_result = |arg: &Expr| Expr::Compare(CompareOp::Eq, Box::new(arg.clone()), Box::new(value.clone()));
     let scale = scales.map(|scales| case(values.iter().map(is_result), scales));
     Some(Scaled { value, scale })
 }
 
-fn arithmetic(name: &str, meaning: Meaning, args: &[Expr]) -> Option<Scaled> {
+fn arithmetic(function: &Function, meaning: Meaning, args: &[Expr]) -> Option<Scaled> {
     let mut args: Vec<Scaled> = args.iter().map(Scaled::of).collect::<Option<_>>()?;
-    let value = call(name, args.iter().map(|arg| arg.value.clone()).collect()).ok()?;
+    let value = function.call(args.iter().map(|arg| arg.value.clone()).collect()).ok()?;
     let held = fixed_scale_of(value.ty())?;
     let scales = || args.iter().map(Scaled::shown_scale).collect();
     let scale = match meaning {
@@ -211,7 +212,7 @@ pub fn bound(expr: &Expr, bounds: Bounds) -> f64 {
         Expr::Call { args, .. } => match expr.meaning() {
             Some(Meaning::NumericSum | Meaning::NumericWithSign) => Some(args.iter().map(of).sum()),
             Some(Meaning::NumericProduct) => Some(args.iter().map(of).product()),
-            Some(Meaning::Extreme | Meaning::FirstOrNull) => args.iter().map(of).reduce(f64::max),
+            Some(Meaning::Greatest | Meaning::Least | Meaning::FirstOrNull) => args.iter().map(of).reduce(f64::max),
             Some(Meaning::Rounding) => Some(2.0 * of(&args[0]) + 1.0),
             _ => None,
         },

@@ -17,6 +17,7 @@ use crate::version::{self, FormatVersion};
 ///     struct TxnId { 0 => term: Term, 1 => sequence: u64 }
 ///     struct Rules { 0 => disabled: RuleSet; fired }    // Fields after `;` are not encoded, and read as defaults.
 ///     enum Site { 0 => Coordinator, 1 => Segment(0 => segment: SegmentId) }
+///     enum Expr { 0 => Call { 0 => function: Function } then resolve }    // `resolve` finishes what was read.
 ///     custom RuleSet {}                  // Implements `Format` by hand.
 ///     call Prepare { 0 => txn: TxnId }   // A struct that implements `Call`.
 /// }
@@ -152,6 +153,7 @@ macro_rules! declare_format {
         $tag:literal => $variant:ident
         $(($($(#[$item_mark:ident($item_since:ident)])? $item_number:literal => $item:ident: $item_ty:ty),* $(,)?))?
         $({ $($(#[$mark:ident($field_since:ident)])? $number:literal => $field:ident: $ty:ty),* $(,)? })?
+        $(then $finish:ident)?
     ),* $(,)? }) => {
         #[allow(unused_imports, clippy::large_enum_variant, clippy::enum_variant_names)]
         const _: () = {
@@ -202,7 +204,7 @@ macro_rules! declare_format {
                         $($(#[cfg($condition)])?
                         Ok(Stored::$variant { $($($item: Field($item),)*)? $($($field: Field($field),)*)? }) => {
                             $($crate::codec::note_version($crate::since!($since))?;)?
-                            Ok(Self::$variant $(($($item),*))? $({ $($field),* })?)
+                            Ok(Self::$variant $(($($item),*))? $({ $($field),* })?)$(.map($finish))?
                         })*
                         Err(error) => Err($crate::codec::unknown_variant_is_fatal(error, stringify!($name))),
                     }
@@ -253,7 +255,7 @@ macro_rules! add_samples {
     };
     ($samples:ident [] enum $name:ident { $(
         $(#[cfg($condition:meta)])? $(#[since($since:ident)])?
-        $tag:literal => $variant:ident $(($($items:tt)*))? $({ $($fields:tt)* })?
+        $tag:literal => $variant:ident $(($($items:tt)*))? $({ $($fields:tt)* })? $(then $finish:ident)?
     ),* $(,)? }) => {$(
         $(#[cfg($condition)])?
         $samples.add_variant::<$name>(

@@ -1,6 +1,6 @@
 //! Finds the range in which a join's condition puts the values of one side, given those of the other.
 
-use expr::{CompareOp, Expr};
+use expr::{CompareOp, Expr, Meaning, Operator};
 use model::{Layout, Type, Value};
 
 use super::{Side, Sides, is_null};
@@ -179,8 +179,8 @@ impl Sides<'_> {
             Expr::Compare(CompareOp::Lt | CompareOp::LtEq, lower, upper)
             | Expr::Compare(CompareOp::Gt | CompareOp::GtEq, upper, lower) => {
                 let mut limits = self.limits_of_difference(lower, upper);
-                for low in self.operands_of("greatest", lower) {
-                    for high in self.operands_of("least", upper) {
+                for low in self.operands_of(Meaning::Greatest, lower) {
+                    for high in self.operands_of(Meaning::Least, upper) {
                         if self.are_opposite(low, high) {
                             let mut limit = Limit::new(low, high);
                             // These two functions pass over a NULL.
@@ -196,11 +196,13 @@ impl Sides<'_> {
         }
     }
 
-    /// The arguments of a call of this function that reads both sides. Anything else stands for itself.
-    fn operands_of<'e>(self, function: &str, expr: &'e Expr) -> &'e [Expr] {
+    /// The arguments of a call with this meaning that reads both sides. Anything else stands for itself.
+    fn operands_of<'e>(self, meaning: Meaning, expr: &'e Expr) -> &'e [Expr] {
         match expr {
-            Expr::Call { name, args, ty }
-                if name == function && self.are_both_in(expr) && args.iter().all(|arg| arg.ty() == *ty) =>
+            Expr::Call { function, args, ty }
+                if function.meaning() == Some(meaning)
+                    && self.are_both_in(expr)
+                    && args.iter().all(|arg| arg.ty() == *ty) =>
             {
                 args
             }
@@ -217,18 +219,18 @@ fn is_null_with(value: &Expr, other: &Expr) -> bool {
 /// A text, and what the condition says that it starts with.
 fn prefix_of(condition: &Expr) -> Option<(&Expr, Expr)> {
     fn beginning_of(part: &Expr) -> Option<&Expr> {
-        let Expr::Call { name, args, .. } = part else { return None };
-        match (name.as_str(), &args[..]) {
-            ("left", [text, _]) | ("substr" | "substring", [text, Expr::Literal(Value::Int(1), _), _]) => Some(text),
+        let Expr::Call { function, args, .. } = part else { return None };
+        match (function.meaning()?, &args[..]) {
+            (Meaning::Left, [text, _]) | (Meaning::Substring, [text, Expr::Literal(Value::Int(1), _), _]) => Some(text),
             _ => None,
         }
     }
     let (text, prefix) = match condition {
-        Expr::Call { name, args, .. } => match (name.as_str(), &args[..]) {
-            ("~~" | "like", [text, pattern]) if !starts_with_wildcard(pattern) => {
+        Expr::Call { function, args, .. } => match (function.meaning()?, &args[..]) {
+            (Meaning::Like, [text, pattern]) if !starts_with_wildcard(pattern) => {
                 (text, expr::call("(fixed_prefix)", vec![pattern.clone()]).ok()?)
             }
-            ("starts_with" | "^@", [text, prefix]) => (text, prefix.clone()),
+            (Meaning::StartsWith, [text, prefix]) => (text, prefix.clone()),
             _ => return None,
         },
         Expr::Compare(CompareOp::Eq, a, b) => {
@@ -244,7 +246,11 @@ fn prefix_of(condition: &Expr) -> Option<(&Expr, Expr)> {
 fn starts_with_wildcard(pattern: &Expr) -> bool {
     match pattern {
         Expr::Literal(Value::Text(text), _) => text.starts_with(['%', '_']),
-        Expr::Call { name, args, .. } if name == "||" || name == "concat" => starts_with_wildcard(&args[0]),
+        Expr::Call { function, args, .. }
+            if function.operator() == Some(Operator::Concatenate) || function.meaning() == Some(Meaning::Concat) =>
+        {
+            starts_with_wildcard(&args[0])
+        }
         _ => false,
     }
 }
@@ -265,11 +271,11 @@ fn overlap(condition: &Expr) -> Option<Vec<Limit>> {
     let compares = |test: &Expr, op| *test == Expr::Compare(op, a.clone(), b.clone());
     let starts_within = |test: &Expr, own: &[Expr], other: &[Expr]| {
         let Expr::Or(arms) = test else { return false };
-        let is_of = |end: &Expr, ends: &[Expr]| arguments_of("greatest", end) == Some(ends);
-        let is_own = |it: &Expr| is_of(it, own) || arguments_of("least", it) == Some(own);
+        let is_of = |end: &Expr, ends: &[Expr]| arguments_of(Meaning::Greatest, end) == Some(ends);
+        let is_own = |it: &Expr| is_of(it, own) || arguments_of(Meaning::Least, it) == Some(own);
         arms.iter().all(|arm| matches!(arm, Expr::Compare(Lt, early, late) if is_own(early) && is_of(late, other)))
     };
-    let ends = [arguments_of("least", a)?, arguments_of("least", b)?];
+    let ends = [arguments_of(Meaning::Least, a)?, arguments_of(Meaning::Least, b)?];
     let is_overlap = compares(second, Lt)
         && compares(third, Eq)
         && matches!(**otherwise, Expr::Literal(Value::Null, _))
@@ -282,12 +288,12 @@ fn overlap(condition: &Expr) -> Option<Vec<Limit>> {
     is_overlap.then(|| [(ends[0], ends[1]), (ends[1], ends[0])].into_iter().map(limit).collect())?
 }
 
-/// The arguments of a call of this function, if the expression is that call wherever it is not NULL.
-fn arguments_of<'e>(function: &str, expr: &'e Expr) -> Option<&'e [Expr]> {
+/// The arguments of a call with this meaning, if the expression is that call wherever it is not NULL.
+fn arguments_of<'e>(meaning: Meaning, expr: &'e Expr) -> Option<&'e [Expr]> {
     match expr {
-        Expr::Call { name, args, .. } if name == function => Some(args),
+        Expr::Call { function, args, .. } if function.meaning() == Some(meaning) => Some(args),
         Expr::Case { branches, otherwise } => match (&branches[..], &**otherwise) {
-            ([(_, known)], Expr::Literal(Value::Null, _)) => arguments_of(function, known),
+            ([(_, known)], Expr::Literal(Value::Null, _)) => arguments_of(meaning, known),
             _ => None,
         },
         _ => None,

@@ -4,7 +4,7 @@
 //! number, so a lower end that is NaN limits nothing. And a day that is added to a time need not be 24 hours, as it is
 //! in a difference.
 
-use expr::{Coercion, CompareOp, Expr, is_lossless_cast};
+use expr::{Coercion, CompareOp, Expr, Meaning, Operator, is_lossless_cast};
 use model::{Interval, Type, Value};
 
 use super::{Limit, Side, Sides};
@@ -58,26 +58,30 @@ impl Sides<'_> {
 
 impl Difference {
     fn of(expr: &Expr, bound: Expr) -> Option<Difference> {
-        let (name, args) = match expr {
+        let (function, args) = match expr {
             Expr::Cast { input, to, .. } if is_lossless_cast(input.ty(), *to) => return Self::of(input, bound),
-            Expr::Call { name, args, .. } => (name.as_str(), &args[..]),
+            Expr::Call { function, args, .. } => (function, &args[..]),
             _ => return None,
         };
-        match (name, args) {
-            ("abs" | "@", [inner]) => Some(Difference { is_absolute: true, ..Self::of(inner, bound)? }),
-            ("extract" | "date_part", [Expr::Literal(Value::Text(unit), _), inner])
-                if unit.eq_ignore_ascii_case("epoch") && inner.ty() == Type::Interval =>
+        match (function.operator(), args) {
+            (Some(Operator::Abs), [inner]) => Some(Difference { is_absolute: true, ..Self::of(inner, bound)? }),
+            (_, [Expr::Literal(Value::Text(unit), _), inner])
+                if function.meaning() == Some(Meaning::DurationField)
+                    && unit.eq_ignore_ascii_case("epoch")
+                    && inner.ty() == Type::Interval =>
             {
                 let bound = apply("*", micros(1_000_000), cast(bound, Type::Float8)?)?;
                 let difference = Self::of(inner, bound).filter(|it| it.minuend.ty() != Type::Interval)?;
                 Some(Difference { is_rounded: true, ..difference })
             }
             // Seconds are often made minutes or hours. Only an interval's limit has slack for the division's rounding.
-            ("/", [inner, divisor @ Expr::Literal(..)]) if !expr.ty().is_integer() && is_small_count(divisor) => {
+            (Some(Operator::Divide), [inner, divisor @ Expr::Literal(..)])
+                if !expr.ty().is_integer() && is_small_count(divisor) =>
+            {
                 let bound = apply("*", cast(bound, Type::Float8)?, cast(divisor.clone(), Type::Float8)?)?;
                 Self::of(inner, bound).filter(|it| it.is_rounded)
             }
-            ("-", [a, b]) => {
+            (Some(Operator::Minus), [a, b]) => {
                 let is_number = |it: &Expr| it.ty().is_exact_number() || matches!(it.ty(), Type::Float4 | Type::Float8);
                 let operand = |it: &Expr| match it.ty() {
                     // A time of day would wrap round, and a small integer overflow.

@@ -1,12 +1,12 @@
 //! Takes apart a condition that is made of equalities and one bound.
 
-use expr::{Column, CompareOp, Expr, SortKey, is_lossless_cast};
+use expr::{Column, CompareOp, Expr, Operator, SortKey};
 use itertools::Itertools;
 use model::Type;
 use plan::Columns;
 use plan::logical::Logical;
 
-use crate::scalar::ColumnSet;
+use crate::scalar::{ColumnSet, order_source};
 
 /// A bound on more values than this is not recognised.
 const MAX_PARTS: usize = 4;
@@ -78,7 +78,7 @@ impl Correlation {
             match Comparison::of(conjunct, inner).filter(Comparison::is_equality) {
                 _ if conjunct.is_volatile() || conjunct.needs_coordinator() => return None,
                 Some(equality) => {
-                    keys.push(uncast(&equality.inner).clone());
+                    keys.push(order_source(&equality.inner).clone());
                     others.push(conjunct.clone());
                 }
                 None if conjunct.columns().is_disjoint(inner) => others.push(conjunct.clone()),
@@ -97,7 +97,7 @@ impl Correlation {
             Expr::Cast { input, to: Type::TimestampTz, .. } if input.ty() == Type::Date && self.parts.len() == 1 => {
                 Expr::clone(input)
             }
-            other => uncast(other).clone(),
+            other => order_source(other).clone(),
         };
         self.parts.iter().map(value).collect()
     }
@@ -113,17 +113,17 @@ impl Correlation {
 
     /// The order of the bound's inner value that is the same, for each outer row, as that of its difference from the outer value.
     pub(super) fn order_by_distance(&self, distance: &Expr, descending: bool) -> Option<SortKey> {
-        let ([part], Expr::Call { name, args, .. }) = (&self.parts[..], distance) else { return None };
+        let ([part], Some((Operator::Minus, args))) = (&self.parts[..], distance.as_operation()) else { return None };
         let is_exact = part.inner.ty().is_exact_number()
             || matches!(part.inner.ty(), Type::Date | Type::Timestamp | Type::TimestampTz);
-        let is = |operand: &Expr, value: &Expr| uncast(operand) == uncast(value);
-        let is_reversed = match &args[..] {
+        let is = |operand: &Expr, value: &Expr| order_source(operand) == order_source(value);
+        let is_reversed = match args {
             [a, b] if is(a, &part.outer) && is(b, &part.inner) => true,
             [a, b] if is(a, &part.inner) && is(b, &part.outer) => false,
             _ => return None,
         };
         let key = SortKey { expr: self.values().remove(0), descending: descending != is_reversed, nulls_first: false };
-        (name == "-" && is_exact).then_some(key)
+        is_exact.then_some(key)
     }
 
     /// Whether an inner row that matches nothing could raise an error.
@@ -149,14 +149,6 @@ impl Correlation {
     }
 }
 
-/// Looks through casts that keep values distinct and in their order.
-pub(super) fn uncast(expr: &Expr) -> &Expr {
-    let Expr::Cast { input, to, .. } = expr else { return expr };
-    let keeps_order = (input.ty(), *to) == (Type::Date, Type::Timestamp)
-        || is_lossless_cast(input.ty(), *to) && !expr::needs_key(input.ty());
-    if keeps_order { uncast(input) } else { expr }
-}
-
 /// The condition as an OR of ANDs, if it is made of nothing but a few comparisons between the sides.
 fn arms_of(condition: &Expr, inner: &ColumnSet) -> Option<Vec<Vec<Comparison>>> {
     let arms = match condition {
@@ -180,7 +172,7 @@ fn parts_of(mut arms: Vec<Vec<Comparison>>) -> Option<Vec<Comparison>> {
             let is_next = next.is_bound()
                 && rest.iter().all(|it| *it == next || it.op != CompareOp::Eq && it.is_tie_of(next))
                 && parts.iter().all(|part| part.is_strict() && arm.iter().any(|it| it.is_tie_of(part)))
-                && parts.iter().all(|part| uncast(&part.inner) != uncast(&next.inner));
+                && parts.iter().all(|part| order_source(&part.inner) != order_source(&next.inner));
             is_next.then(|| next.clone())
         };
         let (position, part) = arms.iter().enumerate().find_map(|(at, arm)| Some((at, next_part(arm)?)))?;

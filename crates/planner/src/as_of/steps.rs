@@ -8,8 +8,9 @@ use model::{Rule, Rules, SqlError, SqlState, Type, Value};
 use plan::logical::Logical;
 use plan::{Columns, Frame, FrameBound, FrameUnits, Window, WindowCall, WindowFunction};
 
-use super::correlation::{Correlation, uncast};
+use super::correlation::Correlation;
 use crate::rewrite::contains;
+use crate::scalar::order_source;
 use crate::scalar::{is_never_null, substitute};
 
 /// The rows that a query wants of those that the bound admits.
@@ -48,7 +49,7 @@ impl Correlation {
     pub fn finds(&self, wanted: &Nearest, inner: &Logical) -> bool {
         let own = self.order();
         let is_reverse =
-            |(key, own): (&SortKey, &SortKey)| *uncast(&key.expr) == own.expr && key.descending != own.descending;
+            |(key, own): (&SortKey, &SortKey)| *order_source(&key.expr) == own.expr && key.descending != own.descending;
         let is_one = wanted.offset == 0 && wanted.count == 1;
         wanted.order.len() >= own.len()
             && wanted.order.iter().zip(&own).all(is_reverse)

@@ -78,10 +78,12 @@ impl Profile {
                 }
             }
             Expr::Column(_) => one_of(self.of(predicate), &[&Value::Bool(true)], Type::Bool).0,
-            Expr::Call { .. } if predicate.meaning() == Some(Meaning::Mismatch) => 1.0 - OPAQUE_TEST,
+            Expr::Call { .. } if matches!(predicate.meaning(), Some(Meaning::Mismatch | Meaning::NotILike)) => {
+                1.0 - OPAQUE_TEST
+            }
             Expr::Call { args, .. }
                 if predicate.is_operator()
-                    && predicate.meaning() == Some(Meaning::Like)
+                    && matches!(predicate.meaning(), Some(Meaning::Like | Meaning::ILike))
                     && let [_, Expr::Literal(Value::Text(pattern), _)] = &args[..] =>
             {
                 let fixed = pattern.chars().filter(|c| !"%_".contains(*c)).count().saturating_sub(TELLING_CHARACTERS);

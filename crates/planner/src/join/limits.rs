@@ -3,6 +3,7 @@
 //! Its two limits are not independent. Periods, postcode ranges and price tiers mostly lie end to end, so a value is
 //! taken to be in one of them. If the band's width is a constant, that width tells the share instead.
 
+use expr::Operator::{Minus, Plus};
 use expr::{ColumnId, Expr};
 use model::Value;
 use plan::lookup;
@@ -54,16 +55,17 @@ impl Limit {
 
 /// A column, and the constant that is added to it.
 fn shifted_column(expr: &Expr) -> Option<(ColumnId, f64)> {
-    let (name, args) = match uncast(expr) {
+    let (operator, shifted, shift) = match uncast(expr) {
         Expr::Column(column) => return Some((column.id, 0.0)),
-        Expr::Call { name, args, .. } => (name.as_str(), &args[..]),
+        call if let Some((operator @ (Plus | Minus), [shifted, shift])) = call.as_operation() => {
+            (operator, shifted, shift)
+        }
         _ => return None,
     };
-    let ("+" | "-", [shifted, shift]) = (name, args) else { return None };
     let (column, earlier) = shifted_column(shifted)?;
     let amount = match shift.tried_value()? {
         Value::Interval(interval) => interval.comparable() as f64,
         value => position(&value, shift.ty())?,
     };
-    Some((column, if name == "+" { earlier + amount } else { earlier - amount }))
+    Some((column, if operator == Plus { earlier + amount } else { earlier - amount }))
 }

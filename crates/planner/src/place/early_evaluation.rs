@@ -166,7 +166,7 @@ impl Text {
         let columns = expr.columns();
         let is_short = expr.ty().layout().usual_width().is_some()
             || expr.ty().layout() == Layout::Bool
-            || expr.meaning() == Some(Meaning::Excerpt);
+            || matches!(expr.meaning(), Some(Meaning::Left | Meaning::Substring | Meaning::Excerpt));
         let may_move = is_short
             && !columns.is_empty()
             && columns.is_subset(&self.names)

@@ -329,9 +329,7 @@ impl<'a> Planner<'a> {
 /// A check, such as a policy's, is volatile only so that it keeps its place. It comes out the same in every copy, so each
 /// can make it while it finds its own rows to change.
 pub fn needs_one_copy(expr: &Expr, path: &Path) -> bool {
-    let mut varies = path.resident_row_ids.is_empty();
-    expr.visit(&mut |part| varies |= part.volatile_function().is_some_and(|name| name != "(fail)"));
-    varies && expr.is_volatile()
+    if path.resident_row_ids.is_empty() { expr.is_volatile() } else { expr.has_varying_call() }
 }
 
 /// The first conjuncts of a volatile predicate that a scan can test, if there are any, and the rest.

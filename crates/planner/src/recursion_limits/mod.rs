@@ -19,7 +19,7 @@ mod rounds;
 
 use std::collections::{HashMap, HashSet};
 
-use expr::{Aggregate, AggregateFunction, Column, CompareOp, Expr, SortKey};
+use expr::{Aggregate, AggregateFunction, Column, CompareOp, Expr, Meaning, SortKey};
 use itertools::Itertools;
 use model::Type;
 use plan::logical::{CteId, JoinKind, Logical};
@@ -553,17 +553,17 @@ fn pass(mut demand: Demand, node: &Logical, input: usize) -> Option<Demand> {
 /// If this is the filter that stands for a LIMIT which is not a constant: what it needs, and of which plan.
 fn computed_limit(node: &mut Logical) -> Option<(Demand, &mut Logical)> {
     let Logical::Filter { input, predicate } = node else { return None };
-    let count = |wanted: &str| {
+    let count = |wanted: Meaning| {
         let mut found = None;
         predicate.visit(&mut |part| {
-            if matches!(part, Expr::Call { name, .. } if &**name == wanted) {
+            if part.meaning() == Some(wanted) {
                 found = Some(part.clone());
             }
         });
         found
     };
-    let offset = Expr::Coalesce(vec![count("(offset)").unwrap_or(Expr::bigint(0)), Expr::bigint(0)]);
-    let rows = sum_of_counts(count("(limit)")?, offset)?;
+    let offset = Expr::Coalesce(vec![count(Meaning::Offset).unwrap_or(Expr::bigint(0)), Expr::bigint(0)]);
+    let rows = sum_of_counts(count(Meaning::Limit)?, offset)?;
     let mut joins = Vec::new();
     let mut numbered = &mut **input;
     while let Logical::Join { kind, left, right, .. } = numbered {

@@ -1,6 +1,7 @@
 //! What the form of a recursion tells about its rounds: whether they end, and how many rows each has.
 
-use expr::{Coercion, Column, ColumnId, CompareOp, Expr};
+use expr::Operator::{Abs, Concatenate, Minus, Plus, Times};
+use expr::{Coercion, Column, ColumnId, CompareOp, Expr, Function, Meaning};
 use model::{Type, Value};
 use plan::logical::{JoinKind, Logical};
 
@@ -42,12 +43,12 @@ pub(super) fn keeps_growing(node: &Logical) -> bool {
             _ if size(&value) > MAX_EXPRESSION => None,
             (Logical::Project { input, exprs }, _) => grows(input, substitute(value, exprs), column),
             (Logical::CteScan { .. }, Expr::Column(_) | Expr::Literal(..)) => Some(false),
-            (Logical::CteScan { columns, .. }, Expr::Call { name, args, ty }) if let [a, b] = &args[..] => {
+            (Logical::CteScan { columns, .. }, Expr::Call { function, args, ty }) if let [a, b] = &args[..] => {
                 let is_own = |it: &Expr| bare(it).as_column().is_some_and(|it| columns.contains(&(it, column)));
-                let is_stride = |it: &Expr| match (&**name, as_literal(bare(it))) {
-                    ("+" | "||", Some(stride)) => !stride.is_null() && stride.as_int() != Some(0),
-                    ("+", None) => bare(it).as_column().is_some(),
-                    ("*", Some(factor)) => ty.is_integer() && factor.as_int() > Some(1),
+                let is_stride = |it: &Expr| match (function.operator(), as_literal(bare(it))) {
+                    (Some(Plus | Concatenate), Some(stride)) => !stride.is_null() && stride.as_int() != Some(0),
+                    (Some(Plus), None) => bare(it).as_column().is_some(),
+                    (Some(Times), Some(factor)) => ty.is_integer() && factor.as_int() > Some(1),
                     _ => false,
                 };
                 (is_own(a) && is_stride(b) || is_own(b) && is_stride(a)).then_some(true)
@@ -90,14 +91,13 @@ fn least_gain(value: &Expr, column: Column) -> Option<i128> {
         Expr::Cast { input, .. } => gain(input),
         Expr::Coalesce(values) => gain(values.first()?),
         Expr::Case { branches, otherwise } => branches.iter().map(|it| &it.1).chain([&**otherwise]).map(gain).min()?,
-        Expr::Call { name, args, .. } => match (&**name, args.as_slice()) {
-            ("abs", [operand]) => gain(operand),
-            ("greatest", _) => args.iter().map(gain).max()?,
-            ("+", [a, b] | [b, a]) if let Some(stride) = constant(b) => gain(a)?.checked_add(stride),
-            ("-", [a, b]) => gain(a)?.checked_sub(constant(b)?),
+        _ if let Some(args) = value.arguments_of(Meaning::Greatest) => args.iter().map(gain).max()?,
+        _ => match value.as_operation()? {
+            (Abs, [operand]) => gain(operand),
+            (Plus, [a, b] | [b, a]) if let Some(stride) = constant(b) => gain(a)?.checked_add(stride),
+            (Minus, [a, b]) => gain(a)?.checked_sub(constant(b)?),
             _ => None,
         },
-        _ => None,
     }
 }
 
@@ -126,7 +126,7 @@ struct Counter<'a> {
     /// As the step reads it.
     column: Column,
     /// Plus or minus.
-    operator: &'a str,
+    operator: &'a Function,
     stride: &'a Expr,
     /// Its value in the seed, if that is a constant.
     first: Option<Expr>,
@@ -136,7 +136,7 @@ impl Counter<'_> {
     fn after(&self, rounds: i64) -> Option<Expr> {
         let rounds = expr::coerce(Expr::bigint(rounds), Type::Int4, Coercion::Explicit).ok()?;
         let distance = expr::call("*", vec![self.stride.clone(), rounds]).ok()?;
-        let value = expr::call(self.operator, vec![self.first.clone()?, distance]).ok()?;
+        let value = self.operator.call(vec![self.first.clone()?, distance]).ok()?;
         expr::coerce(value, self.column.ty, Coercion::Explicit).ok()
     }
 
@@ -172,7 +172,7 @@ fn counters(recursion: &Logical) -> Vec<Counter<'_>> {
 fn counter<'a>(
     plan: &'a Logical,
     output: Column,
-    added: Option<(&'a str, &'a Expr)>,
+    added: Option<(&'a Function, &'a Expr)>,
     column: ColumnId,
 ) -> Option<Counter<'a>> {
     let is_stride = |it: &Expr| as_literal(uncast(it)).is_some_and(|it| !it.is_null() && it.as_int() != Some(0));
@@ -181,13 +181,15 @@ fn counter<'a>(
     match plan {
         Logical::Project { input, exprs } => match &exprs.iter().find(|(made, _)| *made == output)?.1 {
             Expr::Column(source) => counter(input, *source, added, column),
-            Expr::Call { name, args, ty } if added.is_none() && matches!(&**name, "+" | "-") && is_exact(*ty) => {
+            Expr::Call { function, args, ty }
+                if added.is_none() && matches!(function.operator(), Some(Plus | Minus)) && is_exact(*ty) =>
+            {
                 let (source, stride) = match &args[..] {
                     [Expr::Column(source), stride] => (source, stride),
-                    [stride, Expr::Column(source)] if &**name == "+" => (source, stride),
+                    [stride, Expr::Column(source)] if function.operator() == Some(Plus) => (source, stride),
                     _ => return None,
                 };
-                counter(input, *source, Some((name, stride)), column).filter(|_| is_stride(stride))
+                counter(input, *source, Some((function, stride)), column).filter(|_| is_stride(stride))
             }
             _ => None,
         },

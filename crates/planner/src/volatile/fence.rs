@@ -12,7 +12,7 @@
 
 use std::collections::HashMap;
 
-use expr::{Column, Expr, SortKey};
+use expr::{Column, Expr, Meaning, SortKey};
 use model::{Result, SqlError};
 use plan::logical::{CteId, JoinKind, Logical};
 use plan::{Columns, RowOrder, Window};
@@ -390,9 +390,7 @@ fn max_rows(plan: &Logical) -> Option<u64> {
 
 /// Whether the binder has made this condition of a LIMIT or OFFSET that is not a constant.
 fn is_computed_limit(predicate: &Expr) -> bool {
-    let mut is_found = false;
-    predicate.visit(&mut |part| is_found |= matches!(part, Expr::Call { name, .. } if name == "(limit)"));
-    is_found
+    predicate.calls_any(&[Meaning::Limit])
 }
 
 /// The last window of the query whose select list is computed from these rows.

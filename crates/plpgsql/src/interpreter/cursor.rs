@@ -87,7 +87,7 @@ impl Cursor {
         let fields = &rows.fields[..rows.fields.len() - hidden];
         let columns = fields.iter().map(|field| (field.name.clone(), field.ty)).collect();
         let declared =
-            fields.iter().map(|field| DeclaredType::of_column(field.ty, field.modifier, field.letters)).collect();
+            fields.iter().map(|field| DeclaredType::of_column(field.ty, field.modifier, field.collation)).collect();
         Ok(Self {
             columns,
             declared,

@@ -64,7 +64,7 @@ pub fn call<'a>(
         let on_conflict = compiled.program.on_conflict.unwrap_or_else(|| host.settings().on_conflict);
         let variables = Arc::new(Variables {
             on_conflict,
-            letters: callee.letters,
+            collation: callee.collation,
             may_have_stale_names: host.sees_new_definitions(),
             ..Variables::default()
         });

@@ -21,7 +21,7 @@ pub(super) fn fields(style: ExplainStyle) -> Fields {
         origin: None,
         row_type: None,
         modifier: None,
-        letters: sql::Letters::Default,
+        collation: sql::Collation::Default,
     }]
     .into()
 }

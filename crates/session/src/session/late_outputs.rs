@@ -8,11 +8,11 @@
 use std::sync::{Arc, Weak};
 
 use dispatch::{Fields, Rows, Spool, Work};
+use expr::Collation;
 use futures::future::BoxFuture;
 use memory::Reservation;
 use model::{Batch, Result, RoleId, SqlState, Type, Value};
 use parking_lot::Mutex;
-use plan::Letters;
 use plpgsql::{LateResult, ParkedRows};
 use sql::{LateOutputs, Parameters, Parsed, Redefinition};
 
@@ -271,16 +271,16 @@ impl Session {
         let types = Vec::from_iter(fields.iter().map(|field| field.ty));
         let layouts = Vec::from_iter(types.iter().map(|ty| ty.layout()));
         let width = types.len() - calls.outputs.inputs;
-        let letters = Vec::from_iter(fields[width..].iter().map(|field| field.letters));
+        let collations = Vec::from_iter(fields[width..].iter().map(|field| field.collation));
         let mut taken = self.memory.guarded(|| Ok(Vec::from_iter((0..batch.rows()).map(|row| batch.row(row)))))?;
         let inputs = |row: &Vec<Value>| row[width..].iter().cloned().zip(types[width..].iter().copied()).collect();
         let inputs: Vec<Vec<_>> = taken.iter().map(inputs).collect();
-        let computed = match self.late_outputs_for(calls, &inputs, &letters).await {
+        let computed = match self.late_outputs_for(calls, &inputs, &collations).await {
             // Some functions can be called only with constants, which a routine's variables were.
             Err(error) if error.state == SqlState::FEATURE_NOT_SUPPORTED && inputs.len() > 1 => {
                 let mut computed = Vec::new();
                 for row in inputs.chunks(1) {
-                    computed.extend(self.late_outputs_for(calls, row, &letters).await?);
+                    computed.extend(self.late_outputs_for(calls, row, &collations).await?);
                 }
                 computed
             }
@@ -303,10 +303,10 @@ impl Session {
         &'a mut self,
         calls: &'a LateCalls,
         inputs: &'a [TypedRow],
-        letters: &'a [Letters],
+        collations: &'a [Collation],
     ) -> BoxFuture<'a, Result<Vec<TypedRow>>> {
         Box::pin(async move {
-            let (query, parameters) = self.memory.guarded(|| calls.outputs.query_for(inputs, letters))?;
+            let (query, parameters) = self.memory.guarded(|| calls.outputs.query_for(inputs, collations))?;
             let names = Names { role: calls.role, search_path: calls.search_path.clone(), has_rights: false };
             let differ = names.role != self.current_role() || names.search_path != self.settings.text("search_path");
             self.return_to_bind(None, differ.then_some(names));

@@ -186,7 +186,7 @@ pub(super) fn output_fields(callee: &Callee) -> Option<Fields> {
         origin: None,
         row_type: None,
         modifier: None,
-        letters: sql::Letters::Default,
+        collation: sql::Collation::Default,
     };
     callee.routine.outputs().next().map(|_| callee.columns.iter().map(field).collect())
 }

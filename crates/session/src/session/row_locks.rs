@@ -59,9 +59,9 @@ impl Locking {
 
     /// Gives up an attempt that had its locks. Returns whether the statement may run again.
     pub fn give_up_attempt(&mut self) -> bool {
-        let is_repeatable = self.may_run_again();
+        let may_run_again = self.may_run_again();
         self.failed_attempts += 1;
-        is_repeatable && self.failed_attempts < MAX_ATTEMPTS
+        may_run_again && self.failed_attempts < MAX_ATTEMPTS
     }
 
     /// For `ledgerline.force_retries`. Returns whether the attempt is to be thrown away.
@@ -71,13 +71,13 @@ impl Locking {
 
     /// Turns to whole tables if the statement cannot be run twice. Returns whether it has just done so.
     pub fn escalate_for(&mut self, bound: &Bound) -> bool {
-        let must_escalate = self.is_by_rows && !is_repeatable(bound);
+        let must_escalate = self.is_by_rows && !may_be_restarted(bound);
         self.is_by_rows &= !must_escalate;
         must_escalate
     }
 }
 
-fn is_repeatable(bound: &Bound) -> bool {
+fn may_be_restarted(bound: &Bound) -> bool {
     if bound.call.is_some() || bound.called_names.iter().any(|name| name == "set_config") {
         return false;
     }

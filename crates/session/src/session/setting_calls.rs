@@ -7,7 +7,7 @@
 
 use dispatch::ReadView;
 use expr::system::FunctionId;
-use expr::{Column, ColumnId, Expr};
+use expr::{Column, ColumnId, Expr, Meaning};
 use model::{Result, Type, Value};
 use plan::logical::{Logical, Query};
 use sql::{Bound, Invocation, Statement};
@@ -108,9 +108,11 @@ fn may_hold_moment(ty: Type) -> bool {
 
 /// Whether it may read a date from a text, and so depend on the order of day and month. Dates are always written in one way.
 fn may_read_date(expr: &Expr) -> bool {
-    const READ_NO_DATE: [&str; 4] = ["date_trunc", "make_timestamptz", "timezone", "to_timestamp"];
     may_hold_moment(expr.ty())
-        && !matches!(expr, Expr::Call { name, .. } if READ_NO_DATE.contains(&&**name))
+        && !matches!(
+            expr.meaning(),
+            Some(Meaning::PeriodStart | Meaning::OtherTruncation | Meaning::Instant | Meaning::AtTimeZone)
+        )
         && expr.children().iter().any(|it| !may_hold_moment(it.ty()) && it.ty() != Type::Interval)
 }
 
@@ -120,10 +122,9 @@ pub(super) fn settings_of(expr: &Expr) -> &'static [&'static str] {
     match expr {
         _ if is_routine_call(expr) => &[TIME_ZONE, DATE_STYLE, QUOTING, SEARCH_PATH],
         _ if uses_search_path(expr) => &[SEARCH_PATH],
-        Expr::Call { name, .. } if name == "format" && has_moment() => &[TIME_ZONE, QUOTING],
-        Expr::Call { name, .. } if name == "format" || name == "quote_ident" => &[QUOTING],
-        Expr::Call { name, args, .. } if name == "to_char" && !may_hold_instant(args[0].ty()) => &[],
-        Expr::Call { name, .. } if name == "to_date" => &[],
+        _ if expr.meaning() == Some(Meaning::Format) && has_moment() => &[TIME_ZONE, QUOTING],
+        _ if matches!(expr.meaning(), Some(Meaning::Format | Meaning::QuotedIdentifier)) => &[QUOTING],
+        _ if matches!(expr.meaning(), Some(Meaning::TimestampText | Meaning::DateFromText)) => &[],
         // Such as `now()`, which is the same instant everywhere.
         Expr::Call { args, .. } if args.is_empty() && expr.ty() == Type::TimestampTz => &[],
         Expr::Cast { input, to, .. } if input.ty() == Type::Interval && to.is_string() => &[INTERVAL_STYLE],

@@ -70,7 +70,7 @@ fn text_fields(names: &[&str]) -> Fields {
             origin: None,
             row_type: None,
             modifier: None,
-            letters: sql::Letters::Default,
+            collation: sql::Collation::Default,
         })
         .collect()
 }

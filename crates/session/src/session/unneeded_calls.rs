@@ -128,7 +128,7 @@ fn is_harmless(plan: &Logical) -> bool {
 }
 
 /// Whether it also ends, and computes the same rows each time.
-fn is_repeatable(plan: &Logical) -> bool {
+fn may_be_probed_exactly(plan: &Logical) -> bool {
     let mut may_differ = plan.is_volatile();
     plan.visit(&mut |node| {
         may_differ |= matches!(node, Logical::Recursive { .. } | Logical::SystemScan(_) | Logical::Limit { .. });
@@ -322,7 +322,7 @@ impl Session {
                 *node = input.take();
             }
         });
-        let exact = parts_to_probe(&root, demand, is_repeatable);
+        let exact = parts_to_probe(&root, demand, may_be_probed_exactly);
         let is_exact = exact.is_some();
         let may_be_left = calls.first_given_up().is_some() && calls.put_off[0].may_be_left_to_rows;
         let parts =

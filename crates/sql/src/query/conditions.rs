@@ -300,13 +300,13 @@ impl Binder<'_> {
     /// not interpreted for the rows that a join drops.
     pub fn varies(&self, condition: &Expr) -> bool {
         self.evaluates_for_each_row(condition, |part, is_in_subquery| match part {
-            _ if part.volatile_function().is_none() || part.is_stand_in() => false,
+            _ if !part.is_volatile_call() || part.is_stand_in() => false,
             Expr::SystemFunctionCall { function, .. } if is_in_subquery => function.changes_state,
             _ => !self.calls.only_computing.contains(part),
         })
     }
 
     pub(super) fn changes_state(&self, condition: &Expr) -> bool {
-        self.evaluates_for_each_row(condition, |part, _| part.volatile_function().is_some() && part.changes_state())
+        self.evaluates_for_each_row(condition, |part, _| part.is_volatile_call() && part.changes_state())
     }
 }

@@ -229,7 +229,7 @@ impl Binder<'_> {
                 other => other.unconstrained(),
             };
             let field = self.field(name.clone(), ty);
-            self.letter_cases.note(field.column, output);
+            self.collations.note(field.column, output);
             self.columns.set_modifier(field.column, self.modifier_of_column(output));
             fields.push(field);
         }

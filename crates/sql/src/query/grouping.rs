@@ -357,7 +357,7 @@ impl Binder<'_> {
         let mut as_column = |key: &Expr| {
             key.as_column().filter(|column| unclaimed.remove(&column.id)).unwrap_or_else(|| {
                 let column = self.columns.add(key.to_sql(&|id| self.columns.name(id).to_owned()), key.ty());
-                self.letter_cases.note(column, key);
+                self.collations.note(column, key);
                 computed.push((column, key.clone()));
                 column
             })
@@ -384,7 +384,7 @@ impl Binder<'_> {
         } else {
             let outputs: Vec<_> = inputs.iter().map(|input| self.columns.add_like(*input)).collect();
             for (output, input) in outputs.iter().zip(&inputs) {
-                self.letter_cases.note(*output, &(*input).into());
+                self.collations.note(*output, &(*input).into());
             }
             let keys = outputs.iter().copied().zip(inputs).collect();
             let set_number = self.columns.add("grouping_set", Type::Int4);
@@ -534,7 +534,7 @@ impl Binder<'_> {
 
     fn any_value(&mut self, value: Expr, aggregates: &mut Vec<(Column, Aggregate)>) -> Column {
         let column = self.columns.add(value.to_sql(&|id| self.columns.name(id).to_owned()), value.ty());
-        self.letter_cases.note(column, &value);
+        self.collations.note(column, &value);
         self.columns.set_modifier(column, self.modifier_of_column(&value));
         aggregates.push((column, Aggregate::new(AggregateFunction::AnyValue, vec![value], column.ty)));
         column

@@ -101,7 +101,7 @@ impl Binder<'_> {
             equal.push((left, right));
             let ty = expr::common_type("JOIN/USING", &[left.ty, right.ty])?;
             let op = if join.is_as_of && equal.len() == names.len() { CompareOp::GtEq } else { CompareOp::Eq };
-            equalities.push(self.letter_cases.compare(op, left.into(), right.into())?);
+            equalities.push(self.collations.compare(op, left.into(), right.into())?);
             let coerced = |column: Column| expr::coerce(column.into(), ty, Coercion::Implicit);
             let value = match join.preserved {
                 Preserved::Neither if op == CompareOp::Eq && left.ty != ty && right.ty == ty => right.into(),
@@ -113,7 +113,7 @@ impl Binder<'_> {
             let column =
                 value.as_column().filter(|side| self.columns.modifier(*side) == modifier).unwrap_or_else(|| {
                     let column = self.columns.add(name, value.ty());
-                    self.letter_cases.note(column, &value);
+                    self.collations.note(column, &value);
                     self.columns.set_modifier(column, modifier);
                     self.level().merged_columns.insert(column.id, value.clone());
                     computed.push((column, value));

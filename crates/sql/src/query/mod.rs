@@ -95,7 +95,7 @@ impl Binder<'_> {
             fields.push(self.field(format!("column{}", position + 1), ty));
             let modifier = agreed(values.iter().map(|row| self.modifier_of(&row[position])));
             self.columns.set_modifier(fields[position].column, modifier);
-            self.letter_cases.note_all(fields[position].column, rows.iter().map(|row| &row[position]));
+            self.collations.note_all(fields[position].column, rows.iter().map(|row| &row[position]));
         }
         self.modifiers.constant_outputs = match rows.as_slice() {
             [row] if row.iter().all(|value| value.columns().is_empty()) => {
@@ -179,7 +179,7 @@ impl Binder<'_> {
         debug_assert!(fields.iter().all(|field| field.column.ty != Type::Unknown));
         for field in &fields {
             self.columns.row_types.extend(self.row_type_oid(field.column.ty).map(|oid| (field.column.id, oid)));
-            self.columns.letters.extend(self.letter_cases.passed_on_by(field.column).map(|it| (field.column.id, it)));
+            self.columns.collations.extend(self.collations.passed_on_by(field.column).map(|it| (field.column.id, it)));
         }
         let outputs = fields.into_iter().map(|field| (field.name, field.column)).collect();
         self.columns.has_hidden_rows &= !self.catalog.roles().is_superuser(self.environment.session_role());

@@ -38,7 +38,7 @@ impl TargetKey {
     fn sort_key(&self, targets: &[Expr]) -> SortKey {
         let value = targets[self.target].clone();
         let expr = match self.has_order_key {
-            true => crate::letter_case::key_of_text(value).expect("a key was made of it when it was bound"),
+            true => expr::key_of_text(value).expect("a key was made of it when it was bound"),
             false => expr::key_of(value),
         };
         SortKey { expr, descending: self.descending, nulls_first: self.nulls_first }
@@ -151,8 +151,8 @@ impl Binder<'_> {
                 subqueries.push((expr, target));
             }
             if targets.order_by.iter().all(|earlier| earlier.target != target) {
-                let key = self.letter_cases.order_key(targets.exprs[target].clone())?;
-                let has_order_key = crate::letter_case::is_order_key(&key);
+                let key = self.collations.order_key(targets.exprs[target].clone())?;
+                let has_order_key = expr::type_behind_key(&key).is_some();
                 targets.order_by.push(TargetKey { target, descending, nulls_first, has_order_key });
             }
         }
@@ -516,6 +516,6 @@ impl Binder<'_> {
 
 fn makes_volatile_call(expr: &Expr) -> bool {
     let mut found = false;
-    expr.visit(&mut |part| found |= part.volatile_function().is_some() && !part.is_stand_in());
+    expr.visit(&mut |part| found |= part.is_volatile_call() && !part.is_stand_in());
     found
 }

@@ -87,7 +87,7 @@ impl Binder<'_> {
             let ty = unify_in_place(operation, arms.iter_mut().map(|arm| &mut arm.outputs[position].1).collect())?;
             fields.push(self.field(arms[0].outputs[position].0.clone(), ty));
             self.columns.set_modifier(fields[position].column, modifier);
-            self.letter_cases.note_all(fields[position].column, arms.iter().map(|arm| &arm.outputs[position].1));
+            self.collations.note_all(fields[position].column, arms.iter().map(|arm| &arm.outputs[position].1));
         }
         let inputs = arms.into_iter().map(|arm| self.conform(arm, &fields)).try_collect()?;
         Ok((Logical::UnionAll { columns: columns_of(&fields), inputs }, fields))

@@ -21,7 +21,6 @@ use crate::set_functions::{EXPAND_ARRAY, Set, column_names, json_function};
 impl Binder<'_> {
     /// The sets that a call stands for, and the columns that it has in FROM, which are made of their values.
     pub fn set_call(&mut self, name: &str, args: Vec<Expr>) -> Result<(Vec<Set>, Vec<Expr>)> {
-        self.letter_cases.check_pattern(name, &args)?;
         let sets = if json_function(name).is_some() { self.json_sets(name, args)? } else { self.sets(name, args)? };
         let mut values: Vec<Expr> = sets.iter().map(|set| set.column().into()).collect();
         if name == "regexp_matches" {
@@ -33,7 +32,7 @@ impl Binder<'_> {
     /// The elements of the array that one of the binder's own functions makes for the function `name`.
     pub fn elements_from(&mut self, function: &str, name: &str, args: Vec<Expr>) -> Result<Set> {
         let missing = no_such_function(name, &args);
-        let array = expr::call(&format!("({function})"), args);
+        let array = self.collations.call(&format!("({function})"), args);
         Ok(self.elements(array.map_err(|error| if error.state == missing.state { missing } else { error })?)?.1)
     }
 
@@ -113,7 +112,7 @@ impl Binder<'_> {
     pub fn elements(&mut self, array: Expr) -> Result<(Column, Set)> {
         let ty = array.ty().element().ok_or_else(|| SqlError::internal("only an array has elements"))?;
         let column = self.columns.add("unnest", ty);
-        self.letter_cases.note(column, &array);
+        self.collations.note(column, &array);
         Ok((column, Set::Elements(column, self.evaluated_once(array))))
     }
 

@@ -26,7 +26,7 @@ use crate::refusal::refuse;
 use crate::scalar::resolve_unknown;
 use crate::scope::Clause;
 use crate::syntax::Command;
-use crate::variables::{Letters, Variables};
+use crate::variables::{Collation, Variables};
 
 /// Over all the calls of a statement, since each function may call others many times.
 const MAX_STEPS: usize = 5000;
@@ -89,7 +89,7 @@ impl ProgramBuilder for Builder<'_, '_> {
 
     fn variable(&mut self, name: &str, ty: Type) -> Column {
         let column = self.binder.columns.add(name, ty);
-        self.binder.letter_cases.note(column, &Expr::null(ty));
+        self.binder.collations.note(column, &Expr::null(ty));
         self.variables.push(column);
         column
     }
@@ -149,7 +149,7 @@ impl ProgramBuilder for Builder<'_, '_> {
         let outputs = outputs.into_iter().map(|(name, value)| Ok((name, resolve_unknown(value)?)));
         let rows = Rows { plan, outputs: outputs.collect::<Result<_>>()? };
         let declared = |binder: &mut Binder, value: &Expr| {
-            crate::DeclaredType::of_column(value.ty(), binder.modifier_of_column(value), binder.letter_cases.of(value))
+            crate::DeclaredType::of_column(value.ty(), binder.modifier_of_column(value), binder.collations.of(value))
         };
         let types: Vec<_> = rows.outputs.iter().map(|(_, value)| declared(self.binder, value)).collect();
         let names: Vec<_> = rows.outputs.iter().map(|(name, _)| name.clone()).collect();
@@ -271,7 +271,7 @@ impl Builder<'_, '_> {
             let value =
                 input.map_or_else(|| self.call_so_far(Some(variable.into())), |(_, value)| Ok(value.clone()))?;
             let column = self.binder.columns.add_like(variable);
-            self.binder.letter_cases.note_stored(column);
+            self.binder.collations.note_stored(column);
             computed.push((column, value));
             plan.visit_mut(&mut |node| {
                 for expr in node.exprs_mut() {
@@ -330,9 +330,9 @@ impl Binder<'_> {
     pub(super) fn compiled_value(&mut self, call: &Call, is_volatile: bool) -> Result<Option<Expr>> {
         let callee = &call.callee;
         let is_plain = callee.routine.language == Language::PlPgSql
-            && callee.letters == Letters::Default
+            && callee.collation == Collation::Default
             && callee.zero_based.is_empty()
-            && call.arguments.iter().all(|argument| self.letter_cases.is_plain(argument));
+            && call.arguments.iter().all(|argument| self.collations.is_plain(argument));
         if !is_plain || !version::allows(FormatVersion::V4) || self.recorder.is_some() || !self.may_see_into(call) {
             return Ok(None);
         }

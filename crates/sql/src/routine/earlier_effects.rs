@@ -61,7 +61,7 @@ impl Binder<'_> {
         if result == value {
             Ok(value)
         } else {
-            self.result_under_letters(result, self.letter_cases.of_all([&value].into_iter()))
+            self.result_under_collation(result, self.collations.of_all([&value].into_iter()))
         }
     }
 

@@ -3,7 +3,7 @@
 //! The session makes an interpreted call before the statement runs. If the call, or a `set_config` before it, may change a
 //! setting such as the time zone, the session first computes the [`EarlierValues`] that depend on one, all in one query.
 
-use expr::Expr;
+use expr::{Expr, Meaning};
 use model::{Result, Type};
 
 use super::lookup::Call;
@@ -19,7 +19,7 @@ fn may_depend_on_setting(expr: &Expr) -> bool {
     expr.visit(&mut |part| {
         is_found |= match part {
             Expr::Call { args, .. } if args.is_empty() && part.ty() == Type::TimestampTz => false,
-            Expr::Call { name, .. } if name == "format" || name == "quote_ident" => true,
+            _ if matches!(part.meaning(), Some(Meaning::Format | Meaning::QuotedIdentifier)) => true,
             Expr::Cast { input, .. } if matches!(**input, Expr::Literal(_, Type::Unknown)) => false,
             Expr::Cast { input, to, .. } if input.ty() == Type::Interval && to.is_string() => true,
             Expr::Call { .. } | Expr::Cast { .. } => {
@@ -53,7 +53,7 @@ impl Binder<'_> {
             let result = Expr::Literal(result.clone(), value.ty());
             self.modifiers.stable_values += 1;
             self.calls.uncomputed.truncate(before);
-            let result = self.result_under_letters(result, self.letter_cases.of_all([&value].into_iter()))?;
+            let result = self.result_under_collation(result, self.collations.of_all([&value].into_iter()))?;
             self.calls.replaced.push((value, result.clone()));
             return Ok(result);
         }

@@ -6,7 +6,7 @@
 use std::collections::HashSet;
 use std::sync::Arc;
 
-use expr::{Coercion, Column, Expr};
+use expr::{Coercion, Column, Expr, Operator};
 use itertools::Itertools;
 use model::catalog::{Language, Parameter, Routine, Volatility};
 use model::{Result, SqlError, SqlState, Type, Value};
@@ -20,7 +20,7 @@ use crate::invocation::Callee;
 use crate::mentions::{ClosedCall, Mention, sealed};
 use crate::node_id::NodeId;
 use crate::query::Rows;
-use crate::refusal::{FAIL, refuse};
+use crate::refusal::refuse;
 use crate::scalar::{coerce_or, is_null, not};
 use crate::scope::Clause;
 use crate::syntax::{ast, parse};
@@ -90,9 +90,7 @@ fn stays_a_call(call: &Call, body: &Expr, nested: &[ClosedCall], has_stable_valu
     let mut is_stable = has_stable_value || !body.is_immutable();
     // Joining a text with another type is stable, whatever that type is.
     body.visit(&mut |part| {
-        if let Expr::Call { name, args, .. } = part
-            && name == "||"
-        {
+        if let Some((Operator::Concatenate, args)) = part.as_operation() {
             is_stable |= args
                 .iter()
                 .any(|it| matches!(it, Expr::Cast { input, explicit: false, .. } if !input.ty().is_string()));
@@ -114,10 +112,9 @@ pub(super) fn only_if(is_called: Expr, value: Expr) -> Expr {
 /// The volatile counts of LIMIT and OFFSET are left out, since they see to being computed for each outer row.
 fn varies(plan: &Logical, binder: &Binder) -> bool {
     let mut varies = false;
-    let mut note = |part: &Expr| varies |= part.volatile_function().is_some_and(|name| name != FAIL);
     plan.visit(&mut |node| {
         if !binder.is_drawn_count(node) {
-            node.exprs().into_iter().for_each(|expr| expr.visit(&mut note));
+            varies |= node.exprs().into_iter().any(Expr::has_varying_call);
         }
     });
     varies
@@ -193,7 +190,7 @@ impl Binder<'_> {
         let (plan, columns) = self.as_subquery(call, body, false)?;
         let value = self.columns.add(&call.callee.routine.name.name, columns[0].ty);
         if !value.ty.has_records() {
-            self.letter_cases.note_as(value, call.callee.letters);
+            self.collations.note_as(value, call.callee.collation);
         }
         let plan = plan.project(vec![(value, columns[0].into())]);
         Ok(self.defer_subquery(JoinKind::Single, plan, &[value]).remove(0))
@@ -282,7 +279,7 @@ impl Binder<'_> {
             // The body may group by one of two parameters that are given the same column.
             if !is_constant && (value.as_column().is_none() || self.has_deferred(&value) || values.contains(&value)) {
                 let column = self.columns.add(&parameter.name, value.ty());
-                self.letter_cases.note(column, &value);
+                self.collations.note(column, &value);
                 body.stand_ins.push((column, std::mem::replace(&mut value, column.into())));
             }
             if routine.is_strict && !matches!(&value, Expr::Literal(literal, _) if *literal != Value::Null) {

@@ -57,9 +57,9 @@ impl Binder<'_> {
     fn for_each_row(&mut self, Call { callee, arguments, .. }: Call, is_volatile: bool) -> Result<Expr> {
         let routine = &callee.routine;
         let oid = |oid: Option<u32>| Expr::Literal(oid.map_or(Value::Null, |oid| Value::Int(oid.into())), Type::Oid);
-        let letters = Expr::bigint(callee.letters as i64);
+        let collation = Expr::bigint(callee.collation as i64);
         let zero_based = Expr::Literal(Value::Bytes(callee.zero_based), Type::Bytea);
-        let args = [oid(Some(routine.id.0)), oid(callee.element.map(Type::oid)), letters, zero_based]
+        let args = [oid(Some(routine.id.0)), oid(callee.element.map(Type::oid)), collation, zero_based]
             .into_iter()
             .chain(arguments)
             .collect();
@@ -102,12 +102,12 @@ impl Binder<'_> {
         Ok(match self.result_of(&call)? {
             CallResult::Rows(rows) => {
                 let value = Expr::Literal(rows.first().map_or(Value::Null, |row| row[0].clone()), ty);
-                self.under_letters(value, call.callee.letters)?
+                self.under_collation(value, call.callee.collation)?
             }
             CallResult::Drawn(rows) => {
                 let value = Expr::Literal(rows.first().map_or(Value::Null, |row| row[0].clone()), ty);
                 let value = self.for_one_row(&call.callee.routine, value);
-                self.under_letters(value, call.callee.letters)?
+                self.under_collation(value, call.callee.collation)?
             }
             CallResult::Failed(error) => failure(&call.callee.routine, &error, ty),
             CallResult::Varies | CallResult::Effect(..) => {

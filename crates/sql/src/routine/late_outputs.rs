@@ -6,10 +6,10 @@
 
 use std::sync::Arc;
 
+use expr::Collation;
 use itertools::Itertools;
 use model::catalog::{Routine, Volatility};
 use model::{Result, SqlError, Type, Value};
-use plan::Letters;
 
 use super::earlier_effects::uses_session_state;
 use super::late_reads::LateReads;
@@ -103,11 +103,11 @@ fn number_in(key: &Expr) -> Option<usize> {
     if let ExprKind::Literal(Literal::Number(digits)) = &key.kind { digits.parse().ok() } else { None }
 }
 
-fn collation_name(letters: Letters) -> Option<&'static str> {
-    match letters {
-        Letters::Unicode => Some("C.utf8"),
-        Letters::Icu => Some(ICU_COLLATION),
-        Letters::Default | Letters::Ascii | Letters::InDoubt => None,
+fn collation_name(collation: Collation) -> Option<&'static str> {
+    match collation {
+        Collation::CUtf8 => Some("C.utf8"),
+        Collation::Icu => Some(ICU_COLLATION),
+        Collation::Default | Collation::C | Collation::Indeterminate => None,
     }
 }
 
@@ -254,7 +254,9 @@ impl LateOutputs {
     pub fn suit(&self, query: &plan::logical::Query) -> bool {
         let (written, inputs) = query.outputs.split_at(query.outputs.len() - self.inputs);
         self.last_numbered <= written.len()
-            && inputs.iter().all(|(_, it)| !it.ty.has_records() && query.columns.letters_of(*it) != Letters::InDoubt)
+            && inputs
+                .iter()
+                .all(|(_, it)| !it.ty.has_records() && query.columns.collation_of(*it) != Collation::Indeterminate)
     }
 
     /// Their positions among so many written outputs.
@@ -263,11 +265,15 @@ impl LateOutputs {
     }
 
     /// The query that computes them for some rows of inputs, in their order, and its parameters.
-    /// `letters` has the collation of each input.
-    pub fn query_for(&self, rows: &[Vec<(Value, Type)>], letters: &[Letters]) -> Result<(Parsed, Vec<(Value, Type)>)> {
+    /// `of_inputs` has the collation of each input.
+    pub fn query_for(
+        &self,
+        rows: &[Vec<(Value, Type)>],
+        of_inputs: &[Collation],
+    ) -> Result<(Parsed, Vec<(Value, Type)>)> {
         let first = self.parameters.len() + 1;
         let name = |input: usize| format!("input{input}");
-        let collations = Vec::from_iter(letters.iter().copied().map(collation_name));
+        let collations = Vec::from_iter(of_inputs.iter().copied().map(collation_name));
         let spell = |row: usize| {
             let inputs = (first + row * self.inputs..).zip(&collations).map(|(number, collation)| match collation {
                 Some(collation) => format!("${number} COLLATE \"{collation}\", "),

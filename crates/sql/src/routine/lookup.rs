@@ -16,7 +16,7 @@ use crate::parameters::Parameters;
 use crate::relation::no_such_relation;
 use crate::scalar::{no_such_function, round_time};
 use crate::syntax::{ast, syntax_error};
-use crate::variables::{DeclaredType, Letters};
+use crate::variables::{Collation, DeclaredType};
 
 /// PostgreSQL has these for a `char(n)`, and passes one to any other function as a text.
 const DECLARED_FOR_CHAR: [&str; 7] =
@@ -47,20 +47,20 @@ struct Candidate {
 
 impl DeclaredType {
     pub fn plain(ty: Type) -> Self {
-        Self { ty, second_digits: None, letters: None }
+        Self { ty, second_digits: None, collation: None }
     }
 
     /// That of a query's column.
-    pub fn of_column(ty: Type, modifier: Option<plan::Modifier>, letters: Letters) -> Self {
+    pub fn of_column(ty: Type, modifier: Option<plan::Modifier>, collation: Collation) -> Self {
         let (ty, second_digits) = modifier.unwrap_or((ty.unconstrained(), None));
-        Self { ty, second_digits, letters: Some(letters) }
+        Self { ty, second_digits, collation: Some(collation) }
     }
 
     pub fn parse(text: &str) -> Result<Self> {
         crate::syntax::parse_named_type(text).map(|named| Self {
             ty: named.ty,
             second_digits: named.second_digits,
-            letters: None,
+            collation: None,
         })
     }
 
@@ -74,10 +74,10 @@ impl DeclaredType {
 pub fn column_types(environment: &dyn Environment, name: &[String]) -> Result<Vec<(String, DeclaredType)>> {
     let binder = Binder::new(environment, Parameters::Values(&[]));
     let relation = binder.find_relation(name)?.ok_or_else(|| no_such_relation(name))?;
-    let declared = |(it, letters): (&TableColumn, Letters)| {
-        (it.name.clone(), DeclaredType { ty: it.ty, second_digits: it.second_digits, letters: Some(letters) })
+    let declared = |(it, collation): (&TableColumn, Collation)| {
+        (it.name.clone(), DeclaredType { ty: it.ty, second_digits: it.second_digits, collation: Some(collation) })
     };
-    Ok(relation.own_columns().iter().zip(binder.letters_of_columns(&relation)?).map(declared).collect())
+    Ok(relation.own_columns().iter().zip(binder.collations_of_columns(&relation)?).map(declared).collect())
 }
 
 /// Turns the error for an unknown type into a refusal, if it is a relation's row type.
@@ -97,7 +97,7 @@ pub fn callee_of(catalog: &Catalog, routine: &Arc<Routine>, element: Option<Type
         Returns::Outputs => (1..).zip(routine.outputs()).map(output).collect::<Result<_>>()?,
         Returns::Row(relation) => catalog.row_columns(relation)?.iter().map(|it| (it.name.clone(), it.ty)).collect(),
     };
-    Ok(Callee { routine: routine.clone(), element, letters: Letters::Default, zero_based: Vec::new(), columns })
+    Ok(Callee { routine: routine.clone(), element, collation: Collation::Default, zero_based: Vec::new(), columns })
 }
 
 /// A parameter as a column, so that its default is stored and bound as a column's is.
@@ -426,10 +426,10 @@ impl Binder<'_> {
                 arguments.push(value);
             }
         }
-        let letters = self.letter_cases.of_all(arguments.iter());
+        let collation = self.collations.of_all(arguments.iter());
         let zero_based = (0..=u8::MAX).zip(&arguments).filter(|(_, it)| matches!(it.ty(), Type::ZeroBasedArray(_)));
         let zero_based = zero_based.map(|(position, _)| position).collect();
-        let callee = Callee { letters, zero_based, ..callee_of(&self.catalog, routine, *element)? };
+        let callee = Callee { collation, zero_based, ..callee_of(&self.catalog, routine, *element)? };
         Ok(Call { callee, arguments, is_made_once: false, output_arguments })
     }
 }

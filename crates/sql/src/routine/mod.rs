@@ -103,15 +103,15 @@ impl Binder<'_> {
         if call.callee.routine.returns_set {
             return self.interpreted_set(call);
         }
-        let letters = call.callee.letters;
+        let collation = call.callee.collation;
         if let Some(value) = self.drawn_default(&call)? {
-            return self.result_under_letters(value, letters);
+            return self.result_under_collation(value, collation);
         }
         let value = self.for_calling_row(call, |binder, call| match binder.inline_value(&call)? {
             Some(value) => Ok(value),
             None => binder.interpreted_value(call),
         })?;
-        self.result_under_letters(value, letters)
+        self.result_under_collation(value, collation)
     }
 
     /// Binds a call in FROM, unless it is of a built-in function.
@@ -168,10 +168,10 @@ impl Binder<'_> {
                 let names = call.callee.columns.iter().map(named).collect();
                 let inlined = if with_ordinality { None } else { self.inline_rows(&call)? };
                 let row_type = call.callee.routine.row_type();
-                let letters = self.letters_of_result(&call.callee)?;
+                let collation = self.collations_of_result(&call.callee)?;
                 let (plan, mut columns) = inlined.map_or_else(|| self.interpreted_rows(call), Ok)?;
                 let plan = self.as_declared(plan, &mut columns, row_type)?;
-                self.give_letters(columns.iter().copied().zip(letters))?;
+                self.give_collations(columns.iter().copied().zip(collation))?;
                 (plan, columns, names)
             }
         };

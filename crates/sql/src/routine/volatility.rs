@@ -6,9 +6,8 @@
 
 use std::sync::Arc;
 
-use expr::Expr;
 use model::catalog::{Distribution, Relation, Routine, Volatility};
-use model::{LockMode, Result, SqlState, Type};
+use model::{LockMode, Result, SqlState};
 
 use super::earlier_effects::{uses_sequence, uses_session_state};
 use super::once::names_called_once;
@@ -153,9 +152,7 @@ impl Binder<'_> {
 
     /// Whether it may name a volatile built-in function.
     fn may_name_volatile(&self, name: &str) -> bool {
-        uses_session_state(name)
-            || Expr::Call { name: name.into(), args: Vec::new(), ty: Type::Unknown }.is_volatile()
-            || self.names_volatile_system_function(name)
+        uses_session_state(name) || expr::names_volatile_function(name) || self.names_volatile_system_function(name)
     }
 
     fn names_volatile_system_function(&self, name: &str) -> bool {

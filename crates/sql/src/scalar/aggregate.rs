@@ -5,7 +5,9 @@
 
 use std::ops::Range;
 
-use expr::{Aggregate, AggregateFunction, Coercion, CompareOp, Expr, SortKey};
+use expr::{
+    Aggregate, AggregateFunction, Coercion, CompareOp, Expr, SortKey, key_with_padding, text_of_key, type_behind_key,
+};
 use model::{Result, SqlError, SqlState, Type, Value};
 use plan::WindowFunction;
 
@@ -14,7 +16,6 @@ use super::function::{no_such_function, wrong_use};
 use super::window::Over;
 use super::{check_comparable, coerce_or, comparable, is_null, json, not, resolve_unknown, statistics};
 use crate::binder::Binder;
-use crate::letter_case::{key_with_padding, text_of_key, type_behind_key};
 use crate::refusal::refuse;
 use crate::scope::{Clause, unqualified_fields};
 use crate::syntax::ast::{self, Call};
@@ -85,7 +86,7 @@ impl Request<'_, '_> {
                     let column = self.binder.columns.add(name, ty);
                     let gives_key = matches!(function, AggregateFunction::Mode | AggregateFunction::PercentileDisc);
                     let keys = aggregate.order_by.iter().filter(|_| gives_key).map(|key| &key.expr);
-                    self.binder.letter_cases.note_all(column, aggregate.args.iter().chain(keys));
+                    self.binder.collations.note_all(column, aggregate.args.iter().chain(keys));
                     aggregates.push((column, aggregate));
                     column
                 }))
@@ -161,7 +162,7 @@ impl Request<'_, '_> {
                 let key = SortKey { expr: value.clone(), descending: false, nulls_first: false };
                 return self.ordered_set("percentile_cont", vec![fraction.clone()], key);
             }
-            ("min" | "max", [arg]) if self.binder.letter_cases.orders_by_keys([arg])? => {
+            ("min" | "max", [arg]) if self.binder.collations.orders_by_keys([arg])? => {
                 let key = key_with_padding(arg.clone())?;
                 let extreme = self.add(if name == "min" { Min } else { Max }, vec![key], Vec::new(), Type::Bytea);
                 return text_of_key(extreme, arg.ty());
@@ -244,7 +245,7 @@ impl Request<'_, '_> {
     /// The value of the row with the greatest key, or the least. As in DuckDB, a row in which either is NULL does not count.
     fn extreme_by(&mut self, value: Expr, key: Expr, descending: bool) -> Result<Expr> {
         let value = self.binder.evaluated_once(resolve_unknown(value)?);
-        let key = self.binder.letter_cases.order_key(comparable(key)?)?;
+        let key = self.binder.collations.order_key(comparable(key)?)?;
         let key = self.binder.evaluated_once(key);
         let are_known = Expr::all([&value, &key].map(|it| not(is_null(it.clone()))).to_vec());
         self.filter = Some(match self.filter.take() {
@@ -406,11 +407,11 @@ impl Binder<'_> {
         // Without an ORDER BY, these give their values in the order of the values' own collation.
         let shows_order = call.distinct && call.name.ends_with("agg");
         refuse(
-            shows_order && self.letter_cases.orders_by_keys(&args)?,
+            shows_order && self.collations.orders_by_keys(&args)?,
             "collecting DISTINCT values under this collation",
         )?;
         for key in &mut order_by {
-            key.expr = self.letter_cases.order_key(key.expr.clone())?;
+            key.expr = self.collations.order_key(key.expr.clone())?;
         }
         let place = match &call.over {
             Some(over) => Place::Window(self.over(over)?),

@@ -60,7 +60,7 @@ impl Binder<'_> {
         let [column] = columns[..] else { return Err(syntax_error("subquery must return only one column")) };
         let aggregate = array_agg(column.into(), false, Vec::new())?;
         let array = self.columns.add("array", aggregate.ty);
-        self.letter_cases.note(array, &column.into());
+        self.collations.note(array, &column.into());
         let plan = plan.aggregate(Vec::new(), vec![(array, aggregate)]);
         let value = self.defer_subquery(JoinKind::Single, plan, &[array]).remove(0);
         Ok(Expr::Coalesce(vec![value, expr::empty_array(array.ty)]))
@@ -152,10 +152,10 @@ impl Binder<'_> {
             ty if ty.element().is_some() => array,
             _ => return Err(wrong_use("op ANY/ALL (array) requires array on right side".to_owned())),
         };
-        refuse(op.is_none() && !self.letter_cases.is_plain(&array), "ANY or ALL over an array with a collation")?;
+        refuse(op.is_none() && !self.collations.is_plain(&array), "ANY or ALL over an array with a collation")?;
         let needs_order = op.is_some_and(|op| !matches!(op, CompareOp::Eq | CompareOp::NotEq));
         refuse(
-            needs_order && self.letter_cases.orders_by_keys([&value, &array])?,
+            needs_order && self.collations.orders_by_keys([&value, &array])?,
             "ANY or ALL by order under this collation",
         )?;
         let is_membership = op == Some(if all { CompareOp::NotEq } else { CompareOp::Eq });

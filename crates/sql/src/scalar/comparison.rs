@@ -54,7 +54,7 @@ impl Binder<'_> {
             let left = self.scalar(left)?;
             let right = self.scalar(right)?;
             let right = self.in_shape_of(&left, right);
-            return self.letter_cases.compare(op, left, right);
+            return self.collations.compare(op, left, right);
         }
         let left = self.row(left)?;
         let right = self.row(right)?;
@@ -85,11 +85,11 @@ impl Binder<'_> {
         // PostgreSQL never folds it.
         self.modifiers.stable_values += usize::from(pairs.len() > 1);
         let (a, b) = pairs.next_back().expect("rows are not empty");
-        pairs.try_rfold(self.letter_cases.compare(op, a, b)?, |rest, (a, b)| {
+        pairs.try_rfold(self.collations.compare(op, a, b)?, |rest, (a, b)| {
             let a = self.evaluated_once(a);
             let b = self.evaluated_once(b);
             let [first, second] = [self.copy_of(&a)?, self.copy_of(&b)?];
-            let decided = self.letter_cases.compare(strict, first, second)?;
+            let decided = self.collations.compare(strict, first, second)?;
             Ok(Expr::Or(vec![decided, Expr::And(vec![expr::compare(CompareOp::Eq, a, b)?, rest])]))
         })
     }
@@ -294,7 +294,7 @@ impl Binder<'_> {
     pub(super) fn apply(&mut self, symbol: &str, left: Vec<Expr>, right: Vec<Expr>) -> Result<Expr> {
         match compare_op(symbol) {
             Some(op) => self.compare_rows(op, left, right),
-            None => self.letter_cases.call(symbol, [left, right].concat()),
+            None => self.collations.call(symbol, [left, right].concat()),
         }
     }
 

@@ -305,7 +305,7 @@ impl Binder<'_> {
     pub fn any_function(&self, name: &str, args: Vec<Expr>) -> Result<Expr> {
         let system = self.environment.context().system.as_ref().filter(|_| !expr::has_function(name));
         match system.map(|system| system.overloads(name)).unwrap_or_default().as_slice() {
-            [] => self.letter_cases.call(name, args),
+            [] => self.collations.call(name, args),
             overloads => expr::call_system_function(name, overloads, args),
         }
     }

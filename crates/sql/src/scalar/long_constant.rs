@@ -8,7 +8,7 @@ use model::{SqlState, Type};
 
 /// Computes a sum or product of constants that might overflow its type. Any other expression is left as it is.
 pub(super) fn without_overflow(value: Expr) -> Expr {
-    let Expr::Call { name, args, ty: Type::Decimal { precision: Type::MAX_PRECISION, .. } } = &value else {
+    let Expr::Call { function, args, ty: Type::Decimal { precision: Type::MAX_PRECISION, .. } } = &value else {
         return value;
     };
     let is_arithmetic = matches!(value.meaning(), Some(Meaning::NumericSum | Meaning::NumericProduct));
@@ -20,7 +20,8 @@ pub(super) fn without_overflow(value: Expr) -> Expr {
     match computed(&value) {
         Err(error) if error.state == SqlState::NUMERIC_VALUE_OUT_OF_RANGE => {
             let widen = |arg: &Expr| Expr::Cast { input: Box::new(arg.clone()), to: Type::Numeric, explicit: false };
-            let wide = Expr::Call { name: name.clone(), args: args.iter().map(widen).collect(), ty: Type::Numeric };
+            let wide =
+                Expr::Call { function: function.clone(), args: args.iter().map(widen).collect(), ty: Type::Numeric };
             computed(&wide).unwrap_or(value)
         }
         outcome => outcome.unwrap_or(value),

@@ -16,7 +16,7 @@ mod statistics;
 mod subquery;
 mod window;
 
-use expr::{Coercion, CompareOp, Expr, unify};
+use expr::{Coercion, Collation, CompareOp, Derivation, Expr, unify};
 pub(crate) use function::no_such_function;
 pub(crate) use literal::round_time;
 use model::{Result, SqlError, SqlState, Type};
@@ -228,12 +228,13 @@ impl Binder<'_> {
     fn collate(&mut self, operand: &ast::Expr, collation: &str) -> Result<Expr> {
         let value = self.scalar(operand)?;
         check_collatable(value.ty())?;
-        if knows_unicode(collation) || self.letter_cases.may_be_unicode() {
-            let has_named_another = self.collation.is_some() || !self.stored_collations.is_empty();
+        if knows_unicode(collation) || self.collations.may_be_unicode() {
+            let named = Collation::named(collation).unwrap_or(Collation::C);
+            let marked = self.mark_collation(value, Derivation::explicit(named))?;
             if self.is_in_stored_text() {
                 self.stored_collations.insert(collation.to_owned());
             }
-            return self.letter_cases.collate(value, collation, self.columns.count(), has_named_another);
+            return Ok(marked);
         }
         if self.is_in_stored_text() {
             self.stored_collations.insert(collation.to_owned());
@@ -257,7 +258,7 @@ impl Binder<'_> {
     fn call<'e>(&mut self, name: &str, args: impl IntoIterator<Item = &'e ast::Expr>) -> Result<Expr> {
         let args = self.scalars(args)?;
         self.modifiers.note_call(name, &args);
-        self.letter_cases.call(name, args)
+        self.collations.call(name, args)
     }
 
     /// The operands of AND or OR. Those in parentheses that have the same operator join the same list.

@@ -48,7 +48,7 @@ impl Binder<'_> {
         let renamed: Vec<_> =
             fields.iter().map(|field| (self.columns.add(&field.name, field.column.ty), field.column.into())).collect();
         let columns: Vec<Column> = renamed.iter().map(|(column, _)| *column).collect();
-        renamed.iter().for_each(|(column, value)| self.letter_cases.note(*column, value));
+        renamed.iter().for_each(|(column, value)| self.collations.note(*column, value));
         Ok(self.defer_subquery(JoinKind::Single, plan.project(renamed), &columns))
     }
 
@@ -80,7 +80,7 @@ impl Binder<'_> {
             return expr;
         }
         let column = self.columns.add("?column?", expr.ty());
-        self.letter_cases.note(column, &expr);
+        self.collations.note(column, &expr);
         self.deferred.insert(column.id, Deferred::Computed(column, expr));
         column.into()
     }

@@ -224,7 +224,7 @@ impl Binder<'_> {
         let column = self.columns.add(name, ty);
         let alone = Window { calls: vec![(column, call.clone())], ..Window::default() };
         let may_be_shared = self.may_share_call(alone.exprs());
-        self.letter_cases.note_all(column, alone.exprs());
+        self.collations.note_all(column, alone.exprs());
         let windows = &mut self.level().windows;
         match windows
             .iter_mut()
@@ -289,7 +289,7 @@ impl Binder<'_> {
             let partition_by = window.partition_by.iter().map(|key| binder.window_key(key)).collect::<Result<_>>()?;
             let sort_key = |&ast::OrderKey { ref expr, descending, nulls_first }| {
                 let key = binder.window_key(expr)?;
-                Ok(SortKey { expr: binder.letter_cases.order_key(key)?, descending, nulls_first })
+                Ok(SortKey { expr: binder.collations.order_key(key)?, descending, nulls_first })
             };
             let mut order_by = window.order_by.iter().map(sort_key).collect::<Result<Vec<_>>>()?;
             let frame = window.frame.as_ref().map(|frame| binder.frame(frame, &mut order_by)).transpose()?;

@@ -1,7 +1,7 @@
 """In PL/pgSQL, the field of a record, a `%ROWTYPE` and a `%TYPE` variable lose the collation of the column that they come from. So `r.name < 'M'` and `lower(r.name)` silently go by bytes.
 
 Promise: routines act as in PostgreSQL, where each of the three functions gives `true århus`. A refusal with 0A000 would do too.
-Cause: `Binder::variable` in crates/sql/src/letter_case.rs gives every field `Letters::Default`, and every other variable the collation of the call.
+Cause: `Binder::variable` in crates/sql/src/collation.rs gives every field `Collation::Default`, and every other variable the collation of the call.
 Control: the same expression gives PostgreSQL's answer on the view's column.
 """
 

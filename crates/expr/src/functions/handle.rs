@@ -1,0 +1,203 @@
+//! The handle by which a call holds its function.
+//!
+//! Invariant: the overload is the first of its name that takes the call's arguments. Plans carry only the name, so this
+//! is the overload that every other process finds too. To give a call arguments of other types, use [`Function::call`].
+
+use std::fmt;
+use std::hash::{Hash, Hasher};
+
+use model::codec::{Budget, DecodeError, Decoder, EncodeError, Encoder, Format, Sampler, Write};
+use model::version::NEWEST;
+use model::{Result, SqlError, Type};
+
+use super::{ANY, Meaning, NamedOverload, Operator, Overload, family, overloads, overloads_at};
+use crate::{Collation, Derivation, Expr};
+
+/// A built-in function or operator, resolved to one overload, and the collation under which it runs.
+///
+/// It does not give out its name, except to be displayed. Recognise it by [`Self::meaning`] or [`Self::operator`].
+#[derive(Clone)]
+pub struct Function {
+    target: Target,
+    derivation: Derivation,
+}
+
+#[derive(Clone)]
+enum Target {
+    Resolved(&'static NamedOverload),
+    /// No overload of this name takes the arguments. Such a call is taken to be hazardous, and cannot be evaluated.
+    Unresolved(Box<str>),
+}
+
+impl Function {
+    /// The overload of this name for arguments that have been coerced already.
+    pub(crate) fn resolve(name: &str, args: &[Expr]) -> Function {
+        let admits = |parameter: Type, ty: Type| {
+            [ANY, family(ty), ty].contains(&parameter) || (parameter, ty) == (Type::Text, Type::Unknown)
+        };
+        let takes_args = |overload: &&NamedOverload| {
+            overload.takes(args.len()) && (0..).zip(args).all(|(i, arg)| admits(overload.parameter(i), arg.ty()))
+        };
+        // A plan may be read just before its reader learns that the cluster version has been raised.
+        match overloads(name).iter().chain(overloads_at(NEWEST, name)).find(takes_args) {
+            Some(overload) => {
+                Function { target: Target::Resolved(overload), derivation: Derivation::implicit(overload.collation) }
+            }
+            None => Function::unresolved(name.into()),
+        }
+    }
+
+    fn unresolved(name: Box<str>) -> Function {
+        Function { target: Target::Unresolved(name), derivation: Derivation::default() }
+    }
+
+    /// A call of the same function with other arguments, for which the overload is chosen anew.
+    pub fn call(&self, args: Vec<Expr>) -> Result<Expr> {
+        Ok(crate::call(self.name(), args)?.with_derivation(self.derivation))
+    }
+
+    pub fn meaning(&self) -> Option<Meaning> {
+        self.overload()?.meaning
+    }
+
+    pub fn operator(&self) -> Option<Operator> {
+        self.named()?.operator
+    }
+
+    /// The collation under which it runs. That is the default, if its result is the same under any.
+    pub fn collation(&self) -> Collation {
+        self.derivation.collation
+    }
+
+    /// For [`Meaning::Collate`], what it gives to its argument.
+    pub fn derivation(&self) -> Derivation {
+        self.derivation
+    }
+
+    pub fn is_volatile(&self) -> bool {
+        self.overload().is_some_and(|it| it.is_volatile)
+    }
+
+    pub fn is_immutable(&self) -> bool {
+        self.overload().is_some_and(|it| !it.is_volatile && !it.is_stable)
+    }
+
+    /// Whether a NULL argument makes the result NULL.
+    pub fn is_strict(&self) -> bool {
+        self.overload().is_some_and(|it| it.is_strict)
+    }
+
+    /// Whether it runs a regular expression over its first argument.
+    pub fn uses_regex(&self) -> bool {
+        self.overload().is_some_and(|it| it.uses_regex)
+    }
+
+    pub(crate) fn is_infallible(&self, args: &[Expr], ty: Type) -> bool {
+        self.overload().is_some_and(|it| (it.is_infallible)(args, ty))
+    }
+
+    pub(crate) fn is_leakproof(&self, args: &[Expr], ty: Type) -> bool {
+        self.overload().is_some_and(|it| (it.is_leakproof)(args, ty))
+    }
+
+    /// Whether it is written with a symbol, or is one of the binder's own.
+    pub(crate) fn is_symbolic(&self) -> bool {
+        !self.name().starts_with(char::is_alphabetic)
+    }
+
+    /// Whether only the binder can call it. Those have their names in parentheses.
+    pub(crate) fn is_internal(&self) -> bool {
+        self.name().starts_with('(')
+    }
+
+    pub(crate) fn overload(&self) -> Option<&'static Overload> {
+        Some(self.named()?.overload)
+    }
+
+    /// The overload with which to evaluate a call.
+    pub(crate) fn overload_for(&self, args: &[Expr]) -> Result<&'static Overload> {
+        debug_assert!(self.is_same_overload(&Function::resolve(self.name(), args)), "{self} no longer takes {args:?}");
+        self.overload().ok_or_else(|| SqlError::internal(format!("no overload of {self} takes its arguments")))
+    }
+
+    fn is_same_overload(&self, other: &Function) -> bool {
+        self.overload().map(std::ptr::from_ref) == other.overload().map(std::ptr::from_ref)
+    }
+
+    fn named(&self) -> Option<&'static NamedOverload> {
+        if let Target::Resolved(overload) = self.target { Some(overload) } else { None }
+    }
+
+    fn name(&self) -> &str {
+        match &self.target {
+            Target::Resolved(overload) => overload.name,
+            Target::Unresolved(name) => name,
+        }
+    }
+}
+
+impl Expr {
+    /// A call whose arguments already match one of the name's overloads.
+    pub(crate) fn resolved_call(name: &str, args: Vec<Expr>, ty: Type) -> Expr {
+        Expr::Call { function: Function::resolve(name, &args), args, ty }
+    }
+
+    /// Sets a call's collation, and leaves anything else alone.
+    pub(crate) fn with_derivation(mut self, derivation: Derivation) -> Expr {
+        if let Expr::Call { function, .. } = &mut self {
+            function.derivation = derivation;
+        }
+        self
+    }
+}
+
+/// Synonyms are not equal, as they are not in PostgreSQL.
+impl PartialEq for Function {
+    fn eq(&self, other: &Self) -> bool {
+        self.is_same_overload(other) && self.derivation == other.derivation && self.name() == other.name()
+    }
+}
+
+impl Eq for Function {}
+
+/// No address goes into the hash, so it is the same in every process.
+impl Hash for Function {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.name().hash(state);
+    }
+}
+
+impl fmt::Display for Function {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(self.name())
+    }
+}
+
+impl fmt::Debug for Function {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Debug::fmt(self.name(), f)
+    }
+}
+
+/// Only the name is sent. A collation that changes the result has overloads of its own, and so is implied by the name.
+impl Format for Function {
+    fn encode<W: Write>(&self, encoder: &mut Encoder<W>) -> Result<(), EncodeError<W>> {
+        encoder.str(self.name()).map(drop)
+    }
+
+    /// The arguments come later, and then [`resolve_decoded`] finds the overload.
+    fn decode(decoder: &mut Decoder<'_>, budget: &mut Budget) -> Result<Self, DecodeError> {
+        String::decode(decoder, budget).map(|name| Function::unresolved(name.into()))
+    }
+
+    fn sample(sampler: &mut Sampler) -> Self {
+        Function::unresolved(String::sample(sampler).into())
+    }
+}
+
+pub(crate) fn resolve_decoded(mut call: Expr) -> Expr {
+    if let Expr::Call { function, args, .. } = &mut call {
+        *function = Function::resolve(function.name(), args);
+    }
+    call
+}
