@@ -155,7 +155,10 @@ impl Binder<'_> {
 
     /// Gives a variable or a result of a function the collation of the call, if its type has one.
     pub fn under_collation(&mut self, value: Expr, collation: Collation) -> Result<Expr> {
-        if collation.is_plain() || check_collatable(value.ty()).is_err() {
+        // One argument's COLLATE "C" overrides the collations of the others.
+        let needs_no_mark =
+            collation == Collation::Default || collation == Collation::C && self.collations.is_plain(&value);
+        if needs_no_mark || check_collatable(value.ty()).is_err() {
             return Ok(value);
         }
         self.mark_collation(value, Derivation::implicit(collation))

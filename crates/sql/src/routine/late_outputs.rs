@@ -19,13 +19,15 @@ use crate::scalar::aggregate::is_aggregate;
 use crate::set_functions::returns_set;
 use crate::syntax::ast::{Access, Body, Expr, ExprKind, GroupingItem, Literal, Ordering, Output, Over, Query, Select};
 use crate::syntax::{Command, parse};
-use crate::type_name::ICU_COLLATION;
+use crate::type_name::{ICU_COLLATION, knows_unicode};
 use crate::{Environment, Parameters, Parsed};
 
 pub struct LateOutputs {
     outputs: Vec<(Slot, Expr)>,
     /// How many hidden outputs follow the written ones.
     pub inputs: usize,
+    /// Whether an input has a COLLATE "C". That is not passed on, so it could not override another input's collation.
+    has_input_under_c: bool,
     /// The statement's own. Those that follow stand for the inputs.
     parameters: Vec<(Value, Type)>,
     /// The time zone and clock by which the cursor's literals are read.
@@ -204,6 +206,7 @@ impl LateOutputs {
         let mut late = Self {
             outputs: Vec::new(),
             inputs: 0,
+            has_input_under_c: false,
             parameters: parameters.to_vec(),
             prepared_in: statement.clone().prepared_in(environment.context()).prepared_in,
             last_numbered: keys().filter_map(number_in).max().unwrap_or(0),
@@ -244,6 +247,8 @@ impl LateOutputs {
             }
         }
         late.inputs = inputs.len();
+        let names_c = |part: &Expr| matches!(&part.kind, ExprKind::Collate(_, name) if !knows_unicode(name));
+        late.has_input_under_c = inputs.iter().any(|input| input.has_part(&names_c));
         let mut statement = statement.clone();
         let slots = late.outputs.iter().map(|(slot, _)| *slot).collect();
         statement.hidden_outputs = Some(Arc::new(HiddenOutputs { select: select.id(), values: inputs, late: slots }));
@@ -253,10 +258,11 @@ impl LateOutputs {
     /// Whether the query, as it has been bound with their inputs, is valid as written, and the inputs can be passed on.
     pub fn suit(&self, query: &plan::logical::Query) -> bool {
         let (written, inputs) = query.outputs.split_at(query.outputs.len() - self.inputs);
-        self.last_numbered <= written.len()
-            && inputs
-                .iter()
-                .all(|(_, it)| !it.ty.has_records() && query.columns.collation_of(*it) != Collation::Indeterminate)
+        let can_be_passed = |input: &expr::Column| match query.columns.collation_of(*input) {
+            Collation::Indeterminate => false,
+            collation => !input.ty.has_records() && (collation.is_plain() || !self.has_input_under_c),
+        };
+        self.last_numbered <= written.len() && inputs.iter().all(|(_, input)| can_be_passed(input))
     }
 
     /// Their positions among so many written outputs.
