@@ -16,7 +16,8 @@ Rules in eight crates compared the name with strings, and that had three costs.
 | --- | --- |
 | An enum with a variant for each function | Adding a function would no longer be one line, and the wire would need a second table of names. |
 | A number into the table, also on the wire | Numbers differ between builds, and version 5 sends names. |
-| A pointer to the overload, and the name on the wire | Chosen. No byte changes, and copying a call no longer copies a string. |
+| A pointer to the overload, and the name on the wire | Built first. The tree then imported the table, which imports the tree: a ring of eleven modules. |
+| A number into the table, and the name on the wire | Chosen. No byte changes, and copying a call no longer copies a string. |
 
 `Function` has `Display`, for EXPLAIN and errors, and no other way to its name. Rules ask for a `Meaning`. An overload has one meaning, and those of
 arithmetic were already as narrow as `IntegerSum`, so the operators that many types share have a second, coarser label, `Operator`.
@@ -45,6 +46,9 @@ that was never noted is indeterminate, so an omission refuses a statement and do
 
 An explicit collation does not survive a column, not even an aggregate's. So `max(a COLLATE "und-x-icu") < b COLLATE "C"` is compared under "C", where
 PostgreSQL reports a conflict. The fields of a row and the keys of an aggregate are not operands of one another, so there no collation overrides another.
+
+The first test of precedence found that an inlined function's parameters kept their own arguments' collations. PostgreSQL gives each the call's, so
+`f('' COLLATE "C.utf8", name)` must lower `name` by Unicode's letters. They now get the call's, as PL/pgSQL's already did.
 
 ## Adding locales
 

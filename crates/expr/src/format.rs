@@ -7,10 +7,10 @@ use model::{Rules, SqlState, Type, Value};
 
 use crate::aggregate::{Aggregate, AggregateFunction, SortKey};
 use crate::context::Context;
-use crate::functions::{Function, resolve_decoded};
+use crate::functions::resolve_decoded;
 use crate::program::{Action, Condition, Handler, Program, Step};
 use crate::system::SystemFunction;
-use crate::tree::{Column, ColumnId, CompareOp};
+use crate::tree::{Column, ColumnId, CompareOp, Function};
 use crate::{Expr, IntervalStyle};
 
 model::formats! {

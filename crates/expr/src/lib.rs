@@ -67,7 +67,7 @@ pub use eval::{Evaluation, Evaluator, EvaluatorList, as_join_key, evaluate_const
 pub use functions::moments::Moments;
 pub use functions::power_sums::PowerSums;
 pub use functions::{
-    Case, DIGEST, Function, MEAN, Meaning, Operator, SEGMENT_OF, bitmaps, has_function, names_volatile_function,
+    Case, DIGEST, MEAN, Meaning, Operator, SEGMENT_OF, bitmaps, has_function, names_volatile_function,
     parse_identifier, quote_identifier, signatures, split_identifiers, unit_length,
 };
 pub use hazards::Hazard;
@@ -78,7 +78,7 @@ pub use sleep::Sleep;
 pub use stale_names::{carries_names, name_anew};
 pub use time::zone::{check_time_zone, named_zones};
 pub use time::{DATES, TIMESTAMPS, timestamp_to_date};
-pub use tree::{Column, ColumnId, CompareOp, Expr};
+pub use tree::{Column, ColumnId, CompareOp, Expr, Function};
 pub use type_properties::{equal_means_same, is_immutable_cast, is_lossless_cast, needs_key};
 pub use typing::{
     Coercion, ParameterInference, Scaled, array_type, bound, call, call_as, call_system_function, call_under, coerce,

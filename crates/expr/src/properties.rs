@@ -2,8 +2,8 @@
 
 use model::Type;
 
-use crate::functions::{Function, Meaning, Operator};
-use crate::{ColumnId, CompareOp, Expr, is_immutable_cast};
+use crate::functions::{Meaning, Operator};
+use crate::{ColumnId, CompareOp, Expr, Function, is_immutable_cast};
 
 impl CompareOp {
     /// The operator that says the same with the sides swapped.

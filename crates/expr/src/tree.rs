@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use model::{Type, Value};
 
-use crate::Function;
+use crate::Derivation;
 use crate::program::Program;
 use crate::system::SystemFunction;
 
@@ -29,6 +29,24 @@ pub enum CompareOp {
     GtEq,
     /// `IS NOT DISTINCT FROM`: equality in which NULL equals NULL.
     NotDistinct,
+}
+
+/// A built-in function or operator, resolved to one overload, and the collation under which it runs.
+///
+/// It does not give out its name, except to be displayed. Recognise it by [`Self::meaning`] or [`Self::operator`].
+/// Synonyms are not equal, as they are not in PostgreSQL.
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub struct Function {
+    pub(crate) target: Target,
+    pub(crate) derivation: Derivation,
+}
+
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub(crate) enum Target {
+    /// A position in this build's table of overloads. It is never sent.
+    Resolved(u16),
+    /// No overload of this name takes the arguments. Such a call is taken to be hazardous, and cannot be evaluated.
+    Unresolved(Box<str>),
 }
 
 #[derive(Debug, Eq, Hash)]

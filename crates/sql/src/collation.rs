@@ -70,6 +70,15 @@ impl Collations {
         self.derive_all(args).collation
     }
 
+    /// The collation of a call of a user's function. A record among the arguments has its fields', which nothing overrides.
+    pub fn of_arguments(&self, arguments: &[Expr]) -> Collation {
+        if arguments.iter().any(|it| it.ty().has_records()) {
+            self.shared_by(arguments)
+        } else {
+            self.of_all(arguments)
+        }
+    }
+
     fn derive(&self, value: &Expr) -> Derivation {
         let Some(first_suspect) = self.first_suspect else { return Derivation::default() };
         let implicit = match value {

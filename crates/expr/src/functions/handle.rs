@@ -1,33 +1,17 @@
-//! The handle by which a call holds its function.
+//! Resolves a [`Function`], and answers for it from the table.
 //!
 //! Invariant: the overload is the first of its name that takes the call's arguments. Plans carry only the name, so this
 //! is the overload that every other process finds too. To give a call arguments of other types, use [`Function::call`].
 
 use std::fmt;
-use std::hash::{Hash, Hasher};
 
 use model::codec::{Budget, DecodeError, Decoder, EncodeError, Encoder, Format, Sampler, Write};
 use model::version::NEWEST;
 use model::{Result, SqlError, Type};
 
-use super::{ANY, Meaning, NamedOverload, Operator, Overload, family, overloads, overloads_at};
+use super::{ANY, Meaning, NAMED_OVERLOADS, NamedOverload, Operator, Overload, family, overloads, overloads_at};
+use crate::tree::{Function, Target};
 use crate::{Collation, Derivation, Expr};
-
-/// A built-in function or operator, resolved to one overload, and the collation under which it runs.
-///
-/// It does not give out its name, except to be displayed. Recognise it by [`Self::meaning`] or [`Self::operator`].
-#[derive(Clone)]
-pub struct Function {
-    target: Target,
-    derivation: Derivation,
-}
-
-#[derive(Clone)]
-enum Target {
-    Resolved(&'static NamedOverload),
-    /// No overload of this name takes the arguments. Such a call is taken to be hazardous, and cannot be evaluated.
-    Unresolved(Box<str>),
-}
 
 impl Function {
     /// The overload of this name for arguments that have been coerced already.
@@ -40,20 +24,16 @@ impl Function {
         };
         // A plan may be read just before its reader learns that the cluster version has been raised.
         match overloads(name).iter().chain(overloads_at(NEWEST, name)).find(takes_args) {
-            Some(overload) => {
-                Function { target: Target::Resolved(overload), derivation: Derivation::implicit(overload.collation) }
-            }
+            Some(overload) => Function {
+                target: Target::Resolved(overload.position),
+                derivation: Derivation::implicit(overload.collation),
+            },
             None => Function::unresolved(name.into()),
         }
     }
 
     fn unresolved(name: Box<str>) -> Function {
         Function { target: Target::Unresolved(name), derivation: Derivation::default() }
-    }
-
-    /// A call of the same function with other arguments, for which the overload is chosen anew.
-    pub fn call(&self, args: Vec<Expr>) -> Result<Expr> {
-        Ok(crate::call(self.name(), args)?.with_derivation(self.derivation))
     }
 
     pub fn meaning(&self) -> Option<Meaning> {
@@ -116,21 +96,18 @@ impl Function {
 
     /// The overload with which to evaluate a call.
     pub(crate) fn overload_for(&self, args: &[Expr]) -> Result<&'static Overload> {
-        debug_assert!(self.is_same_overload(&Function::resolve(self.name(), args)), "{self} no longer takes {args:?}");
+        debug_assert!(self.target == Function::resolve(self.name(), args).target, "{self} no longer takes {args:?}");
         self.overload().ok_or_else(|| SqlError::internal(format!("no overload of {self} takes its arguments")))
     }
 
-    fn is_same_overload(&self, other: &Function) -> bool {
-        self.overload().map(std::ptr::from_ref) == other.overload().map(std::ptr::from_ref)
-    }
-
     fn named(&self) -> Option<&'static NamedOverload> {
-        if let Target::Resolved(overload) = self.target { Some(overload) } else { None }
+        if let Target::Resolved(position) = self.target { Some(&NAMED_OVERLOADS[usize::from(position)]) } else { None }
     }
 
-    fn name(&self) -> &str {
+    /// Only for resolving, sending and showing a call.
+    pub(crate) fn name(&self) -> &str {
         match &self.target {
-            Target::Resolved(overload) => overload.name,
+            Target::Resolved(position) => NAMED_OVERLOADS[usize::from(*position)].name,
             Target::Unresolved(name) => name,
         }
     }
@@ -148,22 +125,6 @@ impl Expr {
             function.derivation = derivation;
         }
         self
-    }
-}
-
-/// Synonyms are not equal, as they are not in PostgreSQL.
-impl PartialEq for Function {
-    fn eq(&self, other: &Self) -> bool {
-        self.is_same_overload(other) && self.derivation == other.derivation && self.name() == other.name()
-    }
-}
-
-impl Eq for Function {}
-
-/// No address goes into the hash, so it is the same in every process.
-impl Hash for Function {
-    fn hash<H: Hasher>(&self, state: &mut H) {
-        self.name().hash(state);
     }
 }
 

@@ -56,7 +56,6 @@ use self::call::{Call, Row};
 pub use self::distribution::SEGMENT_OF;
 pub(crate) use self::fields::start_of;
 pub use self::formatting::quote_identifier;
-pub use self::handle::Function;
 pub(crate) use self::handle::resolve_decoded;
 pub use self::identifiers::{parse_identifier, split_identifiers};
 pub use self::meaning::{Case, Meaning, Operator};
@@ -164,7 +163,10 @@ pub(crate) struct Overload {
 }
 
 /// An overload under one of its names.
+#[derive(Clone, Copy)]
 pub(crate) struct NamedOverload {
+    /// In [`NAMED_OVERLOADS`].
+    position: u16,
     name: &'static str,
     overload: &'static Overload,
     operator: Option<Operator>,
@@ -310,6 +312,12 @@ impl Overload {
     }
 }
 
+static NAMED_OVERLOADS: Global<Vec<NamedOverload>> = Global::new(|| {
+    let entry =
+        |(position, (name, overload))| NamedOverload { position, name, overload, operator: Operator::named(name) };
+    (0..).zip(named_overloads()).map(entry).collect()
+});
+
 type OverloadsByName = HashMap<&'static str, Vec<NamedOverload>>;
 
 /// The overloads that the cluster version allows. Hiding the others makes old and new builds choose alike.
@@ -326,8 +334,8 @@ pub(crate) fn overloads_at(version: FormatVersion, name: &str) -> &'static [Name
 fn table_at(version: FormatVersion) -> OverloadsByName {
     let releases = released::Releases::read();
     let mut by_name = OverloadsByName::new();
-    for (name, overload) in named_overloads().filter(|(name, overload)| releases.since(name, overload) <= version) {
-        by_name.entry(name).or_default().push(NamedOverload { name, overload, operator: Operator::named(name) });
+    for overload in NAMED_OVERLOADS.iter().filter(|overload| releases.since(overload.name, overload) <= version) {
+        by_name.entry(overload.name).or_default().push(*overload);
     }
     by_name
 }

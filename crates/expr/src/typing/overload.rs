@@ -7,7 +7,7 @@ use super::coercion::{check_one_shape, required};
 use super::{Coercion, array, coerce, comparison, fixed_scale, key_of, scale, unify};
 use crate::functions::{ANY, Meaning, Overload, family, is_known_but_absent, overloads, overloads_at};
 use crate::type_properties::{Category, classify};
-use crate::{CompareOp, Expr};
+use crate::{CompareOp, Expr, Function};
 
 /// Rounding to this many places makes zero of whatever `(zero_if_tiny)` does.
 const MAX_PLACES_KEPT: i128 = 22;
@@ -50,6 +50,13 @@ pub fn call(name: &str, args: Vec<Expr>) -> Result<Expr> {
     }
     let ty = overload.result_type(&args);
     Ok(Expr::resolved_call(name, args, ty))
+}
+
+impl Function {
+    /// A call of the same function with other arguments, for which the overload is chosen anew.
+    pub fn call(&self, args: Vec<Expr>) -> Result<Expr> {
+        Ok(call(self.name(), args)?.with_derivation(self.derivation()))
+    }
 }
 
 /// Writes out the cast by which PostgreSQL gives a `varchar` to whatever takes `text`. Here none is needed.

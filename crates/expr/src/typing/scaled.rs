@@ -10,11 +10,11 @@ use model::{Type, Value};
 
 use super::scale::{covering, fixed_scale};
 use super::{Coercion, coerce, compare, in_list};
+use crate::functions::Meaning;
 use crate::functions::cast::fixed_scale_of;
 use crate::functions::scales::{SCALE, SCALE_OF_PRODUCT, SCALE_OF_SUM, WITH_SCALE};
-use crate::functions::{Function, Meaning};
 use crate::type_properties::digits;
-use crate::{ColumnId, CompareOp, Expr};
+use crate::{ColumnId, CompareOp, Expr, Function};
 
 /// Some operands appear in both halves, so nesting could double an expression again and again.
 const MAX_NODES: usize = 1000;

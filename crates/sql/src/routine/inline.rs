@@ -6,7 +6,7 @@
 use std::collections::HashSet;
 use std::sync::Arc;
 
-use expr::{Coercion, Column, Expr, Operator};
+use expr::{Coercion, Collation, Column, Expr, Operator};
 use itertools::Itertools;
 use model::catalog::{Language, Parameter, Routine, Volatility};
 use model::{Result, SqlError, SqlState, Type, Value};
@@ -329,8 +329,17 @@ impl Binder<'_> {
             types: Vec::new(),
         };
         let list: Vec<_> = routine.inputs().zip(self.stand_ins(call, &mut body)?).map(variable).collect();
-        let variables =
-            Variables { numbered: list.len(), list, on_conflict: NameConflict::UseColumn, ..Variables::default() };
+        // Each parameter has the call's collation. Where that is not certain, each keeps its argument's.
+        let is_certain =
+            call.callee.collation != Collation::Indeterminate && !call.arguments.iter().any(|it| it.ty().has_records());
+        let collation = if is_certain { call.callee.collation } else { Collation::Default };
+        let variables = Variables {
+            numbered: list.len(),
+            list,
+            on_conflict: NameConflict::UseColumn,
+            collation,
+            ..Variables::default()
+        };
         let mut made_once = HashSet::new();
         if call.is_made_once && body.is_called == Expr::TRUE {
             made_once = once::calls_in_body(query, &self.catalog);

@@ -426,7 +426,7 @@ impl Binder<'_> {
                 arguments.push(value);
             }
         }
-        let collation = self.collations.of_all(arguments.iter());
+        let collation = self.collations.of_arguments(&arguments);
         let zero_based = (0..=u8::MAX).zip(&arguments).filter(|(_, it)| matches!(it.ty(), Type::ZeroBasedArray(_)));
         let zero_based = zero_based.map(|(position, _)| position).collect();
         let callee = Callee { collation, zero_based, ..callee_of(&self.catalog, routine, *element)? };

@@ -10,6 +10,9 @@ SELECT id FROM sorted_towns ORDER BY name || '' COLLATE "C";
 -- A function's body has the collation of all its arguments together.
 CREATE FUNCTION second_lowered(a text, b text) RETURNS text LANGUAGE sql IMMUTABLE AS 'SELECT lower(b)';
 SELECT id, second_lowered('', name), second_lowered('' COLLATE "C", name) FROM sorted_towns ORDER BY id;
+SELECT id, second_lowered('' COLLATE "C.utf8", name) FROM towns ORDER BY id;
+CREATE FUNCTION second_raised(a text, b text) RETURNS text LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN upper(b); END';
+SELECT id, second_raised('', name), second_raised('' COLLATE "C", name) FROM sorted_towns ORDER BY id;
 -- A collated call is not taken for the plain one of the same text.
 SELECT lower(name), lower(name COLLATE "C.utf8"), count(*) FROM towns GROUP BY 1, 2 ORDER BY 1;
 SELECT id FROM towns WHERE lower(name) <> lower(name COLLATE "C.utf8") ORDER BY id;
