@@ -197,7 +197,7 @@ impl Sides<'_> {
     }
 
     /// The arguments of a call with this meaning that reads both sides. Anything else stands for itself.
-    fn operands_of<'e>(self, meaning: Meaning, expr: &'e Expr) -> &'e [Expr] {
+    fn operands_of(self, meaning: Meaning, expr: &Expr) -> &[Expr] {
         match expr {
             Expr::Call { function, args, ty }
                 if function.meaning() == Some(meaning)
@@ -289,7 +289,7 @@ fn overlap(condition: &Expr) -> Option<Vec<Limit>> {
 }
 
 /// The arguments of a call with this meaning, if the expression is that call wherever it is not NULL.
-fn arguments_of<'e>(meaning: Meaning, expr: &'e Expr) -> Option<&'e [Expr]> {
+fn arguments_of(meaning: Meaning, expr: &Expr) -> Option<&[Expr]> {
     match expr {
         Expr::Call { function, args, .. } if function.meaning() == Some(meaning) => Some(args),
         Expr::Case { branches, otherwise } => match (&branches[..], &**otherwise) {
