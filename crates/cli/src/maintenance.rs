@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use coordinator::{AllowWritePause, Drain, GetClusterStatus, RaiseVersion, Undrain};
+use coordinator::{AllowWritePause, Drain, RaiseVersion, Undrain};
 use interconnect::Network;
 use model::HostId;
 use model::call::Call;
@@ -61,11 +61,8 @@ impl SwitchoverOptions {
             sleep(RENEWAL_INTERVAL).await;
             // The folder is read afresh, since coordinators move.
             let Ok(Maintenance { cluster, network, .. }) = self.cluster.open() else { continue };
-            let status = leader::ask(&network, &cluster.config, &GetClusterStatus, RENEWAL_TIMEOUT).await;
-            if status.is_some_and(|status| status.version >= FormatVersion::V4) {
-                let allowance = AllowWritePause { config_digest: cluster.config.digest(), limit };
-                leader::ask(&network, &cluster.config, &allowance, RENEWAL_TIMEOUT).await;
-            }
+            let allowance = AllowWritePause { config_digest: cluster.config.digest(), limit };
+            leader::ask(&network, &cluster.config, &allowance, RENEWAL_TIMEOUT).await;
         }
     }
 }

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use expr::{Column, Expr};
 use itertools::Itertools;
 use model::catalog::{Distribution, External, Privileges, QualifiedName, Relation, Table, TableColumn};
-use model::version::{self, FormatVersion};
 use model::{ColumnNumber, LockMode, ObjectId, Result, SqlError, SqlState, StorageId, Type, Value};
 use plan::logical::{CopyIn, Logical};
 use plan::{Compression, CopyFormat, CopyOptions, CopyOrigin, Export, Location, RejectLimit, RejectLog, RejectPolicy};
@@ -120,8 +119,9 @@ impl Binder<'_> {
         };
         let hides_values = !may_read(&self.user()) || !self.environment.callers_of_definers().iter().all(may_read);
         // A date is converted before a barrier drops its row, and under a reject limit even if no view selects it.
-        let is_behind_barrier =
-            self.views.iter().any(|view| self.catalog.access(view.id).is_some_and(|it| it.is_barrier));
+        // A SECURITY DEFINER function may hide rows as a barrier does.
+        let is_behind_barrier = !self.environment.callers_of_definers().iter().all(may_read)
+            || self.views.iter().any(|view| self.catalog.access(view.id).is_some_and(|it| it.is_barrier));
         let converts_hidden_dates = hides_values && (is_behind_barrier || external.rejects.is_some());
         let load = CopyIn {
             table_name: table.log_label().to_owned(),
@@ -293,8 +293,8 @@ impl Binder<'_> {
     pub fn as_reject_log(&self, log: &Table) -> Result<RejectLog> {
         let has_the_columns = log.columns.iter().map(|column| (&*column.name, column.ty)).eq(RejectLog::COLUMNS);
         let is_constrained = log.constraints().next().is_some() || log.columns.iter().any(|column| column.not_null);
-        // From version 4, a log follows the cluster onto new segments by itself.
-        let follows = log.spreading.is_none() && version::allows(FormatVersion::V4);
+        // A log follows the cluster onto new segments by itself.
+        let follows = log.spreading.is_none();
         let is_everywhere =
             log.distribution == Distribution::Random && (follows || log.segments == self.environment.segments());
         // A partition takes only the rows within its bounds, and only REFRESH writes to a materialized view.

@@ -144,8 +144,16 @@ pub struct TableClone {
     pub table: Arc<Table>,
     /// Each storage to read, with the one that gets its rows.
     pub storages: Vec<(model::StorageId, model::StorageId)>,
+    pub logs: Vec<ClonedRows>,
     /// The foreign keys that the rows are not known to keep.
     pub references: Vec<Reference>,
+}
+
+/// A file log that is cloned with its table.
+#[derive(Clone, Debug)]
+pub struct ClonedRows {
+    pub table: Arc<Table>,
+    pub storages: Vec<(model::StorageId, model::StorageId)>,
 }
 
 /// A change to the catalog that holds only if the stored rows suit it, or that moves some of them.
@@ -275,17 +283,6 @@ pub struct KeyChanges {
     pub event: KeyEvent,
     /// The statement's rows in the transition table.
     pub rows: Recent,
-}
-
-/// Where an action stands among those of one statement on one table.
-#[derive(Clone, Copy, Debug)]
-pub struct TrailPosition {
-    /// Greater for each later action.
-    pub step: u32,
-    /// The first ON UPDATE CASCADE that changed rows of the table, and about how many have been changed since.
-    pub earlier: Option<(model::StatementNumber, u64)>,
-    /// The next write that has updated the referenced key, if its action is still to come.
-    pub next_changes: Option<Recent>,
 }
 
 /// A change to a table's definition for which its rows must be checked or stored anew.

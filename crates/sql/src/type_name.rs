@@ -142,8 +142,6 @@ pub(crate) fn check_collation(name: &[String]) -> Result<()> {
     }
 }
 
-pub(crate) const ICU_COLLATION: &str = "und-x-icu";
-
 /// Whether letters beyond ASCII have a case under this collation.
 pub(crate) fn knows_unicode(collation: &str) -> bool {
     Collation::named(collation).is_some_and(|it| !it.is_plain())

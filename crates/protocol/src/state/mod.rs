@@ -10,10 +10,10 @@ mod archiving;
 pub(crate) mod history_update;
 pub(crate) mod holders;
 pub(crate) mod layout_changes;
-pub(crate) mod misdating;
 #[cfg(test)]
 mod rack_tests;
 mod restoring;
+pub(crate) mod setbacks;
 pub(crate) mod timeline;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -587,6 +587,7 @@ mod tests {
             indexes: Vec::new(),
             materialized: None,
             log_of: None,
+            file_log_of: None,
             has_first_numbers: false,
             renumberings: Vec::new(),
             external: None,

@@ -11,7 +11,6 @@
 //! | `unneeded_calls` | puts off a call that takes long or reports, until a row is known to need it |
 //! | `frames` | runs a function, a REFRESH or a check as the right role, with the right settings |
 //! | `portals` | holds the protocol's portals, and keeps cursors from going on past rows that were lost |
-//! | `late_outputs` | computes a cursor's volatile calls again, once its transaction has written what they read |
 //! | `explain`, `advisory_calls` | do so for EXPLAIN, and for a SELECT that takes or frees advisory locks |
 //! | `keys`, `hints` | check keys once rows have been written |
 //! | `sequences` | keeps running queries on the transaction's own counters |
@@ -40,15 +39,15 @@ mod external;
 mod feeds;
 mod file_aliases;
 mod file_log;
+mod file_log_adoption;
+mod file_log_lookup;
 mod first_calls;
 mod foreign_keys;
 mod frames;
 mod hints;
 mod history;
 mod keys;
-mod late_outputs;
 mod later_rows;
-mod loaded_rows;
 mod on_demand;
 mod own_commits;
 mod portals;
@@ -58,7 +57,6 @@ mod rejects;
 mod reorganize;
 mod reshape;
 mod resource_groups;
-mod restored_logs;
 mod roles;
 mod routines;
 mod row_locks;
@@ -177,9 +175,6 @@ enum TempSchema {
 
 struct Cursor {
     pub rows: Rows,
-    pub late_calls: Option<Arc<late_outputs::LateCalls>>,
-    /// Rows whose late outputs have been computed again. They come before `rows`.
-    pub recomputed: Option<Rows>,
     /// For one declared WITH HOLD, the transaction that must commit for it to outlive that transaction.
     pub held_since: Option<u64>,
     /// How many savepoints had been made when it was declared. Rolling back to any of those closes it.

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use dispatch::{Delivery, Field, Fields, ReadView, Rows, Spool};
 use futures::future::BoxFuture;
 use memory::{Account, Reservation};
-use model::catalog::{Catalog, CatalogChange, Relation, Routine, Table, Volatility, changed_meanwhile};
+use model::catalog::{Catalog, CatalogChange, Past, Relation, Routine, Table, Volatility, changed_meanwhile};
 use model::{Batch, CommitNumber, Notice, ObjectId, Result, RoleId, SqlError, SqlState, Type, Value};
 use monitor::Guard;
 use plan::CopyOptions;
@@ -52,7 +52,7 @@ pub(super) struct Scope {
     /// Set inside a SECURITY DEFINER function of an old commit, which may see no other.
     pub definers_commit: Option<CommitNumber>,
     /// Set if it may write nothing.
-    only_reads: bool,
+    pub only_reads: bool,
     /// Set if one call stands for any number of them, so that nothing may vary in it.
     pub stands_for_many: bool,
     /// Set if those are volatile calls in the rows of a FROM clause.
@@ -167,7 +167,7 @@ fn controls_transaction() -> SqlError {
     SqlError::unsupported("this way of controlling a transaction, in a function,")
 }
 
-fn any_node(node: &Logical, test: &impl Fn(&Logical) -> bool) -> bool {
+pub(super) fn any_node(node: &Logical, test: &impl Fn(&Logical) -> bool) -> bool {
     test(node) || node.inputs().into_iter().any(|input| any_node(input, test))
 }
 
@@ -194,8 +194,7 @@ pub(super) fn output_fields(callee: &Callee) -> Option<Fields> {
 impl Session {
     fn check_definer(&self, Callee { routine, .. }: &Callee, view: &ReadView) -> Result<()> {
         let Some(drift) = view.drift.as_ref().filter(|_| routine.is_security_definer) else { return Ok(()) };
-        let choices = || sql::choices_of(&drift.then, routine.id, &|routine| self.routines.runtime.survey(routine));
-        drift.check_owner(self.current_role(), routine.id, choices)
+        drift.check_owner(self.current_role(), routine.id)
     }
 
     /// CALL or DO.
@@ -210,10 +209,10 @@ impl Session {
         let scope = Scope { may_end_transaction: self.may_procedure_commit(), ..self.routines.scope.clone() };
         self.check_definer(&callee, &view)?;
         let catalog = view.catalog.clone();
-        let as_of = view.as_of_commit();
+        let as_of = view.as_of.clone();
         // Its snapshot would keep every replaced file on the disk for as long as the procedure runs.
         drop(view);
-        let (rows, _memory) = self.interpret(&callee, arguments, scope, &catalog, as_of).await?;
+        let (rows, _memory) = self.interpret(&callee, arguments, scope, &catalog, as_of.as_deref()).await?;
         let Some(fields) = output_fields(&callee) else { return Ok(Reply::default()) };
         let mut spool = Spool::new(self.memory.clone());
         spool.push(Batch::from_rows(&Vec::from_iter(fields.iter().map(|field| field.ty.layout())), &rows))?;
@@ -226,8 +225,7 @@ impl Session {
         Ok(reply.rows.map_or_else(|| Outcome::Done(tag.to_owned()), |rows| Outcome::Rows(rows, Tag::Plain(tag))))
     }
 
-    /// Makes a call by the settings as they are now.
-    pub(super) async fn call_as_set(
+    pub(super) async fn make_call(
         &mut self,
         Invocation { callee, arguments, is_made_once, is_for_rows, is_silent, follows_write, earlier_effect, .. }: Invocation,
         statement: &Statement,
@@ -268,7 +266,7 @@ impl Session {
         }
         let was_silent = is_silent.then(|| self.routines.notices.set_silent(true));
         let outcome = match self.arguments(arguments, view).await {
-            Ok(arguments) => self.interpret(&callee, arguments, scope, &view.catalog, view.as_of_commit()).await,
+            Ok(arguments) => self.interpret(&callee, arguments, scope, &view.catalog, view.as_of.as_deref()).await,
             Err(error) => Err(error),
         };
         if let Some(was_silent) = was_silent {
@@ -329,7 +327,7 @@ impl Session {
         Ok(rows.next(1).await?.ok_or_else(|| SqlError::internal("a call's arguments gave no row"))?.row(0))
     }
 
-    /// `as_of` is the commit of `catalog`, if that is an old one.
+    /// `as_of` is the snapshot of `catalog`, if that is an old one.
     ///
     /// If this is abandoned, [`Session::fail`] restores what it would have.
     async fn interpret(
@@ -338,27 +336,28 @@ impl Session {
         mut arguments: Vec<Value>,
         mut scope: Scope,
         catalog: &Catalog,
-        as_of: Option<CommitNumber>,
+        as_of: Option<&Past>,
     ) -> Result<(Vec<Vec<Value>>, Reservation)> {
         if scope.stack.len() >= MAX_NESTING {
             return Err(plpgsql::too_deep());
         }
         let Routine { id, is_security_definer, settings, .. } = &*callee.routine;
-        let owner = catalog.access(*id).filter(|_| *is_security_definer).and_then(|it| catalog.roles().get(it.owner));
+        let lends = *is_security_definer && as_of.is_none_or(|past| past.lends_to(self.current_role(), *id));
+        let owner = catalog.access(*id).filter(|_| lends).and_then(|it| catalog.roles().get(it.owner));
         if *is_security_definer {
             // The calling statement may have changed the setting since it found the function.
             if as_of.is_some() != self.is_in_the_past() {
                 return Err(definer_of_another_moment());
             }
-            scope.definers_commit = as_of;
+            scope.definers_commit = as_of.map(|past| past.commit);
         }
         if settings.iter().any(|(name, _)| name == AS_OF) {
             scope.callers_view = None;
         }
         scope.stack.push(*id);
         scope.body_owner = catalog.access(*id).map(|it| it.owner).or(scope.body_owner);
-        scope.has_owners_rights |= is_security_definer;
-        scope.callers_of_definers.extend(is_security_definer.then(|| self.current_role()));
+        scope.has_owners_rights |= lends;
+        scope.callers_of_definers.extend(lends.then(|| self.current_role()));
         scope.may_end_transaction &= !is_security_definer && settings.is_empty();
         let statement_start = self.context.statement_start;
         let frame = self.enter_function(scope, settings, owner.map(|it| &**it)).await?;
@@ -379,7 +378,10 @@ impl Session {
         self.leave(frame);
         self.context.statement_start = statement_start;
         self.follow_settings();
-        let (mut rows, memory) = outcome?;
+        let (mut rows, memory) = outcome.map_err(|error| match as_of {
+            Some(past) if *is_security_definer && !lends => past.explain_denial(error, *id),
+            _ => error,
+        })?;
         if may_have_own_path || callee.routine.volatility == Volatility::Volatile {
             let types = Vec::from_iter(callee.columns.iter().map(|(_, ty)| *ty));
             Box::pin(self.name_anew(&mut rows, &types)).await?;
@@ -412,6 +414,7 @@ impl Session {
     pub(super) fn abandon_routines(&mut self) {
         self.routines.runtime.abandon();
         self.routines.scope = Scope::default();
+        self.computed_ahead.reads_of_call = None;
         if let Some(transaction) = &mut self.transaction {
             transaction.savepoints.retain(|savepoint| savepoint.name != SUBTRANSACTION);
         }
@@ -446,14 +449,10 @@ impl Session {
                     return Ok(Reply { postponed: Some(query), ..Reply::default() });
                 }
                 let most_rows = if most_rows == ON_OPEN { ON_DEMAND } else { most_rows };
-                let is_cursor = most_rows == ON_DEMAND && parsed.is_query();
-                let late = if is_cursor { Box::pin(self.with_late_calls(parsed, parameters)).await? } else { None };
-                let parsed = late.as_ref().map_or(parsed, |(_, with_inputs)| with_inputs);
                 let on_demand = (most_rows == ON_DEMAND).then(|| parsed.clone().read_on_demand());
                 let parsed = on_demand.as_ref().unwrap_or(parsed);
                 let outcome = self.execute_unguarded(parsed, parameters, &mut NoClient).await?;
-                let late_calls = late.map(|(calls, _)| calls.for_routine());
-                Ok(Reply { late_calls, ..self.reply_to(outcome, most_rows).await? })
+                self.reply_to(outcome, most_rows).await
             };
             guard.run(run).await
         };
@@ -595,18 +594,6 @@ impl Host for SessionHost<'_> {
         Box::pin(self.session.guard().run(self.session.check_basis(rows)))
     }
 
-    fn compute_late<'a>(
-        &'a mut self,
-        calls: dispatch::Basis,
-        rows: &'a mut Rows,
-        wanted: u64,
-    ) -> BoxFuture<'a, Result<Option<Rows>>> {
-        Box::pin(async move {
-            let calls = calls.downcast_ref().expect("the session made the reply");
-            self.session.guard().run(self.session.compute_late(calls, rows, wanted)).await
-        })
-    }
-
     fn may_end_transaction(&self) -> bool {
         self.session.routines.scope.may_end_transaction
     }
@@ -654,7 +641,6 @@ impl Host for SessionHost<'_> {
                 ));
             }
             session.guard.check()?;
-            session.guard().run(session.settle_loops()).await?;
             session.settle_bases();
             match commits {
                 true => session.commit().await?,

@@ -10,7 +10,6 @@ use std::time::{Duration, SystemTime};
 use leader::{HistoryChange, LeaderHandle};
 use model::Type::{Bool, Interval, Text};
 use model::catalog::{DATABASE, Moment, Privileges, QualifiedName};
-use model::version::{self, FormatVersion};
 use model::{MAX_NAME_BYTES, ObjectId, Result, RoleId, SqlError, SqlState, Value};
 use parking_lot::Mutex;
 use protocol::{DroppedObject, NamedSnapshot, Timeline, TimelineChange};
@@ -95,9 +94,12 @@ impl PendingHistoryRequests {
                 Request::Keep(keep) => change.others.push(TimelineChange::Keep(keep)),
                 Request::Purge(table) => {
                     let now = leader.snapshot().await?;
-                    let storages = leader.storages_ever_of(table, &now).await?;
-                    let table = Some(table).filter(|_| now.state().version() >= model::version::FormatVersion::V5);
-                    change.others.push(TimelineChange::Purge { storages, floor: now.commit(), table });
+                    let mut storages = leader.storages_ever_of(table, &now).await?;
+                    // Followers hear of a purge by its storages, so a forgotten table needs a name that no storage has.
+                    if storages.is_empty() {
+                        storages.push(model::StorageId::temporary(table.0.into()));
+                    }
+                    change.others.push(TimelineChange::Purge { storages, floor: now.commit(), table: Some(table) });
                     if now.state().timeline().is_some_and(|timeline| !timeline.snapshots.is_empty()) {
                         let warning = SqlError::new(SqlState::WARNING, "named snapshots keep their rows of the table");
                         notices.push(warning.hint("gp_snapshots lists them."));
@@ -196,7 +198,7 @@ fn own_tables_named(live: &Live, text: &str) -> Result<Vec<ObjectId>> {
             return Err(SqlError::new(SqlState::WRONG_OBJECT_TYPE, format!("\"{text}\" is not a whole table")));
         }
         let present = present.and_then(|table| Some((table.id(), catalog.access(table.id())?.owner)));
-        let dropped = live.watcher.timeline().into_iter().flat_map(|timeline| timeline.dropped_tables(catalog));
+        let dropped = live.watcher.timeline().into_iter().flat_map(|timeline| timeline.purgeable_tables(catalog));
         let dropped = dropped.filter(|(had, _)| **had == name).map(|(_, it)| (it.id, it.access.owner));
         let (own, others): (Vec<_>, Vec<_>) =
             present.into_iter().chain(dropped).partition(|it| live.watcher.acts_for(it.1));
@@ -225,7 +227,6 @@ fn keep_history(live: &Live, args: Args) -> Result<Value> {
 }
 
 fn request(live: &Live, args: Args, make: impl FnOnce() -> Result<Request>) -> Result<Value> {
-    version::require(FormatVersion::V4, "history")?;
     if args.values.iter().any(Value::is_null) {
         return Err(SqlError::new(SqlState::NULL_VALUE_NOT_ALLOWED, "the argument must not be null"));
     }

@@ -10,7 +10,7 @@ mod databases;
 mod drop;
 mod earlier_views;
 mod external;
-mod file_log_marks;
+mod file_logs;
 mod foreign_keys;
 mod grants;
 mod index;
@@ -108,7 +108,6 @@ impl<'a> Definer<'a> {
             }
             _ => {}
         }
-        self.mark_lost_rows(&mut change)?;
         memory::checkpoint();
         self.catalog = self.catalog.with(std::slice::from_ref(&change))?;
         // The catalog's copy has its columns, so no view of the transaction needs a copy of its own.
@@ -171,8 +170,7 @@ impl<'a> Definer<'a> {
     /// No history is kept of a temporary table's rows.
     fn fresh_storage_for(&self, table: &QualifiedName) -> model::StorageId {
         let id = self.environment.fresh_id();
-        let is_marked = table.is_temporary() && model::version::allows(model::version::FormatVersion::V4);
-        if is_marked { model::StorageId::temporary(id) } else { model::StorageId(id) }
+        if table.is_temporary() { model::StorageId::temporary(id) } else { model::StorageId(id) }
     }
 
     /// Where a new relation goes. Creates the session's temporary schema if that is the place.
