@@ -94,10 +94,12 @@ impl Function {
         Some(self.named()?.overload)
     }
 
-    /// The overload with which to evaluate a call.
+    /// The overload with which to evaluate a call. It is the one that a plan's reader finds, so that a rewrite which
+    /// breaks the invariant cannot make a kernel read values of another type, or a coordinator disagree with its segments.
     pub(crate) fn overload_for(&self, args: &[Expr]) -> Result<&'static Overload> {
-        debug_assert!(self.target == Function::resolve(self.name(), args).target, "{self} no longer takes {args:?}");
-        self.overload().ok_or_else(|| SqlError::internal(format!("no overload of {self} takes its arguments")))
+        let found = Function::resolve(self.name(), args);
+        debug_assert!(self.target == found.target, "{self} no longer takes {args:?}");
+        found.overload().ok_or_else(|| SqlError::internal(format!("no overload of {self} takes its arguments")))
     }
 
     fn named(&self) -> Option<&'static NamedOverload> {
