@@ -329,10 +329,9 @@ impl Binder<'_> {
             types: Vec::new(),
         };
         let list: Vec<_> = routine.inputs().zip(self.stand_ins(call, &mut body)?).map(variable).collect();
-        // Each parameter has the call's collation. Where that is not certain, each keeps its argument's.
-        let is_certain =
-            call.callee.collation != Collation::Indeterminate && !call.arguments.iter().any(|it| it.ty().has_records());
-        let collation = if is_certain { call.callee.collation } else { Collation::Default };
+        // Each parameter has the call's collation. Beside a record, whose fields have no part in that, each keeps its argument's.
+        let has_record = call.arguments.iter().any(|it| it.ty().has_records());
+        let collation = if has_record { Collation::Default } else { call.callee.collation };
         let variables = Variables {
             numbered: list.len(),
             list,

@@ -24,3 +24,8 @@ SELECT lower(a.name || b.name) FROM sorted_towns a, (SELECT name COLLATE "C.utf8
 -- The fields of a row are not operands of one another.
 -- expect: 0A000
 SELECT lower((ROW(name, '' COLLATE "C")).f1) FROM sorted_towns;
+-- Where the arguments' collations disagree, no parameter keeps its own.
+-- expect: 0A000
+SELECT second_lowered(a.name, b.name) FROM sorted_towns a, (SELECT name COLLATE "C.utf8" AS name FROM towns) b;
+-- expect: 0A000
+SELECT second_lowered('' COLLATE "und-x-icu", name COLLATE "C.utf8") FROM towns;
