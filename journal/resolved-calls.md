@@ -24,10 +24,17 @@ arithmetic were already as narrow as `IntegerSum`, so the operators that many ty
 
 A plan carries only the name, so its reader resolves the call again from the arguments' types. The sender must therefore hold the overload that the
 reader will find. A rewrite could break that by changing the arguments in place, and one did: COPY added an argument to `nextval` to number its lines.
-Debug builds check the overload whenever they compile a call.
+Debug builds check the overload whenever they compile a call. An independent review noted that a release would have run the stale overload's kernel on
+values of another type, so compiling a call for evaluation resolves it as the reader does. That is one look-up for each call, as it was before.
 
 A name that does not resolve is kept as it is, and fails only when it is evaluated, as before. Refusing it in the decoder was the first idea, but the
 golden bytes of every release hold a call of `s1`.
+
+## System functions
+
+`set_config`, `current_setting`, the advisory locks and the functions that use the search path were still found by name. A call of a user's function
+is a `SystemFunctionCall` too, and carries its own name, so `mine.pg_advisory_key(id)` was refused as a misplaced lock. Each now declares a
+`SystemMeaning`, which is never sent. Code that looks at a call as it was written, before it is resolved, still goes by names.
 
 ## Collations
 
@@ -49,6 +56,7 @@ PostgreSQL reports a conflict. The fields of a row and the keys of an aggregate 
 
 The first test of precedence found that an inlined function's parameters kept their own arguments' collations. PostgreSQL gives each the call's, so
 `f('' COLLATE "C.utf8", name)` must lower `name` by Unicode's letters. They now get the call's, as PL/pgSQL's already did.
+At first each kept its own where the call's was indeterminate. PostgreSQL gives them the default there, so that was a wrong answer, and it is now refused.
 
 ## Adding locales
 

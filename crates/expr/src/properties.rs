@@ -3,6 +3,7 @@
 use model::Type;
 
 use crate::functions::{Meaning, Operator};
+use crate::system::SystemMeaning;
 use crate::{ColumnId, CompareOp, Expr, Function, is_immutable_cast};
 
 impl CompareOp {
@@ -46,6 +47,11 @@ impl Expr {
     /// What its function is declared to mean, if it is a call.
     pub fn meaning(&self) -> Option<Meaning> {
         self.function()?.meaning()
+    }
+
+    /// The same, if it is a call of a system function.
+    pub fn system_meaning(&self) -> Option<SystemMeaning> {
+        if let Expr::SystemFunctionCall { function, .. } = self { function.meaning } else { None }
     }
 
     /// Its arguments, if it is a call with this meaning.

@@ -74,6 +74,25 @@ impl Default for FunctionId {
     }
 }
 
+/// How a rule recognises a system function. Its name would not do, since a user's function may have the same.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum SystemMeaning {
+    /// Gives the setting that its first argument names.
+    ReadsSetting,
+    /// Changes the setting that its first argument names.
+    WritesSetting,
+    /// Tests whether one role is a member of another.
+    HasRole,
+    /// Looks up a name, or spells one, by the search path.
+    UsesSearchPath,
+    /// Tests a privilege on an object, which it looks up by the search path if it is given by name.
+    HasPrivilegeOnPath,
+    /// Takes an advisory lock. One that only tries does not wait for it.
+    AdvisoryLock { is_shared: bool, ends_with_transaction: bool, only_tries: bool },
+    /// Frees an advisory lock, or all of them if it has no argument.
+    AdvisoryUnlock { is_shared: bool },
+}
+
 #[derive(Debug)]
 pub struct Signature {
     pub name: &'static str,
@@ -83,6 +102,7 @@ pub struct Signature {
     pub is_volatile: bool,
     /// Whether a NULL argument makes the result NULL.
     pub is_strict: bool,
+    pub meaning: Option<SystemMeaning>,
 }
 
 /// The function that an [`crate::Expr::SystemFunctionCall`] calls.
@@ -96,12 +116,14 @@ pub struct SystemFunction {
     pub is_declared_volatile: bool,
     /// See [`crate::Expr::changes_state`]. This is never sent either.
     pub changes_state: bool,
+    /// Nor is this. A user's function has none.
+    pub meaning: Option<SystemMeaning>,
 }
 
 impl SystemFunction {
     pub fn new(id: FunctionId, name: &str, is_volatile: bool) -> Self {
         let changes_state = is_volatile && id != FunctionId::STAND_IN;
-        Self { id, name: name.to_owned(), is_volatile, changes_state, is_declared_volatile: false }
+        Self { id, name: name.to_owned(), is_volatile, changes_state, is_declared_volatile: false, meaning: None }
     }
 }
 

@@ -1,6 +1,6 @@
 //! How a function is declared.
 
-use expr::system::{Pending, Signature};
+use expr::system::{Pending, Signature, SystemMeaning};
 use model::{ObjectId, Result, Type, Value};
 
 /// One whose formula reads a `State`.
@@ -17,7 +17,7 @@ pub const fn function<State>(
     returns: Type,
     formula: fn(&State, Args) -> Result<Value>,
 ) -> Function<State> {
-    let signature = Signature { name, parameters, returns, is_volatile: false, is_strict: true };
+    let signature = Signature { name, parameters, returns, is_volatile: false, is_strict: true, meaning: None };
     Function { signature, formula, preparation: None }
 }
 
@@ -31,6 +31,16 @@ impl<State> Function<State> {
     pub const fn sees_nulls(mut self) -> Self {
         self.signature.is_strict = false;
         self
+    }
+
+    pub const fn means(mut self, meaning: SystemMeaning) -> Self {
+        self.signature.meaning = Some(meaning);
+        self
+    }
+
+    /// It looks up a name, or spells one, by the search path. That goes without saying if it gives a `regclass` or the like.
+    pub const fn uses_search_path(self) -> Self {
+        self.means(SystemMeaning::UsesSearchPath)
     }
 
     /// A formula may not wait. This runs before any statement that might call it, and leaves what it fetches in the

@@ -353,7 +353,7 @@ pub fn signatures() -> impl Iterator<Item = Signature> {
     FAMILIES.iter().copied().flatten().flat_map(move |overload| {
         let &Overload { names, parameters, returns, is_volatile, is_strict, .. } = overload;
         let callable = names.split(' ').filter(is_callable);
-        callable.map(move |name| Signature { name, parameters, returns, is_volatile, is_strict })
+        callable.map(move |name| Signature { name, parameters, returns, is_volatile, is_strict, meaning: None })
     })
 }
 

@@ -22,6 +22,7 @@ pub fn call_system_function(name: &str, overloads: &[(FunctionId, &Signature)], 
     let best = overloads.iter().filter(admits).rev().max_by_key(|(_, each)| pairs(each).map(fit).sum::<usize>());
     let &(id, signature) = best.ok_or_else(|| no_such_function(name, &types))?;
     let args = args.into_iter().zip(signature.parameters).map(|(arg, &ty)| coerce(arg, ty, Coercion::Implicit));
-    let function = Box::new(SystemFunction::new(id, name, signature.is_volatile));
+    let function =
+        Box::new(SystemFunction { meaning: signature.meaning, ..SystemFunction::new(id, name, signature.is_volatile) });
     Ok(Expr::SystemFunctionCall { function, args: args.collect::<Result<_>>()?, ty: signature.returns })
 }

@@ -7,15 +7,16 @@ use std::time::Duration;
 
 use dispatch::ReadView;
 use expr::Expr;
+use expr::system::SystemMeaning::{self, AdvisoryLock, AdvisoryUnlock};
 use model::{Lockable, Result, SqlError, SqlState, Type, Value};
 use plan::logical::Logical;
 
 use super::Session;
 use crate::advisory::{Lock, Until};
-use crate::system_views::advisory_functions::{is_advisory, misplaced};
+use crate::system_views::advisory_functions::misplaced;
 
 fn is_advisory_call(expr: &Expr) -> bool {
-    matches!(expr, Expr::SystemFunctionCall { function, .. } if is_advisory(&function.name))
+    matches!(expr.system_meaning(), Some(AdvisoryLock { .. } | AdvisoryUnlock { .. }))
 }
 
 pub(super) fn count_advisory_calls(plan: &Logical) -> usize {
@@ -56,14 +57,16 @@ impl Session {
         for call in
             calls_made_once(root, is_advisory_call).filter(|calls| calls.len() == count).ok_or_else(misplaced)?
         {
-            let Expr::SystemFunctionCall { function, args, .. } = &*call else { continue };
+            let (Expr::SystemFunctionCall { args, .. }, Some(meaning)) = (&*call, call.system_meaning()) else {
+                continue;
+            };
             if args.iter().any(|arg| !arg.columns().is_empty()) {
                 return Err(misplaced());
             }
             let args = self.memory.guarded(|| {
                 args.iter().map(|arg| expr::evaluate_constant(arg, &context)).collect::<Result<Vec<_>>>()
             })?;
-            let result = match self.advisory_call(&function.name, &args).await? {
+            let result = match self.advisory_call(meaning, &args).await? {
                 None => Value::Null,
                 Some(_) if call.ty() == Type::Void => Value::Text(String::new()),
                 Some(has_succeeded) => Value::Bool(has_succeeded),
@@ -74,7 +77,7 @@ impl Session {
     }
 
     /// Returns whether it succeeded, unless an argument is NULL.
-    async fn advisory_call(&mut self, name: &str, args: &[Value]) -> Result<Option<bool>> {
+    async fn advisory_call(&mut self, meaning: SystemMeaning, args: &[Value]) -> Result<Option<bool>> {
         let key = match *args {
             [] => {
                 self.advisory.unlock_all();
@@ -86,20 +89,20 @@ impl Session {
             }
             _ => return Ok(None),
         };
-        let lock = Lock { key, is_shared: name.ends_with("_shared") };
-        if name.contains("_unlock") {
+        let is_shared = matches!(meaning, AdvisoryLock { is_shared: true, .. } | AdvisoryUnlock { is_shared: true });
+        let lock = Lock { key, is_shared };
+        let AdvisoryLock { ends_with_transaction, only_tries, .. } = meaning else {
             let was_held = self.advisory.unlock(lock);
             if !was_held {
                 let kind = if lock.is_shared { "ShareLock" } else { "ExclusiveLock" };
                 self.notices.push(SqlError::new(SqlState::WARNING, format!("you don't own a lock of type {kind}")));
             }
             return Ok(Some(was_held));
-        }
-        let until = match name.contains("_xact") {
+        };
+        let until = match ends_with_transaction {
             true => Until::TransactionEnd { savepoints_before: self.savepoints_made },
             false => Until::Unlocked,
         };
-        let only_tries = name.starts_with("pg_try_");
         let timeout = if only_tries { Some(Duration::ZERO) } else { self.settings.timeout("lock_timeout") };
         // This session may have just freed the same lock, by ending an earlier holder.
         self.advisory.await_releases(&self.leader).await;

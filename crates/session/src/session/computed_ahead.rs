@@ -10,6 +10,7 @@ use std::sync::{Arc, OnceLock, Weak};
 
 use dispatch::{ReadView, Rows, Work};
 use expr::Expr;
+use expr::system::SystemMeaning::ReadsSetting;
 use model::catalog::{Catalog, CatalogChange};
 use model::{ObjectId, Result, SqlError, StorageId, Type, Value};
 use plan::logical::{Logical, Query};
@@ -217,10 +218,12 @@ impl Session {
         }
         let mut reads_any = has_shared && may_read_settings;
         visit_with_reach(&query.root, Reach::LastRow, &mut |part, reach| match part {
-            Expr::SystemFunctionCall { function, args, .. } if function.name == CURRENT_SETTING => match args.first() {
-                Some(Expr::Literal(Value::Text(name), _)) => note(&name.to_lowercase(), reach),
-                _ => reads_any = true,
-            },
+            Expr::SystemFunctionCall { function, args, .. } if function.meaning == Some(ReadsSetting) => {
+                match args.first() {
+                    Some(Expr::Literal(Value::Text(name), _)) => note(&name.to_lowercase(), reach),
+                    _ => reads_any = true,
+                }
+            }
             // PostgreSQL reads a literal once, with its statement.
             Expr::Cast { input, .. } if matches!(**input, Expr::Literal(_, Type::Unknown)) => {}
             _ => {

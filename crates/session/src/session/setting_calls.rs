@@ -7,6 +7,7 @@
 
 use dispatch::ReadView;
 use expr::system::FunctionId;
+use expr::system::SystemMeaning::{HasPrivilegeOnPath, ReadsSetting, UsesSearchPath, WritesSetting};
 use expr::{Column, ColumnId, Expr, Meaning};
 use model::{Result, Type};
 use plan::logical::{Logical, Query};
@@ -14,7 +15,7 @@ use sql::{Bound, Statement};
 
 use super::Session;
 use super::advisory_calls::operand;
-use crate::system_views::pg_settings::{CURRENT_SETTING, SET_CONFIG, names_passed_to, order_reads_of_one_row};
+use crate::system_views::pg_settings::{names_passed_to, order_reads_of_one_row};
 
 pub(super) const TIME_ZONE: &str = "timezone";
 pub(super) const DATE_STYLE: &str = "datestyle";
@@ -37,17 +38,12 @@ const DEFINITION_COLUMNS: [&str; 8] = [
 /// Whether it calls a system function that looks up a name, or spells one, by the search path.
 fn uses_search_path(expr: &Expr) -> bool {
     let Expr::SystemFunctionCall { function, args, ty } = expr else { return false };
-    match &*function.name {
+    match function.meaning {
         _ if is_routine_call(expr) => false,
-        "current_schemas" | "format_type" | "pg_get_expr" | "pg_get_serial_sequence" => true,
+        Some(UsesSearchPath) => true,
         // One text is the privilege. Another may be the object's name.
-        "has_table_privilege"
-        | "has_any_column_privilege"
-        | "has_column_privilege"
-        | "has_function_privilege"
-        | "has_sequence_privilege" => args.iter().filter(|arg| arg.ty() == Type::Text).count() > 1,
-        name if name.starts_with("pg_get_") => name.ends_with("def") || name.starts_with("pg_get_function_"),
-        name => name.ends_with("_is_visible") || matches!(ty.element().unwrap_or(*ty), Type::Reg(_)),
+        Some(HasPrivilegeOnPath) => args.iter().filter(|arg| arg.ty() == Type::Text).count() > 1,
+        _ => matches!(ty.element().unwrap_or(*ty), Type::Reg(_)),
     }
 }
 
@@ -90,7 +86,7 @@ fn search_path_calls(expr: &mut Expr) -> Vec<&mut Expr> {
 }
 
 fn is_setting_call(expr: &Expr) -> bool {
-    matches!(expr, Expr::SystemFunctionCall { function, .. } if [SET_CONFIG, CURRENT_SETTING].contains(&&*function.name))
+    matches!(expr.system_meaning(), Some(ReadsSetting | WritesSetting))
 }
 
 pub(super) fn is_routine_call(expr: &Expr) -> bool {
@@ -155,7 +151,7 @@ pub(super) fn has_part(expr: &Expr, test: &dyn Fn(&Expr) -> bool) -> bool {
 }
 
 fn changes_setting(item: &Expr) -> bool {
-    has_part(item, &|part| matches!(part, Expr::SystemFunctionCall { function, .. } if function.name == SET_CONFIG))
+    has_part(item, &|part| part.system_meaning() == Some(WritesSetting))
 }
 
 /// What must be computed in turn for each item of a SELECT without FROM to have the settings of its place. `None` if that
@@ -223,7 +219,7 @@ impl Session {
         self.settings_in_use.clear();
         let runs_at_once = matches!(bound.statement, Statement::Query(_));
         let Some(query) = bound.statement.query_mut() else { return Ok(()) };
-        let written = names_passed_to(SET_CONFIG, &query.root);
+        let written = names_passed_to(WritesSetting, &query.root);
         let mut calls_routine = false;
         visit_parts(&query.root, |part| calls_routine |= is_routine_call(part));
         if written.is_empty() && !calls_routine {

@@ -6,6 +6,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use expr::system::SystemMeaning::{self, ReadsSetting, WritesSetting};
 use expr::{Column, Expr};
 use model::Type::{Bool, Text};
 use model::{Result, SqlError, SqlState, Type, Value};
@@ -17,9 +18,7 @@ use system::{Args, IntoValue, Module, NULL, array, function, relation};
 use super::Live;
 use crate::settings::{self, Kind, Settings};
 
-/// The functions that read and write a setting. This module both declares them and orders their calls.
 pub(crate) const CURRENT_SETTING: &str = "current_setting";
-pub(crate) const SET_CONFIG: &str = "set_config";
 /// One statement may make so many. Each has been checked to be of a bounded size.
 const MAX_ASSIGNMENTS: usize = 100;
 /// These settings are kept by the transaction, and not in [`Settings`].
@@ -62,9 +61,9 @@ pub(crate) const MODULE: Module<Live> = Module {
         }
     )],
     functions: &[
-        function(CURRENT_SETTING, &[Text], Text, current_setting),
-        function(CURRENT_SETTING, &[Text, Bool], Text, current_setting),
-        function(SET_CONFIG, &[Text, Text, Bool], Text, set_config).volatile().sees_nulls(),
+        function(CURRENT_SETTING, &[Text], Text, current_setting).means(ReadsSetting),
+        function(CURRENT_SETTING, &[Text, Bool], Text, current_setting).means(ReadsSetting),
+        function("set_config", &[Text, Text, Bool], Text, set_config).volatile().sees_nulls().means(WritesSetting),
     ],
 };
 
@@ -160,14 +159,15 @@ pub(crate) fn order_reads(statement: &mut Statement) -> Result<()> {
         Statement::Write(write) => &mut write.query.root,
         _ => return Ok(()),
     };
-    let written = names_passed_to(SET_CONFIG, root);
+    let written = names_passed_to(WritesSetting, root);
     let may_be_written =
         |read: &Option<String>| written.iter().any(|name| name.is_none() || read.is_none() || name == read);
-    if written.is_empty() || !names_passed_to(CURRENT_SETTING, root).iter().any(may_be_written) {
+    if written.is_empty() || !names_passed_to(ReadsSetting, root).iter().any(may_be_written) {
         return Ok(());
     }
     // A WITH query is computed once, so if it holds every call, the rest of the statement does not matter.
-    let count_calls = |plan: &Logical| [SET_CONFIG, CURRENT_SETTING].map(|name| names_passed_to(name, plan).len());
+    let count_calls =
+        |plan: &Logical| [WritesSetting, ReadsSetting].map(|meaning| names_passed_to(meaning, plan).len());
     let all_calls = count_calls(root);
     let mut ordered = None;
     root.visit_mut(&mut |node| {
@@ -190,7 +190,7 @@ pub(crate) fn order_reads_of_one_row(root: &mut Logical) -> Result<()> {
     while let Logical::Project { input, exprs } = node {
         while merge_projection(exprs, input) {}
         // Whatever is left beneath is computed first, though it may have been written later.
-        if exprs.iter().any(|(_, expr)| expr.has_effect()) && !names_passed_to(CURRENT_SETTING, input).is_empty() {
+        if exprs.iter().any(|(_, expr)| expr.has_effect()) && !names_passed_to(ReadsSetting, input).is_empty() {
             return Err(unsupported());
         }
         exprs.iter_mut().for_each(|(_, expr)| keep_from_folding(expr));
@@ -217,10 +217,10 @@ fn merge_projection(outputs: &mut [(Column, Expr)], input: &mut Logical) -> bool
 }
 
 /// The setting that each call names, if that is a constant.
-pub(crate) fn names_passed_to(function_name: &str, root: &Logical) -> Vec<Option<String>> {
+pub(crate) fn names_passed_to(meaning: SystemMeaning, root: &Logical) -> Vec<Option<String>> {
     let mut names = Vec::new();
     let mut note = |part: &Expr| match part {
-        Expr::SystemFunctionCall { function, args, .. } if function.name == function_name => {
+        Expr::SystemFunctionCall { function, args, .. } if function.meaning == Some(meaning) => {
             names.push(match &args[0] {
                 Expr::Literal(Value::Text(name), _) => Some(name.to_lowercase()),
                 _ => None,
@@ -234,7 +234,7 @@ pub(crate) fn names_passed_to(function_name: &str, root: &Logical) -> Vec<Option
 
 fn keep_from_folding(expr: &mut Expr) {
     if let Expr::SystemFunctionCall { function, .. } = expr {
-        function.is_volatile |= function.name == CURRENT_SETTING;
+        function.is_volatile |= function.meaning == Some(ReadsSetting);
     }
     expr.children_mut().into_iter().for_each(keep_from_folding);
 }

@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use expr::program::{Action, Condition, Handler, Program, Step};
+use expr::system::SystemMeaning;
 use expr::{Aggregate, AggregateFunction, Column, ColumnId, Expr, Hazard};
 use model::catalog::{Language, Volatility};
 use model::{Result, Rule, SqlError, Type};
@@ -74,8 +75,7 @@ fn is_portable(expr: &Expr) -> bool {
 fn is_portable_in_query(expr: &Expr) -> bool {
     let mut expr = expr.clone();
     expr.replace(&mut |part| {
-        let Expr::SystemFunctionCall { function, .. } = part else { return None };
-        let asks = ["current_setting", "pg_has_role"].contains(&&*function.name);
+        let asks = matches!(part.system_meaning(), Some(SystemMeaning::ReadsSetting | SystemMeaning::HasRole));
         (asks && part.columns().is_empty() && !part.is_volatile()).then(|| Expr::null(part.ty()))
     });
     is_portable(&expr)

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use expr::system::SystemMeaning;
 use expr::{Column, Expr, SortKey};
 use model::catalog::{Privileges, Table};
 use model::{Result, SqlError, Type};
@@ -36,7 +37,7 @@ fn takes_default_in_turn(table: &Table, position: usize, default: &Expr) -> bool
 fn reads_setting(default: &Expr) -> bool {
     let mut is_found = false;
     default.visit(&mut |part| {
-        is_found |= matches!(part, Expr::SystemFunctionCall { function, .. } if function.name == "current_setting");
+        is_found |= part.system_meaning() == Some(SystemMeaning::ReadsSetting);
     });
     is_found
 }

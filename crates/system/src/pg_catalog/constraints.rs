@@ -14,8 +14,8 @@ type System = crate::Relation<Snapshot>;
 pub const MODULE: Module<Snapshot> = Module {
     relations: &[PG_CONSTRAINT],
     functions: &[
-        function("pg_get_constraintdef", &[Oid], Text, definition),
-        function("pg_get_constraintdef", &[Oid, Bool], Text, definition),
+        function("pg_get_constraintdef", &[Oid], Text, definition).uses_search_path(),
+        function("pg_get_constraintdef", &[Oid, Bool], Text, definition).uses_search_path(),
     ],
 };
 

@@ -10,19 +10,19 @@ use crate::{Args, IntoValue, Module, NULL, Snapshot, function};
 pub const MODULE: Module<Snapshot> = Module {
     relations: &[],
     functions: &[
-        function("pg_get_viewdef", &[Oid], Text, view),
-        function("pg_get_viewdef", &[Oid, Bool], Text, view),
-        function("pg_get_viewdef", &[Oid, Int4], Text, view),
-        function("pg_get_viewdef", &[Text], Text, view),
-        function("pg_get_viewdef", &[Text, Bool], Text, view),
-        function("pg_get_expr", &[Text, Oid], Text, respelled),
-        function("pg_get_expr", &[Text, Oid, Bool], Text, respelled),
+        function("pg_get_viewdef", &[Oid], Text, view).uses_search_path(),
+        function("pg_get_viewdef", &[Oid, Bool], Text, view).uses_search_path(),
+        function("pg_get_viewdef", &[Oid, Int4], Text, view).uses_search_path(),
+        function("pg_get_viewdef", &[Text], Text, view).uses_search_path(),
+        function("pg_get_viewdef", &[Text, Bool], Text, view).uses_search_path(),
+        function("pg_get_expr", &[Text, Oid], Text, respelled).uses_search_path(),
+        function("pg_get_expr", &[Text, Oid, Bool], Text, respelled).uses_search_path(),
         function("pg_get_table_distributedby", &[Oid], Text, |snapshot, args| {
             let table = snapshot.catalog.root_table(args.object(0));
             Ok(table.map(|table| distributed_by(table)).into_value())
         }),
-        function("pg_get_ruledef", &[Oid], Text, rule),
-        function("pg_get_ruledef", &[Oid, Bool], Text, rule),
+        function("pg_get_ruledef", &[Oid], Text, rule).uses_search_path(),
+        function("pg_get_ruledef", &[Oid, Bool], Text, rule).uses_search_path(),
         // No view can be written through. For a table, these are the bits of UPDATE, INSERT and DELETE.
         function("pg_relation_is_updatable", &[Oid, Bool], Int4, |snapshot, args| {
             let table = snapshot.catalog.root_table(args.object(0));
@@ -30,9 +30,9 @@ pub const MODULE: Module<Snapshot> = Module {
         }),
         // NULL is PostgreSQL's answer for an oid that is no such thing, and here none is.
         function("pg_stat_get_numscans", &[Oid], Int8, nothing),
-        function("pg_get_triggerdef", &[Oid], Text, nothing),
-        function("pg_get_triggerdef", &[Oid, Bool], Text, nothing),
-        function("pg_get_statisticsobjdef", &[Oid], Text, nothing),
+        function("pg_get_triggerdef", &[Oid], Text, nothing).uses_search_path(),
+        function("pg_get_triggerdef", &[Oid, Bool], Text, nothing).uses_search_path(),
+        function("pg_get_statisticsobjdef", &[Oid], Text, nothing).uses_search_path(),
         function("pg_get_statisticsobjdef_columns", &[Oid], Text, nothing),
         function("pg_relation_is_publishable", &[Oid], Bool, |_, _| Ok(false.into_value())),
     ],

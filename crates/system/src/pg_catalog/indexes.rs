@@ -13,8 +13,8 @@ type System = crate::Relation<Snapshot>;
 pub const MODULE: Module<Snapshot> = Module {
     relations: &[PG_INDEX, PG_INDEXES],
     functions: &[
-        function("pg_get_indexdef", &[Oid], Text, index_definition),
-        function("pg_get_indexdef", &[Oid, Int4, Bool], Text, index_definition),
+        function("pg_get_indexdef", &[Oid], Text, index_definition).uses_search_path(),
+        function("pg_get_indexdef", &[Oid, Int4, Bool], Text, index_definition).uses_search_path(),
     ],
 };
 

@@ -30,9 +30,10 @@ pub const MODULE: Module<Snapshot> = Module {
         function("to_regprocedure", &[Text], Reg(Procedure), try_cast),
         function("to_regrole", &[Text], Reg(Role), try_cast),
         function("to_regtype", &[Text], Reg(Registry::Type), try_cast),
-        function("current_schemas", &[Bool], Type::NAME_ARRAY, |snapshot, args| {
+        function("current_schemas", &[Bool], Type::NAME_ARRAY, |snapshot: &Snapshot, args| {
             Ok(array(Type::NAME_ARRAY, snapshot.search_path(args.is_true(0))))
-        }),
+        })
+        .uses_search_path(),
         function("pg_my_temp_schema", &[], Oid, |snapshot, _| {
             Ok(snapshot.schema_id(&snapshot.asker.temp_schema).unwrap_or_default().into_value())
         }),
@@ -40,18 +41,20 @@ pub const MODULE: Module<Snapshot> = Module {
             let schema = snapshot.schema_name(args.object(0));
             Ok(schema.is_some_and(|schema| snapshot.is_others_temp_schema(schema)).into_value())
         }),
-        function("pg_table_is_visible", &[Oid], Bool, |snapshot, args| {
+        function("pg_table_is_visible", &[Oid], Bool, |snapshot: &Snapshot, args| {
             if let Some((table, index)) = snapshot.index(args.object(0)) {
                 return Ok(snapshot.is_index_visible(table, &index.name).into_value());
             }
             Ok(snapshot.relation(args.object(0)).map(|relation| snapshot.is_visible(relation)).into_value())
-        }),
-        function("pg_type_is_visible", &[Oid], Bool, |snapshot, args| {
+        })
+        .uses_search_path(),
+        function("pg_type_is_visible", &[Oid], Bool, |snapshot: &Snapshot, args| {
             let oid = args.object(0).0;
             let is_visible = |_| snapshot.row_type(oid).is_none_or(|row| row.is_visible(snapshot));
             Ok(spell_type_with_oid(snapshot, oid, None).map(is_visible).into_value())
-        }),
-        function("pg_function_is_visible", &[Oid], Bool, |snapshot, args| {
+        })
+        .uses_search_path(),
+        function("pg_function_is_visible", &[Oid], Bool, |snapshot: &Snapshot, args| {
             match snapshot.catalog.routine(args.object(0)) {
                 Some(routine) => Ok(snapshot.is_routine_visible(routine).into_value()),
                 None => {
@@ -59,13 +62,14 @@ pub const MODULE: Module<Snapshot> = Module {
                     Ok(built_in.map(|it| !snapshot.is_built_in_hidden(&it.name, it.id)).into_value())
                 }
             }
-        }),
+        })
+        .uses_search_path(),
         // All of these are in `pg_catalog`, which is always searched.
-        function("pg_operator_is_visible", &[Oid], Bool, is_routine),
-        function("pg_collation_is_visible", &[Oid], Bool, |_, _| Ok(true.into_value())),
-        function("pg_opclass_is_visible", &[Oid], Bool, |_, _| Ok(NULL)),
-        function("pg_opfamily_is_visible", &[Oid], Bool, |_, _| Ok(NULL)),
-        function("pg_statistics_obj_is_visible", &[Oid], Bool, |_, _| Ok(NULL)),
+        function("pg_operator_is_visible", &[Oid], Bool, is_routine).uses_search_path(),
+        function("pg_collation_is_visible", &[Oid], Bool, |_, _| Ok(true.into_value())).uses_search_path(),
+        function("pg_opclass_is_visible", &[Oid], Bool, |_, _| Ok(NULL)).uses_search_path(),
+        function("pg_opfamily_is_visible", &[Oid], Bool, |_, _| Ok(NULL)).uses_search_path(),
+        function("pg_statistics_obj_is_visible", &[Oid], Bool, |_, _| Ok(NULL)).uses_search_path(),
     ],
 };
 

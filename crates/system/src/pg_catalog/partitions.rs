@@ -16,8 +16,8 @@ const CLASS: Type = Type::Reg(Registry::Class);
 pub const MODULE: Module<Snapshot> = Module {
     relations: &[PG_INHERITS, PG_PARTITIONED_TABLE, PG_PARTITIONS],
     functions: &[
-        function("pg_get_partkeydef", &[Oid], Text, key_definition),
-        function("pg_get_partition_constraintdef", &[Oid], Text, constraint_definition),
+        function("pg_get_partkeydef", &[Oid], Text, key_definition).uses_search_path(),
+        function("pg_get_partition_constraintdef", &[Oid], Text, constraint_definition).uses_search_path(),
         function("pg_partition_root", &[CLASS], CLASS, |snapshot, args| {
             Ok(root_of(snapshot, args.object(0)).map(|root| as_class(snapshot, root.id)).into_value())
         }),

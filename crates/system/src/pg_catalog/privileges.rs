@@ -3,6 +3,7 @@
 //! Each takes a role, which may be left out to mean the asker; an object; and a list of privileges, of which any one
 //! will do. A name that finds nothing is an error, and an oid that finds nothing gives NULL.
 
+use expr::system::SystemMeaning;
 use model::Type::{Bool, Int2, Name, Oid, Text};
 use model::catalog::{ObjectClass, Privileges, Relation, no_such_schema};
 use model::{ColumnNumber, ObjectId, Registry, Result, RoleId, SqlError, SqlState, Value};
@@ -12,14 +13,14 @@ use crate::{Args, IntoValue, Module, NULL, Snapshot, function};
 
 /// Declares each function for every way to give its role and its object.
 macro_rules! overloads {
-    ($($name:literal($object:ident $(, $column:ident)?) = $formula:ident;)+) => {
+    ($($name:literal($object:ident $(, $column:ident)?) = $formula:ident $(, $meaning:ident)?;)+) => {
         &[$(
-            function($name, &[$object, $($column,)? Text], Bool, $formula),
-            function($name, &[Oid, $($column,)? Text], Bool, $formula),
-            function($name, &[Name, $object, $($column,)? Text], Bool, $formula),
-            function($name, &[Name, Oid, $($column,)? Text], Bool, $formula),
-            function($name, &[Oid, $object, $($column,)? Text], Bool, $formula),
-            function($name, &[Oid, Oid, $($column,)? Text], Bool, $formula),
+            function($name, &[$object, $($column,)? Text], Bool, $formula)$(.means(SystemMeaning::$meaning))?,
+            function($name, &[Oid, $($column,)? Text], Bool, $formula)$(.means(SystemMeaning::$meaning))?,
+            function($name, &[Name, $object, $($column,)? Text], Bool, $formula)$(.means(SystemMeaning::$meaning))?,
+            function($name, &[Name, Oid, $($column,)? Text], Bool, $formula)$(.means(SystemMeaning::$meaning))?,
+            function($name, &[Oid, $object, $($column,)? Text], Bool, $formula)$(.means(SystemMeaning::$meaning))?,
+            function($name, &[Oid, Oid, $($column,)? Text], Bool, $formula)$(.means(SystemMeaning::$meaning))?,
         )+]
     };
 }
@@ -27,15 +28,15 @@ macro_rules! overloads {
 pub const MODULE: Module<Snapshot> = Module {
     relations: &[],
     functions: overloads! {
-        "has_table_privilege"(Text) = on_table;
-        "has_any_column_privilege"(Text) = on_any_column;
-        "has_column_privilege"(Text, Text) = on_column;
-        "has_column_privilege"(Text, Int2) = on_column;
-        "has_function_privilege"(Text) = on_function;
-        "has_sequence_privilege"(Text) = on_sequence;
+        "has_table_privilege"(Text) = on_table, HasPrivilegeOnPath;
+        "has_any_column_privilege"(Text) = on_any_column, HasPrivilegeOnPath;
+        "has_column_privilege"(Text, Text) = on_column, HasPrivilegeOnPath;
+        "has_column_privilege"(Text, Int2) = on_column, HasPrivilegeOnPath;
+        "has_function_privilege"(Text) = on_function, HasPrivilegeOnPath;
+        "has_sequence_privilege"(Text) = on_sequence, HasPrivilegeOnPath;
         "has_schema_privilege"(Text) = on_schema;
         "has_database_privilege"(Text) = on_database;
-        "pg_has_role"(Name) = on_role;
+        "pg_has_role"(Name) = on_role, HasRole;
     },
 };
 

@@ -22,22 +22,26 @@ const RECORD: u32 = 2249;
 pub const MODULE: Module<Snapshot> = Module {
     relations: &[PG_PROC, PG_OPERATOR, PG_LANGUAGE],
     functions: &[
-        function("pg_get_function_arguments", &[Type::Oid], Type::Text, |snapshot, args| {
+        function("pg_get_function_arguments", &[Type::Oid], Type::Text, |snapshot: &Snapshot, args| {
             Ok(parameters(snapshot, args, Listed::WithDefaults).into_value())
-        }),
-        function("pg_get_function_identity_arguments", &[Type::Oid], Type::Text, |snapshot, args| {
+        })
+        .uses_search_path(),
+        function("pg_get_function_identity_arguments", &[Type::Oid], Type::Text, |snapshot: &Snapshot, args| {
             Ok(parameters(snapshot, args, Listed::WithoutDefaults).into_value())
-        }),
-        function("pg_get_function_result", &[Type::Oid], Type::Text, |snapshot, args| {
+        })
+        .uses_search_path(),
+        function("pg_get_function_result", &[Type::Oid], Type::Text, |snapshot: &Snapshot, args| {
             Ok(match snapshot.catalog.routine(args.object(0)) {
                 Some(routine) => routine_sql::result(snapshot, routine).into_value(),
                 None => snapshot.listing.routine(args.object(0)).map(|it| in_signature(it.returns).1).into_value(),
             })
-        }),
-        function("pg_get_functiondef", &[Type::Oid], Type::Text, |snapshot, args| {
+        })
+        .uses_search_path(),
+        function("pg_get_functiondef", &[Type::Oid], Type::Text, |snapshot: &Snapshot, args| {
             Ok(snapshot.catalog.routine(args.object(0)).map(|it| routine_sql::definition(snapshot, it)).into_value())
-        }),
-        function("pg_get_function_sqlbody", &[Type::Oid], Type::Text, |_, _| Ok(NULL)),
+        })
+        .uses_search_path(),
+        function("pg_get_function_sqlbody", &[Type::Oid], Type::Text, |_, _| Ok(NULL)).uses_search_path(),
     ],
 };
 

@@ -12,7 +12,7 @@ type System = crate::Relation<Snapshot>;
 
 pub const MODULE: Module<Snapshot> = Module {
     relations: &[PG_SEQUENCE, PG_SEQUENCES],
-    functions: &[function("pg_get_serial_sequence", &[Text, Text], Text, serial_sequence)],
+    functions: &[function("pg_get_serial_sequence", &[Text, Text], Text, serial_sequence).uses_search_path()],
 };
 
 const PG_SEQUENCE: System = relation!(pg_catalog.pg_sequence(2224), |snapshot|

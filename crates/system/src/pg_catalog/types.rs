@@ -12,12 +12,13 @@ use crate::{IntoValue, Module, NULL, Snapshot, function, relation};
 
 pub const MODULE: Module<Snapshot> = Module {
     relations: &[PG_TYPE],
-    functions: &[function("format_type", &[Type::Oid, Type::Int4], Type::Text, |snapshot, args| {
+    functions: &[function("format_type", &[Type::Oid, Type::Int4], Type::Text, |snapshot: &Snapshot, args| {
         let modifier = args.values[1].as_int().map(|modifier| modifier as i32);
         let spell = |oid: i128| format_type(snapshot, oid as u32, modifier);
         Ok(args.values[0].as_int().map(spell).transpose()?.into_value())
     })
-    .sees_nulls()],
+    .sees_nulls()
+    .uses_search_path()],
 };
 
 /// No value has these types. They stand only in the signatures of functions.
@@ -186,8 +187,14 @@ fn conversion_name(ty: Type, conversion: &str) -> String {
 
 /// They are listed in `pg_proc`, for `pg_type` to refer to. They cannot be called.
 pub fn type_routines() -> impl Iterator<Item = (String, Signature)> {
-    let signature =
-        || Signature { name: "", parameters: &[], returns: Type::Void, is_volatile: false, is_strict: true };
+    let signature = || Signature {
+        name: "",
+        parameters: &[],
+        returns: Type::Void,
+        is_volatile: false,
+        is_strict: true,
+        meaning: None,
+    };
     let types = TYPES.iter().map(|known| known.ty).chain([Type::TEXT_ARRAY]);
     types.flat_map(move |ty| CONVERSIONS.map(|conversion| (conversion_name(ty, conversion), signature())))
 }
