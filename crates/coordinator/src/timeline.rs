@@ -10,6 +10,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
+use model::version::FormatVersion;
 use model::{CommitNumber, OwnWrites, Result, RoleId, SegmentId, SqlError, StatementNumber, StorageId, codec};
 use protocol::{
     Command, MAX_CLOCK_LAG, Page, PageContents, ReadPage, Rejection, Stretch, Timeline, TimelineChange, WritePage,

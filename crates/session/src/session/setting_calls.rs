@@ -7,14 +7,15 @@
 
 use dispatch::ReadView;
 use expr::system::FunctionId;
-use expr::{Column, ColumnId, Expr};
+use expr::system::SystemMeaning::{HasPrivilegeOnPath, ReadsSetting, UsesSearchPath, WritesSetting};
+use expr::{Column, ColumnId, Expr, Meaning};
 use model::{Result, Type};
 use plan::logical::{Logical, Query};
 use sql::{Bound, Statement};
 
 use super::Session;
 use super::advisory_calls::operand;
-use crate::system_views::pg_settings::{CURRENT_SETTING, SET_CONFIG, names_passed_to, order_reads_of_one_row};
+use crate::system_views::pg_settings::{names_passed_to, order_reads_of_one_row};
 
 pub(super) const TIME_ZONE: &str = "timezone";
 pub(super) const DATE_STYLE: &str = "datestyle";
@@ -37,17 +38,12 @@ const DEFINITION_COLUMNS: [&str; 8] = [
 /// Whether it calls a system function that looks up a name, or spells one, by the search path.
 fn uses_search_path(expr: &Expr) -> bool {
     let Expr::SystemFunctionCall { function, args, ty } = expr else { return false };
-    match &*function.name {
+    match function.meaning {
         _ if is_routine_call(expr) => false,
-        "current_schemas" | "format_type" | "pg_get_expr" | "pg_get_serial_sequence" => true,
+        Some(UsesSearchPath) => true,
         // One text is the privilege. Another may be the object's name.
-        "has_table_privilege"
-        | "has_any_column_privilege"
-        | "has_column_privilege"
-        | "has_function_privilege"
-        | "has_sequence_privilege" => args.iter().filter(|arg| arg.ty() == Type::Text).count() > 1,
-        name if name.starts_with("pg_get_") => name.ends_with("def") || name.starts_with("pg_get_function_"),
-        name => name.ends_with("_is_visible") || matches!(ty.element().unwrap_or(*ty), Type::Reg(_)),
+        Some(HasPrivilegeOnPath) => args.iter().filter(|arg| arg.ty() == Type::Text).count() > 1,
+        _ => matches!(ty.element().unwrap_or(*ty), Type::Reg(_)),
     }
 }
 
@@ -90,7 +86,7 @@ fn search_path_calls(expr: &mut Expr) -> Vec<&mut Expr> {
 }
 
 fn is_setting_call(expr: &Expr) -> bool {
-    matches!(expr, Expr::SystemFunctionCall { function, .. } if [SET_CONFIG, CURRENT_SETTING].contains(&&*function.name))
+    matches!(expr.system_meaning(), Some(ReadsSetting | WritesSetting))
 }
 
 pub(super) fn is_routine_call(expr: &Expr) -> bool {
@@ -107,9 +103,11 @@ fn may_hold_moment(ty: Type) -> bool {
 
 /// Whether it may read a date from a text, and so depend on the order of day and month. Dates are always written in one way.
 fn may_read_date(expr: &Expr) -> bool {
-    const READ_NO_DATE: [&str; 4] = ["date_trunc", "make_timestamptz", "timezone", "to_timestamp"];
     may_hold_moment(expr.ty())
-        && !matches!(expr, Expr::Call { name, .. } if READ_NO_DATE.contains(&&**name))
+        && !matches!(
+            expr.meaning(),
+            Some(Meaning::PeriodStart | Meaning::OtherTruncation | Meaning::Instant | Meaning::AtTimeZone)
+        )
         && expr.children().iter().any(|it| !may_hold_moment(it.ty()) && it.ty() != Type::Interval)
 }
 
@@ -119,10 +117,9 @@ pub(super) fn settings_of(expr: &Expr) -> &'static [&'static str] {
     match expr {
         _ if is_routine_call(expr) => &[TIME_ZONE, DATE_STYLE, QUOTING, SEARCH_PATH],
         _ if uses_search_path(expr) => &[SEARCH_PATH],
-        Expr::Call { name, .. } if name == "format" && has_moment() => &[TIME_ZONE, QUOTING],
-        Expr::Call { name, .. } if name == "format" || name == "quote_ident" => &[QUOTING],
-        Expr::Call { name, args, .. } if name == "to_char" && !may_hold_instant(args[0].ty()) => &[],
-        Expr::Call { name, .. } if name == "to_date" => &[],
+        _ if expr.meaning() == Some(Meaning::Format) && has_moment() => &[TIME_ZONE, QUOTING],
+        _ if matches!(expr.meaning(), Some(Meaning::Format | Meaning::QuotedIdentifier)) => &[QUOTING],
+        _ if matches!(expr.meaning(), Some(Meaning::TimestampText | Meaning::DateFromText)) => &[],
         // Such as `now()`, which is the same instant everywhere.
         Expr::Call { args, .. } if args.is_empty() && expr.ty() == Type::TimestampTz => &[],
         Expr::Cast { input, to, .. } if input.ty() == Type::Interval && to.is_string() => &[INTERVAL_STYLE],
@@ -154,7 +151,7 @@ pub(super) fn has_part(expr: &Expr, test: &dyn Fn(&Expr) -> bool) -> bool {
 }
 
 fn changes_setting(item: &Expr) -> bool {
-    has_part(item, &|part| matches!(part, Expr::SystemFunctionCall { function, .. } if function.name == SET_CONFIG))
+    has_part(item, &|part| part.system_meaning() == Some(WritesSetting))
 }
 
 /// What must be computed in turn for each item of a SELECT without FROM to have the settings of its place. `None` if that
@@ -222,7 +219,7 @@ impl Session {
         self.settings_in_use.clear();
         let runs_at_once = matches!(bound.statement, Statement::Query(_));
         let Some(query) = bound.statement.query_mut() else { return Ok(()) };
-        let written = names_passed_to(SET_CONFIG, &query.root);
+        let written = names_passed_to(WritesSetting, &query.root);
         let mut calls_routine = false;
         visit_parts(&query.root, |part| calls_routine |= is_routine_call(part));
         if written.is_empty() && !calls_routine {

@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use expr::program::{Action, Condition, Handler, Program, Step};
+use expr::system::SystemMeaning;
 use expr::{Aggregate, AggregateFunction, Column, ColumnId, Expr, Hazard};
 use model::catalog::{Language, Volatility};
 use model::{Result, Rule, SqlError, Type};
@@ -25,7 +26,7 @@ use crate::refusal::refuse;
 use crate::scalar::resolve_unknown;
 use crate::scope::Clause;
 use crate::syntax::Command;
-use crate::variables::{Letters, Variables};
+use crate::variables::{Collation, Variables};
 
 /// Over all the calls of a statement, since each function may call others many times.
 const MAX_STEPS: usize = 5000;
@@ -74,8 +75,7 @@ fn is_portable(expr: &Expr) -> bool {
 fn is_portable_in_query(expr: &Expr) -> bool {
     let mut expr = expr.clone();
     expr.replace(&mut |part| {
-        let Expr::SystemFunctionCall { function, .. } = part else { return None };
-        let asks = ["current_setting", "pg_has_role"].contains(&&*function.name);
+        let asks = matches!(part.system_meaning(), Some(SystemMeaning::ReadsSetting | SystemMeaning::HasRole));
         (asks && part.columns().is_empty() && !part.is_volatile()).then(|| Expr::null(part.ty()))
     });
     is_portable(&expr)
@@ -88,7 +88,7 @@ impl ProgramBuilder for Builder<'_, '_> {
 
     fn variable(&mut self, name: &str, ty: Type) -> Column {
         let column = self.binder.columns.add(name, ty);
-        self.binder.letter_cases.note(column, &Expr::null(ty));
+        self.binder.collations.note(column, &Expr::null(ty));
         self.variables.push(column);
         column
     }
@@ -148,7 +148,7 @@ impl ProgramBuilder for Builder<'_, '_> {
         let outputs = outputs.into_iter().map(|(name, value)| Ok((name, resolve_unknown(value)?)));
         let rows = Rows { plan, outputs: outputs.collect::<Result<_>>()? };
         let declared = |binder: &mut Binder, value: &Expr| {
-            crate::DeclaredType::of_column(value.ty(), binder.modifier_of_column(value), binder.letter_cases.of(value))
+            crate::DeclaredType::of_column(value.ty(), binder.modifier_of_column(value), binder.collations.of(value))
         };
         let types: Vec<_> = rows.outputs.iter().map(|(_, value)| declared(self.binder, value)).collect();
         let names: Vec<_> = rows.outputs.iter().map(|(name, _)| name.clone()).collect();
@@ -270,7 +270,7 @@ impl Builder<'_, '_> {
             let value =
                 input.map_or_else(|| self.call_so_far(Some(variable.into())), |(_, value)| Ok(value.clone()))?;
             let column = self.binder.columns.add_like(variable);
-            self.binder.letter_cases.note_stored(column);
+            self.binder.collations.note_stored(column);
             computed.push((column, value));
             plan.visit_mut(&mut |node| {
                 for expr in node.exprs_mut() {
@@ -329,9 +329,9 @@ impl Binder<'_> {
     pub(super) fn compiled_value(&mut self, call: &Call, is_volatile: bool) -> Result<Option<Expr>> {
         let callee = &call.callee;
         let is_plain = callee.routine.language == Language::PlPgSql
-            && callee.letters == Letters::Default
+            && callee.collation == Collation::Default
             && callee.zero_based.is_empty()
-            && call.arguments.iter().all(|argument| self.letter_cases.is_plain(argument));
+            && call.arguments.iter().all(|argument| self.collations.is_plain(argument));
         if !is_plain || self.recorder.is_some() || !self.may_see_into(call) {
             return Ok(None);
         }
