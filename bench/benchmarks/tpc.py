@@ -28,7 +28,7 @@ sys.path.append(str(Path(__file__).resolve().parents[1]))
 
 import servers
 
-GENERATORS = ["duckdb==1.5.5", "duckdb-extension-tpch==1.5.5", "duckdb-extension-tpcds==1.5.5"]
+REPOSITORY = Path(__file__).resolve().parents[2]
 NUMERIC, FLOAT8 = 1700, 701
 
 # PostgreSQL underestimates the CTEs of these, and would loop over them for minutes or hours.
@@ -55,9 +55,8 @@ class Suite:
         shutil.rmtree(self.folder, ignore_errors=True)
         self.folder.mkdir(parents=True)
         command = [sys.executable, Path(__file__).with_name("tpc_generate.py"), self.name, str(scale), self.folder / "tables.duckdb"]
-        with tempfile.TemporaryDirectory() as packages:
-            subprocess.run([sys.executable, "-m", "pip", "install", "-qq", "--target", packages, *GENERATORS], check=True)
-            queries = subprocess.check_output(command, env=os.environ | {"PYTHONPATH": packages})
+        packages = subprocess.check_output([REPOSITORY / "scripts/install-tpc-generators"], text=True).strip()
+        queries = subprocess.check_output(command, env=os.environ | {"PYTHONPATH": packages})
         (self.folder / "queries.json").write_bytes(queries)
 
     def load(self, dsn, distributed):

@@ -1,0 +1,56 @@
+"""Lists everything that `scripts/test` can run. Each case is one command, which passes if it exits with 0."""
+
+import json
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from pathlib import Path
+
+REPOSITORY = Path(__file__).resolve().parents[2]
+CARGO_TEST = ("cargo", "test", "--workspace", "--locked")
+
+
+@dataclass(frozen=True)
+class Case:
+    name: str
+    command: tuple[str, ...]
+    folder: Path = REPOSITORY
+    is_build: bool = False
+    """A build may download, so it keeps the machine's network."""
+
+
+LINT = Case("lint", ("scripts/lint",), is_build=True)
+DOC_TESTS = Case("doc_tests", (*CARGO_TEST, "--doc"), is_build=True)
+# Some errors, such as a future nested too deeply, appear only with optimisation.
+RELEASE_BUILD = Case("release_build", ("nice", "-n19", "cargo", "build", "--release", "--locked"), is_build=True)
+
+
+def build_and_list() -> tuple[list[Case], list[Case]]:
+    """Compiles the tests. Returns the cases to run, and those that their suites mark as ignored."""
+    build = subprocess.run([*CARGO_TEST, "--no-run", "--message-format=json-render-diagnostics"], cwd=REPOSITORY, stdout=subprocess.PIPE, text=True)
+    if build.returncode:
+        sys.exit("The tests do not compile.")
+    artifacts = [artifact for artifact in map(json.loads, build.stdout.splitlines()) if artifact.get("executable")]
+    suites = [artifact for artifact in artifacts if artifact["profile"]["test"]]
+    [program] = [it["executable"] for it in artifacts if it["target"]["name"] == "ledgerline" and it not in suites]
+
+    with ThreadPoolExecutor() as pool:
+        tests = [case for cases in pool.map(tests_of, suites) for case in cases]
+        ignored = [case for cases in pool.map(lambda suite: tests_of(suite, "--ignored"), suites) for case in cases]
+    faults = [Case(f"faults::{check}", ("scripts/test-faults", program, check)) for check in ("features", "archive", "power_cuts")]
+    return [LINT, DOC_TESTS, *faults, *(case for case in tests if case not in ignored)], ignored
+
+
+def tests_of(suite: dict, *flags: str) -> list[Case]:
+    """A test is named `sql::TEST` in the program's own suites, `planner/plans::TEST` in another crate's, and `planner/src::TEST` in a crate's source."""
+    folder = Path(suite["manifest_path"]).parent
+    if suite["target"]["kind"] != ["test"]:
+        prefix = f"{folder.name}/src"
+    elif folder.name == "cli":
+        prefix = suite["target"]["name"]
+    else:
+        prefix = f"{folder.name}/{suite['target']['name']}"
+    listing = subprocess.check_output([suite["executable"], "--list", "--format=terse", *flags], cwd=folder, text=True)
+    names = [line.removesuffix(": test") for line in listing.splitlines() if line.endswith(": test")]
+    return [Case(f"{prefix}::{name}", (suite["executable"], "--exact", name, "--nocapture"), folder) for name in names]
