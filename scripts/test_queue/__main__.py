@@ -52,6 +52,7 @@ def main() -> int:
     arguments = parse_arguments()
     patterns = arguments.patterns + (QUICK if arguments.quick else [])
     began = time.monotonic()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
 
     def is_wanted(case: cases.Case) -> bool:
         return not patterns or any(re.search(pattern, case.name) for pattern in patterns)
@@ -101,5 +102,4 @@ def main() -> int:
 
 
 if __name__ == "__main__":
-    signal.signal(signal.SIGTERM, signal.default_int_handler)
     sys.exit(main())

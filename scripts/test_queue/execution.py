@@ -37,7 +37,7 @@ class Execution:
     """A case that has been started."""
 
     def __init__(self, case: Case, cores: list[int], is_background: bool = False) -> None:
-        """Linux shares a core equally among sessions, however many threads each has. So a case gets a session, unless it is to yield to this one."""
+        """A case gets a session of its own, unless it is in the background: Linux lets `nice` count only within a session."""
         self.case = case
         self.log = LOGS / f"{case.name.replace('/', '.')[:240]}.log"
         self.scratch = None

@@ -31,7 +31,7 @@ async fn a_sample_of_the_corpus_gives_no_wrong_answer() {
 
 /// `FILES=text` picks those with that in their name.
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
-#[ignore = "five million queries: scripts/test --release --test sql whole_corpus -- --ignored --nocapture"]
+#[ignore = "five million queries: cargo test --workspace --release --test sql whole_corpus -- --ignored --nocapture"]
 async fn the_whole_corpus_gives_no_wrong_answer() {
     let wanted = std::env::var("FILES").unwrap_or_default();
     let files: Vec<_> = corpus::file_names().into_iter().filter(|name| name.contains(&wanted)).collect();
