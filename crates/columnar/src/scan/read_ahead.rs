@@ -102,7 +102,6 @@ impl Scan {
         let next_file = self.queue.lock().files.front().filter(|queued| !queued.is_probed).map(|it| it.position);
         let next_file = next_file.filter(|_| !is_by_ranges);
         if let Some(reads) = next_file.map(|file| self.prepare_file(state, file)).transpose()?.flatten() {
-            self.read_ahead.has_missed.store(true, Relaxed);
             self.look_ahead(state)?;
             return Ok(Taken::Waiting(reads));
         }
@@ -133,7 +132,7 @@ impl Scan {
         Ok(Taken::Morsel(morsel, stripes))
     }
 
-    /// Called by a cursor that has had to request blocks.
+    /// Called by whoever has had to request bytes from the disk.
     pub(super) fn note_miss(&self) {
         self.read_ahead.has_missed.store(true, Relaxed);
     }
@@ -190,6 +189,10 @@ impl Scan {
                 return Ok(None);
             }
             let requests = parts.into_requests();
+            // This is a miss even if the disk answers before anyone has to wait.
+            if !requests.is_empty() {
+                self.note_miss();
+            }
             next.reads = (!requests.is_empty()).then(|| Arc::new(self.memory.read_ahead(&requests)));
         }
     }
