@@ -46,6 +46,7 @@ the pause reached a quiet moment. It hands over first and ends them after, so th
 The cargo feature `next-format` builds a version 2, with a new record in the segment's log, a new call before each prepare, and
 2 in its headers and footers. Version 1 can read none of them. The feature does not compile without debug assertions, so no release can have it.
 The test builds it into a folder of its own and shares the compiled dependencies. That took about two minutes on a crowded machine (8 processor minutes), and the test itself one.
+The feature has since become a switch of debug builds, so that the test compiles nothing: see [one-test-queue.md](one-test-queue.md).
 
     cargo test --workspace --test cluster upgrade:: -- --nocapture
 

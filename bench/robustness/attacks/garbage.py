@@ -25,7 +25,7 @@ CALLS = sorted((own or request).encode() for own, request in re.findall(r'const 
 GOLDEN = "".join(path.read_text() for path in sorted(Path(__file__).parents[3].glob("crates/*/src/**/*golden_bytes.snap")))
 SAMPLES = {name.encode(): bytes.fromhex(sample) for sample, name in re.findall(r' (\w+)\nreply to "(.*)"', GOLDEN)}
 HEADERS = {name: bytes.fromhex(sample) for name, sample in re.findall(r"^Header::(\w+)\(.*\) (\w+)$", GOLDEN, re.M)}
-SAMPLES[b"announce_prepare"] = b"\x80"  # Only a build with the feature `next-format` has this call.
+SAMPLES[b"announce_prepare"] = b"\x80"  # Only the made-up next format has this call.
 assert set(SAMPLES) == set(CALLS), "a call has no golden bytes"
 UNSIGNED, BYTES, TEXT, ARRAY = 0, 2, 3, 4
 # These two stand where a member would answer a listener's challenge, and are as long as its answer.

@@ -81,6 +81,9 @@ impl Archive {
                 verified.files += part.files;
                 verified.file_bytes += part.file_bytes;
                 verified.problems.extend(part.problems);
+                if verified.files > 0 {
+                    pause_points::reach("verify").await;
+                }
             }
         }
         if !verified.problems.is_empty() && self.floor().await? > first_damaged {

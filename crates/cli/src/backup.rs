@@ -264,6 +264,9 @@ pub async fn drive_restore(client: &Client, request: AdvanceRestore) -> Result<(
         for key in &report.foreign_keys_left_out {
             println!("  Foreign key \"{key}\" is left out. ALTER TABLE can add it again.");
         }
+        if pass > 0 && bytes_done > 0 {
+            pause_points::reach("restore").await;
+        }
         report = client.request(&request).await?;
     }
     println!("Restored to {}.", describe(&report.source));

@@ -164,6 +164,11 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    // A variable would not do, since an upgrade tells builds apart by their files.
+    #[cfg(debug_assertions)]
+    if std::env::current_exe().is_ok_and(|program| program.ends_with("ledgerline-next-format")) {
+        model::version::support_next();
+    }
     let outcome = run(Arguments::parse().command);
     log_writer::finish();
     let Err(error) = outcome else { return ExitCode::SUCCESS };

@@ -12,7 +12,7 @@ use coordinator::{AllowWritePause, Drain, GetClusterStatus, RaiseVersion, Undrai
 use interconnect::Network;
 use model::HostId;
 use model::call::Call;
-use model::version::{FormatVersion, SUPPORTED};
+use model::version::{FormatVersion, supported};
 use tokio::time::{Instant, sleep};
 
 use crate::folder::ClusterFolder;
@@ -125,7 +125,7 @@ impl Maintenance {
 
     /// Returns the cluster version afterwards.
     pub async fn raise_version(&self) -> Result<FormatVersion> {
-        self.request(&RaiseVersion { config_digest: self.cluster.config.digest(), to: SUPPORTED.newest }).await
+        self.request(&RaiseVersion { config_digest: self.cluster.config.digest(), to: supported().newest }).await
     }
 
     /// Waits until every process is up and in sync, apart from those on one host.

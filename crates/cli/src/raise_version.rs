@@ -14,7 +14,7 @@ use anyhow::{Context, Result};
 use coordinator::SupportedVersions;
 use futures::future::join_all;
 use interconnect::Network;
-use model::version::{OLDEST_SERVED, SUPPORTED};
+use model::version::{OLDEST_SERVED, supported};
 use model::{HostId, SqlError, SqlState};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
@@ -41,7 +41,7 @@ pub async fn raise_version(options: &Options) -> Result<()> {
     let mut are_all_pinned = true;
     for (_, folder) in &cluster.hosts {
         let Some(pinned) = folder_version::read(&folder.0)? else { continue };
-        are_all_pinned &= pinned == SUPPORTED.newest;
+        are_all_pinned &= pinned == supported().newest;
         if pinned < OLDEST_SERVED {
             outdated.push(folder.0.as_path());
         }
@@ -64,7 +64,7 @@ pub async fn raise_version(options: &Options) -> Result<()> {
 
 fn migrate(folders: &[&Path]) -> Result<()> {
     for folder in folders {
-        folder_version::pin(folder, SUPPORTED.newest)
+        folder_version::pin(folder, supported().newest)
             .with_context(|| format!("cannot migrate {}", folder.display()))?;
         println!("Migrated {}.", folder.display());
     }

@@ -12,7 +12,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use model::HostId;
-use model::version::SUPPORTED;
+use model::version::supported;
 
 use crate::folder::{HostFolder, Process};
 use crate::maintenance::{Maintenance, Options};
@@ -43,9 +43,9 @@ pub async fn upgrade(options: &Options) -> Result<()> {
     };
     maintenance.await_health(None).await?;
     println!("Every host runs this build, and the cluster version is {version}.");
-    if version < SUPPORTED.newest {
+    if version < supported().newest {
         println!("To go back, run this command with the previous build.");
-        println!("`ledgerline raise-version` moves on to version {}, which cannot be undone.", SUPPORTED.newest);
+        println!("`ledgerline raise-version` moves on to version {}, which cannot be undone.", supported().newest);
     }
     Ok(())
 }

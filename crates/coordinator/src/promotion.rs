@@ -72,6 +72,7 @@ impl Leader {
         unless_accepted(fence.map(drop))?;
         let mut is_lossless = false;
         if has_fenced {
+            pause_points::reach("promotion").await;
             let is_final = self.take_last_records(Some(end)).await;
             is_lossless = matches!(is_final, Ok(true));
             unless_accepted(is_final.map(drop).map_err(|error| error.context("the fence has been written")))?;

@@ -279,6 +279,9 @@ impl Transaction {
         let first_asked_in = leader.applied().state.epoch();
         loop {
             let (prepared_in, digests) = leader.while_leading(self.prepare(changes, first_asked_in)).await?;
+            if !changes.writes.is_empty() {
+                pause_points::reach("commit").await;
+            }
             let record = CommitRecord {
                 txn: self.id,
                 prepared_in,

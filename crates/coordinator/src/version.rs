@@ -64,7 +64,7 @@ pub struct HostVersions {
 
 impl HostVersions {
     pub fn of_this_process(pinned_at_start: Option<FormatVersion>) -> HostVersions {
-        let VersionRange { oldest, newest } = version::SUPPORTED;
+        let VersionRange { oldest, newest } = version::supported();
         HostVersions { oldest, newest, active: Some(version::active()), pinned_at_start }
     }
 }
@@ -99,7 +99,7 @@ pub(crate) async fn due_at_election(log: &ReplicatedLog) -> Option<FormatVersion
     }
     if !layout.is_founded() {
         // A new cluster has no older build to go back to.
-        return Some(version::SUPPORTED.newest);
+        return Some(version::supported().newest);
     }
     let peers = &log.peers;
     let ask = async |host| {

@@ -1,6 +1,6 @@
 //! One version number covers everything that is stored or sent.
 //!
-//! A build supports a range of versions, [`SUPPORTED`], and can read the forms of all of them. The *cluster version* is
+//! A build supports a range of versions, [`supported`], and can read the forms of all of them. The *cluster version* is
 //! in the Raft log, and says which forms may be written. It rises only when every process supports the new version.
 //!
 //! It runs no cluster below [`OLDEST_SERVED`], so code need not ask about that version or an earlier one. Only the
@@ -37,7 +37,6 @@ impl FormatVersion {
     /// Release 0.5.
     pub const V6: FormatVersion = FormatVersion(6);
     /// A made-up successor to the newest real version, with which upgrades are tested.
-    #[cfg(feature = "next-format")]
     pub const NEXT: FormatVersion = FormatVersion(NEWEST.0 + 1);
 }
 
@@ -55,13 +54,19 @@ pub const NEWEST: FormatVersion = FormatVersion::V6;
 /// The forms of this version and earlier ones are frozen, and have golden bytes.
 pub const LAST_RELEASED: FormatVersion = FormatVersion::V5;
 
-#[cfg(not(feature = "next-format"))]
-pub const SUPPORTED: VersionRange = VersionRange { oldest: OLDEST, newest: NEWEST };
-#[cfg(feature = "next-format")]
-pub const SUPPORTED: VersionRange = VersionRange { oldest: OLDEST, newest: FormatVersion::NEXT };
+static SUPPORTS_NEXT: AtomicBool = AtomicBool::new(false);
 
-#[cfg(all(feature = "next-format", not(debug_assertions)))]
-compile_error!("the feature `next-format` writes data that no release can read, and is only for tests");
+/// Makes this process play a later build, for the test of upgrades. It then writes data that no release can read.
+#[cfg(debug_assertions)]
+pub fn support_next() {
+    SUPPORTS_NEXT.store(true, Ordering::Relaxed);
+}
+
+/// The versions whose forms this build can read.
+pub fn supported() -> VersionRange {
+    let supports_next = cfg!(debug_assertions) && SUPPORTS_NEXT.load(Ordering::Relaxed);
+    VersionRange { oldest: OLDEST, newest: if supports_next { FormatVersion::NEXT } else { NEWEST } }
+}
 
 /// Both ends are included.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -98,7 +103,7 @@ fn known() -> FormatVersion {
 /// The newest version whose forms this process may write. One that has joined no cluster, such as a unit test or a
 /// benchmark, may write every form.
 pub fn active() -> FormatVersion {
-    if IS_MEMBER.load(Ordering::Acquire) { known() } else { SUPPORTED.newest }
+    if IS_MEMBER.load(Ordering::Acquire) { known() } else { supported().newest }
 }
 
 /// Whether the forms that `version` introduced may be stored or sent.
@@ -127,7 +132,7 @@ pub fn activate(version: FormatVersion) -> Result<()> {
 
 /// The versions that this process offers to peers. Leaving out those below the cluster's shuts out older builds.
 pub fn offered() -> VersionRange {
-    VersionRange { oldest: known(), newest: SUPPORTED.newest }
+    VersionRange { oldest: known(), newest: supported().newest }
 }
 
 /// Fails if a cluster, or a host's folder, must be migrated before this build can run it.
@@ -146,11 +151,11 @@ pub fn check_served(subject: impl fmt::Display, version: FormatVersion) -> Resul
 
 /// Fails if this build cannot read something that has this version.
 pub fn check(subject: impl fmt::Display, version: FormatVersion) -> Result<()> {
-    if SUPPORTED.contains(version) {
+    if supported().contains(version) {
         return Ok(());
     }
-    let fault = if version > SUPPORTED.newest { "old" } else { "new" };
-    let problem = format!("{subject} has format {version}, and this build is too {fault}: it supports {SUPPORTED}");
+    let fault = if version > supported().newest { "old" } else { "new" };
+    let problem = format!("{subject} has format {version}, and this build is too {fault}: it supports {}", supported());
     Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, problem)
         .hint(format!("Nothing was changed. Run a build that supports format {version}.")))
 }

@@ -33,7 +33,7 @@ mod health;
 mod history;
 mod load;
 mod mirroring;
-#[cfg(feature = "next-format")]
+#[cfg(debug_assertions)]
 mod next_format;
 mod old_files;
 mod orphans;
@@ -126,7 +126,7 @@ pub async fn run(settings: Settings) -> Result<Infallible> {
         let executor = watched.clone();
         async move { Ok(executor.observe(call).await) }
     });
-    #[cfg(feature = "next-format")]
+    #[cfg(debug_assertions)]
     next_format::serve(&network);
     answer(&network, &server, |server, MeasurePressure| async move { Ok(pressure::measure(&server.store).await) });
     network.handle(|Probe| std::future::ready(Ok(())));

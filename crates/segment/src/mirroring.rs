@@ -162,11 +162,12 @@ async fn try_to_prepare(server: &Arc<Server>, call: &Prepare) -> Result<Vote> {
     let Some((mirror, replica)) = admitted.and_then(|replica| Some((replica.membership().mirror?, replica))) else {
         return Ok(Vote::Superseded);
     };
-    #[cfg(feature = "next-format")]
+    #[cfg(debug_assertions)]
     crate::next_format::announce_prepare(server, mirror).await?;
     let Prepared { writes, parts, digest } = prepare_here(server, call).await?;
     // A primary that was promoted in mid-commit has the record from its time as the mirror, and should have the files.
     server.unless_ended(call.txn, || server.store.accept(writes.clone()))?;
+    pause_points::reach("prepare").await;
 
     let both =
         async { tokio::try_join!(server.store.flushed(), send_write_set(server, mirror, call.epoch, writes, parts)) };

@@ -1,4 +1,4 @@
-//! The message that the made-up next version adds, so that upgrades can be tested between builds that really differ.
+//! The message that the made-up next version adds, so that upgrades can be tested between programs that really differ.
 //!
 //! An older build does not answer it, so to send it before the cluster version allows that would fail every commit.
 
@@ -24,6 +24,9 @@ impl Call for AnnouncePrepare {
 
 pub fn serve(network: &Network) {
     static FIRST: Once = Once::new();
+    if !version::supported().contains(FormatVersion::NEXT) {
+        return;
+    }
     network.handle(|AnnouncePrepare| {
         FIRST.call_once(|| tracing::info!("received a message of the next format"));
         std::future::ready(Ok(()))

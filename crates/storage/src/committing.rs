@@ -382,7 +382,7 @@ impl State {
 
     fn record_prepared(&mut self, writes: Arc<WriteSet>) {
         self.logged.prepare(writes.clone());
-        #[cfg(feature = "next-format")]
+        #[cfg(debug_assertions)]
         if model::version::active() >= model::version::FormatVersion::NEXT {
             self.append(Record::Remark("a record of the next format".to_owned()));
         }

@@ -49,8 +49,8 @@ model::formats! {
         5 => Dropped { 0 => horizon: CommitNumber, 1 => storages: Vec<StorageId> },
         #[since(V3)] 200 => PreparedPart(0 => part: WriteSetPart),
         #[since(V4)] 201 => Retired(0 => through: CommitNumber),
-        #[cfg(feature = "next-format")]
-        1000 => Remark(0 => text: String),
+        #[cfg(debug_assertions)]
+        #[since(NEXT)] 1000 => Remark(0 => text: String),
     }
 
     struct Entry {

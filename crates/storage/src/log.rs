@@ -65,7 +65,7 @@ pub(crate) enum Record {
     /// Sets [`Manifest::retired_through`](crate::manifest::Manifest). It comes before the horizon moves there.
     Retired(CommitNumber),
     /// The record that the made-up next version adds, with which upgrades are tested. No other build can decode it.
-    #[cfg(feature = "next-format")]
+    #[cfg(debug_assertions)]
     Remark(String),
 }
 

@@ -145,7 +145,7 @@ impl Recovered {
                 }
                 Record::Retired(through) => recovered.manifest.retired_through = Some(through),
                 Record::Dropped { horizon, storages } => recovered.manifest.reclaim(horizon, &storages),
-                #[cfg(feature = "next-format")]
+                #[cfg(debug_assertions)]
                 Record::Remark(_) => {}
             }
             if reader.end.offset - settled_at > SETTLE_EVERY_BYTES {

@@ -192,7 +192,7 @@ mod tests {
     async fn a_listener_cannot_pass_by_echoing_the_diallers_proof() {
         let (mut near, mut far) = duplex(256);
         let impostor = async {
-            far.write_all(&greeting::<36>(version::SUPPORTED)).await.unwrap();
+            far.write_all(&greeting::<36>(version::supported())).await.unwrap();
             let mut answer = [0; 64];
             far.read_exact(&mut answer).await.unwrap();
             far.write_all(&answer[32..]).await.unwrap();

@@ -2,7 +2,7 @@
 
 use indicatif::{HumanBytes, HumanDuration};
 use itertools::Itertools;
-use model::version::SUPPORTED;
+use model::version::supported;
 use monitor::LiveStatus;
 
 use super::{DamagedTable, ProcessStatus, State, Status};
@@ -48,8 +48,8 @@ pub(super) fn describe(status: &Status, live_status: Option<&LiveStatus>) -> Str
     paragraphs.extend(status.restore.paragraphs());
     paragraphs.extend(status.placement.paragraphs());
     paragraphs.extend(status.draining.iter().map(|host| format!("{host} gets no work until `ledgerline undrain`.")));
-    if let Some(version) = status.version.filter(|version| *version < SUPPORTED.newest) {
-        paragraphs.push(format!("The cluster version is {version}. This build supports {SUPPORTED}."));
+    if let Some(version) = status.version.filter(|version| *version < supported().newest) {
+        paragraphs.push(format!("The cluster version is {version}. This build supports {}.", supported()));
     }
     if !status.hung_load_folders.is_empty() {
         let hosts = status.hung_load_folders.iter().take(MAX_TROUBLES).join(", ");

@@ -5,6 +5,7 @@ mod backfill;
 mod catalog_limits;
 mod checkpoints;
 mod commands;
+mod commit_steps;
 mod coordinators;
 mod copies;
 mod damage;

@@ -8,7 +8,7 @@ use std::process::Stdio;
 use std::time::Duration;
 
 use model::HostId;
-use model::version::{OLDEST_SERVED, SUPPORTED};
+use model::version::{OLDEST_SERVED, supported};
 use testbed::{Cluster, eventually};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::process::{Child, Command};
@@ -79,7 +79,7 @@ async fn a_crashed_cluster_is_left_as_it_was_until_it_is_migrated_and_then_has_e
 
         cluster.ledgerline(&["raise-version"]).await.unwrap();
         cluster.up().await;
-        assert_whole(&cluster, release, SUPPORTED.newest.0).await;
+        assert_whole(&cluster, release, supported().newest.0).await;
     }
 }
 
@@ -105,7 +105,7 @@ async fn hosts_are_migrated_and_started_one_by_one_but_not_beside_an_old_host_th
         let address = cluster.config().host_process_address(id);
         eventually("the host listens", async || TcpStream::connect(&*address).await.ok()).await;
     }
-    assert_whole(&cluster, release, SUPPORTED.newest.0).await;
+    assert_whole(&cluster, release, supported().newest.0).await;
 }
 
 /// Runs `raise-version`, and kills it as it begins the first of these system calls on this path.
@@ -119,7 +119,7 @@ async fn kill_migration_at(cluster: &Cluster, calls: &str, path: &Path) {
 #[tokio::test]
 async fn a_migration_that_is_killed_at_any_step_is_finished_by_the_next() {
     let release = "crashed/0.1";
-    let newest = SUPPORTED.newest.0;
+    let newest = supported().newest.0;
     let cluster = unpack(release).await;
     make_secrets(&cluster).await;
     let dir = cluster.dir();
@@ -159,7 +159,7 @@ async fn a_migration_that_is_killed_at_any_step_is_finished_by_the_next() {
 #[tokio::test]
 async fn a_raise_that_release_0_2_left_unfinished_is_finished() {
     let release = "crashed/0.2-never-raised";
-    for (pinned, version) in [(&HOSTS[..2], SUPPORTED.newest), (&HOSTS[..], OLDEST_SERVED)] {
+    for (pinned, version) in [(&HOSTS[..2], supported().newest), (&HOSTS[..], OLDEST_SERVED)] {
         let cluster = unpack(release).await;
         for host in pinned {
             fs::rename(marker(&cluster, host, 2), marker(&cluster, host, 3)).unwrap();

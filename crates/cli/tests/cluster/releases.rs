@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use model::config::ClusterConfig;
-use model::version::{LAST_RELEASED, SUPPORTED};
+use model::version::{LAST_RELEASED, supported};
 use testbed::{Cluster, Role, Session, eventually};
 
 use crate::LEDGERLINE;
@@ -144,7 +144,7 @@ async fn what_worked_at_version_3_needs_no_later_form() {
     let cluster = start("0.2").await;
     let status = cluster.await_health().await;
     let session = cluster.connect_at(&status.one(Role::Standby).host).await;
-    for version in [3, SUPPORTED.newest.0] {
+    for version in [3, supported().newest.0] {
         assert_eq!(cluster.status().await.version, Some(version));
         check_contents(&cluster.connect().await, "0.2").await;
         let overview = cluster.status().await.console_overview().await;

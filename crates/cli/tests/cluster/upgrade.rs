@@ -1,16 +1,16 @@
 //! Draining a host, and rolling upgrades between this build and one with other formats.
 
 use std::collections::BTreeMap;
+use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::time::{Duration, Instant};
-use std::{env, fs};
 
 use coordinator::SupportedVersions;
 use futures::TryStreamExt;
 use interconnect::Network;
 use model::config::ClusterConfig;
-use model::version::SUPPORTED;
+use model::version::supported;
 use model::{CoordinatorId, HostId};
 use testbed::{Cluster, Role, Session, eventually, sqlstate};
 use tokio::process::Command;
@@ -23,24 +23,12 @@ use crate::workload::Workload;
 
 const TIMEOUT: &str = "--timeout=120";
 
-/// Builds the program with a made-up next format. It shares the tests' compiled dependencies but not their folder of
-/// finished programs, so no other test can come to run it.
-async fn build_next_format() -> String {
-    let scratch = Path::new(env!("CARGO_TARGET_TMPDIR"));
-    let output = scratch.join("next-format");
-    let mut cargo = Command::new(env!("CARGO"));
-    // With the examples, dependencies get the same features as they do for the tests.
-    cargo.args(["build", "--workspace", "--locked", "--bins", "--examples", "--features=ledgerline/next-format"]);
-    cargo.env("CARGO_BUILD_BUILD_DIR", scratch.parent().unwrap()).env("CARGO_TARGET_DIR", &output);
-    // Cargo sets these for a test, and some build scripts would run again on seeing them.
-    for (name, _) in
-        env::vars().filter(|(name, _)| name.starts_with("CARGO_PKG_") || name.starts_with("CARGO_MANIFEST_"))
-    {
-        cargo.env_remove(name);
-    }
-    let built = cargo.output().await.unwrap();
-    assert!(built.status.success(), "{}", String::from_utf8_lossy(&built.stderr));
-    output.join("debug/ledgerline").display().to_string()
+/// Under this name, a debug build supports a made-up next format.
+async fn copy_as_next_build(folder: &Path) -> String {
+    let program = folder.join("ledgerline-next-format");
+    // Not `fs::copy`: a process that another thread forks could keep the file open for writing, and so keep it from running.
+    assert!(Command::new("cp").arg(LEDGERLINE).arg(&program).status().await.unwrap().success());
+    program.display().to_string()
 }
 
 fn command(program: &str, dir: &Path, arguments: &[&str]) -> Command {
@@ -117,7 +105,8 @@ fn traces_of_next_format(cluster: &Cluster) -> (bool, bool) {
 #[tokio::test]
 async fn a_busy_cluster_goes_forward_back_and_forward_and_after_the_raise_refuses_the_old_build() {
     let old = LEDGERLINE;
-    let new = &build_next_format().await;
+    let programs = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let new = &copy_as_next_build(programs.path()).await;
     // The new build looks at the cluster and cleans up, since the old one will not be able to.
     let cluster = Cluster::reserve(new, 3, 1).await;
     let dir = &cluster.dir();
@@ -136,17 +125,17 @@ async fn a_busy_cluster_goes_forward_back_and_forward_and_after_the_raise_refuse
     cluster.await_status("another drains", |status| status.draining.is_some()).await;
     interrupted.kill().await.unwrap();
     let refusal = run(new, dir, &["raise-version"]).await.unwrap_err();
-    assert!(refusal.contains(&format!("supports only {SUPPORTED}")), "{refusal}");
+    assert!(refusal.contains(&format!("supports only {}", supported())), "{refusal}");
     workload.await_progress().await;
 
     roll_onto(new, &cluster, &mut workload).await;
     roll_onto(old, &cluster, &mut workload).await;
     roll_onto(new, &cluster, &mut workload).await;
-    assert_eq!(cluster.status().await.version, Some(SUPPORTED.newest.0));
+    assert_eq!(cluster.status().await.version, Some(supported().newest.0));
     assert_eq!(traces_of_next_format(&cluster), (false, false));
 
     run(new, dir, &["raise-version"]).await.unwrap();
-    assert_eq!(cluster.status().await.version, Some(SUPPORTED.newest.0 + 1));
+    assert_eq!(cluster.status().await.version, Some(supported().newest.0 + 1));
     eventually("the new forms are used", async || (traces_of_next_format(&cluster) == (true, true)).then_some(()))
         .await;
     workload.await_progress().await;

@@ -8,7 +8,6 @@ Control: with CONTROL=1 the restore begins after the promotion, and is refused.
 """
 
 import os
-import signal
 import subprocess
 import tempfile
 
@@ -29,16 +28,15 @@ with tempfile.TemporaryDirectory() as folder, rig.Cluster("--archive", f"{folder
     if "CONTROL" in os.environ:
         second.command("promote")
     command = [rig.BINARY, "restore", "--dir", first.dir, "--from", f"{folder}/a", "--at", moment, "--table", "payment"]
-    with subprocess.Popen(command, stdout=subprocess.PIPE) as restore:
-        restore.stdout.readline()
-        # The pause stands for the time that a large table takes.
-        restore.send_signal(signal.SIGSTOP)
+    points = rig.PausePoints()
+    # The pause stands for the time that a large table takes.
+    with points.holding("restore") as await_arrival:
+        restore = subprocess.Popen(command, env=points.env)
+        if "CONTROL" not in os.environ:
+            await_arrival()
         promoted = second.command("promote")
-        restore.send_signal(signal.SIGCONT)
-        restore.communicate()
+    restore.wait()
     old, new = rig.attempt(session, QUERY), rig.attempt(second.connect(), QUERY)
-    if "No commit was lost" in promoted.stdout and new == [(24000,)]:
-        rig.missed("the restore had ended before the promotion")
     if "No commit was lost" not in promoted.stdout or new != "42P01":
         rig.undecided(f"the promotion failed: {promoted.stdout}{promoted.stderr}")
     rig.verdict(old != new, f"the restore ended with {restore.returncode}; the fenced cluster gives {old}, and the promoted one {new}")

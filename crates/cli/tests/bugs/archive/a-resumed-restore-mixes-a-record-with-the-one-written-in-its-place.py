@@ -8,7 +8,6 @@ Control: with CONTROL=1 the record is not deleted.
 """
 
 import os
-import subprocess
 import tempfile
 from pathlib import Path
 
@@ -26,11 +25,9 @@ with (
     snapshots = [rig.attempt(db, TOTAL)]
     if first.command("backup", "--full").returncode or first.command("archive stop").returncode:
         rig.undecided("there is no backup")
-    with subprocess.Popen([rig.BINARY, "restore", "--dir", second.dir, "--from", archive], stdout=subprocess.PIPE, text=True) as restoring:
-        next(line for line in restoring.stdout if "Pass 1" in line)
-        restoring.kill()
+    rig.kill_at("restore", "restore", "--dir", second.dir, "--from", archive)
     if second.status()["takes_writes"]:
-        rig.missed("the restore had ended")
+        rig.undecided("the restore had ended")
     second.command("down")
 
     if "CONTROL" not in os.environ:

@@ -28,11 +28,9 @@ with (
 ):
     first.connect().execute("CREATE TABLE payment AS SELECT i AS id, md5(i::text) AS note FROM generate_series(1, 300000) i DISTRIBUTED RANDOMLY")
     run(first, "backup")
-    with subprocess.Popen([rig.BINARY, "restore", "--dir", second.dir, "--from", theirs, "--follow"], stdout=subprocess.PIPE, text=True) as copying:
-        next(line for line in copying.stdout if "Pass 1" in line)
-        copying.kill()
+    rig.kill_at("restore", "restore", "--dir", second.dir, "--from", theirs, "--follow")
     if second.status().get("following"):
-        rig.missed("the first copy had ended")
+        rig.undecided("the first copy had ended")
     run(second, "backup", *[] if "CONTROL" in os.environ else ["--full"])
     (during,) = second.connect().execute("SELECT now()::text").fetchone()
     run(second, "restore", "--from", theirs, "--follow")

@@ -3,7 +3,7 @@ So does a subscript or `cardinality` of a subquery's `array_agg`.
 
 Promise: no query's time grows with the square of its rows where PostgreSQL's does not.
 Cause: probably that the join with the subquery's one row copies the value into each row.
-Control: the same map is built and read for ten rows in under 20 s.
+Control: the same map is built and read for ten rows in under 20 processor seconds.
 """
 
 import rig
@@ -14,8 +14,7 @@ QUERY = "SELECT count((SELECT jsonb_object_agg(id, id % 7) FROM parcel) ->> id::
 with rig.Cluster(hosts=3, segments_per_host=1) as cluster:
     db = cluster.connect()
     db.execute(f"CREATE TABLE parcel AS SELECT generate_series(1, {ROWS}) AS id")
-    db.execute("SET statement_timeout = '20s'")
-    if rig.attempt(db, QUERY.format(10)) != [(10,)]:
+    if rig.attempt_within(20, cluster, db, QUERY.format(10)) != [(10,)]:
         rig.undecided("the control fails")
-    answer = rig.attempt(db, QUERY.format(ROWS))
-    rig.verdict(answer != [(ROWS,)], f"within 20 s, all the rows give {answer}")
+    answer = rig.attempt_within(20, cluster, db, QUERY.format(ROWS))
+    rig.verdict(answer != [(ROWS,)], f"within 20 processor seconds, all the rows give {answer}")

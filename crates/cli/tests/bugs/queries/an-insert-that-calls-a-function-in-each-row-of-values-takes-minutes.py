@@ -14,7 +14,6 @@ SETUP = """
 CREATE TABLE parcel (id int, zone text);
 CREATE FUNCTION in_sql(id int) RETURNS text IMMUTABLE LANGUAGE sql AS $$ SELECT 'z' || id $$;
 CREATE FUNCTION in_plpgsql(id int) RETURNS text IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN RETURN 'z' || id; END $$;
-SET statement_timeout = '90s';
 """
 
 with rig.Cluster(hosts=3, segments_per_host=1) as cluster:
@@ -22,7 +21,7 @@ with rig.Cluster(hosts=3, segments_per_host=1) as cluster:
     connection.execute(SETUP)
 
     def insert(function):
-        return rig.attempt(connection, "INSERT INTO parcel VALUES " + ", ".join(f"({n}, {function}({n}))" for n in range(ROWS)))
+        return rig.attempt_within(90, cluster, connection, "INSERT INTO parcel VALUES " + ", ".join(f"({n}, {function}({n}))" for n in range(ROWS)))
 
     if insert("in_sql") != f"INSERT 0 {ROWS}":
         rig.undecided("the control failed")

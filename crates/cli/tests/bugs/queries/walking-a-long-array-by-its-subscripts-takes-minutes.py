@@ -7,8 +7,6 @@ crates/plpgsql/src/interpreter/statements.rs decodes and encodes the whole array
 Control: the same sum by `unnest`, and the same loop over a scalar.
 """
 
-from concurrent.futures import ThreadPoolExecutor
-
 import rig
 
 LENGTH = 1_000_000
@@ -18,12 +16,12 @@ CONTROLS = [f"SELECT sum(n) FROM unnest({ARRAY}) n", LOOP.format("id")]
 TRIALS = [f"SELECT sum(({ARRAY})[n]) FROM generate_series(1, {LENGTH}) n", LOOP.format("ids[n]")]
 ANSWERS = [[(LENGTH,)], "DO"]
 
-with rig.Cluster(hosts=3, segments_per_host=1) as cluster, ThreadPoolExecutor() as pool:
+with rig.Cluster(hosts=3, segments_per_host=1) as cluster:
 
     def answer(sql):
-        return rig.attempt(cluster.connect(options="-c statement_timeout=45s"), sql)
+        return rig.attempt_within(45, cluster, cluster.connect(), sql)
 
     if list(map(answer, CONTROLS)) != ANSWERS:
         rig.undecided("a control failed")
-    got = list(pool.map(answer, TRIALS))
+    got = list(map(answer, TRIALS))
     rig.verdict(got != ANSWERS, f"the query and the loop gave {got}")

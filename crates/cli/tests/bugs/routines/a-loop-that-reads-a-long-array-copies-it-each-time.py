@@ -11,8 +11,8 @@ BLOCK = """DO $$ DECLARE ids int8[] := ARRAY(SELECT generate_series(1, 1500000))
     BEGIN {} END LOOP; END $$"""
 
 with rig.Cluster(hosts=3, segments_per_host=1) as cluster:
-    db = cluster.connect(options="-c statement_timeout=90s")
-    if rig.attempt(db, BLOCK.format("FOR n IN 1 .. 10 LOOP total := total + ids[n];")) != "DO":
+    db = cluster.connect()
+    if rig.attempt_within(90, cluster, db, BLOCK.format("FOR n IN 1 .. 10 LOOP total := total + ids[n];")) != "DO":
         rig.undecided("the control failed")
-    got = rig.attempt(db, BLOCK.format("FOR n IN 1 .. 1500000 BY 10 LOOP total := total + ids[n];"))
+    got = rig.attempt_within(90, cluster, db, BLOCK.format("FOR n IN 1 .. 1500000 BY 10 LOOP total := total + ids[n];"))
     rig.verdict(got != "DO", f"the loop gave {got}")

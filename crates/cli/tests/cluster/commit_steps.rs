@@ -1,0 +1,52 @@
+//! A process is killed at exactly one step of a commit.
+
+use testbed::{Cluster, PausePoints, Role, Session, sqlstate};
+
+use crate::LEDGERLINE;
+use crate::restart::assert_mirrors_equal_primaries;
+
+const INSERT: &str = "INSERT INTO t SELECT generate_series(1, 1000)";
+
+/// Commits an insert on a standby, and kills the first process that comes to `point`. Returns that one's role, and the outcome.
+async fn commit_and_kill_at(point: &str) -> (Cluster, Role, Result<(), tokio_postgres::Error>) {
+    let mut cluster = Cluster::reserve(LEDGERLINE, 3, 1).await;
+    let points = PausePoints::of(&mut cluster);
+    cluster.up().await;
+    let status = cluster.await_health().await;
+    let session: Session = cluster.connect_at(&status.one(Role::Standby).host).await;
+    session.run("CREATE TABLE t (n int) DISTRIBUTED BY (n)").await;
+    session.run(&format!("BEGIN; {INSERT}")).await;
+
+    points.hold(point);
+    let kill = async {
+        let pid = points.await_arrival(point).await;
+        let victim = status.processes.iter().find(|process| process.pid == Some(pid)).unwrap();
+        victim.alone().kill();
+        points.release(point);
+        victim.role
+    };
+    let (outcome, role) = tokio::join!(session.batch_execute("COMMIT"), kill);
+    cluster.await_health().await;
+    (cluster, role, outcome)
+}
+
+#[tokio::test]
+async fn a_commit_survives_a_primary_that_dies_before_its_mirror_has_the_prepare() {
+    let (cluster, role, outcome) = commit_and_kill_at("prepare").await;
+    assert_eq!(role, Role::Primary);
+    outcome.unwrap();
+    assert_eq!(cluster.connect().await.value("SELECT count(*), sum(n) FROM t").await, "1000|500500");
+    assert_mirrors_equal_primaries(&cluster).await;
+}
+
+#[tokio::test]
+async fn prepared_writes_are_rolled_back_if_the_leader_dies_before_it_decides() {
+    let (cluster, role, outcome) = commit_and_kill_at("commit").await;
+    assert_eq!(role, Role::Coordinator);
+    assert_eq!(sqlstate(&outcome.unwrap_err()), Some("40001"));
+    let session = cluster.connect().await;
+    assert_eq!(session.value("SELECT count(*) FROM t").await, "0");
+    session.run(INSERT).await;
+    assert_eq!(session.value("SELECT count(*), sum(n) FROM t").await, "1000|500500");
+    assert_mirrors_equal_primaries(&cluster).await;
+}
