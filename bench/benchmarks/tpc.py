@@ -7,6 +7,7 @@ The data and PostgreSQL's answers are made once, and kept in --cache. This is no
 """
 
 import argparse
+import fcntl
 import json
 import math
 import os
@@ -193,11 +194,17 @@ def main():
     parser.add_argument("--timeout", type=int, default=600, help="seconds for a query")
     parser.add_argument("--explain", action="store_true", help="print EXPLAIN ANALYZE too")
     parser.add_argument("--cache", type=Path, default=Path(tempfile.gettempdir()) / "ledgerline-tpc")
+    parser.add_argument("--prepare", action="store_true", help="only fill the cache")
     servers.add_cluster_options(parser)
     args = parser.parse_args()
 
-    suite = Suite(args.suite, args.scale, args.cache)
-    answers = suite.postgres_answers() if args.scale <= 1 else None
+    args.cache.mkdir(parents=True, exist_ok=True)
+    with open(args.cache / f"{args.suite}.lock", "w") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        suite = Suite(args.suite, args.scale, args.cache)
+        answers = suite.postgres_answers() if args.scale <= 1 else None
+    if args.prepare:
+        return
     is_loaded = args.dir and Path(args.dir).exists()
     with servers.ledgerline(args) as cluster:
         if not is_loaded:

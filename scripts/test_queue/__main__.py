@@ -1,4 +1,4 @@
-"""Installs what the tests need, builds them, and runs them from one queue, with the linters and a release build."""
+"""Installs what the tests need, builds them, and runs them from one queue, with the linters."""
 
 import argparse
 import os
@@ -8,6 +8,7 @@ import signal
 import subprocess
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
 
 from . import cases, costs, scheduler
@@ -40,14 +41,6 @@ def explain(failure: Outcome) -> None:
     print(*lines[first:][:LINES_OF_A_FAILURE], sep="\n")
 
 
-def install_and_build() -> tuple[list[cases.Case], list[cases.Case]]:
-    with subprocess.Popen(["scripts/install-test-tools"], cwd=cases.REPOSITORY) as installer:
-        listed = cases.build_and_list()
-    if installer.returncode:
-        sys.exit("scripts/install-test-tools failed.")
-    return listed
-
-
 def main() -> int:
     arguments = parse_arguments()
     patterns = arguments.patterns + (QUICK if arguments.quick else [])
@@ -58,7 +51,7 @@ def main() -> int:
         return not patterns or any(re.search(pattern, case.name) for pattern in patterns)
 
     if arguments.list:
-        print(*(case.name for case in [cases.RELEASE_BUILD, *cases.build_and_list()[0]] if is_wanted(case)), sep="\n")
+        print(*(case.name for case in [*cases.EARLY, *cases.build_and_list()[0]] if is_wanted(case)), sep="\n")
         return 0
 
     shutil.rmtree(LOGS, ignore_errors=True)
@@ -66,11 +59,12 @@ def main() -> int:
     recorded = costs.read()
     outcomes = []
     with ExitStack() as cleanup:
-        # The release build needs nothing else, so it takes the cores that the build of the tests leaves idle.
-        started = [Execution(cases.RELEASE_BUILD, list(os.sched_getaffinity(0)), is_background=True)] if is_wanted(cases.RELEASE_BUILD) else []
+        build = cleanup.enter_context(ThreadPoolExecutor()).submit(cases.build_and_list)
+        subprocess.run(["scripts/install-test-tools"], cwd=cases.REPOSITORY, check=True)
+        started = [Execution(case, list(os.sched_getaffinity(0)), is_background=True) for case in cases.EARLY if is_wanted(case)]
         for execution in started:
             cleanup.callback(execution.kill)
-        runnable, ignored = install_and_build()
+        runnable, ignored = build.result()
         wanted = list(filter(is_wanted, runnable))
         if not wanted and not started:
             sys.exit("No case has such a name. `scripts/test --list` prints them all.")

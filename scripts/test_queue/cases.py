@@ -20,10 +20,16 @@ class Case:
     """A build may download, so it keeps the machine's network."""
 
 
-LINT = Case("lint", ("scripts/lint",), is_build=True)
 DOC_TESTS = Case("doc_tests", (*CARGO_TEST, "--doc"), is_build=True)
-# Some errors, such as a future nested too deeply, appear only with optimisation.
-RELEASE_BUILD = Case("release_build", ("nice", "-n19", "cargo", "build", "--release", "--locked"), is_build=True)
+EARLY = [
+    # With --release, clippy has a folder of its own, and sees the code as it is without debug assertions.
+    Case("lint", ("scripts/lint", "--release"), is_build=True),
+    *(
+        Case(f"sql::outside::{suite}_reference", (".venv/bin/python", "bench/benchmarks/tpc.py", suite, "--prepare", "--cache=target/tmp/tpc"))
+        for suite in ("tpch", "tpcds")
+    ),
+]
+"""These need no compiled test, so they take the cores that the build leaves idle."""
 
 
 def build_and_list() -> tuple[list[Case], list[Case]]:
@@ -39,7 +45,7 @@ def build_and_list() -> tuple[list[Case], list[Case]]:
         tests = [case for cases in pool.map(tests_of, suites) for case in cases]
         ignored = [case for cases in pool.map(lambda suite: tests_of(suite, "--ignored"), suites) for case in cases]
     faults = [Case(f"faults::{check}", ("scripts/test-faults", program, check)) for check in ("features", "archive", "power_cuts")]
-    return [LINT, DOC_TESTS, *faults, *(case for case in tests if case not in ignored)], ignored
+    return [DOC_TESTS, *faults, *(case for case in tests if case not in ignored)], ignored
 
 
 def tests_of(suite: dict, *flags: str) -> list[Case]:

@@ -42,6 +42,8 @@ class Execution:
         self.log = LOGS / f"{case.name.replace('/', '.')[:240]}.log"
         self.scratch = None
         command = ("taskset", "--cpu-list", ",".join(map(str, cores)), *case.command)
+        if is_background:
+            command = ("nice", "-n19", *command)
         environment = {**os.environ, "CARGO_MANIFEST_DIR": str(case.folder), "INSTA_WORKSPACE_ROOT": str(REPOSITORY)}
         if case.is_build:
             environment = dict(os.environ)

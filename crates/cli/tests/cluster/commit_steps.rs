@@ -3,7 +3,6 @@
 use testbed::{Cluster, PausePoints, Role, Session, sqlstate};
 
 use crate::LEDGERLINE;
-use crate::restart::assert_mirrors_equal_primaries;
 
 const INSERT: &str = "INSERT INTO t SELECT generate_series(1, 1000)";
 
@@ -13,7 +12,7 @@ async fn commit_and_kill_at(point: &str) -> (Cluster, Role, Result<(), tokio_pos
     let points = PausePoints::of(&mut cluster);
     cluster.up().await;
     let status = cluster.await_health().await;
-    let session: Session = cluster.connect_at(&status.one(Role::Standby).host).await;
+    let session = cluster.connect_at(&status.one(Role::Standby).host).await;
     session.run("CREATE TABLE t (n int) DISTRIBUTED BY (n)").await;
     session.run(&format!("BEGIN; {INSERT}")).await;
 
@@ -30,13 +29,19 @@ async fn commit_and_kill_at(point: &str) -> (Cluster, Role, Result<(), tokio_pos
     (cluster, role, outcome)
 }
 
+async fn assert_both_copies_have_one_insert(session: &Session) {
+    for reads_mirrors in ["off", "on"] {
+        session.run(&format!("SET ledgerline.force_mirrors = {reads_mirrors}")).await;
+        assert_eq!(session.value("SELECT count(*), sum(n) FROM t").await, "1000|500500");
+    }
+}
+
 #[tokio::test]
 async fn a_commit_survives_a_primary_that_dies_before_its_mirror_has_the_prepare() {
     let (cluster, role, outcome) = commit_and_kill_at("prepare").await;
     assert_eq!(role, Role::Primary);
     outcome.unwrap();
-    assert_eq!(cluster.connect().await.value("SELECT count(*), sum(n) FROM t").await, "1000|500500");
-    assert_mirrors_equal_primaries(&cluster).await;
+    assert_both_copies_have_one_insert(&cluster.connect().await).await;
 }
 
 #[tokio::test]
@@ -47,6 +52,5 @@ async fn prepared_writes_are_rolled_back_if_the_leader_dies_before_it_decides() 
     let session = cluster.connect().await;
     assert_eq!(session.value("SELECT count(*) FROM t").await, "0");
     session.run(INSERT).await;
-    assert_eq!(session.value("SELECT count(*), sum(n) FROM t").await, "1000|500500");
-    assert_mirrors_equal_primaries(&cluster).await;
+    assert_both_copies_have_one_insert(&session).await;
 }

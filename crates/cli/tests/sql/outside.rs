@@ -6,6 +6,9 @@ use testbed::Cluster;
 
 use crate::{LEDGERLINE, python};
 
+/// `scripts/test` fills it while the tests are being compiled.
+const TPC_CACHE: &str = "target/tmp/tpc";
+
 async fn bench(script: &str, options: &str) -> String {
     let reserved = Cluster::reserve(LEDGERLINE, 4, 2).await;
     let (port, dir) = (reserved.port().to_string(), reserved.dir().display().to_string());
@@ -16,13 +19,13 @@ async fn bench(script: &str, options: &str) -> String {
 
 #[tokio::test]
 async fn tpch_at_scale_one_gives_postgresqls_answers() {
-    let report = bench("bench/benchmarks/tpc.py", "tpch --scale 1 --repeats 1").await;
+    let report = bench("bench/benchmarks/tpc.py", &format!("tpch --scale 1 --repeats 1 --cache {TPC_CACHE}")).await;
     assert!(report.contains("22 of 22 answers are PostgreSQL's"), "{report}");
 }
 
 #[tokio::test]
 async fn tpcds_at_scale_one_gives_postgresqls_answers() {
-    let report = bench("bench/benchmarks/tpc.py", "tpcds --scale 1 --repeats 1").await;
+    let report = bench("bench/benchmarks/tpc.py", &format!("tpcds --scale 1 --repeats 1 --cache {TPC_CACHE}")).await;
     assert!(report.contains("99 of 99 answers are PostgreSQL's"), "{report}");
 }
 
