@@ -34,7 +34,7 @@ EARLY = [
 
 def build_and_list() -> tuple[list[Case], list[Case]]:
     """Compiles the tests. Returns the cases to run, and those that their suites mark as ignored."""
-    build = subprocess.run([*CARGO_TEST, "--no-run", "--message-format=json-render-diagnostics"], cwd=REPOSITORY, stdout=subprocess.PIPE, text=True)
+    build = subprocess.run([*CARGO_TEST, "--tests", "--no-run", "--message-format=json-render-diagnostics"], cwd=REPOSITORY, stdout=subprocess.PIPE, text=True)
     if build.returncode:
         sys.exit("The tests do not compile.")
     artifacts = [artifact for artifact in map(json.loads, build.stdout.splitlines()) if artifact.get("executable")]

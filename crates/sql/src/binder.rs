@@ -321,7 +321,8 @@ impl<'a> Binder<'a> {
 
     /// Goes one level deeper into the statement.
     pub fn nested<T>(&mut self, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
-        const RED_ZONE_BYTES: usize = 512 << 10;
+        // Enough to drop a plan of `MAX_JOINS` steps, which takes over 2 MiB in an optimised build.
+        const RED_ZONE_BYTES: usize = 4 << 20;
         if self.depth >= MAX_DEPTH || self.columns.count() > MAX_COLUMNS {
             return Err(too_complex());
         }

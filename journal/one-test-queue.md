@@ -1,0 +1,82 @@
+# One queue for all tests
+
+## The problem
+
+CI took 33 to 44 minutes on 32 cores, and failed by chance. The aim is 15 minutes, with every case kept and no retry added.
+The suites ran one after another, the reproductions had 11 threads though they mostly wait, every cluster sized itself for 32 cores,
+and the test of upgrades compiled the workspace again.
+
+## The roofline
+
+Fifteen minutes of 32 cores are 28,800 processor seconds. These figures are from 12 cores of an AMD EPYC whose other 20 were compiling.
+Each test had a process namespace of its own, so its detached servers count.
+
+| Part | Cases | Seconds, summed | Processor seconds | Built with |
+| --- | --- | --- | --- | --- |
+| Reproductions of bugs | 692 | 11,750 | 6,300 | opt-level 1 |
+| `sql` | 211 | 5,600 | 8,200 | mostly 1; 16 modes of the scripts are estimated from two |
+| `cluster` | 314 | 2,700 | 2,400 | 3 |
+| Fault checks | 3 | 520 | 1,300 | mixed |
+| Fuzzer | 3 | 220 | 530 | 3 |
+| Unit tests, golden plans, doc tests | 1,012 | 640 | 420 | 3 |
+| Data and PostgreSQL's answers for TPC-H and TPC-DS | 2 | 360 | 790 | |
+| Linters, from nothing | 1 | | 1,060 | |
+| Compiling the workspace and its tests | | | 3,920 | 3 |
+| Compiling the dependencies | | | about 1,500, not measured | 3 |
+
+So the run is bound by processor time, and not by waiting. The guess had been the opposite, since the reproductions use half a core each.
+No order of the queue can make up for that. The profile is flat: in the `sql` suite, 41% is Ledgerline, 27% the kernel, and the rest Python, DuckDB and libc.
+
+## What was done, and what each part gains
+
+| Change | Gain by itself |
+| --- | --- |
+| One queue, longest first | The tests' 21,000 seconds overlap about 30-fold, instead of 9 to 20-fold. |
+| One build at opt-level 3, instead of one at level 1 and a release build | No release build: about 4,500 processor seconds, by estimate. Seven heavy tests took 17% less, from 5% more to 36% less. |
+| The next format is a switch of debug builds | No third build: 480 processor seconds, inside a test. |
+| Installs, linters and the TPC references run beside the build | About 2,000 processor seconds move to cores that the build leaves idle. |
+| `bugs/run` imports psycopg only when it needs it | 0.35 processor seconds for each of 680 reproductions. |
+
+The release build was there because a future that is nested too deeply fails to compile only with optimisation. The tests' build now has that
+optimisation, and clippy checks the code without debug assertions. What CI no longer does is link with LTO.
+The optimised tests found a fault at once: dropping the plan of 5,000 EXCEPTs took more stack than the binder kept in hand.
+
+## Lanes
+
+A case is confined to a lane of four cores, so its cluster starts the threads of a small machine. A lane takes cases until their recorded use passes `--load`.
+
+| Option | Outcome |
+| --- | --- |
+| cargo-nextest | Not used. It has a process for each test, but no order by recorded time, no fractions of a core, and no place for the linters or doc tests. |
+| Four cores for each test alone | 21,000 s over 8 lanes is 44 minutes. |
+| Six reproductions to a lane, in any order | 691 of 692 gave their verdicts. The other needed 100 runs within 75 s, and now counts its runs. |
+| Three tests of `sql` to a lane, whatever they use | Three failed, and the nightly example took 492 s instead of 181. So the recorded use counts, and three cases have lanes of their own. |
+
+Of those three failures, two were fault checks with 7 hosts and with 13 clusters, which missed their deadlines. In the third, spill files were still open
+10 s after a recursion timed out. That one passed in a lane that was less full, and its cause is not known.
+
+A simulation of the queue on 8 lanes, with the costs above and a lane delivering 3.6 cores, gives these times for the tests alone.
+
+| `--load` | 0.5 | 0.6 | 0.7 | 0.8 | 0.9 | 1.0 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Seconds | 970 | 862 | 795 | 735 | 712 | 706 |
+
+Opt-level 3 should take a tenth off those, and the build comes before them, at about 300 s. That makes about 16 minutes at 0.8. No whole run had been made when this was written.
+
+## What is left to gain
+
+- The 17 modes of the SQL scripts each ask PostgreSQL the same statements, which is 37% of their time, or 1,100 processor seconds. No single statement takes 2 s.
+- An idle cluster uses 0.1 to 0.2 cores. Over the reproductions' waits, that is about 1,000 processor seconds.
+- The unit tests take about 1,700 processor seconds to compile, and 400 to run.
+
+## Failures by chance
+
+**Pause points.** Five reproductions raced for their moments, and were staged again when they lost. A debug build now waits at a named point while a test holds it.
+The `fail` crate was the alternative. It is configured from inside a process or at its start, and pauses a whole thread, which stops the other tasks on it.
+Most uses of `strace` remain, since they do not aim at a moment: they are the slow or failing disk itself.
+
+**Growth.** Seven reproductions told linear from quadratic work by a `statement_timeout`. They now have the same number of seconds, in processor time of the whole cluster.
+
+**The look-up.** `a_look_up_requests_its_page_of_the_key_index_ahead` was right. A scan noted its first miss only if it had to wait for the footer.
+If its thread lost the processor for as long as the disk took, it saw no miss, and did not request the key index ahead.
+With each futex call delayed by 30 ms, the test failed five times of five before the fix, and never after it.
