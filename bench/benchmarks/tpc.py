@@ -7,6 +7,7 @@ The data and PostgreSQL's answers are made once, and kept in --cache. This is no
 """
 
 import argparse
+import fcntl
 import json
 import math
 import os
@@ -28,7 +29,7 @@ sys.path.append(str(Path(__file__).resolve().parents[1]))
 
 import servers
 
-GENERATORS = ["duckdb==1.5.5", "duckdb-extension-tpch==1.5.5", "duckdb-extension-tpcds==1.5.5"]
+REPOSITORY = Path(__file__).resolve().parents[2]
 NUMERIC, FLOAT8 = 1700, 701
 
 # PostgreSQL underestimates the CTEs of these, and would loop over them for minutes or hours.
@@ -55,9 +56,8 @@ class Suite:
         shutil.rmtree(self.folder, ignore_errors=True)
         self.folder.mkdir(parents=True)
         command = [sys.executable, Path(__file__).with_name("tpc_generate.py"), self.name, str(scale), self.folder / "tables.duckdb"]
-        with tempfile.TemporaryDirectory() as packages:
-            subprocess.run([sys.executable, "-m", "pip", "install", "-qq", "--target", packages, *GENERATORS], check=True)
-            queries = subprocess.check_output(command, env=os.environ | {"PYTHONPATH": packages})
+        packages = subprocess.check_output([REPOSITORY / "scripts/install-tpc-generators"], text=True).strip()
+        queries = subprocess.check_output(command, env=os.environ | {"PYTHONPATH": packages})
         (self.folder / "queries.json").write_bytes(queries)
 
     def load(self, dsn, distributed):
@@ -194,11 +194,17 @@ def main():
     parser.add_argument("--timeout", type=int, default=600, help="seconds for a query")
     parser.add_argument("--explain", action="store_true", help="print EXPLAIN ANALYZE too")
     parser.add_argument("--cache", type=Path, default=Path(tempfile.gettempdir()) / "ledgerline-tpc")
+    parser.add_argument("--prepare", action="store_true", help="only fill the cache")
     servers.add_cluster_options(parser)
     args = parser.parse_args()
 
-    suite = Suite(args.suite, args.scale, args.cache)
-    answers = suite.postgres_answers() if args.scale <= 1 else None
+    args.cache.mkdir(parents=True, exist_ok=True)
+    with open(args.cache / f"{args.suite}.lock", "w") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        suite = Suite(args.suite, args.scale, args.cache)
+        answers = suite.postgres_answers() if args.scale <= 1 else None
+    if args.prepare:
+        return
     is_loaded = args.dir and Path(args.dir).exists()
     with servers.ledgerline(args) as cluster:
         if not is_loaded:
