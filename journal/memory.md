@@ -159,3 +159,12 @@ since that saved a motion. Nothing finds a hot key while running, nor one made o
 - The footer cache and calls in flight are charged to nobody. They come out of the 56 MiB that is never lent.
 - A cancelled query needs a thread in order to let go. The guard used to be a race for that reason; it now [refuses allocations](refusing-allocations.md), and charges small blocks too.
 - The spill quota is tested with a pretended total, not by filling a disk.
+
+## Second chances, and what else is counted
+
+A query that is refused memory before it has sent a row gets a second chance with half of the pool, or without it if that is not free within 15 s. If only its
+neighbours stop it then, it waits 30 s for all but the short lane's quarter, and if less proves too little, for as long as that takes. On the coordinator,
+parse trees, plans, cursors and results are counted too, and a result that its client does not read goes to disk. What sessions keep between statements
+leaves an eighth of the pool to statements, and half of that is for superusers. When the disk's room for spill files runs out, whoever holds the most fails.
+Compaction is not admitted. Where a query would be refused, it has the borrowers spill, and waits up to a minute for the room.
+An expression that may not keep a compiled pattern compiles it again for each batch.

@@ -126,3 +126,9 @@ On 16 segments, with 1.6 million rows a side, a range join within 400 keys then 
 **A left join's copy of a key** is either NULL or equal to the key, and a row with a NULL key can lie anywhere. So the next join on that copy moves nothing.
 
 **A semi join's keys may meet before they are broadcast.** Each segment dropped its own repeats, but every segment had the same keys, so 2.4 million rows were broadcast for 294,000 keys.
+
+## The thresholds in use
+
+Filters, packed tables and, beyond 32 segments, plans go to one segment of each host, which passes them on.
+From 16 segments a broadcast goes by host: its first leg crosses the network to one segment of each host, and its second stays within that host.
+So does a large redistribution, beyond 32 segments and up to 64 hosts. With collectors, a small motion costs each segment four messages at any size.

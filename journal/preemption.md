@@ -19,3 +19,8 @@ A thread that waits for a turn gives back its dead stack and its cached blocks, 
 - Tokio does not say whether a thread has been replaced. So a session that has left offers its place again, for a millisecond, at least every 16 turns.
 - A function that recurs and runs a query at each level still slows with the square of its depth, since each wake-up polls every level on a fresh stack.
   It is no hang: the depth is at most 200, it can be cancelled, and it took 30 s at that depth in a development build on a saturated machine.
+
+## The thresholds in use
+
+A thread leaves its pool once work that cannot yield has kept it for some milliseconds. Those that have left take turns at a few processors, the newest first,
+and each reserves its stack while it waits. A load folder may hang, so only [threads of its own](../crates/copy/src/folder_threads.rs) touch it, at most 32 in a process.

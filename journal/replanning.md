@@ -103,3 +103,7 @@ The cost model's constants were not changed.
   join's rows where they are. Only replanning limits those.
 - Only joins are reconsidered. A hot key of a window or of a grouping is not.
 - Nothing was measured on more than 8 segments. For 192 there are only tests of the plans.
+
+## The thresholds in use
+
+The coordinator watches a long query's true sizes and hot keys on up to eight segments. EXPLAIN ANALYZE shows a cap that was passed, and a new plan.
