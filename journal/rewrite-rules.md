@@ -79,3 +79,51 @@ alike; 35 depended on order. No rows differed. The 8,145 that were sampled reach
 The ways of decorrelating a subquery, the binder's merging of a WITH query that is used once, and the choices inside one data
 structure or kernel, such as the grouping table's slots and the shortcuts for roots and logarithms. With `predicate_pushdown`
 disabled, the join search still applies a condition on one relation to that relation.
+
+## Making rare rules fire in tests
+
+Some rules act only on a slow query, a large cluster or a failure, which a small test never meets. So each has a setting that forces it.
+
+`emptiness_probes` acts only on a statement that has [proved slow](emptiness-probes.md). For tests, `ledgerline.force_probes = on`
+probes every statement before it starts, and begins at once to compute an endless recursion [row by row](recursions-on-demand.md). Likewise `mirror_reads` acts only when [hosts are uneven](either-copy.md), and
+`ledgerline.force_mirrors = on` sends a read to every mirror that may answer. It also gives the segments very unequal weights, for `weighted_redistribution`.
+
+`replanning` acts only on a statement whose [estimates prove far off](replanning.md). For tests, `ledgerline.force_replanning = on`
+runs every query that has a join twice, the second time with a plan made from all that the first run found.
+`capped_broadcast` fires only when a broadcast passes its cap. Under `ledgerline.exaggeration`, every broadcast that can have a cap has one of a few rows.
+`table_broadcast` fires only when the rows did suit a packed table. An exaggeration of 5, 13, 21 and so on tries that for every join on integers or strings.
+`table_broadcast_fallback` fires only when they did not, and were many; under an exaggeration, more than a few, and under `ledgerline.force_spill` that alone is enough. `observed_hot_keys` fires only when a key proves hot,
+which under an exaggeration the first few do, and only in an inner join that is redistributed on all of its keys and looks up no range or alternative. `host_routing` routes motions from 16 segments, or with a `ledgerline.grid_width`.
+For tests, `ledgerline.grid_host_size` says how many consecutive segments count as a host.
+
+`ledgerline.resume_results = off` makes a result that loses a segment after its first row fail with 40001, instead of being [resumed](keeping-finished-work.md).
+For tests, `ledgerline.force_resumption = on` interrupts every result twice and resumes it. A query whose runs differ then starts over, since its client has seen nothing.
+
+`ledgerline.force_retries = on` throws away the first attempt of every write that may be run again, once as a failover would and once as a [wait for a row](../docs/locks.md) would.
+The second is left out for a volatile write, since `nextval` would take new values.
+
+`checkpoints` acts on work that is expected to take each segment a tenth of `ledgerline.round_milliseconds`, which is 2000. For tests,
+`ledgerline.force_checkpoints = on` adds every possible checkpoint, makes its first rounds one block long, and interrupts the query after two rounds and after the last.
+`partitioned_join_rounds` and `stage_mirroring` need `checkpoints`, and act on a query that is on its way to taking 15 such rounds. `scan_handover` acts between rounds.
+The same setting forces all three: it copies every stage that can be copied, interrupts the query after each, and has each later attempt change copies.
+
+`load_assistants` acts once a segment has been given 16,384 rows, or from the first under `ledgerline.force_encodings = on`. Without it a load [took a seventh longer, and a fifth less processor time](equal-runs-of-the-close.md).
+
+`read_ahead` acts only on what is not cached, and `shared_scans` and `scan_eviction` only while a segment's [page cache is too small](../docs/disk.md#when-the-cache-is-too-small). For tests, `ledgerline.force_cold_scans = on`
+makes every scan take nothing to be cached, evict all that it reads, and jump about as often as it may.
+
+## Why some steps have no switch
+
+- Steps without which a plan is wrong or cannot run: dropping unused columns, and computing a correlated subquery for a domain,
+  which is the method that the rules of decorrelation fall back on. A subquery with a volatile expression is flattened whatever is disabled,
+  since a domain would evaluate it once for several rows. Nor is it a rule to give [a volatile call](../docs/volatile-calls.md) its rows, and to fence it.
+- Steps that decide which errors a subquery can raise, which are to be PostgreSQL's: guards, gates, waiting for the filters above it,
+  dropping the select list of an EXISTS, and inlining a WITH query that can fail.
+- Testing the part of a join's condition that reads only one side once for each row of that side. Without it, a join that makes few rows
+  can take time in proportion to the product of its inputs, whichever other rules are enabled.
+- Parsing a list of over 500 rows or set operations in pieces. That is not for speed: parsed whole, 100,000 rows do not fit in a coordinator,
+  and 10,000 UNIONs are too deep for the grammar. A test checks that the pieces give the same tree as the whole.
+- Merging a WITH query that is used once and is not MATERIALIZED into its user. The binder does that, as PostgreSQL does.
+- Leaving rows where they already lie. `ledgerline.force_motions` moves them anyway.
+- How one data structure lays out its values, where it has no other way: a column's encoding, the packing of a group's keys
+  into words, or the merging of sorted runs by slices. Each has tests against a plain reference.
