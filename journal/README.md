@@ -2,7 +2,7 @@
 
 One file for each design decision: the problem, the options with their numbers, what was chosen, and what went wrong.
 A figure is what was measured at the time, on the machine that the entry names. [docs/performance.md](../docs/performance.md) has today's.
-[bugs/](bugs) has a note on each bug that has been mended or tried, named after its reproduction. [runs/](runs) has benchmarks and fault checks, by commit.
+[bugs/](bugs) has a note on each bug that has been mended or tried, named after its reproduction. [runs/](runs) has benchmarks and fault checks, by commit, and [the figures of builds before 0.4.0](runs/before-0.4.0.md).
 
 | Area | Entries |
 | --- | --- |

@@ -1,7 +1,7 @@
 # The figures of release 0.3.0
 
 Taken with `bench/benchmarks/compare.py`, apart from the tuning, on fresh VMs of 32 AMD EPYC threads that ran nothing else. Each part had a VM of its own,
-on which each build was made by `cargo build --release`. [docs/performance.md](../../docs/performance.md) has the commands and the ratios.
+on which each build was made by `cargo build --release`. [The tables of that time](before-0.4.0.md) have the commands and the ratios.
 The first two parts are of the release's code, and the rest of earlier builds. Each part's runs are in the order in which they ended, and none is left out. Times are in seconds, and a run's are rounded down.
 
 ## From disk: 4cbdbc3d, seed 195, draw 9195

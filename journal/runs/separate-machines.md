@@ -12,7 +12,7 @@ One machine of 32 cores cannot answer these: its hosts share caches and cores, n
 
 The first four take 54 machines of 2 cores, two for clients, and a few that work out DuckDB's answers and are then given back. The last takes machines of one core.
 
-[docs/scale.md](../../docs/scale.md) has the final figures and the commands. **The first four aims were missed**: 61% and 58%; 1.25 times; 1.6 to 2.2 times; and 18.2 s.
+[The summary](before-0.4.0.md#scale) has the final figures and the commands. **The first four aims were missed**: 61% and 58%; 1.25 times; 1.6 to 2.2 times; and 18.2 s.
 The close was right on 192 machines. A request for 1,000 was refused, and 500 were the most to be had. In all this took 332 core-hours.
 
 ## At first, 48 machines were slower than with 0.2.2
