@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use model::{Type, Value};
 
+use crate::Derivation;
 use crate::program::Program;
 use crate::system::SystemFunction;
 
@@ -30,6 +31,24 @@ pub enum CompareOp {
     NotDistinct,
 }
 
+/// A built-in function or operator, resolved to one overload, and the collation under which it runs.
+///
+/// It does not give out its name, except to be displayed. Recognise it by [`Self::meaning`] or [`Self::operator`].
+/// Synonyms are not equal, as they are not in PostgreSQL.
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub struct Function {
+    pub(crate) target: Target,
+    pub(crate) derivation: Derivation,
+}
+
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub(crate) enum Target {
+    /// A position in this build's table of overloads. It is never sent.
+    Resolved(u16),
+    /// No overload of this name takes the arguments. Such a call is taken to be hazardous, and cannot be evaluated.
+    Unresolved(Box<str>),
+}
+
 #[derive(Debug, Eq, Hash)]
 #[expect(clippy::derived_hash_with_manual_eq, reason = "it compares just what the derived one would")]
 pub enum Expr {
@@ -43,9 +62,9 @@ pub enum Expr {
         to: Type,
         explicit: bool,
     },
-    /// A function or operator, with arguments already coerced to one of its overloads.
+    /// A built-in function or operator, with arguments already coerced to its overload.
     Call {
-        name: String,
+        function: Function,
         args: Vec<Expr>,
         ty: Type,
     },
@@ -86,7 +105,7 @@ impl Clone for Expr {
             Expr::Literal(value, ty) => Expr::Literal(value.clone(), *ty),
             Expr::Parameter(number, ty) => Expr::Parameter(*number, *ty),
             Expr::Cast { input, to, explicit } => Expr::Cast { input: input.clone(), to: *to, explicit: *explicit },
-            Expr::Call { name, args, ty } => Expr::Call { name: name.clone(), args: args.clone(), ty: *ty },
+            Expr::Call { function, args, ty } => Expr::Call { function: function.clone(), args: args.clone(), ty: *ty },
             Expr::SystemFunctionCall { function, args, ty } => {
                 Expr::SystemFunctionCall { function: function.clone(), args: args.clone(), ty: *ty }
             }
@@ -116,8 +135,8 @@ impl PartialEq for Expr {
             Expr::Cast { input, to, explicit } => {
                 matches!(other, Expr::Cast { input: a, to: b, explicit: c } if (to, explicit, input) == (b, c, a))
             }
-            Expr::Call { name, args, ty } => {
-                matches!(other, Expr::Call { name: a, args: b, ty: c } if (name, ty, args) == (a, c, b))
+            Expr::Call { function, args, ty } => {
+                matches!(other, Expr::Call { function: a, args: b, ty: c } if (function, ty, args) == (a, c, b))
             }
             Expr::SystemFunctionCall { function, args, ty } => {
                 matches!(other, Expr::SystemFunctionCall { function: a, args: b, ty: c } if (function, ty, args) == (a, c, b))
