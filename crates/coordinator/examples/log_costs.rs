@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use interconnect::{Credentials, Network};
-use ledgerline_coordinator::{Changes, Coordinator, Leader, Leadership, serve_as_witness};
+use ledgerline_coordinator::{Changes, Coordinator, Found, Leader, Leadership, serve_as_witness};
 use model::ClusterId;
 use model::config::ClusterConfig;
 use tokio::runtime::Builder;
@@ -40,7 +40,12 @@ fn main() -> Result<(), Box<dyn Error>> {
             network.listen(&config.host_process_address(host)).await?;
             hosts.push((network, host_dir));
         }
+        let operator = Network::new(Credentials::new(config.cluster_id, b"key", None));
         let leader = loop {
+            for id in config.coordinator_ids() {
+                let found = Found { config_digest: config.digest() };
+                operator.call(&config.coordinator_address(id), &found).await.expect("the coordinators are running");
+            }
             match coordinators[0].0.leadership() {
                 Leadership::Here(leader) => break leader,
                 _ => tokio::time::sleep(Duration::from_millis(10)).await,

@@ -156,8 +156,8 @@ mod tests {
     use std::path::Path;
     use std::time::Duration;
 
-    use coordinator::{Coordinator, Leader, Leadership};
-    use interconnect::Credentials;
+    use coordinator::{Coordinator, Found, Leader, Leadership};
+    use interconnect::{Credentials, Network};
     use model::config::ClusterConfig;
     use model::directory::Directory;
     use model::{ClusterId, LockMode, ObjectId};
@@ -182,8 +182,11 @@ mod tests {
             coordinators
                 .push(Coordinator::start(config.clone(), directory, credentials, id, false, &folder).await.unwrap());
         }
+        let operator = Network::new(Credentials::new(config.cluster_id, b"key", None));
+        let found = Found { config_digest: config.digest() };
         loop {
-            for coordinator in &coordinators {
+            for (id, coordinator) in config.coordinator_ids().zip(&coordinators) {
+                operator.call(&config.coordinator_address(id), &found).await.unwrap();
                 if let Leadership::Here(leader) = coordinator.leadership() {
                     return leader;
                 }
