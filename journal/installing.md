@@ -25,6 +25,11 @@ The five steps are install, `configure`, copy, start and `init`. Three changes t
 | The package starts or restarts the service | A new host has no file yet, and a running one should be drained first. |
 | `DynamicUser` | A `--disk` or an archive folder needs an owner that stays the same. |
 
+## What a newcomer stumbled on
+
+An independent review installed six hosts from the docs, with `apt-get` and `systemctl enable` in a mount namespace for each, and counted five kinds of step.
+`status` on a host that awaits the founding says to run `init`, but `init` there did not find `/etc/ledgerline/member.toml`. It now looks there too.
+
 ## What the test does not show
 
 The test installs with `dpkg --root`, and runs the unit's command line as its user in a chroot. `systemd-analyze verify` reads the unit, but no systemd runs it.

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use coordinator::GetLayout;
 use interconnect::Network;
 use model::config::ClusterConfig;
@@ -12,7 +12,7 @@ use model::{SqlError, SqlState};
 use tokio::time::{Instant, sleep};
 use trust::{Secrets, SecretsFolder};
 
-use crate::folder::{ClusterFolder, read_config};
+use crate::folder::{CONFIG_FILE, ClusterFolder, read_config};
 use crate::founding::{OFFER_TIMEOUT, found_if_empty, hosts_that_know_of_cluster};
 use crate::status::Status;
 use crate::{leader, secrets, up};
@@ -26,7 +26,7 @@ pub struct Options {
     /// The file that all the cluster's machines share
     #[arg(long)]
     config: PathBuf,
-    /// The file that `ledgerline secrets` made for hosts [default: secrets/member.toml, beside the other file]
+    /// The file that `ledgerline secrets` made for hosts [default: secrets/member.toml or else member.toml, beside the other file]
     #[arg(long, value_name = "FILE")]
     secrets: Option<PathBuf>,
     /// How long to wait for hosts that do not answer yet
@@ -37,19 +37,14 @@ pub struct Options {
 /// Returns once the new cluster takes writes.
 pub async fn init(options: &Options) -> Result<()> {
     let config = read_config(&options.config)?;
-    let folder = SecretsFolder::beside(&options.config);
     let deadline = Instant::now() + Duration::from_secs(options.timeout.into());
-    if options.secrets.is_none() && config.is_on_loopback() {
-        // Hosts on loopback make their own secrets, and may not have got that far.
-        secrets::make_if_missing(&options.config, &config)?;
-    }
-    let member_file = options.secrets.clone().unwrap_or_else(|| folder.member_file());
-    let network = Network::new(Secrets::read(&member_file)?.credentials(&config)?);
+    let network = Network::new(Secrets::read(&member_file(options, &config)?)?.credentials(&config)?);
 
     await_empty_hosts(&network, &config, deadline).await?;
     sleep(OFFER_TIMEOUT).await;
     await_empty_hosts(&network, &config, deadline).await?;
 
+    let folder = SecretsFolder::beside(&options.config);
     let cluster = ClusterFolder { layout: Arc::new((&config).into()), config, secrets: folder, hosts: Vec::new() };
     let mut is_founded = false;
     let look = async || {
@@ -58,9 +53,30 @@ pub async fn init(options: &Options) -> Result<()> {
         Ok(Status::of(&cluster, &network).await)
     };
     up::wait_until_writable(Path::new("DIR"), look).await?;
-    println!("The cluster is founded, and takes writes. Connect with:\n");
-    println!("    {}", secrets::psql_command(&cluster.config, &cluster.secrets));
+    let (place, folder) = match cluster.secrets.password_file().exists() {
+        true => ("", cluster.secrets),
+        false => (", from the folder in which the secrets were made,", SecretsFolder::beside(Path::new(CONFIG_FILE))),
+    };
+    println!("The cluster is founded, and takes writes. Connect{place} with:\n");
+    println!("    {}", secrets::psql_command(&cluster.config, &folder));
     Ok(())
+}
+
+/// The file that was named, or else the one that `configure` made, or else the copy that the package's service reads.
+fn member_file(options: &Options, config: &ClusterConfig) -> Result<PathBuf> {
+    let made = SecretsFolder::beside(&options.config).member_file();
+    let usual = [made.clone(), options.config.with_file_name("member.toml")];
+    if let Some(file) = options.secrets.clone().or(usual.into_iter().find(|file| file.exists())) {
+        return Ok(file);
+    }
+    // New secrets would be of no use to hosts that are running. But those on loopback make their own, and may not have yet.
+    ensure!(
+        config.is_on_loopback(),
+        "there is no {}; run this where the secrets were made, or name the hosts' member.toml with --secrets",
+        made.display()
+    );
+    secrets::make_if_missing(&options.config, config)?;
+    Ok(made)
 }
 
 async fn await_empty_hosts(network: &Arc<Network>, config: &ClusterConfig, deadline: Instant) -> Result<()> {

@@ -139,4 +139,9 @@ async fn configure_replaces_nothing_and_writes_nothing_for_a_bad_list() {
     assert_eq!(fs::read_to_string(&file).unwrap(), written);
     fs::remove_file(&file).unwrap();
     assert_refused(configure(&["10.9.0.4", "10.9.0.5"]).await, "member.toml exists");
+
+    let elsewhere = folder.path().join("secrets/cluster.toml");
+    fs::write(&elsewhere, written).unwrap();
+    fs::remove_file(elsewhere.with_file_name("member.toml")).unwrap();
+    assert_refused(run(&["init", "--config", elsewhere.to_str().unwrap()]).await, "where the secrets were made");
 }

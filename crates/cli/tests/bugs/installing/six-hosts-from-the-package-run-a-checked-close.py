@@ -79,7 +79,11 @@ class Installed(_machines.Machines):
         self.hosts[name] = subprocess.Popen([*self.on(name), "unshare", "--mount", "--propagation=private", "sh", "-c", script], stdout=subprocess.DEVNULL)
 
     def found(self):
-        self.announcement = output(self.program, "init", "--config", "cluster.toml", cwd=self.dir)
+        # The last host has only the two files that were copied to it.
+        last = self.names[-1]
+        self.announcement = output(*self.on(last), self.program, "init", "--config", self.dir / f"{last}-etc/cluster.toml")
+        again = subprocess.run([self.program, "init", "--config", "cluster.toml"], cwd=self.dir, capture_output=True, text=True)
+        assert again.returncode and "founded already" in again.stderr, again
 
 
 with Installed("abcdef") as cluster:
