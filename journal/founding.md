@@ -26,6 +26,7 @@ A cluster of an earlier release has logs, and never meets the gate.
 
 ## What it costs, and what is left
 
-- `init` waits two seconds between two surveys, so that a running cluster's offer of its layout reaches hosts that have only just started. The wait can only cause a refusal. It replaces the hosts' wait of five seconds.
+- `init` waits five seconds between two surveys, as the hosts used to, so that a running cluster's offer of its layout reaches hosts that have only just started. The wait can only cause a refusal.
+  It was two seconds at first, which left no slack if one offer of the one a second was lost.
 - Starting afresh now takes empty folders. A `layout` file alone makes `init` refuse, since it is all that a retired host's replacement knows of the real cluster.
 - An operator who runs `init` on empty machines under all of the file's names, while the real cluster is out of reach, gets a second cluster. No code can tell that from a first founding, and nothing stops it later.

@@ -19,8 +19,8 @@ use tokio::time::{Instant, sleep, timeout};
 
 /// How often a running cluster offers its layout to every host that it has or had.
 pub const OFFER_INTERVAL: Duration = Duration::from_secs(1);
-/// A host that has only just started has had any offer within this time.
-pub const OFFER_TIMEOUT: Duration = OFFER_INTERVAL.saturating_mul(2);
+/// Long enough for several offers, since the first to a host that has only just started may go to its dead connection.
+pub const OFFER_TIMEOUT: Duration = OFFER_INTERVAL.saturating_mul(5);
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const HOSTS_ASKED_AT_ONCE: usize = 64;

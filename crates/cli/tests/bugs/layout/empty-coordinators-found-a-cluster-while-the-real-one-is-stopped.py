@@ -9,6 +9,7 @@ Cause: empty coordinators that heard nothing for five seconds founded a cluster.
 import shutil
 
 import _machines
+import psycopg
 import rig
 
 
@@ -36,6 +37,11 @@ with Machines("abc", spare="def") as cluster:
         cluster.start(name)
     if not _machines.eventually(lambda: "ledgerline init" in cluster.status("a").get("error", ""), 120):
         rig.verdict(True, f"the empty machines do not await the founding: {cluster.status('a')}")
+    try:
+        cluster.connect("a", connect_timeout=60)
+        rig.verdict(True, "an empty machine let a client in")
+    except psycopg.OperationalError as error:
+        assert "the coordinator is unavailable" in str(error), error
     stray = "CREATE TABLE stray AS SELECT 1"
     outcomes = [cluster.attempt(stray)]
 
