@@ -13,10 +13,10 @@ Each test had a process namespace of its own, so its detached servers count.
 
 | Part | Cases | Seconds, summed | Processor seconds | Built with |
 | --- | --- | --- | --- | --- |
-| Reproductions of bugs | 692 | 11,750 | 6,300 | opt-level 1 |
-| `sql` | 211 | 5,600 | 8,200 | mostly 1; 16 modes of the scripts are estimated from two |
+| Reproductions of bugs | 692 | 11,100 | 5,400 | opt-level 3 for 140; the rest are scaled from level 1 |
+| `sql` | 211 | 5,800 | 8,750 | the longest at 3; 13 modes of the scripts are estimated |
 | `cluster` | 314 | 2,700 | 2,400 | 3 |
-| Fault checks | 3 | 520 | 1,300 | mixed |
+| Fault checks | 3 | 380 | 1,100 | 3 |
 | Fuzzer | 3 | 220 | 530 | 3 |
 | Unit tests, golden plans, doc tests | 1,012 | 640 | 420 | 3 |
 | Data and PostgreSQL's answers for TPC-H and TPC-DS | 2 | 360 | 790 | |
@@ -32,7 +32,7 @@ No order of the queue can make up for that. The profile is flat: in the `sql` su
 | Change | Gain by itself |
 | --- | --- |
 | One queue, longest first | The tests' 21,000 seconds overlap about 30-fold, instead of 9 to 20-fold. |
-| One build at opt-level 3, instead of one at level 1 and a release build | No release build: about 4,500 processor seconds, by estimate. Seven heavy tests took 17% less, from 5% more to 36% less. |
+| One build at opt-level 3, instead of one at level 1 and a release build | No release build: about 4,500 processor seconds, by estimate. 140 reproductions took 17% less processor time. |
 | The next format is a switch of debug builds | No third build: 480 processor seconds, inside a test. |
 | Installs, linters and the TPC references run beside the build | About 2,000 processor seconds move to cores that the build leaves idle. |
 | `bugs/run` imports psycopg only when it needs it | 0.35 processor seconds for each of 680 reproductions. |
@@ -50,22 +50,26 @@ A case is confined to a lane of four cores, so its cluster starts the threads of
 | cargo-nextest | Not used. It has a process for each test, but no order by recorded time, no fractions of a core, and no place for the linters or doc tests. |
 | Four cores for each test alone | 21,000 s over 8 lanes is 44 minutes. |
 | Six reproductions to a lane, in any order | 691 of 692 gave their verdicts. The other needed 100 runs within 75 s, and now counts its runs. |
-| Three tests of `sql` to a lane, whatever they use | Three failed, and the nightly example took 492 s instead of 181. So the recorded use counts, and three cases have lanes of their own. |
+| Three tests of `sql` to a lane, whatever they use | Three failed, and the nightly example took 492 s instead of 181. So the recorded use counts, and some cases have lanes of their own. |
+| Lanes filled to 0.8 by recorded use | 83 of 84 long cases passed, with the cores 86% busy, and then 74 of 74 others. The fault check with features failed, and now has its own lane. |
 
 Of those three failures, two were fault checks with 7 hosts and with 13 clusters, which missed their deadlines. In the third, spill files were still open
 10 s after a recursion timed out. That one passed in a lane that was less full, and its cause is not known.
+In the check with features, an operation has 40 s, and one spent 37 s on its 307 commits. It was starved and did not hang. Alone in a lane, the check takes 76 s instead of 175.
 
 A simulation of the queue on 8 lanes, with the costs above and a lane delivering 3.6 cores, gives these times for the tests alone.
 
 | `--load` | 0.5 | 0.6 | 0.7 | 0.8 | 0.9 | 1.0 |
 | --- | --- | --- | --- | --- | --- | --- |
-| Seconds | 970 | 862 | 795 | 735 | 712 | 706 |
+| Seconds | 954 | 846 | 786 | 734 | 706 | 695 |
 
-Opt-level 3 should take a tenth off those, and the build comes before them, at about 300 s. That makes about 16 minutes at 0.8. No whole run had been made when this was written.
+With the cores 86% busy, as measured, the tests' 18,600 processor seconds take 675 s. The build comes before them, at an estimated 300 s.
+That makes 16 to 17 minutes, which misses the aim. No whole run had been made when this was written.
 
 ## What is left to gain
 
 - The 17 modes of the SQL scripts each ask PostgreSQL the same statements, which is 37% of their time, or 1,100 processor seconds. No single statement takes 2 s.
+- Two tests of the scripts, with the dump and with views, take 1,100 processor seconds, where another mode takes 230.
 - An idle cluster uses 0.1 to 0.2 cores. Over the reproductions' waits, that is about 1,000 processor seconds.
 - The unit tests take about 1,700 processor seconds to compile, and 400 to run.
 
