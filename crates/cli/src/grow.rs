@@ -13,7 +13,6 @@ use protocol::{ClusterLayout, Host};
 use crate::folder::ClusterFolder;
 use crate::host::machine;
 use crate::maintenance;
-use crate::status::Status;
 
 /// The hosts that the cluster needs in order to have `wanted`. Each joins the rack that has the fewest.
 pub fn new_hosts(dir: &Path, cluster: &ClusterFolder, wanted: Option<u16>, racks: Option<u16>) -> Result<Vec<Host>> {
