@@ -49,11 +49,14 @@ async fn a_broadcast_reaches_everyone_and_round_robin_is_even() {
     let cluster = Cluster::start().await;
     let all: Vec<i128> = (1..=100_000).collect();
     assert!(received(&cluster, 100_000, |_| Routing::Broadcast).await.iter().all(|rows| *rows == all));
-    let distributed = received(&cluster, 100_000, |_| Routing::RoundRobin).await;
-    assert!(distributed.iter().all(|rows| rows.len() > 30_000));
-    let mut together = distributed.concat();
-    together.sort_unstable();
-    assert_eq!(together, all);
+    // Each query begins its round robin at another segment, so one query must show all the shares.
+    let input = series(Expr::bigint(1), Expr::bigint(100_000), Expr::bigint(1), false);
+    let computed = compute(motion(input, Gang::One(SegmentId(0)), Routing::RoundRobin), Expr::TRUE);
+    let id = computed.id;
+    let outcome = cluster.run(gather(computed), CRAMPED).await.unwrap();
+    let shares = Vec::from_iter(outcome.metrics(id).map(|metrics| metrics.rows));
+    assert!(shares.len() == usize::from(SEGMENTS) && shares.iter().all(|&rows| rows > 30_000), "{shares:?}");
+    assert_eq!(sorted_ints(&outcome.rows()), all);
 }
 
 #[tokio::test(flavor = "multi_thread")]
