@@ -2,9 +2,10 @@
 CREATE TABLE jobs (id int) DISTRIBUTED BY (id);
 INSERT INTO jobs VALUES (1), (2), (3);
 CREATE SCHEMA mine;
-CREATE FUNCTION mine.pg_advisory_key(id int) RETURNS int LANGUAGE plpgsql STABLE AS $$
-DECLARE key int; BEGIN EXECUTE 'SELECT 100 + $1' INTO key USING id; RETURN key; END $$;
-CREATE FUNCTION mine.set_config(id int) RETURNS int LANGUAGE plpgsql STABLE AS $$
-DECLARE key int; BEGIN EXECUTE 'SELECT 200 + $1' INTO key USING id; RETURN key; END $$;
+-- The notice keeps each from being compiled into the plan.
+CREATE FUNCTION mine.pg_advisory_key(id int) RETURNS int LANGUAGE plpgsql AS $$ BEGIN RAISE DEBUG 'key'; RETURN 100 + id; END $$;
+CREATE FUNCTION mine.set_config(id int) RETURNS int LANGUAGE plpgsql AS $$ BEGIN RAISE DEBUG 'set'; RETURN 200 + id; END $$;
+CREATE FUNCTION mine.pg_advisory_name(id int) RETURNS text LANGUAGE plpgsql STABLE AS $$ BEGIN RETURN current_setting('standard_conforming_strings') || id; END $$;
 SELECT mine.pg_advisory_key(id) FROM jobs ORDER BY id;
+SELECT mine.pg_advisory_name(id) FROM jobs ORDER BY id;
 SELECT mine.set_config(id), current_setting('standard_conforming_strings') FROM jobs ORDER BY id;
