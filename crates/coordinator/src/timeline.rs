@@ -183,9 +183,9 @@ impl Leader {
         let mut looked_at = Instant::now();
         loop {
             sleep(CLOCK_CHECK_INTERVAL).await;
-            let now = micros(self.log.clock.now());
-            // The clock may have gone back at any time since the last look.
+            // The clock may have gone back at any time since the last look. It is read second, or a pause here would look like that.
             let unseen = looked_at.elapsed().as_micros() as i64;
+            let now = micros(self.log.clock.now());
             let change = TimelineChange::SetBack { shown: now - unseen, given: given + unseen };
             let must_note = now < given + unseen - MAX_CLOCK_LAG && self.applied().state.version() >= FormatVersion::V6;
             let noted_at = Instant::now();

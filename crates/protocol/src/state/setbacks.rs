@@ -8,12 +8,11 @@ use imbl::Vector;
 pub const MAX_CLOCK_LAG: i64 = 10_000_000;
 const MAX_SETBACKS: usize = 100;
 
-/// Release 0.4.0 refuses fewer moments, by two fields on which no command depends. They get the values that make it refuse
-/// what this build does, should it be sent this state.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct Setbacks {
     /// Oldest first.
     pub(crate) stretches: Vector<Setback>,
+    /// The greatest rise from one date to the next. Only release 0.4.0 goes by it.
     pub(crate) longest_step: i64,
 }
 
@@ -21,14 +20,9 @@ pub struct Setbacks {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) struct Setback {
     pub from: i64,
+    /// The last moment that release 0.4.0 refuses.
     pub through: i64,
     pub given: i64,
-}
-
-impl Default for Setbacks {
-    fn default() -> Self {
-        Self { stretches: Vector::new(), longest_step: i64::MAX }
-    }
 }
 
 impl Setback {
@@ -54,6 +48,21 @@ impl Setbacks {
         }
     }
 
+    /// The same as release 0.4.0 notes it, since coordinators of both builds apply one log and must end up alike.
+    pub(crate) fn note_at_version_5(&mut self, shown: i64, given: i64) {
+        if shown >= given {
+            self.longest_step = self.longest_step.max(shown - given);
+        } else if let Some(last) = self.stretches.back_mut().filter(|last| last.given == given) {
+            *last = Setback { from: last.from.min(shown), through: last.through.max(shown), given };
+        } else if shown < given - MAX_CLOCK_LAG {
+            let through = if (given - shown) / 4 <= self.longest_step { given - 1 } else { shown };
+            self.stretches.push_back(Setback { from: shown, through, given });
+        }
+        if self.stretches.len() > MAX_SETBACKS {
+            self.stretches.pop_front();
+        }
+    }
+
     pub fn put_in_doubt(&self, time: i64) -> bool {
         self.stretches.iter().any(|it| (it.from..it.given).contains(&time))
     }
@@ -64,6 +73,26 @@ mod tests {
     use super::*;
 
     const HOUR: i64 = 3_600_000_000;
+
+    /// The setbacks that clocks leave which show these hours, with their `longest_step`, all in hours.
+    fn noted_at_version_5(hours: &[i64]) -> (Vec<[i64; 3]>, i64) {
+        let mut setbacks = Setbacks::default();
+        let mut given = hours[0] * HOUR;
+        for hour in hours {
+            setbacks.note_at_version_5(hour * HOUR, given);
+            given = given.max(hour * HOUR);
+        }
+        assert!(setbacks.put_in_doubt(103 * HOUR) && !setbacks.put_in_doubt(105 * HOUR));
+        let stretches = setbacks.stretches.iter().map(|it| [it.from, it.through, it.given].map(|time| time / HOUR));
+        (stretches.collect(), setbacks.longest_step / HOUR)
+    }
+
+    #[test]
+    fn version_5_keeps_the_state_of_its_release_but_doubts_every_moment_shown_twice() {
+        assert_eq!(noted_at_version_5(&[100, 105, 101]), (vec![[101, 104, 105]], 5));
+        assert_eq!(noted_at_version_5(&[100, 102, 104, 101, 102, 105]), (vec![[101, 103, 104]], 2));
+        assert_eq!(noted_at_version_5(&[100, 102, 104, 0, 104, 1, 105]), (vec![[0, 1, 104]], 2));
+    }
 
     #[test]
     fn no_moment_that_was_shown_twice_is_forgotten() {

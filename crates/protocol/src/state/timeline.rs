@@ -477,7 +477,8 @@ impl ClusterState {
         let tail = &mut timeline.tail;
         // A timeline that was begun before any commit has no date yet.
         if self.version >= FormatVersion::V5 && tail.until() > 0 {
-            timeline.setbacks.get_or_insert_default().note(micros(at), tail.until());
+            let note = if self.version >= FormatVersion::V6 { Setbacks::note } else { Setbacks::note_at_version_5 };
+            note(timeline.setbacks.get_or_insert_default(), micros(at), tail.until());
         }
         tail.times.push_back(micros(at).max(tail.until()));
         if let Some(before) = before {
