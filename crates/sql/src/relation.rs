@@ -13,6 +13,7 @@ use model::{ColumnNumber, LockMode, ObjectId, Result, RoleId, SqlError, SqlState
 use plan::logical::{Logical, Scan, ScanColumn, SystemScan};
 
 use crate::binder::Binder;
+use crate::past::OtherMoment;
 use crate::refusal::refuse;
 use crate::scope::{Field, RowReading, Source, WholeRow};
 
@@ -203,6 +204,9 @@ impl Binder<'_> {
         self.require_name_in_old_view(relation);
         let (plan, mut source) = match relation {
             Relation::Table(table) if let Some(external) = &table.external => {
+                if matches!(self.other_moment, Some(OtherMoment::Past(_))) {
+                    return Err(is_external(table));
+                }
                 self.read_external(table, external, alias)?
             }
             Relation::Table(_) | Relation::Partition(_) => {

@@ -95,6 +95,7 @@ async fn an_external_table_reads_the_files_that_are_there_now() {
         ("MERGE INTO incoming USING customer ON true WHEN NOT MATCHED THEN INSERT VALUES (1)", "42809"),
         ("ALTER TABLE incoming ADD PRIMARY KEY (id)", "0A000"),
         ("TRUNCATE incoming", "42809"),
+        ("SELECT * FROM named FOR SYSTEM_TIME AS OF now()", "42809"),
         ("COPY incoming FROM 'a.txt'", "42809"),
         ("CREATE INDEX ON incoming (id)", "42809"),
         ("DROP EXTERNAL TABLE customer", "42809"),
@@ -313,10 +314,12 @@ async fn a_bad_row_is_not_quoted_to_a_role_that_reads_it_by_anothers_right() {
     let (_cluster, session, folder) = with_folder().await;
     fs::write(folder.join("staff.csv"), "1,01/02/1970\n2,12/25/1980\n3,12/26/1980\n").unwrap();
     fs::write(folder.join("short.csv"), "1980\n").unwrap();
+    fs::write(folder.join("unreal.csv"), "1,1980-13-45\n").unwrap();
     session.run("CREATE USER ann; COPY (SELECT 1 AS id, 19800000000 AS born) TO 'wide.parquet' (FORMAT parquet)").await;
     for (name, born, source, state) in [
         ("plain", "date", "('staff.csv') FORMAT 'csv'", "22008"),
         ("limited", "date", "('staff.csv') FORMAT 'csv' LOG ERRORS SEGMENT REJECT LIMIT 2", "22P04"),
+        ("unreal", "date", "('unreal.csv') FORMAT 'csv'", "22008"),
         ("short", "date", "('short.csv') FORMAT 'csv'", "22P04"),
         ("wide", "int", "('wide.parquet') FORMAT 'parquet'", "22003"),
     ] {
@@ -333,7 +336,9 @@ async fn a_bad_row_is_not_quoted_to_a_role_that_reads_it_by_anothers_right() {
             let error = error.as_db_error().expect("an error from the server");
             let texts = [Some(error.message()), error.detail(), error.where_()];
             let is_quoted = texts.iter().flatten().any(|text| text.contains("1980"));
-            assert_eq!(error.code().code(), if name == "limited" && !is_quoted { "42501" } else { state }, "{sql}");
+            // Her own order of day and month may not meet the dates that a reject limit or a function could hide.
+            let is_refused = !is_quoted && (name == "limited" || name == "plain" && sql.ends_with("()"));
+            assert_eq!(error.code().code(), if is_refused { "42501" } else { state }, "{sql}");
             is_quoted
         };
         assert!(!quotes_value(&format!("TABLE {name}_masked")).await, "{name}");
