@@ -38,6 +38,11 @@ Under `ledgerline.as_of` a policy's subquery would have read old entitlements, s
 One mechanism now serves both: the binder swaps its catalog for a part of a statement, and names that part's storages by their moment. A view goes back, and a policy comes forward.
 A call that the session makes before planning can leave the past too. One that the plan makes for each row has only the statement's catalog, so it must read no table and be the same in both.
 
+An independent review found two places that still had only the statement's catalog. `has_table_privilege('gate', …)` in a policy asked about a `gate` that had since been rebuilt,
+and so opened rows that are closed today. Such functions are now refused, as system relations are. And PL/pgSQL, which binds each query once by itself to see whether it needs
+a session, did not know that it was in the past, and failed on a policy whose function is newer than the moment.
+The binder also skipped its preparations for calls if the moment had no function at all. The first tests missed both, since their moment had a function, and no PL/pgSQL read the table.
+
 ## Dropped relations
 
 A dropped table's last grants could have been made revocable, but a REVOKE names only what exists. So the relation that has the name today must confirm them.
@@ -56,7 +61,8 @@ That cannot help if most clocks are wrong together, as on one machine. Only expi
 0.4.0 told a correction from a new error by the longest earlier step forward, to spare history when clocks are reset to long ago. Clocks that crept ahead in five steps defeated it.
 Now every moment from the time shown to the time reached is refused. The price is that a reset to 1970 ends all unnamed history by timestamp. Named snapshots and UNDROP remain.
 Commits alone miss a setback on an idle cluster, so from version 6 the leader looks at its clock four times a second and logs one.
-At version 5 both builds note the same bounds for each setback. The two fields that only 0.4.0 reads decide no command, and get the values that make it refuse the most.
+At version 5 the state is written exactly as 0.4.0 writes it, and only read more strictly.
+Giving its two spare fields the values that make 0.4.0 refuse the most was built first, but left the coordinators of two builds unalike.
 
 ## Columns from before version 5
 

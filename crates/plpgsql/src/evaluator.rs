@@ -7,7 +7,7 @@ use std::sync::Arc;
 use expr::system::FunctionId;
 use expr::{Column, ColumnId, Context, Expr};
 use futures::FutureExt;
-use model::catalog::{Catalog, Routine};
+use model::catalog::{Catalog, Drift, Past, Routine};
 use model::scram::Salt;
 use model::{ObjectId, Result, RoleId, SqlError, Type, Value};
 use plan::logical::{Logical, Query};
@@ -38,6 +38,7 @@ const ASKED_OF_SESSION: &str = "pg_current_xact_id txid_current pg_xact_status t
 /// What binding an expression needs to know of a session.
 pub struct SessionFacts {
     pub(crate) catalog: Catalog,
+    as_of: Option<Arc<Past>>,
     pub(crate) settings: crate::Settings,
     current_role: RoleId,
     session_role: RoleId,
@@ -54,6 +55,7 @@ impl SessionFacts {
         let answer = |name| Some((name, session.session_function(name, &[])?.ok()?));
         Self {
             catalog: session.catalog().clone(),
+            as_of: session.as_of().cloned(),
             settings,
             current_role: session.current_role(),
             session_role: session.session_role(),
@@ -171,6 +173,14 @@ fn can_evaluate(node: &Expr, context: &Context, allows_volatile: bool) -> bool {
 impl Environment for Evaluator {
     fn catalog(&self) -> &Catalog {
         &self.facts.catalog
+    }
+
+    fn drift(&self) -> Option<&Drift> {
+        self.as_of().map(|past| &*past.drift)
+    }
+
+    fn as_of(&self) -> Option<&Arc<Past>> {
+        self.facts.as_of.as_ref()
     }
 
     fn context(&self) -> &Context {

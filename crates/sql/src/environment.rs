@@ -32,7 +32,7 @@ pub trait Environment {
         None
     }
     /// Set if the whole statement is of an old commit, whose definitions the catalog then has.
-    fn as_of(&self) -> Option<&Past> {
+    fn as_of(&self) -> Option<&Arc<Past>> {
         None
     }
     /// An old snapshot, and its position among the statement's. `None` if it has not been fetched.

@@ -52,6 +52,9 @@ pub(crate) enum OtherMoment {
 const ROLE_RELATIONS: [&str; 7] =
     ["pg_roles", "pg_user", "pg_group", "pg_authid", "pg_auth_members", "enabled_roles", "applicable_roles"];
 
+/// The system functions that are, since they ask only about roles and settings.
+const TIMELESS_FUNCTIONS: [&str; 5] = ["pg_has_role", "pg_get_userbyid", "to_regrole", "current_setting", "set_config"];
+
 /// A text is a time if it can be read as one, and otherwise the name of a snapshot.
 pub fn moment_of(text: &str, context: &expr::Context) -> Result<Moment> {
     let time =
@@ -114,7 +117,7 @@ impl Binder<'_> {
         match &self.other_moment {
             Some(OtherMoment::Past(numbered)) => Some(&numbered.past),
             Some(OtherMoment::Present) => None,
-            None => self.environment.as_of(),
+            None => self.environment.as_of().map(Arc::as_ref),
         }
     }
 
@@ -160,12 +163,20 @@ impl Binder<'_> {
             Some(OtherMoment::Present) => Err(SqlError::unsupported(format!(
                 "under ledgerline.as_of, a policy that {what}"
             ))
-            .hint("Have the policy read a table, or call a function that is one query or has constant arguments.")),
+            .hint("Have the policy read a table, or put that in a PL/pgSQL function that it calls with constants.")),
         }
     }
 
     pub fn check_system_relation_suits_moment(&self, name: &str) -> Result<()> {
         if ROLE_RELATIONS.contains(&name) { Ok(()) } else { self.refuse_at_other_moment(&format!("reads {name}")) }
+    }
+
+    /// Whether it is a system function that goes by the statement's own catalog, whatever the binder's is.
+    pub fn asks_statements_catalog(&self, function: &str) -> bool {
+        let system = self.environment.context().system.as_ref();
+        !TIMELESS_FUNCTIONS.contains(&function)
+            && !expr::has_function(function)
+            && system.is_some_and(|system| !system.overloads(function).is_empty())
     }
 
     /// The names in a view were looked up with its owner's rights, which an old one lends only with HISTORY.

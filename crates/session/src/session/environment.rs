@@ -49,8 +49,8 @@ impl sql::Environment for Environment<'_> {
         self.view.drift.as_deref()
     }
 
-    fn as_of(&self) -> Option<&Past> {
-        self.view.as_of.as_deref()
+    fn as_of(&self) -> Option<&Arc<Past>> {
+        self.view.as_of.as_ref()
     }
 
     fn past(&self, moment: &Moment) -> Option<(usize, Arc<Past>)> {

@@ -45,7 +45,9 @@ impl Binder<'_> {
         if let Some(variables) = &parsed.variables {
             self.calls.variables = variables.clone();
         }
-        if self.catalog.routines().next().is_some() {
+        // A policy calls today's functions, whatever the statement's moment.
+        let today = self.environment.as_of().map_or(&self.catalog, |past| &past.drift.now);
+        if self.catalog.routines().chain(today.routines()).next().is_some() {
             self.calls.made_once = once::calls_made_once(parsed.command(), &self.catalog);
             self.calls.are_made_first = self.environment.runs_calls();
             if self.calls.are_made_first {

@@ -76,12 +76,13 @@ impl Binder<'_> {
         Ok(!has_effect && !has_query && routines.all(|it| !it.is_security_definer && it.settings.is_empty()))
     }
 
-    /// Whether it reads no table, and the statement's own catalog has it and all that it calls as the binder's has.
+    /// Whether it reads no table or catalog, and the statement's own catalog has it and all that it calls as the binder's has.
     pub(super) fn is_the_same_at_every_moment(&self, routine: &Arc<Routine>) -> Result<bool> {
         let own = self.environment.catalog();
         let called = self.survey_with_callees(routine, |_| false)?.called;
         Ok(self.only_evaluates(routine)?
             && own.routine(routine.id) == Some(routine)
+            && !called.iter().any(|name| self.asks_statements_catalog(name))
             && called.iter().all(|name| own.routines_named(name).eq(self.catalog.routines_named(name))))
     }
 

@@ -303,6 +303,9 @@ impl Binder<'_> {
 
     /// Also finds the functions that statements cannot name.
     pub fn any_function(&self, name: &str, args: Vec<Expr>) -> Result<Expr> {
+        if self.other_moment.is_some() && self.asks_statements_catalog(name) {
+            self.refuse_at_other_moment(&format!("calls {name}"))?;
+        }
         let system = self.environment.context().system.as_ref().filter(|_| !expr::has_function(name));
         match system.map(|system| system.overloads(name)).unwrap_or_default().as_slice() {
             [] => self.letter_cases.call(name, args),

@@ -91,6 +91,10 @@ async fn an_analyst_reads_a_view_as_of_the_close_under_todays_entitlements() {
     let (_cluster, db, analyst) = with_books().await;
     db.run("CREATE TABLE entitled AS SELECT 'analyst' AS login, generate_series(1, 3) AS account").await;
     db.run("GRANT SELECT ON sale, entitled TO analyst; ALTER TABLE sale ENABLE ROW LEVEL SECURITY").await;
+    db.run("CREATE TABLE gate (id int); GRANT SELECT ON gate TO analyst").await;
+    db.run("DROP FUNCTION total").await;
+    db.run("SELECT ledgerline.keep_snapshot('no functions')").await;
+    db.run("CREATE FUNCTION summed() RETURNS bigint LANGUAGE plpgsql AS 'BEGIN RETURN (TABLE total); END'").await;
     db.run("SELECT ledgerline.keep_snapshot('close')").await;
     let mine = "FROM entitled WHERE login = session_user";
     db.run(&format!(
@@ -113,12 +117,34 @@ async fn an_analyst_reads_a_view_as_of_the_close_under_todays_entitlements() {
     ] {
         db.run(&format!("ALTER POLICY own ON sale USING ({policy})")).await;
         assert_eq!(at_the_close(&analyst, "total").await, ["40"; 2], "{policy}");
+        assert_eq!(outcome(&analyst, "SET LOCAL ledgerline.as_of = 'close'; SELECT summed()").await, "40", "{policy}");
+        assert_eq!(
+            outcome(&analyst, "SET LOCAL ledgerline.as_of = 'no functions'; TABLE total").await,
+            "40",
+            "{policy}"
+        );
     }
     analyst.run("BEGIN ISOLATION LEVEL REPEATABLE READ; SET LOCAL ledgerline.as_of = 'close'; TABLE total").await;
     db.run("DELETE FROM entitled WHERE account = 3").await;
     let both = "SELECT sum, (SELECT count(*) FROM entitled), (SELECT count(*) FROM sale FOR SYSTEM_TIME AS OF 'close')";
     assert_eq!(analyst.value(&format!("{both} FROM total")).await, "10|3|1");
     analyst.run("COMMIT").await;
+
+    // The gate of the close was open to her, and today's is not.
+    db.run(
+        "DROP TABLE gate; CREATE TABLE gate (id int);
+        CREATE FUNCTION is_open() RETURNS bool STABLE LANGUAGE plpgsql
+            AS $$ BEGIN RETURN has_table_privilege('gate', 'select'); END $$",
+    )
+    .await;
+    for (opening, expected) in [
+        ("has_table_privilege('gate', 'select')", ["0A000", "10"]),
+        ("is_open()", ["10"; 2]),
+        ("pg_has_role('keeper', 'member') OR current_setting('search_path') = ''", ["10"; 2]),
+    ] {
+        db.run(&format!("ALTER POLICY own ON sale USING (account = 1 OR {opening})")).await;
+        assert_eq!(at_the_close(&analyst, "total").await, expected, "{opening}");
+    }
 
     db.run("CREATE VIEW called AS SELECT accounts(); CREATE VIEW listing AS SELECT count(*) > 0 FROM pg_class").await;
     for view in ["called", "listing"] {
