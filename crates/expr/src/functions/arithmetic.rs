@@ -4,8 +4,9 @@ use arrow::array::ArrayRef;
 use model::Type::{Float4, Float8, Int2, Int4, Int8};
 use model::{Layout, Result, Type, Value};
 
+use super::Meaning;
 use super::call::{Call, Row};
-use super::{Meaning, Overload, function, ok};
+use super::overload::{Overload, function, ok};
 use crate::Expr;
 use crate::errors::out_of_range;
 use crate::numeric::division_by_zero;

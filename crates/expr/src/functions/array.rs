@@ -9,10 +9,11 @@ use hashbrown::HashSet;
 use model::Type::{Bool, Bytea, Int4, Int8, Text};
 use model::{Layout, Result, Type};
 
+use super::Meaning;
 use super::call::{Call, Row};
+use super::overload::{ANY, ANY_ARRAY, Overload, WRITTEN, function, ok, writer};
 use super::string::Needle;
 use super::value_index::{ValueIndex, offset_in};
-use super::{ANY, ANY_ARRAY, Meaning, Overload, WRITTEN, function, ok, writer};
 use crate::array::{self, Elements, element_of, is_null};
 use crate::value_formats::array::numbered_fields;
 use crate::value_formats::text;

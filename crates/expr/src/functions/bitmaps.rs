@@ -5,7 +5,8 @@
 
 use model::Type::{Int4, Int8};
 
-use super::{Meaning, Overload, function, ok};
+use super::Meaning;
+use super::overload::{Overload, function, ok};
 use crate::vector::loops::map;
 
 /// Gives the number of the word that an integer belongs to.

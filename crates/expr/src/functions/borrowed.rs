@@ -4,7 +4,8 @@ use model::Type::{Int8, Timestamp};
 use model::{Interval, Result, Type};
 
 use super::call::Row;
-use super::{ANY, Overload, cast, function, ok};
+use super::cast;
+use super::overload::{ANY, Overload, function, ok};
 use crate::Expr;
 use crate::time::calendar::Civil;
 use crate::time::unit::Unit;

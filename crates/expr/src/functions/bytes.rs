@@ -8,8 +8,8 @@ use model::{Result, SqlError};
 use sha2::{Digest, Sha224, Sha256, Sha384, Sha512};
 
 use super::call::Row;
-use super::string::span;
-use super::{Overload, WRITTEN, function, ok, writer};
+use super::overload::{Overload, WRITTEN, function, ok, writer};
+use super::string::{has_valid_span, span};
 use crate::ValueReader;
 use crate::value_formats::text::{read_escaped, read_hex, write_hex};
 use crate::vector::cell::{Cell, Written, append, check_size};
@@ -29,7 +29,7 @@ pub const FUNCTIONS: &[Overload] = &[
         let rest = r.bytes(0).get(skip..).unwrap_or_default();
         ok(&rest[..take.min(rest.len())])
     })
-    .infallible_if(super::has_valid_span)
+    .infallible_if(has_valid_span)
     .optional(1),
     function("position", &[Bytea, Bytea], Int4, |r| {
         ok(memchr::memmem::find(r.bytes(0), r.bytes(1)).map_or(0, |at| at + 1))

@@ -9,8 +9,8 @@ use memory::CacheRoom;
 use model::{Interval, Layout, Numeric, Result, Rule, SqlError, Type};
 use parking_lot::Mutex;
 
+use super::overload::{Definition, Overload};
 use super::value_index::{LastValue, ValueIndex};
-use super::{Definition, Overload};
 use crate::Expr;
 use crate::array::TEXT_GROWTH;
 use crate::context::Clock;

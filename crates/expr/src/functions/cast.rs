@@ -6,8 +6,8 @@ use model::{Interval, Layout, Result, Type};
 
 use super::call::{Call, Row};
 use super::decimal::by_numerics;
+use super::overload::{ANY, Overload, WRITTEN, function, ok};
 use super::string::build_text;
-use super::{ANY, Overload, WRITTEN, function, ok};
 use crate::array::{self, Elements};
 use crate::context::Clock;
 use crate::errors::out_of_range;

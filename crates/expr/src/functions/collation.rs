@@ -8,7 +8,8 @@ use icu_collator::options::CollatorOptions;
 use memory::Global;
 use model::Type::{Bytea, Text};
 
-use super::{ANY, Case, Meaning, Overload, WRITTEN, function, ok, writer};
+use super::overload::{ANY, Overload, WRITTEN, function, ok, writer};
+use super::{Case, Meaning};
 use crate::{Collation, Expr};
 
 static ROOT: Global<CollatorBorrowed<'static>> = Global::new(|| {

@@ -5,8 +5,9 @@ use std::cmp::Ordering;
 use arrow::array::{ArrayRef, BooleanArray};
 use model::{Result, SqlError, SqlState, Type, Value};
 
+use super::Meaning;
 use super::call::{Call, Row};
-use super::{ANY, Meaning, Overload, function, ok};
+use super::overload::{ANY, Overload, function, ok};
 use crate::array;
 use crate::padding::without_padding;
 use crate::vector::Datum;

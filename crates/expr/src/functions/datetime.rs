@@ -5,9 +5,10 @@ use arrow::datatypes::IntervalMonthDayNano;
 use model::Result;
 use model::Type::{Bool, Date, Float8, Int4, Interval, Text, Time, Timestamp, TimestampTz};
 
+use super::Meaning;
 use super::call::{Call, Row};
 use super::cast::midnights;
-use super::{Meaning, Overload, function, ok};
+use super::overload::{Overload, function, ok};
 use crate::numeric::division_by_zero;
 use crate::time::calendar::Civil;
 use crate::time::interval::{self, add_to, negate};

@@ -8,14 +8,18 @@ use arrow::array::ArrayRef;
 use model::Type::{Decimal, Int4, Numeric};
 use model::{Layout, Result, Type, Value};
 
+use super::Meaning;
 use super::call::{Call, Row};
 use super::cast::{self, fixed_scale_of};
-use super::{MEAN, Meaning, Overload, function, ok};
+use super::overload::{Overload, function, ok};
 use crate::Expr;
 use crate::numeric::{self, MAX_DIGITS, Rounding, pow10, product, round};
 use crate::vector::Datum;
 use crate::vector::cell::{Builder, Cell, View};
 use crate::vector::loops::{Native, either_null, map, values, zip};
+
+/// Divides an exact sum by the number of its terms. Unlike other divisions it cannot fail: a sum of none is NULL.
+pub const MEAN: &str = "(mean)";
 
 pub const FUNCTIONS: &[Overload] = &[
     function("+", &[Numeric, Numeric], Numeric, |r| ok(numeric::add(&r.numeric(0), &r.numeric(1))?))

@@ -8,7 +8,7 @@ use model::Type::Int4;
 use model::distribution::{hash_rows, segment_of, segments_of};
 
 use super::call::Call;
-use super::{ANY, Overload, function, ok};
+use super::overload::{ANY, Overload, function, ok};
 use crate::vector::Datum;
 use crate::vector::cell::Builder;
 

@@ -8,7 +8,7 @@ use model::{Result, Type, Value};
 use super::Meaning::{CalendarField, DurationField, OtherTruncation, PeriodStart};
 use super::call::{Call, Row};
 use super::datetime::zone_at;
-use super::{Overload, function, ok};
+use super::overload::{Overload, function, ok};
 use crate::numeric::digits::to_float;
 use crate::time::calendar::{self, Civil, historical_year};
 use crate::time::unit::Unit;

@@ -3,9 +3,10 @@
 use model::Result;
 use model::Type::{Date, Float4, Float8, Int4, Int8, Interval, Numeric, Text, Timestamp, TimestampTz};
 
+use super::Meaning;
 use super::call::{Compiled, Row};
+use super::overload::{ANY, Overload, WRITTEN, function, ok, writer};
 use super::string::spelled;
-use super::{ANY, Meaning, Overload, WRITTEN, function, ok, writer};
 use crate::numeric::{Rounding, divide_rounding, overflow, round, to_integer};
 use crate::template::datetime::{Fields, Template};
 use crate::template::{number, read_datetime};

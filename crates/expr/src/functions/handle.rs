@@ -9,7 +9,8 @@ use model::codec::{Budget, DecodeError, Decoder, EncodeError, Encoder, Format, S
 use model::version::NEWEST;
 use model::{Result, SqlError, Type};
 
-use super::{ANY, Meaning, NAMED_OVERLOADS, NamedOverload, Operator, Overload, family, overloads, overloads_at};
+use super::overload::{ANY, Overload, family};
+use super::{Meaning, NAMED_OVERLOADS, NamedOverload, Operator, overloads, overloads_at};
 use crate::tree::{Function, Target};
 use crate::{Collation, Derivation, Expr};
 

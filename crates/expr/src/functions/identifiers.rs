@@ -3,7 +3,7 @@
 use model::Type::{self, Bool, Int4, Text};
 use model::{Result, Value};
 
-use super::{Overload, function, ok};
+use super::overload::{Overload, function, ok};
 use crate::{MAX_NAME_BYTES, array_elements, array_value};
 
 pub const FUNCTIONS: &[Overload] = &[

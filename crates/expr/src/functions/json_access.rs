@@ -5,8 +5,8 @@ use model::{Result, Type};
 
 use super::call::Row;
 use super::json_arguments::{document, node, texts};
+use super::overload::{Overload, WRITTEN, function, ok, writer};
 use super::value_index::offset_in;
-use super::{Overload, WRITTEN, function, ok, writer};
 use crate::json::containment::contains;
 use crate::json::{Kind, Member, Node, deeper, index_in};
 use crate::vector::cell::{Cell, Written, append};

@@ -5,7 +5,7 @@ use model::{Result, SqlError, Type};
 
 use super::call::Row;
 use super::json_arguments::texts;
-use super::{ANY, ANY_ARRAY, Overload, WRITTEN, writer};
+use super::overload::{ANY, ANY_ARRAY, Overload, WRITTEN, writer};
 use crate::array::Elements;
 use crate::context::Style;
 use crate::json::strings::quote;

@@ -6,7 +6,7 @@ use model::{Result, Type};
 
 use super::call::Row;
 use super::json_arguments::{document, node, texts};
-use super::{Overload, WRITTEN, writer};
+use super::overload::{Overload, WRITTEN, writer};
 use crate::json::edit::{self, Change};
 use crate::json::{Kind, Node};
 use crate::vector::cell::{Written, append};

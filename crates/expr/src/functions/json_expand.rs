@@ -7,7 +7,7 @@ use model::{Result, Type};
 
 use super::call::Row;
 use super::json_arguments::{document, node};
-use super::{ANY, Overload, WRITTEN, function, writer};
+use super::overload::{ANY, Overload, WRITTEN, function, writer};
 use crate::array::{self, too_many_dimensions};
 use crate::context::Clock;
 use crate::json::{Kind, Member, Node, normal};

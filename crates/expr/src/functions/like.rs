@@ -13,9 +13,10 @@ use memchr::memmem::{self, Finder};
 use model::Type::{Bool, Char, Text};
 use model::{Result, Type};
 
+use super::Meaning;
 use super::call::{Call, Row};
-use super::string::{check_work, short_constant};
-use super::{Meaning, Overload, function, ok};
+use super::overload::{Overload, function, ok};
+use super::string::{check_work, short_constant, subject};
 use crate::Expr;
 use crate::vector::Datum;
 use crate::vector::cell::Cell;
@@ -209,17 +210,6 @@ fn last_wildcards(pattern: &str) -> &str {
     let before = pattern.trim_end_matches(['%', '_']);
     let backslashes = before.len() - before.trim_end_matches('\\').len();
     &pattern[before.len() + backslashes % 2..]
-}
-
-/// The first argument. Patterns, unlike most functions, see the blanks that pad a `char(n)`.
-pub fn subject(r: Row<'_>) -> Cow<'_, str> {
-    let text = r.text(0);
-    match r.ty(0) {
-        Char(Some(length)) => {
-            (text.to_owned() + &" ".repeat((length as usize).saturating_sub(text.chars().count()))).into()
-        }
-        _ => text.into(),
-    }
 }
 
 /// In the C collation only ASCII letters have a case.

@@ -8,7 +8,7 @@ use model::Type::{Float4, Float8, Int4, Int8, Numeric};
 
 use super::arithmetic::{checked, checked_float};
 use super::call::{Call, Row};
-use super::{Overload, function, ok};
+use super::overload::{Overload, function, ok};
 use crate::numeric::{self, from_int, transcendental};
 use crate::vector::Datum;
 use crate::vector::cell::Cell;

@@ -15,7 +15,7 @@ use model::{Result, SqlError};
 
 use super::arithmetic::checked_float;
 use super::call::Row;
-use super::{Overload, function, ok};
+use super::overload::{Overload, function, ok};
 use crate::vector::Datum;
 use crate::vector::cell::Cell;
 use crate::vector::loops::{either_null, values};

@@ -11,7 +11,7 @@ use model::{Result, SqlError};
 use num_bigint::{BigInt, Sign};
 
 use super::call::Row;
-use super::{Overload, WRITTEN, function, ok, writer};
+use super::overload::{Overload, WRITTEN, function, ok, writer};
 use crate::numeric::{MAX_DIGITS, divide, from_int, transcendental};
 use crate::vector::cell::Cell;
 

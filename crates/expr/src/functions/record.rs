@@ -2,7 +2,8 @@
 
 use model::Type::{Bool, Bytea, Int4};
 
-use super::{ANY, Meaning, Overload, WRITTEN, function, ok, writer};
+use super::Meaning;
+use super::overload::{ANY, Overload, WRITTEN, function, ok, writer};
 use crate::array;
 use crate::record::{ANY_RECORD, fields};
 use crate::vector::cell::{Cell, append};

@@ -16,13 +16,14 @@ use regex_automata::meta::Regex;
 use regex_automata::util::syntax;
 use regex_automata::{Anchored, Input, MatchKind};
 
+use super::Meaning;
 use super::call::{Call, Compiled, Row};
-use super::like::{negated, subject};
+use super::like::negated;
 use super::long_search::{Automata, LongSearch};
+use super::overload::{Overload, WRITTEN, function, ok, writer};
 use super::regex_dialect::{Dialect, from_similar, invalid};
-use super::string::split;
+use super::string::{split, subject};
 use super::submatch::{Groups, Part, Subject};
-use super::{Meaning, Overload, WRITTEN, function, ok, writer};
 use crate::array;
 use crate::vector::Datum;
 use crate::vector::cell::{Written, append};

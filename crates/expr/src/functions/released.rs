@@ -6,7 +6,7 @@
 use hashbrown::HashMap;
 use model::version::{FormatVersion, NEWEST};
 
-use super::Overload;
+use super::overload::Overload;
 
 pub(super) struct Releases(HashMap<&'static str, FormatVersion>);
 

@@ -3,7 +3,7 @@
 use model::Type::{Float4, Float8};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{ANY, Overload, function, ok};
+use super::overload::{ANY, Overload, function, ok};
 use crate::array;
 
 pub const FUNCTIONS: &[Overload] = &[

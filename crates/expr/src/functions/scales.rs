@@ -4,9 +4,10 @@ use arrow::array::{Array, ArrayRef};
 use model::Result;
 use model::Type::{Int2, Numeric};
 
+use super::Meaning;
 use super::call::{Call, Row};
 use super::cast::fixed_scale_of;
-use super::{Meaning, Overload, function, ok};
+use super::overload::{Overload, function, ok};
 use crate::numeric::{self, Rounding, pow10};
 use crate::vector::Datum;
 use crate::vector::cell::{Cell, View};

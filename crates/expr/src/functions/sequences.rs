@@ -7,8 +7,9 @@ use model::Type::{Bool, Int8, Oid};
 use model::catalog::{Position, Run, SequenceOperation};
 use model::{ObjectId, Result, SqlError};
 
+use super::Meaning;
 use super::call::{Call, Row};
-use super::{Definition, Meaning, Overload, function, ok, overload};
+use super::overload::{Definition, Overload, function, ok, overload};
 use crate::vector::cell::View;
 
 pub const FUNCTIONS: &[Overload] = &[

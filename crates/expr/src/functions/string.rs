@@ -8,14 +8,14 @@ use arrow::array::{Array, ArrayRef, AsArray, StringArray};
 use arrow::buffer::{NullBuffer, OffsetBuffer};
 use arrow::datatypes::Utf8Type;
 use memchr::memmem::{self, Finder};
-use model::Type::{Bool, Int4, Text};
+use model::Type::{Bool, Char, Int4, Text};
 use model::dictionary::TextDictionary;
 use model::strings::from_parts;
 use model::{Result, Value};
 
 use super::call::{Call, Compiled, Row};
-use super::like::subject;
-use super::{ANY, Case, Meaning, Overload, WRITTEN, function, ok, writer};
+use super::overload::{ANY, Overload, WRITTEN, function, ok, writer};
+use super::{Case, Meaning};
 use crate::Expr;
 use crate::byte_search::find_byte;
 use crate::value_formats::text;
@@ -76,7 +76,7 @@ pub const FUNCTIONS: &[Overload] = &[
     })
     .optional(1)
     .kernel(substring_all)
-    .infallible_if(|args, ty| args.len() == 2 || super::has_valid_span(args, ty))
+    .infallible_if(|args, ty| args.len() == 2 || has_valid_span(args, ty))
     .means(Meaning::Substring),
     function("overlay", &[Text, Text, Int4, Int4], Text, overlay).optional(1),
     function("left", &[Text, Int4], Text, |r| ok(left(r.text(0), r.int(1))))
@@ -453,4 +453,20 @@ fn split_part(r: Row) -> Result<Cell> {
         _ => needle.split(text).count().checked_sub(-position as usize),
     };
     ok(index.and_then(|index| needle.split(text).nth(index)).unwrap_or(""))
+}
+
+/// Whether a substring's bounds are constants, and its length is not negative.
+pub(super) fn has_valid_span(args: &[Expr], _: model::Type) -> bool {
+    matches!(args, [_, Expr::Literal(Value::Int(_), _), Expr::Literal(Value::Int(0..), _)])
+}
+
+/// The first argument. Patterns, unlike most functions, see the blanks that pad a `char(n)`.
+pub fn subject(r: Row<'_>) -> Cow<'_, str> {
+    let text = r.text(0);
+    match r.ty(0) {
+        Char(Some(length)) => {
+            (text.to_owned() + &" ".repeat((length as usize).saturating_sub(text.chars().count()))).into()
+        }
+        _ => text.into(),
+    }
 }

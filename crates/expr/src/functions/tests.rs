@@ -1,12 +1,13 @@
 //! Calls every function and cast with the worst arguments that can be thought of.
 
 use model::numeric::{Long, ten_to};
-use model::{Interval, Numeric, SqlState, Value};
+use model::{Interval, Numeric, Result, SqlState, Type, Value};
 use rand::prelude::*;
 
+use super::overload::{ANY, ANY_ARRAY};
 use super::*;
 use crate::time::{DATES, DAY, TIMESTAMPS};
-use crate::{Coercion, Context, Format, ValueWriter, call, coerce, evaluate_constant};
+use crate::{Coercion, Context, Expr, Format, ValueWriter, call, coerce, evaluate_constant};
 
 #[rustfmt::skip]
 const TYPES: [Type; 27] = {

@@ -5,7 +5,8 @@
 use model::SqlError;
 use model::Type::{Bool, Text};
 
-use super::{ANY, Case, Meaning, Overload, function, ok};
+use super::overload::{ANY, Overload, function, ok};
+use super::{Case, Meaning};
 use crate::{Collation, Expr};
 
 pub const FUNCTIONS: &[Overload] = &[

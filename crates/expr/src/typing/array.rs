@@ -6,7 +6,8 @@ use super::comparison::comparison_type;
 use super::overload::{no_such_function, no_such_operator};
 use super::{Coercion, call, coerce, common_type, unify};
 use crate::array::too_many_dimensions;
-use crate::functions::{ANY, ANY_ARRAY, Meaning, overloads};
+use crate::functions::overload::{ANY, ANY_ARRAY};
+use crate::functions::{Meaning, overloads};
 use crate::{CompareOp, Expr};
 
 pub fn array_type(element: Type) -> Result<Type> {

@@ -3,7 +3,7 @@
 use model::Type;
 
 use super::overload::choose;
-use crate::functions::{ANY, family};
+use crate::functions::overload::{ANY, family};
 use crate::type_properties::{Category, classify};
 
 /// The type that PostgreSQL casts each argument to, or else the argument's own. Lengths and scales are left out.

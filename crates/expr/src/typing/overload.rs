@@ -5,7 +5,9 @@ use model::{Result, SqlError, SqlState, Type, Value};
 
 use super::coercion::{check_one_shape, required};
 use super::{Coercion, array, coerce, comparison, fixed_scale, key_of, scale, unify};
-use crate::functions::{ANY, Meaning, Overload, family, is_known_but_absent, overloads, overloads_at};
+use crate::functions::absent::is_known_but_absent;
+use crate::functions::overload::{ANY, Overload, family};
+use crate::functions::{Meaning, overloads, overloads_at};
 use crate::type_properties::{Category, classify};
 use crate::{CompareOp, Expr, Function};
 
