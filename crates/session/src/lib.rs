@@ -14,6 +14,7 @@
 //! | `warehouse` | what the sessions of one coordinator share |
 //! | `spreading` | the mover, which spreads tables over the segments when hosts are added or retired |
 //! | `system_views` | the relations and functions over live state, such as `pg_stat_activity` |
+//! | `cursors`, `prepared`, `routine_scope`, `kept_work`, `pending_audit`, `statement_record`, `shown_tids` | the parts of a session, each with its own state |
 //! | `provisions` | what the binder needs from the leader, such as fresh ids |
 //! | `transaction` | a transaction's snapshot, work and savepoints |
 //! | `settings`, `identity` | SET and SHOW, and the session's roles |
@@ -25,16 +26,24 @@ mod client_encoding;
 mod client_statements;
 mod conflict_locks;
 mod copy_in;
+mod cursors;
 mod identity;
+mod kept_work;
 mod login;
 mod long_row_turns;
+mod outcome;
 mod parsing;
+mod pending_audit;
+mod prepared;
 mod provisions;
 mod role_changes;
+mod routine_scope;
 mod row_naming;
 mod session;
 mod settings;
+mod shown_tids;
 mod spreading;
+mod statement_record;
 mod system_views;
 mod temporary;
 mod transaction;
@@ -44,9 +53,12 @@ mod xact_id;
 
 pub use client_encoding::{ClientEncoding, StreamDecoder};
 pub use copy_in::CopySource;
+pub use cursors::{Cursors, Portal, PortalStart, Progress};
 pub use dispatch::{Field, Fields, Rows, preemptible};
 pub use login::{Challenge, Demand, Entry, Login, PasswordPolicy};
 pub use monitor::{Handle, TransactionStatus as Status};
+pub use outcome::{Outcome, Tag};
 pub use parsing::Script;
-pub use session::{ENTRY_BYTES, Fed, Outcome, Portal, PortalStart, Prepared, Progress, Session, Tag};
+pub use prepared::{Prepared, PreparedStatements};
+pub use session::{ENTRY_BYTES, Fed, Session};
 pub use warehouse::Warehouse;

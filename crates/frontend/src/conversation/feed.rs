@@ -68,13 +68,15 @@ impl Conversation {
             && match request {
                 Request::Parse(parse) => is_unnamed(&parse.name) && first.prepared.is_shown_as(&parse.query),
                 Request::Bind(bind) => {
-                    let prepared = self.session.prepared(bind.statement_name.as_deref().unwrap_or_default());
+                    let prepared = self.session.prepared.get(bind.statement_name.as_deref().unwrap_or_default());
                     has_room && is_unnamed(&bind.portal_name) && prepared.is_ok_and(|prepared| is_alike(&prepared))
                 }
                 Request::Describe(describe) => {
-                    describe.target_type == b'P' && is_unnamed(&describe.name) && self.session.portal("").is_some()
+                    describe.target_type == b'P'
+                        && is_unnamed(&describe.name)
+                        && self.session.cursors.portal("").is_some()
                 }
-                Request::Execute(execute) => is_unnamed(&execute.name) && self.session.portal("").is_some(),
+                Request::Execute(execute) => is_unnamed(&execute.name) && self.session.cursors.portal("").is_some(),
                 _ => false,
             }
     }
@@ -139,8 +141,8 @@ impl Conversation {
             // It grows more slowly than it shrinks, so that a batch with many repeated keys wastes few attempts.
             most_at_once = count + count.div_ceil(4);
         }
-        if self.session.portal("").is_none() {
-            self.session.add_portal(String::new(), portals.pop().expect("a feed has a portal"));
+        if self.session.cursors.portal("").is_none() {
+            self.session.cursors.add_portal(String::new(), portals.pop().expect("a feed has a portal"));
         }
         Ok(())
     }

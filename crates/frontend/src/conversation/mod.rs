@@ -175,26 +175,26 @@ impl Conversation {
             Request::Execute(execute) => {
                 let name = execute.name.unwrap_or_default();
                 let limit = (execute.max_rows > 0).then_some(execute.max_rows as u64);
-                match self.session.take_portal(&name) {
+                match self.session.cursors.take_portal(&name) {
                     Some(portal) if name.is_empty() && self.session.may_feed(&portal) => self.put_off(portal),
                     Some(mut portal) => {
                         let outcome = self.execute(&name, &mut portal, limit).await;
-                        self.session.return_portal(name, portal);
+                        self.session.cursors.return_portal(name, portal);
                         outcome?;
                     }
                     None => {
-                        let fields = self.session.cursor_fields(&name).ok_or_else(|| no_such_portal(&name))?;
+                        let fields = self.session.cursors.fields_of(&name).ok_or_else(|| no_such_portal(&name))?;
                         self.execute_cursor(&name, &formats(&[], fields.len())?, Tag::Counted("SELECT"), limit).await?;
                     }
                 }
-                self.session.note_delivered();
+                self.session.cursors.note_delivered();
             }
             Request::Close(close) => {
                 let name = close.name.unwrap_or_default();
                 if close.target_type == b'S' {
-                    self.session.deallocate(&name)
+                    self.session.prepared.deallocate(&name)
                 } else {
-                    self.session.close_cursor(&name);
+                    self.session.cursors.close(&name);
                 }
                 self.wire.outgoing.send(CloseComplete::new());
             }
@@ -207,7 +207,7 @@ impl Conversation {
 
     async fn simple_query(&mut self, sql: &str) -> Result<()> {
         // As in PostgreSQL, a query string takes the place of the unnamed statement.
-        self.session.deallocate("");
+        self.session.prepared.deallocate("");
         let script = self.session.parse(sql).await?;
         let statements = &script.statements;
         if statements.is_empty() {
@@ -229,7 +229,7 @@ impl Conversation {
                     tag.spell(send_rows(&self.session, &mut rows, &formats, u64::MAX, out).await?)
                 }
             };
-            self.session.note_delivered();
+            self.session.cursors.note_delivered();
             if position + 1 == statements.len() {
                 self.session.sync().await?;
             }
@@ -242,9 +242,9 @@ impl Conversation {
     async fn bind(&mut self, bind: Bind) -> Result<()> {
         let name = bind.portal_name.unwrap_or_default();
         if !name.is_empty() {
-            self.session.check_cursor_name_is_free(&name)?;
+            self.session.cursors.check_name_is_free(&name)?;
         }
-        let prepared = self.session.prepared(&bind.statement_name.unwrap_or_default())?;
+        let prepared = self.session.prepared.get(&bind.statement_name.unwrap_or_default())?;
         let given = bind.parameters.len();
         let needed = prepared.parameter_types.len();
         if given != needed {
@@ -283,6 +283,7 @@ impl Conversation {
             .as_ref()
             .map_or(Ok(Vec::new()), |fields| formats(&bind.result_column_format_codes, fields.len()))?;
         self.session
+            .cursors
             .add_portal(name, Portal { prepared, parameters, formats, progress: Progress::NotStarted, start, _memory });
         self.wire.outgoing.send(BindComplete::new());
         Ok(())
@@ -290,17 +291,17 @@ impl Conversation {
 
     fn describe(&mut self, target: u8, name: &str) -> Result<()> {
         let (fields, formats) = if target == b'S' {
-            let prepared = self.session.prepared(name)?;
+            let prepared = self.session.prepared.get(name)?;
             self.wire
                 .outgoing
                 .send(ParameterDescription::new(prepared.parameter_types.iter().copied().map(oids::oid).collect()));
             let formats = formats(&[], prepared.fields.as_ref().map_or(0, Vec::len))?;
             (prepared.fields.clone(), formats)
-        } else if let Some(portal) = self.session.portal(name) {
+        } else if let Some(portal) = self.session.cursors.portal(name) {
             (portal.start.fields.clone(), portal.formats.clone())
         } else {
             // A cursor is a portal too, and drivers describe one before they fetch from it.
-            let fields = self.session.cursor_fields(name).ok_or_else(|| no_such_portal(name))?;
+            let fields = self.session.cursors.fields_of(name).ok_or_else(|| no_such_portal(name))?;
             return send_description(&fields, &formats(&[], fields.len())?, &mut self.wire.outgoing);
         };
         match &fields {

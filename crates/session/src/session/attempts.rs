@@ -15,9 +15,9 @@ use sql::Target;
 
 use super::Session;
 use super::external::Drafts;
-use super::portals::Names;
 use super::rejects::run_within_limits;
 use super::row_locks::Locking;
+use crate::cursors::Names;
 use crate::written::Written;
 
 /// What an attempt that counts has done.

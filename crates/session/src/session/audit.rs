@@ -5,7 +5,6 @@
 //! How the commit ended is recorded afterwards, so a crash between the two leaves an entry whose outcome is unknown.
 
 use itertools::Itertools;
-use memory::Reservation;
 use model::catalog::{Access, Catalog, CatalogChange, Grants, QualifiedName, Role};
 use model::{ObjectId, Result, SqlError, SqlState};
 use monitor::logbook::{Action, ActionKind, Book, Event, Outcome};
@@ -16,14 +15,6 @@ use super::Session;
 const MAX_OBJECTS_BYTES: usize = 64 << 10;
 /// An item must fit in an entry, so further grantees go in another item of the same name.
 const MAX_GRANTEES: usize = 200;
-
-/// A change that the open transaction has made.
-pub(super) struct AuditedChange {
-    action: Action,
-    /// How many savepoints had been made by then. Rolling back to any of those undoes it.
-    pub savepoints_before: u64,
-    _memory: Reservation,
-}
 
 impl Session {
     pub async fn audit_login(&mut self) {
@@ -48,7 +39,7 @@ impl Session {
 
     /// Temporary objects are left out, since no other session can meet them.
     pub(super) fn audit_changes(&mut self, catalog: &Catalog, changes: &[CatalogChange]) -> Result<()> {
-        let is_temporary = |name: &String| name.split(['.', ' ']).next() == Some(&self.temp_schema);
+        let is_temporary = |name: &String| name.split(['.', ' ']).next() == Some(self.temp_schema.name());
         let objects = changes.iter().filter(|change| !matches!(change, CatalogChange::SetCounter(..)));
         let objects = objects.map(|change| objects_of(change, changes, catalog).unwrap_or_default());
         let mut objects = objects.filter(|items| !items.first().is_some_and(is_temporary)).peekable();
@@ -82,13 +73,7 @@ impl Session {
             objects,
             ..self.action(kind, Outcome::Succeeded)
         };
-        // The changes that one statement makes share its text.
-        let new_text =
-            action.text.as_deref().filter(|_| self.audited.last().is_none_or(|last| last.action.text != action.text));
-        let texts = action.objects.iter().map(String::as_str).chain(new_text);
-        let _memory = self.memory.require(2 * size_of::<AuditedChange>() + texts.map(str::len).sum::<usize>())?;
-        self.audited.push(AuditedChange { action, savepoints_before: self.savepoints_made, _memory });
-        Ok(())
+        self.audited.add(action, self.savepoints_made, &self.memory)
     }
 
     /// Runs a commit between the record of its changes and that of its outcome.
@@ -114,8 +99,8 @@ impl Session {
     async fn record_changes(&mut self, key: u64) -> Result<()> {
         let monitor = self.warehouse.monitor.clone();
         let losses = monitor.logbook.losses(Book::Changes, &self.actor());
-        for (position, change) in std::mem::take(&mut self.audited).into_iter().enumerate() {
-            let action = Action { outcome: Outcome::OfCommit { key, is_first: position == 0 }, ..change.action };
+        for (position, (action, _memory)) in self.audited.take().enumerate() {
+            let action = Action { outcome: Outcome::OfCommit { key, is_first: position == 0 }, ..action };
             let is_filling_up = monitor.logbook.record(Book::Changes, self.actor(), Event::Audit(action));
             if is_filling_up {
                 monitor.logbook.flush(Book::Changes).await?;

@@ -1,11 +1,10 @@
 //! The ways in which a session's transaction ends: COMMIT, the end of a query string, ROLLBACK and an error.
 
-use model::catalog::CatalogChange;
 use model::{Result, SqlError, SqlState};
 use monitor::TransactionStatus as Status;
 
-use super::statements::Outcome;
-use super::{Session, TempSchema};
+use super::Session;
+use crate::outcome::Outcome;
 use crate::settings::Settings;
 use crate::system_views::layout::PendingLayoutChange;
 use crate::system_views::pg_settings::Assignments;
@@ -23,24 +22,24 @@ impl Session {
             self.record_commit(outcome.as_ref().err()).await;
             outcome?;
         }
-        self.has_kept_part = false;
+        self.kept_work.end_request();
         self.sort(&clustered).await?;
         if self.transaction.is_none() {
             // Some portals, such as one of an empty query, have begun no transaction with which they could end.
-            self.portals.clear();
+            self.cursors.close_portals();
+            self.kept_work.forget_exports();
         }
-        self.has_published &= self.transaction.is_some();
         Ok(())
     }
 
     /// Rolls back after a failed statement, or marks the transaction block as failed if there is one.
     pub fn fail(&mut self) {
-        self.has_kept_part = false;
+        self.kept_work.end_request();
         self.script_has_several = false;
         self.assignments = Assignments::default();
         self.portal_view = None;
         self.portal_names = None;
-        self.fail_fetch();
+        self.cursors.fail_fetch();
         self.abandon_routines();
         match &mut self.transaction {
             Some(transaction) if transaction.is_explicit => {
@@ -49,7 +48,9 @@ impl Session {
             }
             _ => self.roll_back(),
         }
-        self.has_published &= self.transaction.is_some();
+        if self.transaction.is_none() {
+            self.kept_work.forget_exports();
+        }
     }
 
     /// The COMMIT statement.
@@ -102,15 +103,11 @@ impl Session {
             return Err(error);
         }
         let Some(mut transaction) = self.transaction.take() else { return Ok(()) };
-        let temp_schema_exists = transaction.work.catalog.iter().rev().find_map(|change| match change {
-            CatalogChange::CreateSchema { name, .. } if *name == self.temp_schema => Some(true),
-            CatalogChange::DropSchema { name, .. } if *name == self.temp_schema => Some(false),
-            _ => None,
-        });
+        let temp_schema_exists = self.temp_schema.exists_after(&transaction.work.catalog);
         let settings_before = transaction.settings_before.take();
         // A transaction that has only exported has made its commit already, and has only locks to free.
         let has_written = transaction.has_written();
-        let is_committed = self.has_published && !has_written;
+        let is_committed = self.kept_work.has_published() && !has_written;
         let written: Vec<_> = transaction.work.statements.keys().copied().collect();
         if has_written {
             Box::pin(self.record_committing()).await;
@@ -120,11 +117,11 @@ impl Session {
             .await
             .or_else(|error| if is_committed { Ok(()) } else { Err(error) });
         if let Some(exists) = temp_schema_exists {
-            self.temp_schema_state = if exists && outcome.is_ok() { TempSchema::Made } else { TempSchema::InDoubt };
+            self.temp_schema.note_commit(exists && outcome.is_ok());
         }
         self.end_transaction(outcome.is_ok(), settings_before);
         if outcome.is_ok() {
-            self.has_kept_part |= has_written;
+            self.kept_work.note_commit(has_written);
             self.leader.wait_out_backlog(&written).await;
         }
         outcome
@@ -160,10 +157,7 @@ impl Session {
         self.history_requests = Default::default();
         self.handle.set_writing(self.advisory.holds_any());
         self.handle.activity().transaction_start = None;
-        let this = self.transactions_ended;
-        self.cursors.retain(|_, cursor| cursor.held_since.is_some_and(|since| committed || since < this));
-        self.portals.clear();
-        self.transactions_ended += 1;
+        self.cursors.end_transaction(committed);
     }
 
     pub(super) fn warn_no_transaction(&mut self) {

@@ -17,8 +17,8 @@ use plan::logical::{Logical, Query};
 use sql::{Bound, Repeats, Statement};
 
 use super::Session;
-use super::routines::any_node;
 use super::setting_calls::{DATE_STYLE, TIME_ZONE, is_routine_call, settings_in_use, settings_of, visit_with_bodies};
+use crate::routine_scope::any_node;
 use crate::system_views::pg_settings::CURRENT_SETTING;
 
 #[derive(Default)]
@@ -262,9 +262,10 @@ impl Session {
 
     /// The same for the cursor of this name, if there is one.
     pub(super) async fn check_basis_of_cursor(&mut self, name: &str) -> Result<()> {
-        let Some(cursor) = self.cursors.get(name) else { return Ok(()) };
-        let change = self.change_for(cursor.rows.reading.clone());
-        refuse_if_affected(&mut self.cursors.get_mut(name).expect("it has been found").rows, change).await
+        let Ok(cursor) = self.cursors.cursor(name) else { return Ok(()) };
+        let reading = cursor.rows.reading.clone();
+        let change = self.change_for(reading);
+        refuse_if_affected(&mut self.cursors.cursor(name).expect("it has been found").rows, change).await
     }
 
     /// Comes before the end of a transaction that a result may outlive.

@@ -9,15 +9,17 @@ use monitor::TransactionStatus as Status;
 use plan::logical::Query;
 use sql::{Discard, Fetch, Isolation, Statement, TransactionMode};
 
-use super::statements::{Outcome, Tag, done};
-use super::{Cursor, ENTRY_BYTES, Session, TempSchema};
+use super::statements::done;
+use super::{ENTRY_BYTES, Session};
+use crate::cursors::{Cursor, no_such_cursor};
+use crate::outcome::{Outcome, Tag};
 use crate::settings::{self, Settings};
 use crate::system_views::pg_settings::Assignments;
 use crate::transaction::Savepoint;
 
 impl Session {
     pub(super) async fn declare(&mut self, name: String, query: Query, hold: bool, view: ReadView) -> Result<Outcome> {
-        self.check_cursor_name_is_free(&name)?;
+        self.cursors.check_name_is_free(&name)?;
         let assignments = Assignments::default();
         let rows = if hold {
             if self.is_in_block() {
@@ -36,10 +38,10 @@ impl Session {
             rows?
         };
         let _memory = self.memory.keep(ENTRY_BYTES)?;
-        let held_since = hold.then_some(self.transactions_ended);
+        let held_since = hold.then_some(self.cursors.transactions_ended());
         let savepoints_before = self.savepoints_made;
         self.cursors
-            .insert(name, Cursor { rows, held_since, savepoints_before, assignments, has_failed: false, _memory });
+            .add_cursor(name, Cursor { rows, held_since, savepoints_before, assignments, has_failed: false, _memory });
         done("DECLARE CURSOR")
     }
 
@@ -111,35 +113,35 @@ impl Session {
                 self.check_may_commit("DISCARD ALL")?;
                 self.settings.reset_all();
                 self.settings.set_identity(self.settings.login().clone(), false);
-                self.deallocate_all();
-                self.close_all_cursors();
+                self.prepared.deallocate_all();
+                self.cursors.close_all();
                 self.advisory.unlock_all();
                 *self.shown_tids.get_mut() = None;
                 self.current_values = Arc::default();
-                self.drop_temp_tables().await.and(done("DISCARD ALL"))
+                self.temp_schema.drop_tables(&self.leader).await.and(done("DISCARD ALL"))
             }
             Statement::Fetch(fetch) => self.fetch_from_cursor(fetch).await,
             Statement::Close(Some(name)) => {
-                if self.close_cursor(&name) {
+                if self.cursors.close(&name) {
                     done("CLOSE CURSOR")
                 } else {
                     Err(no_such_cursor(&name))
                 }
             }
             Statement::Close(None) => {
-                self.close_all_cursors();
+                self.cursors.close_all();
                 done("CLOSE CURSOR ALL")
             }
             Statement::Prepare { name, statement, parameter_types } => {
                 self.prepare_parsed(&name, Some(statement), &parameter_types).await.and(done("PREPARE"))
             }
             Statement::Deallocate(Some(name)) => {
-                self.prepared(&name)?;
-                self.deallocate(&name);
+                self.prepared.get(&name)?;
+                self.prepared.deallocate(&name);
                 done("DEALLOCATE")
             }
             Statement::Deallocate(None) => {
-                self.deallocate_all();
+                self.prepared.deallocate_all();
                 done("DEALLOCATE ALL")
             }
             _ => Err(SqlError::unsupported("this statement, in this place,")),
@@ -151,7 +153,7 @@ impl Session {
         loop {
             let catalog = self.open_transaction().view().await?.catalog;
             // A table takes the sequences that it owns with it.
-            let temporary = catalog.relations().filter(|relation| relation.name().schema == self.temp_schema);
+            let temporary = catalog.relations().filter(|relation| relation.name().schema == self.temp_schema.name());
             let Some(relation) = temporary.min_by_key(|relation| relation.as_sequence().is_some()) else {
                 return Ok(());
             };
@@ -167,16 +169,11 @@ impl Session {
         }
     }
 
-    /// The protocol's unnamed statement is not among them.
-    fn deallocate_all(&mut self) {
-        self.prepared.retain(|name, _| name.is_empty());
-    }
-
     async fn import_snapshot(&mut self, name: &str) -> Result<()> {
         self.open_transaction().check_may_import()?;
         let snapshot = self.leader.import_snapshot(name).await?;
-        if self.temp_schema_state != TempSchema::Absent
-            && !snapshot.catalog.within(self.database_id).has_schema(&self.temp_schema)
+        if self.temp_schema.may_exist()
+            && !snapshot.catalog.within(self.database_id).has_schema(self.temp_schema.name())
         {
             return Err(SqlError::unsupported(
                 "importing a snapshot that is older than the session's temporary tables",
@@ -190,10 +187,8 @@ impl Session {
         let savepoint = self.open_transaction().roll_back_to(position);
         let number = savepoint.number;
         self.settings = savepoint.settings.clone();
-        self.cursors.retain(|_, cursor| cursor.savepoints_before < number);
-        self.audited.retain(|change| change.savepoints_before < number);
-        self.portals.retain(|_, portal| portal.start.savepoints_before < number);
-        self.rolled_back_to = Some(self.rolled_back_to.map_or(number, |earlier| earlier.min(number)));
+        self.cursors.roll_back_to(number);
+        self.audited.roll_back_to(number);
         self.advisory.roll_back_to(number);
         self.update_sequences_of_running_queries();
     }
@@ -220,34 +215,30 @@ impl Session {
     async fn fetch_from_cursor(&mut self, Fetch { cursor, rows, skip }: Fetch) -> Result<Outcome> {
         self.adopt_portal(&cursor).await?;
         Box::pin(self.check_basis_of_cursor(&cursor)).await?;
-        if self.cursor(&cursor)?.has_failed {
+        if self.cursors.cursor(&cursor)?.has_failed {
             let message = format!("portal \"{cursor}\" cannot be run");
             return Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
                 .detail("An earlier FETCH failed, and may have lost some of its rows."));
         }
-        let fields = self.cursor_fields(&cursor).unwrap_or_default();
-        self.fetching = Some(cursor.clone());
+        let fields = self.cursors.fields_of(&cursor).unwrap_or_default();
+        self.cursors.begin_fetch(cursor.clone());
         let wanted = rows.unwrap_or(u64::MAX);
         let mut count = 0;
         let mut spool = Spool::new(self.memory.clone());
         while count < wanted
-            && let Some(batch) = self.cursor(&cursor)?.rows.next((wanted - count) as usize).await?
+            && let Some(batch) = self.cursors.cursor(&cursor)?.rows.next((wanted - count) as usize).await?
         {
             count += batch.rows() as u64;
             if !skip {
                 spool.push(batch)?;
             }
         }
-        let assigned = std::mem::take(&mut *self.cursor(&cursor)?.assignments.lock());
+        let assigned = std::mem::take(&mut *self.cursors.cursor(&cursor)?.assignments.lock());
         self.assignments.lock().extend(assigned);
         Ok(match skip {
             true => Outcome::Done(Tag::Counted("MOVE").spell(count)),
             false => Outcome::Rows(Rows::finished(fields, spool), Tag::Counted("FETCH")),
         })
-    }
-
-    pub(super) fn cursor(&mut self, name: &str) -> Result<&mut Cursor> {
-        self.cursors.get_mut(name).ok_or_else(|| no_such_cursor(name))
     }
 
     pub(super) async fn set(&mut self, name: &str, value: Option<&str>, local: bool) -> Result<()> {
@@ -344,8 +335,4 @@ impl Session {
         self.open_transaction().must_last = true;
         Ok(())
     }
-}
-
-fn no_such_cursor(name: &str) -> SqlError {
-    SqlError::new(SqlState::INVALID_CURSOR_NAME, format!("cursor \"{name}\" does not exist"))
 }

@@ -27,13 +27,13 @@ pub(crate) struct Environment<'a> {
 
 impl Environment<'_> {
     fn search_path_of(&self, settings: &Settings, user: RoleId) -> Vec<String> {
-        settings.search_path(&self.view.catalog.roles().name_of(user), &self.session.temp_schema)
+        settings.search_path(&self.view.catalog.roles().name_of(user), self.session.temp_schema.name())
     }
 
     fn usable_by(&self, user: RoleId, mut schemas: Vec<String>) -> Vec<String> {
         let catalog = &self.view.catalog;
         schemas.retain(|name| {
-            *name == self.session.temp_schema
+            *name == self.session.temp_schema.name()
                 || catalog.schema_id(name).is_none_or(|id| catalog.privileges(user, id).contains(Privileges::USAGE))
         });
         schemas
@@ -116,7 +116,7 @@ impl sql::Environment for Environment<'_> {
     fn search_path(&self) -> Vec<String> {
         let catalog = self.catalog();
         let user = self.current_role();
-        let temp_schema = &self.session.temp_schema;
+        let temp_schema = self.session.temp_schema.name();
         let schemas = match &self.session.portal_names {
             Some(names) => Settings::schemas_of(&names.search_path, &catalog.roles().name_of(names.role), temp_schema),
             None => self.search_path_of(&self.session.settings, user),
@@ -125,7 +125,7 @@ impl sql::Environment for Environment<'_> {
     }
 
     fn temp_schema(&self) -> String {
-        self.session.temp_schema.clone()
+        self.session.temp_schema.name().to_owned()
     }
 
     fn fresh_id(&self) -> u64 {
@@ -219,7 +219,7 @@ impl sql::Environment for Environment<'_> {
             ("current_schema", []) => {
                 let is_system = |schema: &str| matches!(schema, "pg_catalog" | "information_schema");
                 let exists = |schema: &String| {
-                    is_system(schema) || *schema == session.temp_schema || self.catalog().has_schema(schema)
+                    is_system(schema) || *schema == session.temp_schema.name() || self.catalog().has_schema(schema)
                 };
                 let user = identity.current_role();
                 identifier(self.usable_by(user, self.search_path_of(self.present, user)).into_iter().find(exists))

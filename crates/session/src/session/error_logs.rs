@@ -9,9 +9,10 @@ use model::catalog::{Catalog, CatalogChange, External, Privileges, QualifiedName
 use model::{ObjectId, Result};
 use plan::RejectLog;
 
+use super::Session;
 use super::file_log::{literal, quoted};
-use super::{Outcome, Session};
 use crate::copy_in::CopySource;
+use crate::outcome::Outcome;
 
 pub(super) struct Renamed {
     table: ObjectId,

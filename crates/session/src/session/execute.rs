@@ -12,11 +12,14 @@ use system::{Asker, Registry, Snapshot};
 use super::environment::Environment;
 use super::first_calls::Called;
 use super::row_locks::{Locking, lock_timed_out};
-use super::statements::{Outcome, verb_name};
+use super::statements::verb_name;
 use super::unneeded_calls::UnneededCalls;
-use super::{ENTRY_BYTES, Prepared, Session, TempSchema};
+use super::{ENTRY_BYTES, Session};
 use crate::copy_in::CopySource;
+use crate::cursors::check_result_type;
+use crate::outcome::Outcome;
 use crate::parsing::Script;
+use crate::prepared::Prepared;
 use crate::provisions::{Provisions, Shortage};
 use crate::settings::Settings;
 use crate::system_views::pg_settings::{self, Assignment, StatementSettings};
@@ -34,7 +37,9 @@ pub(super) fn transaction_has_failed() -> SqlError {
 impl Session {
     pub async fn parse(&mut self, sql: &str) -> Result<Script> {
         self.arm();
-        self.has_kept_part &= self.transaction.is_some();
+        if self.transaction.is_none() {
+            self.kept_work.end_request();
+        }
         let text = monitor::shown_text(sql);
         self.handle.activity().begin_statement(text);
         let script =
@@ -48,7 +53,7 @@ impl Session {
     /// The protocol's Parse. The unnamed statement is replaced without complaint.
     pub async fn prepare(&mut self, name: &str, sql: &str, types: &[Type]) -> Result<()> {
         if name.is_empty() {
-            self.prepared.remove(name);
+            self.prepared.deallocate(name);
         }
         self.adopt_assignments().await?;
         let mut script = self.parse(sql).await?;
@@ -68,10 +73,7 @@ impl Session {
     }
 
     pub(super) async fn prepare_parsed(&mut self, name: &str, statement: Option<Parsed>, types: &[Type]) -> Result<()> {
-        if self.prepared.contains_key(name) {
-            let message = format!("prepared statement \"{name}\" already exists");
-            return Err(SqlError::new(SqlState::DUPLICATE_PREPARED_STATEMENT, message));
-        }
+        self.prepared.check_name_is_free(name)?;
         // As in PostgreSQL, the length or precision of a parameter's type means nothing.
         let types = &Vec::from_iter(types.iter().map(|ty| ty.unconstrained()));
         let (parameter_types, fields) = match statement.as_ref().map(|parsed| (parsed, parsed.as_session_statement())) {
@@ -102,7 +104,7 @@ impl Session {
         // The unnamed statement is how many drivers send every statement.
         let description = if name.is_empty() { self.memory.require(bytes) } else { self.memory.keep(bytes) }?;
         let _memory = (self.script_memory.upgrade(), description);
-        self.prepared.insert(name.to_owned(), Arc::new(Prepared { statement, parameter_types, fields, text, _memory }));
+        self.prepared.add(name, Prepared { statement, parameter_types, fields, text, _memory });
         Ok(())
     }
 
@@ -153,11 +155,11 @@ impl Session {
             let before = self.before_attempt();
             let (mut statement, mut view) = self.resolve_locking(parsed, parameters, &mut locking).await?;
             if let Statement::Execute { name, arguments } = statement {
-                let prepared = self.prepared(&name)?;
+                let prepared = self.prepared.get(&name)?;
                 let arguments = self.coerce_arguments(&name, &prepared.parameter_types, arguments)?;
                 let Some(parsed) = &prepared.statement else { return Ok(Outcome::Done(String::new())) };
                 (statement, view) = self.resolve_locking(parsed, &arguments, &mut locking).await?;
-                super::portals::check_result_type(prepared.fields.as_ref(), self.fields_of(&statement).as_ref())?;
+                check_result_type(prepared.fields.as_ref(), self.fields_of(&statement).as_ref())?;
             }
             if let Some(view) = view.as_ref().filter(|view| !view.work.pending_checks.keys.is_empty()) {
                 Box::pin(self.check_unlocked_keys_read_by(&statement, view)).await?;
@@ -272,7 +274,7 @@ impl Session {
                     return Err(SqlError::new(SqlState::READ_ONLY_SQL_TRANSACTION, message));
                 }
                 // No other session can see or change a temporary table.
-                if !bound.locks.iter().all(|(table, _)| self.is_own_temporary(*table, &view)) {
+                if !bound.locks.iter().all(|(table, _)| self.temp_schema.holds(*table, &view.catalog)) {
                     let is_simple = || match &bound.statement {
                         Statement::Query(query) | Statement::Declare { query, .. } => {
                             bound.call.is_none() && sql::search_for_locked_rows(query).is_some()
@@ -394,8 +396,12 @@ impl Session {
         self.settings_read_early.clear();
         if self.transaction.is_none() {
             // A procedure's transactions are all one statement to its client.
-            self.has_published &= self.routines.is_running();
-            self.has_kept_part &= self.routines.is_running() || self.script_has_several;
+            if !self.routines.is_running() {
+                self.kept_work.forget_exports();
+                if !self.script_has_several {
+                    self.kept_work.end_request();
+                }
+            }
             let leader = self.leader.clone();
             self.transaction = Some(Transaction::begin(
                 leader,
@@ -427,15 +433,7 @@ impl Session {
         // The snapshot may have waited out an election.
         self.advisory.check_are_held().await?;
         self.handle.activity().lock_holder = self.advisory.holder();
-        // The leader drops the temporary tables of a coordinator that has long been out of touch. Were the session to go
-        // on, their names might find permanent tables.
-        let has_temp_schema = view.snapshot.catalog().within(self.database_id).has_schema(&self.temp_schema);
-        if has_temp_schema && self.temp_schema_state == TempSchema::InDoubt {
-            self.temp_schema_state = TempSchema::Made;
-        } else if !has_temp_schema && self.temp_schema_state == TempSchema::Made {
-            let message = "terminating connection because its temporary tables were lost in a failover";
-            return Err(SqlError::new(SqlState::ADMIN_SHUTDOWN, message).hint("Connect again."));
-        }
+        self.temp_schema.check_not_lost(&view.snapshot.catalog().within(self.database_id))?;
         self.at_sessions_moment(view).await
     }
 
@@ -473,7 +471,7 @@ impl Session {
 
     /// Whether the statement writes, having checked that it may.
     fn check_writable(&mut self, statement: &Statement, view: &ReadView) -> Result<bool> {
-        let is_own = |table: ObjectId| self.is_own_temporary(table, view);
+        let is_own = |table: ObjectId| self.temp_schema.holds(table, &view.catalog);
         let verb = match statement {
             // A read-only transaction may change the rows of its session's temporary tables.
             Statement::Write(write)
@@ -515,10 +513,6 @@ impl Session {
         self.transaction.as_ref().is_some_and(|transaction| transaction.read_only)
             || self.is_in_the_past()
             || self.leader.is_read_only()
-    }
-
-    fn is_own_temporary(&self, table: ObjectId, view: &ReadView) -> bool {
-        view.catalog.get(table).is_some_and(|it| it.name().schema == self.temp_schema)
     }
 
     pub(super) async fn take_locks(&mut self, locks: &[(ObjectId, LockMode)]) -> Result<()> {
@@ -591,8 +585,8 @@ impl Session {
         let asker = Asker {
             role,
             database: self.database.clone(),
-            search_path: self.settings.search_path(&view.catalog.roles().name_of(role), &self.temp_schema),
-            temp_schema: self.temp_schema.clone(),
+            search_path: self.settings.search_path(&view.catalog.roles().name_of(role), self.temp_schema.name()),
+            temp_schema: self.temp_schema.name().to_owned(),
             time_zone: self.settings.text("timezone").to_owned(),
             now: self.context.transaction_start,
         };

@@ -9,7 +9,8 @@ use planner::{NodeActuals, Planned, Shown};
 use serde_json::json;
 use sql::{ExplainStyle, Statement, Write};
 
-use super::{Outcome, Session, Tag};
+use super::Session;
+use crate::outcome::{Outcome, Tag};
 
 type Actuals = std::collections::HashMap<plan::physical::NodeId, NodeActuals>;
 

@@ -18,6 +18,7 @@ use plan::{Export, bucket_and_key};
 
 use super::Session;
 use super::rejects::run_within_limits;
+use crate::kept_work::failed_after_export;
 
 /// How long a statement that has been interrupted still waits to learn whether its files were published.
 const PUBLISHING_GRACE: Duration = Duration::from_secs(15);
@@ -97,8 +98,7 @@ impl Session {
         // A routine has more to do, and must be stoppable. A client's statement has only its result left to send.
         self.guard.defer_interruptions(!self.routines.is_running());
         outcome?;
-        self.has_published = true;
-        self.has_kept_part = true;
+        self.kept_work.note_export();
         self.guard.check().map_err(failed_after_export)
     }
 
@@ -110,26 +110,6 @@ impl Session {
         self.advisory.check_are_held().await?;
         self.open_transaction().begun_writer().map_or(Ok(()), leader::Transaction::check_is_open)
     }
-
-    /// To run the transaction again would double the files that it has published.
-    pub(super) fn account_for_exports(&self, error: SqlError) -> SqlError {
-        let says_rolled_back = error.state.as_str().starts_with("40")
-            || matches!(error.state, SqlState::CANNOT_CONNECT_NOW | SqlState::DISK_FULL);
-        match error {
-            _ if !self.has_published => error,
-            _ if says_rolled_back => failed_after_export(error),
-            _ if error.hint.is_none() => error.hint(FILES_STAY),
-            _ => error,
-        }
-    }
-}
-
-const FILES_STAY: &str = "The files that this transaction has exported stay in place. Do not export them again.";
-
-fn failed_after_export(error: SqlError) -> SqlError {
-    SqlError::new(SqlState::TRANSACTION_RESOLUTION_UNKNOWN, "the transaction failed after it had exported files")
-        .detail(format!("It failed with: {error}."))
-        .hint(FILES_STAY)
 }
 
 fn still_publishing(folder: &str, reason: &SqlError) -> SqlError {

@@ -2,8 +2,10 @@
 
 use model::{Result, SqlError, SqlState, Value};
 
+use super::Session;
 use super::routines::NoClient;
-use super::{Outcome, Portal, Progress, Session};
+use crate::cursors::{Portal, Progress};
+use crate::outcome::Outcome;
 
 pub enum Fed {
     /// The tag of each statement.

@@ -20,8 +20,8 @@ use super::Session;
 use super::file_aliases::{Aliases, logged_name};
 use super::file_log_adoption::{STORAGES, has_storages, storages_value};
 use super::file_log_lookup::{FoundLog, not_a_log};
-use super::statements::{Outcome, Tag};
 use crate::copy_in::{CopySource, FILE_ROUND_FACTOR, Input};
+use crate::outcome::{Outcome, Tag};
 use crate::written::Written;
 
 /// In nanoseconds.

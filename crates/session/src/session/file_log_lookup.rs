@@ -37,11 +37,12 @@ impl Session {
         let path = self.search_path_at(view);
         let mut parts = written.rsplit('.');
         let name = parts.next().unwrap_or_default();
-        let schema = parts.next().map(|it| if it == "pg_temp" { self.temp_schema.clone() } else { it.to_owned() });
+        let schema =
+            parts.next().map(|it| if it == "pg_temp" { self.temp_schema.name().to_owned() } else { it.to_owned() });
         let named_in = |schema: &String| catalog.find(&QualifiedName { schema: schema.clone(), name: name.to_owned() });
         let visible = match &schema {
             Some(schema) => named_in(schema),
-            None => std::iter::once(&self.temp_schema).chain(&path).find_map(named_in),
+            None => std::iter::once(&self.temp_schema.name().to_owned()).chain(&path).find_map(named_in),
         };
         let is_visible = |log: &Table| visible.is_some_and(|it| it.id() == log.id);
         let is_anothers = |it: &Relation| it.as_table().is_some_and(|log| catalog.table_of_file_log(log).is_some());
@@ -120,7 +121,7 @@ impl Session {
         name: &str,
         client: &mut impl CopySource,
     ) -> Result<FoundLog> {
-        let schema = schema.as_deref().map(|it| if it == self.temp_schema { "pg_temp" } else { it });
+        let schema = schema.as_deref().map(|it| if it == self.temp_schema.name() { "pg_temp" } else { it });
         let written = schema.into_iter().chain([name]).map(expr::quote_identifier).join(".");
         self.run_sql(&format!("CREATE TABLE {written} ({COLUMNS}) DISTRIBUTED BY (filename)"), client).await?;
         let view = self.open_transaction().view().await?;

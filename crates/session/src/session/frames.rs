@@ -14,9 +14,10 @@ use model::{Result, RoleId, SqlError};
 use plan::logical::Recent;
 use sql::{Parsed, Statement, Validation};
 
-use super::routines::Scope;
-use super::{Outcome, Session};
+use super::Session;
 use crate::copy_in::CopySource;
+use crate::outcome::Outcome;
+use crate::routine_scope::Scope;
 use crate::settings::{Overridden, Settings};
 use crate::system_views::pg_settings::Assignments;
 

@@ -9,7 +9,7 @@ use model::{ObjectId, PastReads, Result, SqlError, SqlState};
 use sql::{CallResult, ClonedRows, Invocation, Statement, TableClone};
 
 use super::Session;
-use super::statements::Outcome;
+use crate::outcome::Outcome;
 use crate::provisions::{Provisions, Shortage};
 use crate::settings::AS_OF;
 use crate::system_views::history::{HistoryCalls, PendingHistoryRequests};

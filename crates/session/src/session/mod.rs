@@ -10,7 +10,7 @@
 //! | `routines` | runs functions and procedures, whose statements go through the same steps |
 //! | `unneeded_calls` | puts off a call that takes long or reports, until a row is known to need it |
 //! | `frames` | runs a function, a REFRESH or a check as the right role, with the right settings |
-//! | `portals` | holds the protocol's portals, and keeps cursors from going on past rows that were lost |
+//! | `portals` | runs the protocol's portals as of their Bind |
 //! | `explain`, `advisory_calls` | do so for EXPLAIN, and for a SELECT that takes or frees advisory locks |
 //! | `keys`, `hints` | check keys once rows have been written |
 //! | `sequences` | keeps running queries on the transaction's own counters |
@@ -68,28 +68,31 @@ mod tids;
 mod unlocked_keys;
 mod unneeded_calls;
 
-use std::collections::HashMap;
 use std::net::SocketAddr;
 use std::sync::{Arc, Weak};
 
-use dispatch::{CurrentValues, Fields, OwnSequences, ReadView, Rows};
+use dispatch::{CurrentValues, OwnSequences, ReadView};
 use leader::{LeaderHandle, Seat};
 use memory::{Account, Reservation};
-use model::{Result, RoleId, SqlError, SqlState, TxnId, Type};
+use model::{Result, RoleId, SqlError, TxnId};
 use monitor::{Guard, Handle, TransactionStatus as Status};
-use sql::Parsed;
 
 pub use self::feeds::Fed;
-pub use self::portals::{Portal, PortalStart, Progress};
-use self::routines::Routines;
-pub use self::statements::{Outcome, Tag};
 use crate::advisory::AdvisoryLocks;
 use crate::client_encoding::ClientEncoding;
+use crate::cursors::{Cursors, Names};
+use crate::kept_work::KeptWork;
 use crate::login::Login;
+use crate::pending_audit::PendingAudit;
+use crate::prepared::{Prepared, PreparedStatements};
+use crate::routine_scope::Routines;
 use crate::settings::Settings;
+use crate::shown_tids::ShownTids;
+use crate::statement_record::Recording;
 use crate::system_views::history::PendingHistoryRequests;
 use crate::system_views::layout::PendingLayoutChange;
 use crate::system_views::pg_settings::Assignments;
+use crate::temporary::TempSchema;
 use crate::transaction::Transaction;
 use crate::warehouse::Warehouse;
 
@@ -113,7 +116,7 @@ pub struct Session {
     sponsor: Option<model::RoleId>,
     database: String,
     database_id: model::ObjectId,
-    temp_schema: String,
+    temp_schema: TempSchema,
     settings: Settings,
     /// The changes that `set_config` has asked for, and that the session has not yet made.
     assignments: Assignments,
@@ -127,81 +130,29 @@ pub struct Session {
     history_requests: PendingHistoryRequests,
     transaction: Option<Transaction>,
     advisory: AdvisoryLocks,
-    /// Shared by the protocol's Parse and SQL's PREPARE, as in PostgreSQL.
-    prepared: HashMap<String, Arc<Prepared>>,
-    cursors: HashMap<String, Cursor>,
-    /// All but the one that is being executed.
-    portals: HashMap<String, Portal>,
-    /// The cursor whose rows the running statement has taken, until they have been delivered.
-    fetching: Option<String>,
+    pub prepared: PreparedStatements,
+    pub cursors: Cursors,
     /// The view that the running portal took at its Bind, until its statement is bound.
     portal_view: Option<ReadView>,
     /// Likewise. It is set only while that statement is bound, and not while the functions that it calls are run.
-    portal_names: Option<portals::Names>,
-    /// The earliest savepoint that has been rolled back to since a portal was last executed.
-    rolled_back_to: Option<u64>,
+    portal_names: Option<Names>,
     notices: Vec<SqlError>,
     routines: Routines,
-    recording: Option<Box<recording::Recording>>,
+    recording: Option<Box<Recording>>,
     /// The tag of the latest statement that writes.
     command: &'static str,
-    audited: Vec<audit::AuditedChange>,
+    audited: PendingAudit,
     current_values: Arc<parking_lot::Mutex<CurrentValues>>,
     own_sequences: Arc<OwnSequences>,
-    shown_tids: parking_lot::Mutex<Option<tids::ShownTids>>,
+    shown_tids: parking_lot::Mutex<Option<ShownTids>>,
     /// The address to which the client connected.
     server_address: Option<SocketAddr>,
-    /// Whether an export has published files in the transaction that is open, or whose end the client has yet to hear of.
-    has_published: bool,
-    /// Whether the CALL, DO or query string that is running has kept some work, whatever becomes of its open transaction.
-    has_kept_part: bool,
-    /// Rises as each transaction ends.
-    transactions_ended: u64,
+    kept_work: KeptWork,
     savepoints_made: u64,
-    temp_schema_state: TempSchema,
     context: expr::Context,
     handle: Arc<Handle>,
     guard: Guard,
     _seat: Seat,
-}
-
-/// Whether the session's temporary schema has been committed.
-#[derive(Clone, Copy, PartialEq)]
-enum TempSchema {
-    Absent,
-    InDoubt,
-    Made,
-}
-
-struct Cursor {
-    pub rows: Rows,
-    /// For one declared WITH HOLD, the transaction that must commit for it to outlive that transaction.
-    pub held_since: Option<u64>,
-    /// How many savepoints had been made when it was declared. Rolling back to any of those closes it.
-    pub savepoints_before: u64,
-    /// What its query has asked of `set_config`. It runs ahead, but that takes effect only at a FETCH.
-    pub assignments: Assignments,
-    /// Set once a FETCH has failed, perhaps after taking rows.
-    pub has_failed: bool,
-    pub _memory: Reservation,
-}
-
-pub struct Prepared {
-    /// `None` for an empty query string.
-    pub statement: Option<Parsed>,
-    pub parameter_types: Vec<Type>,
-    /// `None` if it returns no rows.
-    pub fields: Option<Fields>,
-    /// Its text, as `pg_stat_activity` shows it.
-    text: Arc<str>,
-    _memory: (Option<Arc<Reservation>>, Reservation),
-}
-
-impl Prepared {
-    /// Whether it has this text, as far as that is kept.
-    pub fn is_shown_as(&self, sql: &str) -> bool {
-        self.text == monitor::shown_text(sql)
-    }
 }
 
 impl Session {
@@ -224,7 +175,7 @@ impl Session {
         let memory = if role.is_superuser { broker.superuser_account() } else { broker.client_account() };
         Ok(Session {
             routines: Routines::new(&memory, handle.arm(None)),
-            temp_schema: crate::temporary::schema_name(handle.pid),
+            temp_schema: TempSchema::of_session(handle.pid),
             guard: handle.arm(None),
             memory,
             script_memory: Weak::new(),
@@ -247,26 +198,20 @@ impl Session {
             history_requests: PendingHistoryRequests::default(),
             transaction: None,
             advisory: AdvisoryLocks::default(),
-            prepared: HashMap::new(),
-            cursors: HashMap::new(),
-            portals: HashMap::new(),
-            fetching: None,
+            prepared: PreparedStatements::default(),
+            cursors: Cursors::default(),
             portal_view: None,
             portal_names: None,
-            rolled_back_to: None,
             notices: Vec::new(),
             recording: None,
             command: "",
-            audited: Vec::new(),
+            audited: PendingAudit::default(),
             current_values: Arc::default(),
             own_sequences: Arc::default(),
             shown_tids: parking_lot::Mutex::default(),
             server_address: None,
-            has_published: false,
-            has_kept_part: false,
-            transactions_ended: 0,
+            kept_work: KeptWork::default(),
             savepoints_made: 0,
-            temp_schema_state: TempSchema::Absent,
             _seat: seat,
             context: expr::Context::default(),
         })
@@ -328,7 +273,7 @@ impl Session {
             is_day_first: self.settings.text("datestyle") == crate::settings::DAY_FIRST,
             quotes_all_identifiers: self.settings.is_on("quote_all_identifiers"),
             interval_style: expr::IntervalStyle::named(self.settings.text("intervalstyle")),
-            tid_aliases: self.shown_tids.lock().as_ref().map(|shown| shown.aliases.clone()),
+            tid_aliases: self.shown_tids.lock().as_ref().map(|shown| shown.aliases().clone()),
             transaction_start,
             statement_start: if self.routines.is_running() { self.context.statement_start } else { now },
             ..expr::Context::default()
@@ -371,16 +316,6 @@ impl Session {
         self.settings.reported()
     }
 
-    pub fn prepared(&self, name: &str) -> Result<Arc<Prepared>> {
-        self.prepared.get(name).cloned().ok_or_else(|| {
-            SqlError::new(SqlState::INVALID_SQL_STATEMENT_NAME, format!("prepared statement \"{name}\" does not exist"))
-        })
-    }
-
-    pub fn deallocate(&mut self, name: &str) {
-        self.prepared.remove(name);
-    }
-
     /// Starts the clock of `statement_timeout`, and begins to listen for a cancel.
     pub fn arm(&mut self) {
         self.set_guard(self.handle.arm(self.statement_timeout()));
@@ -404,21 +339,11 @@ impl Session {
         self.transaction.as_mut().expect("a statement has begun")
     }
 
-    async fn drop_temp_tables(&mut self) -> Result<()> {
-        if self.temp_schema_state != TempSchema::Absent {
-            // If the wait for a lock is cancelled, they are still to be dropped when the session ends.
-            self.temp_schema_state = TempSchema::InDoubt;
-            crate::temporary::drop_schemas(&self.leader, |schema| schema == self.temp_schema).await?;
-            self.temp_schema_state = TempSchema::Absent;
-        }
-        Ok(())
-    }
-
     /// Rolls back whatever is open, and drops the session's temporary tables.
     pub async fn close(mut self) {
         self.roll_back();
         self.advisory.unlock_all();
-        if let Err(error) = self.drop_temp_tables().await {
+        if let Err(error) = self.temp_schema.drop_tables(&self.leader).await {
             tracing::info!(%error, "temporary tables are left for the leader to drop");
         }
     }

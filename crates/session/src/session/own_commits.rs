@@ -19,7 +19,8 @@ use model::catalog::{CatalogChange, Table};
 use model::{Result, SqlError, SqlState};
 
 use super::Session;
-use super::statements::{Outcome, done};
+use super::statements::done;
+use crate::outcome::Outcome;
 
 fn inside_transaction(verb: &str) -> SqlError {
     SqlError::new(SqlState::ACTIVE_SQL_TRANSACTION, format!("{verb} cannot run inside a transaction block"))
@@ -37,19 +38,9 @@ impl Session {
         if self.routines.is_running() { self.routines.scope.may_end_transaction } else { self.commits_next() }
     }
 
-    /// The error as the client must hear it. One that invites a retry must mean that nothing was kept.
+    /// The error as the client must hear it.
     pub fn account_for_kept_work(&self, error: SqlError) -> SqlError {
-        let error = self.account_for_exports(error);
-        let invites_retry = matches!(error.state, SqlState::SERIALIZATION_FAILURE | SqlState::CANNOT_CONNECT_NOW);
-        if !self.has_kept_part || !invites_retry || self.routines.runtime.was_raised(&error) {
-            return error;
-        }
-        SqlError::new(
-            SqlState::TRANSACTION_RESOLUTION_UNKNOWN,
-            "the request failed after it had committed some of its work",
-        )
-        .detail(format!("It failed with: {error}."))
-        .hint("What it committed stays. Find out how far it came before you run it again.")
+        self.kept_work.account_for(error, &self.routines.runtime)
     }
 
     pub(super) async fn vacuum(&mut self, tables: &[Arc<Table>], view: &ReadView) -> Result<Outcome> {

@@ -4,98 +4,25 @@
 //! that moment. A write has that search path too. The portal ends with its transaction, or with a rollback to a savepoint that was made before it.
 //!
 //! Portals and cursors share their names. A portal that SQL fetches from, in a function too, hands its rows to a cursor, and Execute can read any cursor.
-//!
-//! Invariant: a cursor never goes on past rows that a failed statement took from it.
 
 use std::sync::Arc;
 
-use dispatch::{Field, Fields, ReadView, Rows};
-use expr::Format;
-use memory::Reservation;
+use dispatch::ReadView;
+use model::Result;
 use model::catalog::{CatalogChange, Relation};
-use model::{Result, RoleId, SqlError, SqlState, Type, Value};
 use monitor::TransactionStatus as Status;
 use sql::{Fetch, Parsed, Statement};
 
 use super::execute::transaction_has_failed;
 use super::routines::NoClient;
-use super::{Cursor, ENTRY_BYTES, Outcome, Prepared, Session, Tag};
+use super::{ENTRY_BYTES, Session};
 use crate::copy_in::CopySource;
-use crate::identity::Identity;
+use crate::cursors::{Cursor, Names, Portal, PortalStart, Progress, cannot_be_run, check_result_type};
+use crate::outcome::Outcome;
+use crate::prepared::Prepared;
 
 /// A portal may be a FETCH from another that has not begun, and each of those takes much of the stack.
 const MAX_NESTING: usize = 16;
-
-/// What a portal keeps of the moment of its Bind.
-pub struct PortalStart {
-    /// `None` if it returns no rows.
-    pub fields: Option<Fields>,
-    /// For a query that has not begun.
-    view: Option<ReadView>,
-    names: Option<Names>,
-    identity: Identity,
-    /// The setting.
-    search_path: String,
-    transactions_ended: u64,
-    pub(super) savepoints_before: u64,
-}
-
-pub struct Portal {
-    pub prepared: Arc<Prepared>,
-    pub parameters: Vec<(Value, Type)>,
-    pub formats: Vec<Format>,
-    pub progress: Progress,
-    pub start: PortalStart,
-    pub _memory: Reservation,
-}
-
-pub enum Progress {
-    NotStarted,
-    Reading(Box<Rows>, Tag),
-    /// SQL has fetched from it, so its rows are with the cursor of the same name.
-    InCursor(Tag),
-    Done,
-}
-
-fn cannot_be_run() -> SqlError {
-    SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, "the portal cannot be run")
-}
-
-/// How the names of a query or a write are looked up.
-#[derive(Clone)]
-pub(super) struct Names {
-    pub role: RoleId,
-    /// The setting.
-    pub search_path: String,
-    /// Whether it is that role whose rights are checked. A write's are checked when it is executed.
-    pub has_rights: bool,
-}
-
-impl PortalStart {
-    /// About what it takes beside itself.
-    pub fn bytes(&self) -> usize {
-        let fields = self.fields.iter().flatten().map(|field| size_of_val(field) + field.name.len());
-        fields.sum::<usize>() + 2 * self.search_path.len()
-    }
-
-    /// The client will decode the rows by the description that it was given.
-    fn check_result_type(&self, fields: &Fields) -> Result<()> {
-        check_result_type(self.fields.as_ref(), Some(fields))
-    }
-}
-
-pub(super) fn check_result_type(described: Option<&Fields>, actual: Option<&Fields>) -> Result<()> {
-    let is_same = |(old, new): (&Field, &Field)| {
-        // A field may gain a modifier just because the parameters now have values, and that misleads no driver.
-        let keeps_modifier = old.modifier.is_none() || old.described_modifier() == new.described_modifier();
-        old.name == new.name && old.ty.oid() == new.ty.oid() && old.row_type == new.row_type && keeps_modifier
-    };
-    match (described, actual) {
-        (None, None) => Ok(()),
-        (Some(old), Some(new)) if old.len() == new.len() && old.iter().zip(new).all(is_same) => Ok(()),
-        _ => Err(SqlError::stale_statement()),
-    }
-}
 
 impl Session {
     /// The protocol's Bind. Its parameters are to be read after this, which puts every earlier `set_config` in force.
@@ -118,7 +45,7 @@ impl Session {
             Some(fetch @ Statement::Fetch(_)) => self.fields_of(&fetch),
             _ => prepared.fields.clone(),
         };
-        let transactions_ended = self.transactions_ended;
+        let transactions_ended = self.cursors.transactions_ended();
         let identity = self.settings.identity().clone();
         let savepoints_before = self.savepoints_made;
         Ok(PortalStart { fields, view, names, identity, search_path, transactions_ended, savepoints_before })
@@ -127,28 +54,6 @@ impl Session {
     /// Whether a name means now what it did at a portal's Bind.
     pub(super) fn has_names_of(&self, start: &PortalStart) -> bool {
         start.identity.current_role() == self.current_role() && start.search_path == self.settings.text("search_path")
-    }
-
-    pub fn add_portal(&mut self, name: String, portal: Portal) {
-        self.portals.insert(name, portal);
-    }
-
-    pub fn portal(&self, name: &str) -> Option<&Portal> {
-        self.portals.get(name)
-    }
-
-    /// Lends a portal for an Execute, after which [`Session::return_portal`] must follow.
-    pub fn take_portal(&mut self, name: &str) -> Option<Portal> {
-        self.rolled_back_to = None;
-        self.portals.remove(name)
-    }
-
-    /// Its own statement may have ended it.
-    pub fn return_portal(&mut self, name: String, portal: Portal) {
-        let is_rolled_back = self.rolled_back_to.is_some_and(|number| number <= portal.start.savepoints_before);
-        if portal.start.transactions_ended == self.transactions_ended && !is_rolled_back {
-            self.add_portal(name, portal);
-        }
     }
 
     /// Begins a portal, or goes on with it. If that leaves it done, it can never run again unless the caller gives its rows back.
@@ -209,7 +114,7 @@ impl Session {
         self.context = self.next_context();
         self.arm();
         if let Some(Statement::Fetch(Fetch { cursor, .. })) = parsed.as_session_statement() {
-            self.fetching = Some(cursor);
+            self.cursors.begin_fetch(cursor);
         }
         Ok(())
     }
@@ -225,7 +130,8 @@ impl Session {
 
     /// If a portal has this name, makes the rest of its rows a cursor, which ends when the portal would.
     pub(super) async fn adopt_portal(&mut self, name: &str) -> Result<()> {
-        let Some(portal) = self.portals.get_mut(name).filter(|it| !matches!(it.progress, Progress::InCursor(_))) else {
+        let Some(portal) = self.cursors.portal_mut(name).filter(|it| !matches!(it.progress, Progress::InCursor(_)))
+        else {
             return Ok(());
         };
         let fields = portal.start.fields.clone().ok_or_else(cannot_be_run)?;
@@ -246,8 +152,8 @@ impl Session {
             _memory: self.memory.require(ENTRY_BYTES)?,
         };
         // Its own statement may have closed it.
-        self.portals.get_mut(name).ok_or_else(cannot_be_run)?.progress = Progress::InCursor(tag);
-        self.cursors.insert(name.to_owned(), cursor);
+        self.cursors.portal_mut(name).ok_or_else(cannot_be_run)?.progress = Progress::InCursor(tag);
+        self.cursors.add_cursor(name.to_owned(), cursor);
         Ok(())
     }
 
@@ -257,7 +163,7 @@ impl Session {
         if self.routines.scope.portals >= MAX_NESTING {
             return Err(plpgsql::too_deep());
         }
-        let portal = self.portals.get_mut(name).expect("the caller has found it");
+        let portal = self.cursors.portal_mut(name).expect("the caller has found it");
         let prepared = portal.prepared.clone();
         let statement = &prepared.statement.clone().ok_or_else(cannot_be_run)?.read_on_demand();
         let parameters = std::mem::take(&mut portal.parameters);
@@ -292,43 +198,5 @@ impl Session {
         self.guard()
             .run(self.run_on_session(Statement::Fetch(Fetch { cursor: name.to_owned(), rows, skip: false })))
             .await
-    }
-
-    /// Closes a cursor or a portal, and says whether there was one.
-    pub fn close_cursor(&mut self, name: &str) -> bool {
-        let was_portal = self.portals.remove(name).is_some();
-        self.cursors.remove(name).is_some() || was_portal
-    }
-
-    pub(super) fn close_all_cursors(&mut self) {
-        self.portals.clear();
-        self.cursors.clear();
-    }
-
-    /// The columns of a cursor or a portal.
-    pub fn cursor_fields(&self, name: &str) -> Option<Fields> {
-        match self.cursors.get(name) {
-            Some(cursor) => Some(cursor.rows.fields.clone()),
-            None => self.portals.get(name)?.start.fields.clone(),
-        }
-    }
-
-    pub fn check_cursor_name_is_free(&self, name: &str) -> Result<()> {
-        if self.cursors.contains_key(name) || self.portals.contains_key(name) {
-            return Err(SqlError::new(SqlState::DUPLICATE_CURSOR, format!("cursor \"{name}\" already exists")));
-        }
-        Ok(())
-    }
-
-    /// The rows that were asked for have been passed on.
-    pub fn note_delivered(&mut self) {
-        self.fetching = None;
-    }
-
-    pub(super) fn fail_fetch(&mut self) {
-        if let Some(cursor) = self.fetching.take().and_then(|name| self.cursors.get_mut(&name)) {
-            cursor.has_failed = true;
-            cursor.rows.close();
-        }
     }
 }

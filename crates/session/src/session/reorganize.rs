@@ -6,7 +6,7 @@ use sql::Reorganize;
 
 use super::Session;
 use super::later_rows::scans_of;
-use super::statements::Outcome;
+use crate::outcome::Outcome;
 
 impl Session {
     pub(super) async fn reorganize(&mut self, statement: Reorganize, mut view: ReadView) -> Result<Outcome> {

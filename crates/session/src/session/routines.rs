@@ -10,166 +10,26 @@ use std::sync::Arc;
 use bytes::Bytes;
 use dispatch::{Delivery, Field, Fields, ReadView, Rows, Spool};
 use futures::future::BoxFuture;
-use memory::{Account, Reservation};
-use model::catalog::{Catalog, CatalogChange, Past, Relation, Routine, Table, Volatility, changed_meanwhile};
-use model::{Batch, CommitNumber, Notice, ObjectId, Result, RoleId, SqlError, SqlState, Type, Value};
-use monitor::Guard;
+use memory::Reservation;
+use model::catalog::{Catalog, CatalogChange, Past, Routine, Volatility};
+use model::{Batch, Notice, Result, SqlError, SqlState, Type, Value};
 use plan::CopyOptions;
 use plan::logical::{Logical, Query};
-use plpgsql::{Evaluator, Host, Notices, ON_DEMAND, ON_OPEN, Postponed, Reply, Runtime};
+use plpgsql::{Evaluator, Host, ON_DEMAND, ON_OPEN, Postponed, Reply, Runtime};
 use sql::{Bound, CallResult, Callee, Invocation, Parsed, Statement, Write};
 
 use super::Session;
 use super::history::definer_of_another_moment;
-use super::portals::Names;
-use super::statements::{Outcome, Tag};
 use crate::copy_in::CopySource;
+use crate::cursors::Names;
+use crate::outcome::{Outcome, Tag};
+use crate::routine_scope::{Scope, any_node, controls_transaction};
 use crate::settings::AS_OF;
 use crate::system_views::pg_settings::Assignments;
 
 const MAX_NESTING: usize = 200;
 /// No user's savepoint can have this name.
 const SUBTRANSACTION: &str = "";
-
-/// What a session keeps about the routines that its statement is running.
-pub(super) struct Routines {
-    pub runtime: Arc<Runtime>,
-    pub notices: Arc<Notices>,
-    pub scope: Scope,
-    /// How many statements have been bound with a volatile LIMIT, OFFSET or the like.
-    pub draws: u64,
-}
-
-/// What the innermost routine may do. Outside all routines it is the default.
-#[derive(Clone, Default)]
-pub(super) struct Scope {
-    /// The routines that are running, outermost first.
-    stack: Vec<ObjectId>,
-    /// Its owner. A DO block is part of the body that runs it, if any does.
-    pub body_owner: Option<RoleId>,
-    /// Set if it is not volatile, and so must see what its caller sees. Otherwise each statement has a view of its own.
-    pub callers_view: Option<ReadView>,
-    /// Set inside a SECURITY DEFINER function of an old commit, which may see no other.
-    pub definers_commit: Option<CommitNumber>,
-    /// Set if it may write nothing.
-    pub only_reads: bool,
-    /// Set if one call stands for any number of them, so that nothing may vary in it.
-    pub stands_for_many: bool,
-    /// Set if those are volatile calls in the rows of a FROM clause.
-    pub is_for_rows: bool,
-    /// The tables that its callers are about to write, outermost first. PostgreSQL shows a volatile function their first rows.
-    half_written: Vec<ObjectId>,
-    /// How many of those a volatile function has been called since. Whatever that calls sees their rows too.
-    visibly_half_written: usize,
-    pub may_end_transaction: bool,
-    loops_over_writes: usize,
-    /// How many portals are being begun by a FETCH, each within the last.
-    pub portals: usize,
-    pub has_owners_rights: bool,
-    /// The role that called each SECURITY DEFINER function that is running.
-    pub callers_of_definers: Vec<RoleId>,
-    /// Set inside a REFRESH or a validation, which may leave nothing behind in the session.
-    pub is_restricted: bool,
-    /// The logs that the session's own SQL is about to name, as they were when it chose to trust them.
-    pub logs: Vec<Arc<Table>>,
-}
-
-impl Scope {
-    pub fn restricted(&self) -> Scope {
-        Scope { may_end_transaction: false, has_owners_rights: true, is_restricted: true, ..self.clone() }
-    }
-
-    /// Whoever owns a log or its schema could meanwhile have put code of her own behind its name.
-    pub fn check_logs_are_the_same(&self, catalog: &Catalog) -> Result<()> {
-        let is_the_same = |log: &Arc<Table>| {
-            let now = catalog.find(&log.name).and_then(Relation::as_table);
-            now.is_some_and(|now| now.id == log.id && now.columns == log.columns && now.checks == log.checks)
-        };
-        if self.logs.iter().all(is_the_same) { Ok(()) } else { Err(changed_meanwhile()) }
-    }
-}
-
-impl Routines {
-    pub fn new(memory: &Account, guard: Guard) -> Self {
-        let notices = Notices::new(memory);
-        Self {
-            runtime: Runtime::new(memory.clone(), notices.clone(), guard),
-            notices,
-            scope: Scope::default(),
-            draws: 0,
-        }
-    }
-
-    pub fn is_running(&self) -> bool {
-        !self.scope.stack.is_empty()
-    }
-
-    pub fn running(&self) -> &[ObjectId] {
-        &self.scope.stack
-    }
-
-    /// Fails if the routine that is running may not run this statement.
-    pub fn check_allows(&self, statement: &Statement) -> Result<()> {
-        let Scope { only_reads, is_restricted, .. } = &self.scope;
-        match statement {
-            Statement::Begin { .. }
-            | Statement::Commit
-            | Statement::Rollback
-            | Statement::Savepoint(_)
-            | Statement::Release(_)
-            | Statement::RollbackTo(_)
-                if self.is_running() =>
-            {
-                return Err(controls_transaction());
-            }
-            Statement::Prepare { .. }
-            | Statement::Deallocate(_)
-            | Statement::Declare { hold: true, .. }
-            | Statement::Close(_)
-                if *is_restricted =>
-            {
-                return Err(SqlError::denied("cannot execute this statement within security-restricted operation"));
-            }
-            _ => {}
-        }
-        if *only_reads && !matches!(statement, Statement::Query(_) | Statement::Show(_)) {
-            return Err(SqlError::unsupported("a statement other than SELECT in a function that is not volatile"));
-        }
-        Ok(())
-    }
-
-    /// The same for a statement that has been bound, with every query that is to be run for it.
-    pub fn check_allows_bound(&self, bound: &Bound) -> Result<()> {
-        self.check_allows(&bound.statement)?;
-        let mut queries = bound.queries().filter(|_| self.is_running());
-        queries.try_for_each(|query| self.check_query(&query.root, bound.has_volatile_reads))
-    }
-
-    fn check_query(&self, root: &Logical, has_volatile_reads: bool) -> Result<()> {
-        let Scope { stands_for_many, half_written, visibly_half_written, .. } = &self.scope;
-        let half_written = if has_volatile_reads { half_written } else { &half_written[..*visibly_half_written] };
-        if *stands_for_many && any_node(root, &|node| node.exprs().into_iter().any(expr::Expr::is_volatile)) {
-            return Err(SqlError::unsupported("a volatile expression in a function that is called for each row"));
-        }
-        let is_half_written =
-            |node: &Logical| matches!(node, Logical::Scan(scan) if half_written.contains(&scan.table.id));
-        if any_node(root, &is_half_written) {
-            return Err(SqlError::unsupported(
-                "reading a table in a volatile function, while its caller writes that table",
-            )
-            .hint("Declare the function STABLE."));
-        }
-        Ok(())
-    }
-}
-
-fn controls_transaction() -> SqlError {
-    SqlError::unsupported("this way of controlling a transaction, in a function,")
-}
-
-pub(super) fn any_node(node: &Logical, test: &impl Fn(&Logical) -> bool) -> bool {
-    test(node) || node.inputs().into_iter().any(|input| any_node(input, test))
-}
 
 fn write_of(statement: &Statement) -> Option<&Write> {
     match statement {
@@ -206,7 +66,7 @@ impl Session {
         let _bound = self.bound_memory.take();
         let Invocation { callee, arguments, output_arguments, .. } = *invocation;
         let arguments = self.guard().run(self.arguments(arguments, &view)).await?;
-        let scope = Scope { may_end_transaction: self.may_procedure_commit(), ..self.routines.scope.clone() };
+        let scope = self.routines.scope.for_callee(self.may_procedure_commit());
         self.check_definer(&callee, &view)?;
         let catalog = view.catalog.clone();
         let as_of = view.as_of.clone();
@@ -241,11 +101,11 @@ impl Session {
             return Ok((CallResult::Effect(effect.number, result), None));
         }
         // A call that may not be needed could recur for ever.
-        if !is_made_once && self.routines.scope.stack.contains(&callee.routine.id) {
+        if !is_made_once && self.routines.running().contains(&callee.routine.id) {
             return Ok((CallResult::Varies, None));
         }
         let is_volatile = callee.routine.volatility == Volatility::Volatile;
-        let mut scope = Scope { may_end_transaction: false, ..self.routines.scope.clone() };
+        let mut scope = self.routines.scope.for_callee(false);
         scope.stands_for_many |= !is_made_once;
         scope.is_for_rows |= is_for_rows;
         self.computed_ahead.has_shared_call |=
@@ -255,14 +115,10 @@ impl Session {
         if let Some(write) = write_of(statement).filter(|write| write.shows_calls_its_rows())
             && (!is_made_once || follows_write || write.query.root.has_successive_parts())
         {
-            scope.half_written.push(write.table.id);
-            for target in &write.targets {
-                scope.half_written.push(target.root);
-                scope.half_written.extend(view.catalog.descendants(target.root));
-            }
+            scope.note_half_written(write, &view.catalog);
         }
         if is_volatile {
-            scope.visibly_half_written = scope.half_written.len();
+            scope.expose_half_written();
         }
         let was_silent = is_silent.then(|| self.routines.notices.set_silent(true));
         let outcome = match self.arguments(arguments, view).await {
@@ -338,7 +194,7 @@ impl Session {
         catalog: &Catalog,
         as_of: Option<&Past>,
     ) -> Result<(Vec<Vec<Value>>, Reservation)> {
-        if scope.stack.len() >= MAX_NESTING {
+        if scope.depth() >= MAX_NESTING {
             return Err(plpgsql::too_deep());
         }
         let Routine { id, is_security_definer, settings, .. } = &*callee.routine;
@@ -354,7 +210,7 @@ impl Session {
         if settings.iter().any(|(name, _)| name == AS_OF) {
             scope.callers_view = None;
         }
-        scope.stack.push(*id);
+        scope.enter(*id);
         scope.body_owner = catalog.access(*id).map(|it| it.owner).or(scope.body_owner);
         scope.has_owners_rights |= lends;
         scope.callers_of_definers.extend(lends.then(|| self.current_role()));
@@ -459,8 +315,8 @@ impl Session {
         self.bound_memory = None;
         // They must keep their places among the routine's own.
         self.notices.drain(..).for_each(|notice| self.routines.notices.push(&notice.into()));
-        let reply = reply.inspect_err(|_| self.fail_fetch())?;
-        self.note_delivered();
+        let reply = reply.inspect_err(|_| self.cursors.fail_fetch())?;
+        self.cursors.note_delivered();
         self.adopt_assignments().await?;
         Ok(Reply { is_of_write: reply.is_of_write || parsed.has_write_in_with(), ..reply })
     }

@@ -2,13 +2,13 @@
 
 use std::sync::Arc;
 
-use dispatch::{Dispatch, Field, Fields, Finished, QueryOrigin, QueryRecord, ReadView, Rows, SequenceUser, fields};
+use dispatch::{Dispatch, Field, Fields, Finished, QueryOrigin, QueryRecord, ReadView, SequenceUser, fields};
 use model::catalog::{CatalogChange, Distribution};
 use model::{QueryId, Result, Rule, Rules, SqlError, SqlState, Type};
 use monitor::CopyKind;
+use plan::CopyOrigin;
 use plan::RowOrder;
 use plan::logical::Query;
-use plan::{CopyOptions, CopyOrigin};
 use sql::{Fetch, Isolation, Statement, Target, Write, WriteVerb};
 
 use super::attempts::Counted;
@@ -16,34 +16,9 @@ use super::foreign_keys::{Agenda, transition_storages};
 use super::row_locks::Locking;
 use super::{Session, explain};
 use crate::copy_in::{CopySource, Input, Load};
+use crate::outcome::{Outcome, Tag};
 use crate::settings::Settings;
 use crate::written::Written;
-
-pub enum Outcome {
-    /// The statement returns no rows. This is its command tag.
-    Done(String),
-    Rows(Rows, Tag),
-    CopyOut(Rows, CopyOptions),
-}
-
-/// The command tag that follows a result's rows.
-#[derive(Clone, Copy)]
-pub enum Tag {
-    Plain(&'static str),
-    /// Followed by the number of rows.
-    Counted(&'static str),
-}
-
-impl Tag {
-    pub fn spell(self, rows: u64) -> String {
-        match self {
-            Tag::Plain(tag) => tag.to_owned(),
-            // The zero is where PostgreSQL once put an oid.
-            Tag::Counted("INSERT") => format!("INSERT 0 {rows}"),
-            Tag::Counted(tag) => format!("{tag} {rows}"),
-        }
-    }
-}
 
 pub(super) fn verb_name(verb: &WriteVerb) -> &'static str {
     match verb {
@@ -83,9 +58,9 @@ impl Session {
             Statement::Explain { style, .. } => Some(explain::fields(*style)),
             Statement::Show(Some(name)) => Some(text_fields(&[Settings::proper_name(name)])),
             Statement::Show(None) => Some(text_fields(&["name", "setting"])),
-            Statement::Fetch(Fetch { cursor, skip: false, .. }) => self.cursor_fields(cursor),
+            Statement::Fetch(Fetch { cursor, skip: false, .. }) => self.cursors.fields_of(cursor),
             Statement::Call(call) => super::routines::output_fields(&call.callee),
-            Statement::Execute { name, .. } => self.prepared.get(name)?.fields.clone(),
+            Statement::Execute { name, .. } => self.prepared.find(name)?.fields.clone(),
             _ => None,
         }
     }

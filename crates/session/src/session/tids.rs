@@ -1,46 +1,15 @@
 //! Shows a client each `tid` in its short form, and lets its statements give those back. See [`model::tid`].
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use arrow::array::{AsArray, BinaryArray};
 use dispatch::{Field, Fields};
 use expr::Expr;
-use memory::Reservation;
-use model::tid::{Tid, TidAliases};
 use model::{Batch, Result, Type};
 use plan::logical::Query;
 
 use super::Session;
-
-/// About what a block takes in both maps.
-const BYTES_PER_ALIAS: usize = 112;
-
-pub(super) struct ShownTids {
-    pub aliases: TidAliases,
-    by_block: BTreeMap<Tid, u32>,
-    memory: Reservation,
-}
-
-impl ShownTids {
-    fn blocks_without_alias(&self, column: &BinaryArray) -> BTreeSet<Tid> {
-        let blocks = column.iter().flatten().map(|bytes| Tid::from_bytes(bytes).block());
-        blocks.filter(|block| !block.is_short() && !self.by_block.contains_key(block)).collect()
-    }
-
-    fn add(&mut self, blocks: BTreeSet<Tid>, first_number: u32) -> Result<()> {
-        self.memory.require((self.by_block.len() + blocks.len()) * BYTES_PER_ALIAS)?;
-        for (block, number) in blocks.into_iter().zip(first_number..) {
-            self.by_block.extend(self.aliases.add(block, number)?.map(|alias| (block, alias)));
-        }
-        Ok(())
-    }
-
-    fn shorten(&self, column: &BinaryArray) -> BinaryArray {
-        let shorten = |tid: Tid| self.by_block.get(&tid.block()).map_or(tid, |alias| tid.shortened(*alias));
-        column.iter().map(|bytes| Some(shorten(Tid::from_bytes(bytes?)).to_bytes())).collect()
-    }
-}
+use crate::shown_tids::ShownTids;
 
 impl Session {
     pub(super) async fn shorten_tids(&self, batch: Batch, fields: &Fields) -> Result<Batch> {
@@ -73,11 +42,7 @@ impl Session {
     }
 
     fn with_shown_tids<T>(&self, work: impl FnOnce(&mut ShownTids) -> T) -> T {
-        work(self.shown_tids.lock().get_or_insert_with(|| ShownTids {
-            aliases: TidAliases::default(),
-            by_block: BTreeMap::new(),
-            memory: self.memory.reservation(),
-        }))
+        work(self.shown_tids.lock().get_or_insert_with(|| ShownTids::new(self.memory.reservation())))
     }
 }
 
