@@ -1,6 +1,7 @@
-//! The state of binding one statement, and the limits that keep a hostile one from exhausting the process.
+//! The state of binding one statement.
+//!
+//! A field with a type of its own, such as [`DeferredColumns`] or [`Locks`], changes only through that type's methods.
 
-use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 
 use expr::system::FunctionId;
@@ -10,28 +11,26 @@ use model::{LockMode, ObjectId, Result, SqlError, SqlState, Type, Value};
 use plan::Columns;
 use plan::logical::CteId;
 
-use crate::ast::MAX_DEPTH;
 use crate::calls::Calls;
 use crate::collation::Collations;
-use crate::deferred::Deferred;
+use crate::deferred::DeferredColumns;
 use crate::earlier_writes::EarlierWrites;
 use crate::feed::Feed;
+use crate::locks::Locks;
 use crate::modifiers::Modifiers;
 use crate::node_id::NodeId;
 use crate::orphans::Referrers;
+use crate::output_names::OutputNames;
 use crate::parameters::{ParameterUses, Parameters};
 use crate::prepared_literals::PreparedLiterals;
 use crate::recorder::Recorder;
 use crate::relation::{Guarded, Usage};
-use crate::scope::{Clause, Cte, Level, Shape};
+use crate::row_shapes::RowShapes;
+use crate::scope::{Clause, Cte, Level};
 use crate::sequence_uses::SequenceUses;
-use crate::syntax::{ast, too_complex};
+use crate::size_limits::StatementSize;
+use crate::syntax::ast;
 use crate::{Environment, Target};
-
-/// Views and BETWEEN can each double a statement with a few more words. These bound what it may grow to.
-const MAX_JOINS: usize = 5000;
-const MAX_COLUMNS: usize = 1_000_000;
-const MAX_COPIED_NODES: usize = 2_000_000;
 
 pub(crate) struct Binder<'a> {
     pub environment: &'a dyn Environment,
@@ -44,7 +43,7 @@ pub(crate) struct Binder<'a> {
     pub referenced_levels: Vec<usize>,
     /// Those in scope, outermost first.
     pub ctes: Vec<Cte>,
-    pub deferred: HashMap<ColumnId, Deferred>,
+    pub deferred: DeferredColumns,
     /// The SELECT of the innermost EXISTS that is being bound.
     pub only_exists: Option<NodeId>,
     /// The operand whose field or element is being taken.
@@ -54,8 +53,7 @@ pub(crate) struct Binder<'a> {
     pub unshared_calls: usize,
     /// Set for the keys of a query with DISTINCT, which must be found equal to its outputs or to each other.
     pub shares_volatile_calls: bool,
-    /// The name of the column of each scalar subquery that has been bound.
-    pub subquery_names: HashMap<NodeId, String>,
+    pub output_names: OutputNames,
     /// Whether a query is being bound that no row may come to need: that of an expression, a WITH or a function.
     may_be_unneeded: bool,
     /// The views that are being expanded, outermost first.
@@ -76,16 +74,10 @@ pub(crate) struct Binder<'a> {
     pub constant_columns: std::collections::HashSet<ColumnId>,
     /// The columns in which arms of set operations give arrays that start at 0 as plain ones.
     pub united_vectors: Vec<ColumnId>,
-    /// Set while a view, default or check is being defined.
-    pub recorder: Option<Box<Recorder>>,
+    pub recorder: Recorder,
     pub modifiers: Modifiers,
-    /// The one collation that the statement's COLLATE clauses name.
-    pub collation: Option<String>,
-    /// Those that the views, defaults and checks which it reads name.
-    pub stored_collations: BTreeSet<String>,
     pub collations: Collations,
-    /// The fields of the records that the statement makes. A [`model::RowShape`] is a position here.
-    pub shapes: Vec<Shape>,
+    pub shapes: RowShapes,
     /// The first right to a relation's rows that the plan needs and lacks.
     pub denial: Option<SqlError>,
     /// Set if the plan will be thrown away, as that of a view which is being defined is.
@@ -93,11 +85,9 @@ pub(crate) struct Binder<'a> {
     pub prepared_literals: PreparedLiterals,
     pub parameters: Parameters<'a>,
     pub parameter_uses: ParameterUses,
-    pub locks: Vec<(ObjectId, LockMode)>,
+    pub locks: Locks,
     pub notices: Vec<SqlError>,
-    depth: usize,
-    joins: usize,
-    copied_nodes: usize,
+    pub size: StatementSize,
 }
 
 /// What is known so far about the statement's writes.
@@ -137,14 +127,14 @@ impl<'a> Binder<'a> {
             levels: Vec::new(),
             referenced_levels: Vec::new(),
             ctes: Vec::new(),
-            deferred: HashMap::new(),
+            deferred: DeferredColumns::default(),
             only_exists: None,
             united_vectors: Vec::new(),
             taken_apart: None,
             row_reading: Default::default(),
             unshared_calls: 0,
             shares_volatile_calls: false,
-            subquery_names: HashMap::new(),
+            output_names: OutputNames::default(),
             may_be_unneeded: false,
             views: Vec::new(),
             policies: Vec::new(),
@@ -154,25 +144,21 @@ impl<'a> Binder<'a> {
             relied_on: Vec::new(),
             sequence_uses: SequenceUses::default(),
             constant_columns: Default::default(),
-            recorder: None,
+            recorder: Recorder::default(),
             modifiers: Modifiers::default(),
-            collation: None,
-            stored_collations: BTreeSet::new(),
             collations: Collations::default(),
-            shapes: Vec::new(),
+            shapes: RowShapes::default(),
             denial: None,
             is_only_checked: false,
             prepared_literals: PreparedLiterals::default(),
             parameters,
             parameter_uses: ParameterUses::default(),
-            locks: Vec::new(),
+            locks: Locks::default(),
             locks_rows: false,
             past_reads: 0,
             other_moment: None,
             notices: Vec::new(),
-            depth: 0,
-            joins: 0,
-            copied_nodes: 0,
+            size: StatementSize::default(),
         }
     }
 
@@ -219,14 +205,7 @@ impl<'a> Binder<'a> {
     }
 
     pub fn lock(&mut self, object: ObjectId, mode: LockMode) {
-        if mode.needs_row_locks() && self.locks.contains(&(object, mode.escalated())) {
-            return;
-        }
-        let ancestors = self.catalog.ancestors(object);
-        if !ancestors.iter().any(|ancestor| self.locks.contains(&(*ancestor, LockMode::Exclusive))) {
-            self.locks.push((object, mode));
-            self.locks.extend(ancestors.into_iter().map(|ancestor| (ancestor, mode.intention())));
-        }
+        self.locks.add(&self.catalog, object, mode);
     }
 
     pub fn notice(&mut self, state: SqlState, message: String) {
@@ -326,26 +305,17 @@ impl<'a> Binder<'a> {
     pub fn nested<T>(&mut self, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
         // Enough to drop a plan of `MAX_JOINS` steps, which takes over 2 MiB in an optimised build.
         const RED_ZONE_BYTES: usize = 4 << 20;
-        if self.depth >= MAX_DEPTH || self.columns.count() > MAX_COLUMNS {
-            return Err(too_complex());
-        }
+        self.size.descend(self.columns.count())?;
         memory::checkpoint();
-        self.depth += 1;
         let bound = stacker::maybe_grow(RED_ZONE_BYTES, 8 * RED_ZONE_BYTES, || bind(self));
-        self.depth -= 1;
+        self.size.ascend();
         bound
     }
 
-    /// Counts a step that makes the plan deeper without the statement's being nested.
-    pub fn count_join(&mut self) -> Result<()> {
-        self.joins += 1;
-        if self.joins > MAX_JOINS { Err(too_complex()) } else { Ok(()) }
-    }
-
     pub fn copy_of(&mut self, expr: &Expr) -> Result<Expr> {
-        self.record_copy(expr);
-        expr.visit(&mut |_| self.copied_nodes += 1);
-        if self.copied_nodes > MAX_COPIED_NODES { Err(too_complex()) } else { Ok(expr.clone()) }
+        self.recorder.note_copy(expr);
+        self.size.count_copy(expr)?;
+        Ok(expr.clone())
     }
 }
 

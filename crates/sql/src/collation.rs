@@ -6,7 +6,7 @@
 //!
 //! Invariant: whatever needs a collation is refused where two of equal standing meet, or a column was never noted.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 
 use expr::{Collation, Column, ColumnId, CompareOp, Derivation, Expr, Meaning};
 use model::{ObjectId, Result, SqlError};
@@ -24,6 +24,10 @@ pub(crate) struct Collations {
     first_suspect: Option<ColumnId>,
     known: HashMap<ColumnId, Collation>,
     has_named_icu: bool,
+    /// The one collation that knows only bytes which the statement's own COLLATE clauses name.
+    named: Option<String>,
+    /// Those that the views, defaults and checks which it reads name.
+    named_in_stored_text: BTreeSet<String>,
     /// The relations for whose [collations](crate::column_collations) the query is being bound.
     pub sought: Vec<ObjectId>,
 }
@@ -31,6 +35,48 @@ pub(crate) struct Collations {
 impl Collations {
     pub fn may_be_unicode(&self) -> bool {
         self.first_suspect.is_some()
+    }
+
+    /// Values do not carry a collation that knows only bytes. PostgreSQL fails where two of those meet, so a statement
+    /// may name only one.
+    pub fn note_named(&mut self, collation: &str) -> Result<()> {
+        match self.named.get_or_insert_with(|| collation.to_owned()) {
+            first if first == collation => Ok(()),
+            first => Err(SqlError::unsupported(format!("using both collations \"{first}\" and \"{collation}\""))),
+        }
+    }
+
+    pub fn has_named(&self) -> bool {
+        self.named.is_some()
+    }
+
+    pub fn note_named_in_stored_text(&mut self, collation: &str) {
+        self.named_in_stored_text.insert(collation.to_owned());
+    }
+
+    pub fn into_named_in_stored_text(self) -> BTreeSet<String> {
+        self.named_in_stored_text
+    }
+
+    /// Marks a value with a collation, once the statement has so many columns. Until it names one that knows Unicode, no
+    /// value is marked or noted.
+    pub fn mark(&mut self, value: Expr, derivation: Derivation, columns: usize) -> Result<Expr> {
+        if !self.may_be_unicode() {
+            let has_named_another = self.has_named() || !self.named_in_stored_text.is_empty();
+            refuse(has_named_another, "using a collation that knows Unicode after another")?;
+            self.first_suspect = Some(ColumnId(columns as u32));
+        }
+        self.has_named_icu |= derivation.collation == Collation::Icu;
+        expr::collate(value, derivation)
+    }
+
+    /// A table's column keeps no collation, so it would come to answer otherwise than PostgreSQL's.
+    pub fn check_may_store(&self, field: &Field) -> Result<()> {
+        if self.is_plain(&field.column.into()) {
+            return Ok(());
+        }
+        Err(SqlError::unsupported(format!("storing column \"{}\" with a collation that knows Unicode", field.name))
+            .hint("Add COLLATE \"default\" to its expression."))
     }
 
     pub fn note(&mut self, column: Column, value: &Expr) {
@@ -151,15 +197,8 @@ impl Collations {
 }
 
 impl Binder<'_> {
-    /// Marks a value with a collation. Until a statement names one that knows Unicode, no value is marked or noted.
     pub fn mark_collation(&mut self, value: Expr, derivation: Derivation) -> Result<Expr> {
-        if !self.collations.may_be_unicode() {
-            let has_named_another = self.collation.is_some() || !self.stored_collations.is_empty();
-            refuse(has_named_another, "using a collation that knows Unicode after another")?;
-            self.collations.first_suspect = Some(ColumnId(self.columns.count() as u32));
-        }
-        self.collations.has_named_icu |= derivation.collation == Collation::Icu;
-        expr::collate(value, derivation)
+        self.collations.mark(value, derivation, self.columns.count())
     }
 
     /// Gives a variable or a result of a function the collation of the call, if its type has one.
@@ -214,14 +253,5 @@ impl Binder<'_> {
             self.collations.note(column, &marked);
         }
         Ok(())
-    }
-
-    /// A table's column keeps no collation, so it would come to answer otherwise than PostgreSQL's.
-    pub fn check_may_store_collation(&self, field: &Field) -> Result<()> {
-        if self.collations.is_plain(&field.column.into()) {
-            return Ok(());
-        }
-        Err(SqlError::unsupported(format!("storing column \"{}\" with a collation that knows Unicode", field.name))
-            .hint("Add COLLATE \"default\" to its expression."))
     }
 }

@@ -132,21 +132,15 @@ impl Definer<'_> {
         if binder.locks_rows
             && matches!(&statement, Statement::Query(it) if crate::search_for_locked_rows(it).is_some())
         {
-            for (_, mode) in &mut binder.locks {
-                *mode = mode.by_rows();
-            }
+            binder.locks.weaken_to_rows();
         }
-        // One order for all statements, so that two of them alone cannot deadlock. Sequences come last, since a write
-        // locks one only when it calls `nextval` on it.
-        let catalog = binder.environment.catalog();
-        binder.locks.sort_by_key(|(object, mode)| (catalog.sequence(*object).is_some(), *object, mode.rank()));
-        binder.locks.dedup();
+        let locks = binder.locks.take_in_order(binder.environment.catalog());
         Ok(Bound {
             statement,
             parameter_types,
             relies_on_search_path: binder.relies_on_search_path(),
-            locks_rows: binder.locks_rows && !binder.locks.is_empty(),
-            locks: binder.locks,
+            locks_rows: binder.locks_rows && !locks.is_empty(),
+            locks,
             relied_on: binder.relied_on,
             continued_sequences,
             notices: binder.notices,

@@ -47,10 +47,7 @@ impl Binder<'_> {
     pub fn defer_subquery(&mut self, kind: JoinKind, plan: Logical, columns: &[Column]) -> Vec<Expr> {
         self.writes.feed.iter_mut().for_each(|feed| feed.has_subquery = true);
         let has_effect = plan.runs_even_if_unused();
-        if let [first, rest @ ..] = columns {
-            self.deferred.insert(first.id, Deferred::Subquery { kind, plan: Box::new(plan) });
-            self.deferred.extend(rest.iter().map(|column| (column.id, Deferred::Alongside((*first).into()))));
-        }
+        self.deferred.add_subquery(kind, plan, columns);
         let values = columns.iter().copied().map(Expr::Column);
         values.map(|value| if has_effect { value.with_stand_in() } else { value }).collect()
     }
@@ -73,12 +70,15 @@ impl Binder<'_> {
     }
 
     fn repeat_deferred(&mut self, expr: &mut Expr, copies: &mut HashMap<ColumnId, Column>) -> Result<()> {
-        for column in self.deferred_in(expr).iter().filter_map(Expr::as_column) {
-            let is_copied = copies.get(&column.id).is_some_and(|copy| self.deferred.contains_key(&copy.id));
-            if is_copied || self.is_in_grouping_key(column) || !self.waits_for(&column.into(), Expr::is_volatile) {
+        for column in self.deferred.all_in(expr).iter().filter_map(Expr::as_column) {
+            let is_copied = copies.get(&column.id).is_some_and(|copy| self.deferred.contains(&copy.id));
+            if is_copied
+                || self.is_in_grouping_key(column)
+                || !self.deferred.waits_for(&column.into(), Expr::is_volatile)
+            {
                 continue;
             }
-            self.count_join()?;
+            self.size.count_join()?;
             let mut deferred = self.deferred[&column.id].clone();
             if let Deferred::Subquery { plan, .. } = &mut deferred {
                 let (copy, renamed) = plan.duplicate(&mut self.columns);
@@ -102,52 +102,9 @@ impl Binder<'_> {
         Ok(())
     }
 
-    /// The volatile operands that an expression waits for.
-    pub fn operands_of(&self, expr: &Expr) -> BTreeSet<ColumnId> {
-        if !self.has_deferred(expr) {
-            return BTreeSet::new();
-        }
-        let mut needed = self.columns_needed_by(expr);
-        needed.retain(|id| matches!(self.deferred.get(id), Some(Deferred::Computed(..))));
-        needed
-    }
-
-    /// The operands and subqueries of `late` that can wait with them, because `early` does not need them.
-    pub fn late_operands<'e>(&self, late: impl Iterator<Item = &'e Expr>, early: &[Expr]) -> BTreeSet<ColumnId> {
-        let needed_early: BTreeSet<_> = early.iter().flat_map(|expr| self.columns_needed_by(expr)).collect();
-        let can_wait = |id: &ColumnId| match self.deferred.get(id) {
-            Some(Deferred::Alongside(first)) => first.columns().is_disjoint(&needed_early),
-            Some(_) => !needed_early.contains(id),
-            None => false,
-        };
-        late.flat_map(|expr| self.columns_needed_by(expr)).filter(can_wait).collect()
-    }
-
-    /// Whether an expression or one of its volatile operands passes a test.
-    pub fn any_operand(&self, expr: &Expr, test: fn(&Expr) -> bool) -> bool {
-        test(expr) || self.operands_of(expr).iter().flat_map(|id| self.deferred[id].exprs()).any(test)
-    }
-
-    /// Whether an expression, or anything that it waits for, calls `nextval` or `setval`.
-    pub fn moves_sequence(&self, expr: &Expr) -> bool {
-        expr.moves_sequence() || self.waits_for(expr, Expr::moves_sequence)
-    }
-
-    /// Whether any of the operands and subqueries that an expression waits for has an expression that passes a test.
-    pub fn waits_for(&self, expr: &Expr, test: fn(&Expr) -> bool) -> bool {
-        let mut passes = false;
-        for deferred in self.columns_needed_by(expr).iter().filter_map(|id| self.deferred.get(id)) {
-            passes |= deferred.exprs().into_iter().any(test);
-            if let Deferred::Subquery { plan, .. } = deferred {
-                plan.visit(&mut |node| passes |= node.exprs().into_iter().any(test));
-            }
-        }
-        passes
-    }
-
     /// Whether a call of an aggregate or a window function with these arguments may stand for an equal one.
     pub fn may_share_call<'e>(&mut self, arguments: impl IntoIterator<Item = &'e Expr>) -> bool {
-        let is_volatile = arguments.into_iter().any(|argument| self.any_operand(argument, Expr::is_volatile));
+        let is_volatile = arguments.into_iter().any(|argument| self.deferred.any_operand(argument, Expr::is_volatile));
         self.unshared_calls += usize::from(is_volatile);
         !is_volatile || self.shares_volatile_calls
     }
@@ -190,7 +147,9 @@ impl Binder<'_> {
         // The planner guards a subquery by repeating the conditions before it, which must then not be volatile.
         let has_volatile_guard = guards_subqueries && branches.iter().any(|branch| branch.tested.is_volatile());
         let waits = |expr: &Expr| {
-            expr.has_stand_in() || !self.operands_of(expr).is_empty() || has_volatile_guard && self.has_deferred(expr)
+            expr.has_stand_in()
+                || !self.deferred.operands_of(expr).is_empty()
+                || has_volatile_guard && self.deferred.any_in(expr)
         };
         let Some(last) = branches.iter().rposition(|branch| waits(branch.tested) || branch.result.is_some_and(waits))
         else {
@@ -202,41 +161,13 @@ impl Binder<'_> {
             if position < last || result.is_some() {
                 *tested = self.evaluated_once(std::mem::replace(tested, Expr::TRUE));
             }
-            self.guard_operands(tested, &stops, None, &mut guarded);
+            self.deferred.guard_operands(tested, &stops, None, &mut guarded);
             if let Some(result) = result {
-                self.guard_operands(result, &stops, Some(tested), &mut guarded);
+                self.deferred.guard_operands(result, &stops, Some(tested), &mut guarded);
             }
             stops.push(stops_if(tested.clone()));
         }
         drop(branches);
         choice
-    }
-
-    /// Keeps an aggregate's argument from computing its operands for the rows that FILTER refuses.
-    pub fn guard_by_filter(&mut self, argument: &Expr, filter: &Expr) {
-        self.guard_operands(argument, &[], Some(filter), &mut self.operands_of(filter));
-    }
-
-    /// Makes the operands NULL for the rows that meet one of `stops`, or then fail `condition`. Those that are `guarded`
-    /// already belong to an earlier branch.
-    fn guard_operands(
-        &mut self,
-        expr: &Expr,
-        stops: &[Expr],
-        condition: Option<&Expr>,
-        guarded: &mut BTreeSet<ColumnId>,
-    ) {
-        for id in self.operands_of(expr) {
-            if guarded.insert(id)
-                && (!stops.is_empty() || condition.is_some())
-                && let Some(Deferred::Computed(column, value)) = self.deferred.get_mut(&id)
-            {
-                let null = Expr::null(column.ty);
-                let mut branches: Vec<_> = stops.iter().map(|stop| (stop.clone(), null.clone())).collect();
-                let mut otherwise = std::mem::replace(value, Expr::TRUE);
-                branches.extend(condition.map(|when| (when.clone(), std::mem::replace(&mut otherwise, null))));
-                *value = Expr::Case { branches, otherwise: Box::new(otherwise) };
-            }
-        }
     }
 }

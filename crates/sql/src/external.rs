@@ -168,7 +168,7 @@ impl Binder<'_> {
 
     /// `gp_read_error_log(name)`: the rows that were left out of an external table, or of a COPY into a table.
     pub fn read_error_log(&mut self, args: &[Expr]) -> Result<(Logical, Source)> {
-        refuse(self.recorder.is_some(), "gp_read_error_log in a view")?;
+        refuse(self.recorder.is_on(), "gp_read_error_log in a view")?;
         let (table, log) = self.error_log_named(args)?;
         // The caller has not named the log, and a view of that name would run its owner's functions as the caller.
         self.table(&log)?;

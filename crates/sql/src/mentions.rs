@@ -100,7 +100,7 @@ impl Binder<'_> {
             return same.stand_in.clone();
         }
         let mut stand_in = value.clone();
-        if log.window_keys.iter().any(|it| it.value == value) && !self.has_deferred(&value) {
+        if log.window_keys.iter().any(|it| it.value == value) && !self.deferred.any_in(&value) {
             let column = self.columns.add("key", value.ty());
             self.collations.note(column, &value);
             self.deferred.insert(column.id, Deferred::Computed(column, value.clone()));

@@ -96,12 +96,13 @@ impl Binder<'_> {
         let keeps_target = clauses.iter().any(|when| when.rows == MergeRows::OnlyInTarget);
         let fixed = fixed_columns(table, &self.level().sources[0], &on);
         let is_by_key = includes_a_key(table, &fixed);
-        self.writes.is_one_row = source.has_at_most_one_row() && !keeps_target && !self.has_deferred(&on) && is_by_key;
+        self.writes.is_one_row =
+            source.has_at_most_one_row() && !keeps_target && !self.deferred.any_in(&on) && is_by_key;
         if inserts {
             self.target_of(table).matched_by = Some(if is_by_key { MatchedBy::Key } else { MatchedBy::Columns(fixed) });
         }
         let mut identity = None;
-        let is_volatile = on.is_volatile() || self.waits_for(&on, Expr::is_volatile);
+        let is_volatile = on.is_volatile() || self.deferred.waits_for(&on, Expr::is_volatile);
         if table.distribution == Distribution::Replicated && is_volatile {
             let (numbered, values) = self.identified(scan, Vec::new())?;
             scan = numbered;

@@ -49,6 +49,18 @@ pub(crate) struct Modifiers {
 }
 
 impl Modifiers {
+    pub fn of_node(&self, node: &ast::Expr) -> Option<Modifier> {
+        self.of_nodes.get(&node.id()).copied()
+    }
+
+    pub fn folded_of_node(&self, node: &ast::Expr) -> Option<Modifier> {
+        self.folded_of_nodes.get(&node.id()).copied().or_else(|| self.of_node(node))
+    }
+
+    fn has_stable_value(&self, node: &ast::Expr) -> bool {
+        self.stable_nodes.contains(&node.id())
+    }
+
     /// A cast of a constant is made as it is bound.
     pub fn note_cast(&mut self, from: Type, to: Type) {
         self.stable_values += usize::from(!expr::is_immutable_cast(from, to));
@@ -119,7 +131,7 @@ impl Binder<'_> {
             true => self.modifiers.stable_nodes.insert(node.id()),
             false => self.modifiers.stable_nodes.remove(&node.id()),
         };
-        match self.derive_modifier(node, value, Self::modifier_of).and_then(|modifier| fitted(modifier, value.ty())) {
+        match self.derive_modifier(node, value, Modifiers::of_node).and_then(|modifier| fitted(modifier, value.ty())) {
             Some(modifier) => self.modifiers.of_nodes.insert(node.id(), modifier),
             None => self.modifiers.of_nodes.remove(&node.id()),
         };
@@ -127,10 +139,6 @@ impl Binder<'_> {
             Some(modifier) => self.modifiers.folded_of_nodes.insert(node.id(), modifier),
             None => self.modifiers.folded_of_nodes.remove(&node.id()),
         };
-    }
-
-    pub fn folded_modifier_of(&self, node: &ast::Expr) -> Option<Modifier> {
-        self.modifiers.folded_of_nodes.get(&node.id()).copied().or_else(|| self.modifier_of(node))
     }
 
     /// It grows with each user's function and each stable value, which may be bound to a constant that PostgreSQL lacks.
@@ -147,7 +155,9 @@ impl Binder<'_> {
     ) -> Vec<Option<Value>> {
         if !self.modifiers.make_a_table
             || self.doubtful_values() > doubtful_values
-            || outputs.clone().any(|output| !output.is_immutable() || self.waits_for(output, |it| !it.is_immutable()))
+            || outputs
+                .clone()
+                .any(|output| !output.is_immutable() || self.deferred.waits_for(output, |it| !it.is_immutable()))
         {
             return Vec::new();
         }
@@ -199,11 +209,11 @@ impl Binder<'_> {
             {
                 let mut last = otherwise.as_deref();
                 // Most have no modifier to gain, and their conditions need not be computed.
-                branches.iter().map(|(_, then)| then).chain(last).find_map(|it| self.folded_modifier_of(it))?;
+                branches.iter().map(|(_, then)| then).chain(last).find_map(|it| self.modifiers.folded_of_node(it))?;
                 for ((when, then), (condition, _)) in branches.iter().zip(bound) {
                     match self
                         .folded(when, condition)
-                        .filter(|_| operand.as_deref().is_none_or(|it| !self.has_stable_value(it)))
+                        .filter(|_| operand.as_deref().is_none_or(|it| !self.modifiers.has_stable_value(it)))
                     {
                         None => live.push(then),
                         Some(Value::Bool(true)) => {
@@ -218,7 +228,7 @@ impl Binder<'_> {
             (ast::ExprKind::Call(call), Expr::Coalesce(bound))
                 if call.name == "coalesce" && call.args.len() == bound.len() =>
             {
-                call.args.iter().find_map(|it| self.folded_modifier_of(it))?;
+                call.args.iter().find_map(|it| self.modifiers.folded_of_node(it))?;
                 for (arg, bound) in call.args.iter().zip(bound) {
                     let constant = self.folded(arg, bound);
                     live.extend((constant != Some(Value::Null)).then_some(arg));
@@ -230,18 +240,14 @@ impl Binder<'_> {
             (ast::ExprKind::Subquery(_) | ast::ExprKind::ArraySubquery(_), _) => {
                 return self.modifiers.folded_of_subquery;
             }
-            _ => return self.derive_modifier(node, value, Self::folded_modifier_of),
+            _ => return self.derive_modifier(node, value, Modifiers::folded_of_node),
         }
-        agreed(live.into_iter().map(|branch| self.folded_modifier_of(branch)))
-    }
-
-    fn has_stable_value(&self, node: &ast::Expr) -> bool {
-        self.modifiers.stable_nodes.contains(&node.id())
+        agreed(live.into_iter().map(|branch| self.modifiers.folded_of_node(branch)))
     }
 
     /// The constant that PostgreSQL's planner would make of it, which it does not where the session or the clock matters.
     fn folded(&self, node: &ast::Expr, value: &Expr) -> Option<Value> {
-        if value.is_immutable() && !self.has_stable_value(node) {
+        if value.is_immutable() && !self.modifiers.has_stable_value(node) {
             return self.simplified(value);
         }
         // One operand can decide, whatever the others are.
@@ -259,17 +265,13 @@ impl Binder<'_> {
         }
     }
 
-    pub fn modifier_of(&self, node: &ast::Expr) -> Option<Modifier> {
-        self.modifiers.of_nodes.get(&node.id()).copied()
-    }
-
     pub fn modifier_of_column(&self, value: &Expr) -> Option<Modifier> {
         self.columns.modifier(value.as_column()?)
     }
 
     /// That of a field of a relation's row.
     pub fn modifier_of_field(&self, row: &Expr, name: &str) -> Option<Modifier> {
-        let relation = self.catalog.get(self.shape_of(row.ty())?.relation?)?;
+        let relation = self.catalog.get(self.shapes.shape_of(row.ty())?.relation?)?;
         relation.columns().iter().find(|column| column.name == name).map(|column| (column.ty, column.second_digits))
     }
 
@@ -282,10 +284,10 @@ impl Binder<'_> {
         &self,
         node: &ast::Expr,
         value: &Expr,
-        of_operand: fn(&Self, &ast::Expr) -> Option<Modifier>,
+        of_operand: fn(&Modifiers, &ast::Expr) -> Option<Modifier>,
     ) -> Option<Modifier> {
         use ast::ExprKind as Node;
-        let of = |operand| of_operand(self, operand);
+        let of = |operand| of_operand(&self.modifiers, operand);
         match &node.kind {
             Node::Column(_) if value.as_column().is_some() => self.modifier_of_column(value),
             Node::Column(name) => {

@@ -1,10 +1,22 @@
 //! The name that an output gets when it is given none.
 
-use crate::binder::Binder;
+use std::collections::HashMap;
+
+use crate::node_id::NodeId;
 use crate::syntax::ast;
 
-impl Binder<'_> {
-    pub fn output_name(&self, item: &ast::Expr) -> String {
+#[derive(Default)]
+pub(crate) struct OutputNames {
+    /// The name of the column of each scalar subquery that has been bound.
+    of_subqueries: HashMap<NodeId, String>,
+}
+
+impl OutputNames {
+    pub fn note_subquery(&mut self, query: NodeId, first_column: Option<&str>) {
+        self.of_subqueries.extend(first_column.map(|name| (query, name.to_owned())));
+    }
+
+    pub fn of(&self, item: &ast::Expr) -> String {
         self.own_name(item).or_else(|| fallback_name(item)).unwrap_or_else(|| "?column?".to_owned())
     }
 
@@ -25,7 +37,7 @@ impl Binder<'_> {
                 return self.own_name(operand);
             }
             Node::Case { otherwise, .. } => return self.own_name(otherwise.as_deref()?),
-            Node::Subquery(query) => self.subquery_names.get(&query.id())?,
+            Node::Subquery(query) => self.of_subqueries.get(&query.id())?,
             Node::Exists(_) => "exists",
             _ => return None,
         };

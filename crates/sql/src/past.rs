@@ -67,7 +67,7 @@ pub fn moment_of(text: &str, context: &expr::Context) -> Result<Moment> {
 
 impl Binder<'_> {
     pub fn read_past(&mut self, read: &ast::PastRead, alias: Option<&str>) -> Result<(Logical, Source)> {
-        refuse(self.recorder.is_some(), "FOR SYSTEM_TIME in a view or a default")?;
+        refuse(self.recorder.is_on(), "FOR SYSTEM_TIME in a view or a default")?;
         let is_cte = matches!(&read.name[..], [simple] if self.ctes.iter().any(|cte| cte.name == *simple));
         refuse(is_cte, "FOR SYSTEM_TIME of a WITH query")?;
         let Some(numbered) = self.past_at(&read.moment)? else { return self.read_relation(&read.name, alias) };

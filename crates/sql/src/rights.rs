@@ -98,7 +98,7 @@ impl Binder<'_> {
             let calls = (binder.calls.pending.is_some(), binder.calls.effects);
             // An aggregate of an outer query's columns is computed by that query.
             let aggregates: usize = binder.levels.iter().map(|level| level.aggregates.len()).sum();
-            (binder.locks.len(), binder.writes.targets.len(), calls, aggregates)
+            (binder.locks.count(), binder.writes.targets.len(), calls, aggregates)
         };
         let was_denied = self.denial.is_some();
         let before = traces(self);

@@ -43,7 +43,7 @@ impl Binder<'_> {
     /// `None` if whoever uses the table here may use all its rows.
     pub fn guarded(&mut self, table: ObjectId) -> Option<Guarded> {
         let role = self.reader();
-        if self.recorder.is_some() || !self.catalog.limits_rows(role, table) {
+        if self.recorder.is_on() || !self.catalog.limits_rows(role, table) {
             return None;
         }
         self.columns.has_hidden_rows = true;

@@ -8,7 +8,7 @@ use std::collections::{BTreeSet, HashMap};
 
 use expr::{Aggregate, Column, ColumnId, Expr};
 use model::catalog::Table;
-use model::{ObjectId, Position, Result, SqlError, SqlState, Type};
+use model::{ObjectId, Position, Result, SqlError, SqlState};
 use plan::Window;
 use plan::logical::CteId;
 
@@ -57,16 +57,6 @@ pub(crate) enum WholeRow {
     OfJoin,
     /// Its only field, which is a function's result.
     Scalar,
-}
-
-/// The names and types of a record's fields.
-#[derive(PartialEq)]
-pub(crate) struct Shape {
-    pub fields: Vec<(String, Type)>,
-    /// The relation whose row type it is, if it is not just a `record`.
-    pub relation: Option<ObjectId>,
-    /// How many levels of records and arrays it has.
-    pub depth: usize,
 }
 
 /// A column that is true where a FROM item has a row, and NULL where an outer join has put NULLs in its place.
@@ -388,7 +378,7 @@ impl Binder<'_> {
     pub fn whole_row(&mut self, star: &ast::Expr, name: &[String]) -> Result<Vec<Expr>> {
         let (depth, source) = self.source(name)?;
         let fields = source.fields.clone();
-        self.record_star(star, &fields);
+        self.recorder.note_star(star, &fields);
         let columns: Vec<Column> = fields.iter().map(|field| field.column).collect();
         self.referenced_levels.push(depth);
         self.use_columns(columns.iter().copied());

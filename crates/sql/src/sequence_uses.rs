@@ -88,7 +88,7 @@ impl Binder<'_> {
             let mut outputs = list.clone().skip_while(|output| !late(output)).peekable();
             // A call comes after its own arguments anyway.
             outputs.next_if(|first| matches!(first, Expr::Call { args, .. } if !args.iter().any(late)));
-            outputs.any(|output| self.waits_for(output, early))
+            outputs.any(|output| self.deferred.waits_for(output, early))
         };
         if overtakes(Expr::moves_sequence, Expr::reads_sequence)
             || overtakes(Expr::reads_sequence, Expr::moves_sequence)

@@ -354,7 +354,7 @@ impl Definer<'_> {
         self.add_column(table, definition)?;
         let position = table.columns.len() - 1;
         let default = self.default_in(table, &table.columns[position])?;
-        if default.is_volatile() || self.has_deferred(&default) {
+        if default.is_volatile() || self.deferred.any_in(&default) {
             rows.computed.insert(table.columns[position].number, None);
             rows.first_values.insert(table.columns[position].number, default);
         } else {

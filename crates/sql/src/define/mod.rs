@@ -158,9 +158,7 @@ impl<'a> Definer<'a> {
             return;
         }
         let catalog = self.environment.catalog();
-        let is_needed = |id| id == table || catalog.sequence(id).is_some();
-        let exclusive = self.locks.iter_mut().filter(|(id, mode)| *mode == LockMode::Exclusive && is_needed(*id));
-        exclusive.for_each(|(_, mode)| *mode = LockMode::Modify);
+        self.locks.admit_appenders(|id| id == table || catalog.sequence(id).is_some());
     }
 
     fn fresh_object(&self) -> ObjectId {

@@ -170,7 +170,7 @@ impl Definer<'_> {
         distribution: Option<&DistributedBy>,
     ) -> Result<Statement> {
         let (plan, fields) = self.materialize(rows)?;
-        fields.iter().try_for_each(|field| self.check_may_store_collation(field))?;
+        fields.iter().try_for_each(|field| self.collations.check_may_store(field))?;
         let column = |field: &Field| {
             let (ty, second_digits) = self.columns.declared_type(field.column);
             TableElement::Column(plain_column(field.name.clone(), ty, second_digits))

@@ -100,7 +100,7 @@ impl Definer<'_> {
     fn collations_of(&self, view: &Arc<View>) -> Result<BTreeSet<String>> {
         let mut binder = self.checking_view();
         binder.expand_view(view)?;
-        Ok(binder.stored_collations)
+        Ok(binder.collations.into_named_in_stored_text())
     }
 
     /// Other views may read this one, so it can only gain columns at its end.

@@ -22,12 +22,12 @@ impl Binder<'_> {
         let value = self.scalar(&outputs[position].expr);
         self.show_aliases(visible);
         let value = value?;
-        if value.is_volatile() || self.waits_for(&value, Expr::is_volatile) || self.calls.effects > effects {
+        if value.is_volatile() || self.deferred.waits_for(&value, Expr::is_volatile) || self.calls.effects > effects {
             return Err(SqlError::unsupported(format!("using the alias \"{name}\" of a volatile expression"))
                 .hint("Compute it in a subquery."));
         }
-        if let Some(recorder) = &mut self.recorder {
-            recorder.aliases.insert(node.id(), (outputs, position));
+        if let Some(recorded) = self.recorder.recorded_if_on() {
+            recorded.aliases.insert(node.id(), (outputs, position));
         }
         Ok(Some(value))
     }

@@ -20,7 +20,10 @@ impl Binder<'_> {
         preserved: Preserved,
         condition: Expr,
     ) -> Result<Logical> {
-        refuse(condition.is_volatile() || self.has_deferred(&condition), "a subquery or volatile call in ASOF JOIN")?;
+        refuse(
+            condition.is_volatile() || self.deferred.any_in(&condition),
+            "a subquery or volatile call in ASOF JOIN",
+        )?;
         let reads = |side: &Logical, value: &Expr| side.outputs().iter().any(|it| value.columns().contains(&it.id));
         let is_only_of = |side, other, value: &Expr| reads(side, value) && !reads(other, value);
         let nearest_first = |conjunct| {

@@ -124,8 +124,9 @@ impl Binder<'_> {
     /// Plain conjuncts go first, so that no subquery or call is asked about a row that they reject. Effects go last.
     pub fn filter(&mut self, mut plan: Logical, predicate: Expr) -> Result<Logical> {
         let mut conjuncts = predicate.into_conjuncts();
-        conjuncts.sort_by_cached_key(|it| (self.changes_state(it), self.has_deferred(it) || it.is_volatile()));
-        let later = conjuncts.split_off(conjuncts.iter().take_while(|it| !self.has_deferred(it)).count());
+        conjuncts
+            .sort_by_cached_key(|it| (self.deferred.changes_state(it), self.deferred.any_in(it) || it.is_volatile()));
+        let later = conjuncts.split_off(conjuncts.iter().take_while(|it| !self.deferred.any_in(it)).count());
         plan = plan.filter(Expr::all(conjuncts));
         for conjunct in later {
             plan = self.attach(plan, [&conjunct])?.filter(conjunct);
@@ -155,7 +156,7 @@ impl Binder<'_> {
             if path.steps.is_empty() && !role.repeats {
                 continue;
             }
-            if self.changes_state(&conjunct) {
+            if self.deferred.changes_state(&conjunct) {
                 return Err(effect_beside_join());
             }
             let drops_rows = role.drops_rows && !path.is_nullable;
@@ -163,7 +164,7 @@ impl Binder<'_> {
             let mut tests = path.conditions.clone();
             tests.retain(|test| !test.is_volatile() && test.columns().is_subset(&path.columns));
             for (other, guard) in conjuncts.iter_mut().enumerate() {
-                let may_go = !self.has_deferred(guard) || other < position && !path.is_nullable;
+                let may_go = !self.deferred.any_in(guard) || other < position && !path.is_nullable;
                 if may_go
                     && !guard.is_volatile()
                     && !self.varies(guard)
@@ -181,7 +182,7 @@ impl Binder<'_> {
                 self.add_verdict(rows, &path.steps, tests)?
             } else {
                 let what = "a volatile condition with a subquery or a SQL function on the nullable side of a join";
-                crate::refusal::refuse(self.has_deferred(&conjunct), what)?;
+                crate::refusal::refuse(self.deferred.any_in(&conjunct), what)?;
                 // A row that has NULLs in the item's place has no verdict yet.
                 Expr::Coalesce(vec![self.add_verdict(rows, &path.steps, tests)?, conjunct])
             };
@@ -212,7 +213,7 @@ impl Binder<'_> {
     pub(super) fn is_lateral_join(&self, rows: &Logical, outputs: &[Expr]) -> bool {
         let lateral = self.lateral_columns();
         rows.free_columns().iter().any(|column| lateral.contains(&column.id))
-            && outputs.iter().all(|output| self.columns_needed_by(output).is_disjoint(&lateral))
+            && outputs.iter().all(|output| self.deferred.columns_needed_by(output).is_disjoint(&lateral))
     }
 
     /// Takes the conjuncts that read only earlier FROM items out of a LATERAL query's WHERE, if one of them is volatile.
@@ -260,13 +261,13 @@ impl Binder<'_> {
 
     /// The columns of FROM items that a condition or its subqueries read, other than constants.
     fn row_columns(&self, condition: &Expr) -> ColumnSet {
-        let mut read = self.columns_needed_by(condition);
+        let mut read = self.deferred.columns_needed_by(condition);
         for id in read.clone() {
             if let Some(Deferred::Subquery { plan, .. }) = self.deferred.get(&id) {
                 read = &read - &ids(plan);
             }
         }
-        read.retain(|id| !self.deferred.contains_key(id) && !self.constant_columns.contains(id));
+        read.retain(|id| !self.deferred.contains(id) && !self.constant_columns.contains(id));
         read
     }
 
@@ -279,34 +280,13 @@ impl Binder<'_> {
         read
     }
 
-    /// Whether a condition, one of its operands or one of its correlated subqueries has a part that passes a test.
-    fn evaluates_for_each_row(&self, condition: &Expr, test: impl Fn(&Expr, bool) -> bool) -> bool {
-        let mut is_found = false;
-        let mut search = |expr: &Expr, is_in_subquery| expr.visit(&mut |part| is_found |= test(part, is_in_subquery));
-        search(condition, false);
-        for deferred in self.columns_needed_by(condition).iter().filter_map(|id| self.deferred.get(id)) {
-            deferred.exprs().into_iter().for_each(|expr| search(expr, false));
-            if let Deferred::Subquery { plan, .. } = deferred
-                && plan.is_volatile()
-                && !plan.free_columns().is_empty()
-            {
-                plan.visit(&mut |node| node.exprs().into_iter().for_each(|expr| search(expr, true)));
-            }
-        }
-        is_found
-    }
-
     /// Whether two tests of a row may differ. A user's function that is only declared VOLATILE does not count, so that it is
     /// not interpreted for the rows that a join drops.
     pub fn varies(&self, condition: &Expr) -> bool {
-        self.evaluates_for_each_row(condition, |part, is_in_subquery| match part {
+        self.deferred.evaluates_for_each_row(condition, |part, is_in_subquery| match part {
             _ if !part.is_volatile_call() || part.is_stand_in() => false,
             Expr::SystemFunctionCall { function, .. } if is_in_subquery => function.changes_state,
             _ => !self.calls.only_computing.contains(part),
         })
-    }
-
-    pub(super) fn changes_state(&self, condition: &Expr) -> bool {
-        self.evaluates_for_each_row(condition, |part, _| part.is_volatile_call() && part.changes_state())
     }
 }

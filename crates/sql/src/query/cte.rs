@@ -49,7 +49,7 @@ impl Binder<'_> {
             && with.into_iter().flat_map(unread_upserts).next().is_some();
         let mut last_writes = Vec::new();
         for cte @ ast::Cte { position, alias, query, materialized } in ctes {
-            self.count_join()?;
+            self.size.count_join()?;
             if let Some(write) = unread_write(cte).filter(|_| puts_unread_last) {
                 last_writes.push((write, self.ctes.len()));
                 self.declare_cte(&alias.name, Err(NotYet::ReturnsNothing));

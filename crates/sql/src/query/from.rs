@@ -30,7 +30,7 @@ impl Binder<'_> {
             self.level().sources.extend(item.sources);
             plan = Some(match plan {
                 Some(left) => {
-                    self.count_join()?;
+                    self.size.count_join()?;
                     self.answer_lateral_tests(left)?.join(JoinKind::Inner, item.plan, Expr::TRUE)
                 }
                 None => item.plan,
@@ -69,7 +69,7 @@ impl Binder<'_> {
 
     fn bind_item(&mut self, item: &ast::FromItem) -> Result<FromItem> {
         let alias = item.alias.as_ref();
-        let start = self.recorded_so_far();
+        let start = self.recorder.mark();
         let (mut plan, source) = match &item.source {
             ast::FromSource::Named { name, only } => {
                 let (mut plan, source) = self.read_named(name, alias.map(|alias| alias.name.as_str()))?;

@@ -163,11 +163,11 @@ impl Binder<'_> {
         let Some(key) = keys.iter().position(|key| key.syntax == *node) else { return value };
         // The columns within a key, which were noted last, are not ungrouped.
         while self.level().ungrouped_uses.pop_if(|(_, position)| position.0 >= node.start().0).is_some() {}
-        if !self.has_deferred(&value) {
+        if !self.deferred.any_in(&value) {
             return value;
         }
         let (first, value) = self.level().written_keys[key].first.get_or_insert((node.id(), value)).clone();
-        self.record_shared_key(node, first);
+        self.recorder.note_shared_key(node, first);
         value
     }
 
@@ -188,7 +188,7 @@ impl Binder<'_> {
 
     /// Finds the copies of keys with subqueries that are spelled in another way, and makes them the keys themselves.
     pub(super) fn recognize_keys<'e>(&mut self, group_by: &GroupBy, exprs: impl IntoIterator<Item = &'e mut Expr>) {
-        let keys: Vec<_> = group_by.exprs().filter(|key| self.has_deferred(key)).collect();
+        let keys: Vec<_> = group_by.exprs().filter(|key| self.deferred.any_in(key)).collect();
         if keys.is_empty() {
             return;
         }
@@ -202,13 +202,13 @@ impl Binder<'_> {
         if key.ty() != other.ty() || std::mem::discriminant(key) != std::mem::discriminant(other) {
             return false;
         }
-        let pairs: Vec<_> = self.deferred_in(other).into_iter().zip(self.deferred_in(key)).collect();
+        let pairs: Vec<_> = self.deferred.all_in(other).into_iter().zip(self.deferred.all_in(key)).collect();
         let mut renamed = other.clone();
         renamed.replace(&mut |part| pairs.iter().find(|(own, _)| own == part).map(|(_, of_key)| of_key.clone()));
         let is_same = renamed == *key
             && pairs.iter().all(|(own, of_key)| own == of_key || self.are_equal_subqueries(own, of_key));
         for (own, of_key) in pairs.iter().filter(|(own, of_key)| is_same && own != of_key) {
-            self.record_equal_subqueries([own, of_key]);
+            self.recorder.note_equal_subqueries([own, of_key]);
         }
         is_same
     }
@@ -314,7 +314,7 @@ impl Binder<'_> {
                 (0..targets.exprs.len()).find(|&it| targets.exprs[it] == expr && log.is_of_target(it, &mentions));
             return self.check_key(Key { expr, target, mentions });
         };
-        self.record_output(item, output);
+        self.recorder.note_output(item, output);
         targets.settle_type(output)?;
         let mentions = self.level().mentions.of_targets.get(&output).cloned().unwrap_or_default();
         self.check_key(Key { expr: targets.exprs[output].clone(), target: Some(output), mentions })
@@ -323,7 +323,7 @@ impl Binder<'_> {
 
     /// A key may have been bound in the select list, where more is allowed.
     fn check_key(&mut self, key: Key) -> Result<Key> {
-        let mut used = self.columns_needed_by(&key.expr);
+        let mut used = self.deferred.columns_needed_by(&key.expr);
         for set in self.level().sets.iter_mut().rev() {
             if used.contains(&set.column().id) {
                 used.extend(set.exprs_mut().into_iter().flat_map(|expr| expr.columns()));
@@ -368,7 +368,7 @@ impl Binder<'_> {
         let mut replacements = Vec::new();
         for (column, table) in self.determined_by(&keys, &sets, &plan) {
             let value = self.any_value(column.into(), &mut aggregates);
-            self.recorder.iter_mut().for_each(|recorder| _ = recorder.determined.insert(value.id, table.id));
+            self.recorder.note(|recorded| _ = recorded.determined.insert(value.id, table.id));
             let shown = match table.determining_key().is_some_and(|key| table.enforces(key)) {
                 true => Some(value.into()),
                 false => self.only_value(column, value, &table, &mut aggregates).ok(),
@@ -506,7 +506,7 @@ impl Binder<'_> {
     fn may_discard(&self, input: &Logical) -> bool {
         let mut reads_cte = false;
         input.visit(&mut |node| reads_cte |= matches!(node, Logical::CteScan { .. }));
-        !self.is_describing() && self.recorder.is_none() && !reads_cte
+        !self.is_describing() && !self.recorder.is_on() && !reads_cte
     }
 
     /// Groups by all of `columns`. One that needs a key is grouped by that, and replaced by a member of its group.
@@ -561,8 +561,8 @@ impl Binder<'_> {
                 expr::spell_casts_to_text(expr);
             }
             expr.replace(&mut |part| grouped.replacement(part));
-            if self.recorder.is_some() {
-                expr.visit(&mut |part| self.record_shown(part));
+            if self.recorder.is_on() {
+                expr.visit(&mut |part| self.recorder.note_shown(part));
             }
             for id in expr.columns() {
                 if grouped.lost.contains(&id)
@@ -602,7 +602,7 @@ impl Binder<'_> {
             });
             let mut replacement = |part: &Expr| {
                 let found = grouped.replacements.iter().find(|(key, _)| key == part && key.as_column().is_some());
-                found.map(|(_, new)| new.clone()).inspect(|new| new.visit(&mut |part| self.record_shown(part)))
+                found.map(|(_, new)| new.clone()).inspect(|new| new.visit(&mut |part| self.recorder.note_shown(part)))
             };
             plan.visit_mut(&mut |node| node.exprs_mut().into_iter().for_each(|expr| expr.replace(&mut replacement)));
             if let Some(column) = plan.free_columns().into_iter().find(|column| grouped.lost.contains(&column.id)) {

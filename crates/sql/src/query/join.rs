@@ -30,7 +30,7 @@ impl Binder<'_> {
         let preserved = join.preserved;
         let constraint = &join.constraint;
         let plan_join = if join.is_as_of { Self::plan_as_of_join } else { Self::plan_join };
-        self.count_join()?;
+        self.size.count_join()?;
         check_distinct_names(&left.sources, &right.sources)?;
         let mut sources = [left.sources.as_slice(), &right.sources].concat();
         let names: Vec<String> = match constraint {
@@ -49,7 +49,7 @@ impl Binder<'_> {
         };
         let Using { condition, equal, merged, computed, rest } =
             self.using(&names, &left.sources, &right.sources, join)?;
-        self.record_using(join, &equal, &computed);
+        self.recorder.note_using(join, &equal, &computed);
         self.count_outer_join(&mut sources, [&left, &right], preserved);
         if !names.is_empty() {
             sources.retain(|source| !source.name.is_empty());
@@ -133,7 +133,7 @@ impl Binder<'_> {
         preserved: Preserved,
         condition: Expr,
     ) -> Result<Logical> {
-        if self.changes_state(&condition) {
+        if self.deferred.changes_state(&condition) {
             return Err(effect_beside_join());
         }
         let left = self.answer_lateral_tests(left)?;
@@ -151,7 +151,7 @@ impl Binder<'_> {
             self.test_on_items(&mut right, &mut conjuncts, role)?;
         }
         let (with_subqueries, mut plain): (Vec<_>, Vec<_>) =
-            conjuncts.into_iter().partition(|part| self.has_deferred(part));
+            conjuncts.into_iter().partition(|part| self.deferred.any_in(part));
         if kind == JoinKind::Inner {
             return self.filter(left.join(kind, right, Expr::all(plain)), Expr::all(with_subqueries));
         }
@@ -160,18 +160,21 @@ impl Binder<'_> {
         for conjunct in with_subqueries {
             // A volatile value may be the guard of a subquery, which must then come after it.
             let is_of_pairs = |id: &ColumnId| {
-                let needed =
-                    self.deferred[id].exprs().into_iter().flat_map(|it| self.columns_needed_by(it)).collect_vec();
+                let needed = self.deferred[id]
+                    .exprs()
+                    .into_iter()
+                    .flat_map(|it| self.deferred.columns_needed_by(it))
+                    .collect_vec();
                 [&left, &right].iter().all(|side| side.outputs().iter().any(|output| needed.contains(&output.id)))
             };
-            let operands = self.operands_of(&conjunct);
+            let operands = self.deferred.operands_of(&conjunct);
             if operands.iter().any(is_of_pairs) || !operands.is_empty() && self.varies(&conjunct) {
                 about_both.push(conjunct);
                 continue;
             }
             let mut is_placed = true;
-            for column in self.deferred_in(&conjunct) {
-                let needed = self.columns_needed_by(&column);
+            for column in self.deferred.all_in(&conjunct) {
+                let needed = self.deferred.columns_needed_by(&column);
                 let asks_about = |side: &Logical| side.outputs().iter().any(|output| needed.contains(&output.id));
                 match (asks_about(&left), asks_about(&right)) {
                     (true, true) => is_placed = false,

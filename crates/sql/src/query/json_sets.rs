@@ -94,7 +94,7 @@ impl Binder<'_> {
         let is_null =
             base.kind == ast::ExprKind::Literal(ast::Literal::Null) && !row_type.is_array && definitions.is_empty();
         let relation = self.row_type(row_type).filter(|_| is_null).ok_or_else(unsupported)?;
-        refuse(self.recorder.is_some(), &format!("{name} in a view"))?;
+        refuse(self.recorder.is_on(), &format!("{name} in a view"))?;
         let columns = relation.own_columns();
         let columns = columns
             .iter()

@@ -84,7 +84,7 @@ impl Binder<'_> {
     fn values(&mut self, values: &[Vec<ast::Expr>]) -> Result<Rows> {
         let doubtful_values = self.doubtful_values();
         let mut rows = self.value_rows(values, |binder, position, value| {
-            binder.scalar(value).inspect(|_| binder.record_position(value, position))
+            binder.scalar(value).inspect(|_| binder.recorder.note_position(value, position))
         })?;
         let mut fields = Vec::new();
         for position in 0..rows[0].len() {
@@ -93,7 +93,7 @@ impl Binder<'_> {
             let ty = unify_in_place("VALUES", rows.iter_mut().map(|row| &mut row[position]).collect());
             let ty = ty.map_err(|error| blame_mismatch(typed, error))?;
             fields.push(self.field(format!("column{}", position + 1), ty));
-            let modifier = agreed(values.iter().map(|row| self.modifier_of(&row[position])));
+            let modifier = agreed(values.iter().map(|row| self.modifiers.of_node(&row[position])));
             self.columns.set_modifier(fields[position].column, modifier);
             self.collations.note_all(fields[position].column, rows.iter().map(|row| &row[position]));
         }
@@ -125,7 +125,7 @@ impl Binder<'_> {
 
     /// A row with a subquery needs a join, so it becomes an input of its own.
     pub fn plan_values(&mut self, columns: Vec<Column>, rows: Vec<Vec<Expr>>) -> Result<Logical> {
-        if !rows.iter().flatten().any(|value| self.has_deferred(value)) {
+        if !rows.iter().flatten().any(|value| self.deferred.any_in(value)) {
             if let [row] = &rows[..] {
                 columns.iter().zip(row).for_each(|(column, value)| self.note_if_constant(*column, value));
             }
@@ -178,7 +178,7 @@ impl Binder<'_> {
         unread_subscripts::drop_from(&mut root, &self.united_vectors)?;
         debug_assert!(fields.iter().all(|field| field.column.ty != Type::Unknown));
         for field in &fields {
-            self.columns.row_types.extend(self.row_type_oid(field.column.ty).map(|oid| (field.column.id, oid)));
+            self.columns.row_types.extend(self.shapes.row_type_oid(field.column.ty).map(|oid| (field.column.id, oid)));
             self.columns.collations.extend(self.collations.passed_on_by(field.column).map(|it| (field.column.id, it)));
         }
         let outputs = fields.into_iter().map(|field| (field.name, field.column)).collect();

@@ -147,7 +147,7 @@ impl Binder<'_> {
         for &ast::OrderKey { ref expr, descending, nulls_first } in &ordering.order_by {
             let target = self.target(&mut targets, expr, "ORDER BY")?;
             first_unlisted = first_unlisted.or((target >= targets.names.len()).then_some(expr));
-            if self.has_deferred(&targets.exprs[target]) {
+            if self.deferred.any_in(&targets.exprs[target]) {
                 subqueries.push((expr, target));
             }
             if targets.order_by.iter().all(|earlier| earlier.target != target) {
@@ -204,10 +204,10 @@ impl Binder<'_> {
         target: usize,
     ) -> Result<()> {
         let count = targets.exprs.len();
-        if self.recorder.is_some() && self.target(targets, item, "DISTINCT ON")? != target {
+        if self.recorder.is_on() && self.target(targets, item, "DISTINCT ON")? != target {
             targets.exprs.truncate(count);
-            self.record_shared_key(key, key.id());
-            self.record_shared_key(item, key.id());
+            self.recorder.note_shared_key(key, key.id());
+            self.recorder.note_shared_key(item, key.id());
         }
         Ok(())
     }
@@ -220,12 +220,12 @@ impl Binder<'_> {
         let blame = |error| item.blame_value(error);
         let target = match targets.output(item, clause).map_err(blame)?.or_else(|| self.output_spelled_like(item)) {
             Some(output) => {
-                self.record_output(item, output);
+                self.recorder.note_output(item, output);
                 output
             }
             None => {
                 let (expr, mentions) = self.with_mentions(|binder| binder.scalar(item))?;
-                let has_subquery = self.has_deferred(&expr);
+                let has_subquery = self.deferred.any_in(&expr);
                 let as_output = self.with_earlier_values(&expr);
                 let is_it = |(target, existing): (usize, &Expr)| match has_subquery {
                     _ if as_output.as_ref() == Some(existing) => true,
@@ -248,15 +248,15 @@ impl Binder<'_> {
     pub(super) fn deliver(&mut self, plan: Logical, mut targets: Targets, ordering: &Ordering) -> Result<Rows> {
         let mut postponed = Vec::new();
         // The other volatile outputs go along, so that `currval` stays after `nextval`.
-        let all_come_last =
-            !ordering.is_empty() && targets.exprs.iter().any(|it| self.any_operand(it, Expr::runs_even_if_unused));
+        let all_come_last = !ordering.is_empty()
+            && targets.exprs.iter().any(|it| self.deferred.any_operand(it, Expr::runs_even_if_unused));
         for target in 0..targets.names.len() {
             let output = &targets.exprs[target];
             // So does a costly output, if there is a limit.
             let is_spared = ordering.limit.is_some() && !targets.order_by.is_empty() && calls_users_function(output);
             // PostgreSQL does not look for calls inside a subquery, but that too may be costly.
             let is_volatile = if ordering.limit.is_some() { Expr::is_volatile } else { makes_volatile_call };
-            let goes_along = all_come_last && self.any_operand(output, is_volatile);
+            let goes_along = all_come_last && self.deferred.any_operand(output, is_volatile);
             let comes_last = output.has_effect() || is_spared || goes_along;
             if comes_last && !targets.is_key(target) {
                 postponed.push((target, std::mem::replace(&mut targets.exprs[target], Expr::TRUE)));
@@ -266,7 +266,7 @@ impl Binder<'_> {
             return Ok(self.deliver_at_once(plan, targets, ordering, false)?.0);
         }
         // The columns that they and their subqueries read go along as further outputs.
-        let late = self.late_operands(postponed.iter().map(|(_, expr)| expr), &targets.exprs);
+        let late = self.deferred.late_operands(postponed.iter().map(|(_, expr)| expr), &targets.exprs);
         let mut read = Vec::new();
         for expr in postponed.iter().map(|(_, expr)| expr).chain(late.iter().flat_map(|id| self.deferred[id].exprs())) {
             expr.visit(&mut |part| read.extend(part.as_column()));
@@ -277,7 +277,7 @@ impl Binder<'_> {
             }
         }
         let of_rows = plan.outputs();
-        read.retain(|it| of_rows.contains(it) || self.deferred.contains_key(&it.id) && !late.contains(&it.id));
+        read.retain(|it| of_rows.contains(it) || self.deferred.contains(&it.id) && !late.contains(&it.id));
         let outputs = targets.names.len();
         targets.names.resize(targets.exprs.len() + read.len(), "?column?".to_owned());
         targets.exprs.extend(read.iter().map(|column| Expr::Column(*column)));
@@ -287,12 +287,7 @@ impl Binder<'_> {
         rows.outputs.truncate(outputs);
         let mut carrier =
             |part: &Expr| Some(carried[read.iter().position(|it| part.as_column() == Some(*it))?].1.clone());
-        for (_, operand) in self.deferred.iter_mut().filter(|(id, _)| late.contains(id)) {
-            operand.exprs_mut().into_iter().for_each(|expr| expr.replace(&mut carrier));
-            if let Deferred::Subquery { plan, .. } = operand {
-                plan.visit_mut(&mut |node| node.exprs_mut().into_iter().for_each(|expr| expr.replace(&mut carrier)));
-            }
-        }
+        self.deferred.replace_in(&late, &mut carrier);
         for (target, mut expr) in postponed {
             expr.replace(&mut carrier);
             rows.outputs[target].1 = expr;
@@ -356,7 +351,8 @@ impl Binder<'_> {
     ) -> Result<Logical> {
         let Distinct::On(on) = &targets.distinct else { return Ok(plan) };
         let keys: Vec<_> = (0..targets.exprs.len()).filter(|target| targets.is_key(*target)).collect();
-        let needed: Vec<_> = keys.iter().flat_map(|key| self.columns_needed_by(&targets.exprs[*key])).collect();
+        let needed: Vec<_> =
+            keys.iter().flat_map(|key| self.deferred.columns_needed_by(&targets.exprs[*key])).collect();
         if targets.order_by.is_empty() || sets.iter().any(|set| needed.contains(&set.column().id)) {
             return Ok(plan);
         }
@@ -480,7 +476,7 @@ impl Binder<'_> {
         let is_drawn = !count.has_effect() && (count.columns().is_empty() || self.calling_row().is_some());
         let value = self.columns.add(if is_drawn { crate::calls::DRAWN_COUNT } else { "count" }, count.ty());
         let plan = Box::new(source.project(vec![(value, count)]));
-        self.count_join()?;
+        self.size.count_join()?;
         self.deferred.insert(value.id, Deferred::Subquery { kind: JoinKind::Single, plan });
         Ok(value.into())
     }

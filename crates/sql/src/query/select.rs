@@ -126,14 +126,19 @@ impl Binder<'_> {
             if only_exists && !counts_rows && windows.is_empty() && sets.is_empty() {
                 // PostgreSQL discards such a select list. What moves a sequence stays, to be refused.
                 for output in &mut targets.exprs {
-                    if binder.any_operand(output, Expr::runs_even_if_unused) && !binder.moves_sequence(output) {
+                    if binder.deferred.any_operand(output, Expr::runs_even_if_unused)
+                        && !binder.deferred.moves_sequence(output)
+                    {
                         *output = Expr::null(output.ty());
                     }
                 }
             }
             // A LATERAL query or an EXISTS that only joins and filters is part of the join around it.
             let has_plain_list = |it: &Self| {
-                !targets.exprs.iter().any(|output| output.is_volatile() || it.waits_for(output, Expr::is_volatile))
+                !targets
+                    .exprs
+                    .iter()
+                    .any(|output| output.is_volatile() || it.deferred.waits_for(output, Expr::is_volatile))
             };
             if !lateral_tests.is_empty() {
                 let test = match is_simple && has_plain_list(binder) {
@@ -214,7 +219,7 @@ impl Binder<'_> {
     fn all_keys(&mut self, select: &ast::Select, outputs: &Outputs) -> Vec<ast::GroupingItem> {
         let level = &self.levels[self.levels.len() - 1];
         let is_key = |(_, output): &(String, Expr)| {
-            let needed = self.columns_needed_by(output);
+            let needed = self.deferred.columns_needed_by(output);
             let mut of_windows = level.windows.iter().flat_map(|window| &window.calls);
             let is_of_rows = !needed.is_empty() || level.aggregates.is_empty();
             is_of_rows && !level.aggregates_any(&needed) && !of_windows.any(|(result, _)| needed.contains(&result.id))
@@ -222,8 +227,8 @@ impl Binder<'_> {
         let positions: Vec<_> = outputs.iter().positions(is_key).collect();
         let number = |position: &usize| ast::ExprKind::Literal(ast::Literal::Number((position + 1).to_string()));
         let keys = positions.iter().map(|position| ast::GroupingItem::Keys(number(position).into())).collect();
-        if let Some(recorder) = &mut self.recorder {
-            recorder.all_keys.insert(select.id(), positions);
+        if let Some(recorded) = self.recorder.recorded_if_on() {
+            recorded.all_keys.insert(select.id(), positions);
         }
         keys
     }
@@ -276,10 +281,10 @@ impl Binder<'_> {
                 }
             } else {
                 let bound = self.output(item, outputs.len())?;
-                let name = alias.clone().unwrap_or_else(|| self.output_name(item));
-                self.record_label(item, outputs.len(), &name);
+                let name = alias.clone().unwrap_or_else(|| self.output_names.of(item));
+                self.recorder.note_label(item, outputs.len(), &name);
                 outputs.push((name, bound));
-                modifiers.push((self.modifier_of(item), self.folded_modifier_of(item)));
+                modifiers.push((self.modifiers.of_node(item), self.modifiers.folded_of_node(item)));
             }
             if outputs.len() > MAX_OUTPUTS {
                 let message = format!("target lists can have at most {MAX_OUTPUTS} entries");
@@ -295,7 +300,7 @@ impl Binder<'_> {
         let effects = self.calls.effects;
         let (bound, mentions) = self.with_mentions(|binder| binder.scalar(item))?;
         self.level().mentions.of_targets.insert(position, mentions);
-        if self.has_deferred(&bound) || self.unshared_calls > unshared_calls || self.calls.effects > effects {
+        if self.deferred.any_in(&bound) || self.unshared_calls > unshared_calls || self.calls.effects > effects {
             self.level().outputs_with_subqueries.push((item.clone(), position));
         }
         Ok(bound)
@@ -325,7 +330,7 @@ impl Binder<'_> {
                 return Err(SqlError::new(SqlState::UNDEFINED_COLUMN, message));
             }
         }
-        self.record_star(star, &fields);
+        self.recorder.note_star(star, &fields);
         self.level().ungrouped_uses.extend(fields.iter().map(|field| (field.column.id, star.position())));
         self.use_columns(fields.iter().map(|field| field.column));
         Ok(fields.into_iter().map(|field| (field.name, field.column.into())).collect())

@@ -47,7 +47,7 @@ impl Binder<'_> {
                 arms.push(right);
                 continue;
             }
-            self.count_join()?;
+            self.size.count_join()?;
             let left = self.union(std::mem::take(&mut arms), distinct)?;
             distinct = operator == SetOperator::Union && !all;
             arms = match operator {

@@ -186,10 +186,10 @@ impl Binder<'_> {
 
     /// Takes out the sets that these expressions need, with those that their arguments need in turn.
     pub(super) fn take_sets_of<'e>(&self, exprs: impl Iterator<Item = &'e Expr>, sets: &mut Vec<Set>) -> Vec<Set> {
-        let mut needed: BTreeSet<_> = exprs.flat_map(|expr| self.columns_needed_by(expr)).collect();
+        let mut needed: BTreeSet<_> = exprs.flat_map(|expr| self.deferred.columns_needed_by(expr)).collect();
         for set in sets.iter_mut().rev() {
             if needed.contains(&set.column().id) {
-                needed.extend(set.exprs_mut().into_iter().flat_map(|expr| self.columns_needed_by(expr)));
+                needed.extend(set.exprs_mut().into_iter().flat_map(|expr| self.deferred.columns_needed_by(expr)));
             }
         }
         sets.extract_if(.., |set| needed.contains(&set.column().id)).collect()
@@ -200,10 +200,10 @@ impl Binder<'_> {
         while !sets.is_empty() {
             let pending: BTreeSet<_> = sets.iter().map(|set| set.column().id).collect();
             let is_ready = |set: &mut Set| {
-                set.exprs_mut().into_iter().all(|expr| self.columns_needed_by(expr).is_disjoint(&pending))
+                set.exprs_mut().into_iter().all(|expr| self.deferred.columns_needed_by(expr).is_disjoint(&pending))
             };
             let ready = sets.extract_if(.., is_ready).collect();
-            self.count_join()?;
+            self.size.count_join()?;
             (plan, _) = self.plan_sets(plan, ready, false)?;
         }
         Ok(plan)
@@ -213,7 +213,7 @@ impl Binder<'_> {
     pub fn without_sets(&mut self, construct: &str, choice: Expr) -> Result<Expr> {
         let sets = self.levels.last().map_or(&[][..], |level| &level.sets);
         if !sets.is_empty() {
-            let used = self.columns_needed_by(&choice);
+            let used = self.deferred.columns_needed_by(&choice);
             if sets.iter().any(|set| used.contains(&set.column().id)) {
                 let message = format!("set-returning functions are not allowed in {construct}");
                 return Err(SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, message));
@@ -268,7 +268,8 @@ impl Binder<'_> {
 
     /// Whether it comes from a subquery that collects its rows in an order that was written.
     fn is_sorted_array(&self, array: &Expr) -> bool {
-        self.columns_needed_by(array)
+        self.deferred
+            .columns_needed_by(array)
             .iter()
             .any(|id| matches!(self.deferred.get(id), Some(Deferred::Subquery { plan, .. }) if collects_in_order(plan)))
     }

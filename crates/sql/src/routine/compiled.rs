@@ -332,7 +332,7 @@ impl Binder<'_> {
             && callee.collation == Collation::Default
             && callee.zero_based.is_empty()
             && call.arguments.iter().all(|argument| self.collations.is_plain(argument));
-        if !is_plain || self.recorder.is_some() || !self.may_see_into(call) {
+        if !is_plain || self.recorder.is_on() || !self.may_see_into(call) {
             return Ok(None);
         }
         // A body that turns out unfit would leave its locks, denials and subqueries behind, so it is first tried apart.
@@ -356,7 +356,7 @@ impl Binder<'_> {
                 Err(error) if error.state == model::SqlState::OUT_OF_MEMORY => return Err(error),
                 Err(_) => false,
             };
-            if !is_fit || trial.denial.is_some() || trial.locks_rows || trial.collation.is_some() {
+            if !is_fit || trial.denial.is_some() || trial.locks_rows || trial.collations.has_named() {
                 return Ok(None);
             }
         }

@@ -53,7 +53,7 @@ impl Binder<'_> {
     pub(super) fn with_guarded_effects(&mut self, value: Expr, before: GuardedEffects) -> Result<Expr> {
         let now = self.calls.guarded_effects;
         // A subquery may read a setting only in a table's policy, and is not worth a query of its own for that.
-        let has_any = now.others != before.others || now != before && !self.has_deferred(&value);
+        let has_any = now.others != before.others || now != before && !self.deferred.any_in(&value);
         if !has_any || value.ty().has_records() || !self.needs_no_row(&value) {
             return Ok(value);
         }
@@ -64,7 +64,7 @@ impl Binder<'_> {
 
     /// Whether a `set_config` may change the search path before what is now being bound is computed.
     pub fn may_follow_path_change(&self) -> bool {
-        self.calls.sets_path && self.recorder.is_none() && !self.is_describing()
+        self.calls.sets_path && !self.recorder.is_on() && !self.is_describing()
     }
 
     /// Whether a user's function may have been inlined or run beforehand, and so would miss a change of the search path.
@@ -80,7 +80,7 @@ impl Binder<'_> {
 
     /// Takes a value that is computed exactly once. Returns its result, if it has been computed.
     pub fn as_earlier_effect(&mut self, value: Expr) -> Result<Expr> {
-        if !self.calls.are_made_first || self.recorder.is_some() || !self.needs_no_row(&value) {
+        if !self.calls.are_made_first || self.recorder.is_on() || !self.needs_no_row(&value) {
             return Ok(value);
         }
         self.modifiers.stable_values += 1;

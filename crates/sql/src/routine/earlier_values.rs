@@ -44,7 +44,7 @@ impl Binder<'_> {
             Place::Written(node) | Place::Assigned(node) => self.calls.computed_once.contains(&node),
             Place::Default { .. } => self.calls.are_made_first,
         };
-        if !is_computed_once || self.recorder.is_some() {
+        if !is_computed_once || self.recorder.is_on() {
             return Ok(value);
         }
         let value = match place {
@@ -59,7 +59,7 @@ impl Binder<'_> {
             self.calls.replaced.push((value, result.clone()));
             return Ok(result);
         }
-        let has = |test: fn(&Expr) -> bool| test(&value) || self.waits_for(&value, test);
+        let has = |test: fn(&Expr) -> bool| test(&value) || self.deferred.waits_for(&value, test);
         if !has(may_depend_on_setting) {
             self.calls.uncomputed.truncate(before);
         } else if self.calls.first_effect.is_none()
@@ -76,7 +76,7 @@ impl Binder<'_> {
 
     /// Whether a value has no subquery, and may depend on a setting. `stable_values` is their count from before it was bound.
     pub fn may_follow_settings(&self, value: &Expr, stable_values: usize) -> bool {
-        (may_depend_on_setting(value) || self.modifiers.stable_values > stable_values) && !self.has_deferred(value)
+        (may_depend_on_setting(value) || self.modifiers.stable_values > stable_values) && !self.deferred.any_in(value)
     }
 
     /// A sort key as it would have been bound among the outputs, if that is otherwise.
@@ -87,7 +87,7 @@ impl Binder<'_> {
         for _ in &replaced {
             output.replace(&mut |part| {
                 let mut is_it =
-                    |value: &Expr| part == value || self.has_deferred(value) && self.means_the_same(value, part);
+                    |value: &Expr| part == value || self.deferred.any_in(value) && self.means_the_same(value, part);
                 replaced.iter().find(|(value, _)| is_it(value)).map(|(_, result)| result.clone())
             });
         }

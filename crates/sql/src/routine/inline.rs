@@ -198,7 +198,7 @@ impl Binder<'_> {
 
     pub(super) fn inline_rows(&mut self, call: &Call) -> Result<Option<(Logical, Vec<Column>)>> {
         let Some(query) = self.inlinable(call)? else { return Ok(None) };
-        self.count_join()?;
+        self.size.count_join()?;
         let is_merged = self.is_merged(call);
         let body = self.body(call, &query)?;
         let (plan, columns) = self.as_subquery(call, body, is_merged)?;
@@ -277,7 +277,8 @@ impl Binder<'_> {
             let mut value = self.copy_of(argument)?;
             let is_constant = value.columns().is_empty() && !value.is_volatile();
             // The body may group by one of two parameters that are given the same column.
-            if !is_constant && (value.as_column().is_none() || self.has_deferred(&value) || values.contains(&value)) {
+            if !is_constant && (value.as_column().is_none() || self.deferred.any_in(&value) || values.contains(&value))
+            {
                 let column = self.columns.add(&parameter.name, value.ty());
                 self.collations.note(column, &value);
                 body.stand_ins.push((column, std::mem::replace(&mut value, column.into())));
@@ -347,7 +348,7 @@ impl Binder<'_> {
         let mut rows = self.query_in_body(call, query, variables, made_once)?;
         // As in PostgreSQL, an only output that is a row is the function's whole row.
         if let [(_, record)] = rows.outputs.as_slice()
-            && self.shape_of(record.ty()).is_some_and(|shape| shape.fields.len() == call.callee.columns.len())
+            && self.shapes.shape_of(record.ty()).is_some_and(|shape| shape.fields.len() == call.callee.columns.len())
             && call.callee.returns_row()
         {
             rows.outputs = self.fields_of(record)?;
@@ -410,7 +411,7 @@ impl Binder<'_> {
         routine.returns_set
             && !routine.is_strict
             && routine.volatility != Volatility::Volatile
-            && !arguments.iter().any(|argument| argument.is_volatile() || self.has_deferred(argument))
+            && !arguments.iter().any(|argument| argument.is_volatile() || self.deferred.any_in(argument))
     }
 }
 

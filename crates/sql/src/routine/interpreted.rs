@@ -211,20 +211,20 @@ impl Binder<'_> {
             // A subquery that uses no column has one value, whatever its effects.
             let mut value = argument.clone();
             value.remove_stand_ins();
-            self.needs_no_row(argument) && (call.is_made_once || !self.any_operand(&value, Expr::is_volatile))
+            self.needs_no_row(argument) && (call.is_made_once || !self.deferred.any_operand(&value, Expr::is_volatile))
         })
     }
 
     pub(super) fn needs_no_row(&self, value: &Expr) -> bool {
         // A subquery would be run apart from the statement's WITH.
-        self.columns_needed_by(value).iter().all(|id| self.deferred.contains_key(id) && self.ctes.is_empty())
+        self.deferred.columns_needed_by(value).iter().all(|id| self.deferred.contains(id) && self.ctes.is_empty())
     }
 
     /// While the result is not known, there are no rows.
     fn result_of(&mut self, call: &Call) -> Result<CallResult> {
         let can_be_known = self.calls.are_made_first || self.is_describing() && self.environment.runs_calls();
         // Within a program, even a call with constant arguments is made for each row.
-        if self.recorder.is_some() || self.calls.is_compiling || !can_be_known || !self.has_constant_arguments(call) {
+        if self.recorder.is_on() || self.calls.is_compiling || !can_be_known || !self.has_constant_arguments(call) {
             return Ok(CallResult::Varies);
         }
         // The session can leave the past for a call, but not enter it.
@@ -241,7 +241,7 @@ impl Binder<'_> {
         if self.may_follow_path_change() && !call.is_made_once {
             return Ok(CallResult::Varies);
         }
-        self.calls.has_result_of_rows |= call.arguments.iter().any(|argument| self.has_deferred(argument));
+        self.calls.has_result_of_rows |= call.arguments.iter().any(|argument| self.deferred.any_in(argument));
         self.calls.has_hidden_result |= !self.may_name(&call.callee.routine.name);
         let result = if call.is_made_once {
             if self.calls.follows_planned_effect && self.may_use_session_state(&call.callee.routine)? {

@@ -36,7 +36,8 @@ impl Binder<'_> {
         let is_result = |id| queries.iter().flat_map(|query| &query.columns).any(|column| column.id == id);
         let are_chained =
             queries.iter().flat_map(|query| &query.inputs).flat_map(|(_, it)| it.columns()).any(is_result);
-        let may_repeat = call.arguments.iter().all(|argument| !argument.is_volatile() && !self.has_deferred(argument));
+        let may_repeat =
+            call.arguments.iter().all(|argument| !argument.is_volatile() && !self.deferred.any_in(argument));
         if are_chained || !may_repeat && !queries.is_empty() {
             for JoinedQuery { inputs, is_reached, plan, .. } in queries {
                 let plan = Logical::unit().project(inputs).filter(is_reached).join(JoinKind::Inner, plan, Expr::TRUE);

@@ -392,11 +392,11 @@ impl Binder<'_> {
         self.calls.has_any = true;
         self.relied_on.push(routine.id);
         let call = self.pass_arguments(best, values)?;
-        if let Some(recorder) = &mut self.recorder {
+        if let Some(recorded) = self.recorder.recorded_if_on() {
             let wanted = (0..types.len()).map(|argument| best.wanted(argument));
             let casts =
                 wanted.zip(types).map(|(to, from)| Some(to).filter(|to| *to != Type::Unknown && !is_exact(from, *to)));
-            recorder.routines.insert(node, (routine.id, casts.collect()));
+            recorded.routines.insert(node, (routine.id, casts.collect()));
         }
         Ok(Call { is_made_once: self.calls.made_once.contains(&node), ..call })
     }
@@ -419,7 +419,7 @@ impl Binder<'_> {
                         let ty = ty.with_subscripts_of(value.ty());
                         expr::coerce(value, ty, Coercion::Implicit)?
                     }
-                    None if self.recorder.is_some() => Expr::null(ty),
+                    None if self.recorder.is_on() => Expr::null(ty),
                     None => self.default_of(&as_column(parameter, ty))?,
                 };
                 self.record_operand(&mut value)?;

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use expr::Expr;
 use model::catalog::{Distribution, Relation, Routine, Volatility};
-use model::{LockMode, Result, SqlState};
+use model::{Result, SqlState};
 
 use super::earlier_effects::{uses_sequence, uses_session_state};
 use super::earlier_values::is_of_time;
@@ -166,7 +166,7 @@ impl Binder<'_> {
         let is_replicated =
             |id| self.catalog.root_table(id).is_some_and(|it| it.distribution == Distribution::Replicated);
         self.levels.iter().rev().skip(1).any(|level| level.clause == Clause::Where)
-            && self.locks.iter().any(|(id, mode)| mode.escalated() == LockMode::Modify && is_replicated(*id))
+            && self.locks.modifies_any(is_replicated)
     }
 
     /// Whether it may name a volatile built-in function.

@@ -74,7 +74,7 @@ impl Request<'_, '_> {
             Aggregate { function, args, distinct: self.distinct, filter: self.filter.clone(), order_by, ty };
         let name = format!("{function:?}").to_lowercase();
         if let Some(filter) = &self.filter {
-            aggregate.exprs().for_each(|argument| self.binder.guard_by_filter(argument, filter));
+            aggregate.exprs().for_each(|argument| self.binder.deferred.guard_by_filter(argument, filter));
         }
         let may_be_shared = self.binder.may_share_call(aggregate.exprs());
         match &self.place {
@@ -469,7 +469,9 @@ impl Binder<'_> {
                 && !args.contains(&expr::fixed_scale(key.expr.clone()))
             {
                 key.expr = value.clone();
-                [argument, &written.expr].into_iter().for_each(|copy| self.record_shared_key(copy, argument.id()));
+                [argument, &written.expr]
+                    .into_iter()
+                    .for_each(|copy| self.recorder.note_shared_key(copy, argument.id()));
             }
         }
     }
@@ -495,7 +497,7 @@ impl Binder<'_> {
 
     /// Finds what the clause alone does not show: an aggregate of an outer query within another of the same query.
     fn check_not_nested<'e>(&self, level: usize, inputs: impl IntoIterator<Item = &'e Expr>) -> Result<()> {
-        let used = inputs.into_iter().flat_map(|input| self.columns_needed_by(input)).collect();
+        let used = inputs.into_iter().flat_map(|input| self.deferred.columns_needed_by(input)).collect();
         if self.levels[level].aggregates_any(&used) {
             return Err(SqlError::new(SqlState::GROUPING_ERROR, "aggregate function calls cannot be nested"));
         }
@@ -510,8 +512,8 @@ impl Binder<'_> {
         }
         for arg in args {
             // A subquery's own column is made beneath the grouping, so what counts is the columns that it reads.
-            if self.has_deferred(arg) {
-                let needed = self.columns_needed_by(arg);
+            if self.deferred.any_in(arg) {
+                let needed = self.deferred.columns_needed_by(arg);
                 let read = unqualified_fields(&self.levels[level].sources).map(|field| field.column);
                 let read: Vec<_> = read.filter(|column| needed.contains(&column.id)).map(Expr::Column).collect();
                 self.levels[level].direct_arguments.extend(read);

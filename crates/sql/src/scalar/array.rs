@@ -179,7 +179,7 @@ impl Binder<'_> {
                 args.clone()
             }
             _ => {
-                return match op.filter(|_| !self.has_deferred(&array)) {
+                return match op.filter(|_| !self.deferred.any_in(&array)) {
                     Some(op) => Ok(not_if(all, expr::compare_any(if all { opposite(op) } else { op }, value, array)?)),
                     None => self.quantified_by_join(value, symbol, array, all),
                 };
@@ -198,7 +198,7 @@ impl Binder<'_> {
             self.apply(symbol, vec![value], vec![item])
         };
         let tests = items.into_iter().map(test).try_collect()?;
-        self.record_unused([&value]);
+        self.recorder.note_unused([&value]);
         Ok(if all { Expr::all(tests) } else { any(tests) })
     }
 

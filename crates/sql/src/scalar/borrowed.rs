@@ -67,8 +67,8 @@ impl Binder<'_> {
     fn time_unit(&mut self, function: &str, unit: &ast::Expr) -> Result<(String, Interval)> {
         let word = match &unit.kind {
             ast::ExprKind::Column(name) if name.len() == 1 && !self.names_text(name) => {
-                if let Some(recorder) = &mut self.recorder {
-                    recorder.constants.insert(unit.id(), (Value::Text(name[0].clone()), Type::Text));
+                if let Some(recorded) = self.recorder.recorded_if_on() {
+                    recorded.constants.insert(unit.id(), (Value::Text(name[0].clone()), Type::Text));
                 }
                 name[0].clone()
             }

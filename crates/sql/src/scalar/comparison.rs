@@ -53,7 +53,7 @@ impl Binder<'_> {
         if row_fields(left).is_none() || !matches!(&right.kind, ast::ExprKind::Row(_) | ast::ExprKind::Subquery(_)) {
             let left = self.scalar(left)?;
             let right = self.scalar(right)?;
-            let right = self.in_shape_of(&left, right);
+            let right = self.shapes.in_shape_of(&left, right);
             return self.collations.compare(op, left, right);
         }
         let left = self.row(left)?;
@@ -154,7 +154,7 @@ impl Binder<'_> {
             let both = vec![test, within(self, &high, &low)?];
             test = self.guard_branches(if negated { Expr::And(both) } else { Expr::Or(both) });
         }
-        self.record_unused(value.iter().chain(&low).chain(&high));
+        self.recorder.note_unused(value.iter().chain(&low).chain(&high));
         Ok(test)
     }
 
@@ -163,7 +163,7 @@ impl Binder<'_> {
             let value = self.scalar(value)?;
             let items = self.scalars(items)?;
             let items = expr::items_of_in(value.ty(), items, |item| self.is_fixed(item))?;
-            let is_volatile = value.is_volatile() || self.waits_for(&value, Expr::is_volatile);
+            let is_volatile = value.is_volatile() || self.deferred.waits_for(&value, Expr::is_volatile);
             return if is_volatile { self.in_list_with_calls(value, items) } else { self.in_list(value, items) };
         }
         let value = self.row(value)?;
@@ -173,7 +173,7 @@ impl Binder<'_> {
             self.compare_rows(CompareOp::Eq, value, item)
         };
         let tests = items.iter().map(equal).try_collect()?;
-        self.record_unused(&value);
+        self.recorder.note_unused(&value);
         Ok(self.guard_branches(any(tests)))
     }
 
@@ -183,8 +183,8 @@ impl Binder<'_> {
             let sources = self.levels.iter().rev().skip(1).flat_map(|level| &level.sources);
             sources.flat_map(|source| &source.fields).any(|field| field.column.id == *id)
         };
-        let is_given = |id: &ColumnId| self.deferred.contains_key(id) || self.calls.variables.uses(*id) || is_outer(id);
-        self.columns_needed_by(item).iter().all(is_given)
+        let is_given = |id: &ColumnId| self.deferred.contains(id) || self.calls.variables.uses(*id) || is_outer(id);
+        self.deferred.columns_needed_by(item).iter().all(is_given)
     }
 
     /// PostgreSQL computes the value once for all the items that use no column of their own query, if there are several.
@@ -217,7 +217,7 @@ impl Binder<'_> {
         for item in others {
             tests.push(expr::compare(CompareOp::Eq, self.copy_of(&value)?, item)?);
         }
-        self.record_unused([&value]);
+        self.recorder.note_unused([&value]);
         Ok(any(tests))
     }
 
@@ -276,7 +276,8 @@ impl Binder<'_> {
         all: bool,
     ) -> Result<Expr> {
         // `a op ALL (...)` is `NOT (NOT (a op b) for ANY b)`.
-        let columns = value.iter().zip(columns).map(|(field, column)| self.in_shape_of(field, column.into())).collect();
+        let columns =
+            value.iter().zip(columns).map(|(field, column)| self.shapes.in_shape_of(field, column.into())).collect();
         let mut test = match compare_op(symbol).filter(|_| all) {
             Some(op) => self.compare_rows(opposite(op), value, columns)?,
             None => match self.apply(symbol, value, columns)? {
@@ -318,7 +319,7 @@ impl Binder<'_> {
             // As in PostgreSQL, a period with one NULL end starts at the other.
             let ends = [start, end];
             let both_known = not(Expr::Or(self.copy_of_row(&ends)?.into_iter().map(is_null).collect()));
-            self.record_unused(&ends);
+            self.recorder.note_unused(&ends);
             let mut first = expr::call("least", self.copy_of_row(&ends)?)?;
             let mut last = expr::call("greatest", ends.to_vec())?;
             self.record_operand(&mut first)?;

@@ -183,7 +183,7 @@ impl Binder<'_> {
         if let [default] = default {
             results[0] = self.arm(default, is_reached_once)?;
         }
-        self.record_unused([&value]);
+        self.recorder.note_unused([&value]);
         let mut results = unify("DECODE", results)?;
         let otherwise = Box::new(results.remove(0));
         self.without_sets("DECODE", Expr::Case { branches: conditions.into_iter().zip(results).collect(), otherwise })
@@ -233,7 +233,7 @@ impl Binder<'_> {
         self.modifiers.stable_values += usize::from(name == "pg_typeof");
         match (name, args.as_slice()) {
             ("coalesce", [_, ..]) => return self.without_sets("COALESCE", Expr::Coalesce(unify("COALESCE", args)?)),
-            ("pg_typeof", [arg]) if let Some(oid) = self.row_type_oid(arg.ty()) => {
+            ("pg_typeof", [arg]) if let Some(oid) = self.shapes.row_type_oid(arg.ty()) => {
                 return expr::coerce(
                     Expr::Literal(Value::Int(oid.into()), Type::Oid),
                     Type::Reg(Registry::Type),
@@ -268,7 +268,7 @@ impl Binder<'_> {
                 self.calls.may_set_path |= is_path || !matches!(setting, Expr::Literal(Value::Text(_), _));
             }
             // It is otherwise a constant, which would miss the change.
-            ("current_schema", []) if self.calls.may_set_path && self.recorder.is_none() => {
+            ("current_schema", []) if self.calls.may_set_path && !self.recorder.is_on() => {
                 let schemas = self.any_function("current_schemas", vec![Expr::FALSE])?;
                 return expr::call("subscript", vec![schemas, Expr::Literal(Value::Int(1), Type::Int4)]);
             }

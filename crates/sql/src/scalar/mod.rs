@@ -10,7 +10,6 @@ mod json;
 mod literal;
 mod long_arrays;
 mod long_constant;
-mod naming;
 mod record;
 mod statistics;
 mod subquery;
@@ -115,7 +114,7 @@ impl Binder<'_> {
         let value = value.map_err(|error| expr.blame(error))?;
         self.check_object_names(&value, 2)?;
         self.note_modifier(expr, &value, stable_values);
-        self.record_subquery(expr, &value);
+        self.recorder.note_subquery(expr, &value);
         let value = if self.modifiers.stable_values > stable_values { self.stable_key(expr, value) } else { value };
         Ok(self.sharing_keys(expr, value))
     }
@@ -223,8 +222,6 @@ impl Binder<'_> {
         }
     }
 
-    /// Values do not carry a collation that knows only bytes. PostgreSQL fails where two of those meet, so a statement
-    /// may name only one.
     fn collate(&mut self, operand: &ast::Expr, collation: &str) -> Result<Expr> {
         let value = self.scalar(operand)?;
         check_collatable(value.ty())?;
@@ -232,27 +229,23 @@ impl Binder<'_> {
             let named = Collation::named(collation).unwrap_or(Collation::C);
             let marked = self.mark_collation(value, Derivation::explicit(named))?;
             if self.is_in_stored_text() {
-                self.stored_collations.insert(collation.to_owned());
+                self.collations.note_named_in_stored_text(collation);
             }
             return Ok(marked);
         }
         if self.is_in_stored_text() {
-            self.stored_collations.insert(collation.to_owned());
+            self.collations.note_named_in_stored_text(collation);
             return Ok(value);
         }
-        match self.collation.get_or_insert_with(|| collation.to_owned()) {
-            first if first == collation => Ok(value),
-            first => Err(SqlError::unsupported(format!("using both collations \"{first}\" and \"{collation}\""))),
-        }
+        self.collations.note_named(collation)?;
+        Ok(value)
     }
 
     /// Whether a view, policy, default or check is being read back. Whatever an earlier release stored must still be accepted.
     pub fn is_in_stored_text(&self) -> bool {
         let is_of_table =
             self.levels.last().is_some_and(|level| matches!(level.clause, Clause::Check | Clause::Default));
-        !self.views.is_empty()
-            || !self.policies.is_empty()
-            || (is_of_table && self.recorder.as_ref().is_none_or(|it| it.is_of_stored_text))
+        !self.views.is_empty() || !self.policies.is_empty() || (is_of_table && !self.recorder.is_of_new_text())
     }
 
     fn call<'e>(&mut self, name: &str, args: impl IntoIterator<Item = &'e ast::Expr>) -> Result<Expr> {
@@ -305,7 +298,7 @@ impl Binder<'_> {
         let operand = match operand {
             Some(operand) => {
                 let operand = resolve_unknown(self.scalar(operand)?)?;
-                let has_subquery = self.has_deferred(&operand);
+                let has_subquery = self.deferred.any_in(&operand);
                 self.mention(|| Mention::CaseOperand((!has_subquery).then(|| operand.clone())));
                 // PostgreSQL casts a stand-in for the operand to text, so a key that casts the operand is not found here.
                 let may_be_cast =

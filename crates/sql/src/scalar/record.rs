@@ -3,16 +3,17 @@
 use expr::{Coercion, Expr};
 use itertools::Itertools;
 use model::catalog::{Relation, no_such_schema};
-use model::{ObjectId, Result, RowShape, SqlError, SqlState, Type, Value};
+use model::{ObjectId, Result, SqlError, SqlState, Type, Value};
 use plan::Modifier;
 
 use super::function::wrong_use;
 use super::{is_null, not, resolve_unknown};
 use crate::binder::Binder;
 use crate::refusal::refuse;
-use crate::scope::{Presence, Shape, WholeRow};
+use crate::row_shapes::Shape;
+use crate::scope::{Presence, WholeRow};
 use crate::syntax::ast;
-use crate::type_name::{ROW_ARRAY_OFFSET, missing_type, schema_of_missing_type};
+use crate::type_name::{missing_type, schema_of_missing_type};
 
 /// Each level of records and arrays doubles the quotes in a value's text.
 const MAX_DEPTH: usize = 5;
@@ -27,17 +28,6 @@ pub(crate) fn is_expansion(item: &ast::Expr) -> bool {
 }
 
 impl Binder<'_> {
-    pub fn shape_of(&self, ty: Type) -> Option<&Shape> {
-        let Type::Record(shape) = ty else { return None };
-        self.shapes.get(usize::try_from(shape.number).ok()?)
-    }
-
-    /// The oid by which clients know the type, if it is a relation's row type or an array of that.
-    pub fn row_type_oid(&self, ty: Type) -> Option<u32> {
-        let relation = self.shape_of(ty.element().unwrap_or(ty))?.relation?;
-        Some(relation.0 + ty.element().map_or(0, |_| ROW_ARRAY_OFFSET))
-    }
-
     pub fn record_of(&mut self, fields: Vec<(String, Expr)>, relation: Option<ObjectId>) -> Result<Expr> {
         if fields.len() > MAX_FIELDS {
             return Err(SqlError::new(
@@ -51,18 +41,14 @@ impl Binder<'_> {
             let value = resolve_unknown(value)?;
             let ty = value.ty().unconstrained();
             refuse(matches!(value.ty(), Type::Numbered(_) | Type::ZeroBasedArray(_)), "such a field in a row")?;
-            let within = self.shape_of(ty.element().unwrap_or(ty)).map_or(0, |inner| inner.depth);
+            let within = self.shapes.shape_of(ty.element().unwrap_or(ty)).map_or(0, |inner| inner.depth);
             shape.depth = shape.depth.max(1 + within + usize::from(ty.element().is_some()));
             shape.fields.push((name, ty));
             args.push(expr::coerce(value, ty, Coercion::Implicit)?);
         }
         refuse(shape.depth > MAX_DEPTH, &format!("nesting rows and arrays more than {MAX_DEPTH} deep"))?;
         args.insert(0, expr::record_heading(shape.fields.iter().map(|(name, ty)| (name.as_str(), *ty))));
-        let number = self.shapes.iter().position(|known| *known == shape).unwrap_or_else(|| {
-            self.shapes.push(shape);
-            self.shapes.len() - 1
-        });
-        expr::call_as("(row)", args, Type::Record(RowShape { number: number as i32 }))
+        expr::call_as("(row)", args, self.shapes.intern(shape))
     }
 
     pub(super) fn row_value(&mut self, items: &[ast::Expr]) -> Result<Expr> {
@@ -114,7 +100,7 @@ impl Binder<'_> {
         let mut record = self.record_of(fields, relation)?;
         if let (Some(heading), Expr::Call { args, .. }) = (heading, &mut record) {
             args[0] = heading;
-            self.record_aliased_row(record.ty());
+            self.recorder.note_aliased_row(record.ty());
         }
         if source.outer_joins == 0 {
             return Ok(record);
@@ -143,7 +129,7 @@ impl Binder<'_> {
         match (record.ty(), name) {
             (Type::Numbered(_), "x" | "n") => expr::call(&format!("({name})"), vec![record]),
             (Type::Numbered(_), _) => Err(missing()),
-            (ty, _) if let Some(shape) = self.shape_of(ty) => {
+            (ty, _) if let Some(shape) = self.shapes.shape_of(ty) => {
                 match shape.fields.iter().positions(|(own, _)| own == name).at_most_one() {
                     Ok(position) => field_at(shape, record, position.ok_or_else(missing)?),
                     Err(_) => Err(SqlError::unsupported(format!("taking the field \"{name}\" of a row that has two"))),
@@ -163,7 +149,7 @@ impl Binder<'_> {
         let record = self.access(root, &path[..path.len() - 1])?;
         self.record_row_type(&path[path.len() - 1], &record);
         let fields = self.fields_of(&record)?;
-        self.record_expansion(item, &fields);
+        self.recorder.note_expansion(item, &fields);
         let with_modifier = |(name, value): (String, Expr)| {
             let modifier = self.modifier_of_field(&record, &name);
             (name, value, modifier)
@@ -174,25 +160,14 @@ impl Binder<'_> {
     pub fn fields_of(&mut self, record: &Expr) -> Result<Vec<(String, Expr)>> {
         refuse(matches!(record.ty(), Type::Numbered(_)), "expanding a row of _pg_expandarray")?;
         let not_a_record = || wrong_use(format!("type {} is not composite", record.ty()));
-        let count = self.shape_of(record.ty()).ok_or_else(not_a_record)?.fields.len();
+        let count = self.shapes.shape_of(record.ty()).ok_or_else(not_a_record)?.fields.len();
         let mut fields = Vec::new();
         for position in 0..count {
             let copy = self.copy_of(record)?;
-            let shape = self.shape_of(record.ty()).ok_or_else(not_a_record)?;
+            let shape = self.shapes.shape_of(record.ty()).ok_or_else(not_a_record)?;
             fields.push((shape.fields[position].0.clone(), field_at(shape, copy, position)?));
         }
         Ok(fields)
-    }
-
-    /// Lets a record be compared with one whose fields have other names, if they have the same types.
-    pub(super) fn in_shape_of(&self, model: &Expr, value: Expr) -> Expr {
-        let types = |record: &Expr| Some(self.shape_of(record.ty())?.fields.iter().map(|(_, ty)| *ty).collect_vec());
-        match (types(model), types(&value)) {
-            (Some(a), Some(b)) if a == b && model.ty() != value.ty() => {
-                Expr::Cast { input: Box::new(value), to: model.ty(), explicit: true }
-            }
-            _ => value,
-        }
     }
 
     /// Most names of types are resolved without the catalog, so a relation's row type is taken for a mistake.

@@ -5,9 +5,7 @@
 //! subquery lands just beneath its first use: under the grouping if it is in an aggregate's argument, and over it
 //! if it is in HAVING.
 
-use std::collections::BTreeSet;
-
-use expr::{Column, ColumnId, Expr};
+use expr::{Column, Expr};
 use model::{Result, SqlError, Type};
 use plan::logical::{JoinKind, Logical};
 
@@ -28,7 +26,7 @@ impl Binder<'_> {
         {
             return Err(SqlError::unsupported(format!("a subquery in {}", clause.name())));
         }
-        self.count_join()
+        self.size.count_join()
     }
 
     fn named_subquery(&mut self, query: &ast::Query) -> Result<(Logical, Vec<crate::scope::Field>)> {
@@ -43,7 +41,7 @@ impl Binder<'_> {
     /// The columns of a subquery that may have one row at most.
     pub(super) fn subquery_row(&mut self, query: &ast::Query) -> Result<Vec<Expr>> {
         let (plan, fields) = self.named_subquery(query)?;
-        self.subquery_names.extend(fields.first().map(|field| (query.id(), field.name.clone())));
+        self.output_names.note_subquery(query.id(), fields.first().map(|field| field.name.as_str()));
         // Fresh columns, which carry the outputs' names.
         let renamed: Vec<_> =
             fields.iter().map(|field| (self.columns.add(&field.name, field.column.ty), field.column.into())).collect();
@@ -83,34 +81,6 @@ impl Binder<'_> {
         self.collations.note(column, &expr);
         self.deferred.insert(column.id, Deferred::Computed(column, expr));
         column.into()
-    }
-
-    pub fn has_deferred(&self, expr: &Expr) -> bool {
-        !self.deferred_in(expr).is_empty()
-    }
-
-    pub fn deferred_in(&self, expr: &Expr) -> Vec<Expr> {
-        let mut found = Vec::new();
-        if !self.deferred.is_empty() {
-            expr.visit(&mut |part| {
-                found.extend(part.as_column().filter(|column| self.deferred.contains_key(&column.id)).map(Expr::Column))
-            });
-        }
-        found
-    }
-
-    /// The columns that an expression uses, and those that its subqueries use from outside.
-    pub fn columns_needed_by(&self, expr: &Expr) -> BTreeSet<ColumnId> {
-        let mut needed = expr.columns();
-        let mut pending: Vec<_> = needed.iter().copied().collect();
-        while let Some(id) = pending.pop() {
-            let Some(deferred) = self.deferred.get(&id) else { continue };
-            if let Deferred::Subquery { plan, .. } = deferred {
-                needed.extend(plan.free_columns().into_iter().map(|column| column.id));
-            }
-            pending.extend(deferred.exprs().into_iter().flat_map(Expr::columns).filter(|id| needed.insert(*id)));
-        }
-        needed
     }
 
     /// Adds to a plan the columns that these expressions are waiting for.

@@ -261,7 +261,7 @@ impl Binder<'_> {
             _ => self.level().clause,
         };
         match clause {
-            Clause::Select => self.count_join()?,
+            Clause::Select => self.size.count_join()?,
             Clause::WindowArgument => return Err(windowing_error("window function calls cannot be nested")),
             Clause::AggregateArgument => {
                 return Err(SqlError::new(
@@ -312,7 +312,7 @@ impl Binder<'_> {
     fn window_key(&mut self, key: &ast::Expr) -> Result<Expr> {
         let (value, mentions) = self.with_mentions(|binder| binder.scalar(key))?;
         let mut value = comparable(value)?;
-        if value.is_volatile() || self.waits_for(&value, Expr::is_volatile) {
+        if value.is_volatile() || self.deferred.waits_for(&value, Expr::is_volatile) {
             let earlier =
                 self.level().volatile_window_keys.iter().find(|(other, _)| other == key).map(|it| it.1.clone());
             value = earlier.unwrap_or_else(|| {

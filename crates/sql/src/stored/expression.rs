@@ -7,10 +7,10 @@ use model::oids::TYPES;
 use model::{ColumnNumber, ObjectId, Registry, Result, SqlError, Type, Value};
 use plan::{FrameExclusion, FrameUnits};
 
-use super::record::without_collation;
 use super::writer::{Writer, recorded};
 use crate::interval_fields::INTERVAL_FIELDS;
 use crate::node_id::NodeId;
+use crate::recorder::without_collation;
 use crate::scope::{Source, WholeRow};
 use crate::syntax::ast::{self, Access, Expr, ExprKind, FrameBound, Literal, QuantifiedSet};
 use crate::type_name::ROW_ARRAY_OFFSET;

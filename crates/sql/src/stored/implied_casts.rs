@@ -15,7 +15,7 @@ use model::{Result, Type};
 use super::{exact_sql, pinned_routine};
 use crate::ast::{Access, Expr, ExprKind, Literal, QuantifiedSet, TypeName};
 use crate::binder::Binder;
-use crate::recorder::Recorder;
+use crate::recorder::Recorded;
 use crate::scope::{Clause, Level, row_of};
 use crate::syntax::parse_expr;
 use crate::type_name;
@@ -41,7 +41,7 @@ impl Binder<'_> {
     }
 
     fn record_stored_text(&mut self) {
-        self.recorder = Some(Box::new(Recorder { is_of_stored_text: true, ..Recorder::default() }));
+        self.recorder.start(Box::new(Recorded { is_of_stored_text: true, ..Recorded::default() }));
     }
 
     fn with_implied_casts(&self, table: &Table, changed: &[&str], condition: &Expr) -> Result<Expr> {
@@ -171,7 +171,7 @@ impl Binder<'_> {
     fn cast_for_routine(&mut self, node: &mut Expr) -> Result<()> {
         self.record_stored_text();
         let bound = self.scalar(node);
-        let recorded = self.recorder.take().expect("it was just set");
+        let recorded = self.recorder.stop().expect("it was just set");
         let ExprKind::Call(call) = &mut node.kind else { return Ok(()) };
         let casts = recorded.routines.get(&call.id()).map_or(&[][..], |(_, casts)| casts);
         for (arg, to) in call.args.iter_mut().zip(casts) {

@@ -66,7 +66,7 @@ pub(crate) fn exact_sql(catalog: &Catalog, definition: &Definition, checked: &[T
 impl<'a> Binder<'a> {
     fn recording(&self) -> Binder<'a> {
         let mut binder = self.for_stored_text();
-        binder.recorder = Some(Box::default());
+        binder.recorder.start(Box::default());
         binder.calls.are_only_defined = true;
         binder.modifiers.make_a_table = self.modifiers.make_a_table;
         binder

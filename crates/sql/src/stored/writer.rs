@@ -12,7 +12,7 @@ use super::expression::spell_type;
 use super::print::UniqueNames;
 use crate::binder::Binder;
 use crate::node_id::NodeId;
-use crate::recorder::Recorder;
+use crate::recorder::Recorded;
 use crate::syntax::{ast, too_complex};
 
 /// Merged columns are written out at each use. This bounds what a definition may grow to.
@@ -20,7 +20,7 @@ const MAX_TERMS: usize = 2_000_000;
 
 pub(super) struct Writer {
     pub catalog: Catalog,
-    pub recorded: Rc<Recorder>,
+    pub recorded: Rc<Recorded>,
     pub range_table: Vec<RangeEntry>,
     pub dependencies: BTreeSet<ObjectId>,
     pub aliases: UniqueNames,
@@ -41,7 +41,7 @@ impl Writer {
     pub fn new(binder: &mut Binder) -> Self {
         Self {
             catalog: binder.catalog.clone(),
-            recorded: binder.recorder.take().expect("the definition was recorded").into(),
+            recorded: binder.recorder.stop().expect("the definition was recorded").into(),
             range_table: Vec::new(),
             dependencies: BTreeSet::new(),
             aliases: UniqueNames::default(),

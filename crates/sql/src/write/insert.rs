@@ -227,7 +227,7 @@ impl Binder<'_> {
             }
             let draws = self.calls.draws;
             let default = self.default_in(table, &table.columns[*position])?;
-            if self.has_deferred(&default) || self.calls.draws > draws {
+            if self.deferred.any_in(&default) || self.calls.draws > draws {
                 self.calls.defaults_drawn_above.extend(written);
                 drawn.push((n, default));
             }

@@ -52,7 +52,7 @@ impl Binder<'_> {
 
     /// Has each RETURNING value that can fail computed for every row, even if nothing reads it. Its error undoes the write.
     fn evaluate_returning(&mut self, rows: Rows) -> Result<Rows> {
-        let can_fail: Vec<_> = rows.outputs.iter().map(|(_, it)| it.can_fail() || self.has_deferred(it)).collect();
+        let can_fail: Vec<_> = rows.outputs.iter().map(|(_, it)| it.can_fail() || self.deferred.any_in(it)).collect();
         if !can_fail.contains(&true) {
             return Ok(rows);
         }

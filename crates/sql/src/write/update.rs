@@ -142,10 +142,9 @@ impl Binder<'_> {
         }
         // Each copy of a replicated table finds its own rows, so what could differ between them comes after the delete.
         let is_replicated = table.distribution == Distribution::Replicated;
-        let (late, early): (Vec<_>, Vec<_>) = computed
-            .iter()
-            .map(|(_, value)| value)
-            .partition(|it| is_replicated && self.waits_for(it, |it| it.is_volatile() || it.needs_coordinator()));
+        let (late, early): (Vec<_>, Vec<_>) = computed.iter().map(|(_, value)| value).partition(|it| {
+            is_replicated && self.deferred.waits_for(it, |it| it.is_volatile() || it.needs_coordinator())
+        });
         found.plan = self.attach(found.plan, early)?;
         let deleted = self.delete_rows(found);
         let deleted = self.attach(deleted, late)?;
