@@ -88,4 +88,66 @@ A segment's peak resident size was 51 MiB before the copy and 68 MiB after it. T
 A backup of 510 MB reached 92% of a plain copy's speed, and a restore 68%. Both took half a second or less, so they say little.
 
 At 100 million events, 124d661f restored 1,683 MB in 1.41 s, which was 65% of a plain copy's speed. A restore ended by waiting for the timeline's first page, which a task wrote at its next check, up to 250 ms later.
-It now writes that page itself, and took 1.17 s. [The manual](../docs/backup.md#speed) has the figures. Fetching several files at once was not tried.
+It now writes that page itself, and took 1.17 s. [The next section](#speed-against-a-plain-copy) has the figures. Fetching several files at once was not tried.
+
+## Speed against a plain copy
+
+`python bench/benchmarks/archiving.py --rows 100000000 --via sql` gave these in single runs of release builds, on an idle machine of 32 cores.
+The archive was a folder on the cluster's disk, and all reads came from the page cache. No bucket or real link has been timed.
+
+| | Result | Against |
+| --- | --- | --- |
+| The close while archiving, with `--decks 15` | 274,000 queries an hour | 267,000 before, and 265,000 after |
+| A first backup of 1,683 MB | 0.53 s | 0.52 s to copy and flush the same files |
+| A restore to the same shape | 1.17 s | 1.00 s to do that twice, as for a primary and a mirror |
+
+## When a transfer is slow
+
+If one host cannot write to the archive, its segments' mirrors write there, and a leader on it hands over to a standby.
+A transfer of up to 5 MiB may take three minutes, and the limit is four times as long after each transfer that passes it.
+A read from a bucket may take three hours, as long as bytes keep coming.
+A request that a bucket has not answered after 30 seconds is sent again, and the first answer counts.
+After a gap, only the files that the archive lacks are sent.
+
+A file in which the same block is damaged on both copies is archived as it is, so that it holds up nothing else.
+Before a rollback, it is the leader that reads the lost segments' files to check them.
+`verify --segment N` refuses an N beyond the last segment of which the archive has anything.
+
+## The format in full
+
+| Object | Holds |
+| --- | --- |
+| `archive` | The id of the cluster that writes it |
+| `log/N` | Record N, counted from 0 in twelve digits |
+| `latest` | The number of the last record. It is replaced after each record, before `backup` returns. |
+| `manifests/N/SEGMENT-CHECKSUM` | About 1 MiB at most of the changes to a segment's files, for record N |
+| `manifests/N/catalog-CHECKSUM` | The whole catalog, if record N has a base |
+| `files/SEGMENT/ID` | A column file, byte for byte. Its length and CRC-32 are in the manifest that adds it. A file of up to 64 KiB may be inside the manifest instead. |
+| `files/SEGMENT/ID.damaged` | What was left of a file that was damaged on every copy. It is read only if the file itself is missing. |
+| `floors/N` | Nothing. The records before the highest N have been given up. |
+| `leases/N-CLUSTER` | Nothing. That cluster is restoring from the base in record N, or following from there. |
+| `probe` | Five bytes, with which a host tries whether it can write while the archive is failing. It is deleted at once. |
+| `fence` | The id of the follower that was promoted, and when |
+
+The first five and the last are *sealed*: the eight bytes `LLARCHIV`, the format version in two, one CBOR value [with numbered fields](../docs/formats.md), and the
+XXH3-64 of all that in eight.
+The version and the checksum are little-endian, and `CHECKSUM` is the same number in hexadecimal.
+
+| Field of a record | Meaning |
+| --- | --- |
+| 0 `number` | N |
+| 1 `writer` | The term and the random nonce of the leader that wrote it |
+| 2 `version` | The cluster version |
+| 3 `through`, 4 `until` | The commit and the moment of the snapshot at which it ends |
+| 5 `last_base`, 6 `gaps` | The latest record with a base, and the count of gaps, up to this record |
+| 7 `increment` | The commit at which the record before ended; each commit since, with its time and its DDL; and the manifests of their changes. It is absent in the first record, and after a gap. |
+| 8 `base` | The checksum of the catalog; manifests that add every file of the snapshot; and the transactions that were open. There is one at least every 2,160 records. |
+| 9 `fenced_by`, 10 `has_staged` | The follower whose fence the cluster had seen, if any, and whether it was restoring a table |
+| 11 `keep_history` | For how long the cluster kept [history](../docs/undo.md), unless that was the default. A restored cluster or a follower takes it over. |
+| 12 `history` | For followers, the purges, the dropped tables and what a lower `keep_history` erased since the record before, or with a base all that the cluster remembered |
+| 13 `setbacks` | Up to 100 stretches of moments that cannot be restored, because the clocks were set back and showed them twice |
+
+A manifest is a list of changes. Each has a storage, a file's id, that file's position in the storage, a commit, and an event: added, rows deleted or removed.
+A snapshot is the last base before it, and then each increment's changes up to its commit.
+
+Objects that no record names mean nothing. The declarations are in `crates/archive/src/format.rs` and `crates/storage/src/format.rs`.
