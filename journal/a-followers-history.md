@@ -49,3 +49,14 @@ commit gives up all earlier history. Following the floor itself would also pass 
 
 Not followed: history that the first site gives up for lack of room, what a briefly lower `keep_history` erased if it spared the commit before the follower's, and a purge that the first site
 has itself forgotten by the end of a gap.
+
+## What a follower cannot undrop or purge
+
+- After a promotion, UNDROP gives a table as the first cluster last had it.
+- A table that was dropped during a gap in the archive cannot be undropped, nor can an earlier one of its name.
+  A superuser can clone either as of a moment before.
+- The same goes for a burst of drops, which the follower applies together in order to keep up.
+  It does so after five seconds of catching up, if over ten commits that drop tables remain in one record.
+- A purge also removes the table's past that the first cluster has shed, or lost in a rollback.
+- If a purged table was made and dropped within a gap, the follower does not know its name, and purges every table that was dropped during that gap.
+- To purge a dropped table that the first cluster has forgotten, have its owner create one of that name there, and purge that.

@@ -44,3 +44,20 @@ The price is that every file gets a new id, so the archive and any follower take
 - Statistics go stale by the rows that sessions report. A follower has no writing session, so its catch-ups report theirs.
 - The first run of `faults --follower` dealt a bad block in the last copy of a new file. No round could send that, even once its table was dropped, and the promoted follower lacked 724 transactions that were over a minute old.
   Giving up the hold would help only after the drop. Such a file is now archived as it is, under another name, as a new mirror takes it.
+
+## A follower of another shape
+
+| The follower has | Until it is promoted | Afterwards |
+| --- | --- | --- |
+| As many segments, or more | Each has the files of the first cluster's segment of that number. | Tables [spread](../docs/growth.md) over any others. |
+| Fewer | Some have the files of several. Joins redistribute hashed tables, and a look-up by key asks every segment. | The rows move to their homes. |
+
+A follower writes to the archive for its lease and for the fence.
+
+## Checking it
+
+| Command | Checks |
+| --- | --- |
+| `cargo test --workspace --test cluster archive::following` | Every kind of change, kills, pruning, a gap, promotion and the fence, on a folder and a bucket |
+| `python bench/robustness/faults --follower` | Each snapshot that a follower shows, against what the first site's clients saw, while both sites suffer faults |
+| `python bench/robustness/history_power_cuts.py [--bucket]`, as root | Power cuts in the middle of following and of a promotion, and of archiving, a restore, a rollback and undo |
