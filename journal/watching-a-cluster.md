@@ -59,3 +59,24 @@ for a role without grants to take all of either. The times are from a machine wi
   expression now looks, before each function, whether its query is still wanted.
 
 Still open: the binder computes a `LIMIT` and a few other constants in place, and twelve such statements held up a `SELECT 1` for 4.3 s.
+
+## Finer points of the views
+
+- `gp_stat_queries` shows a query as `planning`, `queued`, `running`, `finished`, `failed` or `cancelled`. One that waits for a row's lock is `running`.
+- A stage is `pending`, `running`, `finished` or `aborted`, and is listed if it holds one of the first 256 nodes.
+  It shows its `sites`, and how many have finished. A site reports only when it has finished all of its stages.
+- In `pg_stat_progress_copy`, a Parquet file's bytes count when a segment has read its whole share.
+- `query_id` is not PostgreSQL's hash of the text, and no statement without a plan has one.
+  `progress` is the rows that scans have read, weighed by what the planner expects.
+- The [copies of a long query's stages](../docs/scale.md#when-a-host-fails-in-a-long-query) count only in their processes' `spill_bytes`.
+- Of a session whose role's rights the reader lacks, `pg_stat_activity` shows only who it is, and `gp_stat_queries` shows nothing.
+  The sessions of a coordinator that is down are left out.
+- In `gp_segment_configuration`, `role` is `p` or `m`, and `status` is `u` or `d`. A coordinator that turns clients away is `d`.
+- In `gp_configuration_history`, `dbid` is that of the host's present copy of the segment, or NULL if it has none.
+- `status --json` has each process's pid, `last_scrub`, and any `damaged_files` or `error`.
+  An `error` at the top level says why the leader refuses every statement.
+- A pass of the scrub covers the log, the data files and the delete bitmaps. It begins every 30 seconds, or when the last one ends, and resumes after a restart.
+  A data file is fetched from the other copy, and a log is written again from memory.
+- A standby's console carries on through a failover. The console uses the SQL port's certificate and no cookies, and keeps the password in the page's memory.
+  On a cluster that asks for no passwords, a visitor begins as `ledgerline`.
+- The console's own queries count in the totals by statement, and its log-ins take one row of the audit for each role and address.
