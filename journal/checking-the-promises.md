@@ -154,7 +154,7 @@ Faults are named as in `bench/robustness/faults/repertoire.py`. `--only` picks t
 | So it is while a host cannot open or accept connections, or cannot send results | `fail_new_connections`, `block_results_of_one_host`: likewise. |
 | A join that has kept rounds or mirrored a stage counts each row once when a host fails | `fail_in_long_join`: killed, paused or cut off. |
 | A coordinator's move outlasts a death, and one damaged table does not cost the others their failover | `die_in_a_move`, `damage_the_last_copy`. |
-| The loss of a [rack](../docs/racks.md#checking-it) is a single failure | With `--racks`, `lose_rack`: killed, paused, cut off, or without its switch's uplink. |
+| The loss of a [rack](racks.md#checking-it) is a single failure | With `--racks`, `lose_rack`: killed, paused, cut off, or without its switch's uplink. |
 | Two copies come back by themselves, and `healthy` is false while a host is down | `stay_down`. Once `status` shows two whole copies of every segment, an older one is deleted, and the new one must serve with every commit. |
 | A segment without a whole copy is refused, and other work goes on | `both_copies_down`, `only_a_stale_copy_left`. |
 | An empty, old or damaged disk catches up | `kill_host`, `kill_everything`, `damage_files`, `second_failure_in_backfill`. The cluster must become healthy after every fault. |

@@ -59,3 +59,28 @@ The plan gives a host at most 5 primaries, and the first loss of each run did. L
 A third run, at 1cfc0fd0 with each rack paused, counted them beforehand too. The fullest host went from 4 to 5 twice, stayed at 5 twice, and went from 5 to 6 twice. Reads stopped for 1.4 to 2.2 s and commits for 2.4 to 4.2 s, and its 3,721 answers were right.
 
 Two changes to the timeouts were made together with the rest, and were not measured alone: a silent rack counts as one late host, and a new leader gives up on its predecessor's whole rack as early as on its host.
+
+## Checking it
+
+| Command | Checks |
+| --- | --- |
+| `cargo test --workspace --test simulation racks::` | The protocol, with racks lost, told and retired from amid random faults |
+| `cargo test --workspace --test cluster racks::` | The commands, on real processes under writers |
+| `python bench/robustness/faults --racks` | Every fault of the repertoire on a cluster in racks, and racks that are killed, paused or cut off |
+| `python bench/robustness/lose_racks.py` | 48 hosts in 6 racks lose each in turn during the close |
+
+The last gave these times, in one run of each kind, on a release build.
+The 48 hosts were network namespaces of one machine with 32 cores, with 192 segments, TLS, 20 million events and 40 analysts.
+No answer was wrong, no commit was lost, and no host ran more than 10 copies.
+
+| Each of 6 racks in turn | Without reads | Without commits |
+| --- | --- | --- |
+| loses its switch's uplink | 1.8 to 3.7 s | 3.5 to 7.2 s |
+| is killed (`--how killed`) | 1.0 to 3.4 s | 3.5 to 6.9 s |
+| freezes (`--how paused`) | 1.4 to 2.2 s | 2.4 to 4.2 s |
+
+Those segments were tiny. On [separate machines](runs/before-0.4.0.md#losing-a-rack) of two cores, with a hundred times the data, commits stopped for
+4 to 6 s. [Rebuilding](../docs/growth.md#rebuilding-a-copy) says how long real ones take to have a whole second copy again.
+
+Among 48 hosts of 4 segments, each host has 8 copies. Without one rack it has at most 10 in six racks, and 12 in three.
+Telling such a cluster its six racks moves 168 of the 192 mirrors.
