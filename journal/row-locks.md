@@ -56,3 +56,24 @@ Reading the keys back on another thread is the likely cost, and hashing them as 
 Three clusters took turns at single UPDATEs on one busy machine, 600 each. The statement's median was 5.12 ms on 7e1e6aaf, 5.59 on da112d48, and 5.64 there with `ledgerline.row_locks = off`. COMMIT took 10.3 to 10.4 on all.
 So **the guess that row locks cause the loss was wrong**. A profile shows it spread thinly over parsing, planning, admission, decoding and the scan, with no function above 0.6%.
 Rows are now named on the worker that changed them, which saves two wake-ups. That gain was not measured.
+
+## Finer points of waiting
+
+- A statement holds none of its rows while it first waits. Later writers of those rows wait behind it, unless it is waiting for them.
+- As in PostgreSQL, an error in ON CONFLICT, in RETURNING or in what reads a write in WITH is raised only after the wait, and only if the row still causes it.
+  So is that of a MERGE which matches a row twice.
+  Unlike PostgreSQL, an UPDATE that has RETURNING, or is in WITH, also waits before it raises an error of its SET list or of a check.
+  Any other error of an UPDATE or a MERGE is raised at once.
+- Two waits are wider than PostgreSQL's: that of DO NOTHING for a transaction that changed too many keys to lock them, and that of a MERGE by other columns.
+  So that these cannot deadlock, the statement does not wait for a transaction that is waiting for its own, directly or not. It still waits for all the others.
+- As in PostgreSQL, the MERGE then does not find a row that the skipped transaction has inserted, and DO NOTHING gets 40P01 if that transaction has deleted or
+  changed a key that it proposes.
+  If it has deleted too many keys to lock them, it is enough that any open transaction has changed a row with such a key, even in a statement that it has rolled
+  back.
+- A large statement that takes the table's lock is run twice only if another changed rows of the table while it ran, or still has some locked.
+- In `pg_locks`, a key lock has the oid of the table's first key. A `tuple` that stands for many is the columns that a MERGE goes by, or the keys that a large
+  statement has freed.
+
+The table under "The results" is from `bench/benchmarks/row_locks.py`.
+Its writers change different rows of one keyed table of a million rows, and hold each transaction for 20 ms, on 8 segments and their mirrors on one AMD EPYC
+machine of 32 cores.
