@@ -72,3 +72,31 @@ The goal of five times is not met. The fair queue, the width and the shares of b
 
 One start in four ignored roles, but only for a query whose memory was free at that moment. In the queue's unit test, a query of 60% of the pool, whose role had one endless query,
 was still waiting after 1,000 starts by two roles whose queries overlapped. All now wait for the oldest once 64 in a row have passed it, so at most one start in 65 is out of rank for that. Its cost was not timed.
+
+## The rules of admission
+
+- The limit of "short" is two thirds of the size at which half of the recent work was done, and at least 25 ms.
+- One run shows that a shape is shorter than its estimate, and two that it is longer. A new leader learns afresh.
+- One UPDATE or DELETE at a time also passes short queries that wait for memory.
+- A query can wait for memory if two queries have been promised nearly all of it, or if many roles have.
+
+## What a role can expect
+
+By `bench/benchmarks/sharing.py`, with 8 segments and their mirrors on one quiet AMD EPYC machine of 32 cores.
+`kestrel` has 100 million events, and the others 20 million.
+Each figure is of one run of commit f65d768d, with answers unchecked. No process passed its cap.
+A star marks a run that also had two changes to the scheduler, which [were not kept](short-queries-in-a-burst.md).
+
+| | Seconds a run | Times the time alone | Aim |
+| --- | ---: | --- | ---: |
+| Each of 16 queries, beside another role's twenty\* | | 1.2 to 2.4, and **2.8** for one short query | 2.5 |
+| A load of 405 MB beside the close\* | | 1.9 | 3 |
+| Each short query's p95: `kestrel`, 40 clients | 35 | 2.6 to 3.7 | 5 |
+| The same with 200 clients and 2,000 sessions | 37 | **5.9 to 10.6** | 5 |
+| The same for longer\* | 98 | 3.1 to 4.5 | 5 |
+| `marts`, 40 clients\* | 52 | 2.7 to 2.9 | 5 |
+| `marts_aside`, 40 clients\* | 48 | 3.8, **6.7** and **11.9** | 5 |
+
+With 200 clients the close kept 96% of its rate, and its slowest query took 19 s.
+The percentiles leave out each client's first query. Short queries are slowest just after many clients begin at once, until most of those are waiting for heavy
+queries.
