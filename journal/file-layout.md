@@ -78,3 +78,17 @@ The segments choose a storage by a hash of its id and the minute, so that one tr
 The coordinator keeps the text of two rounds, so that they can be run again. For 4 million events that was 311 MB, beside 157 MB for both stored copies: three times what a load of files writes.
 With zstd at level 1 it is 96 MB, beside 147, or 1.65 times. That cost the coordinator about 1.2 processor seconds, on other threads. A stream of over 300 MB/s is not compressed.
 Shorter rounds would let the text die in the page cache, but make smaller files.
+
+## Finer points of writing
+
+- Integers are packed over a base and a common factor, with up to three layers above that. NULL rows take no value. When a dictionary is full, another begins.
+- A load sorts its rows, and then a file's blocks, and never uses the disk for that.
+  Rows of the same day are sorted by the integer column that saves most bytes.
+- Rows that only mostly ascend by a key are sorted if that narrows the blocks' ranges of time a great deal: eight times, for narrow rows.
+- That sort and the layers of encodings cost a load a quarter to a half more processor time.
+  One worker on each segment takes the rows, and up to three more threads encode and write them.
+- With a key index, each value that is looked up reads a block needlessly in about 1 file of 16.
+  Files from before cluster version 4 have a Bloom filter for each block, and about 1 block in 30 is read needlessly.
+- An older file is read as it is, in short pieces, until a table has nothing else to compact. The default rate rewrites 417 GB in a day.
+- In a wide table, an UPDATE of one row in several hundred can be enough for a patch. Sorting a file is wasted if it is patched meanwhile.
+- An index's method that PostgreSQL does not have built in shows as `btree`.
