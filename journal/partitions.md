@@ -59,3 +59,13 @@ The check of the rows runs at the latest snapshot even under REPEATABLE READ. At
 - A commit through the table's name lists all of its storages, 27 KB for 3,000.
 - SPLIT DEFAULT copies the whole default partition, not only the rows that move.
 - A row with no partition fails the load with its key, but not with its file and line, and is not counted as a reject.
+
+## Finer differences
+
+- DROP INDEX accepts the name of a partition's index that was dropped or skipped. Both sides of an EXCHANGE keep their order of columns, defaults and NOT NULLs.
+- A partition's own check that has the name of an inherited one is given another when the partition leaves, and by LIKE.
+- A partition that has a comment on an inherited check lists it, as local, so that a dump keeps the comment.
+  If it is NOT VALID, dropping it there takes off just the comment. In an EXCHANGE, comments go with their checks.
+- A partition may have a comment on a key of its table, under PostgreSQL's default name for it, such as `sales_2024_pkey`.
+  Only then do the catalogs list that key and its index. ATTACH, DETACH and a dump keep the comment.
+  For a dump's sake, `ALTER TABLE ONLY` on the partition may add that very key, which does nothing, or drop it, which takes off just the comment.
