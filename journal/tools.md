@@ -36,3 +36,34 @@ A label is written straight after its table, before any rows, partitions or keys
 ## Sizes in `pg_class`
 
 Tools read `pg_class` all the time, and most do not want sizes. So the segments are asked only by a scan that shows one, and only for 2 s, so that the catalog can be read while a segment is down.
+
+## What a dump holds
+
+- A table's or a materialized view's distribution is dumped as `SECURITY LABEL FOR ledgerline ON TABLE t IS 'DISTRIBUTED BY (id)'`, which restoring carries out.
+- An external table is a foreign table of the server `gp_exttable_fdw`. Its definition is dumped, and not its files' rows.
+- All rows pass through a coordinator as text. Each job that connects to another coordinator than the first takes a copy of the catalog there, about 1 KB for
+  each partition.
+
+## What each tool is shown
+
+Each of these has a test in `crates/cli/tests/sql` that runs the real program.
+
+| Tool | Its test |
+| --- | --- |
+| psql, psycopg, SQLAlchemy, pandas, asyncpg, [JDBC and ADBC](../docs/compatibility.md#jdbc-and-adbc), `pg_dump` | Queries, loads and reads metadata |
+| dbt, SQLMesh | Builds and merges models |
+| pgAdmin 4 | Opens each kind of node and its tabs, the dashboard, the grid and the query tool |
+| psqlODBC | Reads columns, indexes, and primary and foreign keys |
+| Sequelize 6 | Syncs and alters models, and reads the fields of errors. `ENUM` columns are refused. |
+| postgres_fdw | Imports a schema, and updates and deletes row by row |
+
+The test of DuckDB's extension plays its part, by its source: ATTACH, parallel scans of one snapshot, INSERT, and UPDATE and DELETE by `ctid`.
+
+The client's encoding covers statements, parameters, results, messages, and COPY from or to the client.
+The tables are those of the WHATWG Encoding Standard. They accept a few bytes that PostgreSQL's refuse, have GB18030's edition of 2022, and read a dozen signs
+of `BIG5` and one of `EUC_JP` as their look-alikes.
+Where else they disagree with PostgreSQL's, the character is refused: `BIG5`'s kana, Cyrillic and radicals, two of `KOI8U`, five signs of `SJIS`, and JIS X 0212
+in a result in `EUC_JP`.
+
+The numbers in `pg_current_snapshot()` count commits, and a catalog's `xmin` is a digest of its row. In `pg_stat_all_tables` and its kin, only rows are counted.
+An output that casts `regtype[]` to `text[]` is sent without a prefix of bounds, such as `[0:1]=`.
