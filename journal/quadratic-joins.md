@@ -113,3 +113,12 @@ So a stripe's whole ends go to a file, and are read when 96 bytes tie. Stripes t
 - A band join without a key, or on a hot one, copies one side to every segment. Routing both sides by ranges would mend that.
 - A `Single` join on a disjunction still reads its probe side once for each chunk.
 - The nearest row in either direction, `ORDER BY abs(a - b) LIMIT 1`, still makes every pair.
+
+## Finer points
+
+- A running total is computed over all rows of `r`. That is why an overflow has the query run again: `s` may never ask for that sum.
+- A function with a loop is run only for the rows that ask for it, since it may never end for others.
+- When a recursion's table spills and the join is on equal keys, a round of few rows reads back only a small page for each.
+- EXPLAIN has a `Pairs` line for each join that has a condition and no key, or that is expected to give over 100 rows for each that it reads from either side.
+  A join with a key says `every pair with equal keys`, and one with no further condition says that the pairs are `made`.
+- [`bench/benchmarks/quadratic.py`](../bench/benchmarks/quadratic.py) measures each shape at two sizes.
