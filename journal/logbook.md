@@ -44,3 +44,13 @@ All figures are of an unoptimised build on a busy machine, so the times are uppe
 
 A reader first held a whole chunk of each writer, and reserved nothing. A hundred readers of that full book, half of them summing it, took their coordinator to 970 MiB of its 1,024, and no sum ended within 40 s.
 A reader now holds one frame of each writer and reserves it, and two sum at a time. With those three changes together, the peak is 259 MiB, and 37 of the 50 sums end within 25 s.
+
+## Finer points
+
+- An entry counts for the role that logged in. A role that is no superuser counts as one with all the roles that it has made, dropped or not, so that it cannot
+  displace others by making roles.
+  Within such a family, the role that has the most loses its entries. Failed log-ins and dropped roles count as one in the same way, and so do all entries from
+  before cluster version 5.
+- A coordinator that is moved or retired hands its own entries over before it is stopped.
+- The reserve of 1 MiB is filled only while 2 MiB stay free, so that it does not take a disk's last room.
+- A grant on a column is recorded as `public.pay (salary) {bob=r/owner}`.
