@@ -84,3 +84,17 @@ that were shared with other work (a load average near 120). So the waits say lit
 - Real machines have the steps but no program that takes them, and all this has run only on one machine.
 - No test drops an old version from the range, since there is none to drop. That will need old files to be rewritten first.
 - Release 0.1 calls itself too old for an earlier folder, whose formats had higher numbers. Later builds know such a folder by the first record of a segment's log, and say so before they start anything.
+
+## How long a pause lasts
+
+**For a switchover**, new writes wait for up to 2 s, at most once in 10 s.
+That limit grows to half as long as the command has waited for that switchover, and at most to `--max-write-pause` seconds.
+A pause ends when the open writers have, and the next is at least as far off as that one was long.
+
+**For a handover**, new transactions wait for up to 5 s, or half as long as the leader has been draining.
+The limit passes 30 s only once a transaction of over 20 s has ended meanwhile,
+and is then at most one and a half times the longest of those. A transaction that only waited for the pause to end does not count.
+
+A session is let through a pause if another waits or polls for its advisory lock, since that one's transaction could not end otherwise.
+While a lock is polled, a pause is tried even beside an older transaction, at intervals that double.
+A client that keeps a transaction open on one connection until it has an answer on another makes each pause that catches it run out.
