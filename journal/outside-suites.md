@@ -211,3 +211,76 @@ internal errors and hangs were followed up.
 
 The other different rows were ties, choices among equal values, oids, the version, and PostgreSQL's own overflows. Two more were fixed later: `format_type` with a negative scale, and
 `interval '1.999999999999999999 days'`, which was `2 days` here and the equal `1 day 24:00:00` there.
+
+## Rare differences
+
+[The manual](../docs/compatibility.md) has the differences that a user is likely to meet. These are the rest.
+`bench/compatibility/probe_expressions.py` compares tens of thousands of expressions with PostgreSQL 15, and the scripts in `crates/cli/tests/sql/scripts`
+compare statements.
+
+**Refused with 0A000**
+
+- `width_bucket` of floats so large that PostgreSQL 15 overflows and answers -2147483648.
+- A row compared with an untyped literal, or a `ROW(a, b)` with an untyped NULL in IN or BETWEEN.
+- A whole row of an aliased join inside an outer join.
+- Mixing rows whose fields differ in their types, or outside a comparison in their names.
+- Merging a cast `int2vector` or `oidvector` with other arrays, or returning it as one.
+  A UNION ALL of which only the elements are read is accepted, as is a parameter or variable, and a CASE or COALESCE that chooses one for `unnest` or ANY.
+- A `"char"` that is not ASCII, the word `DST` in a time, labelled fields such as `y2001m02d04`, and Base64 that goes on after its padding.
+- `to_char` by pictures whose text PostgreSQL cuts short by accident, such as `99.MI`.
+- `format_type` of a built-in type that Ledgerline lacks, or of an interval or a row type with a modifier.
+- A view that depends on itself; RESET of a transaction's mode when SET would be too late.
+- A view that replaces another and names other collations.
+- A key of grouping sets as the fraction of a percentile.
+- A view, default or constraint is refused (0A000) if one construct reads the same uncast literal as a moment and as something else, as in
+  `CASE at WHEN 'today' THEN 'today' END`.
+
+**Answered differently**
+
+- A window whose frame's start moves adds its floats in another order.
+- Some values that are malformed in two ways get the other way's SQLSTATE, and a few, such as the interval `PT7T`, are accepted.
+- A constant division by zero or negative root also always fails in a subquery's output that the outermost select list or WHERE uses.
+- A COLLATE clause inside an aggregate or a window function gives way to one outside it, where PostgreSQL reports a conflict (42P21).
+  A view's column passes its collation to a PL/pgSQL record, `%ROWTYPE` or `%TYPE`.
+- Under `"C.utf8"`, letters that are newer than the C library's tables have a case too.
+- A correlated subquery that is volatile is computed for each outer row, and those rows are first numbered on one segment.
+- A changed setting does not fail a fetch of the rows of a sort, those left at a commit, or the first ten of a function's loop.
+  Among a cursor's rows without an order, a failing row may come at any point.
+- An endless recursion is computed row by row only after a second.
+- A key of grouping sets that is computed from constants, as in `ROLLUP (1 + 1)`, is NULL in the subtotals inside other expressions too, as PostgreSQL's manual
+  says. PostgreSQL 15 keeps its value there.
+- Five of PostgreSQL 15's own mistakes are not copied. It leaves out a sort key above grouping sets if a join made it equal to another
+  beneath them. With EXCLUDE TIES its `first_value` gives NULL for some frames that do not hold the current row.
+  A grouped subquery that compares a rank or a windowed count with an outer column keeps the result that it had for the first outer row.
+  Its Memoize can give a LATERAL item's select list another outer row's values.
+  And where a grouping set leaves out a key that holds a subquery, or a test that stands under NOT, it computes a larger expression
+  of that key from some row, not from NULL.
+- Some statements that PostgreSQL refuses are accepted: a subquery that names a grouping key which USING made by a cast or in a full join,
+  a string column `v` under `GROUP BY v::text`, a FULL JOIN on any condition,
+  a column of collation "POSIX" that a view or subquery made and that meets one of "C",
+  and a recursive query or a replaced view that only gains or loses a `numeric`'s precision and scale, or changes a string's length.
+
+**In the catalogs**
+
+- A printed definition shows no implicit casts, shows USING as ON, leaves out a named window that nothing uses, and shows an ORDER BY or GROUP BY item that
+  names an output as its number.
+- The signatures of the types' input and output functions are placeholders. A `pg_node_tree` holds SQL text. `attmissingval` shows a `timestamptz` in UTC.
+
+## What the suites cover
+
+The regression suites run keys, `serial`, partitions, sequences, indexes, materialized views and functions in SQL and PL/pgSQL. Storage options are taken out.
+PostgreSQL is not shown a DISTRIBUTED BY, but checks its list of columns apart, and it gets a plain table for Greenplum's spelling of partitions.
+What is Greenplum's own is judged by Cloudberry's expected files.
+`rowsecurity.sql` and `privileges.sql` are run with their roles, grants and policies, by a superuser on both sides.
+
+Of the statements that agree, about 68,850 give PostgreSQL's answer, 25,200 its SQLSTATE, and 2,200 what Cloudberry's expected files have.
+The command prints the rules by which others are not comparable, and fails for any difference that is not listed.
+A dozen slow statements are listed too, for a timeout and nothing else.
+It takes some minutes on eight clusters of 3 x 1.
+
+In sqllogictest, keys and indexes are stripped, and records that the corpus marks as not for PostgreSQL are left out.
+Its two refused queries have errors in parts that PostgreSQL proves it does not need.
+The tests run a sample of some 19,000 queries, and 3,000 of sqlsmith's statements.
+
+The JDBC program uses batches, prepared statements, arrays, a fetch size, savepoints, COPY, a timeout and `DatabaseMetaData`.
+The ADBC one ingests and reads Arrow by binary COPY, and lists objects.
