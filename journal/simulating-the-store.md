@@ -52,3 +52,18 @@ The 12 are all the seeds that were running at one moment, between 181,253 and 18
 - The segment server's tasks. Both simulations drive `Replica` and the store in the order that the server does, by code of their own.
 - The dispatcher's loop of retries. A result that is resumed has its own seeded test, and real clusters.
 - A disk that loses or damages what it has flushed is staged in `crates/storage/tests/store/damage.rs`, and not drawn at random.
+
+## What each simulation checks
+
+The numbers are the steps of [the argument](../docs/protocol.md#why-it-is-safe).
+
+A small simulation of its own checks 11, with three planted bugs. The main one runs the real state machines under random faults.
+At every event it checks 1, 3, 4, 5 and 12, and that 10 raises no false alarm.
+It also checks that the cluster returns to balance whenever no data was destroyed.
+It is run again with transactions of several statements, savepoints and retries, to check 6 and 13: each statement that the client kept is applied exactly once,
+and every copy applies the same write set.
+Ten of its planted bugs are in the takeover.
+
+It models Raft and the store. So a second simulation runs one segment on real stores, with writers that conflict and lock tables, rows or neither (15, with
+three planted bugs). It cuts the power at any flush, also with write sets in parts and with mirrors that long lack a manifest.
+A third gives up attempts at a query on real executors.
