@@ -84,4 +84,5 @@ pub use typing::{
     keep_best_overloads, key_of, number_literal, operand_types, spell_casts_to_text, split_scales, unify,
 };
 pub use unnest::Unnester;
+pub use value_formats::text::read_bool;
 pub use value_formats::{Format, MAX_NAME_BYTES, ValueReader, ValueWriter};

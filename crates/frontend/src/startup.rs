@@ -134,6 +134,7 @@ async fn open(
             | "keepalives_interval"
             | "tcp_user_timeout"
             | "load_balance_hosts" => {}
+            "replication" if expr::read_bool(value) == Some(false) => {}
             "replication" => return Err(SqlError::unsupported("a replication connection")),
             _ if name.starts_with("_pq_.") => extensions.push(name.to_owned()),
             _ => settings.push((name.to_owned(), value.to_owned())),

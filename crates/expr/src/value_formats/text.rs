@@ -56,7 +56,7 @@ pub fn read<'a>(text: &'a str, ty: Type, clock: &Clock) -> Result<Cell<'a>> {
 }
 
 /// Any prefix of a word will do, if it is not ambiguous.
-fn read_bool(text: &str) -> Option<bool> {
+pub fn read_bool(text: &str) -> Option<bool> {
     let word = trim_spaces(text).to_ascii_lowercase();
     let begins = |words: [&str; 4]| words.iter().any(|full| full.starts_with(&word));
     let is_true = begins(["true", "yes", "on", "1"]);
