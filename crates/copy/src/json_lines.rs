@@ -113,13 +113,16 @@ pub(crate) fn has_several_objects(line: &[u8]) -> bool {
 /// An array, or an object that is spread over lines, would otherwise pass for some bad rows among good ones.
 pub(crate) fn check_first_line(lines: &[u8]) -> Result<bool> {
     let mut lines = lines.split(|&byte| byte == b'\n').map(String::from_utf8_lossy);
-    let is_object = |line: &str| line.starts_with('{') && json::check(line).is_ok();
-    match lines.find_map(|line| content_of(&line).map(is_object)) {
-        Some(false) => Err(bad_format("the first line of JSON lines is not one whole object")
-            .detail("A reject limit does not leave out the first line, since that shows the form of the data.")
-            .hint("Put each object on a line of its own, without brackets or commas around it.")),
-        found => Ok(found.is_some()),
-    }
+    let Some(first) = lines.find(|line| content_of(line).is_some()) else { return Ok(false) };
+    let first = content_of(&first).unwrap_or_default();
+    let fault = match json::check(first) {
+        Ok(()) if first.starts_with('{') => return Ok(true),
+        Ok(()) => "It is JSON of another kind.".to_owned(),
+        Err(error) => format!("It is not JSON: {}", error.detail.as_deref().unwrap_or_default()),
+    };
+    Err(bad_format("the first line of JSON lines is not one whole object")
+        .detail(format!("{fault} A reject limit does not leave out the line that shows the form of the data."))
+        .hint("Put each object on a line of its own, without brackets or commas around it."))
 }
 
 /// The text from which a column's type reads the value, or `None` for null.
