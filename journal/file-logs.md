@@ -13,11 +13,13 @@ with storages in each entry, dates of lost partitions, marks on clones, and a ro
 | A dump | The log comes back free, and is refused until its owner sets `file_log_of`. | A storage parameter in the dump. pg_dump may create the log before its table. |
 | An old log | Adopted by its next load if every entry's storages are still the table's, and it was made in this log. | Adoption at the raise, which would have to read every log. Trusting `relname`, which was one of the three bugs. |
 | A log and table that were restored to one moment before adoption | Refused, unless the log has a later entry. | Trusting equal moments, which was the other two. |
+| A clone of a log that belongs to no table | It counts as restored, and is refused. | Going by its entries alone. One that was emptied or vouched for was adopted, and doubled later files. |
+| A copy that does not get a log, since that was not yet adopted or is not readable | The copy records the log's name, and no load creates it. An independent review found that the next load doubled every file. | Refusing the clone, which analysts make every day. Taking free logs along, since the catalog of that moment does not say whose they are. |
 
 A load now locks its table before its log, as TRUNCATE does. The reverse order would deadlock.
 
 **Cost.** A job that truncates a staging table now empties its log too, and must use DELETE. An old log that outlived a dropped partition needs one ALTER.
-A table that comes back from before its log's adoption comes without it. Entries still record storages, since a cluster at version 5 cannot store the link.
+A table that comes back from before its log's adoption needs that log back too. Entries still record storages, since a cluster at version 5 cannot store the link.
 
 ## The earlier design, which inferred it
 

@@ -10,3 +10,6 @@ A listing that prunes every folder still returns one file, which the coordinator
 It also still says which columns a file may lack, because a coordinator of release 0.4 would otherwise refuse the files.
 
 A line of several JSON objects still fails the load. That needs no guess, and leaving it out would count many rows as one.
+
+**Left open.** A coordinator of 0.4.0 needs all hosts to list a shared folder alike. An old host passes over no folder if the files have its column, and a new one does,
+so such a query gives 55000 through that coordinator until it is upgraded. A run of both builds showed it. Mending it would mean keeping the old guess in every host.

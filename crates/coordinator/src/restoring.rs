@@ -423,6 +423,7 @@ impl Leader {
                 let (creation, log) = copy_into(&target, &log, &name)?;
                 changes.extend(creation.into_iter().chain([log.give_file_log(owner)]));
             }
+            changes.extend(archived.note_missing_file_logs(source, &copy, &[]));
             let premises = present.premises(&changes).into_iter().collect();
             Ok((changes, premises))
         };

@@ -357,6 +357,7 @@ pub(crate) fn empty_table(id: ObjectId, name: QualifiedName, storage: StorageId)
         materialized: None,
         log_of: None,
         file_log_of: None,
+        missing_file_logs: Vec::new(),
         has_first_numbers: version::allows(FormatVersion::V5),
         renumberings: Vec::new(),
         foreign_keys: Vec::new(),

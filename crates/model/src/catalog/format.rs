@@ -131,6 +131,7 @@ crate::formats! {
         #[since(V5)] 19 => has_first_numbers: bool,
         #[since(V5)] 20 => renumberings: Vec<Renumbering>,
         #[since(V6)] 30 => file_log_of: Option<FileLogOf>,
+        #[since(V6)] 31 => missing_file_logs: Vec<String>,
     }
 
     struct FileLogOf { 0 => table: ObjectId, 1 => former_names: Vec<String> }

@@ -588,6 +588,7 @@ mod tests {
             materialized: None,
             log_of: None,
             file_log_of: None,
+            missing_file_logs: Vec::new(),
             has_first_numbers: false,
             renumberings: Vec::new(),
             external: None,

@@ -70,15 +70,16 @@ impl Session {
         }
         match [table, root].into_iter().find(matches).filter(|_| is_current) {
             Some(owner) => Ok(may_belong.then(|| log.give_file_log(FileLogOf::new(owner.id)))),
-            None => Err(no_match(log, table, may_belong, !is_current)),
+            None => Err(no_match(log, table, may_belong, !is_current, entries.is_empty())),
         }
     }
 }
 
-fn no_match(log: &Table, table: &Table, may_belong: bool, is_restored: bool) -> SqlError {
+fn no_match(log: &Table, table: &Table, may_belong: bool, is_restored: bool, is_empty: bool) -> SqlError {
     let name = quoted(&log.name);
     let remedy = match may_belong {
         true => format!("ALTER TABLE {name} SET (file_log_of = '{}.{}')", table.name.schema, table.name.name),
+        false if is_empty => format!("DROP TABLE {name}"),
         false if !has_storages(log) => format!("ALTER TABLE {name} ADD {STORAGES} text DEFAULT ''"),
         false => format!("UPDATE {name} SET {STORAGES} = ''{}", if is_restored { ", loaded_at = now()" } else { "" }),
     };

@@ -62,6 +62,9 @@ impl Session {
             }
         };
         let Some(log) = found else {
+            if table.missing_file_logs.iter().any(|it| it == name) {
+                return Err(left_behind(name, table));
+            }
             let may_create = |schema| catalog.privileges(self.current_role(), schema).contains(Privileges::CREATE);
             let is_beside =
                 path.contains(&table.name.schema) && catalog.schema_id(&table.name.schema).is_some_and(may_create);
@@ -157,6 +160,14 @@ fn logs_named(name: &str, table: &Table, catalog: &Catalog) -> Vec<Arc<Table>> {
 fn may_run_code(table: &Table) -> bool {
     let has_default = table.columns.iter().any(|column| column.default.is_some());
     has_default || !table.checks.is_empty() || table.partitioning.is_declared()
+}
+
+fn left_behind(name: &str, table: &Table) -> SqlError {
+    let name = expr::quote_identifier(name);
+    let message = format!("{} was cloned or restored without file log {name}", quoted(&table.name));
+    SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
+        .detail("That log belonged to no table then, or the clone's maker could not read it. A new one would load its files again.")
+        .hint(format!("Clone or restore the log as of the same moment. To load every file, run: CREATE TABLE {name} ({COLUMNS})"))
 }
 
 fn in_another_log(log: &Table) -> SqlError {

@@ -173,6 +173,8 @@ impl Definer<'_> {
                         // A file log names the storages that it has loaded, and must still find them.
                         let pairs = new.partitioning.partitions.iter_mut().zip(&table.partitioning.partitions);
                         pairs.for_each(|(new, old)| *new = old.rewritten_to(new.storage));
+                    } else if new.has_columns_of_file_log() {
+                        super::file_logs::mark_as_set_back(&mut new);
                     }
                     *table = created.insert(Arc::new(new)).clone();
                 }

@@ -2,14 +2,24 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::UNIX_EPOCH;
 
-use model::catalog::{Catalog, FileLogOf, Relation, Table};
+use model::catalog::{Catalog, FileLogOf, Relation, Split, Table};
 use model::version::{self, FormatVersion};
 use model::{LockMode, ObjectId, Result, SqlError, SqlState};
 
 use super::Definer;
 use crate::ClonedRows;
 use crate::past::NumberedPast;
+
+/// Has the clone of a log count as restored to the present. It lacks whatever is loaded later, so no load adopts it unasked.
+pub(super) fn mark_as_set_back(log: &mut Table) {
+    let now = model::clock::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_micros() as i64;
+    for partition in &mut log.partitioning.partitions {
+        let own = partition.storage;
+        partition.splits.push(Split { whole: own, first: own, rest: own, restored_to: Some(now) });
+    }
+}
 
 impl Definer<'_> {
     /// `ALTER TABLE log SET (file_log_of = 'table')`, by which the owner of both says that they match, or RESET.
@@ -57,15 +67,17 @@ impl Definer<'_> {
         &mut self,
         then: &Catalog,
         source: &Table,
-        copy: &Table,
+        copy: &Arc<Table>,
         past: Option<&NumberedPast>,
         is_undrop: bool,
     ) -> Result<Vec<ClonedRows>> {
         let mut cloned = Vec::new();
+        let mut withheld = Vec::new();
         for log in then.file_logs(source.id) {
             if !is_undrop && !then.may_read_all_of(self.user(), log.id) {
                 let message = format!("the clone does not get file log \"{}\", which you may not read", log.name.name);
                 self.notice(SqlState::WARNING, message);
+                withheld.push(log);
                 continue;
             }
             past.map_or(Ok(()), |numbered| numbered.past.check_is_kept(&log))?;
@@ -75,6 +87,9 @@ impl Definer<'_> {
             let (table, storages) = self.create_duplicate(&copied, &log, past, is_undrop)?;
             self.change(table.give_file_log(owner))?;
             cloned.push(ClonedRows { table, storages });
+        }
+        if let Some(note) = then.note_missing_file_logs(source, copy, &withheld) {
+            self.change(note)?;
         }
         Ok(cloned)
     }

@@ -92,8 +92,16 @@ with tempfile.TemporaryDirectory() as folder:
         db.execute("CREATE ROLE ann; GRANT SELECT ON scan TO ann; SET ROLE ann; CREATE TABLE hers CLONE scan; CREATE TABLE bait (LIKE hers)")
         expect("TABLE hers_files", "42P01")
         expect("ALTER TABLE bait SET (file_log_of = 'scan')", "42501")
-        db.execute("RESET ROLE")
+        db.execute("RESET ROLE; CREATE TABLE second CLONE hers")
+        for table, log in ("hers", "hers_files"), ("second", "second_files"):
+            load("*", "55000", table, log)
+        db.execute("TRUNCATE second")
+        load("*", "COPY 3", "second", "second_files")
         expect("ALTER TABLE scan_files RESET (file_log_of); DROP TABLE scan_files", "ALTER TABLE")
+
+        load("*", "55000", "hers")
+        db.execute("CREATE TABLE scan_files (LIKE second_files)")
+        load("*", "COPY 3", "hers")
 
         begin("partitions", PARTITIONED)
         db.execute("TRUNCATE scan")
@@ -124,8 +132,13 @@ with tempfile.TemporaryDirectory() as folder:
             restore("scan", moment).check_returncode()
             load("[12]", "COPY 1")
             load(3, "COPY 0", "high", "high_files")
+            db.execute("DELETE FROM scan WHERE day = 2; DELETE FROM scan_files WHERE filename = '2.csv'")
+            load(2, "COPY 1")
         restore("scan", moment, "--as", "old").check_returncode()
-        load("[12]", "COPY 1", "old")
+        with cluster.connect() as writer:
+            writer.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE old")
+            load("[12]", "COPY 1", "old")
+            writer.execute("INSERT INTO old VALUES (4); ROLLBACK")
         for table in "scan", "old":
             expect(f"TABLE {table} ORDER BY 1", [(1,), (2,), (3,)])
 rig.verdict(bool(wrong), "\n".join(wrong) or "each log stayed with its table")

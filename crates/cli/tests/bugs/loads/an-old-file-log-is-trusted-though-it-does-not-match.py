@@ -20,6 +20,8 @@ MATCHING = [
 ]
 LOSING = ["TRUNCATE {0}; INSERT INTO {0} VALUES (5)", "TRUNCATE {0}_0", "ALTER TABLE {0} DETACH PARTITION {0}_0", f"DROP TABLE {{0}}; {CREATE}; INSERT INTO {{0}} VALUES (5)"]
 COPIED = [f"CREATE TABLE kept {how} {{0}}_files; DROP TABLE {{0}}_files; ALTER TABLE kept RENAME TO {{0}}_files" for how in ("CLONE", "AS TABLE")]
+COPIED += [f"{before}; {COPIED[0]}; {after}" for before, after in [("UPDATE {0}_files SET storages = ''", "SELECT"), ("SELECT", "DELETE FROM {0}_files")]]
+COPIED += ["CREATE TABLE kept AS TABLE {0}_files; TRUNCATE {0}_files; INSERT INTO {0}_files TABLE kept; DROP TABLE kept"]
 CHANGES = MATCHING + LOSING + [OLDER + change for change in LOSING] + COPIED + ["ALTER TABLE {0}_files DROP storages"]
 
 
@@ -32,8 +34,8 @@ class Cluster(rig.Cluster):
         super().up()
 
 
-def load(table, days=1):
-    return rig.attempt(db, f"COPY {table} FROM '{days}.csv' (FORMAT csv, FILE_LOG {table}_files)")
+def load(table, days=1, log=None):
+    return rig.attempt(db, f"COPY {table} FROM '{days}.csv' (FORMAT csv, FILE_LOG {log or f'{table}_files'})")
 
 
 def expect(what, found, wanted):
@@ -64,7 +66,7 @@ with tempfile.TemporaryDirectory() as folder:
             expect(f"at version 5, {change}", load(table), "COPY 0" if change in MATCHING else "55000")
 
         restored = ["rows_alone", "log_alone", "again"]
-        for table in restored:
+        for table in *restored, "early":
             db.execute(CREATE.format(table))
             load(table)
         db.execute("UPDATE log_alone_files SET storages = ''")
@@ -84,5 +86,16 @@ with tempfile.TemporaryDirectory() as folder:
             if change not in MATCHING:
                 expect(change, [load(table, days) for days in (1, 2)], ["55000"] * 2)
                 db.execute(f"ALTER TABLE {table}_files SET (file_log_of = 'public.{table}')")
-            expect(f"after {change}, the log", [load(table), rig.attempt(db, f"TRUNCATE {table}_files")], ["COPY 0", "2BP01"])
+            loaded = "COPY 1" if "DELETE" in change else "COPY 0"
+            expect(f"after {change}, the log", [load(table), rig.attempt(db, f"TRUNCATE {table}_files")], [loaded, "2BP01"])
+
+        # The log is adopted after the moment, and so goes with the table and does not come back with it.
+        expect("an adoption", load("early", 2), "COPY 1")
+        restore("early")
+        expect("a restore from before the adoption", [load("early"), load("early_0", log="early_files")], ["55000"] * 2)
+        db.execute(f"DROP TABLE early; CREATE TABLE early CLONE early FOR SYSTEM_TIME AS OF '{moment}'")
+        expect("a clone from before the adoption", load("early"), "55000")
+        cluster.command("restore", "--from", archive, "--at", moment, "--table", "early_files").check_returncode()
+        db.execute("ALTER TABLE early_files SET (file_log_of = early)")
+        expect("the log of that moment", [load("early", "*"), rig.attempt(db, "TABLE early ORDER BY 1")], ["COPY 1", [(1,), (2,)]])
 rig.verdict(bool(wrong), "\n".join(wrong) or "each log was adopted or refused")
