@@ -88,7 +88,7 @@ pub async fn rebalance(cluster: &maintenance::Options, options: &Options) -> Res
 pub async fn retire(options: &maintenance::Options, name: &str) -> Result<()> {
     let maintenance = options.open()?;
     let host = maintenance.cluster.config.host_named(name)?;
-    let status = await_status(options, "a leader", |_| Vec::new()).await?;
+    await_status(options, "a leader", |_| Vec::new()).await?;
     replan(&maintenance, Vec::new(), Some(host)).await?;
     let obstacles = |Status { placement, .. }: &Status| {
         if placement.awaits_only_absent_hosts { Vec::new() } else { placement.moving.clone() }
