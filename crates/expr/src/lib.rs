@@ -87,4 +87,5 @@ pub use typing::{
     operand_types, spell_casts_to_text, split_scales, text_of_key, type_behind_key, unify,
 };
 pub use unnest::Unnester;
+pub use value_formats::text::read_bool;
 pub use value_formats::{Format, MAX_NAME_BYTES, ValueReader, ValueWriter};
