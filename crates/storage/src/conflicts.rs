@@ -11,10 +11,10 @@ use std::sync::Arc;
 
 use columnar::RowSet;
 use disk::PageFile;
-use model::{CommitNumber, Result, SqlError, SqlState};
+use model::{CommitNumber, Result};
 
 use crate::fate::{LATEST, Lookup, Since, add_rows};
-use crate::moves::MovedRows;
+use crate::moves::{MovedRows, concurrent_update};
 use crate::write_set::TableWrites;
 
 /// Fails if a committed row that these writes delete has been deleted since. Unless it `follows_sorts`, it passes a
@@ -53,8 +53,4 @@ pub(crate) fn reconcile(
     }
     writes.drop_emptied_files();
     Ok(())
-}
-
-pub(crate) fn concurrent_update() -> SqlError {
-    SqlError::new(SqlState::SERIALIZATION_FAILURE, "could not serialize access due to concurrent update")
 }

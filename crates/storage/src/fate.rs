@@ -15,9 +15,8 @@ use model::{CommitNumber, Result};
 use roaring::{RoaringBitmap, RoaringTreemap};
 
 use crate::FileId;
-use crate::conflicts::concurrent_update;
 use crate::manifest::Entry;
-use crate::moves::{Move, MovedRows, Rows};
+use crate::moves::{Move, MovedRows, Rows, concurrent_update};
 
 /// Later than every commit.
 pub(crate) const LATEST: CommitNumber = CommitNumber(u64::MAX);

@@ -19,7 +19,6 @@ use model::{Result, SqlError, SqlState};
 use nix::fcntl::{OFlag, PosixFadviseAdvice, posix_fadvise};
 use parking_lot::Mutex;
 
-use crate::mending::Loss;
 use crate::{Disk, FileId, FileRecord, UndoLog, disk};
 
 const MAX_OPEN_FILES: usize = 256;
@@ -43,6 +42,21 @@ pub enum Condition {
     Sound,
     /// Its bad blocks are read from another copy until it has been replaced.
     Damaged,
+}
+
+/// What a copy was last found to lack of a damaged file.
+#[derive(Clone, Copy)]
+pub(crate) enum Loss {
+    /// No copy supplied the footer, without which no block can be read.
+    Everything,
+    /// A digest of the bad blocks' offsets.
+    Blocks(u32),
+}
+
+impl Loss {
+    pub fn of(offsets: &[u64]) -> Loss {
+        Loss::Blocks(crc32fast::hash(&Vec::from_iter(offsets.iter().flat_map(|offset| offset.to_le_bytes()))))
+    }
 }
 
 pub struct Files {

@@ -6,11 +6,12 @@
 //!
 //! Invariant: the limit leaves room for a copy to take another's manifest, which shares with its own all that they both have.
 
+use bytes::Bytes;
 use model::{SqlError, SqlState};
 
 use crate::compaction::{FILES_WORTH_MERGING, TINY_BYTES};
 use crate::manifest::{Entry, Manifest};
-use crate::write_set::TableWrites;
+use crate::write_set::{TableWrites, WriteSet};
 
 const TABLE_BYTES: usize = 600;
 const FILE_BYTES: usize = 600;
@@ -119,5 +120,15 @@ impl Footprint {
         SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, "a segment has no memory to keep track of more changes")
             .detail(format!("It has {files} files, and {deletes} deletes that some transaction does not see."))
             .hint("End long transactions, drop tables or partitions, or raise segment_memory.")
+    }
+}
+
+impl WriteSet {
+    /// Estimates the memory that it takes once it is placed.
+    pub(crate) fn resident_bytes(&self) -> usize {
+        let inline: usize = self.files().filter_map(|file| file.inline.as_ref()).map(Bytes::len).sum();
+        let mut footprint = Footprint::default();
+        self.tables.values().for_each(|writes| footprint.add_writes(writes));
+        inline + footprint.bytes()
     }
 }

@@ -17,7 +17,7 @@ use crate::log::{Identity, Record};
 use crate::manifest::{Entry, Settled};
 use crate::moves::Move;
 use crate::permutation::Permutation;
-use crate::scrub::ScrubState;
+use crate::scrub_state::ScrubState;
 use crate::transaction::{Bundle, Change, WorkUpdate};
 use crate::undo::{ChunkId, Footer, Undo};
 use crate::write_set::{Successor, TableWrites};

@@ -16,10 +16,10 @@ use model::version::FormatVersion;
 use model::{ClusterId, CommitNumber, SegmentId, StorageId, TxnId};
 use xxhash_rust::xxh3::Xxh3;
 
-use crate::long_records;
 use crate::manifest::Entry;
 use crate::write_set::MAX_WRITE_SET_BYTES;
 use crate::{WriteSet, WriteSetPart};
+use crate::{hashed_encoding, long_records};
 
 const FRAME_HEADER_BYTES: u64 = 12;
 /// No record that is appended is longer. Those of a checkpoint may be.
@@ -80,7 +80,7 @@ impl End {
     pub fn write(&mut self, out: &mut impl io::Write, record: &Record) -> io::Result<()> {
         let seed = self.hash;
         let mut payload = Vec::new();
-        let (length, hash) = long_records::encode(record, seed, |piece| {
+        let (length, hash) = hashed_encoding::encode(record, seed, |piece| {
             if payload.len() <= LONG_RECORD_BYTES {
                 payload.extend_from_slice(piece);
             }
@@ -93,7 +93,7 @@ impl End {
         if payload.len() == length as usize {
             return out.write_all(&payload);
         }
-        let written = long_records::encode(record, seed, |piece| out.write_all(piece))?;
+        let written = hashed_encoding::encode(record, seed, |piece| out.write_all(piece))?;
         if written == (length, hash) { Ok(()) } else { Err(io::Error::other("a record changed while it was written")) }
     }
 }

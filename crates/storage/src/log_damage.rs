@@ -12,7 +12,7 @@ use crate::file_counts::FileCounts;
 use crate::log::Reader;
 use crate::log_writer::Work;
 use crate::manifest::Entry;
-use crate::scrub::ScrubState;
+use crate::scrub_state::ScrubState;
 use crate::store::Store;
 use crate::{FileId, quarantine};
 

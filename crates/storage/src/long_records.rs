@@ -1,4 +1,4 @@
-//! Writes and reads a record of the log without having all of it in memory.
+//! Reads a record of the log without having all of it in memory. [`crate::hashed_encoding`] writes it so.
 //!
 //! A checkpoint has one record for each file, with every delete that the horizon has not passed. Those can come to two
 //! bytes for each of a hundred million rows. The decoder needs its input whole, so such a record is taken apart first:
@@ -8,8 +8,7 @@
 
 use std::io::{self, Read, Take};
 
-use model::codec::{self, CodecError, Encoder, Format};
-use xxhash_rust::xxh3::Xxh3;
+use model::codec::{self, CodecError};
 
 use crate::log::Record;
 
@@ -24,37 +23,6 @@ const TAG: u8 = 6;
 /// The numbers that [`crate::format`] gives to `Record::Entry`, and to `Entry::deletes`.
 const ENTRY_VARIANT: u64 = 1;
 const DELETES_FIELD: u64 = 5;
-
-/// Gives `consume` the record's encoding piece by piece. Returns its length and its hash.
-pub(crate) fn encode(
-    record: &impl Format,
-    seed: u64,
-    consume: impl FnMut(&[u8]) -> io::Result<()>,
-) -> io::Result<(u32, u64)> {
-    let mut encoder = Encoder::new(Pieces { consume, length: 0, hasher: Xxh3::with_seed(seed), failure: None });
-    let outcome = record.encode(&mut encoder);
-    let Pieces { length, hasher, failure, .. } = encoder.into_writer();
-    // The writer's own error tells a full disk, which is worth waiting for.
-    outcome.map_err(|error| failure.unwrap_or_else(|| io::Error::other(error.to_string())))?;
-    Ok((u32::try_from(length).map_err(io::Error::other)?, hasher.digest()))
-}
-
-struct Pieces<F> {
-    consume: F,
-    length: usize,
-    hasher: Xxh3,
-    failure: Option<io::Error>,
-}
-
-impl<F: FnMut(&[u8]) -> io::Result<()>> codec::Write for Pieces<F> {
-    type Error = io::ErrorKind;
-
-    fn write_all(&mut self, piece: &[u8]) -> Result<(), io::ErrorKind> {
-        self.length += piece.len();
-        self.hasher.update(piece);
-        (self.consume)(piece).map_err(|error| self.failure.insert(error).kind())
-    }
-}
 
 /// Decodes a record that begins with `bytes`, and goes on to the end of `input`.
 pub(crate) fn decode_whole(mut bytes: Vec<u8>, input: &mut Take<impl Read>) -> io::Result<Result<Record, CodecError>> {

@@ -12,24 +12,10 @@ use bytes::Bytes;
 use columnar::{BlockChecksum, Deleted, VisibleFile};
 use model::{Result, SqlError, SqlState};
 
+use crate::files::Loss;
 use crate::{Condition, FileRecord, Files, Store};
 
 type Block = (Range<u64>, BlockChecksum);
-
-/// What a copy was last found to lack of a damaged file.
-#[derive(Clone, Copy)]
-pub(crate) enum Loss {
-    /// No copy supplied the footer, without which no block can be read.
-    Everything,
-    /// A digest of the bad blocks' offsets.
-    Blocks(u32),
-}
-
-impl Loss {
-    fn of(offsets: &[u64]) -> Loss {
-        Loss::Blocks(crc32fast::hash(&Vec::from_iter(offsets.iter().flat_map(|offset| offset.to_le_bytes()))))
-    }
-}
 
 impl Files {
     /// Replaces each bad block that another copy has sound. Fails unless the file is then whole.

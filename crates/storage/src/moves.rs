@@ -7,10 +7,9 @@ use std::sync::Arc;
 
 use columnar::{RowSet, VisibleFile};
 use disk::PageFile;
-use model::{Result, SqlError};
+use model::{Result, SqlError, SqlState};
 use roaring::{RoaringBitmap, RoaringTreemap};
 
-use crate::conflicts::concurrent_update;
 use crate::permutation::Permutation;
 use crate::{FileId, FileRecord};
 
@@ -124,4 +123,8 @@ pub(crate) fn rows_at(
 
 fn order_forgotten() -> SqlError {
     concurrent_update().detail("The table was sorted after the transaction began, and a segment has restarted since.")
+}
+
+pub(crate) fn concurrent_update() -> SqlError {
+    SqlError::new(SqlState::SERIALIZATION_FAILURE, "could not serialize access due to concurrent update")
 }

@@ -22,7 +22,7 @@ use crate::fate::{self, LATEST, all_rows};
 use crate::footprint::Footprint;
 use crate::footprint_shares::{Admitted, Writer};
 use crate::manifest::{Listing, Manifest};
-use crate::moves::Move;
+use crate::moves::{Move, concurrent_update};
 use crate::past::PastFile;
 use crate::permutation::PermutationBuilder;
 use crate::transaction::{Crowd, Transaction};
@@ -459,7 +459,7 @@ impl Statement {
         self.with_transaction(|transaction, manifest| {
             let committed = manifest.entry(storage, id).map(|entry| &entry.file);
             let record = committed.or_else(|| transaction.files().find(|file| file.id == id));
-            record.cloned().ok_or_else(conflicts::concurrent_update)
+            record.cloned().ok_or_else(concurrent_update)
         })
     }
 
@@ -520,7 +520,7 @@ impl Statement {
         // The transaction deleted rows from a file that this snapshot no longer lists. If the file was compacted, those
         // rows would reappear in its replacement.
         if !own.deleted.is_empty() {
-            return Err(conflicts::concurrent_update());
+            return Err(concurrent_update());
         }
         Ok(Listing { ids, files: files.into() })
     }

@@ -26,7 +26,7 @@ use crate::log_writer::{LogTask, LogWriter, Progress, Work};
 use crate::manifest::Entry;
 use crate::pressure::Pressure;
 use crate::recovery::{Checkpoint, Found};
-use crate::scrub::ScrubState;
+use crate::scrub_state::ScrubState;
 use crate::settling;
 use crate::transaction::Transaction;
 use crate::{Condition, Disk, FileRecord, Files, Identity, OtherCopy, Recovered, Settings, permutation, quarantine};

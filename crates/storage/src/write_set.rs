@@ -3,16 +3,14 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use columnar::RowSet;
 use disk::PageFile;
 use model::{CommitNumber, Result, SqlError, StorageId, TxnId};
 use protocol::{Label, WriteSetDigest};
 use roaring::RoaringBitmap;
 
-use crate::footprint::Footprint;
 use crate::moves::Move;
-use crate::{FileId, FileRecord, long_records};
+use crate::{FileId, FileRecord, hashed_encoding};
 
 /// The most that one message or one appended record holds of a transaction.
 pub(crate) const MAX_WRITE_SET_BYTES: usize = 32 << 20;
@@ -126,7 +124,7 @@ pub struct WriteSet {
 
 impl WriteSet {
     pub fn digest(&self) -> Result<WriteSetDigest> {
-        let (_, hash) = long_records::encode(&WriteSet { label: None, ..self.clone() }, 0, |_| Ok(()))
+        let (_, hash) = hashed_encoding::encode(&WriteSet { label: None, ..self.clone() }, 0, |_| Ok(()))
             .map_err(|error| SqlError::internal(format!("cannot encode a write set: {error}")))?;
         Ok(WriteSetDigest(hash))
     }
@@ -134,14 +132,6 @@ impl WriteSet {
     /// Lets its zones and bitmaps leave memory. May write to the disk.
     pub(crate) fn place(&self, pages: &Arc<PageFile>) {
         self.tables.values().for_each(|writes| writes.place(pages));
-    }
-
-    /// Estimates the memory that it takes once it is placed.
-    pub(crate) fn resident_bytes(&self) -> usize {
-        let inline: usize = self.files().filter_map(|file| file.inline.as_ref()).map(Bytes::len).sum();
-        let mut footprint = Footprint::default();
-        self.tables.values().for_each(|writes| footprint.add_writes(writes));
-        inline + footprint.bytes()
     }
 
     /// Its new files, and the bases of those that are patches.
