@@ -12,7 +12,7 @@ use plan::Columns;
 use plan::logical::{JoinKind, Logical};
 
 use super::flatten::Flat;
-use super::{Set, members};
+use super::relation_set::{Set, members};
 use crate::rewrite::is_cheap_to_repeat;
 use crate::scalar::{ColumnSet, ids, rename};
 

@@ -10,9 +10,10 @@ use plan::physical::{self, FilterBasis, HotKeys, Join, JoinKey, Operator, Runtim
 
 use super::graph::{Condition, Operand};
 use super::placement::{FilterSite, LARGE_MOTION_ROWS, Placement, build_sides};
+use super::relation_set::{is_within, members};
 use super::search::{Candidate, CandidateId, Search, Step};
 use super::split::{DROPPED_NULLS, LEFT, RIGHT, Split, needs_a_match};
-use super::{is_within, members, transfer};
+use super::transfer;
 use crate::estimate::Profile;
 use crate::feedback::JoinChoice;
 use crate::locus::Sites;

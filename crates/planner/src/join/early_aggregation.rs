@@ -13,7 +13,7 @@ use itertools::Itertools;
 use plan::logical::JoinKind;
 
 use super::graph::{Graph, Relation};
-use super::{Set, is_within};
+use super::relation_set::{Set, is_within};
 use crate::cost::{self, Volume};
 use crate::estimate::{ColumnProfile, combinations, expected_distinct};
 use crate::place::PendingAggregate;

@@ -10,9 +10,9 @@ use itertools::Itertools;
 use model::{Rule, Rules};
 
 use super::graph::Graph;
+use super::relation_set::{Set, members};
 use super::search::Search;
 use super::split::Split;
-use super::{Set, members};
 
 /// Trying one pair takes about as long as joining a hundred rows, so this keeps the search to about 1% of the query.
 const ROWS_PER_PAIR: f64 = 10_000.0;

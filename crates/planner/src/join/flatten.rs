@@ -9,7 +9,7 @@ use model::{Rule, Rules};
 use plan::Columns;
 use plan::logical::{JoinKind, Logical};
 
-use super::Set;
+use super::relation_set::Set;
 use crate::place::{is_join_tree, is_movable};
 use crate::scalar::{ids, substitute};
 

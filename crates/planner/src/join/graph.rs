@@ -16,8 +16,8 @@ use plan::physical::{HotKeys, Operator};
 
 use super::flatten::{Flat, Leaf, Projections};
 use super::limits::Limit;
+use super::relation_set::{Set, is_within, members};
 use super::split::Split;
-use super::{Set, is_within, members};
 use crate::cost::{self, Volume};
 use crate::estimate::{ColumnProfile, Profile};
 use crate::feedback::{HotValues, ResultId};

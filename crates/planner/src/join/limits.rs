@@ -8,8 +8,8 @@ use expr::{ColumnId, Expr};
 use model::Value;
 use plan::lookup;
 
-use super::Set;
 use super::graph::Graph;
+use super::relation_set::Set;
 use super::split::{LEFT, RIGHT};
 use crate::estimate::position;
 use crate::scalar::{ColumnSet, uncast};

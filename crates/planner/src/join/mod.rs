@@ -17,6 +17,7 @@ mod magic_sets;
 mod outer_chains;
 mod packing;
 mod placement;
+mod relation_set;
 mod rough_size;
 mod search;
 mod split;
@@ -28,21 +29,6 @@ use plan::logical::Logical;
 
 use crate::place::{Joined, PendingAggregate, Planner};
 use crate::scalar::ColumnSet;
-
-/// Some of a graph's relations, one bit for each.
-type Set = u64;
-
-fn members(mut set: Set) -> impl Iterator<Item = usize> {
-    std::iter::from_fn(move || {
-        let member = (set != 0).then(|| set.trailing_zeros() as usize);
-        set &= set.wrapping_sub(1);
-        member
-    })
-}
-
-fn is_within(part: Set, whole: Set) -> bool {
-    part & !whole == 0
-}
 
 /// `early_aggregation` is the grouping that will be applied to the result, if part of it may be done early.
 /// A tree without any join is a graph of one relation, for which only that choice is left.

@@ -12,7 +12,7 @@ use model::{Layout, Type};
 use plan::logical::JoinKind;
 
 use super::graph::{Graph, Operand};
-use super::is_within;
+use super::relation_set::is_within;
 use super::split::{Key, RIGHT, Split};
 use crate::estimate::ColumnProfile;
 

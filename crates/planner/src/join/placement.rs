@@ -12,8 +12,8 @@ use tinyvec::ArrayVec;
 
 use super::graph::{Condition, Graph, Operand};
 use super::packing::{self, PackedSize};
+use super::relation_set::{is_within, members};
 use super::split::{Key, LEFT, RIGHT, Split};
-use super::{is_within, members};
 use crate::Options;
 use crate::cost::{self, Volume};
 use crate::locus::{Locus, MAX_KEYS, Sites};

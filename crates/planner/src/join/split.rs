@@ -4,7 +4,7 @@ use itertools::Itertools;
 use plan::logical::JoinKind;
 
 use super::graph::{Condition, Graph, Operand};
-use super::{Set, is_within};
+use super::relation_set::{Set, is_within};
 use crate::estimate::{combinations, surviving};
 use crate::feedback::HotValues;
 

@@ -18,8 +18,8 @@ use model::{MotionId, Rule};
 use plan::logical;
 use plan::physical::{FilterBasis, JoinKey, JoinKind, Operator, Prefilter, RuntimeFilter};
 
-use super::is_within;
 use super::placement::{FilterSite, Placement};
+use super::relation_set::is_within;
 use super::search::{Candidate, CandidateId, Search, Step};
 use super::split::{LEFT, RIGHT, Split};
 use crate::cost::{self, Volume};
