@@ -24,6 +24,10 @@ pub const FUNCTIONS: &[Overload] = &[
     }),
     function("length octet_length", &[Bytea], Int4, |r| ok(r.bytes(0).len())).infallible(),
     function("bit_length", &[Bytea], Int4, |r| ok(r.bytes(0).len() * 8)),
+    function("bit_count", &[Bytea], Int8, |r| {
+        ok(r.bytes(0).iter().map(|byte| i64::from(byte.count_ones())).sum::<i64>())
+    })
+    .infallible(),
     function("substring substr", &[Bytea, Int4, Int4], Bytea, |r| {
         let (skip, take) = span(r.int(1), (r.count() > 2).then(|| r.int(2)))?;
         let rest = r.bytes(0).get(skip..).unwrap_or_default();

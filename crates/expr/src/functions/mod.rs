@@ -375,7 +375,7 @@ pub fn has_function(name: &str) -> bool {
 pub(crate) fn is_known_but_absent(name: &str, types: &[Type]) -> bool {
     const PREFIXES: &str = "array_fill array_to_ts json_populate_ jsonb_populate_ json_to_ts jsonb_to_ts jsonb_path_ xml to_ts ts_ txid_ pg_sleep_";
     const NAMES: &str = "acosd asind atan2d atand cosd cotd current_time get_bit \
-        normalize set_bit setseed sind tand timeofday to_ascii unistr bit_count current_query daterange int4range \
+        normalize set_bit setseed sind tand timeofday to_ascii unistr current_query daterange int4range \
         int8range numrange tsrange tstzrange has_language_privilege has_parameter_privilege has_tablespace_privilege \
         has_type_privilege is_normalized lo_create \
         lo_from_bytea lo_get lo_put lo_unlink phraseto_tsquery plainto_tsquery query_to_xml \
