@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::io::Read;
+use std::io::{Read, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
@@ -77,6 +77,11 @@ pub fn parse_size(text: &str) -> Result<ByteSize, String> {
     text.parse().map_err(|error: model::SqlError| error.message.clone())
 }
 
+/// Prints a line. The cluster is up even if nobody reads it, as under `| head -1`, so a failure is ignored.
+macro_rules! say {
+    ($($line:tt)*) => { writeln!(std::io::stdout(), $($line)*).unwrap_or_default() };
+}
+
 pub async fn detached(options: &Options) -> Result<()> {
     announce(&up(options).await?, &options.dir)
 }
@@ -85,7 +90,7 @@ pub async fn detached(options: &Options) -> Result<()> {
 pub async fn in_foreground(options: &Options) -> Result<()> {
     let run = async {
         announce(&up(options).await?, &options.dir)?;
-        println!("Ctrl-C stops it too.");
+        say!("Ctrl-C stops it too.");
         let cluster = ClusterFolder::open(&options.dir)?;
         while cluster.hosts.iter().any(|(_, folder)| folder.pid_of(Process::Host).is_some()) {
             sleep(Duration::from_millis(500)).await;
@@ -101,22 +106,22 @@ pub async fn in_foreground(options: &Options) -> Result<()> {
 }
 
 fn announce(status: &Status, dir: &Path) -> Result<()> {
-    println!("Ledgerline is up. Connect with:\n\n    psql \"{}\"\n", status.dsn);
-    println!("To spread many clients over the coordinators, give them {}\n", status.balanced_dsn);
+    say!("Ledgerline is up. Connect with:\n\n    psql \"{}\"\n", status.dsn);
+    say!("To spread many clients over the coordinators, give them {}\n", status.balanced_dsn);
     let ClusterFolder { config, secrets, .. } = ClusterFolder::open(dir)?;
     if config.requires_authentication() {
-        println!("The first password is in {}", secrets.password_file().display());
+        say!("The first password is in {}", secrets.password_file().display());
     } else {
-        println!("Other users of this machine need a password. The first is in {}", secrets.password_file().display());
+        say!("Other users of this machine need a password. The first is in {}", secrets.password_file().display());
     }
     if config.encrypts_clients() {
-        println!("Clients can verify its certificate by {}", secrets.authority_file().display());
+        say!("Clients can verify its certificate by {}", secrets.authority_file().display());
     }
     if !status.layout.planned_moves().is_empty() || status.layout.has_grown() || status.placement.has_rows_to_move {
-        println!("Rows or copies are moving. `ledgerline rebalance --dir {}` shows how far they are.", dir.display());
+        say!("Rows or copies are moving. `ledgerline rebalance --dir {}` shows how far they are.", dir.display());
     }
-    println!("Its console is at {}", status.console);
-    println!("`ledgerline down --dir {}` stops it.", dir.display());
+    say!("Its console is at {}", status.console);
+    say!("`ledgerline down --dir {}` stops it.", dir.display());
     Ok(())
 }
 
