@@ -17,7 +17,7 @@ use spill::{SpillBlocks, Spills};
 
 use crate::borrowing::borrow_spare;
 use crate::file::{BlockChecksum, Extent};
-use crate::time_order::{BlockOrder, Place};
+use crate::time_order::{BlockOrder, ColumnPart};
 
 const WAITING_BYTES: usize = 32 << 20;
 /// So much may wait in memory without being borrowed.
@@ -62,7 +62,7 @@ struct Pieces {
     /// Where each piece that has been written is in the file.
     offsets: Vec<u32>,
     /// The place and the length of each later piece. Their bytes are in `staged`, and then in `loose`.
-    waiting: Vec<(Place, usize)>,
+    waiting: Vec<(ColumnPart, usize)>,
     waiting_bytes: usize,
     staged: Vec<Staged>,
     loose: Vec<Box<[u8]>>,
@@ -88,7 +88,7 @@ impl Chunks {
         }
     }
 
-    pub fn push(&mut self, column: usize, place: Place, bytes: &[u8]) -> Result<Extent> {
+    pub fn push(&mut self, column: usize, place: ColumnPart, bytes: &[u8]) -> Result<Extent> {
         let pieces = &mut self.columns[column];
         let extent = Extent::of(pieces.offsets.len() + pieces.waiting.len(), bytes)?;
         pieces.waiting.push((place, bytes.len()));

@@ -26,7 +26,7 @@ use crate::footer::{BlockEntry, ColumnIndex, Footer};
 use crate::key_index::{KeyIndexBuilder, Stripes};
 use crate::sketch::{Sketch, SketchBuilder};
 use crate::strings::Strings;
-use crate::time_order::{BlockOrder, Place};
+use crate::time_order::{BlockOrder, ColumnPart};
 use crate::waiting::Waiting;
 use crate::write_options::WriteOptions;
 use crate::zone::Zone;
@@ -257,7 +257,7 @@ impl<W: Write> FileWriter<W> {
             column.string_bytes.take_if(|_| is_small);
             column.text.close_dictionary(&mut self.context);
             column.store_finished_dictionary(position, blocks, &mut self.chunks)?;
-            let mut push = |bytes: &[u8]| self.chunks.push(position, Place::PagesBefore(blocks), bytes);
+            let mut push = |bytes: &[u8]| self.chunks.push(position, ColumnPart::PagesBefore(blocks), bytes);
             column.vocabulary = column.text.vocabulary().map(|bytes| push(&bytes)).transpose()?;
         }
         self.chunks.finish(&mut self.out)?;
@@ -351,7 +351,7 @@ impl<W: Write> FileWriter<W> {
             });
             dictionary_bytes += column.text.dictionary_bytes();
             column.store_finished_dictionary(position, number, &mut self.chunks)?;
-            column.add_block(&plain, self.chunks.push(position, Place::Block(number), encoded)?);
+            column.add_block(&plain, self.chunks.push(position, ColumnPart::Block(number), encoded)?);
             self.chunks.order.add(position, plain.zone);
             self.sketch.count(position, &plain, column.text.new_entries());
             let distinct = || self.sketch.distinct_values(position);
@@ -439,7 +439,7 @@ impl ColumnWriter {
     fn store_finished_dictionary(&mut self, position: usize, end_block: usize, chunks: &mut Chunks) -> Result<()> {
         if let Some(pages) = self.text.finished.take() {
             chunks.order.end_dictionary(end_block);
-            let push = |page: &[u8]| chunks.push(position, Place::PagesBefore(end_block), page);
+            let push = |page: &[u8]| chunks.push(position, ColumnPart::PagesBefore(end_block), page);
             self.paged_dictionaries.push(pages.store(end_block, push)?);
         }
         Ok(())

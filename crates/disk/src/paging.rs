@@ -67,9 +67,9 @@ impl PageFile {
         decoded
     }
 
-    fn page<T: Format>(self: &Arc<Self>, value: &T) -> Option<Place<T>> {
+    fn page<T: Format>(self: &Arc<Self>, value: &T) -> Option<Residence<T>> {
         let bytes = codec::to_bytes(value).ok()?;
-        self.write(&bytes).ok().map(Place::Paged)
+        self.write(&bytes).ok().map(Residence::Paged)
     }
 
     fn keep(self: &Arc<Self>, bytes: usize) -> Option<Share> {
@@ -147,9 +147,9 @@ impl Drop for Slot {
 }
 
 /// It is encoded as its value, wherever that is.
-pub struct Pageable<T>(RwLock<Place<T>>);
+pub struct Pageable<T>(RwLock<Residence<T>>);
 
-enum Place<T> {
+enum Residence<T> {
     Unplaced(Arc<T>),
     Kept { value: Arc<T>, _share: Share },
     Paged(Slot),
@@ -157,11 +157,11 @@ enum Place<T> {
 
 impl<T> Pageable<T> {
     pub fn new(value: T) -> Self {
-        Self(RwLock::new(Place::Unplaced(Arc::new(value))))
+        Self(RwLock::new(Residence::Unplaced(Arc::new(value))))
     }
 
     pub fn is_placed(&self) -> bool {
-        !matches!(*self.0.read(), Place::Unplaced(_))
+        !matches!(*self.0.read(), Residence::Unplaced(_))
     }
 }
 
@@ -175,19 +175,19 @@ impl<T: Format> Pageable<T> {
     /// May read the disk.
     pub fn get(&self) -> Result<Arc<T>> {
         match &*self.0.read() {
-            Place::Unplaced(value) | Place::Kept { value, .. } => Ok(value.clone()),
-            Place::Paged(slot) => slot.read().map(Arc::new).map_err(|error| slot.fail(error)),
+            Residence::Unplaced(value) | Residence::Kept { value, .. } => Ok(value.clone()),
+            Residence::Paged(slot) => slot.read().map(Arc::new).map_err(|error| slot.fail(error)),
         }
     }
 
     /// If the disk will not take it, it stays unplaced.
     pub fn place(&self, pages: &Arc<PageFile>, held_bytes: impl FnOnce(&T) -> usize) {
         let value = match &*self.0.read() {
-            Place::Unplaced(value) => value.clone(),
+            Residence::Unplaced(value) => value.clone(),
             _ => return,
         };
         let place = match pages.keep(held_bytes(&value)) {
-            Some(share) => Some(Place::Kept { value, _share: share }),
+            Some(share) => Some(Residence::Kept { value, _share: share }),
             None => pages.page(&*value),
         };
         if let Some(place) = place {
@@ -199,8 +199,8 @@ impl<T: Format> Pageable<T> {
 impl<T: Format> Format for Pageable<T> {
     fn encode<W: Write>(&self, encoder: &mut Encoder<W>) -> Result<(), EncodeError<W>> {
         let encoding = match &*self.0.read() {
-            Place::Unplaced(value) | Place::Kept { value, .. } => return value.encode(encoder),
-            Place::Paged(slot) => slot.encoding().map_err(|error| EncodeError::<W>::message(slot.fail(error)))?,
+            Residence::Unplaced(value) | Residence::Kept { value, .. } => return value.encode(encoder),
+            Residence::Paged(slot) => slot.encoding().map_err(|error| EncodeError::<W>::message(slot.fail(error)))?,
         };
         encoder.writer_mut().write_all(&encoding).map_err(EncodeError::<W>::write)
     }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use expr::{Column, Expr};
 use model::{ObjectId, Value};
 
-use crate::invocation::{CallKey, CallResult, EarlierEffect, Invocation, Place, Repeats};
+use crate::invocation::{CallKey, CallResult, EarlierEffect, ExprSite, Invocation, Repeats};
 use crate::mentions::ClosedCall;
 use crate::node_id::NodeId;
 use crate::variables::Variables;
@@ -59,8 +59,8 @@ pub(crate) struct Calls {
     /// The statement's own expressions that PostgreSQL would compute exactly once.
     pub computed_once: HashSet<NodeId>,
     /// Those so far that depend on a setting, with the results that the session has given, or else with their values.
-    pub computed: HashMap<Place, Value>,
-    pub uncomputed: Vec<(Place, Expr)>,
+    pub computed: HashMap<ExprSite, Value>,
+    pub uncomputed: Vec<(ExprSite, Expr)>,
     /// Each value that such a result has replaced so far, with that result.
     pub replaced: Vec<(Expr, Expr)>,
     /// The functions that are being inlined, outermost first.

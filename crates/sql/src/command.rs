@@ -8,7 +8,7 @@ use model::catalog::{ForeignKeyOptions, Identity, IndexMethod, Key, ObjectClass,
 use model::{LockMode, ObjectId, Position, RoleId, SqlError, Type, Value};
 
 use crate::database_command::DatabaseAction;
-use crate::invocation::{CallResult, EarlierValues, Place};
+use crate::invocation::{CallResult, EarlierValues, ExprSite};
 use crate::partition_command::PartitionCommand;
 use crate::policy_command::PolicyStatement;
 use crate::routine_command::{CreateRoutine, RoutineAlteration, RoutineName};
@@ -541,7 +541,7 @@ pub struct Parsed {
     /// What its calls have given so far, in the order in which binding meets them.
     pub(crate) results: Vec<CallResult>,
     pub(crate) later_results: HashMap<crate::CallKey, CallResult>,
-    pub(crate) earlier_values: HashMap<Place, Value>,
+    pub(crate) earlier_values: HashMap<ExprSite, Value>,
     /// The time zone and clock by which its literals are read, if it was prepared.
     pub(crate) prepared_in: Option<Arc<expr::Context>>,
     /// Set if no more of its rows will be read.

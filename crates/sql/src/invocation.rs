@@ -78,14 +78,14 @@ pub struct Invocation {
 /// The expressions to the left of a call that depend on a setting which it may change.
 #[derive(Clone, Debug)]
 pub struct EarlierValues {
-    pub(crate) places: Vec<Place>,
+    pub(crate) places: Vec<ExprSite>,
     /// Gives one row, with a value for each.
     pub query: Query,
 }
 
 /// Names an expression in every binding of its statement.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub(crate) enum Place {
+pub(crate) enum ExprSite {
     Written(NodeId),
     /// The same, cast to the type of the column that it is stored in.
     Assigned(NodeId),

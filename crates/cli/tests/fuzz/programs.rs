@@ -5,7 +5,7 @@
 use crate::dice::Dice;
 
 #[derive(Clone, Copy)]
-struct Place {
+struct Nesting {
     depth: usize,
     is_in_loop: bool,
     /// A query may stand only where no loop or handler is around it.
@@ -13,7 +13,7 @@ struct Place {
 }
 
 pub fn statement(dice: &Dice) -> String {
-    let body = steps(dice, Place { depth: 0, is_in_loop: false, may_query: true });
+    let body = steps(dice, Nesting { depth: 0, is_in_loop: false, may_query: true });
     let options = dice.pick(&["", "STABLE", "STRICT", "STABLE STRICT"]);
     let call = format!("made({}, {})", dice.pick(&["k", "id", "v"]), dice.pick(&["k", "v", "v % 5", "3"]));
     let table = dice.pick(&["few", "several", "many"]);
@@ -33,11 +33,11 @@ pub fn query_of(sql: &str) -> Option<&str> {
     Some(sql.split_once("FUNCTION made(")?.1.split_once("END $$; ")?.1)
 }
 
-fn steps(dice: &Dice, place: Place) -> String {
+fn steps(dice: &Dice, place: Nesting) -> String {
     dice.several(4, || step(dice, place)).join(" ")
 }
 
-fn step(dice: &Dice, place: Place) -> String {
+fn step(dice: &Dice, place: Nesting) -> String {
     let variable = || dice.pick(&["a", "b", "z", "y"]);
     let value = || {
         let operator = dice.pick(&["+", "-", "*", "+", "/"]);
@@ -46,8 +46,8 @@ fn step(dice: &Dice, place: Place) -> String {
     let condition = || {
         dice.pick(&[format!("{} > {}", value(), dice.below(9)), format!("{} IS NULL", variable()), "found".to_owned()])
     };
-    let inner = Place { depth: place.depth + 1, ..place };
-    let looping = Place { is_in_loop: true, may_query: false, ..inner };
+    let inner = Nesting { depth: place.depth + 1, ..place };
+    let looping = Nesting { is_in_loop: true, may_query: false, ..inner };
     match dice.below(if place.depth < 3 { 12 } else { 6 }) {
         0 => format!("IF {} THEN RETURN {}; END IF;", condition(), value()),
         1 if place.is_in_loop => format!("{} WHEN {};", dice.pick(&["EXIT", "CONTINUE"]), condition()),
@@ -76,7 +76,7 @@ fn step(dice: &Dice, place: Place) -> String {
         ),
         10 => format!(
             "BEGIN {} IF {} THEN RAISE 'no'; END IF; EXCEPTION WHEN division_by_zero THEN {} WHEN raise_exception THEN y := 5; END;",
-            steps(dice, Place { may_query: false, ..inner }),
+            steps(dice, Nesting { may_query: false, ..inner }),
             condition(),
             steps(dice, inner)
         ),

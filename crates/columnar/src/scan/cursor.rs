@@ -15,10 +15,10 @@ use memory::Reservation;
 use model::batch::BATCH_BYTES;
 use model::{Batch, Layout, Result, Rule, SqlError};
 
+use super::current_block::{ColumnState, CurrentBlock, Progress};
 use super::fetch::{FetchAhead, blocks_of, file_of, row_id};
 use super::filter::FilterState;
 use super::output::Output;
-use super::place::{ColumnState, Place, Progress};
 use super::ranges::KeyRange;
 use super::read_ahead::Taken;
 use super::reader::Ahead;
@@ -239,12 +239,12 @@ impl ScanCursor {
             self.reservation.require(needed)?;
         }
         let ahead = Ahead { blocks: &morsel.blocks[1..], bytes: self.read_bytes() };
-        let place = Place { scan: &self.scan, morsel: &morsel, stripe: None, block, ahead };
-        let end = row_id(file, place.first_row() + place.rows());
-        let count = ids.partition_point(|&id| id < end).min(place.slice_rows(&self.scan.output));
-        let positions = ids[..count].iter().map(|&id| id as u32 - place.first_row());
+        let current = CurrentBlock { scan: &self.scan, morsel: &morsel, stripe: None, block, ahead };
+        let end = row_id(file, current.first_row() + current.rows());
+        let count = ids.partition_point(|&id| id < end).min(current.slice_rows(&self.scan.output));
+        let positions = ids[..count].iter().map(|&id| id as u32 - current.first_row());
         let waited_before = disk::time_waited_for_disk();
-        let rows = place.decode(&mut self.columns, &self.scan.output, Some(&positions.collect()));
+        let rows = current.decode(&mut self.columns, &self.scan.output, Some(&positions.collect()));
         if disk::time_waited_for_disk() > waited_before {
             self.fetch_ahead.note_miss();
         }
@@ -294,27 +294,27 @@ impl ScanCursor {
         self.done += usize::from(is_new);
         let block = morsel.blocks[self.done - 1];
         let ahead = Ahead { blocks: &morsel.blocks[self.done..], bytes: self.read_bytes() };
-        let place = Place { scan, morsel, stripe: Some(&self.stripes[self.done - 1]), block, ahead };
+        let current = CurrentBlock { scan, morsel, stripe: Some(&self.stripes[self.done - 1]), block, ahead };
         if is_new && self.range.is_none() {
-            scan.rows_unread.fetch_sub(place.rows().into(), Relaxed);
+            scan.rows_unread.fetch_sub(current.rows().into(), Relaxed);
         }
         let mut piece = None;
-        if let Some(mut progress) = if is_new { place.begin() } else { self.unfinished.take() } {
-            self.awaited = place.select(&mut progress, self.range.as_ref(), &mut self.filters, &mut self.columns)?;
+        if let Some(mut progress) = if is_new { current.begin() } else { self.unfinished.take() } {
+            self.awaited = current.select(&mut progress, self.range.as_ref(), &mut self.filters, &mut self.columns)?;
             if self.awaited.is_some() {
                 self.unfinished = Some(progress);
                 return Ok(None);
             }
             let mut selection = progress.selection;
             selection.narrow();
-            if selection.count() > place.slice_rows(&scan.output) {
-                self.slices = place.slices(&scan.output, selection.list()).rev().collect();
+            if selection.count() > current.slice_rows(&scan.output) {
+                self.slices = current.slices(&scan.output, selection.list()).rev().collect();
             } else if selection.count() > 0 {
-                piece = Some(place.decode(&mut self.columns, &scan.output, selection.positions())?);
+                piece = Some(current.decode(&mut self.columns, &scan.output, selection.positions())?);
             }
         }
         if let Some(slice) = self.slices.pop() {
-            piece = Some(place.decode(&mut self.columns, &scan.output, Some(&slice))?);
+            piece = Some(current.decode(&mut self.columns, &scan.output, Some(&slice))?);
         }
         if self.slices.is_empty() {
             for column in &mut self.columns {

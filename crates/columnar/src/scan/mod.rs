@@ -8,6 +8,7 @@
 //! A scan reads still less if it is told that only its first rows are wanted ([`top_n`]), or only its [`totals`].
 //! A long one may be cut into [`round`]s, and may change its [`order`] for the sake of [`sharing`] the reads of another.
 
+mod current_block;
 mod cursor;
 mod dictionaries;
 mod fetch;
@@ -16,7 +17,6 @@ mod keeping;
 mod lookup;
 mod order;
 mod output;
-mod place;
 mod prune;
 mod ranges;
 mod read_ahead;

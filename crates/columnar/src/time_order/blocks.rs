@@ -16,7 +16,7 @@ const MIN_BLOCKS: usize = 8;
 
 /// What some bytes of a column belong to.
 #[derive(Clone, Copy)]
-pub(crate) enum Place {
+pub(crate) enum ColumnPart {
     Block(usize),
     /// They serve the blocks before this one.
     PagesBefore(usize),
@@ -74,19 +74,19 @@ impl BlockOrder {
     }
 
     /// A key by which to sort. The order must have been settled.
-    pub fn rank(&self, place: Place) -> (usize, i64, usize) {
+    pub fn rank(&self, place: ColumnPart) -> (usize, i64, usize) {
         let is_by_time = self.is_by_time.expect("the order is settled before it is used");
         let span_of = |block: usize| self.barriers.partition_point(|&end| end <= block);
         match place {
-            Place::Block(block) => (span_of(block), if is_by_time { self.latest[block] } else { 0 }, block),
-            Place::PagesBefore(end) => (span_of(end.saturating_sub(1)), i64::MAX, usize::MAX),
+            ColumnPart::Block(block) => (span_of(block), if is_by_time { self.latest[block] } else { 0 }, block),
+            ColumnPart::PagesBefore(end) => (span_of(end.saturating_sub(1)), i64::MAX, usize::MAX),
         }
     }
 
     /// For each place among so many blocks, the number of the arrival that takes it.
     pub fn arrivals(&self, blocks: usize) -> Vec<usize> {
         let mut arrivals: Vec<usize> = (0..blocks).collect();
-        arrivals.sort_by_key(|&block| self.rank(Place::Block(block)));
+        arrivals.sort_by_key(|&block| self.rank(ColumnPart::Block(block)));
         arrivals
     }
 }

@@ -13,7 +13,7 @@ mod window;
 
 use model::{ColumnNumber, Type};
 
-pub(crate) use blocks::{BlockOrder, Place};
+pub(crate) use blocks::{BlockOrder, ColumnPart};
 pub(crate) use window::{SortedRows, TimeSorter};
 
 /// The position of the column that holds the rows' time.

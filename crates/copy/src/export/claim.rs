@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use model::{Result, SqlError, SqlState};
 use plan::Export;
 
-use super::place::Place;
+use super::destination::Destination;
 use super::{check_is_empty, drafts_name};
 
 const CLAIM: &str = "_publishing";
@@ -22,12 +22,12 @@ const LOOK_EVERY: Duration = Duration::from_millis(200);
 /// It is given up when it is dropped, which blocks.
 pub(super) struct Claim<'a> {
     export: &'a Export,
-    folder: &'a Place,
+    folder: &'a Destination,
 }
 
 impl<'a> Claim<'a> {
     /// Waits for the claim, and fails if the folder has files.
-    pub fn take(export: &'a Export, folder: &'a Place) -> Result<Self> {
+    pub fn take(export: &'a Export, folder: &'a Destination) -> Result<Self> {
         let claim = Claim { export, folder };
         let mut holder = None;
         let mut held_since = Instant::now();

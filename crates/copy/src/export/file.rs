@@ -8,7 +8,7 @@ use memory::{Account, Reservation};
 use model::{Batch, Result};
 use plan::{Compression, Export};
 
-use super::place::{Sink, write_failure};
+use super::destination::{Sink, write_failure};
 use super::to_parquet::ParquetWriter;
 use crate::RowWriter;
 

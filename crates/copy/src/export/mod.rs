@@ -8,8 +8,8 @@
 //! is filled by one export, since each looks at it and fills it while it holds the folder's claim.
 
 mod claim;
+mod destination;
 mod file;
-mod place;
 mod to_parquet;
 
 use expr::Context;
@@ -18,8 +18,8 @@ use model::{Batch, Result, SqlError, SqlState};
 use plan::Export;
 
 use self::claim::Claim;
+use self::destination::Destination;
 use self::file::FileWriter;
-use self::place::Place;
 use crate::LoadFolder;
 use crate::bucket::MoveFailure;
 use crate::export_parts::{drafts_name, part_name};
@@ -98,14 +98,14 @@ impl Drop for Exporter {
     }
 }
 
-fn drafts_of(export: &Export, folder: &LoadFolder) -> Result<Place> {
-    Place::find(folder, &export.folder)?.join(&drafts_name(&export.token))
+fn drafts_of(export: &Export, folder: &LoadFolder) -> Result<Destination> {
+    Destination::find(folder, &export.folder)?.join(&drafts_name(&export.token))
 }
 
 /// Makes the folder of drafts. This and the two public functions below are for the coordinator, and they block.
 pub fn begin_export(export: &Export, folder: &LoadFolder) -> Result<()> {
-    let destination = Place::find(folder, &export.folder)?;
-    if let Place::Remote(key) = &destination {
+    let destination = Destination::find(folder, &export.folder)?;
+    if let Destination::Remote(key) = &destination {
         export.file_name.as_ref().map_or(Ok(key.clone()), |name| key.join(name))?.refuse_archive()?;
     }
     if export.needs_empty_folder {
@@ -114,7 +114,7 @@ pub fn begin_export(export: &Export, folder: &LoadFolder) -> Result<()> {
     drafts_of(export, folder)?.make()
 }
 
-fn check_is_empty(export: &Export, destination: &Place) -> Result<()> {
+fn check_is_empty(export: &Export, destination: &Destination) -> Result<()> {
     if destination.has_files()? {
         return Err(SqlError::new(SqlState::DUPLICATE_FILE, format!("folder \"{}\" is not empty", export.folder))
             .hint("Name a new folder. A writable external table adds files to one that has some."));
@@ -125,7 +125,7 @@ fn check_is_empty(export: &Export, destination: &Place) -> Result<()> {
 /// Moves the drafts into place. An error other than 08007 means that none of them is there.
 pub fn publish_export(export: &Export, folder: &LoadFolder, drafts: &[String]) -> Result<()> {
     let source = drafts_of(export, folder)?;
-    let destination = Place::find(folder, &export.folder)?;
+    let destination = Destination::find(folder, &export.folder)?;
     let claim = export.needs_empty_folder.then(|| Claim::take(export, &destination)).transpose()?;
     let name = |(position, draft): (usize, &String)| {
         let numbered = || part_name(export, position, drafts.len());

@@ -17,7 +17,7 @@ use parquet::errors::ParquetError;
 use parquet::file::properties::WriterProperties;
 use plan::{Compression, Export};
 
-use super::place::{Sink, write_failure};
+use super::destination::{Sink, write_failure};
 
 /// A row group is held until it is whole.
 const ROW_GROUP_BYTES: usize = 16 << 20;

@@ -27,7 +27,7 @@ use crate::subquery_joins::{correlated_columns, is_subquery, joins_subquery};
 pub struct Turns(HashMap<ColumnId, usize>);
 
 #[derive(Clone, Copy, Default)]
-struct Place {
+struct PlanPosition {
     /// How many right sides of joins enclose the node.
     depth: usize,
     /// Whether a subquery here will be moved above a limit. Only the rows that pass that are then given turns.
@@ -38,25 +38,25 @@ impl Turns {
     pub fn assign(root: &mut Logical, columns: &mut Columns) -> Turns {
         let mut turns = Turns::default();
         if root.runs_even_if_unused() {
-            turns.assign_within(root, Place::default(), &RowOrders::within(root), columns);
+            turns.assign_within(root, PlanPosition::default(), &RowOrders::within(root), columns);
         }
         turns
     }
 
-    fn assign_within(&mut self, node: &mut Logical, place: Place, orders: &RowOrders, columns: &mut Columns) {
+    fn assign_within(&mut self, node: &mut Logical, place: PlanPosition, orders: &RowOrders, columns: &mut Columns) {
         let is_limited = match node {
             Logical::Limit { limit, .. } => limit.is_some(),
             Logical::Project { .. } | Logical::Sort { .. } => place.is_limited,
             Logical::Join { kind, .. } => place.is_limited && is_subquery(kind),
             _ => false,
         };
-        let Place { depth, .. } = place;
+        let PlanPosition { depth, .. } = place;
         let Logical::Join { kind, left, right, .. } = node else {
-            let place = Place { depth, is_limited };
+            let place = PlanPosition { depth, is_limited };
             return node.inputs_mut().into_iter().for_each(|input| self.assign_within(input, place, orders, columns));
         };
-        self.assign_within(left, Place { depth, is_limited }, orders, columns);
-        self.assign_within(right, Place { depth: depth + 1, is_limited: false }, orders, columns);
+        self.assign_within(left, PlanPosition { depth, is_limited }, orders, columns);
+        self.assign_within(right, PlanPosition { depth: depth + 1, is_limited: false }, orders, columns);
         // A series beside a LATERAL item may be endless, and so cannot be numbered.
         let least_order = if is_subquery(kind) { RowOrder::Positional } else { RowOrder::Written };
         if !is_limited

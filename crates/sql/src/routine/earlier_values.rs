@@ -8,7 +8,7 @@ use model::{Result, Type};
 
 use super::lookup::Call;
 use crate::binder::Binder;
-use crate::invocation::{EarlierValues, Place};
+use crate::invocation::{EarlierValues, ExprSite};
 
 pub(super) fn is_of_time(ty: Type) -> bool {
     let ty = ty.element().unwrap_or(ty);
@@ -36,20 +36,20 @@ fn may_depend_on_setting(expr: &Expr) -> bool {
 
 impl Binder<'_> {
     /// Binds an expression, and gives its result in its place if the session has computed that.
-    pub fn by_settings_of(&mut self, place: Place, bind: impl FnOnce(&mut Self) -> Result<Expr>) -> Result<Expr> {
+    pub fn by_settings_of(&mut self, place: ExprSite, bind: impl FnOnce(&mut Self) -> Result<Expr>) -> Result<Expr> {
         let before = self.calls.uncomputed.len();
         let guarded_effects = self.calls.guarded_effects;
         let value = bind(self)?;
         let is_computed_once = match place {
-            Place::Written(node) | Place::Assigned(node) => self.calls.computed_once.contains(&node),
-            Place::Default { .. } => self.calls.are_made_first,
+            ExprSite::Written(node) | ExprSite::Assigned(node) => self.calls.computed_once.contains(&node),
+            ExprSite::Default { .. } => self.calls.are_made_first,
         };
         if !is_computed_once || self.recorder.is_on() {
             return Ok(value);
         }
         let value = match place {
-            Place::Written(_) => self.with_guarded_effects(value, guarded_effects)?,
-            Place::Assigned(_) | Place::Default { .. } => value,
+            ExprSite::Written(_) => self.with_guarded_effects(value, guarded_effects)?,
+            ExprSite::Assigned(_) | ExprSite::Default { .. } => value,
         };
         if let Some(result) = self.calls.computed.get(&place) {
             let result = Expr::Literal(result.clone(), value.ty());

@@ -59,10 +59,10 @@ pub(super) struct Request<'b, 'a> {
     pub filter: Option<Expr>,
     /// The call's ORDER BY, which decides how a sum of floats is rounded.
     float_order: Vec<SortKey>,
-    place: Place,
+    place: AggregateScope,
 }
 
-enum Place {
+enum AggregateScope {
     /// In the grouping of this level.
     Group(usize),
     Window(Over),
@@ -78,8 +78,10 @@ impl Request<'_, '_> {
         }
         let may_be_shared = self.binder.may_share_call(aggregate.exprs());
         match &self.place {
-            Place::Window(over) => self.binder.add_window_call(over, &name, WindowFunction::Aggregate(aggregate), ty),
-            Place::Group(level) => {
+            AggregateScope::Window(over) => {
+                self.binder.add_window_call(over, &name, WindowFunction::Aggregate(aggregate), ty)
+            }
+            AggregateScope::Group(level) => {
                 let aggregates = &mut self.binder.levels[*level].aggregates;
                 let existing = aggregates.iter().find(|(_, other)| *other == aggregate).map(|(column, _)| *column);
                 Expr::Column(existing.filter(|_| may_be_shared).unwrap_or_else(|| {
@@ -273,7 +275,7 @@ impl Request<'_, '_> {
 
     /// DISTINCT over a window. Returns the result if it has computed that, and otherwise leaves a plain call to be made.
     fn distinct_over_window(&mut self, name: &str, args: &mut [Expr]) -> Result<Option<Expr>> {
-        let Place::Window(over) = &mut self.place else { return Ok(None) };
+        let AggregateScope::Window(over) = &mut self.place else { return Ok(None) };
         if !std::mem::take(&mut self.distinct) || matches!(name, "min" | "max") {
             return Ok(None);
         }
@@ -304,7 +306,7 @@ impl Request<'_, '_> {
                 expr::call("+", vec![epoch, distance])
             }
             ty if ty == Type::Interval || is_number(&value) => {
-                if let Place::Window(over) = &self.place {
+                if let AggregateScope::Window(over) = &self.place {
                     let value = if ty == Type::Interval {
                         value
                     } else {
@@ -428,17 +430,17 @@ impl Binder<'_> {
             key.expr = self.collations.order_key(key.expr.clone())?;
         }
         let place = match &call.over {
-            Some(over) => Place::Window(self.over(over)?),
+            Some(over) => AggregateScope::Window(self.over(over)?),
             None if call.within_group.is_empty() => {
-                Place::Group(self.aggregate_level(first_reference, "aggregate functions")?)
+                AggregateScope::Group(self.aggregate_level(first_reference, "aggregate functions")?)
             }
             None => {
                 let level = self.aggregate_level(after_arguments, "aggregate functions")?;
                 self.note_direct_arguments(level, first_reference..after_arguments, &args)?;
-                Place::Group(level)
+                AggregateScope::Group(level)
             }
         };
-        if let Place::Group(level) = place {
+        if let AggregateScope::Group(level) = place {
             // The aggregate is computed in its own query, where such a CTE is not in scope.
             let reads_nested_cte =
                 self.ctes.iter().zip(cte_reads).any(|(cte, before)| cte.level > level && cte.reads > before);

@@ -23,7 +23,7 @@ pub(crate) use record::is_expansion;
 
 use crate::binder::Binder;
 use crate::blame::blame_mismatch;
-use crate::invocation::Place;
+use crate::invocation::ExprSite;
 use crate::mentions::Mention;
 use crate::scope::Clause;
 use crate::syntax::{ast, syntax_error};
@@ -106,7 +106,7 @@ impl Binder<'_> {
         let stable_values = self.modifiers.stable_values;
         let was_in_choice = self.modifiers.is_in_choice;
         self.modifiers.is_in_choice |= crate::modifiers::is_choice(expr);
-        let value = self.by_settings_of(Place::Written(expr.id()), |binder| {
+        let value = self.by_settings_of(ExprSite::Written(expr.id()), |binder| {
             let value = binder.nested(|binder| binder.record_scalar(expr, |binder| binder.scalar_node(expr)));
             value.map(long_constant::without_overflow)
         });

@@ -25,7 +25,7 @@ enum Kind {
 
 /// Where in a statement a clause may begin.
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Place {
+enum ClausePosition {
     /// At the second word.
     Noun,
     /// Outside all brackets.
@@ -38,34 +38,34 @@ enum Place {
 
 type Read = fn(&mut Reader, &mut Extensions) -> Result<()>;
 
-const CLAUSES: &[(Kind, Place, &str, Read)] = &[
-    (Kind::CreateTable, Place::Top, "distributed by (", distribution),
-    (Kind::CreateTable, Place::Top, "distributed randomly", distribution),
-    (Kind::CreateTable, Place::Top, "distributed replicated", distribution),
+const CLAUSES: &[(Kind, ClausePosition, &str, Read)] = &[
+    (Kind::CreateTable, ClausePosition::Top, "distributed by (", distribution),
+    (Kind::CreateTable, ClausePosition::Top, "distributed randomly", distribution),
+    (Kind::CreateTable, ClausePosition::Top, "distributed replicated", distribution),
     // Greenplum's values, such as `orientation=row`, are more than PostgreSQL's grammar takes.
-    (Kind::CreateTable, Place::Head, "with (", storage_options),
-    (Kind::CreateTable, Place::Column, "encoding (", storage_options),
-    (Kind::CreateTable, Place::Top, "partition by", partition_clauses::partition_by),
-    (Kind::AlterTable, Place::Column, "encoding (", storage_options),
-    (Kind::AlterTable, Place::Top, "set distributed", redistribution),
-    (Kind::AlterTable, Place::Top, "set with (", redistribution),
-    (Kind::AlterTable, Place::Top, "expand table", refuse),
-    (Kind::Copy, Place::Top, "fill missing fields", fill_missing_fields),
-    (Kind::Copy, Place::Top, "log errors", reject_clause),
-    (Kind::Copy, Place::Top, "segment reject", reject_clause),
-    (Kind::Role, Place::Top, "resource queue", refuse),
-    (Kind::Role, Place::Top, "resource group", resource_groups::role_clause),
+    (Kind::CreateTable, ClausePosition::Head, "with (", storage_options),
+    (Kind::CreateTable, ClausePosition::Column, "encoding (", storage_options),
+    (Kind::CreateTable, ClausePosition::Top, "partition by", partition_clauses::partition_by),
+    (Kind::AlterTable, ClausePosition::Column, "encoding (", storage_options),
+    (Kind::AlterTable, ClausePosition::Top, "set distributed", redistribution),
+    (Kind::AlterTable, ClausePosition::Top, "set with (", redistribution),
+    (Kind::AlterTable, ClausePosition::Top, "expand table", refuse),
+    (Kind::Copy, ClausePosition::Top, "fill missing fields", fill_missing_fields),
+    (Kind::Copy, ClausePosition::Top, "log errors", reject_clause),
+    (Kind::Copy, ClausePosition::Top, "segment reject", reject_clause),
+    (Kind::Role, ClausePosition::Top, "resource queue", refuse),
+    (Kind::Role, ClausePosition::Top, "resource group", resource_groups::role_clause),
     // These only describe a function, or say to run it where Ledgerline would anyway.
-    (Kind::Routine, Place::Top, "no sql", skip),
-    (Kind::Routine, Place::Top, "contains sql", skip),
-    (Kind::Routine, Place::Top, "reads sql data", skip),
-    (Kind::Routine, Place::Top, "modifies sql data", skip),
-    (Kind::Routine, Place::Top, "execute on any", skip),
-    (Kind::Routine, Place::Top, "execute on master", skip),
-    (Kind::Routine, Place::Top, "execute on coordinator", skip),
-    (Kind::Routine, Place::Top, "execute on initplan", skip),
-    (Kind::Routine, Place::Top, "execute on all segments", refuse),
-    (Kind::Definition, Place::Noun, "resource", refuse),
+    (Kind::Routine, ClausePosition::Top, "no sql", skip),
+    (Kind::Routine, ClausePosition::Top, "contains sql", skip),
+    (Kind::Routine, ClausePosition::Top, "reads sql data", skip),
+    (Kind::Routine, ClausePosition::Top, "modifies sql data", skip),
+    (Kind::Routine, ClausePosition::Top, "execute on any", skip),
+    (Kind::Routine, ClausePosition::Top, "execute on master", skip),
+    (Kind::Routine, ClausePosition::Top, "execute on coordinator", skip),
+    (Kind::Routine, ClausePosition::Top, "execute on initplan", skip),
+    (Kind::Routine, ClausePosition::Top, "execute on all segments", refuse),
+    (Kind::Definition, ClausePosition::Noun, "resource", refuse),
 ];
 
 pub(super) fn take_from(text: &mut Text) -> Result<Extensions> {
@@ -78,10 +78,10 @@ pub(super) fn take_from(text: &mut Text) -> Result<Extensions> {
     let mut position = start;
     while position < text.tokens.len() {
         let is_here = |place| match place {
-            Place::Noun => position == start + 1,
-            Place::Top => depth == 0,
-            Place::Head => depth == 0 && position < query_start,
-            Place::Column => depth == column_depth && position < query_start,
+            ClausePosition::Noun => position == start + 1,
+            ClausePosition::Top => depth == 0,
+            ClausePosition::Head => depth == 0 && position < query_start,
+            ClausePosition::Column => depth == column_depth && position < query_start,
         };
         let clause = CLAUSES.iter().find(|(statement, place, words, _)| {
             *statement == kind && is_here(*place) && text.has_words(position, words)

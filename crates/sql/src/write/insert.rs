@@ -13,7 +13,7 @@ use plan::{RowOrder, WindowFunction};
 use super::value::{assign, generated_always, is_always_generated};
 use crate::binder::Binder;
 use crate::feed::FeedRow;
-use crate::invocation::Place;
+use crate::invocation::ExprSite;
 use crate::query::Rows;
 use crate::scalar::is_expansion;
 use crate::scope::{Clause, Level};
@@ -204,7 +204,7 @@ impl Binder<'_> {
         let called_first = self.calls.calls_defaults_first;
         self.calls.calls_defaults_first |= self.calls.undrawn_defaults.contains(&value.id());
         let value = if is_taken { value } else { &default };
-        let bound = self.by_settings_of(Place::Assigned(value.id()), |binder| {
+        let bound = self.by_settings_of(ExprSite::Assigned(value.id()), |binder| {
             binder.assigned(value, table, &table.columns[position])
         });
         self.calls.calls_defaults_first = called_first;
@@ -311,7 +311,7 @@ impl Binder<'_> {
             if is_effect { binder.as_earlier_effect(value) } else { Ok(value) }
         };
         match row.filter(|_| is_default) {
-            Some(row) => self.by_settings_of(Place::Default { row, position }, bind),
+            Some(row) => self.by_settings_of(ExprSite::Default { row, position }, bind),
             None => bind(self),
         }
     }

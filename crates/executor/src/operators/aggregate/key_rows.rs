@@ -33,7 +33,7 @@ struct Slot {
 const VACANT: Slot = Slot { hash: 0, group: u32::MAX };
 
 #[derive(Clone, Copy)]
-struct Place {
+struct KeyPosition {
     chunk: u32,
     row: u32,
 }
@@ -43,7 +43,7 @@ pub struct KeyRows {
     /// Open addressing, at most half full. Their count is a power of two.
     slots: Vec<Slot>,
     /// Where each group's keys are. Groups are numbered in the order of the chunks' rows.
-    places: Vec<Place>,
+    places: Vec<KeyPosition>,
     chunks: Vec<Batch>,
     /// For each key, its column in each chunk.
     columns: Vec<Vec<Comparable>>,
@@ -147,7 +147,7 @@ impl KeyRows {
             return Ok(());
         }
         let chunk = self.chunks.len() as u32;
-        self.places.extend((0..rows.len() as u32).map(|row| Place { chunk, row }));
+        self.places.extend((0..rows.len() as u32).map(|row| KeyPosition { chunk, row }));
         let kept =
             compact(&if rows.len() == keys.rows() { keys.clone() } else { keys.take(&UInt32Array::from(rows))? })?;
         self.columns.resize_with(kept.columns().len(), Vec::new);
@@ -244,10 +244,10 @@ impl Comparable {
     }
 
     /// Appends those of `rows` whose values differ from the ones at their `places` in `chunks`. It may add some NULLs that do not.
-    fn find_unequal(&self, rows: &[u32], chunks: &[Self], places: &[Place], unequal: &mut Vec<u32>) {
+    fn find_unequal(&self, rows: &[u32], chunks: &[Self], places: &[KeyPosition], unequal: &mut Vec<u32>) {
         let Some((own, others)) = self.as_flat().zip(chunks.iter().map(Self::as_flat).collect::<Option<Vec<_>>>())
         else {
-            let differs = |(row, place): &(&u32, &Place)| {
+            let differs = |(row, place): &(&u32, &KeyPosition)| {
                 !self.equals(**row as usize, &chunks[place.chunk as usize], place.row as usize)
             };
             return unequal.extend(rows.iter().zip(places).filter(differs).map(|(row, _)| row));
@@ -269,7 +269,7 @@ impl Comparable {
             }
         }
         if self.nulls.is_some() || chunks.iter().any(|chunk| chunk.nulls.is_some()) {
-            let differs = |(row, place): &(&u32, &Place)| {
+            let differs = |(row, place): &(&u32, &KeyPosition)| {
                 self.is_null(**row as usize) != chunks[place.chunk as usize].is_null(place.row as usize)
             };
             unequal.extend(rows.iter().zip(places).filter(differs).map(|(row, _)| row));

@@ -17,7 +17,7 @@ const BUFFER_BYTES: usize = 256 << 10;
 /// As in PostgreSQL, others may read an export, though none of the process's other files.
 const FILE_MODE: u32 = 0o644;
 
-pub enum Place {
+pub enum Destination {
     Local(PathBuf),
     Remote(Key),
 }
@@ -28,38 +28,38 @@ pub enum Sink {
     Remote(ObjectWriter),
 }
 
-impl Place {
+impl Destination {
     pub fn find(folder: &LoadFolder, path: &str) -> Result<Self> {
         match bucket_and_key(path) {
-            Some((bucket, key)) => Key::new(bucket, key).map(Place::Remote),
-            None => folder.make_directory(path).map(Place::Local),
+            Some((bucket, key)) => Key::new(bucket, key).map(Destination::Remote),
+            None => folder.make_directory(path).map(Destination::Local),
         }
     }
 
     pub fn join(&self, name: &str) -> Result<Self> {
         match self {
-            Place::Local(path) => Ok(Place::Local(path.join(name))),
-            Place::Remote(key) => key.join(name).map(Place::Remote),
+            Destination::Local(path) => Ok(Destination::Local(path.join(name))),
+            Destination::Remote(key) => key.join(name).map(Destination::Remote),
         }
     }
 
     pub fn make(&self) -> Result<()> {
         match self {
-            Place::Local(path) => fs::create_dir(path).map_err(|error| unwritable(path, error)),
-            Place::Remote(_) => Ok(()),
+            Destination::Local(path) => fs::create_dir(path).map_err(|error| unwritable(path, error)),
+            Destination::Remote(_) => Ok(()),
         }
     }
 
     /// Whether a load of the folder would find anything.
     pub fn has_files(&self) -> Result<bool> {
         match self {
-            Place::Local(path) => {
+            Destination::Local(path) => {
                 let entries = fs::read_dir(path).map_err(|error| unwritable(path, error))?;
                 Ok(entries
                     .flatten()
                     .any(|entry| !is_hidden(&entry.file_name().to_string_lossy(), || entry.path().is_dir())))
             }
-            Place::Remote(key) => {
+            Destination::Remote(key) => {
                 let is_seen = |name: &str| steps_of(name).skip(key.depth()).all(|(_, is_hidden)| !is_hidden);
                 Ok(!key.beneath(1, is_seen)?.is_empty())
             }
@@ -68,43 +68,43 @@ impl Place {
 
     pub fn create(&self, name: &str) -> Result<Sink> {
         Ok(match self.join(name)? {
-            Place::Local(path) => {
+            Destination::Local(path) => {
                 // It may be a link, which must not be followed.
                 let _ = fs::remove_file(&path);
                 let file = File::create_new(&path).map_err(|error| unwritable(&path, error))?;
                 file.set_permissions(Permissions::from_mode(FILE_MODE)).map_err(|error| unwritable(&path, error))?;
                 Sink::Local(BufWriter::with_capacity(BUFFER_BYTES, file))
             }
-            Place::Remote(key) => Sink::Remote(ObjectWriter::new(key)),
+            Destination::Remote(key) => Sink::Remote(ObjectWriter::new(key)),
         })
     }
 
     pub fn create_empty(&self, name: &str) -> Result<(), MoveFailure> {
         match self {
-            Place::Local(folder) => Ok(self.create(name)?.finish().and_then(|()| flush_folder(folder))?),
-            Place::Remote(key) => key.join(name)?.put_empty(),
+            Destination::Local(folder) => Ok(self.create(name)?.finish().and_then(|()| flush_folder(folder))?),
+            Destination::Remote(key) => key.join(name)?.put_empty(),
         }
     }
 
     /// Makes a file unless there is one of that name. Of several that try at once, each with its `mark`, one is told true.
     pub fn claim(&self, name: &str, mark: &str) -> Result<bool> {
         match self.join(name)? {
-            Place::Local(path) => match File::create_new(&path) {
+            Destination::Local(path) => match File::create_new(&path) {
                 Err(error) if error.kind() == io::ErrorKind::AlreadyExists => Ok(false),
                 made => {
                     let marked = made.and_then(|mut file| file.write_all(mark.as_bytes()));
                     marked.map(|()| true).map_err(|error| unwritable(&path, error))
                 }
             },
-            Place::Remote(key) => key.claim(mark),
+            Destination::Remote(key) => key.claim(mark),
         }
     }
 
-    /// What [`Place::claim`] wrote, or `None` if there is no such file. Any other thing of that name has an empty mark.
+    /// What [`Destination::claim`] wrote, or `None` if there is no such file. Any other thing of that name has an empty mark.
     pub fn mark_in(&self, name: &str) -> Result<Option<String>> {
         let path = match self.join(name)? {
-            Place::Local(path) => path,
-            Place::Remote(key) => return key.mark(),
+            Destination::Local(path) => path,
+            Destination::Remote(key) => return key.mark(),
         };
         let is_mark = |found: fs::Metadata| found.is_file() && found.len() <= MARK_BYTES;
         let read = |found| if is_mark(found) { fs::read(&path) } else { Ok(Vec::new()) };
@@ -116,15 +116,15 @@ impl Place {
     }
 
     /// Brings files here from another folder, each under a new name.
-    pub fn take_from(&self, other: &Place, names: &[(String, String)]) -> Result<(), MoveFailure> {
+    pub fn take_from(&self, other: &Destination, names: &[(String, String)]) -> Result<(), MoveFailure> {
         match (other, self) {
-            (Place::Local(from), Place::Local(to)) => {
+            (Destination::Local(from), Destination::Local(to)) => {
                 for (old, new) in names {
                     fs::rename(from.join(old), to.join(new)).map_err(|error| unwritable(&to.join(new), error))?;
                 }
                 Ok(flush_folder(to)?)
             }
-            (Place::Remote(from), Place::Remote(to)) => {
+            (Destination::Remote(from), Destination::Remote(to)) => {
                 let pair = |(old, new): &(String, String)| Ok((from.join(old)?, to.join(new)?));
                 Key::copy_all(&names.iter().map(pair).collect::<Result<Vec<_>>>()?)
             }
@@ -135,22 +135,24 @@ impl Place {
     /// A file that is not there counts as removed.
     pub fn remove(&self, name: &str) -> Result<()> {
         match self.join(name)? {
-            Place::Local(path) => match fs::remove_file(&path) {
+            Destination::Local(path) => match fs::remove_file(&path) {
                 Err(_) if matches!(path.try_exists(), Ok(false)) => Ok(()),
                 removed => removed.map_err(|error| unwritable(&path, error)),
             },
-            Place::Remote(key) => {
+            Destination::Remote(key) => {
                 key.remove().or_else(|error| if error.state == SqlState::UNDEFINED_FILE { Ok(()) } else { Err(error) })
             }
         }
     }
 
-    /// Whether a draft may be here under `name`, though [`Place::take_from`] failed. A store, or a proxy before it, may
+    /// Whether a draft may be here under `name`, though [`Destination::take_from`] failed. A store, or a proxy before it, may
     /// carry out a request and yet answer with a refusal.
-    pub fn may_have_taken(&self, other: &Place, draft: &str, name: &str) -> bool {
+    pub fn may_have_taken(&self, other: &Destination, draft: &str, name: &str) -> bool {
         match (other.join(draft), self.join(name)) {
-            (Ok(Place::Local(draft)), _) => !draft.exists(),
-            (Ok(Place::Remote(draft)), Ok(Place::Remote(file))) => file.may_be_copy_of(&draft).unwrap_or(true),
+            (Ok(Destination::Local(draft)), _) => !draft.exists(),
+            (Ok(Destination::Remote(draft)), Ok(Destination::Remote(file))) => {
+                file.may_be_copy_of(&draft).unwrap_or(true)
+            }
             // No request is sent for a name that is not a valid key.
             _ => false,
         }
@@ -158,8 +160,8 @@ impl Place {
 
     pub fn remove_all(&self) -> Result<()> {
         match self {
-            Place::Local(path) => fs::remove_dir_all(path).map_err(|error| unwritable(path, error)),
-            Place::Remote(key) => key.remove_all_beneath(),
+            Destination::Local(path) => fs::remove_dir_all(path).map_err(|error| unwritable(path, error)),
+            Destination::Remote(key) => key.remove_all_beneath(),
         }
     }
 }

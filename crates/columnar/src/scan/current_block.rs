@@ -39,7 +39,7 @@ pub(super) struct ColumnState {
 
 /// The block that a cursor is at.
 #[derive(Clone, Copy)]
-pub(super) struct Place<'a> {
+pub(super) struct CurrentBlock<'a> {
     pub scan: &'a Scan,
     pub morsel: &'a Morsel,
     /// A fetch has none.
@@ -72,7 +72,7 @@ impl Morsel {
     }
 }
 
-impl<'a> Place<'a> {
+impl<'a> CurrentBlock<'a> {
     pub fn first_row(&self) -> u32 {
         self.morsel.footer.block_starts[self.block as usize]
     }
@@ -223,7 +223,7 @@ impl<'a> Place<'a> {
         let mut blocks = vec![self.block];
         let mut survivors_on_end = 0;
         for &block in stripe.blocks.iter().filter(|&&block| block >= first && block != self.block) {
-            let other = Place { block, ahead: Ahead::default(), ..*self };
+            let other = CurrentBlock { block, ahead: Ahead::default(), ..*self };
             let Some(mut selection) = other.live_if_needed_by(step, filters) else { continue };
             if survivors_on_end < BLOCKS_THAT_SHOW_DENSITY {
                 other.try_filters_before(step, &mut selection, filters, columns)?;
