@@ -84,14 +84,14 @@ pub(crate) struct Attempt<'a> {
     pub feigns_uneven_hosts: bool,
     pub is_load: bool,
     pub is_probe: bool,
-    pub hindsight: Hindsight,
+    pub earlier_attempts: EarlierAttempts,
     /// Is told when the attempt has been admitted, if somebody watches it.
     pub watcher: Option<oneshot::Sender<Started>>,
 }
 
 /// What earlier attempts have shown of a query's needs.
 #[derive(Clone, Copy, Default)]
-pub(crate) struct Hindsight {
+pub(crate) struct EarlierAttempts {
     /// How many of them were refused memory.
     pub refusals: u32,
     /// How long the query had run when admission last recalled it.
@@ -145,7 +145,7 @@ impl Finished {
 }
 
 /// The memory that an attempt is sure of, for as long as it keeps this.
-struct Promise {
+struct MemoryGrant {
     need: MemoryNeed,
     /// A query that runs only on the coordinator need not be admitted.
     admitted: Option<Admitted>,
@@ -167,7 +167,7 @@ impl Attempt<'_> {
         let need = self.memory_need(&sent_plan, sent_memory.size());
 
         self.record.queue(&planned, segments.len());
-        let Promise { need, admitted, meter, _permit } = self.admit(&planned, need, &segments).await?;
+        let MemoryGrant { need, admitted, meter, _permit } = self.admit(&planned, need, &segments).await?;
         let routes = admitted.as_ref().map(|admitted| admitted.routes.clone()).unwrap_or_default();
         let participants = Participants { routes, segments };
 
@@ -191,8 +191,8 @@ impl Attempt<'_> {
         let mut spool = Spool::new(self.memory.clone());
         let root = self.run_root(own_job, need, client_data, &mut spool).boxed();
         let outcome = self.wait(query, &planned.plan, root, &mut calls, &participants, admitted.as_ref()).await;
-        let could_have_more =
-            self.hindsight.refusals < 2 || admitted.is_some() && need.minimum < self.view.leader.largest_minimum();
+        let could_have_more = self.earlier_attempts.refusals < 2
+            || admitted.is_some() && need.minimum < self.view.leader.largest_minimum();
         let (reports, have_all_reported) = outcome.map_err(|error| match error.retry {
             Retry::WithMoreMemory if !could_have_more => error.retry(Retry::Never),
             _ => self.blame_copied_stages(error),
@@ -221,11 +221,11 @@ impl Attempt<'_> {
 
     /// A query that has been refused memory asks for more than its estimate. Whoever holds that may never end, so after a
     /// while it makes do with less. If that proves too little, it waits however long it takes.
-    async fn admit(&self, planned: &Planned, need: MemoryNeed, segments: &[SegmentId]) -> Result<Promise> {
+    async fn admit(&self, planned: &Planned, need: MemoryNeed, segments: &[SegmentId]) -> Result<MemoryGrant> {
         let leader = &self.view.leader;
         let generous = need.at_least(leader.generous_minimum());
         let largest = need.at_least(leader.largest_minimum());
-        let (wished, timeout, lesser) = match self.hindsight.refusals {
+        let (wished, timeout, lesser) = match self.earlier_attempts.refusals {
             0 => return self.wait_for_turn(planned, need, segments, false).await,
             1 => (generous, SECOND_CHANCE_TIMEOUT, need),
             _ if segments.is_empty() => return self.wait_for_turn(planned, generous, segments, true).await,
@@ -244,12 +244,12 @@ impl Attempt<'_> {
         memory: MemoryNeed,
         segments: &[SegmentId],
         is_memory_retry: bool,
-    ) -> Result<Promise> {
+    ) -> Result<MemoryGrant> {
         let ReadView { leader, snapshot, txn, .. } = self.view;
         if segments.is_empty() {
             // Admission has the retries that use segments take turns. One that waits there holds nothing that another needs.
             let permit = if is_memory_retry { Some(leader.permit_memory_retry().await?) } else { None };
-            return Ok(Promise { need: memory, admitted: None, meter: None, _permit: permit });
+            return Ok(MemoryGrant { need: memory, admitted: None, meter: None, _permit: permit });
         }
         let work = self.expected_work(&planned.plan, segments.len());
         let Attempt { is_load, is_probe, .. } = *self;
@@ -270,7 +270,7 @@ impl Attempt<'_> {
             tenant: Some(self.terms.tenant),
             session: self.record.pid(),
             is_write: executor::is_write(&planned.plan),
-            is_patient: self.hindsight.refusals == MAX_REFUSALS,
+            is_patient: self.earlier_attempts.refusals == MAX_REFUSALS,
             ..Demand::default()
         };
         let mirrors = self.chosen_mirrors(&planned.plan, segments);
@@ -279,13 +279,13 @@ impl Attempt<'_> {
         // A load's work follows from its input, which no estimate knows.
         let reporter = shape.filter(|_| !is_load).map(|shape| admitted.work_reporter(shape, work));
         let meter = reporter.map(|reporter| WorkMeter::new(segments.len(), reporter));
-        Ok(Promise { need: memory, admitted: Some(admitted), meter, _permit: None })
+        Ok(MemoryGrant { need: memory, admitted: Some(admitted), meter, _permit: None })
     }
 
     /// A look-up on one segment is not worth a report. An attempt that follows another is not typical of its query.
     fn shape(&self, estimate: Duration, segments: usize) -> Option<u64> {
         let is_look_up = segments == 1 && estimate < MIN_SHORT_WORK;
-        let is_typical = !self.is_probe && self.hindsight.least_work.is_zero() && self.checkpoints.rounds() == 0;
+        let is_typical = !self.is_probe && self.earlier_attempts.least_work.is_zero() && self.checkpoints.rounds() == 0;
         let query = self.measured.filter(|_| is_typical && !is_look_up)?;
         Some(admission::shape(query, self.terms.tenant.role, estimate))
     }
@@ -358,7 +358,7 @@ impl Attempt<'_> {
         };
         // A stage is of no use unless every segment copies its share. Nor can a query that is short of memory spare any.
         let other_copies: Option<_> = participants.iter().map(other_copy).collect();
-        let other_copies = other_copies.filter(|_| self.hindsight.refusals == 0).unwrap_or_default();
+        let other_copies = other_copies.filter(|_| self.earlier_attempts.refusals == 0).unwrap_or_default();
         let MirroredStages { motions: candidates, options } = stages.candidates.clone();
         let Checkpointing { round_millis: least_millis, is_forced } = options;
         Some(Arc::new(StageMirroring { candidates, restored, other_copies, least_millis, is_forced }))
@@ -378,7 +378,7 @@ impl Attempt<'_> {
 
     fn expected_work(&self, plan: &Plan, segments: usize) -> Duration {
         let estimate = Duration::from_nanos((plan.cost / segments as f64) as u64) + interpreting_time(plan);
-        estimate.max(self.hindsight.least_work)
+        estimate.max(self.earlier_attempts.least_work)
     }
 
     fn job(
@@ -405,7 +405,7 @@ impl Attempt<'_> {
             plan_bytes,
             row_naming: self.view.row_naming.clone(),
             minimum: need.minimum,
-            most_workers: if self.hindsight.refusals > 0 { 1 } else { usize::MAX },
+            most_workers: if self.earlier_attempts.refusals > 0 { 1 } else { usize::MAX },
             routes: std::iter::once(coordinator).chain(segments).collect(),
             context: self.context.clone(),
         }

@@ -17,7 +17,7 @@ use model::Result;
 use planner::{Feedback, Prober, Rewritten};
 use tokio::sync::Semaphore;
 
-use crate::attempt::{Attempt, Hindsight};
+use crate::attempt::{Attempt, EarlierAttempts};
 use crate::query::Dispatch;
 use crate::rows::Delivery;
 
@@ -125,7 +125,8 @@ impl Dispatch {
     async fn is_empty(&self, options: planner::Options, query: &Rewritten) -> Result<bool> {
         let record = self.record.for_part(self.view.leader.next_query_id());
         let (planned, _plan_memory) = self.plan_in(&self.context, options, Some(query), &Feedback::default()).await?;
-        let attempt = Attempt { is_probe: true, ..self.attempt_of(&record, &Delivery::Keep, Hindsight::default()) };
+        let attempt =
+            Attempt { is_probe: true, ..self.attempt_of(&record, &Delivery::Keep, EarlierAttempts::default()) };
         let finished = attempt.run(planned.into(), None).await?;
         Ok(finished.spool.rows_pushed() == 0)
     }

@@ -34,7 +34,7 @@ use planner::{Feedback, Planned, Rewritten};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
-use crate::attempt::{Attempt, ClientData, Finished, Hindsight, MAX_REFUSALS, is_recall};
+use crate::attempt::{Attempt, ClientData, EarlierAttempts, Finished, MAX_REFUSALS, is_recall};
 use crate::copy_files;
 use crate::dispatcher::Dispatcher;
 use crate::handover::Handovers;
@@ -218,7 +218,7 @@ impl Dispatch {
         let mut give_up_at = None;
         let mut long_attempts = 0;
         let mut pause = FIRST_PAUSE;
-        let mut hindsight = Hindsight::default();
+        let mut earlier_attempts = EarlierAttempts::default();
         let mut latest = None;
         let progress = |latest: &Option<ChosenPlan>| {
             delivery.rows_accepted() + latest.as_ref().map_or(0, |chosen| chosen.kept_work() as u64)
@@ -228,10 +228,11 @@ impl Dispatch {
             let began = Instant::now();
             let attempt = async {
                 let Some(replay) = &mut replay else {
-                    return self.attempt(options, delivery, client_data.take(), hindsight, &mut latest).await;
+                    return self.attempt(options, delivery, client_data.take(), earlier_attempts, &mut latest).await;
                 };
                 let latest = &mut latest;
-                Box::pin(replay.feed(|data| self.attempt(options, delivery, Some(data), hindsight, latest))).await
+                Box::pin(replay.feed(|data| self.attempt(options, delivery, Some(data), earlier_attempts, latest)))
+                    .await
             };
             let error = match attempt.await {
                 Ok(_) if std::mem::take(&mut must_retry) && replay.as_ref().is_none_or(Replay::is_complete) => {
@@ -240,7 +241,7 @@ impl Dispatch {
                     continue;
                 }
                 Err(error) if matches!(error.retry, Retry::AfterInterruption | Retry::WithoutCheckpoints) => error,
-                Err(error) if error.retry == Retry::WithMoreMemory && hindsight.refusals < MAX_REFUSALS => error,
+                Err(error) if error.retry == Retry::WithMoreMemory && earlier_attempts.refusals < MAX_REFUSALS => error,
                 outcome => return outcome,
             };
             // A long query may meet many failures, and each has its own minute.
@@ -269,11 +270,11 @@ impl Dispatch {
                 if let Some(replay) = &mut replay {
                     replay.gather().await?;
                 }
-                hindsight.refusals += 1;
+                earlier_attempts.refusals += 1;
             }
             if is_recall(&error) {
                 let status = self.record.status();
-                hindsight.least_work = status.elapsed().saturating_sub(status.queued());
+                earlier_attempts.least_work = status.elapsed().saturating_sub(status.queued());
             }
             if error.retry == Retry::WithoutCheckpoints {
                 options.checkpointing = None;
@@ -402,7 +403,7 @@ impl Dispatch {
         options: planner::Options,
         delivery: &Delivery<'_>,
         mut client_data: Option<ClientData>,
-        hindsight: Hindsight,
+        earlier_attempts: EarlierAttempts,
         latest: &mut Option<ChosenPlan>,
     ) -> Result<Finished> {
         latest.take_if(|chosen| !delivery.has_begun() && chosen.kept_work() == 0);
@@ -438,7 +439,7 @@ impl Dispatch {
                     stages: chosen.stages.clone(),
                     has_kept_work: chosen.kept_work() > 0,
                     handovers: chosen.handovers.clone(),
-                    ..self.attempt_of(&self.record, delivery, hindsight)
+                    ..self.attempt_of(&self.record, delivery, earlier_attempts)
                 };
                 // The sizes that a continued plan shows are those of only a part of its work.
                 if is_continued || !self.may_replan(&planned, &history) {
@@ -492,7 +493,7 @@ impl Dispatch {
         &'a self,
         record: &'a Arc<QueryRecord>,
         delivery: &'a Delivery<'a>,
-        hindsight: Hindsight,
+        earlier_attempts: EarlierAttempts,
     ) -> Attempt<'a> {
         Attempt {
             dispatcher: &self.dispatcher,
@@ -515,7 +516,7 @@ impl Dispatch {
             feigns_uneven_hosts: self.force_mirrors,
             is_load: copy_files::load_of(&self.query).is_some() && inserts(&self.query.root),
             is_probe: false,
-            hindsight,
+            earlier_attempts,
             watcher: None,
         }
     }

@@ -19,7 +19,7 @@ use plan::physical::{NodeId, NodeObservation};
 use planner::{Feedback, Findings, Planned, Revision, Rewritten, Sensitivity};
 use tokio::sync::oneshot;
 
-use crate::attempt::{Attempt, Hindsight};
+use crate::attempt::{Attempt, EarlierAttempts};
 use crate::copy_files;
 use crate::query::Dispatch;
 use crate::rows::Delivery;
@@ -171,7 +171,7 @@ impl Dispatch {
         let running = Running { options, rewritten, history: &history, planned: Arc::new(planned) };
         let record = self.record.for_part(self.view.leader.next_query_id());
         let tuning = Tuning { reports_observations: true, ..self.tuning };
-        let attempt = Attempt { tuning, ..self.attempt_of(&record, &Delivery::Discard, Hindsight::default()) };
+        let attempt = Attempt { tuning, ..self.attempt_of(&record, &Delivery::Discard, EarlierAttempts::default()) };
         let began = Instant::now();
         let finished = tokio::time::timeout(MAX_TRIAL, attempt.run(running.planned.clone(), None)).await.ok()?.ok()?;
         let observations: Observations =

@@ -23,7 +23,7 @@ use crate::rewrite::contains;
 
 /// What a pass is allowed to do to calls.
 #[derive(Clone, Copy, PartialEq)]
-pub enum Licence {
+pub enum AllowedChange {
     None,
     /// It may drop those that no row reaches.
     Drop,
@@ -70,10 +70,10 @@ impl Census {
     }
 
     /// Checks what a pass has made of the plan, and becomes its census.
-    pub fn follow(&mut self, pass: &str, licence: Licence, plan: &Logical) -> Result<()> {
+    pub fn follow(&mut self, pass: &str, allowed_change: AllowedChange, plan: &Logical) -> Result<()> {
         if self.is_needed {
             let later = Census::of(plan);
-            self.compare(pass, licence, &later)?;
+            self.compare(pass, allowed_change, &later)?;
             *self = later;
         }
         Ok(())
@@ -84,11 +84,11 @@ impl Census {
         if !self.functions.is_empty() {
             placed.add_physical(root);
         }
-        self.compare("placement", Licence::None, &placed)
+        self.compare("placement", AllowedChange::None, &placed)
     }
 
-    fn compare(&self, pass: &str, licence: Licence, later: &Census) -> Result<()> {
-        if licence == Licence::PushDown
+    fn compare(&self, pass: &str, allowed_change: AllowedChange, later: &Census) -> Result<()> {
+        if allowed_change == AllowedChange::PushDown
             && let Some(name) = later.tested_beneath_fences.difference(&self.limited).next()
         {
             return Err(SqlError::internal(format!("bad plan: {pass} takes a call of {name} past a fence")));
@@ -98,11 +98,15 @@ impl Census {
             let before = self.functions.get(name).unwrap_or(&none);
             let after = later.functions.get(name).unwrap_or(&none);
             let is_new = |place: &Tables| !before.places.iter().any(|earlier| place.is_subset(earlier));
-            let fault = match licence {
-                Licence::Rebuild => continue,
+            let fault = match allowed_change {
+                AllowedChange::Rebuild => continue,
                 _ if after.count > before.count => "copies",
-                Licence::None | Licence::Drop | Licence::PushDown if after.places.iter().any(is_new) => "hoists",
-                Licence::None if after.count < before.with_effect => "drops",
+                AllowedChange::None | AllowedChange::Drop | AllowedChange::PushDown
+                    if after.places.iter().any(is_new) =>
+                {
+                    "hoists"
+                }
+                AllowedChange::None if after.count < before.with_effect => "drops",
                 _ => continue,
             };
             return Err(SqlError::internal(format!("bad plan: {pass} {fault} a call of {name}")));
@@ -189,12 +193,12 @@ mod tests {
     use super::*;
 
     /// What the check says of a pass that turns one query into another.
-    fn verdict(licence: Licence, before: &str, after: &str) -> String {
+    fn verdict(allowed_change: AllowedChange, before: &str, after: &str) -> String {
         let mut environment = sql::InMemory::new();
         environment.define("CREATE TABLE a (k int); CREATE TABLE b (k int)").unwrap();
         let [before, after] = [before, after].map(|query| environment.query(query).unwrap().root);
         Census::of(&before)
-            .follow("it", licence, &after)
+            .follow("it", allowed_change, &after)
             .map_or_else(|error| error.message.to_string(), |()| "ok".into())
     }
 
@@ -202,30 +206,33 @@ mod tests {
     fn a_filter_may_not_get_its_own_copy_of_a_call() {
         let before = "SELECT * FROM (SELECT random() AS x FROM a) q WHERE x < 0.5";
         let after = "SELECT random() FROM a WHERE random() < 0.5";
-        assert_eq!(verdict(Licence::Decorrelate, before, after), "bad plan: it copies a call of random");
+        assert_eq!(verdict(AllowedChange::Decorrelate, before, after), "bad plan: it copies a call of random");
     }
 
     #[test]
     fn a_condition_may_not_pass_a_fence() {
         let before = "SELECT * FROM (SELECT k FROM a OFFSET 0) q WHERE abs(k) = 1";
         let after = "SELECT k FROM a WHERE abs(k) = 1 OFFSET 0";
-        assert_eq!(verdict(Licence::PushDown, before, after), "bad plan: it takes a call of abs past a fence");
-        assert_eq!(verdict(Licence::PushDown, before, before), "ok");
+        assert_eq!(verdict(AllowedChange::PushDown, before, after), "bad plan: it takes a call of abs past a fence");
+        assert_eq!(verdict(AllowedChange::PushDown, before, before), "ok");
     }
 
     #[test]
     fn a_call_may_not_wait_until_after_a_join() {
         let before = "SELECT n FROM (SELECT k, nextval(1) AS n FROM a) q JOIN b USING (k)";
         let after = "SELECT nextval(1) FROM a JOIN b USING (k)";
-        assert_eq!(verdict(Licence::Drop, before, after), "bad plan: it hoists a call of (nextval)");
+        assert_eq!(verdict(AllowedChange::Drop, before, after), "bad plan: it hoists a call of (nextval)");
     }
 
     #[test]
     fn only_a_call_without_an_effect_may_be_dropped_because_nothing_reads_it() {
         let with = |call: &str| format!("SELECT k FROM (SELECT k, {call} FROM a) q");
         let without = "SELECT k FROM a";
-        assert_eq!(verdict(Licence::None, &with("nextval(1)"), without), "bad plan: it drops a call of (nextval)");
-        assert_eq!(verdict(Licence::None, &with("random()"), without), "ok");
-        assert_eq!(verdict(Licence::Drop, &with("nextval(1)"), without), "ok");
+        assert_eq!(
+            verdict(AllowedChange::None, &with("nextval(1)"), without),
+            "bad plan: it drops a call of (nextval)"
+        );
+        assert_eq!(verdict(AllowedChange::None, &with("random()"), without), "ok");
+        assert_eq!(verdict(AllowedChange::Drop, &with("nextval(1)"), without), "ok");
     }
 }

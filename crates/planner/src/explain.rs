@@ -19,22 +19,26 @@ use crate::{NodeActuals, Planned, Revision};
 
 /// What EXPLAIN shows beside the nodes' headings.
 #[derive(Clone, Copy)]
-pub struct Shown {
+pub struct ExplainOptions {
     pub costs: bool,
     pub expressions: bool,
 }
 
-impl Shown {
-    pub const EXPRESSIONS: Shown = Shown { costs: false, expressions: true };
+impl ExplainOptions {
+    pub const EXPRESSIONS: ExplainOptions = ExplainOptions { costs: false, expressions: true };
 
     /// Estimates come from the statistics of all rows, and counts tell how many a policy or a barrier has left out.
-    pub(crate) fn without_hidden_counts<T>(self, planned: &Planned, actuals: Option<T>) -> (Shown, Option<T>) {
-        if planned.columns.has_hidden_rows { (Shown { costs: false, ..self }, None) } else { (self, actuals) }
+    pub(crate) fn without_hidden_counts<T>(self, planned: &Planned, actuals: Option<T>) -> (ExplainOptions, Option<T>) {
+        if planned.columns.has_hidden_rows { (ExplainOptions { costs: false, ..self }, None) } else { (self, actuals) }
     }
 }
 
 /// EXPLAIN's lines; EXPLAIN ANALYZE's if there are `actuals`.
-pub fn explain(planned: &Planned, shown: Shown, actuals: Option<&HashMap<NodeId, NodeActuals>>) -> Vec<String> {
+pub fn explain(
+    planned: &Planned,
+    shown: ExplainOptions,
+    actuals: Option<&HashMap<NodeId, NodeActuals>>,
+) -> Vec<String> {
     let (shown, actuals) = shown.without_hidden_counts(planned, actuals);
     let mut writer = Writer { planned, shown, actuals, lines: Vec::new() };
     writer.node(&planned.plan.root, Gang::Coordinator, 0);
@@ -55,7 +59,7 @@ impl Revision {
 
 /// Names a node on one line, with its keys if it has any.
 pub(crate) fn describe(planned: &Planned, node: &Node, gang: Gang) -> String {
-    let writer = Writer { planned, shown: Shown::EXPRESSIONS, actuals: None, lines: Vec::new() };
+    let writer = Writer { planned, shown: ExplainOptions::EXPRESSIONS, actuals: None, lines: Vec::new() };
     let heading = heading(&node.operator, gang, planned.plan.grid);
     let name = heading.split("  (").next().unwrap_or_default();
     let is_key = |(label, text): &(&str, String)| {
@@ -69,7 +73,7 @@ pub(crate) fn describe(planned: &Planned, node: &Node, gang: Gang) -> String {
 
 /// The labelled lines beneath a node's heading, without the empty ones.
 pub(crate) fn details(planned: &Planned, operator: &Operator) -> impl Iterator<Item = (&'static str, String)> {
-    let writer = Writer { planned, shown: Shown::EXPRESSIONS, actuals: None, lines: Vec::new() };
+    let writer = Writer { planned, shown: ExplainOptions::EXPRESSIONS, actuals: None, lines: Vec::new() };
     writer.details(operator).into_iter().filter(|(_, text)| !text.is_empty())
 }
 
@@ -97,7 +101,7 @@ fn joins(planned: &Planned) -> Vec<String> {
 
 struct Writer<'a> {
     planned: &'a Planned,
-    shown: Shown,
+    shown: ExplainOptions,
     actuals: Option<&'a HashMap<NodeId, NodeActuals>>,
     lines: Vec<String>,
 }

@@ -5,13 +5,13 @@ use std::collections::HashMap;
 use plan::physical::{Gang, Node, NodeId, Operator};
 use serde_json::{Value, json};
 
-use crate::explain::{Shown, details, heading};
+use crate::explain::{ExplainOptions, details, heading};
 use crate::{NodeActuals, Planned};
 
 type Actuals<'a> = Option<&'a HashMap<NodeId, NodeActuals>>;
 
 /// The value of the key `Plan`. Its `Total Cost` is the estimated processor time, in milliseconds.
-pub fn explain_as_json(planned: &Planned, shown: Shown, actuals: Actuals) -> Value {
+pub fn explain_as_json(planned: &Planned, shown: ExplainOptions, actuals: Actuals) -> Value {
     let (shown, actuals) = shown.without_hidden_counts(planned, actuals);
     let mut root = node(planned, &planned.plan.root, Gang::Coordinator, shown, actuals);
     if shown.costs {
@@ -20,7 +20,7 @@ pub fn explain_as_json(planned: &Planned, shown: Shown, actuals: Actuals) -> Val
     root
 }
 
-fn node(planned: &Planned, this: &Node, gang: Gang, shown: Shown, actuals: Actuals) -> Value {
+fn node(planned: &Planned, this: &Node, gang: Gang, shown: ExplainOptions, actuals: Actuals) -> Value {
     let actual = actuals.and_then(|actuals| actuals.get(&this.id));
     if this.is_standby() && actual.is_none() {
         return node(planned, &this.inputs[0], gang, shown, actuals);

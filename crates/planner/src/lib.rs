@@ -76,7 +76,7 @@ pub use checkpoints::MirroredStages;
 pub use decorrelate::may_fail_needlessly;
 pub use emptiness::{Probe, Prober};
 pub use environment::{Checkpointing, Environment, Options};
-pub use explain::{Shown, explain};
+pub use explain::{ExplainOptions, explain};
 pub use explain_json::explain_as_json;
 pub use feedback::{Feedback, Trace};
 pub use observed::{Findings, Sensitivity, findings};

@@ -7,7 +7,7 @@ use model::{Result, Rules};
 use plan::Columns;
 use plan::logical::Logical;
 
-use crate::census::{Census, Licence};
+use crate::census::{AllowedChange, Census};
 use crate::decorrelate::{self, Turns};
 use crate::rewrite::{self, Pushdown};
 use crate::scalar::ColumnSet;
@@ -33,16 +33,16 @@ impl<'a> PassContext<'a> {
 
 struct Pass {
     name: &'static str,
-    licence: Licence,
+    allowed_change: AllowedChange,
     run: fn(&mut Logical, &mut PassContext) -> Result<()>,
 }
 
-/// Each entry is a pass's name, its [`Licence`], and its body.
+/// Each entry is a pass's name, its [`AllowedChange`], and its body.
 macro_rules! passes {
-    (|$root:ident, $cx:ident| $($name:ident, $licence:ident => $body:expr;)*) => {
+    (|$root:ident, $cx:ident| $($name:ident, $allowed_change:ident => $body:expr;)*) => {
         &[$(Pass {
             name: stringify!($name),
-            licence: Licence::$licence,
+            allowed_change: AllowedChange::$allowed_change,
             run: |$root, #[allow(unused_variables)] $cx| {
                 $body;
                 Ok(())
@@ -90,7 +90,7 @@ pub fn run(root: &mut Logical, cx: PassContext) -> Result<()> {
 
 /// Runs the passes that follow decorrelation, on a plan that placement has made.
 pub fn rewrite(mut root: Logical, outputs: &ColumnSet, columns: &mut Columns, context: &Context) -> Result<Logical> {
-    let passes = PASSES.rsplit(|pass| pass.licence == Licence::Decorrelate).next().unwrap_or_default();
+    let passes = PASSES.rsplit(|pass| pass.allowed_change == AllowedChange::Decorrelate).next().unwrap_or_default();
     run_passes(passes, &mut root, PassContext::new(outputs, columns, context, Options::default()))?;
     Ok(root)
 }
@@ -99,7 +99,7 @@ fn run_passes(passes: &[Pass], root: &mut Logical, mut cx: PassContext) -> Resul
     let mut census = Census::of(root);
     for pass in passes {
         (pass.run)(root, &mut cx)?;
-        census.follow(pass.name, pass.licence, root)?;
+        census.follow(pass.name, pass.allowed_change, root)?;
     }
     Ok(())
 }

@@ -23,12 +23,12 @@ pub fn makes_phantoms(operator: &Operator, position: usize) -> bool {
 
 /// Says what must not be computed for a phantom.
 #[derive(Clone, Copy)]
-pub struct Caution {
+pub struct PhantomPolicy {
     /// A phantom may then be a row that a policy hides, and no error at all may tell of it.
     pub has_hidden_rows: bool,
 }
 
-impl Caution {
+impl PhantomPolicy {
     pub fn minds(self, expr: &Expr) -> bool {
         if self.has_hidden_rows { !expr.is_leakproof() } else { expr.can_fail_in_postgres() }
     }

@@ -20,7 +20,7 @@ use plan::physical::{
 
 use crate::Environment;
 use crate::finish::MotionIds;
-use crate::phantoms::{Caution, makes_phantoms};
+use crate::phantoms::{PhantomPolicy, makes_phantoms};
 use crate::scalar::{filtered_column, widened_column};
 
 /// Fewer rows than this are not worth an operator to filter them.
@@ -51,16 +51,13 @@ pub fn connect(
         }
     });
     let from_whole_builds = HashSet::new();
-    let caution = Caution { has_hidden_rows };
-    Connector { motions, environment, caution, has_partial_copies, nodes, filters: 0, from_whole_builds }.connect(
-        root,
-        Gang::Coordinator,
-        false,
-    )
+    let phantom_policy = PhantomPolicy { has_hidden_rows };
+    Connector { motions, environment, phantom_policy, has_partial_copies, nodes, filters: 0, from_whole_builds }
+        .connect(root, Gang::Coordinator, false)
 }
 
 struct Connector<'a> {
-    caution: Caution,
+    phantom_policy: PhantomPolicy,
     motions: &'a mut MotionIds,
     environment: &'a Environment<'a>,
     /// Whether rows are deleted from a narrow replicated table. A segment without a copy takes an empty build side for
@@ -78,8 +75,8 @@ impl Connector<'_> {
         // Lower joins go first, so that a scan tries its filters in the order that the search found best.
         for (position, input) in node.inputs.iter_mut().enumerate() {
             let may_fail = match &node.operator {
-                Operator::Join(join) => self.caution.minds_keys(&join.keys, position),
-                other => may_fail || self.caution.minds_operator(other),
+                Operator::Join(join) => self.phantom_policy.minds_keys(&join.keys, position),
+                other => may_fail || self.phantom_policy.minds_operator(other),
             };
             self.connect(input, node.operator.input_gang(position, gang), may_fail)?;
         }
@@ -88,8 +85,8 @@ impl Connector<'_> {
                 for filter in std::mem::take(&mut join.runtime_filters) {
                     // A phantom has no partner of an equal key, so only a range can bring one to the residual.
                     let residual = join.residual.as_ref().filter(|_| !matches!(filter.basis, FilterBasis::Keys(_)));
-                    let may_fail =
-                        self.caution.minds_keys(&join.keys, 0) || residual.is_some_and(|it| self.caution.minds(it));
+                    let may_fail = self.phantom_policy.minds_keys(&join.keys, 0)
+                        || residual.is_some_and(|it| self.phantom_policy.minds(it));
                     join.runtime_filters.extend(self.land(
                         filter,
                         &join.keys,
@@ -145,7 +142,7 @@ impl Connector<'_> {
         let operands = filter.basis.operands(keys);
         let is_forced = self.environment.options.exaggeration % 2 == 1;
         let mut descent = Descent {
-            caution: self.caution,
+            phantom_policy: self.phantom_policy,
             id: filter.id,
             from_whole_builds: &self.from_whole_builds,
             rules,
@@ -187,7 +184,7 @@ impl Connector<'_> {
 }
 
 struct Descent<'a> {
-    caution: Caution,
+    phantom_policy: PhantomPolicy,
     id: RuntimeFilterId,
     from_whole_builds: &'a HashSet<RuntimeFilterId>,
     rules: &'a Rules,
@@ -247,7 +244,7 @@ impl Descent<'_> {
             let rest = key[1..].iter().map(|part| Some(source(part)?.1));
             if let Some(key) = [Some(first)].into_iter().chain(rest).collect::<Option<Vec<_>>>() {
                 let crosses = is_motion || (has_whole_build && position == 1);
-                let may_fail = may_fail || self.caution.minds_operator(&node.operator);
+                let may_fail = may_fail || self.phantom_policy.minds_operator(&node.operator);
                 self.follow(&mut node.inputs[position], &key, is_past_motion || crosses, may_fail);
                 has_gone_on = true;
             }

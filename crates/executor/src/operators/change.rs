@@ -71,14 +71,14 @@ struct Signals {
 
 /// Starts the assistants of a change.
 #[derive(Clone)]
-pub(super) struct Assistance {
+pub(super) struct AssistantSpawner {
     pub spawner: Spawner,
     pub rules: Rules,
     /// For tests: starts them with the first row.
     pub is_forced: bool,
 }
 
-impl Assistance {
+impl AssistantSpawner {
     fn is_due(&self, rows_seen: usize) -> bool {
         (self.is_forced || rows_seen > ROWS_BEFORE_ASSISTANTS) && self.rules.try_fire(Rule::LoadAssistants)
     }
@@ -87,7 +87,7 @@ impl Assistance {
 pub(super) fn run_change<C: Change>(
     node: &Node,
     change: C,
-    assistance: Option<Assistance>,
+    assistance: Option<AssistantSpawner>,
     input: Vec<Rows>,
 ) -> Result<Vec<Rows>> {
     let outputs = positions(&node.columns, &node.inputs[0].column_ids())?;
@@ -104,7 +104,7 @@ pub(super) fn run_change<C: Change>(
             let mut rows_seen = 0;
             while let Some(batch) = rows.try_next().await? {
                 rows_seen += batch.rows();
-                if let Some(Assistance { spawner, .. }) = assistance.as_ref().filter(|it| it.is_due(rows_seen)) {
+                if let Some(AssistantSpawner { spawner, .. }) = assistance.as_ref().filter(|it| it.is_due(rows_seen)) {
                     assistants.resize_with(MAX_ASSISTANTS, || spawner.spawn(assist(turns.clone(), signals.clone())));
                 }
                 let priority = if assistants.is_empty() { Priority::Write } else { Priority::Prepare };

@@ -97,7 +97,7 @@ pub fn filter(node: &Node, predicate: &Expr, context: &Context, input: Vec<Rows>
 }
 
 /// How a projection makes one of its columns.
-enum Made {
+enum ColumnSource {
     Passed(usize),
     /// Passed, but not for the first time, so it makes the rows wider.
     Repeated(usize),
@@ -115,20 +115,24 @@ pub fn project(node: &Node, exprs: &[(Column, Expr)], context: &Context, input: 
             Some((_, Expr::Column(source))) => position(source.id, &available)?,
             Some((_, expr)) => {
                 computed.push(expr);
-                return Ok(Made::Computed(computed.len() - 1));
+                return Ok(ColumnSource::Computed(computed.len() - 1));
             }
         };
-        Ok(if std::mem::replace(&mut is_passed[source], true) { Made::Repeated(source) } else { Made::Passed(source) })
+        Ok(if std::mem::replace(&mut is_passed[source], true) {
+            ColumnSource::Repeated(source)
+        } else {
+            ColumnSource::Passed(source)
+        })
     };
     let columns = node.columns.iter().map(compile).collect::<Result<Vec<_>>>()?;
     let computed = EvaluatorList::new(&computed, &available, context)?;
     Ok(evaluate_all(input, move |batch| {
         let evaluation = computed.on(batch);
         let mut size_check = BatchSizeCheck::default();
-        let make = |made: &Made| match made {
-            Made::Passed(position) => Ok(batch.column(*position).clone()),
-            Made::Repeated(position) => size_check.add(batch.column(*position).clone()),
-            Made::Computed(position) => size_check.add(evaluation.evaluate(*position)?),
+        let make = |made: &ColumnSource| match made {
+            ColumnSource::Passed(position) => Ok(batch.column(*position).clone()),
+            ColumnSource::Repeated(position) => size_check.add(batch.column(*position).clone()),
+            ColumnSource::Computed(position) => size_check.add(evaluation.evaluate(*position)?),
         };
         Ok(Batch::new(columns.iter().map(make).collect::<Result<_>>()?, batch.rows()))
     }))

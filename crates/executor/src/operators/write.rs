@@ -23,7 +23,7 @@ use roaring::RoaringBitmap;
 use crate::Tables;
 use crate::operator::Setup;
 use crate::operators::appender::{Priority, Task};
-use crate::operators::change::{Assistance, Change, run_change};
+use crate::operators::change::{AssistantSpawner, Change, run_change};
 use crate::operators::rowwise::keep;
 use crate::operators::table_writer::TableWriter;
 use crate::operators::update::Update;
@@ -63,7 +63,7 @@ pub fn insert(
     let compile =
         |check: &Check| Ok((Evaluator::new(&check.violated, &available, &setup.context)?, check.error.clone()));
     let mut stored: Vec<_> = values.iter().map(|(_, column)| position(column.id, &available)).collect::<Result<_>>()?;
-    let assistance = spawner.filter(|_| replaces.is_none()).map(|spawner| Assistance {
+    let assistance = spawner.filter(|_| replaces.is_none()).map(|spawner| AssistantSpawner {
         spawner: spawner.clone(),
         rules: setup.context.rules.clone(),
         is_forced: target.options.encodings.is_forced,

@@ -15,7 +15,7 @@ use crate::runtime::run::Run;
 use crate::stream;
 
 /// An operator that has been through its rounds, and the memory of what it learned in them.
-struct Informed {
+struct PreparedCollective {
     operator: Arc<dyn Collective>,
     _outcomes: Vec<Reservation>,
 }
@@ -51,11 +51,11 @@ impl Run {
             meter.time(|| operator.learn(round, outcome))?;
             outcomes.push(held);
         }
-        Ok(Arc::new(Informed { operator, _outcomes: outcomes }))
+        Ok(Arc::new(PreparedCollective { operator, _outcomes: outcomes }))
     }
 }
 
-impl Breaker for Informed {
+impl Breaker for PreparedCollective {
     fn writer(self: Arc<Self>) -> Result<Box<dyn Writer>> {
         unreachable!("the writers finished before the rounds began")
     }

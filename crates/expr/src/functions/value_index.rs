@@ -18,10 +18,10 @@ const WALKS_BEFORE_INDEX: usize = 64;
 
 /// The long value that a call has met last.
 #[derive(Default)]
-pub struct LastValue(Mutex<Sightings>);
+pub struct LastValue(Mutex<RepeatCount>);
 
 #[derive(Default)]
-struct Sightings {
+struct RepeatCount {
     /// Its address and its length.
     place: (usize, usize),
     count: usize,
@@ -53,7 +53,7 @@ impl LastValue {
         {
             let mut last = self.0.lock();
             if last.place != place {
-                *last = Sightings { place, ..Sightings::default() };
+                *last = RepeatCount { place, ..RepeatCount::default() };
             }
             last.count += 1;
             if last.count != WALKS_BEFORE_INDEX {
@@ -67,7 +67,7 @@ impl LastValue {
         let mut offsets = Vec::with_capacity(count);
         fill(&mut offsets);
         let index = Arc::new(ValueIndex { offsets, _buffer: buffer, _room: room });
-        *self.0.lock() = Sightings { place, count: WALKS_BEFORE_INDEX, index: Some(index.clone()) };
+        *self.0.lock() = RepeatCount { place, count: WALKS_BEFORE_INDEX, index: Some(index.clone()) };
         Some(index)
     }
 }

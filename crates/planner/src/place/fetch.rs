@@ -80,7 +80,7 @@ struct Carried {
 }
 
 /// A place for a fetch.
-struct Spot {
+struct FetchPoint {
     /// The step above which it goes.
     depth: usize,
     carried: Vec<Carried>,
@@ -125,7 +125,7 @@ impl Planner<'_> {
         (seed != 0 && seed.is_multiple_of(3)).then(|| seed / 3 - 1)
     }
 
-    fn best_spot(&self, steps: &[Step], stored: &Stored) -> Option<Spot> {
+    fn best_spot(&self, steps: &[Step], stored: &Stored) -> Option<FetchPoint> {
         let mut spots = self.spots(steps, stored);
         match self.forced_fetch() {
             Some(seed) => (!spots.is_empty()).then(|| spots.swap_remove(seed % spots.len())),
@@ -134,7 +134,7 @@ impl Planner<'_> {
     }
 
     /// Goes up the chain from the scan, which is the last step, and lists where a fetch could be.
-    fn spots(&self, steps: &[Step], stored: &Stored) -> Vec<Spot> {
+    fn spots(&self, steps: &[Step], stored: &Stored) -> Vec<FetchPoint> {
         let leaf = &steps[steps.len() - 1];
         let mut carried = stored_columns(scan_of(leaf));
         carried.retain(|column| leaf.path.columns.contains(&column.name) && !leaf.joined.contains(&column.name.id));
@@ -193,7 +193,7 @@ impl Planner<'_> {
                 && !defeats_limit
                 && (most_rows.is_some() || width >= WIDE_BYTES);
             let onward: f64 = steps[..=depth].windows(2).map(|pair| self.byte_cost(&pair[0], &pair[1])).sum();
-            spots.push(Spot {
+            spots.push(FetchPoint {
                 depth,
                 carried: carried.clone(),
                 fetched,
@@ -223,7 +223,7 @@ impl Planner<'_> {
     }
 
     /// Rebuilds the steps from the scan up, with a fetch at this spot.
-    fn with_fetch(&mut self, steps: &[Step], spot: &Spot) -> Path {
+    fn with_fetch(&mut self, steps: &[Step], spot: &FetchPoint) -> Path {
         let leaf = &steps[steps.len() - 1];
         let mut scan = scan_of(leaf).clone();
         let row_id = self.columns.add("row_id", Type::Int8);
@@ -259,7 +259,7 @@ impl Planner<'_> {
         &mut self,
         mut path: Path,
         fetch: Fetch,
-        spot: &Spot,
+        spot: &FetchPoint,
         segment_id: Column,
         [home, here]: [Gang; 2],
     ) -> Path {

@@ -19,7 +19,7 @@ use crate::path::{Choices, Path};
 use crate::rewrite::contains;
 
 /// A limit is expected to read this many times the rows that it needs by the estimates, since filters may keep fewer.
-const CAUTION: f64 = 10.0;
+const PHANTOM_POLICY: f64 = 10.0;
 
 impl Planner<'_> {
     pub(super) fn sort(
@@ -48,7 +48,7 @@ impl Planner<'_> {
             let rows = path.rows * kept;
             let read = match (&path.operator, keys.first()) {
                 (Operator::Scan(scan), Some(key)) if self.may_bound(scan) => {
-                    (1.0 - profile.of(&key.expr).clustering + CAUTION * kept).min(1.0)
+                    (1.0 - profile.of(&key.expr).clustering + PHANTOM_POLICY * kept).min(1.0)
                 }
                 _ => 1.0,
             };
@@ -94,7 +94,7 @@ impl Planner<'_> {
         let limited = paths.into_iter().map(|path| {
             let mut path = self.pin(path);
             if let Some(wanted) = wanted {
-                let share = CAUTION * wanted as f64 / self.rows_per_site(&path);
+                let share = PHANTOM_POLICY * wanted as f64 / self.rows_per_site(&path);
                 path = cut_short(path, share.min(1.0));
             }
             if path.locus.sites == Sites::Spread {

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use ledgerline_planner::{Environment, Feedback, Options, Planned, Shown, explain, plan};
+use ledgerline_planner::{Environment, ExplainOptions, Feedback, Options, Planned, explain, plan};
 use model::statistics::{ColumnStatistics, TableStatistics};
 use model::{ObjectId, Result, Rule, Rules, SegmentId, Type, Value};
 use sql::InMemory;
@@ -80,8 +80,11 @@ impl Freight {
     /// EXPLAIN without costs, and without the lines that only list what is computed.
     pub fn explain(&self, sql: &str) -> String {
         let planned = self.plan(sql).unwrap_or_else(|error| panic!("{sql}: {error:?}"));
-        let mut lines =
-            explain(&planned, Shown { costs: std::env::var_os("SHOW_COSTS").is_some(), expressions: true }, None);
+        let mut lines = explain(
+            &planned,
+            ExplainOptions { costs: std::env::var_os("SHOW_COSTS").is_some(), expressions: true },
+            None,
+        );
         lines.retain(|line| !line.trim_start().starts_with("Computes:"));
         lines.join("\n")
     }

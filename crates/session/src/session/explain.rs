@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use dispatch::{Delivery, Field, Fields, ReadView, Rows};
 use model::{Result, Rule, RuleSet, SqlError, Type};
 use plan::logical::{Logical, Query};
-use planner::{NodeActuals, Planned, Shown};
+use planner::{ExplainOptions, NodeActuals, Planned};
 use serde_json::json;
 use sql::{ExplainStyle, Statement, Write};
 
@@ -110,7 +110,7 @@ impl Session {
 
 fn explanation(planned: &Planned, fired: RuleSet, run: Option<(&Actuals, Duration)>, style: ExplainStyle) -> Outcome {
     let (actuals, milliseconds) = run.map(|(actuals, elapsed)| (actuals, elapsed.as_micros() as f64 / 1e3)).unzip();
-    let shown = Shown { costs: style.costs, expressions: style.expressions };
+    let shown = ExplainOptions { costs: style.costs, expressions: style.expressions };
     let lines = if style.is_json {
         let mut query = json!({ "Plan": planner::explain_as_json(planned, shown, actuals) });
         if style.rules {

@@ -46,12 +46,12 @@ fn is_cheap(value: &Expr) -> bool {
 
 /// The groups that have been given one call's constant.
 #[derive(Clone, Default)]
-pub struct Given {
+pub struct GroupsWithConstant {
     groups: Vec<bool>,
     count: usize,
 }
 
-impl Given {
+impl GroupsWithConstant {
     /// Of the rows that are not `taken`, the first of each group that has not had the constant, if there are any.
     pub fn first_others(&mut self, taken: &BooleanBuffer, ids: GroupIds) -> Option<BooleanBuffer> {
         if self.count == ids.groups {

@@ -14,7 +14,7 @@ use model::{Batch, Layout, Result, Rule, Rules, Value};
 
 use super::accumulator::{Accumulators, GroupIds, Membership};
 use super::coder::is_reversible;
-use super::conditional::{self, Given};
+use super::conditional::{self, GroupsWithConstant};
 use super::fold::Signature;
 use super::groups::{Groups, are_alike};
 use super::key_rows::KeyRows;
@@ -95,7 +95,7 @@ pub struct Table {
     calls: Vec<Call>,
     accumulators: Accumulators,
     /// For each call.
-    given: Vec<Given>,
+    given: Vec<GroupsWithConstant>,
     /// The keys that cannot be rebuilt from their codes.
     original_keys: Vec<usize>,
     /// The group of each row of the last batch.
@@ -127,7 +127,7 @@ impl Table {
             keys: spec.keys.len(),
             groups: Groups::new(&spec.keys, setup),
             accumulators: Accumulators::new(&calls.iter().map(|call| call.signature).collect::<Vec<_>>())?,
-            given: vec![Given::default(); calls.len()],
+            given: vec![GroupsWithConstant::default(); calls.len()],
             calls,
             original_keys,
             key_rows: None,
@@ -250,7 +250,7 @@ impl Table {
         let has_many_small_groups = groups >= MIN_UNCODED_GROUPS && !self.has_large_groups();
         self.rows = 0;
         let mut results = self.accumulators.finish(groups)?;
-        self.given.fill(Given::default());
+        self.given.fill(GroupsWithConstant::default());
         let originals = results.split_off(results.len() - self.original_keys.len());
         let (chunks, has_distinct_strings) = match &mut self.key_rows {
             Some(key_rows) => (key_rows.finish(), true),

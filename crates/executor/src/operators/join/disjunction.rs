@@ -47,7 +47,7 @@ pub struct ArmIndexes {
 
 /// Where the rows of a probe batch have been looked up so far.
 #[derive(Default)]
-pub struct Tried {
+pub struct ArmLookups {
     /// Each row's group in the join's table. It is empty unless arms are being tried.
     pub groups: Vec<u32>,
     /// Each row's group in each of the earlier arms.
@@ -148,7 +148,7 @@ impl Arm {
 }
 
 /// Drops the pairs that were candidates in an earlier arm, and those whose own keys only share a hash.
-pub fn without_repeats(pairs: Pairs, indexes: &ArmIndexes, tried: &Tried) -> Pairs {
+pub fn without_repeats(pairs: Pairs, indexes: &ArmIndexes, tried: &ArmLookups) -> Pairs {
     let is_new = |&(probe, build): &(u32, u32)| {
         let mut groups = tried.arms.iter().zip(&indexes.arms).map(|(own, arm)| (own[probe as usize], &arm.group_of));
         tried.groups[probe as usize] == indexes.group_of[build as usize]

@@ -22,7 +22,7 @@ use model::{Batch, Result, Rule, SqlError, SqlState};
 use plan::physical::JoinKind;
 
 use super::band::Bounds;
-use super::disjunction::{Tried, without_repeats};
+use super::disjunction::{ArmLookups, without_repeats};
 use super::keys::NONE;
 use super::pairs::{Candidates, Pairs, Unmatched};
 use super::spec::{JoinOutput, JoinSpec};
@@ -47,7 +47,7 @@ pub struct Prober<'a> {
     /// Whether the band, if there is one, has left each row so far with one candidate at most.
     may_look_up: bool,
     unmatched: Unmatched,
-    tried: Tried,
+    tried: ArmLookups,
 }
 
 impl<'a> Prober<'a> {
@@ -60,7 +60,7 @@ impl<'a> Prober<'a> {
             matched: Vec::new(),
             may_look_up: spec.rules.is_enabled(Rule::DisjointBandLookup),
             unmatched: Unmatched::new(memory),
-            tried: Tried::default(),
+            tried: ArmLookups::default(),
         }
     }
 
@@ -104,7 +104,7 @@ impl<'a> Prober<'a> {
                     self.expand(batch, &groups, (&arm.starts, &arm.members), arm.bounds.as_ref(), output).await?;
                     self.tried.arms.push(groups);
                 }
-                self.tried = Tried::default();
+                self.tried = ArmLookups::default();
             }
             Members::Many { starts, rows } => {
                 self.expand(batch, &groups, (starts, rows), self.table.bounds.as_ref(), output).await?;

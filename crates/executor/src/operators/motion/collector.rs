@@ -78,7 +78,7 @@ impl Collectors {
         (collector != local.here).then(|| Handover {
             sender: local.streams_of(motion, self.leg).sender((motion.id, self.handover_leg()), &[collector]),
             most_bytes: local.tuning.motion_buffer_bytes / BUFFER_PER_HANDOVER / workers,
-            way: Mutex::new(Way::Undecided),
+            way: Mutex::new(SendPath::Undecided),
         })
     }
 
@@ -111,11 +111,11 @@ pub struct Handover {
     sender: MotionSender,
     /// The most that one worker may hand over.
     pub most_bytes: usize,
-    way: Mutex<Way>,
+    way: Mutex<SendPath>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
-enum Way {
+enum SendPath {
     Undecided,
     /// The receivers have heard from this site, or are about to.
     Direct,
@@ -127,19 +127,19 @@ impl Handover {
     /// Must be called before anything is sent directly. Returns false if it is too late for that.
     pub fn bypass(&self) -> bool {
         let mut way = self.way.lock();
-        if *way == Way::Undecided {
-            *way = Way::Direct;
+        if *way == SendPath::Undecided {
+            *way = SendPath::Direct;
         }
-        *way == Way::Direct
+        *way == SendPath::Direct
     }
 
     /// Returns whether a worker may hand over its last rows. If they are the last of all workers, that is final.
     pub fn claim(&self, is_last: bool) -> bool {
         let mut way = self.way.lock();
-        if *way == Way::Undecided && is_last {
-            *way = Way::HandedOver;
+        if *way == SendPath::Undecided && is_last {
+            *way = SendPath::HandedOver;
         }
-        *way != Way::Direct
+        *way != SendPath::Direct
     }
 
     /// Sends rows for which [`Self::claim`] has succeeded.
