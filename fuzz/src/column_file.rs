@@ -11,7 +11,7 @@ use crate::{select, with_selector};
 pub fn run(input: &[u8]) -> bool {
     let ((ty, _), input) = select(SAMPLES, input);
     let Ok(file) = columnar::fuzzing::file_from(input, *ty) else { return false };
-    let with_few_rows = VisibleFile { deleted: columnar::fuzzing::most_rows_deleted(&file), ..file.clone() };
+    let with_few_rows = VisibleFile { deleted: columnar::fuzzing::max_rows_deleted(&file), ..file.clone() };
     let probed = columnar::fuzzing::probe_filters(&file);
     let outcomes =
         [probed, scan(&file), scan(&with_few_rows), Sketch::of_files(&[file]).map(|sketch| drop(sketch.statistics()))];

@@ -32,7 +32,7 @@ pub(crate) struct EarlyStarts {
     /// By reason. Only those that were expected to be short cease to count when they prove long.
     counts: [usize; 4],
     /// The least work of those that count as short.
-    least_work: Option<Duration>,
+    min_work: Option<Duration>,
     has_undecided_trial: bool,
 }
 
@@ -41,14 +41,14 @@ impl EarlyStarts {
         self.counts[reason as usize] += usize::from(reason != Reason::Short || !is_long);
         self.has_undecided_trial |= reason == Reason::Trial && !is_long;
         if reason == Reason::Short && !is_long {
-            self.least_work = Some(self.least_work.map_or(work, |least| least.min(work)));
+            self.min_work = Some(self.min_work.map_or(work, |least| least.min(work)));
         }
     }
 
     /// Whether none like it is running. A short query is not like those that are far larger.
     fn would_be_first(&self, reason: Reason, work: Duration) -> bool {
         match reason {
-            Reason::Short => self.least_work.is_none_or(|least| work < least / CLASS_RATIO as u32),
+            Reason::Short => self.min_work.is_none_or(|least| work < least / CLASS_RATIO as u32),
             _ => self.counts[reason as usize] == 0,
         }
     }

@@ -420,14 +420,14 @@ impl<T> Queue<T> {
             return recall::rarest(due);
         }
         // Queries whose work is beyond these bounds keep their order.
-        let (least_work, most_work) = match lane {
+        let (min_work, max_work) = match lane {
             Lane::Load => return Some(oldest),
             Lane::Short => (self.short_lane_work() / SHORT_LANE_RATIO, self.short_lane_work() * SLACK),
             Lane::Long => (self.short_lane_work(), self.short_lane_work() * SHORT_LANE_RATIO),
         };
         // Waits are counted in arrivals, so that they need no clock and suit any size of cluster.
         let urgency = |&(place, demand): &(u64, &Demand)| {
-            (self.arrivals + 1 - place) as f64 / demand.work.clamp(least_work, most_work).as_secs_f64()
+            (self.arrivals + 1 - place) as f64 / demand.work.clamp(min_work, max_work).as_secs_f64()
         };
         // Only a long query that leaves memory for the oldest may pass it.
         let may_start = |&(place, demand): &(u64, &Demand)| {

@@ -49,12 +49,12 @@ pub(crate) struct Period {
 impl Footprint {
     pub fn of(plan: &Plan) -> Option<Footprint> {
         let mut largest = None;
-        let mut most_values = 0.0;
+        let mut max_values = 0.0;
         plan.root.visit(&mut |node| {
             let Operator::Scan(scan) = &node.operator else { return };
             let values = node.estimated_rows * scan.columns.len() as f64;
-            if values > most_values {
-                most_values = values;
+            if values > max_values {
+                max_values = values;
                 largest = Some(Footprint::of_scan(scan));
             }
         });

@@ -73,7 +73,7 @@ pub fn probe_filters(file: &VisibleFile) -> Result<()> {
 }
 
 /// With these deleted, a scan decodes blocks at a few positions instead of whole.
-pub fn most_rows_deleted(file: &VisibleFile) -> Deleted {
+pub fn max_rows_deleted(file: &VisibleFile) -> Deleted {
     let mut deleted = Deleted::default();
     deleted.add((0..file.summary.rows).filter(|row| row % 16 != 0).collect());
     deleted

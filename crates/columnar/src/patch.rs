@@ -67,8 +67,8 @@ impl PatchPlan {
     ) -> Result<Option<PatchPlan>> {
         let summary = &file.summary;
         let is_forced = options.encodings.is_forced;
-        let most_bytes = MOVE_COST * changes.rows * summary.bytes / u64::from(summary.rows);
-        if !is_forced && (summary.bytes < MIN_FILE_BYTES || most_bytes < summary.footer.length.into()) {
+        let max_bytes = MOVE_COST * changes.rows * summary.bytes / u64::from(summary.rows);
+        if !is_forced && (summary.bytes < MIN_FILE_BYTES || max_bytes < summary.footer.length.into()) {
             return Ok(None);
         }
         let footer = Footer::read(file)?;
@@ -89,7 +89,7 @@ impl PatchPlan {
         }
         // Even a value that takes no room takes time.
         let cost = stored_bytes + u64::from(summary.footer.length) + u64::from(summary.rows) * columns.len() as u64;
-        let is_worthwhile = cost <= most_bytes && stored_bytes + changes.bytes as u64 / 4 <= base_bytes(summary) / 2;
+        let is_worthwhile = cost <= max_bytes && stored_bytes + changes.bytes as u64 / 4 <= base_bytes(summary) / 2;
         // A column that the file lacks may have a long default.
         let missing = changed.iter().map(|column| column.missing.repeat(column.ty.layout(), 1));
         block_bytes += missing.map(|value| model::batch::flat_bytes(&value) * BATCH_ROWS).sum::<usize>();

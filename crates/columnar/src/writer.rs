@@ -81,7 +81,7 @@ pub struct FileWriter<W> {
     columns: Vec<ColumnWriter>,
     context: EncodingContext,
     limits: Limits,
-    most_rows: u32,
+    max_rows: u32,
     /// What a row takes in a batch, besides its strings.
     row_width: usize,
     block_rows: usize,
@@ -149,7 +149,7 @@ impl<W: Write> FileWriter<W> {
             context: EncodingContext { encodings, dictionary_room: 0, blocks_per_file: 0, zstd: Zstd::default() },
             limits: Limits::of(columns.len(), encodings),
             columns: columns.iter().map(column).collect(),
-            most_rows: u32::MAX,
+            max_rows: u32::MAX,
             row_width,
             block_rows: (BLOCK_FIXED_BYTES / row_width.max(1)).clamp(1, BATCH_ROWS),
             block_starts: vec![0],
@@ -165,8 +165,8 @@ impl<W: Write> FileWriter<W> {
 
     /// Has the file be full at so many rows, so that a test can have many files without much data.
     #[must_use]
-    pub fn full_at(self, most_rows: u32) -> Self {
-        Self { most_rows, ..self }
+    pub fn full_at(self, max_rows: u32) -> Self {
+        Self { max_rows, ..self }
     }
 
     pub fn write(&mut self, batch: &Batch) -> Result<()> {
@@ -223,7 +223,7 @@ impl<W: Write> FileWriter<W> {
         let rows = self.block_starts[self.blocks()] as usize + self.waiting.rows;
         bytes >= if rows >= FILE_ROWS { FILE_BYTES } else { MAX_FILE_BYTES }
             || self.blocks() * self.columns.len().max(1) >= FILE_BLOCK_ENTRIES
-            || rows >= self.most_rows as usize
+            || rows >= self.max_rows as usize
     }
 
     /// Has the file's offsets begin after so many bytes that lie elsewhere.

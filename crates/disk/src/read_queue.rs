@@ -49,7 +49,7 @@ const THREAD_IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 /// How often a thread that waits for a batch looks whether its work is still wanted.
 const CHECK_EVERY: Duration = Duration::from_millis(100);
 /// A pool replaces only so many threads. Beyond these, one that blocks goes first, lest it keep short queries from the pool.
-const MAX_PATIENT_THREADS: usize = 16;
+const MAX_BLOCKED_THREADS: usize = 16;
 
 static BLOCKED_THREADS: AtomicUsize = AtomicUsize::new(0);
 /// A writer holds locks, so it ranks with queries that have read so many times less.
@@ -182,7 +182,7 @@ impl PendingReads {
             return Ok(());
         }
         let waker = charge_to_process(|| Waker::from(Arc::new(Unpark(thread::current()))));
-        if BLOCKED_THREADS.fetch_add(1, Relaxed) >= MAX_PATIENT_THREADS {
+        if BLOCKED_THREADS.fetch_add(1, Relaxed) >= MAX_BLOCKED_THREADS {
             charge_to_process(|| {
                 let mut queue = QUEUE.lock();
                 if let Some(batch) = queue.withdraw(self.number) {

@@ -23,7 +23,7 @@ const LOOK_EVERY: Duration = Duration::from_millis(500);
 /// Calls beyond this many at once go unwatched. If the disk is stuck, older ones show it.
 const SLOTS: usize = 256;
 /// A call that takes longer has waited for the disk.
-const LONGEST_CACHED_CALL: Duration = Duration::from_millis(1);
+const MAX_CACHED_CALL_TIME: Duration = Duration::from_millis(1);
 const SLOW_CALL: Duration = Duration::from_secs(1);
 /// Slow calls count as one run until there has been none for this long.
 const SLOW_RUN_GAP: Duration = Duration::from_secs(5);
@@ -102,7 +102,7 @@ pub fn watched<T>(work: DiskWork, call: impl FnOnce() -> io::Result<T>) -> io::R
     let this = Call::new(thread, SERIALS.fetch_add(1, Relaxed), work);
     let mut slots = (0..SLOTS).map(|step| &UNDER_WAY[(thread as usize + step) % SLOTS]);
     let _slot = slots.find(|slot| slot.compare_exchange(0, this.0, Relaxed, Relaxed).is_ok()).map(Slot);
-    let outcome = waits::timed(LONGEST_CACHED_CALL, call);
+    let outcome = waits::timed(MAX_CACHED_CALL_TIME, call);
     if outcome.as_ref().is_err_and(|error| work.is_failure_of_the_disk(error)) {
         note_failure();
     }

@@ -95,7 +95,7 @@ pub(crate) struct EarlierAttempts {
     /// How many of them were refused memory.
     pub refusals: u32,
     /// How long the query had run when admission last recalled it.
-    pub least_work: Duration,
+    pub min_work: Duration,
 }
 
 /// An attempt that succeeded. Its reports are complete unless its rows were streamed.
@@ -285,7 +285,7 @@ impl Attempt<'_> {
     /// A look-up on one segment is not worth a report. An attempt that follows another is not typical of its query.
     fn shape(&self, estimate: Duration, segments: usize) -> Option<u64> {
         let is_look_up = segments == 1 && estimate < MIN_SHORT_WORK;
-        let is_typical = !self.is_probe && self.earlier_attempts.least_work.is_zero() && self.checkpoints.rounds() == 0;
+        let is_typical = !self.is_probe && self.earlier_attempts.min_work.is_zero() && self.checkpoints.rounds() == 0;
         let query = self.measured.filter(|_| is_typical && !is_look_up)?;
         Some(admission::shape(query, self.terms.tenant.role, estimate))
     }
@@ -360,8 +360,8 @@ impl Attempt<'_> {
         let other_copies: Option<_> = participants.iter().map(other_copy).collect();
         let other_copies = other_copies.filter(|_| self.earlier_attempts.refusals == 0).unwrap_or_default();
         let MirroredStages { motions: candidates, options } = stages.candidates.clone();
-        let Checkpointing { round_millis: least_millis, is_forced } = options;
-        Some(Arc::new(StageMirroring { candidates, restored, other_copies, least_millis, is_forced }))
+        let Checkpointing { round_millis: min_millis, is_forced } = options;
+        Some(Arc::new(StageMirroring { candidates, restored, other_copies, min_millis, is_forced }))
     }
 
     fn weights(&self, query: QueryId, plan: &Plan, routes: &[Route]) -> Vec<u8> {
@@ -378,7 +378,7 @@ impl Attempt<'_> {
 
     fn expected_work(&self, plan: &Plan, segments: usize) -> Duration {
         let estimate = Duration::from_nanos((plan.cost / segments as f64) as u64) + interpreting_time(plan);
-        estimate.max(self.earlier_attempts.least_work)
+        estimate.max(self.earlier_attempts.min_work)
     }
 
     fn job(
@@ -405,7 +405,7 @@ impl Attempt<'_> {
             plan_bytes,
             row_naming: self.view.row_naming.clone(),
             minimum: need.minimum,
-            most_workers: if self.earlier_attempts.refusals > 0 { 1 } else { usize::MAX },
+            max_workers: if self.earlier_attempts.refusals > 0 { 1 } else { usize::MAX },
             routes: std::iter::once(coordinator).chain(segments).collect(),
             context: self.context.clone(),
         }

@@ -71,7 +71,7 @@ impl Handovers {
 
     /// Returns whether the attempt should be given up for one that reads [`Handovers::mirrors`].
     pub fn consider(&mut self, progress: &RoundProgress, mut copies: Vec<Copies>, is_cache_short: bool) -> bool {
-        if progress.observed < least_observation(is_cache_short) {
+        if progress.observed < min_observation(is_cache_short) {
             return false;
         }
         // If the leader did not grant the last wish, it would not grant the same again.
@@ -92,8 +92,8 @@ impl Handovers {
             }
         }
         let saving = before - self.slowest(&rows_left).map_or(before, |(_, after)| after);
-        let least_gain = if is_cache_short { MIN_GAIN_FROM_DISK } else { MIN_GAIN };
-        if saving < (least_gain * before).max((RESTART_FACTOR * progress.preparation).max(MIN_SAVING).as_secs_f64()) {
+        let min_gain = if is_cache_short { MIN_GAIN_FROM_DISK } else { MIN_GAIN };
+        if saving < (min_gain * before).max((RESTART_FACTOR * progress.preparation).max(MIN_SAVING).as_secs_f64()) {
             return false;
         }
         self.count += 1;
@@ -130,7 +130,7 @@ impl Handovers {
     }
 }
 
-fn least_observation(is_cache_short: bool) -> Duration {
+fn min_observation(is_cache_short: bool) -> Duration {
     if is_cache_short { MIN_OBSERVATION_FROM_DISK } else { MIN_OBSERVATION }
 }
 
@@ -161,7 +161,7 @@ mod tests {
         let progress = RoundProgress {
             scans: copies.iter().map(scan).collect(),
             preparation: Duration::from_secs(build_seconds),
-            observed: least_observation(is_cache_short),
+            observed: min_observation(is_cache_short),
         };
         let mut handovers = Handovers::default();
         let glimpse = RoundProgress { observed: progress.observed / 2, ..progress.clone() };

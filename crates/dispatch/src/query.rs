@@ -274,7 +274,7 @@ impl Dispatch {
             }
             if is_recall(&error) {
                 let status = self.record.status();
-                earlier_attempts.least_work = status.elapsed().saturating_sub(status.queued());
+                earlier_attempts.min_work = status.elapsed().saturating_sub(status.queued());
             }
             if error.retry == Retry::WithoutCheckpoints {
                 options.checkpointing = None;

@@ -253,7 +253,7 @@ mod tests {
         stages.add_metrics(SECOND, &[rows(2, 3)]);
         stages.finish_site(SECOND);
         let actuals = stages.actuals()[&NodeId(2)];
-        assert_eq!((actuals.rows, actuals.most_rows), (8, Some((5, FIRST))));
+        assert_eq!((actuals.rows, actuals.max_rows), (8, Some((5, FIRST))));
 
         stages.restart_all();
         assert_eq!(states(&stages), [Pending; 3]);

@@ -24,7 +24,7 @@ model::formats! {
         1 => plan: Arc<Plan>,
         2 => plan_bytes: usize,
         3 => minimum: usize,
-        4 => most_workers: usize,
+        4 => max_workers: usize,
         5 => routes: Arc<[(Site, Address)]>,
         6 => context: expr::Context,
         7 => tuning: Tuning,
@@ -75,7 +75,7 @@ model::formats! {
         0 => candidates: Vec<NodeId>,
         1 => restored: Vec<(NodeId, u32)>,
         2 => other_copies: Vec<Address>,
-        3 => least_millis: u32,
+        3 => min_millis: u32,
         4 => is_forced: bool,
     }
 
@@ -104,7 +104,7 @@ model::formats! {
     struct LoadCounters { 0 => file_bytes: u64, 1 => rows: u64, 2 => rejected: u64 }
 
     struct Header {
-        0 => least_key: i64,
+        0 => min_key: i64,
         1 => span: u64,
         2 => rows: usize,
         3 => repeats: usize,

@@ -31,7 +31,7 @@ pub struct Job {
     /// The bytes of memory that admission has set aside for the query.
     pub minimum: usize,
     /// How many workers a pipeline may have. Each holds rows of its own.
-    pub most_workers: usize,
+    pub max_workers: usize,
     /// The addresses of the sites that the job's recipient exchanges rows with, and possibly of other sites.
     pub routes: Arc<[(Site, Address)]>,
     pub context: expr::Context,

@@ -31,7 +31,7 @@ pub struct StageMirroring {
     /// For each segment, the copy that is not running the job.
     pub other_copies: Vec<Address>,
     /// As in [`plan::Rounds`]. It sets the scale by which a query is long.
-    pub least_millis: u32,
+    pub min_millis: u32,
     /// For tests: every candidate is copied.
     pub is_forced: bool,
 }

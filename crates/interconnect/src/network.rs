@@ -154,7 +154,7 @@ impl Network {
     }
 
     /// A peer hangs up on a newcomer that is slow to prove itself, as this process is when it is starved. That fails no query.
-    async fn introduce_patiently(
+    async fn introduce_with_redials(
         &self,
         to: &str,
         traffic_class: TrafficClass,
@@ -371,7 +371,7 @@ impl Network {
 
     pub(crate) async fn dial(self: Arc<Self>, to: Address, traffic_class: TrafficClass) -> io::Result<Connection> {
         let (link, mut reader) = self
-            .introduce_patiently(&to, traffic_class)
+            .introduce_with_redials(&to, traffic_class)
             .await
             .inspect_err(|error| self.failed_dials.note_failed_dial(&to, error))?;
         self.failed_dials.note_success(&to, 0);

@@ -474,7 +474,7 @@ impl Account {
     pub(crate) fn reserve_scratch(&self, bytes: usize) -> Result<()> {
         let add = |holding: &mut Holding| {
             holding.scratch += bytes;
-            holding.most_scratch = holding.most_scratch.max(holding.scratch);
+            holding.max_scratch = holding.max_scratch.max(holding.scratch);
         };
         let granted = guard::excess_after(bytes) <= self.holder.broker.tolerance
             && self.holder.change(Some(Purpose::Scratch), add);

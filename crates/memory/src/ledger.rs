@@ -59,7 +59,7 @@ pub(crate) struct Holding {
     /// Bytes set aside for the copies of oversize values that the query's running threads are about to make.
     pub scratch: usize,
     /// The peak of `scratch`. The query's next oversize row is expected to need as much.
-    pub most_scratch: usize,
+    pub max_scratch: usize,
 }
 
 impl Holding {
@@ -187,7 +187,7 @@ impl Ledger {
             Purpose::Borrow if holding.is_frugal => false,
             Purpose::Borrow => {
                 let held = if let Standing::Over(by_share) = self.standing { by_share } else { 0 }.max(holding.held());
-                held <= self.free().saturating_sub(holding.most_scratch).saturating_mul(self.appetite())
+                held <= self.free().saturating_sub(holding.max_scratch).saturating_mul(self.appetite())
             }
             Purpose::Require | Purpose::Keep => fits || holding.required <= holding.minimum + BENEFIT_OF_THE_DOUBT,
             Purpose::Hoard => fits,

@@ -54,16 +54,16 @@ pub enum ProcessKind {
 #[derive(Clone, Copy, Default)]
 pub struct TableSize {
     pub total: SliceSize,
-    pub fewest_rows: Option<u64>,
+    pub min_rows: Option<u64>,
     /// The most rows on one segment, and that segment.
-    pub most_rows: Option<(u64, SegmentId)>,
+    pub max_rows: Option<(u64, SegmentId)>,
 }
 
 impl TableSize {
     fn add(&mut self, segment: SegmentId, slice: SliceSize) {
         self.total = self.total.plus(slice);
-        self.fewest_rows = Some(self.fewest_rows.map_or(slice.rows, |fewest| fewest.min(slice.rows)));
-        self.most_rows = self.most_rows.max(Some((slice.rows, segment)));
+        self.min_rows = Some(self.min_rows.map_or(slice.rows, |fewest| fewest.min(slice.rows)));
+        self.max_rows = self.max_rows.max(Some((slice.rows, segment)));
     }
 }
 

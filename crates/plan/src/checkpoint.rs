@@ -26,7 +26,7 @@ pub struct Rounds {
     /// Where each segment's scan is to begin.
     pub starts: Vec<ScanPosition>,
     /// The least time for which a round scans.
-    pub least_millis: u32,
+    pub min_millis: u32,
     /// The motion by which the sites agree that all their build sides are in memory.
     pub agreement: MotionId,
     /// If some are not, they use this one to agree that rounds are not worth their cost. Without it, there is one round.
@@ -40,8 +40,8 @@ pub struct Rounds {
 }
 
 impl Rounds {
-    pub fn least_length(&self) -> Duration {
-        Duration::from_millis(self.least_millis.into())
+    pub fn min_length(&self) -> Duration {
+        Duration::from_millis(self.min_millis.into())
     }
 }
 

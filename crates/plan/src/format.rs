@@ -138,7 +138,7 @@ model::formats! {
     struct Rounds {
         0 => scan: NodeId,
         1 => starts: Vec<ScanPosition>,
-        2 => least_millis: u32,
+        2 => min_millis: u32,
         3 => agreement: MotionId,
         4 => exchange: MotionId,
         5 => report: MotionId,
@@ -234,7 +234,7 @@ model::formats! {
     struct Ranges {
         0 => partition_by: Vec<Expr>,
         1 => order_by: Vec<SortKey>,
-        2 => least_piece_rows: u32,
+        2 => min_piece_rows: u32,
         3 => exchange: MotionId,
     }
 
@@ -259,7 +259,7 @@ model::formats! {
         #[since(V2)] 4 => is_negated: bool,
     }
 
-    struct Enlargement { 0 => most_bytes: u64, 1 => exchanges: Option<(MotionId, MotionId)> }
+    struct Enlargement { 0 => max_bytes: u64, 1 => exchanges: Option<(MotionId, MotionId)> }
     struct Prefilter { 0 => keys: Vec<JoinKey>, 1 => filter: RuntimeFilter }
 
     enum FilterBasis {

@@ -107,7 +107,7 @@ impl Grid {
 
     /// Returns the most sites from which any site receives in one leg of a motion. A relay may also serve senders from
     /// a short last row.
-    pub fn most_senders(self) -> usize {
+    pub fn max_senders(self) -> usize {
         let adopted = (self.segments % self.width).div_ceil(self.segments / self.width);
         usize::from(self.height().max(self.width + adopted))
     }
@@ -327,9 +327,7 @@ mod tests {
                 let all_peers: Vec<_> = sites.map(|site| grid.peers(senders, receivers, site)).collect();
                 let sent: usize = all_peers.iter().map(|it| it.sends_to.len() + it.relays_to.len()).sum();
                 assert_eq!(sent, all_peers.iter().map(|it| it.relays_from.len() + it.hears_from.len()).sum::<usize>());
-                assert!(
-                    all_peers.iter().all(|it| it.relays_from.len().max(it.hears_from.len()) <= grid.most_senders())
-                );
+                assert!(all_peers.iter().all(|it| it.relays_from.len().max(it.hears_from.len()) <= grid.max_senders()));
             }
         }
     }

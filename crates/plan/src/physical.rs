@@ -228,7 +228,7 @@ pub struct Ranges {
     pub partition_by: Vec<Expr>,
     pub order_by: Vec<SortKey>,
     /// Pieces are made about this large or larger. It is at least 1.
-    pub least_piece_rows: u32,
+    pub min_piece_rows: u32,
     /// The motion by which samples are gathered and cuts are shared.
     pub exchange: MotionId,
 }
@@ -301,7 +301,7 @@ impl RuntimeFilter {
 #[derive(Clone, Copy, Debug)]
 pub struct Enlargement {
     /// A larger filter would cost more to make and send than the rows that it is applied to could repay.
-    pub most_bytes: u64,
+    pub max_bytes: u64,
     /// Present if the filter is exchanged. The sites agree on a size under the first id, and unite under the second.
     pub exchanges: Option<(MotionId, MotionId)>,
 }

@@ -8,23 +8,23 @@ use plan::physical::NodeMetrics;
 pub struct NodeActuals {
     pub rows: u64,
     /// The most rows that one site output, and that site. `None` until a site has reported.
-    pub most_rows: Option<(u64, Site)>,
+    pub max_rows: Option<(u64, Site)>,
     pub busy_nanos: u64,
-    pub most_busy_nanos: u64,
+    pub max_busy_nanos: u64,
     /// The highest peak on any one site.
     pub peak_memory_bytes: u64,
     pub spilled_bytes: u64,
-    pub most_spilled_bytes: u64,
+    pub max_spilled_bytes: u64,
 }
 
 impl NodeActuals {
     pub fn add(&mut self, site: Site, metrics: &NodeMetrics) {
         self.rows += metrics.rows;
-        self.most_rows = self.most_rows.max(Some((metrics.rows, site)));
+        self.max_rows = self.max_rows.max(Some((metrics.rows, site)));
         self.busy_nanos += metrics.busy_nanos;
-        self.most_busy_nanos = self.most_busy_nanos.max(metrics.busy_nanos);
+        self.max_busy_nanos = self.max_busy_nanos.max(metrics.busy_nanos);
         self.peak_memory_bytes = self.peak_memory_bytes.max(metrics.peak_memory_bytes);
         self.spilled_bytes += metrics.spilled_bytes;
-        self.most_spilled_bytes = self.most_spilled_bytes.max(metrics.spilled_bytes);
+        self.max_spilled_bytes = self.max_spilled_bytes.max(metrics.spilled_bytes);
     }
 }

@@ -53,14 +53,14 @@ pub fn add(
     environment: &Environment,
 ) -> Result<Option<MirroredStages>> {
     let Some(options) = environment.options.checkpointing else { return Ok(None) };
-    let least_cost = MIN_SHARE_OF_ROUND * 1e6 * f64::from(options.round_millis) * f64::from(environment.segments);
-    if !environment.rules().is_enabled(Rule::Checkpoints) || total_cost < least_cost && !options.is_forced {
+    let min_cost = MIN_SHARE_OF_ROUND * 1e6 * f64::from(options.round_millis) * f64::from(environment.segments);
+    if !environment.rules().is_enabled(Rule::Checkpoints) || total_cost < min_cost && !options.is_forced {
         return Ok(None);
     }
     let mut last_node = root.id;
     root.visit(&mut |node| last_node = last_node.max(node.id));
     let mirrored = Vec::new();
-    let mut placer = Placer { options, least_cost, total_cost, costs, motions, last_node, environment, mirrored };
+    let mut placer = Placer { options, min_cost, total_cost, costs, motions, last_node, environment, mirrored };
     placer.visit(root, Gang::Coordinator, true, true)?;
     let mirrored = placer.mirrored;
     let motion_stride = motions.take()?.0;
@@ -74,7 +74,7 @@ pub fn add(
 
 struct Placer<'a> {
     options: Checkpointing,
-    least_cost: f64,
+    min_cost: f64,
     total_cost: f64,
     costs: &'a HashMap<NodeId, f64>,
     motions: &'a mut MotionIds,
@@ -140,7 +140,7 @@ impl Placer<'_> {
     fn consider(&mut self, motion: &mut Node, receivers: Gang) -> Result<()> {
         let cost = self.costs.get(&motion.id).copied().unwrap_or(0.0);
         let scan = driving_scan(motion, receivers);
-        let pays = cost >= self.least_cost
+        let pays = cost >= self.min_cost
             && motion.estimated_rows * KEPT_ROW_COST <= MAX_OVERHEAD * cost
             && (scan.is_some() || cost <= MAX_SHARE_WITHOUT_ROUNDS * self.total_cost);
         if !(pays || self.options.is_forced) || !self.environment.rules().try_fire(Rule::Checkpoints) {
@@ -170,7 +170,7 @@ impl Placer<'_> {
         Ok(Rounds {
             scan,
             starts: vec![ScanPosition::START; self.environment.segments.into()],
-            least_millis: self.options.round_millis,
+            min_millis: self.options.round_millis,
             agreement: self.motions.take()?,
             brevity_agreement: may_reload.then(|| self.motions.take()).transpose()?,
             exchange: self.motions.take()?,

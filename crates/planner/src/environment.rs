@@ -66,7 +66,7 @@ pub struct Options {
 
 #[derive(Clone, Copy, Debug)]
 pub struct Checkpointing {
-    /// See [`plan::Rounds::least_millis`].
+    /// See [`plan::Rounds::min_millis`].
     pub round_millis: u32,
     /// For tests: there is a [`plan::Checkpoint`] wherever there can be, and it is forced.
     pub is_forced: bool,

@@ -138,7 +138,7 @@ impl Writer<'_> {
             heading += &format!("  (rows={:.0})", node.estimated_rows);
         }
         if let Some(actuals) = &self.actuals {
-            match actuals.get(&node.id).filter(|actual| actual.most_rows.is_some()) {
+            match actuals.get(&node.id).filter(|actual| actual.max_rows.is_some()) {
                 Some(actual) => {
                     heading += &format!("  (actual rows={})", actual.rows);
                     details.push(("Actual", summarise(actual, gang, self.sites(gang))));
@@ -456,8 +456,8 @@ fn place(gang: Gang) -> String {
 fn summarise(actual: &NodeActuals, gang: Gang, count: u16) -> String {
     let mean = |total: u64| total as f64 / f64::from(count);
     let mut parts = Vec::new();
-    let worst_time = milliseconds(actual.most_busy_nanos as f64);
-    match actual.most_rows {
+    let worst_time = milliseconds(actual.max_busy_nanos as f64);
+    match actual.max_rows {
         Some((most, site)) if matches!(gang, Gang::All | Gang::Hubs) => {
             parts.push(format!("rows avg {:.0} max {most} ({site})", mean(actual.rows)));
             parts.push(format!("time avg {} max {worst_time}", milliseconds(mean(actual.busy_nanos))));
@@ -465,7 +465,7 @@ fn summarise(actual: &NodeActuals, gang: Gang, count: u16) -> String {
         _ => parts.push(format!("time {worst_time}")),
     }
     let memory = actual.peak_memory_bytes;
-    let spilled = actual.most_spilled_bytes;
+    let spilled = actual.max_spilled_bytes;
     if memory > 0 {
         parts.push(format!("peak memory {} kB", memory.div_ceil(1024)));
     }

@@ -45,10 +45,10 @@ fn node(planned: &Planned, this: &Node, gang: Gang, shown: ExplainOptions, actua
         json["Plan Rows"] = json!(this.estimated_rows.round() as u64);
     }
     if actuals.is_some() {
-        let actual = actual.filter(|actual| actual.most_rows.is_some());
+        let actual = actual.filter(|actual| actual.max_rows.is_some());
         json["Actual Loops"] = json!(u8::from(actual.is_some()));
         json["Actual Rows"] = json!(actual.map_or(0, |actual| actual.rows));
-        json["Busy Time"] = json!(milliseconds(actual.map_or(0, |actual| actual.most_busy_nanos) as f64));
+        json["Busy Time"] = json!(milliseconds(actual.map_or(0, |actual| actual.max_busy_nanos) as f64));
         json["Peak Memory Bytes"] = json!(actual.map_or(0, |actual| actual.peak_memory_bytes));
         json["Spilled Bytes"] = json!(actual.map_or(0, |actual| actual.spilled_bytes));
     }

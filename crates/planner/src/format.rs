@@ -20,11 +20,11 @@ model::formats! {
 
     struct NodeActuals {
         0 => rows: u64,
-        1 => most_rows: Option<(u64, Site)>,
+        1 => max_rows: Option<(u64, Site)>,
         2 => busy_nanos: u64,
-        3 => most_busy_nanos: u64,
+        3 => max_busy_nanos: u64,
         4 => peak_memory_bytes: u64,
         5 => spilled_bytes: u64,
-        6 => most_spilled_bytes: u64,
+        6 => max_spilled_bytes: u64,
     }
 }

@@ -31,7 +31,7 @@ const FILTER_BYTES_PER_ROW: f64 = 6.0;
 /// The most bytes that are worth uniting, for a filter against which each site tests so many rows.
 ///
 /// Among relays, the head's host receives and sends the whole filter once for each row of the grid, while all others wait.
-pub fn most_exchanged_bytes(grid: Grid, tested_rows: f64) -> f64 {
+pub fn max_exchanged_bytes(grid: Grid, tested_rows: f64) -> f64 {
     let copies = if grid.has_relays() { grid.height() } else { 1 };
     FILTER_BYTES_PER_ROW * tested_rows / f64::from(copies)
 }
@@ -147,7 +147,7 @@ impl Connector<'_> {
             from_whole_builds: &self.from_whole_builds,
             rules,
             nodes: &mut self.nodes,
-            least_intermediate_rows: if is_forced { 0.0 } else { MIN_INTERMEDIATE_ROWS },
+            min_intermediate_rows: if is_forced { 0.0 } else { MIN_INTERMEDIATE_ROWS },
             may_cross,
             is_of_keys,
             is_of_dates: matches!(operands[..], [[_, build]] if build.ty() == Type::Date),
@@ -171,11 +171,11 @@ impl Connector<'_> {
         if is_of_keys && rules.is_enabled(Rule::LargeKeyFilter) {
             let exchanges = if needs_exchange { Some((self.motions.take()?, self.motions.take()?)) } else { None };
             let tested_rows = tested_rows / f64::from(self.environment.segments);
-            let most_bytes = match needs_exchange {
-                true => most_exchanged_bytes(self.environment.grid(), tested_rows),
+            let max_bytes = match needs_exchange {
+                true => max_exchanged_bytes(self.environment.grid(), tested_rows),
                 false => FILTER_BYTES_PER_ROW * tested_rows,
             } as u64;
-            filter.enlargement = Some(Enlargement { most_bytes, exchanges });
+            filter.enlargement = Some(Enlargement { max_bytes, exchanges });
         }
         rules.record(if is_of_keys { Rule::RuntimeKeyFilter } else { Rule::RuntimeRangeFilter });
         self.filters += 1;
@@ -189,7 +189,7 @@ struct Descent<'a> {
     from_whole_builds: &'a HashSet<RuntimeFilterId>,
     rules: &'a Rules,
     nodes: &'a mut u32,
-    least_intermediate_rows: f64,
+    min_intermediate_rows: f64,
     may_cross: bool,
     is_of_keys: bool,
     /// Whether the filter holds dates. Only a scan can test a timestamp against those.
@@ -202,7 +202,7 @@ struct Descent<'a> {
 impl Descent<'_> {
     /// Tests the output of `node`, which is about to cross a motion.
     fn apply_above(&mut self, node: &mut Node, key: Vec<Expr>) {
-        let is_large = node.estimated_rows >= self.least_intermediate_rows;
+        let is_large = node.estimated_rows >= self.min_intermediate_rows;
         if !(is_large && self.rules.try_fire(Rule::IntermediateKeyFilter)) {
             return;
         }

@@ -54,19 +54,19 @@ pub trait Host: Send {
     fn serves_query(&self) -> bool {
         false
     }
-    /// A query may be stopped once it has given `most_rows`. With zero, it runs to its end and its rows are only counted.
+    /// A query may be stopped once it has given `max_rows`. With zero, it runs to its end and its rows are only counted.
     fn run<'a>(
         &'a mut self,
         statement: Parsed,
         parameters: &'a [(Value, Type)],
-        most_rows: u64,
+        max_rows: u64,
     ) -> BoxFuture<'a, Result<Reply>>;
     /// Runs each statement of a text, and gives the reply of the last.
     fn run_text<'a>(
         &'a mut self,
         text: &'a str,
         parameters: &'a [(Value, Type)],
-        most_rows: u64,
+        max_rows: u64,
     ) -> BoxFuture<'a, Result<Reply>>;
     fn start(&mut self, _query: Box<Postponed>) -> BoxFuture<'_, Result<Reply>> {
         unreachable!("a host that postpones a query also starts it")

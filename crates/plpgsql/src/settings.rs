@@ -13,7 +13,7 @@ pub struct Settings {
     /// Whether a row must have as many fields as there are targets.
     pub(crate) counts_targets: bool,
     /// What a RAISE reports beneath this is dropped.
-    pub(crate) least_severity: Severity,
+    pub(crate) min_severity: Severity,
 }
 
 impl Settings {
@@ -28,7 +28,7 @@ impl Settings {
             name if has(name, &["use_variable"]) => NameConflict::UseVariable,
             _ => NameConflict::Error,
         };
-        let least_severity = match "client_min_messages" {
+        let min_severity = match "client_min_messages" {
             name if has(name, &["debug", "debug1", "debug2", "debug3", "debug4", "debug5"]) => Severity::Debug,
             name if has(name, &["log"]) => Severity::Log,
             name if has(name, &["warning"]) => Severity::Warning,
@@ -37,7 +37,7 @@ impl Settings {
         };
         Self {
             on_conflict,
-            least_severity,
+            min_severity,
             checks_asserts: !has("plpgsql.check_asserts", &["off", "false", "f", "no", "n", "0"]),
             refuses_more_rows: has("plpgsql.extra_errors", &["all", "too_many_rows"]),
             counts_targets: has("plpgsql.extra_errors", &["all", "strict_multi_assignment"]),

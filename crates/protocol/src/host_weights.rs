@@ -15,9 +15,9 @@ pub const USUAL_WEIGHT: u8 = 100;
 /// A smaller imbalance is taken for noise. It is that of a host with a fifth more load than the mean.
 const TOLERANCE: f64 = 0.1;
 const WEIGHT_PER_IMBALANCE: f64 = 2.0;
-const LEAST_FACTOR: f64 = 0.25;
+const MIN_FACTOR: f64 = 0.25;
 /// A segment with much more than its share would spill sooner.
-const GREATEST_FACTOR: f64 = 1.2;
+const MAX_FACTOR: f64 = 1.2;
 
 #[derive(Debug, Default)]
 pub(crate) struct HostWeights {
@@ -40,7 +40,7 @@ impl HostWeights {
     pub fn unusual(&self) -> Vec<(HostId, u8)> {
         let weigh = |(host, imbalance): (&HostId, &f64)| {
             let excess = imbalance - imbalance.clamp(-TOLERANCE, TOLERANCE);
-            let factor = (1.0 - WEIGHT_PER_IMBALANCE * excess).clamp(LEAST_FACTOR, GREATEST_FACTOR);
+            let factor = (1.0 - WEIGHT_PER_IMBALANCE * excess).clamp(MIN_FACTOR, MAX_FACTOR);
             (*host, (factor * f64::from(USUAL_WEIGHT)).round() as u8)
         };
         self.imbalances.iter().map(weigh).filter(|(_, weight)| *weight != USUAL_WEIGHT).collect()

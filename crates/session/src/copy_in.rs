@@ -46,7 +46,7 @@ const WAITING_COPIES: usize = 2;
 const SHORT_BYTES: usize = 1 << 20;
 /// A stream gives up its turn once it has waited this long, in all, for the next so many bytes. Its client is slow, or is
 /// feeding another stream.
-const TURN_PATIENCE: Duration = Duration::from_secs(1);
+const TURN_TIMEOUT: Duration = Duration::from_secs(1);
 const TURN_BYTES: usize = 4 << 20;
 /// Files need not be kept, so their rounds can be this much longer than a stream's.
 pub(crate) const FILE_ROUND_FACTOR: u64 = 4;
@@ -307,7 +307,7 @@ impl<C: CopySource> Pieces<'_, C> {
         let mut bytes = pin!(self.client.next());
         if self.turn.is_some() {
             let began = Instant::now();
-            let outcome = tokio::time::timeout(TURN_PATIENCE.saturating_sub(self.pace.waited), &mut bytes).await;
+            let outcome = tokio::time::timeout(TURN_TIMEOUT.saturating_sub(self.pace.waited), &mut bytes).await;
             self.pace.waited += began.elapsed();
             if let Ok(received) = outcome {
                 let received = received?;
@@ -328,7 +328,7 @@ impl<C: CopySource> Pieces<'_, C> {
         let needed = PIECES_HELD * longest.min(MAX_SENT_BYTES) + UNSENT_COPIES * longest.saturating_sub(MAX_SENT_BYTES);
         let needed = needed.next_multiple_of(copy::PIECE_BYTES);
         let growth = needed.saturating_sub(self.memory.size());
-        let may_take_turn = self.turn.is_none() && self.pace.waited < TURN_PATIENCE;
+        let may_take_turn = self.turn.is_none() && self.pace.waited < TURN_TIMEOUT;
         if may_take_turn && pending > SHORT_BYTES && self.load.turns.is_short_of(growth) {
             self.memory.require((WAITING_COPIES * pending).max(PIECES_HELD * self.in_flight))?;
             self.take_turn().await;

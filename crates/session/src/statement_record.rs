@@ -145,7 +145,7 @@ fn plan_text(status: &QueryStatus) -> String {
         indents.insert(node.id, indent);
         let _ = write!(text, "{:indent$}{}  (rows={})", "", node.heading, node.estimated_rows.round() as u64);
         if let Some(actual) = actuals.get(&node.id) {
-            let _ = write!(text, " (actual rows={} busy={}ms)", actual.rows, actual.most_busy_nanos / 1_000_000);
+            let _ = write!(text, " (actual rows={} busy={}ms)", actual.rows, actual.max_busy_nanos / 1_000_000);
         }
         text.push('\n');
     }

@@ -175,10 +175,10 @@ impl TemporaryFile {
         self.uncount(u64::MAX);
     }
 
-    fn uncount(&self, most_bytes: u64) {
-        let before = self.counted.update(Relaxed, Relaxed, |counted| counted.saturating_sub(most_bytes));
-        self.owner.area.quota.used.fetch_sub(before.min(most_bytes), Relaxed);
-        self.owner.service.temp_file_bytes.fetch_sub(before.min(most_bytes), Relaxed);
+    fn uncount(&self, max_bytes: u64) {
+        let before = self.counted.update(Relaxed, Relaxed, |counted| counted.saturating_sub(max_bytes));
+        self.owner.area.quota.used.fetch_sub(before.min(max_bytes), Relaxed);
+        self.owner.service.temp_file_bytes.fetch_sub(before.min(max_bytes), Relaxed);
     }
 }
 

@@ -545,7 +545,7 @@ pub struct Parsed {
     /// The time zone and clock by which its literals are read, if it was prepared.
     pub(crate) prepared_in: Option<Arc<expr::Context>>,
     /// Set if no more of its rows will be read.
-    pub(crate) most_rows: Option<u64>,
+    pub(crate) max_rows: Option<u64>,
     /// Set if it stands for so many statements: see [`crate::feed`].
     pub(crate) feed_rows: Option<usize>,
     /// Whether its reader may stop before its last row.
@@ -576,7 +576,7 @@ impl Parsed {
             later_results: HashMap::new(),
             earlier_values: HashMap::new(),
             prepared_in: None,
-            most_rows: None,
+            max_rows: None,
             feed_rows: None,
             is_read_on_demand: false,
             summary: None,
@@ -614,8 +614,8 @@ impl Parsed {
 
     /// A query then makes no call for the rows beyond these, as under a LIMIT.
     #[must_use]
-    pub fn read_up_to(self, most_rows: u64) -> Self {
-        Self { most_rows: Some(most_rows), ..self.read_on_demand() }
+    pub fn read_up_to(self, max_rows: u64) -> Self {
+        Self { max_rows: Some(max_rows), ..self.read_on_demand() }
     }
 
     #[must_use]

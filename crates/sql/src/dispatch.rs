@@ -124,9 +124,9 @@ impl Definer<'_> {
             binder.sequence_uses.check_order(query)?;
         }
         if let Statement::Query(query) | Statement::Write(Write { verb: WriteVerb::Select, query, .. }) = &mut statement
-            && let Some(most_rows) = parsed.most_rows
+            && let Some(max_rows) = parsed.max_rows
         {
-            crate::sequence_uses::spare_unread_rows(&mut query.root, most_rows);
+            crate::sequence_uses::spare_unread_rows(&mut query.root, max_rows);
         }
         let parameter_types = binder.parameter_types();
         if binder.locks_rows

@@ -156,7 +156,7 @@ impl SequenceUses {
 
 /// Keeps a sequence from being moved for rows that nobody will read.
 /// Any other query is just stopped, and keeps its plan.
-pub(crate) fn spare_unread_rows(plan: &mut Logical, most_rows: u64) {
+pub(crate) fn spare_unread_rows(plan: &mut Logical, max_rows: u64) {
     if has_write(plan) {
         // A WITH query that writes is run to its end. So the outputs and their limit go into the body, where a written one is.
         if !plan.has_at_most_one_row()
@@ -168,14 +168,14 @@ pub(crate) fn spare_unread_rows(plan: &mut Logical, most_rows: u64) {
             *plan = input.take();
         }
         if let Logical::With { body, .. } = plan {
-            spare_unread_rows(body, most_rows);
+            spare_unread_rows(body, max_rows);
         }
         return;
     }
     let mut moves_sequence = false;
     plan.visit(&mut |node| moves_sequence |= node.exprs().into_iter().any(Expr::moves_sequence));
     if moves_sequence && !plan.has_at_most_one_row() {
-        *plan = Logical::Limit { input: Box::new(plan.take()), offset: 0, limit: Some(most_rows) };
+        *plan = Logical::Limit { input: Box::new(plan.take()), offset: 0, limit: Some(max_rows) };
     }
 }
 

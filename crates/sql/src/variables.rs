@@ -93,10 +93,10 @@ impl Variables {
     pub fn find<'n>(&self, name: &'n [String]) -> Option<(usize, &'n [String])> {
         self.list.iter().enumerate().rev().find_map(|(position, variable)| {
             let position = self.follow(position);
-            let most_fields = usize::from(matches!(self.list[position].content, Content::Record(_)));
+            let max_fields = usize::from(matches!(self.list[position].content, Content::Record(_)));
             let unqualified = name.strip_prefix(variable.label.as_slice()).filter(|_| variable.label.is_some());
             let rests = [Some(name), unqualified].map(|name| name?.strip_prefix(std::slice::from_ref(&variable.name)));
-            Some((position, rests.into_iter().flatten().find(|rest| rest.len() <= most_fields)?))
+            Some((position, rests.into_iter().flatten().find(|rest| rest.len() <= max_fields)?))
         })
     }
 

@@ -279,7 +279,7 @@ mod tests {
     fn endless_small_commits_leave_few_files_and_are_rewritten_few_times() {
         let mut files = Vec::new();
         let mut rewritten = 0;
-        let mut most_small_files = 0;
+        let mut max_small_files = 0;
         for _ in 0..100_000 {
             files.push(file(1000));
             if let Some(range) = choose(&files, false) {
@@ -287,9 +287,9 @@ mod tests {
                 rewritten += bytes;
                 files.splice(range, [file(bytes)]);
             }
-            most_small_files = files.iter().filter(|file| file.bytes < LARGE_BYTES).count().max(most_small_files);
+            max_small_files = files.iter().filter(|file| file.bytes < LARGE_BYTES).count().max(max_small_files);
         }
-        assert!(most_small_files <= 16, "{most_small_files} small files");
+        assert!(max_small_files <= 16, "{max_small_files} small files");
         assert!(rewritten <= 12 * 100_000 * 1000, "{rewritten} bytes rewritten");
     }
 }

@@ -18,7 +18,7 @@ const PROCESS_BYTES: usize = 58 << 20;
 const MIN_ALLOWANCE_BYTES: usize = 2 << 20;
 
 pub(crate) struct Pressure {
-    most_bytes: usize,
+    max_bytes: usize,
     /// The footprint above which writers wait, as of the last count.
     wait_above: usize,
     exceeded_since: Option<Instant>,
@@ -28,15 +28,15 @@ pub(crate) struct Pressure {
 
 impl Pressure {
     pub fn within(memory_cap_bytes: usize) -> Pressure {
-        let most_bytes = memory_cap_bytes.saturating_sub(PROCESS_BYTES) / 3;
-        Pressure { most_bytes, wait_above: usize::MAX, exceeded_since: None, is_crowded: false }
+        let max_bytes = memory_cap_bytes.saturating_sub(PROCESS_BYTES) / 3;
+        Pressure { max_bytes, wait_above: usize::MAX, exceeded_since: None, is_crowded: false }
     }
 
     /// `footprint` has just been counted, and may grow by `spare_bytes` before any statement is refused.
     pub fn review(&mut self, manifest: &Manifest, footprint: Footprint, spare_bytes: usize) {
         let obsolete = Footprint::obsolete_in(manifest);
         let backlog = obsolete.bytes() + Footprint::mergeable_in(manifest).bytes();
-        let allowance = self.most_bytes.min(backlog.midpoint(spare_bytes)).max(MIN_ALLOWANCE_BYTES);
+        let allowance = self.max_bytes.min(backlog.midpoint(spare_bytes)).max(MIN_ALLOWANCE_BYTES);
         self.wait_above = footprint.bytes() - backlog + allowance;
         self.exceeded_since = (backlog > allowance).then(|| self.exceeded_since.unwrap_or_else(Instant::now));
         self.is_crowded = obsolete.is_in_the_way(spare_bytes) || obsolete.bytes() > allowance / 3;

@@ -24,13 +24,13 @@ impl UndoLog {
     }
 
     /// Part of a chunk's index. It is short only at the end.
-    pub fn read_index(&self, id: ChunkId, offset: u64, most_bytes: usize) -> Result<Bytes> {
+    pub fn read_index(&self, id: ChunkId, offset: u64, max_bytes: usize) -> Result<Bytes> {
         let chunk = self.chunks().iter().find(|chunk| chunk.id == id).cloned();
         let chunk = chunk.ok_or_else(|| SqlError::interrupted("that history has been rewritten"))?;
         let mut index = File::open(chunk.path_of(INDEX))?;
         index.seek(SeekFrom::Start(offset))?;
         let mut bytes = Vec::new();
-        index.take(most_bytes as u64).read_to_end(&mut bytes)?;
+        index.take(max_bytes as u64).read_to_end(&mut bytes)?;
         Ok(bytes.into())
     }
 

@@ -77,11 +77,11 @@ impl Store {
 
     /// Part of the log, for a copy that needs a manifest. Should the log be rewritten between two reads, the hashes of
     /// the spliced result will not chain.
-    pub fn read_log(&self, offset: u64, most_bytes: usize) -> Result<Bytes> {
+    pub fn read_log(&self, offset: u64, max_bytes: usize) -> Result<Bytes> {
         let mut log = File::open(&self.log_path)?;
         log.seek(SeekFrom::Start(offset))?;
         let mut bytes = Vec::new();
-        disk::watched(disk::DiskWork::Read, || log.take(most_bytes as u64).read_to_end(&mut bytes))?;
+        disk::watched(disk::DiskWork::Read, || log.take(max_bytes as u64).read_to_end(&mut bytes))?;
         Ok(bytes.into())
     }
 

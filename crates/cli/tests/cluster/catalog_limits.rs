@@ -120,7 +120,7 @@ async fn the_counters_of_sequences_that_were_rolled_back_are_not_left_for_the_ne
     cluster.down().await;
     let before = *entry_sizes(&cluster).last_key_value().unwrap().0;
 
-    // No view shows the counters. But a term's first draw removes those that are left, at over ten bytes each.
+    // No view shows the counters. But a term's first `nextval` removes those that are left, at over ten bytes each.
     cluster.up().await;
     cluster.connect().await.run("SELECT nextval('kept')").await;
     cluster.down().await;

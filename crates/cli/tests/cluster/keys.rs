@@ -1,4 +1,4 @@
-//! Writers that race for keys and draw from a sequence, while their hosts die.
+//! Writers that race for keys and call `nextval`, while their hosts die.
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeSet, HashSet};

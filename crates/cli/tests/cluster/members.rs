@@ -157,8 +157,8 @@ async fn a_client_cannot_pose_as_a_standby() {
 #[tokio::test]
 async fn strangers_who_sit_on_sockets_hold_few_and_shut_nobody_out() {
     const SQUATTERS: usize = 1500;
-    let (_, most_files) = getrlimit(Resource::RLIMIT_NOFILE).unwrap();
-    setrlimit(Resource::RLIMIT_NOFILE, most_files, most_files).unwrap();
+    let (_, max_files) = getrlimit(Resource::RLIMIT_NOFILE).unwrap();
+    setrlimit(Resource::RLIMIT_NOFILE, max_files, max_files).unwrap();
     let (cluster, config, _) = start(&[]).await;
     let status = cluster.status().await;
     let standby = CoordinatorId(status.one(Role::Standby).host[1..].parse().unwrap());

@@ -27,7 +27,7 @@ impl Scope<'_> {
     }
 
     fn table(&self) -> Relation {
-        let fitting = self.tables.iter().filter(|table| table.rows <= self.most_rows.max(12.0));
+        let fitting = self.tables.iter().filter(|table| table.rows <= self.max_rows.max(12.0));
         let weight = |table: &Relation| match table.rows {
             _ if table.sql.starts_with('w') => 12,
             ..4.0 => 1,
@@ -102,12 +102,12 @@ impl Scope<'_> {
         }
         // PostgreSQL has no full join without an equality.
         let needs_equality = kind == "FULL JOIN" || pairs * self.repeats > 5.0 * NESTED_LOOP_ROWS;
-        let is_fit = |link: &Link| (link.is_equality || !needs_equality) && pairs * link.share <= self.most_joined();
+        let is_fit = |link: &Link| (link.is_equality || !needs_equality) && pairs * link.share <= self.max_joined();
         let link = || self.link(&left.columns, &right.columns);
         let first = (0..12).filter_map(|_| link()).find(is_fit)?;
         let both = joined(String::new(), left, &right, first.share);
         let second = dice.maybe(18, link).flatten().map_or(String::new(), |link| format!(" AND {}", link.sql));
-        let connective = if needs_equality || pairs > self.most_joined() || !dice.chance(20) { "AND" } else { "OR" };
+        let connective = if needs_equality || pairs > self.max_joined() || !dice.chance(20) { "AND" } else { "OR" };
         // Ledgerline refuses a full join on a subquery about both of its sides.
         let about_both = if kind == "FULL JOIN" { self.over(&both).without_subqueries() } else { self.over(&both) };
         let mut scope = dice.pick(&[&about_both, &about_both, &self.over(left), &self.over(&right)]).clone();
@@ -146,12 +146,12 @@ impl Scope<'_> {
         self.allows(&both).then_some(Relation { sql, ..both })
     }
 
-    fn most_joined(&self) -> f64 {
-        self.most_rows * if self.most_rows < 1000.0 && self.repeats == 1.0 { 8.0 } else { 2.0 }
+    fn max_joined(&self) -> f64 {
+        self.max_rows * if self.max_rows < 1000.0 && self.repeats == 1.0 { 8.0 } else { 2.0 }
     }
 
     fn allows(&self, join: &Relation) -> bool {
-        join.rows <= self.most_joined()
+        join.rows <= self.max_joined()
     }
 }
 

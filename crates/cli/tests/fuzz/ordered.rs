@@ -112,9 +112,9 @@ impl<'a> Streams<'a> {
         (sql, false)
     }
 
-    fn stream(&self, most_steps: usize) -> String {
+    fn stream(&self, max_steps: usize) -> String {
         let source = self.dice.part(|| self.source());
-        (0..most_steps).fold(source, |sql, _| self.dice.maybe(45, || self.step(&sql, most_steps)).unwrap_or(sql))
+        (0..max_steps).fold(source, |sql, _| self.dice.maybe(45, || self.step(&sql, max_steps)).unwrap_or(sql))
     }
 
     fn source(&self) -> String {
@@ -179,7 +179,7 @@ impl<'a> Streams<'a> {
         }
     }
 
-    fn step(&self, input: &str, most_steps: usize) -> String {
+    fn step(&self, input: &str, max_steps: usize) -> String {
         let dice = self.dice;
         let from = format!("({input}) s");
         let has_call = self.has_call.get();
@@ -198,7 +198,7 @@ impl<'a> Streams<'a> {
                 let kept = dice.pick(&["", "MATERIALIZED"]);
                 format!("WITH {name} AS {kept} ({input}) SELECT id, k, v{} AS v FROM {name}", also.replace('$', &name))
             }
-            7 if most_steps > 1 => format!(
+            7 if max_steps > 1 => format!(
                 "SELECT id * 2 AS id, k, v FROM {from} UNION ALL SELECT id * 2 + 1, k, v FROM ({}) s",
                 dice.part(|| self.stream(1))
             ),

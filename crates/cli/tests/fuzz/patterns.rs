@@ -462,8 +462,8 @@ impl Scope<'_> {
         format!("{b}, count({inner_id}) FROM {from} {} {inner} ON {on} GROUP BY 1", dice.pick(&["JOIN", "LEFT JOIN"]))
     }
 
-    fn small_table(&self, most_rows: f64) -> Relation {
-        Scope { most_rows: most_rows.min(self.most_rows), ..self.clone() }.stored_table()
+    fn small_table(&self, max_rows: f64) -> Relation {
+        Scope { max_rows: max_rows.min(self.max_rows), ..self.clone() }.stored_table()
     }
 
     /// A comparison of the day, month or year of a date or timestamp with a constant.

@@ -494,7 +494,7 @@ impl Round {
                 ..Statement::plain(format!("{}; {sql}", ordered::RESET), Some(ordered::CHECK.to_owned()))
             };
         }
-        let mut most_rows = match dice.below(100) {
+        let mut max_rows = match dice.below(100) {
             0..30 => 50.0,
             30..55 => 120.0,
             55..78 => 600.0,
@@ -502,9 +502,9 @@ impl Round {
             90..98 => 70_000.0,
             _ => 200_000.0,
         };
-        let scope = Scope::new(&dice, self.tables.iter().map(|table| table.relation.clone()).collect(), most_rows);
+        let scope = Scope::new(&dice, self.tables.iter().map(|table| table.relation.clone()).collect(), max_rows);
         let scope = Scope { disabled: self.disabled, ..scope };
-        let target = dice.try_pick(self.tables.iter().filter(|table| table.relation.rows <= most_rows));
+        let target = dice.try_pick(self.tables.iter().filter(|table| table.relation.rows <= max_rows));
         let target = target.filter(|_| dice.chance(8));
         let mut check = target.map(|table| digest(&table.relation));
         let ordinary = || target.map_or_else(|| scope.report(), |table| scope.write(table));
@@ -526,15 +526,15 @@ impl Round {
                 is_explained = true;
                 // Some rules are only for large tables.
                 if dice.chance(25) {
-                    most_rows = 200_000.0;
+                    max_rows = 200_000.0;
                 }
-                let scope = Scope { most_rows, ..scope.clone() };
+                let scope = Scope { max_rows, ..scope.clone() };
                 (digest(&parenthesized(dice.part(|| scope.pattern()))), Purpose::Answer)
             }
             _ => (ordinary(), Purpose::Answer),
         };
         let commits = dice.chance(50) && matches!(purpose, Purpose::Answer);
-        let needs_probes = most_rows > MAX_ROWS_WITHOUT_PROBES;
+        let needs_probes = max_rows > MAX_ROWS_WITHOUT_PROBES;
         Statement { sql, check, commits, purpose, is_explained, needs_probes, parts: dice.parts() }
     }
 

@@ -24,7 +24,7 @@ pub struct Scope<'a> {
     /// How often the query is.
     pub repeats: f64,
     /// No relation here should have more rows.
-    pub most_rows: f64,
+    pub max_rows: f64,
     /// How many more levels of queries there may be.
     pub depth: u32,
     /// Whether a subquery here is kept from the rows that do not reach it.
@@ -34,7 +34,7 @@ pub struct Scope<'a> {
 }
 
 impl<'a> Scope<'a> {
-    pub fn new(dice: &'a Dice, tables: Vec<Relation>, most_rows: f64) -> Self {
+    pub fn new(dice: &'a Dice, tables: Vec<Relation>, max_rows: f64) -> Self {
         let (tables, depth) = (Rc::new(tables), dice.pick(&[1, 1, 2, 2, 3]));
         Scope {
             dice,
@@ -43,7 +43,7 @@ impl<'a> Scope<'a> {
             outer: Vec::new(),
             rows: 1.0,
             repeats: 1.0,
-            most_rows,
+            max_rows,
             depth,
             guards_subqueries: true,
             disabled: RuleSet::default(),
@@ -75,7 +75,7 @@ impl<'a> Scope<'a> {
     pub fn correlated(&self) -> Self {
         let outer = self.columns.iter().filter(|column| column.is_named()).chain(&self.outer).cloned().collect();
         let repeats = self.repeats * self.rows.max(1.0);
-        Scope { outer, repeats, most_rows: self.most_rows.min(NESTED_LOOP_ROWS / repeats), ..self.nested() }
+        Scope { outer, repeats, max_rows: self.max_rows.min(NESTED_LOOP_ROWS / repeats), ..self.nested() }
     }
 
     pub fn column(&self, is_wanted: impl Fn(Kind) -> bool) -> Option<Column> {

@@ -142,7 +142,7 @@ impl Scope<'_> {
     /// The source, and a WHERE clause that joins it to the target.
     fn joined_to(&self, target: &Relation, source: Relation, some: &str) -> (Relation, String) {
         let links = (0..8).filter_map(|_| self.link(&target.columns, &source.columns));
-        let quick = links.into_iter().find(|link| link.share * target.rows * source.rows <= 10.0 * self.most_rows);
+        let quick = links.into_iter().find(|link| link.share * target.rows * source.rows <= 10.0 * self.max_rows);
         let link = quick.map_or(format!("{} = {}", target.columns[0].sql, source.columns[0].sql), |link| link.sql);
         let scope = self.over(target).with_columns([&target.columns[..], &source.columns].concat());
         let filter = scope.filter(Some(format!("{some} AND {link}")));

@@ -393,7 +393,7 @@ async fn a_row_that_referred_to_nothing_before_does_not_keep_others_from_being_d
 }
 
 #[tokio::test]
-async fn a_load_draws_identities_while_their_column_is_altered() {
+async fn a_load_generates_identities_while_their_column_is_altered() {
     let (cluster, loader, altering) = two_sessions().await;
     let reader = cluster.connect().await;
     loader.run("CREATE TABLE ticket (n int, id int GENERATED ALWAYS AS IDENTITY)").await;
@@ -417,7 +417,7 @@ async fn a_write_that_gives_up_waiting_for_a_sequence_keeps_no_lock() {
 }
 
 #[tokio::test]
-async fn a_cursor_that_draws_values_follows_its_own_transactions_alter_sequence() {
+async fn a_cursor_that_calls_nextval_follows_its_own_transactions_alter_sequence() {
     let (_cluster, session, _) = two_sessions().await;
     session
         .run("CREATE SEQUENCE s; CREATE TABLE big AS SELECT repeat('x', 200) w FROM generate_series(1, 200000)")

@@ -41,7 +41,7 @@ async fn a_statement_whose_first_plan_would_take_minutes_is_planned_again_and_ta
     lines(&mut wire, &format!("INSERT INTO result SELECT id FROM l UNION ALL {QUERY}")).await;
     assert_eq!(lines(&mut wire, "SELECT count(*) FROM result").await, ["240000"]);
 
-    // A statement that draws from a sequence is planned again too, and skips no value.
+    // A statement that calls `nextval` is planned again too, and skips no value.
     lines(&mut wire, "CREATE TABLE numbered (n serial, id int)").await;
     lines(&mut wire, &format!("INSERT INTO numbered (id) {QUERY} ORDER BY 1")).await;
     assert_eq!(lines(&mut wire, "SELECT min(n) || ' ' || max(n) FROM numbered").await, ["1 40000"]);

@@ -195,14 +195,14 @@ impl<'a> Frames<'a> {
     fn parse(kind: u8, mut input: &'a [u8], offsets: &'a [i32], tables: Tables<'a>) -> Option<Self> {
         let rows = offsets.len() - 1;
         // A byte of FSST stands for a symbol of at most eight, and one of tokens for under eleven.
-        let (decoder, most_bytes) = match kind {
+        let (decoder, max_bytes) = match kind {
             PLAIN => (Decoder::Plain, input.len()),
             FSST | SIZED_FSST => (Decoder::Fsst(tables.symbols?), 8 * input.len()),
             SIZED_TOKENS => (Decoder::Tokens(tables.tokens?), 11 * input.len()),
             SIZED_ZSTD => (Decoder::Zstd, MAX_ZSTD_BYTES),
             _ => return None,
         };
-        if offsets[rows] as usize > most_bytes {
+        if offsets[rows] as usize > max_bytes {
             return None;
         }
         let input = &mut input;

@@ -103,15 +103,15 @@ fn encode_cascade(values: &[i64], (min, max): (i64, i64), forms: Forms, layers: 
     }
     let packing = Packing::of(values, min);
     let packed_bytes = 1 + packing.bytes();
-    let least_saved = (packed_bytes / PARTS_PER_SAVED_PART).max(values.len() / 16);
-    let most_bytes = if forms.is_forced { usize::MAX } else { packed_bytes.saturating_sub(least_saved) };
+    let min_saved = (packed_bytes / PARTS_PER_SAVED_PART).max(values.len() / 16);
+    let max_bytes = if forms.is_forced { usize::MAX } else { packed_bytes.saturating_sub(min_saved) };
     let start = out.len();
     out.reserve(packed_bytes + LAYER_BYTES);
-    if layers > 0 && most_bytes >= 2 * LAYER_BYTES {
+    if layers > 0 && max_bytes >= 2 * LAYER_BYTES {
         let (likely_bytes, layer) = likeliest_layer(values, packing.step(), packed_bytes, forms);
-        if likely_bytes + LAYER_BYTES <= most_bytes {
+        if likely_bytes + LAYER_BYTES <= max_bytes {
             encode_layer(values, layer, forms, layers - 1, out);
-            if out.len() - start <= most_bytes {
+            if out.len() - start <= max_bytes {
                 return;
             }
             out.truncate(start);
@@ -195,10 +195,10 @@ fn best_split(sample: &[i64], step: u64, rows: usize, packed_bytes: usize) -> (u
     for sixteenths in [2, 4, 6, 8, 11, 13, 15] {
         // The narrowest range that holds so much of the sample, widened to all that its bits can tell apart.
         let ranges = sample.iter().zip(&sample[(sample.len() - 1) * sixteenths / 16..]);
-        let least_span = ranges.clone().map(|(low, high)| high.abs_diff(*low)).min().unwrap_or(0);
-        let first = ranges.take_while(|(low, high)| high.abs_diff(**low) > least_span).count();
+        let min_span = ranges.clone().map(|(low, high)| high.abs_diff(*low)).min().unwrap_or(0);
+        let first = ranges.take_while(|(low, high)| high.abs_diff(**low) > min_span).count();
         let low = sample[first];
-        let width = width_of(least_span / step);
+        let width = width_of(min_span / step);
         let span = step.saturating_mul(!u64::MAX.unbounded_shl(width as u32));
         let count = sample[first..].partition_point(|value| value.abs_diff(low) <= span);
         // A sample flatters the range that was chosen by it.

@@ -49,20 +49,20 @@ impl KeyFilter {
 
 impl LargeFilterBuilder {
     /// `small` is the saturated filter of the same keys, of which there are at most `members`. Returns `None` if
-    /// `most_bytes` are too few to do better. Equal arguments give equal shapes.
-    pub fn new(small: &KeyFilter, members: u64, most_bytes: usize) -> Option<Self> {
-        let most_words = most_bytes / 8;
+    /// `max_bytes` are too few to do better. Equal arguments give equal shapes.
+    pub fn new(small: &KeyFilter, members: u64, max_bytes: usize) -> Option<Self> {
+        let most_words = max_bytes / 8;
         let bloom_words = (members.saturating_mul(MIN_BITS_PER_KEY).div_ceil(64) as usize).next_power_of_two();
-        Self::exact(small, most_bytes.min(8 * BITMAP_ALLOWANCE * bloom_words)).or_else(|| {
+        Self::exact(small, max_bytes.min(8 * BITMAP_ALLOWANCE * bloom_words)).or_else(|| {
             let words = bloom_words.min(1 << most_words.checked_ilog2()?);
             let is_better = words > small.max_words && members <= 64 * words as u64 / HOPELESS_BITS_PER_KEY;
             is_better.then(|| Self::with(small, Members::Bloom(vec![0; words])))
         })
     }
 
-    /// Makes a bitmap, if the keys' range allows one of `most_bytes`.
-    pub fn exact(small: &KeyFilter, most_bytes: usize) -> Option<Self> {
-        let words = Some(small.bitmap_words()).filter(|words| !small.hashed && *words <= most_bytes / 8)?;
+    /// Makes a bitmap, if the keys' range allows one of `max_bytes`.
+    pub fn exact(small: &KeyFilter, max_bytes: usize) -> Option<Self> {
+        let words = Some(small.bitmap_words()).filter(|words| !small.hashed && *words <= max_bytes / 8)?;
         Some(Self::with(small, Members::Bitmap { first_word: small.min >> 6, words: vec![0; words] }))
     }
 

@@ -372,8 +372,8 @@ impl<S: Cacheable> State<S> {
         self.reviews.push_back(Review { held, reclaimed });
         let was_memory_short = reclaimed.is_none() || reclaimed != self.reviews[0].reclaimed;
         if was_memory_short && lost > share_of(held, TOLERATED_LOSS) {
-            let most_held = self.reviews.iter().map(|review| review.held).max().unwrap_or(held);
-            self.budget = Some(share_of(most_held, FILL).max(MIN_BYTES_BETWEEN_REVIEWS));
+            let max_held = self.reviews.iter().map(|review| review.held).max().unwrap_or(held);
+            self.budget = Some(share_of(max_held, FILL).max(MIN_BYTES_BETWEEN_REVIEWS));
             self.growth = FIRST_GROWTH;
         } else if let Some(budget) = self.budget.as_mut().filter(|budget| held >= share_of(**budget, USED_UP)) {
             *budget += share_of(*budget, self.growth);

@@ -164,8 +164,8 @@ pub(super) fn is_sparse(blocks: usize, visit: &Range<u32>) -> bool {
 
 /// What a read of a span costs, if a long scan's read of all of it costs 1. One that `goes_on` shares the request of the last.
 fn weight(read_bytes: u64, span_bytes: u64, goes_on: bool, request_cost: u32) -> f32 {
-    let cost = |bytes: u64, least_requests: f32| {
-        bytes as f32 + request_cost as f32 * (bytes as f32 / REQUEST_BYTES as f32).max(least_requests)
+    let cost = |bytes: u64, min_requests: f32| {
+        bytes as f32 + request_cost as f32 * (bytes as f32 / REQUEST_BYTES as f32).max(min_requests)
     };
     cost(read_bytes, if goes_on { 0.0 } else { 1.0 }) / cost(span_bytes, 0.0)
 }

@@ -294,7 +294,7 @@ impl Scan {
             queue.files.clear();
             self.give_up(queue, queue.rows);
         }
-        let Some(most_blocks) = self.next_morsel_blocks(queue) else { return Ok(None) };
+        let Some(max_blocks) = self.next_morsel_blocks(queue) else { return Ok(None) };
         let Some(queued) = queue.files.front_mut() else { return Ok(None) };
         let file = &self.files[queued.position];
         let stored = self.stored_positions(file)?;
@@ -310,7 +310,7 @@ impl Scan {
         self.rows_unread.fetch_sub(before_pruning - queued.rows, Relaxed);
         let left = queued.blocks.get_or_insert_default();
         let visit = visit_around(file, &footer, left.front().copied().unwrap_or(0));
-        let count = left.iter().take(most_blocks).take_while(|block| visit.contains(block)).count();
+        let count = left.iter().take(max_blocks).take_while(|block| visit.contains(block)).count();
         let blocks: Vec<u32> = left.drain(..count).collect();
         queued.rows -= rows_of(&footer, &blocks);
         queue.rows += queued.rows;

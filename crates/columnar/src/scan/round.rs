@@ -93,7 +93,7 @@ impl Scan {
             return Some(MORSEL_BLOCKS);
         }
         assert!(self.top_n.get().is_none(), "a scan in rounds reads no file out of its turn");
-        let (is_due, most_blocks) = match round.end {
+        let (is_due, max_blocks) = match round.end {
             RoundEnd::WithTheTable => (false, MORSEL_BLOCKS),
             RoundEnd::At(deadline) => {
                 // Morsels shrink towards the deadline, so that the workers finish together however costly a row is.
@@ -112,8 +112,8 @@ impl Scan {
             RoundEnd::AfterOneBlock => (true, 1),
         };
         if !is_due || queue.round_blocks == 0 {
-            queue.round_blocks += most_blocks;
-            return Some(most_blocks);
+            queue.round_blocks += max_blocks;
+            return Some(max_blocks);
         }
         round.rows_at_end.get_or_init(|| (queue.rows, now));
         round.stop.get_or_init(|| (ScanPosition::before(queue.unread(), self.listing()), now));

@@ -253,8 +253,8 @@ impl Window<'_> {
         let times = self.keys(self.time);
         let gain = depth(&times) / depth(&permuted(&times, order));
         drop(times);
-        let most_harm = MAX_HARM.min(gain / MIN_GAIN);
-        if most_harm < 1.0 {
+        let max_harm = MAX_HARM.min(gain / MIN_GAIN);
+        if max_harm < 1.0 {
             return false;
         }
         let possible_gain = (order.len() / self.block_rows / BLOCKS_PER_POSSIBLE_GAIN) as f64;
@@ -269,7 +269,7 @@ impl Window<'_> {
             if 2 * nulls > before.len() {
                 continue;
             }
-            if depth(&after) > most_harm * depth(&before) || !outweighs_a_key && mostly_ascends(&before) {
+            if depth(&after) > max_harm * depth(&before) || !outweighs_a_key && mostly_ascends(&before) {
                 return false;
             }
             bits_before += bits_as_runs(&before);

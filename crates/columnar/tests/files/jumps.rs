@@ -55,9 +55,9 @@ fn rounds_of_a_scan_that_jumps_read_each_row_once() {
         for least in [0, 700] {
             let mut found = Vec::new();
             let mut position = Some(ScanPosition::START);
-            let mut most_stretches = 0;
+            let mut max_stretches = 0;
             while let Some(start) = position {
-                most_stretches = most_stretches.max(start.stretches.len());
+                max_stretches = max_stretches.max(start.stretches.len());
                 let round = ScanRound::new(start, RoundEnd::AfterOneBlock);
                 let scan = from(least).scan(&files);
                 scan.share(JUMPING);
@@ -65,7 +65,7 @@ fn rounds_of_a_scan_that_jumps_read_each_row_once() {
                 found.extend(numbers(rows_of(&drain(scan.cursor()).unwrap())));
                 position = round.stop().map(|(position, _)| position);
             }
-            assert!((2..=plan::MAX_STRETCHES).contains(&most_stretches));
+            assert!((2..=plan::MAX_STRETCHES).contains(&max_stretches));
             found.sort_unstable();
             assert!(found == Vec::from_iter(least..sizes.iter().sum()), "{sizes:?} from {least}");
         }

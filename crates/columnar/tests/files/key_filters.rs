@@ -92,7 +92,7 @@ fn values_that_are_equal_but_spelled_differently_pass() {
 #[test]
 fn a_saturated_filter_is_made_again_with_every_key_and_few_others() {
     // The second set of keys fits a small bitmap at first, and then only a large one.
-    for (spacing, most_false_positives) in [(1_000_003, 4000), (3, 0)] {
+    for (spacing, max_false_positives) in [(1_000_003, 4000), (3, 0)] {
         let keys = |offset: i64| Int64Array::from_iter_values((0..50_000).map(|key| key * spacing + offset));
         let mut builder = KeyFilterBuilder::new(Layout::I64, 4096).keeping_members(1);
         let mut overflow = Vec::new();
@@ -111,7 +111,7 @@ fn a_saturated_filter_is_made_again_with_every_key_and_few_others() {
         large.insert_kept(&kept);
         let large = large.finish();
         assert_eq!(large.select(&all).count_set_bits(), 50_000);
-        assert!(large.select(&keys(1)).count_set_bits() <= most_false_positives);
+        assert!(large.select(&keys(1)).count_set_bits() <= max_false_positives);
     }
 }
 

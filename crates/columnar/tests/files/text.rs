@@ -136,9 +136,9 @@ fn a_wide_table_has_large_blocks_and_is_filtered_and_output_in_small_batches() {
         .flat_map(|all| (0..all.rows()).step_by(100).map(move |at| all.slice(at, 100.min(all.rows() - at))))
         .collect();
     let narrow = Query { output: vec![0], ..Query::of(&types) };
-    for (memory, most_bytes) in [(account(), 24 << 20), (stingy(), 12 << 20)] {
+    for (memory, max_bytes) in [(account(), 24 << 20), (stingy(), 12 << 20)] {
         let mut files = [write_batches_with(&types, batches.clone(), &WriteOptions::default(), &memory).0];
-        assert!(memory.peak_bytes() < most_bytes, "{} bytes", memory.peak_bytes());
+        assert!(memory.peak_bytes() < max_bytes, "{} bytes", memory.peak_bytes());
         assert_eq!(narrow.rows(&files).unwrap().len(), rows.len());
         files[0].deleted.add((0..6000).step_by(7).collect());
         let live = || rows.iter().enumerate().filter(|(row, _)| row % 7 > 0).map(|(_, row)| row);

@@ -368,7 +368,7 @@ fn race_for_hot_rows(seed: u64, is_in_order: bool) -> (usize, usize) {
     let mut writers: Vec<(u64, Vec<RowRequest>)> = (0..14).map(|_| (0, Vec::new())).collect();
     let mut committed = Vec::new();
     let mut deadlocks = 0;
-    let mut most_passers = 0;
+    let mut max_passers = 0;
     for step in 1..8000 {
         let number = below(14) as usize;
         let (sequence, statements) = &mut writers[number];
@@ -383,7 +383,7 @@ fn race_for_hot_rows(seed: u64, is_in_order: bool) -> (usize, usize) {
             }
             None if *sequence > 0 => {
                 if number < 2 {
-                    most_passers = most_passers.max(committed.iter().filter(|other| **other > *sequence).count());
+                    max_passers = max_passers.max(committed.iter().filter(|other| **other > *sequence).count());
                 }
                 committed.push(*sequence);
                 locks.release_all(txn(std::mem::take(sequence)));
@@ -405,14 +405,14 @@ fn race_for_hot_rows(seed: u64, is_in_order: bool) -> (usize, usize) {
     }
     let table = locks.table.lock();
     assert!(table.locks.is_empty() && table.objects_of.is_empty(), "with seed {seed}, somebody waits for ever");
-    (deadlocks, most_passers)
+    (deadlocks, max_passers)
 }
 
 #[tokio::test]
 async fn a_dozen_writers_of_hot_rows_starve_no_statement_and_deadlock_only_if_their_orders_differ() {
     for seed in 0..20 {
-        let (deadlocks, most_passers) = race_for_hot_rows(seed, true);
-        assert!(deadlocks == 0 && most_passers <= 12, "seed {seed}: {deadlocks} deadlocks, {most_passers} passers");
+        let (deadlocks, max_passers) = race_for_hot_rows(seed, true);
+        assert!(deadlocks == 0 && max_passers <= 12, "seed {seed}: {deadlocks} deadlocks, {max_passers} passers");
         assert!(race_for_hot_rows(seed, false).0 > 0);
     }
 }

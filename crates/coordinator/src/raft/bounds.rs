@@ -110,7 +110,7 @@ impl Write for Footprint {
 
 /// What one leader's commits may add to the state.
 pub struct Room {
-    most_memory: usize,
+    max_memory: usize,
     /// Both only rise. So the difference from an earlier `released` covers all that a state read since then may lack.
     reserved: Mutex<Amounts>,
     released: Mutex<Amounts>,
@@ -130,11 +130,7 @@ impl Drop for Reservation {
 
 impl Room {
     pub fn new(memory_cap: usize) -> Arc<Room> {
-        Arc::new(Room {
-            most_memory: memory_cap / MEMORY_PARTS,
-            reserved: Mutex::default(),
-            released: Mutex::default(),
-        })
+        Arc::new(Room { max_memory: memory_cap / MEMORY_PARTS, reserved: Mutex::default(), released: Mutex::default() })
     }
 
     /// Refuses a commit whose record is too large, or that would make the state so. Only what it adds counts, so
@@ -178,7 +174,7 @@ impl Room {
         for &resource in growth.0.keys() {
             let (limit, has_headroom) = match resource {
                 Resource::CatalogBytes => (MAX_CATALOG_BYTES, only_adjusts),
-                Resource::CatalogMemory => (self.most_memory, only_adjusts),
+                Resource::CatalogMemory => (self.max_memory, only_adjusts),
                 Resource::Storages => (MAX_STORAGES, is_small),
                 Resource::TemporaryBytes(owner) if changed.roles().is_superuser(owner) => continue,
                 Resource::TemporaryBytes(_) => (MAX_TEMPORARY_BYTES_A_ROLE, only_adjusts),

@@ -114,13 +114,13 @@ impl ReplicatedLog {
     pub async fn propose_move(&self, term: Term, command: Command) -> Option<Vec<Outcome>> {
         let first_index = self.store.image().last_log_id().next_index();
         let mut proposal = pin!(self.propose(term, vec![command]));
-        let mut patience = TIMEOUT;
+        let mut wait_limit = TIMEOUT;
         let outcomes = loop {
-            if let Ok(outcomes) = timeout(patience, &mut proposal).await {
+            if let Ok(outcomes) = timeout(wait_limit, &mut proposal).await {
                 break outcomes;
             }
             // Raft takes no entry while a majority's heartbeats are late, so the move may not be in the log yet.
-            patience = LOG_CHECK_INTERVAL;
+            wait_limit = LOG_CHECK_INTERVAL;
             let logged = self.store.image().entries.range(first_index..).find(|(_, it)| is_move(it)).map(|(at, _)| *at);
             if let Some(index) = logged {
                 tracing::warn!(

@@ -69,8 +69,8 @@ impl Decoder {
         let group = metadata.metadata().row_group(position);
         let chunks = group.columns().iter().enumerate().filter(|(leaf, _)| projection.leaf_included(*leaf));
         let pages = Pages::of_chunks(file, chunks.map(|(_, chunk)| chunk), fields.len() > 1, &mapping.memory);
-        let least_row_bytes = 8 * mapping.columns.len().max(1) as i64;
-        let row_bytes = (group.total_byte_size() / group.num_rows().max(1)).max(least_row_bytes);
+        let min_row_bytes = 8 * mapping.columns.len().max(1) as i64;
+        let row_bytes = (group.total_byte_size() / group.num_rows().max(1)).max(min_row_bytes);
         let reader = pages.decode(|| {
             let mut metadata = metadata.clone();
             if let Some(widened) = wide_deltas::widened(metadata.metadata().file_metadata(), group)? {

@@ -67,10 +67,10 @@ impl SentRows {
     /// `key_positions` says which of the columns are the sort keys.
     pub(crate) fn new(key_positions: Vec<usize>, memory: &Account, force_spill: bool) -> Self {
         let seed = rand::random();
-        let most_in_memory = if force_spill { subtract::MIN_IN_MEMORY } else { subtract::MAX_IN_MEMORY };
+        let max_in_memory = if force_spill { subtract::MIN_IN_MEMORY } else { subtract::MAX_IN_MEMORY };
         Self {
             keys: SortKeys { positions: key_positions, seed },
-            setup: Setup { memory: memory.clone(), seed, most_in_memory },
+            setup: Setup { memory: memory.clone(), seed, max_in_memory },
             deferred: Vec::new(),
             deferred_memory: memory.reservation(),
             all: Digest::default(),

@@ -32,7 +32,7 @@ const FAN_OUT: usize = 1 << FAN_OUT_BITS;
 pub(super) struct Setup {
     pub memory: Account,
     pub seed: u64,
-    pub most_in_memory: usize,
+    pub max_in_memory: usize,
 }
 
 pub(super) struct Subtraction {
@@ -171,7 +171,7 @@ impl Unmatched {
 
     fn may_grow(&mut self, setup: &Setup) -> bool {
         let entries = self.counts.len();
-        entries < MIN_IN_MEMORY || entries < setup.most_in_memory && self.memory.try_resize(2 * entries * ENTRY_BYTES)
+        entries < MIN_IN_MEMORY || entries < setup.max_in_memory && self.memory.try_resize(2 * entries * ENTRY_BYTES)
     }
 
     /// Matches each row with one sent row if it can, and writes the other rows to `unsent`.

@@ -171,8 +171,8 @@ impl Worker {
             }
             Waiting { top_n_table: current.clone(), rows: SpoolWriter::new(Vec::new(), &setup.memory), entered: 0 }
         });
-        let most_rows = if keys.is_empty() { usize::MAX } else { STEP_BYTES / (8 * usize::from(plan.last_rank)) };
-        let count = input.rows().min(most_rows);
+        let max_rows = if keys.is_empty() { usize::MAX } else { STEP_BYTES / (8 * usize::from(plan.last_rank)) };
+        let count = input.rows().min(max_rows);
         self.pending.extend([input.slice(count, input.rows() - count), input.slice(0, count)]);
         self.pending.retain(|rows| rows.rows() > 0);
         let Some(rows) = projection.apply_to_next(&mut self.pending)? else { return Ok(()) };

@@ -130,10 +130,10 @@ impl PartitionStore {
         if state.kept_bytes <= room && may_hold(&mut kept.held, state.kept_bytes, 0)? {
             return Ok(());
         }
-        let most_left = if kept.held.should_yield() { 0 } else { room.min(kept.held.size()) };
-        let most_left = most_left.min(state.kept_bytes.saturating_sub(SPILLED_BYTES));
+        let max_left = if kept.held.should_yield() { 0 } else { room.min(kept.held.size()) };
+        let max_left = max_left.min(state.kept_bytes.saturating_sub(SPILLED_BYTES));
         let mut oldest = Vec::new();
-        while state.kept_bytes > most_left
+        while state.kept_bytes > max_left
             && let Some(batch) = kept.batches.pop_front()
         {
             state.kept_bytes -= charge(&batch);

@@ -171,7 +171,7 @@ impl Scatter {
     }
 
     /// Empties the buffer, and returns the messages of each of so many `receivers`. Each has `partitions` consecutive
-    /// targets. A message of `least_partitioned_rows` or more says where they end.
+    /// targets. A message of `min_partitioned_rows` or more says where they end.
     pub fn drain_messages(&mut self, receivers: usize, shape: MessageShape) -> Result<Vec<Vec<NarrowBatch>>> {
         let mut messages = vec![Vec::new(); receivers];
         let Some((batches, targets)) = self.take() else { return Ok(messages) };
@@ -196,9 +196,9 @@ fn join(batches: &[NarrowBatch]) -> Result<NarrowBatch> {
 /// How [`Scatter::drain_messages`] cuts and labels rows.
 #[derive(Clone, Copy)]
 pub struct MessageShape {
-    pub most_rows: usize,
+    pub max_rows: usize,
     pub partitions: usize,
-    pub least_partitioned_rows: usize,
+    pub min_partitioned_rows: usize,
 }
 
 impl MessageShape {
@@ -208,13 +208,13 @@ impl MessageShape {
         let mut messages = Vec::new();
         let mut start = 0;
         while start < page.rows() {
-            let mut rows = (page.rows() - start).min(self.most_rows);
+            let mut rows = (page.rows() - start).min(self.max_rows);
             while rows > 1 && rows * width + page.string_bytes(start..start + rows) > MAX_MESSAGE_BYTES {
                 rows = rows.div_ceil(2);
             }
             let message = if rows == page.rows() { page.clone() } else { page.copy_of(start..start + rows)? };
             let bytes_per_column = message.string_bytes(0..rows) / message.columns().len().max(1);
-            let is_short = rows + bytes_per_column / STRING_BYTES_PER_ROW < self.least_partitioned_rows;
+            let is_short = rows + bytes_per_column / STRING_BYTES_PER_ROW < self.min_partitioned_rows;
             messages.push(if self.partitions == 1 || is_short { message.unpartitioned() } else { message });
             start += rows;
         }
@@ -238,7 +238,7 @@ mod tests {
             let batches: Vec<_> = (10..60).map(|number| Batch::new(columns(number), 100)).collect();
             let mut scatter = Scatter::default();
             batches.iter().for_each(|batch| scatter.push(batch, vec![1; 100]).unwrap());
-            let shape = MessageShape { most_rows: usize::MAX, partitions: 1, least_partitioned_rows: 0 };
+            let shape = MessageShape { max_rows: usize::MAX, partitions: 1, min_partitioned_rows: 0 };
             let messages = scatter.drain_messages(3, shape).unwrap();
             let pieces: Vec<_> = messages[1].iter().map(|piece| piece.widen().unwrap()).collect();
             assert!(pieces.iter().all(|piece| piece.flat_bytes() <= MAX_MESSAGE_BYTES));
@@ -255,7 +255,7 @@ mod tests {
             let batch = Batch::new(vec![Arc::new(Int64Array::from_iter_values(numbers))], targets.len());
             scatter.push(&batch, targets).unwrap();
         }
-        let shape = MessageShape { most_rows: 70, partitions: 4, least_partitioned_rows: 0 };
+        let shape = MessageShape { max_rows: 70, partitions: 4, min_partitioned_rows: 0 };
         let mut found = vec![Vec::<i64>::new(); 8];
         let messages = scatter.drain_messages(2, shape).unwrap();
         for (receiver, message) in (0..2).flat_map(|receiver| messages[receiver].iter().map(move |it| (receiver, it))) {

@@ -43,7 +43,7 @@ struct Filling {
     spool: Spool,
     memory: Account,
     file: Option<SpillWriter>,
-    most_held_bytes: usize,
+    max_held_bytes: usize,
 }
 
 pub struct Spool {
@@ -60,12 +60,12 @@ impl SpoolWriter {
     pub fn new(columns: Vec<ColumnId>, memory: &Account) -> Self {
         let spool =
             Spool { columns, rows: 0, evicted: None, batches: Vec::new(), held: memory.reservation(), file: None };
-        Self(Arc::new(Mutex::new(Filling { spool, memory: memory.clone(), file: None, most_held_bytes: usize::MAX })))
+        Self(Arc::new(Mutex::new(Filling { spool, memory: memory.clone(), file: None, max_held_bytes: usize::MAX })))
     }
 
     /// Has it spill what is beyond so many bytes, even if more memory would be lent.
     pub fn holding_at_most(self, bytes: usize) -> Self {
-        self.0.lock().most_held_bytes = bytes;
+        self.0.lock().max_held_bytes = bytes;
         self
     }
 
@@ -79,11 +79,11 @@ impl SpoolWriter {
 impl Writer for SpoolWriter {
     fn push(&mut self, batch: Batch) -> Result<()> {
         let batch = compact(&batch)?;
-        let Filling { spool, memory, file, most_held_bytes } = &mut *self.0.lock();
+        let Filling { spool, memory, file, max_held_bytes } = &mut *self.0.lock();
         spool.rows += batch.rows();
         let must_yield = spool.held.should_yield();
         let bytes = spool.held.size() + batch.held_bytes();
-        if file.is_none() && !must_yield && bytes <= *most_held_bytes && spool.held.try_resize(bytes) {
+        if file.is_none() && !must_yield && bytes <= *max_held_bytes && spool.held.try_resize(bytes) {
             spool.batches.push(batch);
             return Ok(());
         }

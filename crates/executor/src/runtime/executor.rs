@@ -116,7 +116,7 @@ impl Executor {
     pub async fn run(&self, job: Job, role: Role) -> Result<JobReport> {
         let mirrorer = Mirrorer::of(&job, &self.stage_copies);
         let clock_correction = job.sent_at.map_or(0, model::clock::correction_to);
-        let Job { query, plan, plan_bytes, minimum, most_workers, routes, context, tuning, terms, weights, .. } = job;
+        let Job { query, plan, plan_bytes, minimum, max_workers, routes, context, tuning, terms, weights, .. } = job;
         let checkpoints =
             if let Role::Coordinator { checkpoints, .. } = &role { checkpoints.clone() } else { Arc::default() };
         let (here, tables, load_folder, results, client_data) = match role {
@@ -128,7 +128,7 @@ impl Executor {
             }
         };
         // Only a second chance is held to one worker.
-        let open = if most_workers == 1 { Broker::frugal_account } else { Broker::account };
+        let open = if max_workers == 1 { Broker::frugal_account } else { Broker::account };
         let memory = open(&self.broker, minimum, tuning.force_spill);
         let terms = terms.unwrap_or_else(|| ServiceTerms {
             short_work: MIN_SHORT_WORK,
@@ -148,7 +148,7 @@ impl Executor {
         let partitioned_motions = partitioned::motions(&plan, &rules, &tuning);
         let weights = Weights::new(&weights).filter(|_| weights.len() == usize::from(plan.grid.segments()));
         let weighted_motions = weights.map(|weights| (Arc::new(weights), plan.weightable_motions()));
-        let mut allowance = interconnect::allowance(buffer_bytes, plan.grid.most_senders());
+        let mut allowance = interconnect::allowance(buffer_bytes, plan.grid.max_senders());
         if has_large_allowances(&plan) && rules.try_fire(Rule::LargeMotionAllowances) {
             allowance *= LARGE_ALLOWANCE_FACTOR;
         }
@@ -194,7 +194,7 @@ impl Executor {
             query,
         };
         let run =
-            Arc::new(Run::new(local, plan.cost, most_workers, results.clone(), client_data, checkpoints, mirrorer));
+            Arc::new(Run::new(local, plan.cost, max_workers, results.clone(), client_data, checkpoints, mirrorer));
         let mut listed = self.jobs.add(query, run.clone(), plan.clone());
         let whole_plan = run.clone().run_plan(plan.clone());
         let tables = run.local.tables.clone();

@@ -140,8 +140,8 @@ impl Run {
                 key_filters: Vec::new(),
                 memory: &memory,
             })?;
-            let least_rows = MIN_ROWS_PER_SAMPLED_ROW * (blocks * model::batch::BATCH_ROWS) as f64;
-            if (scan.rows_left() as f64) < least_rows && !samples_small_scans {
+            let min_rows = MIN_ROWS_PER_SAMPLED_ROW * (blocks * model::batch::BATCH_ROWS) as f64;
+            if (scan.rows_left() as f64) < min_rows && !samples_small_scans {
                 return Ok(None);
             }
             let population = scan.keep_sample(blocks, offset)?;

@@ -37,7 +37,7 @@ const JOIN_TIME_PER_SCAN_TIME: f64 = 2.0;
 const MOVED_ROW_WEIGHT: f64 = 2.0;
 const STORED_ROW_WEIGHT: f64 = 5.0;
 /// A forecast is never more than the time so far divided by this, however little the estimates say has been done.
-const LEAST_SHARE_DONE: f64 = 0.2;
+const MIN_SHARE_DONE: f64 = 0.2;
 
 /// How long the next round should scan. `drain` is the time that the last one's end left the workers idle for.
 pub fn next_length(least: Duration, elapsed: Duration, drain: Duration) -> Duration {
@@ -69,7 +69,7 @@ pub fn share_done(plan: &Plan, metrics: &[NodeMetrics]) -> f64 {
 /// Whether a query that has done this share of its work is on its way to being long.
 pub fn will_be_long(least: Duration, elapsed: Duration, share_done: f64) -> bool {
     let long = least * ROUNDS_IN_LONG_QUERY;
-    elapsed >= long || elapsed.div_f64(share_done.max(LEAST_SHARE_DONE)) >= long
+    elapsed >= long || elapsed.div_f64(share_done.max(MIN_SHARE_DONE)) >= long
 }
 
 pub fn reload_cost(rows: u64, bytes: u64) -> f64 {

@@ -195,7 +195,7 @@ impl Run {
                 export::export(&self.local, node, files, &values, input(0)?)
             }
             Operator::Insert { .. } => {
-                let spawner = (self.most_workers > 1).then_some(&self.local.tasks);
+                let spawner = (self.max_workers > 1).then_some(&self.local.tasks);
                 write::insert(node, write::Target::new(&self.local)?, &setup, spawner, input(0)?)
             }
         }

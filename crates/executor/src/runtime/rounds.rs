@@ -96,16 +96,16 @@ impl Run {
         let mut builds: Builds = path.iter().filter_map(built).collect();
         let has_joins = path.iter().any(|node| matches!(node.operator, Operator::Join(_)));
         let pace = if has_joins { self.agree_on_pace(checkpoint, rounds, &builds).await? } else { Pace::ByClock };
-        let most_rounds = match (pace, checkpoint.is_forced) {
+        let max_rounds = match (pace, checkpoint.is_forced) {
             (Pace::AtOnce, _) => 1,
             (_, true) => MAX_FORCED_ROUNDS,
             (_, false) => MAX_ROUNDS,
         };
-        let last_round = most_rounds.min(u16::MAX / rounds.motion_stride) - 1;
+        let last_round = max_rounds.min(u16::MAX / rounds.motion_stride) - 1;
 
         let preparation = self.began.elapsed();
         let mut positions = rounds.starts.clone();
-        let mut length = rounds.least_length();
+        let mut length = rounds.min_length();
         let mut parts = self.affordable_rounds(&builds);
         let waiting_joins = builds.iter().filter(|(_, built)| built.stores_probe_side()).count();
         let mut rows_scanned = 0;
@@ -114,7 +114,7 @@ impl Run {
             let end = match pace {
                 _ if round == last_round => RoundEnd::WithTheTable,
                 _ if checkpoint.is_forced => RoundEnd::AfterOneBlock,
-                Pace::InParts => pacing::end_of_part(parts, rounds.least_length(), self.began.elapsed(), waiting_joins),
+                Pace::InParts => pacing::end_of_part(parts, rounds.min_length(), self.began.elapsed(), waiting_joins),
                 _ => RoundEnd::At(Instant::now() + length),
             };
             let start = match self.local.here {
@@ -172,9 +172,9 @@ impl Run {
         let would_gain = local.here != Site::Coordinator
             && self.affordable_rounds(builds) >= pacing::MIN_PARTS
             && builds.iter().any(|(_, built)| !built.is_reusable())
-            && pacing::may_be_long(rounds.least_length(), self.began.elapsed(), self.cost);
+            && pacing::may_be_long(rounds.min_length(), self.began.elapsed(), self.cost);
         // A query that has been refused memory is held to one worker. It must free all that it can.
-        let wants_one = self.most_workers == 1 || !(would_gain || checkpoint.is_forced);
+        let wants_one = self.max_workers == 1 || !(would_gain || checkpoint.is_forced);
         Ok(if join::is_true_everywhere(local, agreement, wants_one).await? { Pace::AtOnce } else { Pace::InParts })
     }
 
@@ -208,7 +208,7 @@ impl Run {
             let mut count = 0;
             while let Some(batch) = rows.try_next().await? {
                 count += batch.rows() as u64;
-                if checkpoint.is_detour && count > self.most_detour_rows(checkpoint) {
+                if checkpoint.is_detour && count > self.max_detour_rows(checkpoint) {
                     return Err(SqlError::interrupted("a checkpoint has far more rows than were expected")
                         .retry(Retry::WithoutCheckpoints));
                 }
@@ -219,7 +219,7 @@ impl Run {
         Ok(Some(try_join(feeders, store).await?.1))
     }
 
-    fn most_detour_rows(&self, checkpoint: &Checkpoint) -> u64 {
+    fn max_detour_rows(&self, checkpoint: &Checkpoint) -> u64 {
         FREE_DETOUR_ROWS + if checkpoint.is_forced { 0 } else { self.began.elapsed().as_micros() as u64 }
     }
 
@@ -237,7 +237,7 @@ impl Run {
         let parts = pacing::affordable_rounds(work_done + work_left, reload).saturating_sub(work.rounds_done);
         Report {
             position,
-            next_length: pacing::next_length(rounds.least_length(), elapsed, drain),
+            next_length: pacing::next_length(rounds.min_length(), elapsed, drain),
             // A segment that has read all of its rows cannot tell how much work is left.
             parts: if rows_left == 0 { u16::MAX } else { parts },
             progress: ScanProgress { rows_left, rows_per_second: work.rows_per_second },

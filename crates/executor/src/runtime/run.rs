@@ -81,7 +81,7 @@ pub struct Run {
     pub substitutes: Mutex<HashMap<NodeId, Arc<Node>>>,
     /// The planner's cost of the whole plan, for each segment.
     pub cost: f64,
-    pub most_workers: usize,
+    pub max_workers: usize,
     results: Option<mpsc::Sender<Batch>>,
 }
 
@@ -89,7 +89,7 @@ impl Run {
     pub fn new(
         local: SiteContext,
         total_cost: f64,
-        most_workers: usize,
+        max_workers: usize,
         results: Option<mpsc::Sender<Batch>>,
         client_data: Option<mpsc::Receiver<Result<Batch>>>,
         checkpoints: Arc<Checkpoints>,
@@ -112,7 +112,7 @@ impl Run {
             skipped: Mutex::default(),
             bypassed: Mutex::default(),
             substitutes: Mutex::default(),
-            most_workers,
+            max_workers,
             results,
         }
     }
@@ -150,7 +150,7 @@ impl Run {
                 }
                 // Workers would interleave distant morsels, and scans skip rows only if they are stored in order.
                 let width =
-                    if phase.input.writes_when_read() { 1 } else { self.local.tasks.width().min(self.most_workers) };
+                    if phase.input.writes_when_read() { 1 } else { self.local.tasks.width().min(self.max_workers) };
                 if let Sink::Breaker(node, BreakerKind::Checkpoint) = phase.sink {
                     self.fill_checkpoint(node, width).await?;
                     continue;

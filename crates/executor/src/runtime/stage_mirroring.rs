@@ -194,7 +194,7 @@ impl Copying {
         *self.is_on.lock().get_or_insert_with(|| {
             let mirrorer = self.mirrorer();
             let share_done = pacing::share_done(&mirrorer.plan, &self.run.local.metrics());
-            let least = Duration::from_millis(mirrorer.order.least_millis.into());
+            let least = Duration::from_millis(mirrorer.order.min_millis.into());
             pacing::will_be_long(least, self.run.began.elapsed(), share_done)
                 && bytes_per_row * self.expected_rows <= mirrorer.bytes_left.load(SeqCst) as f64
         })

@@ -92,7 +92,7 @@ impl SiteContext {
             return self.streams.clone();
         }
         let senders = if matches!(leg, Leg::First | Leg::FirstHandover) { grid.width() } else { grid.height() };
-        self.streams.among(senders.into(), self.grid.most_senders())
+        self.streams.among(senders.into(), self.grid.max_senders())
     }
 
     pub fn seen_keys(&self, exchange: MotionId) -> Arc<SeenKeys> {

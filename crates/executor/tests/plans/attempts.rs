@@ -67,7 +67,7 @@ fn query(last: i64) -> Node {
     let rounds = Rounds {
         scan: scan.id,
         starts: vec![ScanPosition::START; SEGMENTS.into()],
-        least_millis: 0,
+        min_millis: 0,
         agreement: MotionId(3),
         exchange: MotionId(4),
         report: MotionId(5),

@@ -89,7 +89,7 @@ impl Cluster {
             plan_bytes: 0,
             row_naming: None,
             minimum: ledgerline_executor::memory_need(&plan, 0, &tuning).minimum,
-            most_workers: usize::MAX,
+            max_workers: usize::MAX,
             query,
             plan: Arc::new(plan),
             routes: self.routes.as_slice().into(),

@@ -157,8 +157,8 @@ impl PerDay {
         let margin = i64::from(last.abs_diff(first)) / 8 + 16;
         let first = i64::from(first) - margin;
         let last = i64::from(last) + margin;
-        let most_days = memo.missed_rows.min(MAX_TABLE_BYTES / self.function.ty.layout().usual_width().unwrap_or(16));
-        if last - first >= most_days as i64 || !DATES.contains(&first) || !DATES.contains(&last) {
+        let max_days = memo.missed_rows.min(MAX_TABLE_BYTES / self.function.ty.layout().usual_width().unwrap_or(16));
+        if last - first >= max_days as i64 || !DATES.contains(&first) || !DATES.contains(&last) {
             return None;
         }
         drop(memo);

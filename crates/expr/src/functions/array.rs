@@ -163,9 +163,9 @@ fn arrays_of_integers(call: &Call, args: &[Datum]) -> Option<ArrayRef> {
     let layout = Some(element.layout()).filter(|layout| matches!(layout, Layout::I16 | Layout::I32 | Layout::I64))?;
     let views = call.argument_types.iter().all(|ty| *ty == element).then(|| call.views(args))?;
     let rows = args.iter().map(|arg| arg.array().len()).max()?;
-    let most_bytes = rows * args.len() * (1 + layout.width()?);
-    check_size(most_bytes).ok()?;
-    let mut bytes = Vec::with_capacity(most_bytes + size_of::<i64>());
+    let max_bytes = rows * args.len() * (1 + layout.width()?);
+    check_size(max_bytes).ok()?;
+    let mut bytes = Vec::with_capacity(max_bytes + size_of::<i64>());
     let mut ends = Vec::with_capacity(rows + 1);
     ends.push(0);
     for row in 0..rows {

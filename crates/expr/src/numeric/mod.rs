@@ -113,9 +113,9 @@ pub(crate) fn divide_rounding(dividend: i128, divisor: i128) -> i128 {
 /// The numeric for an exact result.
 fn fit(exact: Long, is_approximate: bool) -> Result<Numeric> {
     memory::preemption_point();
-    let most_digits = MAX_WHOLE_DIGITS + exact.scale;
+    let max_digits = MAX_WHOLE_DIGITS + exact.scale;
     // A digit takes more than 3.32 bits, so few values need to have theirs counted.
-    if exact.units.bits() > u64::from(most_digits) * 332 / 100 && exact.digit_count() > most_digits {
+    if exact.units.bits() > u64::from(max_digits) * 332 / 100 && exact.digit_count() > max_digits {
         return Err(plain_overflow());
     }
     let result = if exact.scale > MAX_PLACES { exact.at_scale(MAX_PLACES) } else { exact };

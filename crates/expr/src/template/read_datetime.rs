@@ -199,8 +199,8 @@ impl Reader<'_> {
                     self.places = slot.width as u32;
                 }
                 let (value, digits) = self.number(slot, is_fixed)?;
-                let most_digits = if slot.field == Field::Millisecond { 3 } else { 6 };
-                (slot.field, value * 10_i64.pow(6 - digits.min(most_digits) as u32))
+                let max_digits = if slot.field == Field::Millisecond { 3 } else { 6 };
+                (slot.field, value * 10_i64.pow(6 - digits.min(max_digits) as u32))
             }
             Field::Year | Field::IsoYear => {
                 let (year, digits) = self.number(slot, is_fixed)?;

@@ -25,10 +25,10 @@ pub fn number_literal(text: &str) -> Result<Expr> {
     Ok(as_decimal_literal(&value, MAX_LITERAL_PLACES).unwrap_or(Expr::Literal(Value::Numeric(value), Type::Numeric)))
 }
 
-/// A `Decimal` with more than `most_places` would leave too few digits before the point of what is computed from it.
-fn as_decimal_literal(value: &Numeric, most_places: u8) -> Option<Expr> {
+/// A `Decimal` with more than `max_places` would leave too few digits before the point of what is computed from it.
+fn as_decimal_literal(value: &Numeric, max_places: u8) -> Option<Expr> {
     let (mantissa, scale) = value.short().filter(|_| !value.is_approximate)?;
-    (scale <= most_places).then(|| decimal_literal(mantissa, scale))
+    (scale <= max_places).then(|| decimal_literal(mantissa, scale))
 }
 
 fn decimal_literal(mantissa: i128, scale: u8) -> Expr {
@@ -50,7 +50,7 @@ pub(super) fn covering(types: impl IntoIterator<Item = Type>) -> Option<Type> {
 /// An expression with the same values, whose scale is the most that the original ever shows.
 struct Fixed {
     expr: Expr,
-    least_scale: u8,
+    min_scale: u8,
 }
 
 impl Fixed {
@@ -59,7 +59,7 @@ impl Fixed {
     }
 
     fn of(expr: &Expr) -> Option<Fixed> {
-        let constant = |expr: Expr| Some(Fixed { least_scale: digits(expr.ty())?.1, expr });
+        let constant = |expr: Expr| Some(Fixed { min_scale: digits(expr.ty())?.1, expr });
         match expr {
             _ if expr.ty() != Type::Numeric => constant(as_decimal(expr.clone())),
             Expr::Literal(Value::Numeric(value), _) => constant(as_decimal_literal(value, QUOTIENT_DIGITS as u8 - 1)?),
@@ -84,10 +84,10 @@ impl Fixed {
                     expr.meaning() =>
             {
                 let args = args.iter().map(Fixed::of).collect::<Option<Vec<_>>>()?;
-                let scales = args.iter().map(|arg| arg.least_scale);
-                let least_scale = if meaning == Meaning::NumericProduct { scales.sum() } else { scales.max()? };
+                let scales = args.iter().map(|arg| arg.min_scale);
+                let min_scale = if meaning == Meaning::NumericProduct { scales.sum() } else { scales.max()? };
                 let expr = function.call(args.into_iter().map(|arg| arg.expr).collect()).ok()?;
-                (expr.ty() != Type::Numeric).then_some(Fixed { expr, least_scale })
+                (expr.ty() != Type::Numeric).then_some(Fixed { expr, min_scale })
             }
             _ => None,
         }
@@ -102,11 +102,11 @@ impl Fixed {
             _ => Fixed::of(result).map(Some),
         };
         let results = results.map(fixed_or_null).collect::<Option<Vec<_>>>()?;
-        let least_scale = results.iter().flatten().map(|result| result.least_scale).min()?;
+        let min_scale = results.iter().flatten().map(|result| result.min_scale).min()?;
         let ty = covering(results.iter().flatten().map(|result| result.expr.ty()))?;
         let widen =
             |result: Option<Fixed>| coerce(result.map_or(Expr::null(ty), |fixed| fixed.expr), ty, Coercion::Implicit);
-        Some(Fixed { expr: rebuild(results.into_iter().map(widen).collect::<Result<_>>().ok()?), least_scale })
+        Some(Fixed { expr: rebuild(results.into_iter().map(widen).collect::<Result<_>>().ok()?), min_scale })
     }
 }
 
@@ -128,7 +128,7 @@ fn fixed_if(expr: Expr, is_unnoticed: impl FnOnce(&Fixed) -> bool) -> Expr {
 
 /// Turns a `Numeric` into a `Decimal` if all its rows have one scale, as those of `count::numeric` do.
 pub fn fixed_scale(expr: Expr) -> Expr {
-    fixed_if(expr, |fixed| fixed.least_scale == fixed.scale())
+    fixed_if(expr, |fixed| fixed.min_scale == fixed.scale())
 }
 
 /// The same values, for a place where their scale cannot be seen.

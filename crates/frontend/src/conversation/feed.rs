@@ -103,10 +103,10 @@ impl Conversation {
         let held = self.wire.outgoing.buffer.split_off(start);
         let replies_after = |position: usize| &held[places[position] - start..places[position + 1] - start];
         let mut done = 0;
-        let mut most_at_once = portals.len();
+        let mut max_at_once = portals.len();
         let mut may_be_together = true;
         while done < portals.len() {
-            let count = if may_be_together { most_at_once.min(portals.len() - done) } else { 1 };
+            let count = if may_be_together { max_at_once.min(portals.len() - done) } else { 1 };
             if count == 1 {
                 self.execute("", &mut portals[done], None).await?;
                 self.wire.outgoing.buffer.extend(replies_after(done));
@@ -127,19 +127,19 @@ impl Conversation {
                         }
                     }
                     Fed::Failed => {
-                        most_at_once = count / 2;
+                        max_at_once = count / 2;
                         continue;
                     }
                     // Halving would wait out the whole limit each time, if the first is held up by a lock.
                     Fed::TimedOut => {
-                        most_at_once = 1;
+                        max_at_once = 1;
                         continue;
                     }
                     Fed::Unfit => may_be_together = false,
                 }
             }
             // It grows more slowly than it shrinks, so that a batch with many repeated keys wastes few attempts.
-            most_at_once = count + count.div_ceil(4);
+            max_at_once = count + count.div_ceil(4);
         }
         if self.session.cursors.portal("").is_none() {
             self.session.cursors.add_portal(String::new(), portals.pop().expect("a feed has a portal"));

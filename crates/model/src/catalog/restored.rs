@@ -5,7 +5,7 @@ use std::sync::Arc;
 use super::{Catalog, CatalogChange, DEFAULT_SCHEMA, Relation, Sequence, Spreading, TEMP_SCHEMA_PREFIX};
 use crate::{ObjectId, Result, RoleId, StorageId};
 
-/// More values than the largest load draws in a minute.
+/// More values than the largest load takes from a sequence in a minute.
 const MAX_SEQUENCE_SKIP: u64 = 1 << 28;
 /// A promotion skips at most one in so many of the values that a sequence has left.
 const SKIPS_IN_A_SEQUENCE: u64 = 16;

@@ -59,13 +59,13 @@ impl Long {
 
     pub(super) fn trimmed(&self) -> Long {
         let Some(halvings) = self.units.trailing_zeros() else { return Long::default() };
-        let mut most_zeros = halvings.min(self.scale.into()) as u32;
+        let mut max_zeros = halvings.min(self.scale.into()) as u32;
         let mut trimmed = self.clone();
         for (zeros, unit) in [(19, 10_u64.pow(19)), (1, 10)] {
-            while most_zeros >= zeros && (&trimmed.units % unit).sign() == Sign::NoSign {
+            while max_zeros >= zeros && (&trimmed.units % unit).sign() == Sign::NoSign {
                 trimmed.units /= unit;
                 trimmed.scale -= zeros;
-                most_zeros -= zeros;
+                max_zeros -= zeros;
             }
         }
         trimmed

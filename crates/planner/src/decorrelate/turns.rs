@@ -58,10 +58,10 @@ impl Turns {
         self.assign_within(left, PlanPosition { depth, is_limited }, orders, columns);
         self.assign_within(right, PlanPosition { depth: depth + 1, is_limited: false }, orders, columns);
         // A series beside a LATERAL item may be endless, and so cannot be numbered.
-        let least_order = if is_subquery(kind) { RowOrder::Positional } else { RowOrder::Written };
+        let min_order = if is_subquery(kind) { RowOrder::Positional } else { RowOrder::Written };
         if !is_limited
             && needs_turns(right)
-            && orders.of(left) >= least_order
+            && orders.of(left) >= min_order
             && !correlated_columns(left, right).is_empty()
         {
             let turn = add_row_number(left, Vec::new(), columns);

@@ -235,7 +235,7 @@ impl Profile {
         };
         let mut profile = ColumnProfile { is_computed: true, ..ColumnProfile::unknown(expr.ty(), origin) };
         if !expr.is_volatile() {
-            let cap = self.most_values(expr).unwrap_or(f64::MAX).min(profile.distinct).max(1.0);
+            let cap = self.max_values(expr).unwrap_or(f64::MAX).min(profile.distinct).max(1.0);
             profile.distinct = inputs.iter().map(|input| input.distinct).product::<f64>().min(cap);
             profile.domain = inputs.iter().map(|input| input.domain).product::<f64>().min(cap);
         }
@@ -256,7 +256,7 @@ impl Profile {
     }
 
     /// A bound on the number of an expression's values that follows from its form.
-    fn most_values(&self, expr: &Expr) -> Option<f64> {
+    fn max_values(&self, expr: &Expr) -> Option<f64> {
         match expr {
             Expr::Case { branches, otherwise } => {
                 Some(branches.iter().map(|(_, then)| then).chain([&**otherwise]).map(|arm| self.of(arm).distinct).sum())

@@ -450,9 +450,9 @@ fn without_most_duplicates(planner: &mut Planner, path: &Path, profile: &Profile
     let groups = planner.local_groups(path, &keys, &distinct);
     let width = groups.output.width;
     // A relayed row is moved twice, so a smaller saving is worth trying for.
-    let most_kept = if planner.cluster.grid.has_relays() { 0.9 } else { 0.75 };
+    let max_kept = if planner.cluster.grid.has_relays() { 0.9 } else { 0.75 };
     let local = planner.partial_groups(path.clone(), keys.clone(), Vec::new(), width, groups);
-    let mut paths = Vec::from_iter((local.rows < most_kept * path.rows).then(|| local.clone()));
+    let mut paths = Vec::from_iter((local.rows < max_kept * path.rows).then(|| local.clone()));
     let terms = keys.iter().map(|key| key.id.into()).collect_vec();
     if MIN_COPIES_WORTH_MEETING * distinct.rows > local.rows || local.locus.keeps_together(&terms) {
         return paths;

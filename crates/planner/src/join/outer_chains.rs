@@ -31,8 +31,8 @@ pub fn reassociate(tree: &mut Logical, planner: &Planner) {
     let Some(dimension_rows) = dimension_of(left, &read, condition).and_then(|it| rough_size(it, planner)) else {
         return;
     };
-    let least_rows = MIN_ROWS.max(MIN_ROWS_PER_MATCH * dimension_rows.rows);
-    if rough_size(left, planner).is_some_and(|facts| facts.rows >= least_rows)
+    let min_rows = MIN_ROWS.max(MIN_ROWS_PER_MATCH * dimension_rows.rows);
+    if rough_size(left, planner).is_some_and(|facts| facts.rows >= min_rows)
         && !left.is_volatile()
         && !right.is_volatile()
         && let Some(dimension) = dimension_of(left, &read, condition)

@@ -26,7 +26,7 @@ use crate::cost::{self, Volume};
 use crate::locus::Sites;
 use crate::path::Path;
 use crate::place::Move;
-use crate::runtime_filter::most_exchanged_bytes;
+use crate::runtime_filter::max_exchanged_bytes;
 use crate::scalar::{columns_of, ids};
 
 /// Estimates are rough, so a transfer must be expected to save this many times what it costs.
@@ -109,9 +109,9 @@ pub fn for_anti_join<'a>(search: &'a Search, join: &PlacedJoin) -> Option<Transf
         return None;
     }
     let share = placer.cluster.share(Sites::Spread);
-    let most_bytes =
-        most_exchanged_bytes(placer.cluster.grid, left.rows * share).clamp(SMALL_BITMAP_BYTES, LARGE_BITMAP_BYTES);
-    let is_dense = key.operands[RIGHT].profile.range.is_some_and(|(low, high)| (high - low) / 8.0 <= most_bytes);
+    let max_bytes =
+        max_exchanged_bytes(placer.cluster.grid, left.rows * share).clamp(SMALL_BITMAP_BYTES, LARGE_BITMAP_BYTES);
+    let is_dense = key.operands[RIGHT].profile.range.is_some_and(|(low, high)| (high - low) / 8.0 <= max_bytes);
     // Only the right rows that the join's own filter would have kept are at stake.
     let kept = if build == LEFT { key.coverage(LEFT, left.rows) } else { 0.0 };
     let thinned_later = kept * at_stake(search, right, placement.moves[RIGHT]);

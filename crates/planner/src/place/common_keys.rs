@@ -17,7 +17,7 @@ use crate::scalar::{any, ids};
 /// Every row is compared with each common value.
 const MAX_COMMON_VALUES: usize = 8;
 /// With a greater share in the common keys, the others do not repay a second scan.
-const MOST_COMMON_SHARE: f64 = 0.6;
+const MAX_COMMON_SHARE: f64 = 0.6;
 
 impl Planner<'_> {
     /// The union of two copies of a node: one for the rows whose `key` is among the `values`, and one for the rest.
@@ -55,7 +55,7 @@ impl Planner<'_> {
         }
         let suits = (1..=MAX_COMMON_VALUES).contains(&common.len())
             && common.iter().all(|(value, _)| !value.is_null())
-            && common.iter().map(|(_, share)| share).sum::<f64>() <= MOST_COMMON_SHARE;
+            && common.iter().map(|(_, share)| share).sum::<f64>() <= MAX_COMMON_SHARE;
         suits.then(|| (column, common.iter().map(|&(value, _)| Expr::Literal(value.clone(), column.ty)).collect()))
     }
 }

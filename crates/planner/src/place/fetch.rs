@@ -142,7 +142,7 @@ impl Planner<'_> {
         let mut scanned_rows = leaf.path.rows * self.share_of(leaf);
         // The cost of carrying one byte of each row as far as the current step.
         let mut byte_cost = 0.0;
-        let mut most_rows = None;
+        let mut max_rows = None;
         let mut has_moved = false;
         let mut has_stopped = false;
         let mut is_null_extended = false;
@@ -161,7 +161,7 @@ impl Planner<'_> {
             has_moved |= matches!(operator, Operator::Motion(_));
             has_stopped |= is_stopped_by(operator, below.position);
             is_null_extended |= is_null_extended_by(operator, below.position);
-            most_rows = most_rows_of(operator, most_rows, self.cluster.grid.size(step.gang).into());
+            max_rows = max_rows_of(operator, max_rows, self.cluster.grid.size(step.gang).into());
             let reaching = share_that_reaches(step, below, has_stopped);
             scanned_rows *= reaching;
             byte_cost = (byte_cost + self.byte_cost(step, below)) * reaching;
@@ -170,7 +170,7 @@ impl Planner<'_> {
             fetched.retain(|column| step.wanted.contains(&column.name.id));
             let is_ordered = !step.path.order.is_empty();
             // Ordered rows are fetched from all over the table, which is ruinous if they turn out to be many.
-            let rows = if is_ordered { most_rows } else { Some(step.path.rows) };
+            let rows = if is_ordered { max_rows } else { Some(step.path.rows) };
             let Some(rows) = rows.filter(|_| !fetched.is_empty() && (!has_moved || can_return(step))) else { continue };
 
             let width: f64 = fetched.iter().map(|column| stored.widths[&column.scanned]).sum();
@@ -189,9 +189,8 @@ impl Planner<'_> {
             let at_risk = if is_safe { late - fetch_cost } else { late };
             // The sort would read every row, where the limit would have ended the scan.
             let defeats_limit = step.may_be_cut_short && !has_stopped;
-            let is_clear = early - late > at_risk.max(MIN_SAVING)
-                && !defeats_limit
-                && (most_rows.is_some() || width >= WIDE_BYTES);
+            let is_clear =
+                early - late > at_risk.max(MIN_SAVING) && !defeats_limit && (max_rows.is_some() || width >= WIDE_BYTES);
             let onward: f64 = steps[..=depth].windows(2).map(|pair| self.byte_cost(&pair[0], &pair[1])).sum();
             spots.push(FetchPoint {
                 depth,
@@ -347,7 +346,7 @@ fn carry_through(step: &Step, carried: &mut Vec<Carried>) -> bool {
 }
 
 /// The most rows that an operator can output on all of its `sites`, if a limit says so.
-fn most_rows_of(operator: &Operator, input: Option<f64>, sites: f64) -> Option<f64> {
+fn max_rows_of(operator: &Operator, input: Option<f64>, sites: f64) -> Option<f64> {
     match operator {
         Operator::Sort { limit: Some(limit), .. } | Operator::Limit { limit: Some(limit), .. } => {
             Some((*limit as f64 * sites).min(input.unwrap_or(f64::MAX)))

@@ -283,7 +283,7 @@ impl Planner<'_> {
     pub(super) fn copy_in(&mut self, mut copy: CopyIn) -> Choices {
         let outputs = copy.outputs();
         // An external table may be joined, and then it matters that it is small.
-        let least_rows = if matches!(copy.origin, CopyOrigin::External { .. }) { 1.0 } else { COPY_ROWS };
+        let min_rows = if matches!(copy.origin, CopyOrigin::External { .. }) { 1.0 } else { COPY_ROWS };
         let (source, sites, rows) = match &mut copy.origin {
             // Its size is unknown and it cannot be run again, so every segment must be ready for full buffers.
             CopyOrigin::Client => {
@@ -292,7 +292,7 @@ impl Planner<'_> {
             CopyOrigin::Files { files, is_parquet, .. } | CopyOrigin::External { files, is_parquet, .. } => {
                 let files = std::mem::take(files);
                 let bytes: f64 = files.iter().map(|file| file.version.bytes as f64).sum();
-                let rows = (bytes / (outputs.len().max(1) as f64 * FILE_VALUE_BYTES)).max(least_rows);
+                let rows = (bytes / (outputs.len().max(1) as f64 * FILE_VALUE_BYTES)).max(min_rows);
                 match is_parquet {
                     true => (Operator::ReadParquet { files, copy: copy.clone() }, Sites::Spread, rows),
                     false => (Operator::SplitFiles { files, options: copy.options.clone() }, Sites::Spread, rows),

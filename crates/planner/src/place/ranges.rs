@@ -34,11 +34,11 @@ impl Planner<'_> {
     }
 
     pub(super) fn ranges(&self, partition_by: Vec<Expr>, order_by: Vec<SortKey>) -> Ranges {
-        let least_piece_rows = match self.environment.options.exaggeration {
+        let min_piece_rows = match self.environment.options.exaggeration {
             0 => MIN_PIECE_ROWS,
             seed => 1 + seed % 16,
         };
-        Ranges { partition_by, order_by, least_piece_rows, exchange: MotionId::default() }
+        Ranges { partition_by, order_by, min_piece_rows, exchange: MotionId::default() }
     }
 
     /// The window's [`Window::edge_rows`], if it may be cut.

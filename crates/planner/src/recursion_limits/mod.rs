@@ -594,7 +594,7 @@ fn subqueries_of_counts(filter: &mut Logical) -> Vec<&mut Logical> {
 
 /// If this filter keeps only the first rows of an endless recursion by their numbers, as a LIMIT would: what it needs, and of
 /// which plan. PostgreSQL stops there too.
-fn bounded_numbering(node: &mut Logical, most_rows: i64) -> Option<(Demand, &mut Logical)> {
+fn bounded_numbering(node: &mut Logical, max_rows: i64) -> Option<(Demand, &mut Logical)> {
     let Logical::Filter { input, predicate } = node else { return None };
     let last_row = |conjunct: &Expr| match as_bound(conjunct)? {
         (number, CompareOp::Lt | CompareOp::LtEq | CompareOp::Eq, last) => {
@@ -615,7 +615,7 @@ fn bounded_numbering(node: &mut Logical, most_rows: i64) -> Option<(Demand, &mut
     };
     let rows = bounds.into_iter().filter(|(column, _)| is_number(column)).map(|(_, last)| last).min()?;
     let demand = Demand { is_numbered: true, ..Demand::of(Expr::bigint(rows), true) };
-    let can_end = rows <= most_rows && only_looks_back(window) && contains(counted, &is_plainly_endless);
+    let can_end = rows <= max_rows && only_looks_back(window) && contains(counted, &is_plainly_endless);
     can_end.then_some((demand, &mut **counted))
 }
 

@@ -68,7 +68,7 @@ pub(super) fn always_rises(node: &Logical) -> bool {
             _ if size(&value) > MAX_EXPRESSION => false,
             Logical::Project { input, exprs } => rises(input, substitute(value, exprs), column),
             Logical::CteScan { columns, .. } => {
-                columns.iter().any(|(own, id)| *id == column && least_gain(&value, *own) > Some(0))
+                columns.iter().any(|(own, id)| *id == column && min_gain(&value, *own) > Some(0))
             }
             _ => false,
         }
@@ -82,8 +82,8 @@ pub(super) fn always_rises(node: &Logical) -> bool {
 }
 
 /// By how much an integer is sure to exceed a column that is not NULL. If that is known, it is not NULL either.
-fn least_gain(value: &Expr, column: Column) -> Option<i128> {
-    let gain = |part: &Expr| least_gain(part, column);
+fn min_gain(value: &Expr, column: Column) -> Option<i128> {
+    let gain = |part: &Expr| min_gain(part, column);
     let constant = |part: &Expr| as_literal(uncast(part))?.as_int();
     match value {
         _ if !value.ty().is_integer() => None,

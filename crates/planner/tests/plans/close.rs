@@ -62,7 +62,7 @@ fn on_192_segments_no_host_passes_on_more_of_a_filter_than_its_rows_would_take()
     plan.root.visit(&mut |node| {
         let Operator::Join(join) = &node.operator else { return };
         let exchanged = join.runtime_filters.iter().filter(|filter| filter.exchange.is_some());
-        sizes.extend(exchanged.filter_map(|filter| Some(filter.enlargement?.most_bytes)));
+        sizes.extend(exchanged.filter_map(|filter| Some(filter.enlargement?.max_bytes)));
     });
     // A segment has 2.5 million invoice lines to filter, whose keys take eight bytes.
     assert!(sizes.iter().max().unwrap() * u64::from(plan.grid.height()) < 20_000_000, "{sizes:?}");
@@ -79,8 +79,8 @@ fn with_20_million_shippers_on_192_segments_no_segment_is_sent_more_rows_by_a_br
                     // One segment is sent all of the rows, whatever becomes of them.
                     assert!(build.estimated_rows <= 10.0 * probe.estimated_rows, "{name}: {}", freight.explain(&sql));
                     // If the rows turn out not to suit, no more than its cap are broadcast as they are.
-                    let most_broadcast = 192.0 * table.fallback.unwrap().cap as f64;
-                    assert!(most_broadcast <= probe.estimated_rows, "{name}: {}", freight.explain(&sql));
+                    let max_broadcast = 192.0 * table.fallback.unwrap().cap as f64;
+                    assert!(max_broadcast <= probe.estimated_rows, "{name}: {}", freight.explain(&sql));
                     // A row that is moved takes more than these bytes on its two legs.
                     let moved_bytes = 16.0 * probe.estimated_rows / 192.0;
                     return assert!(

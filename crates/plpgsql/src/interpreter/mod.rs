@@ -149,14 +149,14 @@ impl Interpreter<'_> {
     }
 
     /// Runs a statement that may name the variables.
-    async fn run(&mut self, statement: &Parsed, most_rows: u64) -> Result<Reply> {
+    async fn run(&mut self, statement: &Parsed, max_rows: u64) -> Result<Reply> {
         let statement = statement.with_variables(self.frame.variables.clone());
-        let statement = if matches!(most_rows, 0 | ON_OPEN | ON_DEMAND | u64::MAX) {
+        let statement = if matches!(max_rows, 0 | ON_OPEN | ON_DEMAND | u64::MAX) {
             statement
         } else {
-            statement.read_up_to(most_rows)
+            statement.read_up_to(max_rows)
         };
-        self.host.run(statement, &[], most_rows).await
+        self.host.run(statement, &[], max_rows).await
     }
 
     /// Gives the row of a query that needs no session.
@@ -169,17 +169,17 @@ impl Interpreter<'_> {
         row.map(|row| Cursor::of_row(row, &evaluator.runtime.memory)).transpose()
     }
 
-    async fn query(&mut self, statement: &Parsed, most_rows: u64) -> Result<Cursor> {
+    async fn query(&mut self, statement: &Parsed, max_rows: u64) -> Result<Cursor> {
         // Only a session can have a call, and its error, wait for the first FETCH.
-        let may_wait = most_rows == ON_OPEN && self.evaluator().await?.tentative.is_some();
+        let may_wait = max_rows == ON_OPEN && self.evaluator().await?.tentative.is_some();
         let row = if may_wait { None } else { self.evaluate_here(statement).await? };
         match row {
             Some(row) => Ok(row),
-            None => Cursor::of_reply(self.run(statement, most_rows).await?),
+            None => Cursor::of_reply(self.run(statement, max_rows).await?),
         }
     }
 
-    async fn execute(&mut self, text: &Expression, using: &[Expression], most_rows: u64) -> Result<Reply> {
+    async fn execute(&mut self, text: &Expression, using: &[Expression], max_rows: u64) -> Result<Reply> {
         let null = || SqlError::new(SqlState::NULL_VALUE_NOT_ALLOWED, "query string argument of EXECUTE is null");
         let text = self.text(text).await?.ok_or_else(null)?;
         let mut parameters = Vec::new();
@@ -189,13 +189,13 @@ impl Interpreter<'_> {
             memory.require(memory.size() + parameter.0.heap_bytes())?;
             parameters.push(parameter);
         }
-        self.host.run_text(&text, &parameters, most_rows).await
+        self.host.run_text(&text, &parameters, max_rows).await
     }
 
-    async fn open(&mut self, source: &Source, most_rows: u64) -> Result<Cursor> {
+    async fn open(&mut self, source: &Source, max_rows: u64) -> Result<Cursor> {
         match source {
-            Source::Static(statement) => self.query(statement, most_rows).await,
-            Source::Dynamic { text, using } => Cursor::of_reply(self.execute(text, using, most_rows).await?),
+            Source::Static(statement) => self.query(statement, max_rows).await,
+            Source::Dynamic { text, using } => Cursor::of_reply(self.execute(text, using, max_rows).await?),
         }
     }
 

@@ -204,8 +204,8 @@ impl Interpreter<'_> {
             || matches!(source, Source::Static(statement) if !statement.is_query() || self.host.settings().refuses_more_rows);
         let is_dynamic = matches!(source, Source::Dynamic { .. });
         // EXECUTE runs its query to the end, and counts all of the rows.
-        let most_rows = if is_dynamic { u64::MAX } else { 1 + u64::from(allows_one_row) };
-        let mut cursor = self.open(source, most_rows).await?;
+        let max_rows = if is_dynamic { u64::MAX } else { 1 + u64::from(allows_one_row) };
+        let mut cursor = self.open(source, max_rows).await?;
         self.row_count = cursor.count;
         if !is_dynamic {
             self.set_found(cursor.count > 0)?;
@@ -301,7 +301,7 @@ impl Interpreter<'_> {
     pub(super) async fn raise(&mut self, raise: &Raise) -> Result<(), Exception> {
         let report = Box::pin(self.report(raise)).await?;
         match raise.level {
-            Level::Report(severity) if severity < self.host.settings().least_severity => {}
+            Level::Report(severity) if severity < self.host.settings().min_severity => {}
             Level::Report(severity) => self.host.notice(&Notice { severity, report }),
             Level::Exception => {
                 self.host.runtime().note_raised(&report);

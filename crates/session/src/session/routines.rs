@@ -290,7 +290,7 @@ impl Session {
         Ok(())
     }
 
-    async fn run_in_routine(&mut self, parsed: &Parsed, parameters: &[(Value, Type)], most_rows: u64) -> Result<Reply> {
+    async fn run_in_routine(&mut self, parsed: &Parsed, parameters: &[(Value, Type)], max_rows: u64) -> Result<Reply> {
         if parsed.file_log().is_some() {
             return Err(controls_transaction());
         }
@@ -299,16 +299,16 @@ impl Session {
         } else {
             let guard = self.guard();
             let run = async {
-                if most_rows == ON_OPEN
+                if max_rows == ON_OPEN
                     && let Some(query) = Box::pin(self.postpone(parsed, parameters)).await?
                 {
                     return Ok(Reply { postponed: Some(query), ..Reply::default() });
                 }
-                let most_rows = if most_rows == ON_OPEN { ON_DEMAND } else { most_rows };
-                let on_demand = (most_rows == ON_DEMAND).then(|| parsed.clone().read_on_demand());
+                let max_rows = if max_rows == ON_OPEN { ON_DEMAND } else { max_rows };
+                let on_demand = (max_rows == ON_DEMAND).then(|| parsed.clone().read_on_demand());
                 let parsed = on_demand.as_ref().unwrap_or(parsed);
                 let outcome = self.execute_unguarded(parsed, parameters, &mut NoClient).await?;
-                self.reply_to(outcome, most_rows).await
+                self.reply_to(outcome, max_rows).await
             };
             guard.run(run).await
         };
@@ -321,7 +321,7 @@ impl Session {
         Ok(Reply { is_of_write: reply.is_of_write || parsed.has_write_in_with(), ..reply })
     }
 
-    async fn reply_to(&self, outcome: Outcome, most_rows: u64) -> Result<Reply> {
+    async fn reply_to(&self, outcome: Outcome, max_rows: u64) -> Result<Reply> {
         let is_of_write = matches!(outcome, Outcome::Rows(_, Tag::Counted("INSERT" | "UPDATE" | "DELETE")));
         let mut rows = match outcome {
             Outcome::Rows(rows, _) => rows,
@@ -331,18 +331,18 @@ impl Session {
                 return Ok(Reply { count: count.unwrap_or(0), ..Reply::default() });
             }
         };
-        if most_rows == ON_DEMAND {
+        if max_rows == ON_DEMAND {
             Box::pin(rows.materialize(&self.memory)).await?;
             return Ok(Reply { rows: Some(rows), is_of_write, ..Reply::default() });
         }
-        let wanted = if most_rows == 0 { u64::MAX } else { most_rows };
+        let wanted = if max_rows == 0 { u64::MAX } else { max_rows };
         let mut spool = Spool::new(self.memory.clone());
         let mut count = 0;
         while count < wanted
             && let Some(batch) = rows.next((wanted - count) as usize).await?
         {
             count += batch.rows() as u64;
-            if most_rows > 0 {
+            if max_rows > 0 {
                 spool.push(batch)?;
             }
         }
@@ -404,11 +404,11 @@ impl Host for SessionHost<'_> {
         &'a mut self,
         statement: Parsed,
         parameters: &'a [(Value, Type)],
-        most_rows: u64,
+        max_rows: u64,
     ) -> BoxFuture<'a, Result<Reply>> {
         self.evaluator = None;
         Box::pin(async move {
-            self.session.run_in_routine(&statement, parameters, most_rows).await.inspect(|reply| self.note_reply(reply))
+            self.session.run_in_routine(&statement, parameters, max_rows).await.inspect(|reply| self.note_reply(reply))
         })
     }
 
@@ -416,7 +416,7 @@ impl Host for SessionHost<'_> {
         &'a mut self,
         text: &'a str,
         parameters: &'a [(Value, Type)],
-        most_rows: u64,
+        max_rows: u64,
     ) -> BoxFuture<'a, Result<Reply>> {
         self.evaluator = None;
         Box::pin(async move {
@@ -425,8 +425,8 @@ impl Host for SessionHost<'_> {
             let may_end_transaction = std::mem::take(&mut session.routines.scope.may_end_transaction);
             let mut reply = Ok(Reply::default());
             for (position, statement) in script.statements.iter().enumerate() {
-                let most_rows = if position + 1 == script.statements.len() { most_rows } else { 0 };
-                reply = session.run_in_routine(statement, parameters, most_rows).await;
+                let max_rows = if position + 1 == script.statements.len() { max_rows } else { 0 };
+                reply = session.run_in_routine(statement, parameters, max_rows).await;
                 if reply.is_err() {
                     break;
                 }

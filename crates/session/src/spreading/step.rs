@@ -18,7 +18,7 @@ use crate::written::Written;
 /// What `gp_stat_queries` shows as its application.
 const APPLICATION_NAME: &str = "ledgerline rebalance";
 /// A lock that waits only for DDL and LOCK TABLE does so this many times as long as one that holds up writers.
-const WEAK_LOCK_PATIENCE: u32 = 10;
+const WEAK_LOCK_TIMEOUT_FACTOR: u32 = 10;
 
 /// What the mover shares with its coordinator's sessions.
 pub(crate) struct Services {
@@ -62,7 +62,7 @@ impl<'a> Step<'a> {
     /// Locks the whole table, and waits `timeout` for those who hold it. A busy table's queue may never be that short. So the
     /// weakest lock comes first, which holds up no writer while it waits, and whose holder goes to the head of the queue.
     pub async fn lock_table(&mut self, mode: LockMode, timeout: Duration) -> Result<()> {
-        self.lock(&[(self.table.id, LockMode::IntendAppend)], timeout * WEAK_LOCK_PATIENCE).await?;
+        self.lock(&[(self.table.id, LockMode::IntendAppend)], timeout * WEAK_LOCK_TIMEOUT_FACTOR).await?;
         self.lock(&[(self.table.id, mode)], timeout).await
     }
 

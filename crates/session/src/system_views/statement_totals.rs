@@ -32,8 +32,8 @@ pub(crate) const MODULE: Module<Live> = Module {
             stddev_plan_time: Float8 = 0.0,
             calls: Int8 = total.calls,
             total_exec_time: Float8 = total.time,
-            min_exec_time: Float8 = total.least_time,
-            max_exec_time: Float8 = total.most_time,
+            min_exec_time: Float8 = total.min_time,
+            max_exec_time: Float8 = total.max_time,
             mean_exec_time: Float8 = total.mean(total.time),
             stddev_exec_time: Float8 = (total.mean(total.squared_time) - total.mean(total.time).powi(2)).max(0.0).sqrt(),
             rows: Int8 = total.rows,
@@ -92,19 +92,15 @@ struct Total {
     calls: u64,
     time: f64,
     squared_time: f64,
-    least_time: f64,
-    most_time: f64,
+    min_time: f64,
+    max_time: f64,
     rows: u64,
     spilled_bytes: u64,
 }
 
 impl Total {
     fn of(text: &str) -> Total {
-        Total {
-            text: text[..text.floor_char_boundary(MAX_TEXT_BYTES)].into(),
-            least_time: f64::MAX,
-            ..Total::default()
-        }
+        Total { text: text[..text.floor_char_boundary(MAX_TEXT_BYTES)].into(), min_time: f64::MAX, ..Total::default() }
     }
 
     fn add(&mut self, execution: &Execution) {
@@ -113,8 +109,8 @@ impl Total {
         self.calls += u64::from(execution.calls);
         self.time += time;
         self.squared_time += time * each;
-        self.least_time = self.least_time.min(each);
-        self.most_time = self.most_time.max(each);
+        self.min_time = self.min_time.min(each);
+        self.max_time = self.max_time.max(each);
         self.rows += execution.rows;
         self.spilled_bytes +=
             execution.query.as_ref().filter(|query| !query.hides_counts).map_or(0, |query| query.spilled_bytes);

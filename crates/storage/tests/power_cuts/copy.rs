@@ -78,8 +78,8 @@ impl Process {
     }
 
     /// Returns false if the log has failed for good, so that the process must end.
-    pub fn write_log(&mut self, most_jobs: usize) -> bool {
-        self.log.write_some(most_jobs).err().is_none_or(|error| error.kind() == ErrorKind::StorageFull)
+    pub fn write_log(&mut self, max_jobs: usize) -> bool {
+        self.log.write_some(max_jobs).err().is_none_or(|error| error.kind() == ErrorKind::StorageFull)
     }
 
     pub fn has_flushed(&self) -> bool {

@@ -164,8 +164,8 @@ impl World {
             0..40 => self.advance_a_client(),
             40..56 => self.send_heartbeat(host, 0.1),
             56..76 => {
-                let most_jobs = *[1, 2, usize::MAX, usize::MAX].choose(&mut self.random).unwrap();
-                self.write_log(host, most_jobs);
+                let max_jobs = *[1, 2, usize::MAX, usize::MAX].choose(&mut self.random).unwrap();
+                self.write_log(host, max_jobs);
             }
             76..83 => self.keep_up(host),
             83..86 => self.read(host),
@@ -310,9 +310,9 @@ impl World {
         }
     }
 
-    pub fn write_log(&mut self, host: usize, most_jobs: usize) {
+    pub fn write_log(&mut self, host: usize, max_jobs: usize) {
         self.promise_history(host);
-        self.hosts[host].process.take_if(|process| !process.write_log(most_jobs));
+        self.hosts[host].process.take_if(|process| !process.write_log(max_jobs));
     }
 
     /// What a segment's background tasks do.

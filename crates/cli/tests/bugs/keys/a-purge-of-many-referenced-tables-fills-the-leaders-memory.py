@@ -9,7 +9,7 @@ Control: the same deletes, each in a transaction of its own.
 import rig
 
 TABLES = range(50)
-MOST_MIB = 100
+MAX_MIB = 100
 
 with rig.Cluster(hosts=3, segments_per_host=1) as cluster, cluster.connect() as db:
     for n in TABLES:
@@ -20,11 +20,11 @@ with rig.Cluster(hosts=3, segments_per_host=1) as cluster, cluster.connect() as 
     for n in TABLES:
         db.execute(f"DELETE FROM shipper{n} WHERE id < 0")
     apart = rig.peak_mib(leader)
-    if apart - before > MOST_MIB:
+    if apart - before > MAX_MIB:
         rig.undecided(f"the control took {apart - before} MiB")
     db.execute("BEGIN")
     for n in TABLES:
         db.execute(f"DELETE FROM shipper{n} WHERE id > 0")
     end = rig.attempt(db, "COMMIT")
     together = rig.peak_mib(leader)
-    rig.verdict(end != "COMMIT" or together - apart > MOST_MIB, f"{end}; the leader's peak was {before}, {apart} and {together} MiB")
+    rig.verdict(end != "COMMIT" or together - apart > MAX_MIB, f"{end}; the leader's peak was {before}, {apart} and {together} MiB")

@@ -11,7 +11,7 @@ from itertools import pairwise
 
 import rig
 
-NUMBERS, MOST_SKIPPED = 1 << 30, 1 << 20
+NUMBERS, MAX_SKIPPED = 1 << 30, 1 << 20
 faults = []
 
 
@@ -24,7 +24,7 @@ def read(cluster, earlier):
 
 def check_rising(ctids):
     numbers = [int(ctid[1:].split(",")[0]) for ctid in ctids]
-    if not all(0 < (later - earlier) % NUMBERS < MOST_SKIPPED for earlier, later in pairwise(numbers)):
+    if not all(0 < (later - earlier) % NUMBERS < MAX_SKIPPED for earlier, later in pairwise(numbers)):
         faults.append(f"the aliases jump about: {ctids}")
 
 

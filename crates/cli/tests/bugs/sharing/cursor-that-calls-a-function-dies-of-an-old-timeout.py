@@ -9,7 +9,7 @@ from pathlib import Path
 import rig
 
 TIMEOUT = 5
-PATIENCE = 20
+DEADLINE_SECONDS = 20
 ROWS = 60_000
 
 
@@ -17,7 +17,7 @@ def comes_to_rest(processes):
     def ticks():
         return [sum(map(int, Path(f"/proc/{process['pid']}/stat").read_text().split()[13:15])) for process in processes]
 
-    deadline = time.monotonic() + PATIENCE
+    deadline = time.monotonic() + DEADLINE_SECONDS
     while time.monotonic() < deadline:
         before = ticks()
         time.sleep(0.5)

@@ -163,8 +163,8 @@ impl Field {
         self.stride = codes.map_or_else(Stride::default, |codes| Stride::common_to(codes, least));
         let span = self.stride.divide(greatest.abs_diff(least));
         // A field stays as wide as the groups that were flushed made it, for the next will be much like them.
-        let least_bits = if groups > FEW_GROUPS { self.bits + 2 } else { self.bits };
-        self.bits = bits_for(span).max(least_bits).min(u64::BITS);
+        let min_bits = if groups > FEW_GROUPS { self.bits + 2 } else { self.bits };
+        self.bits = bits_for(span).max(min_bits).min(u64::BITS);
         // The steps of a stride stay apart only as long as they do not wrap around.
         if self.bits + self.stride.twos > u64::BITS {
             self.stride = Stride::default();
@@ -212,7 +212,7 @@ impl Groups {
     }
 
     /// The number of strings in the key that has the most.
-    pub fn most_strings(&self) -> usize {
+    pub fn max_strings(&self) -> usize {
         self.coders.iter().map(Coder::strings).max().unwrap_or(0)
     }
 

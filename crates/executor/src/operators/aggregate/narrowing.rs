@@ -68,7 +68,7 @@ impl Narrowing {
     }
 
     /// The most that it holds while it looks for so many answers.
-    pub fn most_bytes(answers: usize) -> usize {
+    pub fn max_bytes(answers: usize) -> usize {
         8 * WORDS + answers * (8 * MIN_BINS + 2 * size_of::<Search>())
     }
 

@@ -34,13 +34,13 @@ const MIN_ROWS_PER_UNCACHED_GROUP: usize = 128;
 const MIN_BYPASS_FACTOR: usize = 16;
 const MAX_BYPASS_FACTOR: usize = 128;
 
-fn most_groups_before_buckets(rows: usize) -> usize {
+fn max_groups_before_buckets(rows: usize) -> usize {
     (rows / MIN_ROWS_PER_UNCACHED_GROUP).clamp(NEARLY_CACHED_GROUPS, MAX_GROUPS)
 }
 
 /// Whether a table in front of the buckets would grow to hold all of these groups, and be worth it. Strings leave the cache sooner.
 pub fn would_hold(rows: usize, groups: usize, by_strings: bool) -> bool {
-    groups <= most_groups_before_buckets(rows)
+    groups <= max_groups_before_buckets(rows)
         && (!by_strings || groups <= CACHED_GROUPS.max(rows / MIN_ROWS_PER_UNCACHED_GROUP))
 }
 
@@ -114,8 +114,8 @@ impl Partial {
             // Strings cost as much to group as to move in either case, so only those frequent groups count.
             let has_frequent_groups = self.table.rows_in(0..FREQUENT_GROUPS) * FREQUENT_SHARE >= batch.rows();
             let is_cheap = is_stale && (!has_strings || has_frequent_groups);
-            let least_saving = if is_cheap && self.destination == Destination::Downstream { 4 } else { 2 };
-            if self.table.groups() > rows - rows / least_saving && self.rules.try_fire(Rule::PartialAggregationBypass) {
+            let min_saving = if is_cheap && self.destination == Destination::Downstream { 4 } else { 2 };
+            if self.table.groups() > rows - rows / min_saving && self.rules.try_fire(Rule::PartialAggregationBypass) {
                 self.rows_to_bypass = self.bypass_factor * rows;
                 self.bypass_factor = (2 * self.bypass_factor).min(MAX_BYPASS_FACTOR);
             } else {
@@ -132,7 +132,7 @@ impl Partial {
         let rows = self.table.rows() + rows_to_come;
         let most = match self.destination {
             Destination::Downstream => MAX_GROUPS,
-            Destination::Buckets => most_groups_before_buckets(rows),
+            Destination::Buckets => max_groups_before_buckets(rows),
         };
         (rows / MIN_ROWS_PER_GROUP).min(self.table.groups_that_would_fit(self.sharers)).min(most)
     }

@@ -179,7 +179,7 @@ impl Breaker for Percentiles {
             keys.rows = keys.rows.project(&Vec::from_iter(0..self.keys));
             State::Replaying { keys, rows: spool.batches(), writer: self.by_sorting.clone().writer()? }
         } else {
-            reservation.require(Narrowing::most_bytes(2 * self.calls.len() * counts.len()))?;
+            reservation.require(Narrowing::max_bytes(2 * self.calls.len() * counts.len()))?;
             let narrowing = self.narrowing(&counts, bounds);
             let pass = Box::new(std::iter::empty());
             State::Narrowing { keys, counts, spool, pass, narrowing, _reservation: reservation }

@@ -255,7 +255,7 @@ impl Table {
         let (chunks, has_distinct_strings) = match &mut self.key_rows {
             Some(key_rows) => (key_rows.finish(), true),
             None => {
-                let has_distinct_strings = self.groups.most_strings() * MAX_GROUPS_PER_STRING >= groups;
+                let has_distinct_strings = self.groups.max_strings() * MAX_GROUPS_PER_STRING >= groups;
                 let mut keys = self.groups.finish()?;
                 self.original_keys.iter().zip(originals).for_each(|(&key, original)| keys[key] = Some(original));
                 (vec![Batch::new(keys.into_iter().flatten().collect(), groups)], has_distinct_strings)

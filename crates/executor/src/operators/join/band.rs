@@ -91,7 +91,7 @@ pub struct Bounds {
     /// Beside each member, the highest ceiling of its group's layer up to it.
     highest: Vec<i64>,
     /// The least by which a floor is above the ceilings before it in its layer.
-    least_gap: i64,
+    min_gap: i64,
     /// Beside each member, unless all are in the first.
     layers: Vec<u8>,
     /// One bit for each layer that some group has.
@@ -313,7 +313,7 @@ impl Measures {
         let mut bounds = Bounds {
             floors: Vec::with_capacity(members.len()),
             highest: Vec::with_capacity(members.len()),
-            least_gap: i64::MAX,
+            min_gap: i64::MAX,
             layers: Vec::new(),
             used_layers: 1,
             scales: self.scales.clone(),
@@ -333,7 +333,7 @@ impl Measures {
                 if place == 0 || layers.get(place) != layers.get(place - 1) {
                     highest = ceiling;
                 } else {
-                    bounds.least_gap = bounds.least_gap.min(floor.saturating_sub(highest));
+                    bounds.min_gap = bounds.min_gap.min(floor.saturating_sub(highest));
                     highest = highest.max(ceiling);
                 }
                 bounds.floors.push(floor);
@@ -411,7 +411,7 @@ impl Bounds {
     /// Whether no probe row can have more than one candidate, because none spans a gap between two intervals.
     pub fn are_disjoint_for(&self, Positions([reaches, passes]): &Positions) -> bool {
         let widths = reaches.iter().zip(passes).map(|(reached, &passed)| reached.saturating_sub(passed));
-        self.layers.is_empty() && widths.fold(true, |all, width| all & (width < self.least_gap))
+        self.layers.is_empty() && widths.fold(true, |all, width| all & (width < self.min_gap))
     }
 
     /// Replaces each probe row's group by its one candidate, or [`NONE`]. They must be [disjoint](Self::are_disjoint_for).

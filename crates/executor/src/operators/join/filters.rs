@@ -83,7 +83,7 @@ impl FilterCollector {
             && expected_keys as usize > KeyFilterBuilder::DEFAULT_BYTES
         {
             // A byte for each key. If this is refused, the filter may still find room later.
-            let _ = set_aside.try_resize((expected_keys as usize).min(most_bytes(enlargement, memory)));
+            let _ = set_aside.try_resize((expected_keys as usize).min(max_bytes(enlargement, memory)));
         }
         let finished = FinishedWriters { builder: None, kept: Vec::new(), held: memory.reservation() };
         Self {
@@ -121,7 +121,7 @@ impl FilterCollector {
             let overflow = overflow.into_spool();
             let mut sizing = FilterSizing {
                 members: overflow.rows() as u64 + finished.kept.iter().map(KeptMembers::count).sum::<u64>(),
-                bytes: reserve_up_to(most_bytes(&enlargement, &memory), &mut held)?,
+                bytes: reserve_up_to(max_bytes(&enlargement, &memory), &mut held)?,
             };
             if let Some((motion, _)) = enlargement.exchanges {
                 sizing = sizing.unite(local, motion).await?;
@@ -185,9 +185,9 @@ impl ReadyFilter {
     }
 }
 
-fn most_bytes(enlargement: &Enlargement, memory: &Account) -> usize {
+fn max_bytes(enlargement: &Enlargement, memory: &Account) -> usize {
     let affordable = (memory.share() / SHARE_PER_FILTER).min(MAX_BYTES);
-    affordable.min(enlargement.most_bytes as usize).max(ASSURED_BYTES)
+    affordable.min(enlargement.max_bytes as usize).max(ASSURED_BYTES)
 }
 
 /// Reserves as much of `most` as the broker lends, and returns how much that is.

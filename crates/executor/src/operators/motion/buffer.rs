@@ -20,7 +20,7 @@ pub struct BufferLimits {
     /// A buffer may take this much even if the broker has nothing to lend.
     pub assured_bytes: usize,
     /// It borrows while it has fewer bytes than this, and fewer rows than that.
-    pub most_bytes: usize,
+    pub max_bytes: usize,
     pub enough_rows: usize,
 }
 
@@ -58,11 +58,11 @@ impl RowBuffer {
 
     /// Returns all the rows if they must now be sent.
     pub fn add(&self, rows: AddressedRows) -> Result<Option<FullBuffer>> {
-        let BufferLimits { assured_bytes, most_bytes, enough_rows } = self.limits;
+        let BufferLimits { assured_bytes, max_bytes, enough_rows } = self.limits;
         let filling = &mut *self.filling.lock();
         filling.rows.hold(rows);
         let Filling { rows, borrowed, held, .. } = filling;
-        let may_grow = rows.bytes() < most_bytes && rows.rows() < enough_rows;
+        let may_grow = rows.bytes() < max_bytes && rows.rows() < enough_rows;
         let has_room = rows.bytes() < assured_bytes
             || may_grow && rows.bytes() < assured_bytes + borrowed.size()
             || may_grow && !borrowed.should_yield() && borrowed.try_resize(rows.bytes());
@@ -70,14 +70,14 @@ impl RowBuffer {
         Ok((!has_room).then(|| self.empty(filling)))
     }
 
-    /// For a worker whose input has ended: returns its share of the rows, if that is at least `least_bytes` and there is
+    /// For a worker whose input has ended: returns its share of the rows, if that is at least `min_bytes` and there is
     /// memory to spare. The other workers, which end at about the same time, would otherwise idle while one sent them all.
-    pub fn take_share(&self, least_bytes: usize) -> Option<FullBuffer> {
+    pub fn take_share(&self, min_bytes: usize) -> Option<FullBuffer> {
         let filling = &mut *self.filling.lock();
         let share = filling.rows.bytes() / filling.workers;
         filling.workers -= 1;
         let mut borrowed = self.memory.reservation();
-        (filling.workers > 0 && share >= least_bytes && borrowed.try_resize(share)).then(|| FullBuffer {
+        (filling.workers > 0 && share >= min_bytes && borrowed.try_resize(share)).then(|| FullBuffer {
             rows: filling.rows.split_off_oldest(share),
             _borrowed: borrowed,
             unborrowed_bytes: 0,

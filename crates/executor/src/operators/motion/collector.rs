@@ -77,7 +77,7 @@ impl Collectors {
         let collector = self.collector_of(local.here);
         (collector != local.here).then(|| Handover {
             sender: local.streams_of(motion, self.leg).sender((motion.id, self.handover_leg()), &[collector]),
-            most_bytes: local.tuning.motion_buffer_bytes / BUFFER_PER_HANDOVER / workers,
+            max_bytes: local.tuning.motion_buffer_bytes / BUFFER_PER_HANDOVER / workers,
             way: Mutex::new(SendPath::Undecided),
         })
     }
@@ -110,7 +110,7 @@ impl Collectors {
 pub struct Handover {
     sender: MotionSender,
     /// The most that one worker may hand over.
-    pub most_bytes: usize,
+    pub max_bytes: usize,
     way: Mutex<SendPath>,
 }
 

@@ -72,7 +72,7 @@ struct Outlet {
     is_hurried_gather: bool,
     is_broadcast: bool,
     /// How many of one worker's whole batches may be on their way.
-    most_under_way: usize,
+    max_under_way: usize,
     /// One worker's part of the buffer.
     buffer_bytes: usize,
     /// The rows that wait to be sent, if each is routed by itself.
@@ -180,7 +180,7 @@ async fn send_leg(
     let is_elastic = local.context.rules.is_enabled(Rule::ElasticMotionBuffers);
     let limits = BufferLimits {
         assured_bytes: buffer_bytes,
-        most_bytes: match (is_elastic, uses_large_buffers || is_loading) {
+        max_bytes: match (is_elastic, uses_large_buffers || is_loading) {
             (true, true) => STRETCH * whole_buffer,
             (true, false) => whole_buffer + whole_buffer / 2,
             (false, _) => buffer_bytes,
@@ -205,13 +205,13 @@ async fn send_leg(
         home: home as u16,
         first_turn: ((home + shift) % stops.len().max(1)) as u16,
         shape: MessageShape {
-            most_rows: 2 * MESSAGE_ROWS,
+            max_rows: 2 * MESSAGE_ROWS,
             partitions: if is_last_leg && local.partitioned_motions.contains(&node.id) { PARTITIONS } else { 1 },
-            least_partitioned_rows: if local.tuning.force_spill { 2 } else { MIN_PARTITIONED_ROWS },
+            min_partitioned_rows: if local.tuning.force_spill { 2 } else { MIN_PARTITIONED_ROWS },
         },
         is_hurried_gather: is_gather && !is_bulk_gather,
         is_broadcast: matches!(motion.routing, Routing::Broadcast),
-        most_under_way: if matches!(motion.routing, Routing::RoundRobin) {
+        max_under_way: if matches!(motion.routing, Routing::RoundRobin) {
             ROUND_ROBIN_IN_FLIGHT.min(stops.len())
         } else {
             1
@@ -335,7 +335,7 @@ impl Outlet {
     async fn send_last_rows(&self) -> Result<()> {
         let FullBuffer { rows, .. } = &mut self.buffer.take();
         match &self.handover {
-            Some(handover) if rows.is_within(handover.most_bytes) && handover.claim(true) => {
+            Some(handover) if rows.is_within(handover.max_bytes) && handover.claim(true) => {
                 let Some(rows) = self.meter.time(|| rows.drain_with_targets())? else { return Ok(()) };
                 handover.send(rows, true).await
             }
@@ -383,7 +383,7 @@ impl Outlet {
         let mut due: Option<Instant> = None;
         let mut under_way = FuturesUnordered::new();
         loop {
-            let has_room = under_way.len() < self.most_under_way;
+            let has_room = under_way.len() < self.max_under_way;
             let is_full = tokio::select! {
                 biased;
                 Some(delivered) = under_way.next() => {
@@ -418,7 +418,7 @@ impl Outlet {
         under_way.try_collect::<()>().await?;
         let is_last = self.is_alone();
         match &self.handover {
-            Some(handover) if buffered_rows > 0 && buffered_bytes <= handover.most_bytes && handover.claim(is_last) => {
+            Some(handover) if buffered_rows > 0 && buffered_bytes <= handover.max_bytes && handover.claim(is_last) => {
                 let rows = self.meter.time(|| without_large_dictionaries(&Batch::concat_coded(&buffer)?))?;
                 handover.send(rows, is_last).await
             }

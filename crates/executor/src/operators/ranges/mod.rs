@@ -78,16 +78,16 @@ impl HeldRows {
             Err(_) => to_keys_and_outputs.add(&(*column).into()).map(Output::Passed),
         };
         let outputs = node.columns.iter().map(output).collect::<Result<_>>()?;
-        let most_pieces = MAX_PIECES.min(PIECES_PER_SEGMENT * setup.sites);
-        let sample = Sample::new((SAMPLE_ROWS_PER_PIECE * most_pieces).div_ceil(setup.sites));
-        let least_piece_rows = ranges.least_piece_rows as usize;
+        let max_pieces = MAX_PIECES.min(PIECES_PER_SEGMENT * setup.sites);
+        let sample = Sample::new((SAMPLE_ROWS_PER_PIECE * max_pieces).div_ceil(setup.sites));
+        let min_piece_rows = ranges.min_piece_rows as usize;
         Ok(Arc::new(Self {
             input,
             to_keys,
             to_keys_and_outputs,
             outputs,
             keys: KeyColumns { partition_types: ranges.partition_by.iter().map(Expr::ty).collect(), order },
-            limits: Limits { segments: setup.sites, least_piece_rows, most_pieces, shared_rows },
+            limits: Limits { segments: setup.sites, min_piece_rows, max_pieces, shared_rows },
             setup: setup.clone(),
             sample: Mutex::new((sample, setup.memory.reservation())),
             spools: Mutex::default(),

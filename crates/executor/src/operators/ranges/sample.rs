@@ -18,7 +18,7 @@ const MAX_PER_REPORTED: usize = 4;
 
 pub struct Sample {
     /// It holds between this many rows and twice as many, once it has been offered enough.
-    least_rows: usize,
+    min_rows: usize,
     stride: usize,
     offered_rows: usize,
     offered_bytes: usize,
@@ -28,8 +28,8 @@ pub struct Sample {
 }
 
 impl Sample {
-    pub fn new(least_rows: usize) -> Self {
-        Self { least_rows, stride: 1, offered_rows: 0, offered_bytes: 0, widest_row: 0, keys: Vec::new(), rows: 0 }
+    pub fn new(min_rows: usize) -> Self {
+        Self { min_rows, stride: 1, offered_rows: 0, offered_bytes: 0, widest_row: 0, keys: Vec::new(), rows: 0 }
     }
 
     /// Counts a batch, and returns the rows whose keys are to be [added](Self::add).
@@ -51,7 +51,7 @@ impl Sample {
 
     /// Halves the sample for as long as it is too large.
     pub fn thin(&mut self) -> Result<()> {
-        while self.rows > 2 * self.least_rows {
+        while self.rows > 2 * self.min_rows {
             self.rows /= 2;
             self.stride *= 2;
             let kept = (0..self.rows as u32).map(|pair| 2 * pair + (mix(pair.into()) & 1) as u32).collect();

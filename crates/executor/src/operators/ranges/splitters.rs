@@ -72,8 +72,8 @@ impl KeyColumns {
 
 pub struct Limits {
     pub segments: usize,
-    pub least_piece_rows: usize,
-    pub most_pieces: usize,
+    pub min_piece_rows: usize,
+    pub max_pieces: usize,
     /// How many rows of each piece every segment will get.
     pub shared_rows: usize,
 }
@@ -91,14 +91,14 @@ pub fn choose(sample: &Batch, columns: &KeyColumns, limits: &Limits, rules: &Rul
     let weights = numbers(key_columns);
     let all_rows = total(weights);
     let row_bytes = numbers(key_columns + 1).iter().copied().max().unwrap_or(0) as usize;
-    let most_pieces = limits.most_pieces.min(SHARED_BYTES / (limits.shared_rows * row_bytes).max(1)).max(1);
+    let max_pieces = limits.max_pieces.min(SHARED_BYTES / (limits.shared_rows * row_bytes).max(1)).max(1);
 
     let keys = Key::of_batch(&sample, &columns.order)?;
     let mut large = partitions(&keys, sample.rows(), columns);
     // A smaller partition adds less than a quarter to its segment's share.
     large.retain(|rows| 4 * limits.segments * total(&weights[rows.clone()]) > all_rows);
     let large_rows: usize = large.iter().map(|rows| total(&weights[rows.clone()])).sum();
-    let piece_rows = limits.least_piece_rows.max(large_rows.div_ceil(most_pieces));
+    let piece_rows = limits.min_piece_rows.max(large_rows.div_ceil(max_pieces));
     let mut chosen = Vec::new();
     for rows in large {
         let partition_rows = total(&weights[rows.clone()]);
@@ -186,8 +186,8 @@ impl Splitters {
             keep_equal(&mut searches, &self.keys[key], &keys[key], columns.order[key]);
         }
         // All rows take each step of a binary search together, so that none waits for its own last step.
-        let most_splitters = self.partitions.iter().map(Range::len).max().unwrap_or(0);
-        for step in (0..=most_splitters.ilog2()).rev().map(|bit| 1 << bit) {
+        let max_splitters = self.partitions.iter().map(Range::len).max().unwrap_or(0);
+        for step in (0..=max_splitters.ilog2()).rev().map(|bit| 1 << bit) {
             for search in &mut searches {
                 let next = search.end.min(search.after + step);
                 let is_before = self.scores[next as usize - 1] < search.score;

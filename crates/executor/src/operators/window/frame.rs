@@ -189,7 +189,7 @@ impl FrameRule {
     }
 
     /// The most rows that a frame can have, if the rule alone says.
-    pub fn most_rows(&self) -> Option<usize> {
+    pub fn max_rows(&self) -> Option<usize> {
         let (Edge::Rows(start), Edge::Rows(end)) = (self.start, self.end) else { return None };
         usize::try_from(end.abs_diff(start).saturating_add(1)).ok()
     }

@@ -165,7 +165,7 @@ impl Call {
             };
         };
         let largest_partition = tape.partitions().windows(2).map(|at| at[1] - at[0]).max().unwrap_or(0);
-        let frame_rows = self.frame.and_then(|frame| frame.most_rows()).unwrap_or(usize::MAX);
+        let frame_rows = self.frame.and_then(|frame| frame.max_rows()).unwrap_or(usize::MAX);
         2 * tape.longest_string() * largest_partition.min(frame_rows)
     }
 

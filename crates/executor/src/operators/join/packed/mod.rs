@@ -49,7 +49,7 @@ const VALIDITY_FOLDS: usize = 8;
 /// What a receiver must know before it reads a piece.
 #[derive(Clone, Debug)]
 pub struct Header {
-    pub least_key: i64,
+    pub min_key: i64,
     /// The greatest key's distance from the least, plus one.
     pub span: u64,
     pub rows: usize,
@@ -200,7 +200,7 @@ impl Header {
         }
         let extent = match self.span {
             0 => Extent::EMPTY,
-            span => Extent { min: self.least_key, max: self.least_key.wrapping_add_unsigned(span - 1) },
+            span => Extent { min: self.min_key, max: self.min_key.wrapping_add_unsigned(span - 1) },
         };
         Coding::choose(&[Some(extent)], &[false])
     }
@@ -379,7 +379,7 @@ impl Unpacked {
     fn batches<'a>(&'a self, header: &'a Header, spec: &'a JoinSpec) -> impl Iterator<Item = Result<Batch>> + 'a {
         let widest_row: usize = self.columns.iter().map(BuildColumn::widest_value).sum();
         let batch_rows = (BATCH_BYTES / widest_row.max(1)).clamp(1, BATCH_ROWS);
-        let keys_of = |(code, rows)| std::iter::repeat_n(header.least_key.wrapping_add_unsigned(code), rows);
+        let keys_of = |(code, rows)| std::iter::repeat_n(header.min_key.wrapping_add_unsigned(code), rows);
         let mut keys = self.keys.groups().flat_map(keys_of).peekable();
         let mut done = 0;
         let mut batch_of = move |keys: Int64Array| {

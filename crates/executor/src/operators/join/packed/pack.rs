@@ -126,15 +126,15 @@ impl Survey {
     ) -> Result<Option<(Header, Packed)>> {
         let rows = self.rows.rows();
         let span_of = |keys: Extent| if rows == 0 { 0 } else { keys.max.abs_diff(keys.min).saturating_add(1) };
-        let most_codes = (MAX_CODES_PER_ROW * rows as u64).clamp(FEW_CODES, MAX_CODES);
-        let dense = self.keys.filter(|keys| span_of(*keys) <= most_codes);
+        let max_codes = (MAX_CODES_PER_ROW * rows as u64).clamp(FEW_CODES, MAX_CODES);
+        let dense = self.keys.filter(|keys| span_of(*keys) <= max_codes);
         if dense.is_some() {
             self.columns.truncate(spec.build.payload_columns());
         }
         let Some(packed_columns) = self.formats().filter(|_| rows as u64 <= MAX_CODES) else { return Ok(None) };
-        let mut header = Header { least_key: 0, span: 0, rows, repeats: 0, packed_columns, hash: None };
+        let mut header = Header { min_key: 0, span: 0, rows, repeats: 0, packed_columns, hash: None };
         if let Some(keys) = dense {
-            header.least_key = keys.min;
+            header.min_key = keys.min;
             header.span = span_of(keys);
         } else {
             let bytes = header.table_bytes(spec).max(rows * PerfectHash::BYTES_PER_KEY);
