@@ -1,6 +1,7 @@
 //! The state of binding one statement.
 //!
-//! A field with a type of its own, such as [`DeferredColumns`] or [`Locks`], changes only through that type's methods.
+//! [`DeferredColumns`], [`Locks`], [`OutputNames`], [`Recorder`], [`RowShapes`] and [`StatementSize`] keep their fields private, so
+//! each one's file shows all the ways in which it can change. Give new state such a type, rather than adding a plain field.
 
 use std::sync::Arc;
 
@@ -303,10 +304,10 @@ impl<'a> Binder<'a> {
 
     /// Goes one level deeper into the statement.
     pub fn nested<T>(&mut self, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
-        // Enough to drop a plan of `MAX_JOINS` steps, which takes over 2 MiB in an optimised build.
+        // Enough to drop a plan with as many joins as `StatementSize` allows, which takes over 2 MiB in an optimised build.
         const RED_ZONE_BYTES: usize = 4 << 20;
-        self.size.descend(self.columns.count())?;
         memory::checkpoint();
+        self.size.descend(self.columns.count())?;
         let bound = stacker::maybe_grow(RED_ZONE_BYTES, 8 * RED_ZONE_BYTES, || bind(self));
         self.size.ascend();
         bound
