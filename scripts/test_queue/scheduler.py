@@ -22,7 +22,7 @@ DEFAULT_LOAD = 0.8
 MIN_CORES = 0.3
 """What a case counts as using, at least. Even one that mostly waits works in bursts."""
 OWN_LANES = {
-    "faults::archive": 1,
+    "faults::archive": 2,
     "faults::features": 1,
     "sql::nightly::the_nightly_example_is_right_during_the_close_while_hosts_are_lost": 1,
     "sql::outside::nothing_waits_for_a_peer_that_has_vanished_and_no_write_is_lost_as_roles_go_home": 2,
