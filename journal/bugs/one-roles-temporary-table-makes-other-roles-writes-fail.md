@@ -12,4 +12,5 @@
 - **The cause of that.** Admission charged a statement for each file, but the count of each second also found an entry for each partition that it had written, which is as large again.
   So between two counts only half of the growth was seen, and the role overshot by half a second's work: to 136 INSERTs on a busy machine, and to the whole budget once 35 fitted between two counts.
   A count also forgot the files of statements that were still running, so many sessions of one role could overshoot together.
-- **The fix of that.** One function admits files and deletes, and charges exactly what the next count will find. The count includes the running statements. The role now stops at the same INSERT at any speed.
+- **The fix of that.** One function admits files and deletes, and charges what the next count will find. The count includes the running statements. The role now stops at the same INSERT at any speed.
+  The first try also charged small transactions for their entries, which go at the commit. A burst of single-row commits was then refused at half the limit.

@@ -70,7 +70,8 @@ impl FootprintShares {
         if admitted.storages.is_empty() {
             self.running.push(Arc::downgrade(statement));
         }
-        let growth = growth.with_table(admitted.storages.insert(writer.storage));
+        // A small transaction's entries are few, and have usually gone into their tables by the next count.
+        let growth = growth.with_table(admitted.storages.insert(writer.storage) && writer.earlier >= FEW_WRITES);
         admitted.role = writer.role;
         admitted.footprint.merge(growth);
         all.merge(growth);
@@ -139,7 +140,7 @@ mod tests {
             shares.admit(writer, &statement, Footprint::new(1, 0), &mut all, 7_200_000).is_ok()
         };
         let mut fill = |role| (0..).take_while(|_| write(role, StorageId::temporary(1), 0)).count();
-        assert_eq!([fill(1), fill(1), fill(2)], [8750, 0, 1093]);
+        assert_eq!([fill(1), fill(1), fill(2)], [8751, 0, 1093]);
         assert!(write(1, StorageId(2), 0) && !write(1, StorageId(2), FEW_WRITES) && write(3, StorageId(2), FEW_WRITES));
     }
 
@@ -149,7 +150,8 @@ mod tests {
         let mut all = Footprint::default();
         let statement = Arc::default();
         for storage in [1, 2, 2].map(StorageId) {
-            let writer = Writer { role: Some(RoleId(1)), txn: TxnId::new(model::Term(1), 0, 1), storage, earlier: 0 };
+            let writer =
+                Writer { role: Some(RoleId(1)), txn: TxnId::new(model::Term(1), 0, 1), storage, earlier: FEW_WRITES };
             shares.admit(writer, &statement, Footprint::new(1, 0), &mut all, usize::MAX).unwrap();
         }
         let two_tables_and_three_files = Footprint::new(3, 0).with_table(true).with_table(true).bytes();
