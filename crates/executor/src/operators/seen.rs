@@ -21,6 +21,7 @@ use crate::operators::rowwise::keep;
 use crate::rowset::may_hold;
 
 const DIGEST_BYTES: usize = 16;
+const SPILL_PASSES: u64 = 32;
 type Digest = [u8; DIGEST_BYTES];
 
 pub struct Seen {
@@ -53,9 +54,7 @@ impl Seen {
         // A table that grows is held beside one of twice its size.
         let copies = if set.len() + rows > set.capacity() { 3 } else { 1 };
         if !may_hold(held, copies * set.allocation_size() + rows * DIGEST_BYTES, 0)? {
-            let mut on_disk = DiskSet::with_room_for(set.len(), &self.memory)?;
-            set.drain().try_for_each(|digest| on_disk.insert(digest, &self.memory).map(drop))?;
-            self.set = Set::OnDisk(on_disk);
+            self.set = Set::OnDisk(DiskSet::of(set, &self.memory)?);
         }
         Ok(())
     }
@@ -72,6 +71,10 @@ fn digests(batch: &Batch) -> Result<Vec<Digest>> {
     Ok((0..batch.rows()).map(digest).collect())
 }
 
+fn first_bits(digest: &Digest, bits: u32) -> u64 {
+    u128::from_be_bytes(*digest).unbounded_shr(u128::BITS - bits) as u64
+}
+
 /// The first bits of a digest choose its page. When any page is full, each is split in two by one more bit.
 struct DiskSet {
     pages: SpillPages,
@@ -79,8 +82,25 @@ struct DiskSet {
 }
 
 impl DiskSet {
-    fn with_room_for(digests: usize, memory: &Account) -> Result<Self> {
-        Self::with_bits((2 * digests * DIGEST_BYTES / SpillPages::CAPACITY).next_power_of_two().ilog2(), memory)
+    /// Writes each page once. The digests are sorted a few pages at a time, since there is no room for a copy of them all.
+    fn of(digests: &HashSet<Digest>, memory: &Account) -> Result<Self> {
+        let pages = (2 * digests.len() * DIGEST_BYTES / SpillPages::CAPACITY).next_power_of_two();
+        let mut set = Self::with_bits(pages.ilog2(), memory)?;
+        let mut overflow = Vec::new();
+        for pass in 0..SPILL_PASSES {
+            memory::check_is_wanted()?;
+            let is_due = |digest: &&Digest| set.page_of(digest) % SPILL_PASSES == pass;
+            let mut sorted = Vec::from_iter(digests.iter().filter(is_due).copied());
+            sorted.sort_unstable();
+            let bits = set.bits;
+            for page in sorted.chunk_by(|a, b| first_bits(a, bits) == first_bits(b, bits)) {
+                let (fitting, rest) = page.split_at(page.len().min(SpillPages::CAPACITY / DIGEST_BYTES));
+                set.pages.write(set.page_of(&page[0]), fitting.as_flattened())?;
+                overflow.extend_from_slice(rest);
+            }
+        }
+        overflow.into_iter().try_for_each(|digest| set.insert(digest, memory).map(drop))?;
+        Ok(set)
     }
 
     fn with_bits(bits: u32, memory: &Account) -> Result<Self> {
@@ -88,7 +108,7 @@ impl DiskSet {
     }
 
     fn page_of(&self, digest: &Digest) -> u64 {
-        u128::from_be_bytes(*digest).unbounded_shr(u128::BITS - self.bits) as u64
+        first_bits(digest, self.bits)
     }
 
     /// Returns whether it is new.
@@ -110,6 +130,7 @@ impl DiskSet {
     fn doubled(&self, memory: &Account) -> Result<Self> {
         let mut doubled = Self::with_bits(self.bits + 1, memory)?;
         for page in 0..1 << self.bits {
+            memory::check_is_wanted()?;
             let contents = self.pages.read(page)?;
             let (even, odd): (Vec<Digest>, Vec<Digest>) =
                 contents.as_chunks().0.iter().partition(|digest| doubled.page_of(digest) == 2 * page);
