@@ -21,6 +21,11 @@ pub struct Total {
 }
 
 impl Total {
+    /// A sum of terms that all had this scale.
+    pub fn new(mantissa: i256, scale: u8) -> Self {
+        Self { mantissa, scale, ..Self::default() }
+    }
+
     #[inline(always)]
     pub fn add(&mut self, term: &Numeric) {
         self.is_approximate |= term.is_approximate;

@@ -28,8 +28,8 @@ fn rewrite(node: Logical, averaged: &ColumnSet, columns: &mut Columns, rules: &R
     };
     let mut sums = Vec::new();
     aggregates.retain(|(result, aggregate)| match Term::of(aggregate) {
-        Some(term) if term.may_overflow() && averaged.contains(&result.id) => true,
         Some(term) if rules.try_fire(Rule::SumWithoutZeros) => {
+            let term = if averaged.contains(&result.id) { term.unbounded() } else { term };
             sums.push((*result, aggregate.filter.clone(), term));
             false
         }
@@ -50,8 +50,14 @@ struct Term {
 }
 
 impl Term {
-    fn may_overflow(&self) -> bool {
-        matches!(self.amount.ty(), Type::Decimal { precision, .. } if precision > expr::MAX_SAFE_TERM_DIGITS)
+    /// The same term, with a sum that cannot overflow.
+    fn unbounded(self) -> Term {
+        match self.amount.ty() {
+            Type::Decimal { precision, .. } if precision > expr::MAX_SAFE_TERM_DIGITS => {
+                Term { amount: as_numeric(self.amount), sum_type: Type::Numeric, ..self }
+            }
+            _ => self,
+        }
     }
 
     fn of(sum: &Aggregate) -> Option<Term> {
@@ -80,6 +86,14 @@ impl Term {
     }
 }
 
+fn as_numeric(value: Expr) -> Expr {
+    if value.ty() == Type::Numeric {
+        value
+    } else {
+        Expr::Cast { input: Box::new(value), to: Type::Numeric, explicit: false }
+    }
+}
+
 /// The aggregates of one node, while more are being added.
 pub(super) struct Grouping<'a> {
     pub aggregates: &'a mut Vec<(Column, Aggregate)>,
@@ -96,10 +110,9 @@ impl Grouping<'_> {
             rows_with_amounts = self.add("count", Aggregate::count_rows(), &filter);
         }
         let sum = self.add("sum", Aggregate::new(AggregateFunction::Sum, vec![term.amount], term.sum_type), &filter);
-        let sum = Expr::Cast { input: Box::new(sum), to: Type::Numeric, explicit: false };
         let has_zeros = Expr::Compare(CompareOp::Gt, Box::new(rows), Box::new(rows_with_amounts));
         let otherwise = Box::new(Expr::null(Type::Numeric));
-        Expr::Coalesce(vec![sum, Expr::Case { branches: vec![(has_zeros, term.zero)], otherwise }])
+        Expr::Coalesce(vec![as_numeric(sum), Expr::Case { branches: vec![(has_zeros, term.zero)], otherwise }])
     }
 
     pub fn add(&mut self, name: &str, aggregate: Aggregate, filter: &Option<Expr>) -> Expr {

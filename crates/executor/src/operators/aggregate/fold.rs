@@ -4,6 +4,7 @@
 //! No step can fail. A sum is kept wider than its type, or sticks at a mark when it overflows, and is checked
 //! when it is finished; so whether it overflows does not depend on the order in which rows happen to arrive.
 
+use std::borrow::Cow;
 use std::cmp::Ordering;
 use std::marker::PhantomData;
 use std::sync::Arc;
@@ -11,11 +12,13 @@ use std::sync::Arc;
 use arrow::array::*;
 use arrow::buffer::{BooleanBuffer, NullBuffer, ScalarBuffer};
 use arrow::datatypes::*;
-use expr::{Aggregate, AggregateFunction};
+use expr::{Aggregate, AggregateFunction, Expr};
 use model::dictionary::TextDictionary;
-use model::{Interval, Layout, Numeric, Result, SqlError, SqlState, numeric};
+use model::{Interval, Layout, Numeric, Result, SqlError, SqlState, Type, numeric};
 
-use super::sum::{DecimalSum, FloatSum, IntegerSum, IntervalSum, MomentsSum, NumericSum, OrderedRealSum, PowerSumsSum};
+use super::sum::{
+    DecimalSum, FloatSum, IntegerSum, IntervalSum, MomentsSum, NumericSum, OrderedRealSum, PowerSumsSum, WideningSum,
+};
 use crate::rowset::key::as_bytes;
 
 pub trait Fold: Send + 'static {
@@ -51,24 +54,46 @@ pub trait FoldUser {
 pub struct Signature {
     pub function: AggregateFunction,
     pub argument: Option<Layout>,
+    /// The argument's scale, if it is a decimal.
+    pub scale: u8,
     pub result: Layout,
     /// Whether the query says in which order the values come.
     pub is_ordered: bool,
 }
 
+/// Takes the cast out of a sum of wide decimals that are cast to `Numeric`, as an average's are. [`WideningSum`] casts only the total.
+pub fn without_widening(aggregate: &Aggregate) -> Cow<'_, Aggregate> {
+    match (aggregate.function, &aggregate.args[..]) {
+        (AggregateFunction::Sum, [Expr::Cast { input, to: Type::Numeric, .. }])
+            if !aggregate.distinct
+                && matches!(input.ty(), ty @ Type::Decimal { .. } if ty.layout() == Layout::I128) =>
+        {
+            Cow::Owned(Aggregate { args: vec![Expr::clone(input)], ..aggregate.clone() })
+        }
+        _ => Cow::Borrowed(aggregate),
+    }
+}
+
 impl Signature {
     pub fn of(aggregate: &Aggregate) -> Self {
-        let argument = aggregate.args.first().map(|argument| argument.ty().layout());
+        let argument = aggregate.args.first().map(Expr::ty);
         Self {
             function: aggregate.function,
-            argument,
+            argument: argument.map(|ty| ty.layout()),
+            scale: if let Some(Type::Decimal { scale, .. }) = argument { scale } else { 0 },
             result: aggregate.ty.layout(),
             is_ordered: !aggregate.order_by.is_empty(),
         }
     }
 
     pub fn any_value(layout: Layout) -> Self {
-        Self { function: AggregateFunction::AnyValue, argument: Some(layout), result: layout, is_ordered: false }
+        Self {
+            function: AggregateFunction::AnyValue,
+            argument: Some(layout),
+            scale: 0,
+            result: layout,
+            is_ordered: false,
+        }
     }
 
     /// The fold of this one's results over the parts of a group.
@@ -90,7 +115,7 @@ impl Signature {
 
     pub fn build<U: FoldUser>(self, user: U) -> Result<U::Output> {
         use AggregateFunction::*;
-        let Self { function, argument, result, is_ordered } = self;
+        let Self { function, argument, scale, result, is_ordered } = self;
         macro_rules! extreme {
             ($type:ty, $least:expr, $greatest:expr, $is_less:expr) => {
                 match function {
@@ -113,6 +138,7 @@ impl Signature {
             (Sum, Some(Layout::I16)) => user.build(IntegerSum::<Int16Type>::into(result)),
             (Sum, Some(Layout::I32)) => user.build(IntegerSum::<Int32Type>::into(result)),
             (Sum, Some(Layout::I64)) => user.build(IntegerSum::<Int64Type>::into(result)),
+            (Sum, Some(Layout::I128)) if result == Layout::Numeric => user.build(WideningSum(scale)),
             (Sum, Some(Layout::I128)) => user.build(DecimalSum(result)),
             (Sum, Some(Layout::F32)) if is_ordered && result == Layout::F32 => user.build(OrderedRealSum),
             (Sum, Some(Layout::F32)) => user.build(FloatSum::<Float32Type>::into(result)),

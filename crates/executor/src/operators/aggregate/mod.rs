@@ -156,6 +156,7 @@ pub(crate) fn guarded(argument: &Expr, filter: Option<&Expr>) -> Expr {
 
 impl Call {
     fn new(aggregate: &Aggregate, projection: &mut Projection) -> Result<Self> {
+        let aggregate = &*fold::without_widening(aggregate);
         let filter = aggregate.filter.as_ref();
         let signature = Signature::of(aggregate);
         let percentile = Percentile::of(aggregate);

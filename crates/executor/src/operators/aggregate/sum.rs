@@ -112,6 +112,41 @@ impl Fold for DecimalSum {
     }
 }
 
+/// Adds decimals of this scale in 256 bits, which no number of rows can overflow, and gives a `Numeric`.
+pub struct WideningSum(pub u8);
+
+impl Fold for WideningSum {
+    type State = i256;
+    type Values = ScalarBuffer<i128>;
+
+    fn values(&self, array: Option<&ArrayRef>) -> Self::Values {
+        primitives::<Decimal128Type>(array)
+    }
+
+    fn empty(&self) -> i256 {
+        i256::ZERO
+    }
+
+    #[inline(always)]
+    fn add(&self, state: &mut i256, values: &Self::Values, row: usize) {
+        self.merge(state, &i256::from_i128(values[row]));
+    }
+
+    #[inline(always)]
+    fn merge(&self, state: &mut i256, later: &i256) {
+        *state = state.wrapping_add(*later);
+    }
+
+    fn finish(&self, states: Vec<i256>, nulls: Option<NullBuffer>) -> Result<ArrayRef> {
+        let total = |sum: i256| match sum.to_i128() {
+            Some(units) if units.unsigned_abs() < TOO_LARGE => Numeric::new(units, self.0),
+            _ => Total::new(sum, self.0).finish().expect("a numeric holds 256 bits"),
+        };
+        let is_valid = |group| nulls.as_ref().is_none_or(|nulls| nulls.is_valid(group));
+        Ok(numeric::column::of_values((0..states.len()).map(|group| is_valid(group).then(|| total(states[group])))))
+    }
+}
+
 pub struct NumericSum;
 
 impl Fold for NumericSum {

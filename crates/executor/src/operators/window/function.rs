@@ -117,6 +117,7 @@ impl Call {
             Sql::LastValue(value) => Function::Last { value: tape.add(value)? },
             Sql::OfValues(function, value) => Function::OfValues(*function, tape.add(value)?),
             Sql::Aggregate(aggregate) => {
+                let aggregate = &*crate::operators::aggregate::fold::without_widening(aggregate);
                 let filter = aggregate.filter.as_ref();
                 let arguments = aggregate.args.iter().map(|argument| tape.add(&guarded(argument, filter)));
                 let arguments = arguments.collect::<Result<Vec<_>>>()?;

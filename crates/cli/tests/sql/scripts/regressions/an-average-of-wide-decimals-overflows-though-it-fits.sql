@@ -20,3 +20,11 @@ SELECT avg(1e308::float8 - n) FROM holding;
 CREATE TABLE price (amount numeric(12,0), n int);
 INSERT INTO price SELECT 999999999999 - n % 2 * 100000000000, n FROM generate_series(1, 3400) n;
 SELECT (regr_sxx(a.amount, a.amount) / 1e20)::real FROM price a, price b;
+
+-- Totals that pass 128 bits in both directions and come back, many groups, and groups without a value.
+CREATE TABLE swing AS SELECT n, (CASE WHEN n % 7 > 0 THEN sign(150.5 - n) * whole END)::numeric(38,0) AS whole, n::numeric(15,2) AS price FROM holding;
+SELECT avg(whole), avg(price * price), avg(whole) FILTER (WHERE n < 0), sum(whole::numeric) FILTER (WHERE n BETWEEN 150 AND 151) FROM swing;
+SELECT n % 7, avg(whole), avg(price * price), percentile_disc(0.5) WITHIN GROUP (ORDER BY n) FROM swing GROUP BY 1;
+SELECT n % 7, avg(whole), count(DISTINCT n % 5), string_agg(n::text, '' ORDER BY n) FROM swing GROUP BY 1;
+SELECT n, avg(whole), avg(CASE WHEN n % 2 = 0 THEN price * price ELSE 0 END) FROM swing GROUP BY n;
+SELECT n, avg(whole) OVER (ORDER BY n ROWS BETWEEN 20 PRECEDING AND 20 FOLLOWING EXCLUDE CURRENT ROW), avg(price * price) OVER (ORDER BY n) FROM swing;
