@@ -72,7 +72,11 @@ impl Reference {
                     "Another foreign key's action has changed a row, so \"{}\" cannot tell its parent.",
                     foreign.name
                 ))
-                .hint("Change one column of the key in each statement, and only to values that no row has yet.");
+                .hint(
+                    "Change one column of the key in each statement, and only to values that no row has yet. \
+                     If one parent feeds two columns of the key, insert the new parent, point each column at it in turn, \
+                     and delete the old one.",
+                );
         let none_has = |fault| {
             let faulty = rows.plan.clone().join(JoinKind::Semi, keys.plan.clone(), fault);
             Assertion::empty(faulty, columns.clone(), refusal.clone())
