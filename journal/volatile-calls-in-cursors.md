@@ -23,7 +23,24 @@ A function in FROM has returned all its rows by the first fetch, so only a write
 An independent review found that this refused `FOR r IN SELECT ... WHERE balance(id) > 0 ORDER BY id LOOP`, which 0.4.0 got right: a sort has tested every row by the first fetch.
 So the FROM and WHERE of an outermost query that sorts or groups count as a function in FROM does. Its select list does not, since PostgreSQL puts off a volatile output until after the sort.
 The review also found stale values for a call in a later row of VALUES or in the argument of a lateral function, and for a function that reads a system view. Those are now refused,
-as is a fetch after a change of the table's policies. A built-in that looks up a name, such as `to_regclass`, is not watched, nor is a new object that shadows a name.
+as is a fetch after a change of the table's policies. A new object that shadows a name in the function's body is not watched.
+
+## A function that reads more than tables
+
+The watch knew tables and system views, so it missed a sequence that is read as a table, and `to_regclass`. Two more cases would have left a third.
+Both lists are now of what is known to be harmless. Whatever a function reads that is no plain table is one thing, *system state*.
+Every statement counts as a change of it, except reads and writes of plain tables that have no effect, and the commands of cursors and savepoints.
+
+| Option | Outcome |
+| --- | --- |
+| A watch for each kind: sequences, names, locks | Not built. It refuses less, but `pg_sequences` and `pg_settings` are of two kinds, and each new kind is a wrong answer until it is found. |
+| Count every statement, writes of tables too | Not built. It refuses a loop that looks up names and logs them. |
+| Count moves of sequences where they are served | Not built. A query runs ahead, so its own `nextval` would refuse its own fetch, and only in some runs. |
+| Count statements, and the fetches of another query that has an effect | Chosen. |
+
+**Cost.** A loop whose function asks the catalog is refused if its body inserts into a table with a `serial` column. STABLE mends that.
+`current_user` and `current_setting` are too common for that, and were at first left out. A trial then gave stale values after SET ROLE and after a change of `lock_timeout`.
+So the role and the built-in settings are compared by value. A `current_user` outside any VOLATILE function is still that of the query's start.
 
 ## A `set_config` beside a function of constants
 

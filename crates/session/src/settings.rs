@@ -382,8 +382,17 @@ impl Settings {
     }
 
     pub(crate) fn users_own(&self) -> BTreeMap<String, String> {
+        self.chosen(is_users_own)
+    }
+
+    /// Those of PostgreSQL's and Ledgerline's own that the session has set.
+    pub(crate) fn built_in(&self) -> BTreeMap<String, String> {
+        self.chosen(|name| !is_users_own(name))
+    }
+
+    fn chosen(&self, is_wanted: fn(&str) -> bool) -> BTreeMap<String, String> {
         let entries = self.startup.iter().chain(&self.session).chain(&self.local);
-        let names = entries.map(|(name, _)| name).filter(|name| is_users_own(name));
+        let names = entries.map(|(name, _)| name).filter(|name| is_wanted(name));
         names.map(|name| (name.clone(), self.text(name).to_owned())).collect()
     }
 

@@ -37,7 +37,7 @@ pub(crate) struct Calls {
     pub are_made_first: bool,
     /// What each call that stands for many has given, so that an equal call is an equal expression.
     pub answered: HashMap<(ObjectId, Vec<Expr>, Repeats), CallResult>,
-    /// The tables and system views that the statement has read so far. A partition counts as its table.
+    /// The tables that the statement has read so far. A partition counts as its table, and all else as [`crate::SYSTEM_STATE`].
     pub tables_read: Vec<ObjectId>,
     /// Those that inlined volatile functions read, each with whether it is read once, as a whole set.
     pub volatile_reads: Vec<(ObjectId, bool)>,

@@ -35,8 +35,8 @@ pub struct Bound {
     pub frozen: Option<Arc<Table>>,
     /// Whether an inlined function reads a table, and should see what the statement's other calls have written.
     pub has_volatile_reads: bool,
-    /// The tables and system views that it reads, and those that its plan reads for a VOLATILE function.
-    /// A partition counts as its table.
+    /// The tables that it reads, and those that its plan reads for a VOLATILE function.
+    /// A partition counts as its table, and all that is no plain table as [`crate::SYSTEM_STATE`].
     pub tables_read: Vec<ObjectId>,
     pub read_by_volatile: Vec<(ObjectId, crate::Repeats)>,
     /// Whether one of its constants, such as an OFFSET, may have another value the next time that it is bound.
@@ -47,6 +47,8 @@ pub struct Bound {
     pub settings_read_early: Vec<String>,
     /// The names of the functions that it calls, without their schemas.
     pub called_names: Vec<String>,
+    /// Whether one of those is a built-in function with an effect, though the call may have left only its result in the plan.
+    pub names_effect: bool,
     /// A call that must be made first. The statement is then of no use, and must be bound again with the result.
     pub call: Option<Box<Invocation>>,
     /// Any number of the first of these may be made after it, in their order, before the statement is bound again.
@@ -145,6 +147,7 @@ impl Definer<'_> {
             statement,
             parameter_types,
             relies_on_search_path: binder.relies_on_search_path(),
+            names_effect: binder.names_effect(),
             locks_rows: binder.locks_rows && !binder.locks.is_empty(),
             locks: binder.locks,
             relied_on: binder.relied_on,

@@ -98,7 +98,9 @@ pub use prepared_literals::read_literals;
 pub use program_builder::{Label, ProgramBuilder};
 pub use proposed_keys::{contested_keys, recorded_values};
 pub use rebinding::check_restored_table;
-pub use routine::{callee_of, column_types, is_borrowed, refuse_row_type};
+pub use routine::{
+    SESSION_SETTINGS, SYSTEM_STATE, callee_of, column_types, is_borrowed, refuse_row_type, state_read_in,
+};
 pub use scan_of_rows::ScanOfRows;
 pub use statement::{
     ClonedRows, Discard, ExplainStyle, Fetch, IfMet, Isolation, KeyChanges, KeyEvent, MatchedBy, ProposedKeys,

@@ -188,7 +188,7 @@ impl Binder<'_> {
         let fields: Vec<_> = heading.columns.iter().map(field).collect();
         let version = heading.is_catalog().then(|| self.field("xmin".to_owned(), Type::Xid));
         let columns = fields.iter().chain(&version).map(|field| field.column).zip(0..).collect();
-        self.calls.tables_read.push(heading.id);
+        self.calls.tables_read.push(crate::SYSTEM_STATE);
         let scan = SystemScan { relation: heading.id, name: heading.name.to_owned(), columns };
         let name = vec![heading.schema.to_owned(), heading.name.to_owned()];
         let own_id = self.field("tableoid".to_owned(), Type::Oid);
@@ -202,6 +202,11 @@ impl Binder<'_> {
         self.require_on_columns(relation.id(), Privileges::SELECT, &[]);
         self.usage.relations.push((relation.id(), self.reader()));
         self.require_name_in_old_view(relation);
+        let is_plain = matches!(relation, Relation::View(_) | Relation::Partition(_))
+            || matches!(relation, Relation::Table(table) if table.external.is_none());
+        if !is_plain {
+            self.calls.tables_read.push(crate::SYSTEM_STATE);
+        }
         let (plan, mut source) = match relation {
             Relation::Table(table) if let Some(external) = &table.external => {
                 if matches!(self.other_moment, Some(OtherMoment::Past(_))) {

@@ -3,22 +3,29 @@
 //! Its query runs ahead of its reader. PostgreSQL computes a row when it is fetched, by the settings of that moment.
 //! A VOLATILE function in it then also sees what the transaction has written. So such a result carries its [`Basis`].
 //!
+//! Plain tables are watched one by one, and the role and settings by their values. A function that reads anything else is taken to
+//! depend on all *system state*: the catalog, sequences, files and the session. Every statement counts as a change of that, unless
+//! it is known to touch only plain tables.
+//!
 //! Invariant: no row is read once a part of the basis that bears on it has changed. The fetch fails with 0A000 instead.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, Weak};
 
 use dispatch::{ReadView, Rows, Work};
 use expr::Expr;
 use expr::system::SystemMeaning::ReadsSetting;
 use model::catalog::{Catalog, CatalogChange};
-use model::{ObjectId, Result, SqlError, StorageId, Type, Value};
+use model::{ObjectId, Result, RoleId, SqlError, StorageId, Type, Value};
 use plan::logical::{Logical, Query};
-use sql::{Bound, Repeats, Statement};
+use sql::{Bound, Repeats, SESSION_SETTINGS, Statement};
 
 use super::Session;
 use super::routines::any_node;
-use super::setting_calls::{DATE_STYLE, TIME_ZONE, is_routine_call, settings_in_use, settings_of, visit_with_bodies};
+use super::setting_calls::{
+    DATE_STYLE, TIME_ZONE, has_part, is_routine_call, settings_in_use, settings_of, visit_with_bodies,
+};
 use crate::system_views::pg_settings::CURRENT_SETTING;
 
 #[derive(Default)]
@@ -30,6 +37,35 @@ pub(super) struct ComputedAhead {
     unsettled: Vec<Weak<Basis>>,
     /// Set while a call is made for a statement that has yet to run.
     pub reads_of_call: Option<Reads>,
+    /// How many of the session's statements and fetches may have changed system state.
+    system_changes: u64,
+}
+
+impl ComputedAhead {
+    pub fn note_statement(&mut self, statement: &Statement) {
+        self.system_changes += u64::from(!keeps_system_state(statement));
+    }
+}
+
+/// Whether it changes plain tables at most, but for the effects of its calls.
+fn keeps_system_state(statement: &Statement) -> bool {
+    use Statement::{
+        Begin, Call, Close, Commit, CopyOut, Declare, Execute, Explain, Fetch, Release, RollbackTo, Savepoint, Show,
+    };
+    match statement {
+        Statement::Write(write) => write.changes.is_empty() && write.table.external.is_none(),
+        Explain { statement, analyze, .. } => !analyze || keeps_system_state(statement),
+        Statement::Query(_) | CopyOut { .. } | Show(_) | Declare { .. } | Fetch(_) | Close(_) => true,
+        // The statements that these run or undo count for themselves.
+        Call(_) | Execute { .. } | Begin { .. } | Savepoint(_) | Release(_) | RollbackTo(_) | Commit => true,
+        _ => false,
+    }
+}
+
+fn has_effect(query: &Query) -> bool {
+    let is_own_effect = |expr: &Expr| expr.moves_sequence() || expr.changes_state();
+    let is_effect = |expr: &Expr| is_own_effect(expr) || expr.has_program() && has_part(expr, &is_own_effect);
+    any_node(&query.root, &|node| node.exprs().into_iter().any(is_effect))
 }
 
 /// What some statements, and the functions that they call, have read.
@@ -63,12 +99,14 @@ impl Reads {
         let watch = |repeats| {
             let ids = self.volatile.iter().filter(|(_, it)| *it == repeats).map(|(id, _)| *id);
             let tables = Vec::from_iter(ids.clone().filter_map(|id| catalog.root_table(id)));
-            let reads_catalog = ids.count() > tables.len();
+            let reads_settings = ids.clone().any(|id| id == SESSION_SETTINGS);
+            let reads_system = ids.count() > tables.len() + usize::from(reads_settings);
             let relations = tables.iter().flat_map(|table| catalog.descendants(table.id).into_iter().chain([table.id]));
             let storages = tables.iter().flat_map(|table| table.storages()).collect();
-            (reads_catalog || !tables.is_empty()).then(|| Watch {
+            (reads_system || reads_settings || !tables.is_empty()).then(|| Watch {
                 repeats,
-                reads_catalog,
+                reads_system,
+                reads_settings,
                 objects: relations.chain(self.definitions.iter().copied()).collect(),
                 earlier_rows: rows_changed_in(&storages, work),
                 earlier_definitions: work.catalog.len(),
@@ -82,8 +120,10 @@ impl Reads {
 /// Tells whether a transaction has changed what some VOLATILE calls read.
 struct Watch {
     repeats: Repeats,
-    /// Whether they read a system view, which may show any definition.
-    reads_catalog: bool,
+    /// Whether they ask for the role or a setting.
+    reads_settings: bool,
+    /// Whether they read anything else but plain tables.
+    reads_system: bool,
     objects: BTreeSet<ObjectId>,
     storages: BTreeSet<StorageId>,
     earlier_rows: u64,
@@ -103,7 +143,7 @@ impl Watch {
             _ => false,
         };
         rows_changed_in(&self.storages, work) != self.earlier_rows
-            || work.catalog.iter().skip(self.earlier_definitions).any(|it| self.reads_catalog || is_watched(it))
+            || work.catalog.iter().skip(self.earlier_definitions).any(|it| self.reads_system || is_watched(it))
     }
 }
 
@@ -117,6 +157,7 @@ fn rows_changed_in(storages: &BTreeSet<StorageId>, work: &Work) -> u64 {
 struct Calls {
     has_shared: bool,
     may_read_settings: bool,
+    has_effect: bool,
     watches: Vec<Watch>,
 }
 
@@ -134,9 +175,18 @@ pub(super) struct Basis {
     /// All of the users' own, if it cannot be told which of them are read.
     own_settings: Option<BTreeMap<String, String>>,
     watches: Vec<(Watch, Reach)>,
+    /// As they were at its start, if a watch reads them.
+    built_in_settings: Option<BuiltInSettings>,
+    /// Whether its own query changes system state, as it may at any fetch.
+    has_effect: bool,
+    /// The session's count of such changes, were there none but its own.
+    system_changes: AtomicU64,
     /// What had changed when its transaction ended. PostgreSQL computes all the remaining rows then.
     settled: OnceLock<Option<Change>>,
 }
+
+/// The current role, the session's role, and the settings that are not the users' own.
+type BuiltInSettings = (RoleId, RoleId, BTreeMap<String, String>);
 
 /// With the refusal for the fetches that it reaches.
 type Change = (Reach, SqlError);
@@ -198,8 +248,12 @@ impl Session {
         if let Some(of_call) = &mut self.computed_ahead.reads_of_call {
             of_call.add(&reads);
             of_call.tables.extend(&bound.tables_read);
+            of_call.tables.extend(bound.statement.query().into_iter().flat_map(|it| sql::state_read_in(&it.root)));
             of_call.settings.extend(bound.statement.query().into_iter().flat_map(settings_in_use));
         }
+        let has_effect = bound.statement.query().is_some_and(has_effect);
+        self.computed_ahead.system_changes += u64::from(has_effect || bound.names_effect);
+        self.computed_ahead.note_statement(&bound.statement);
         if self.routines.scope.stands_for_many {
             return Ok(());
         }
@@ -207,13 +261,14 @@ impl Session {
             .any(|routine| routine.body.to_lowercase().contains(CURRENT_SETTING));
         let has_shared = std::mem::take(&mut self.computed_ahead.has_shared_call);
         self.computed_ahead.calls =
-            Calls { has_shared, may_read_settings, watches: reads.watches(&view.catalog, &work) };
+            Calls { has_shared, may_read_settings, has_effect, watches: reads.watches(&view.catalog, &work) };
         Ok(())
     }
 
     /// That of the query which has just been bound, unless nothing that can change bears on it.
     pub(super) fn basis_of(&mut self, query: &Query) -> Option<dispatch::Basis> {
-        let Calls { has_shared, may_read_settings, watches } = std::mem::take(&mut self.computed_ahead.calls);
+        let Calls { has_shared, may_read_settings, has_effect, watches } =
+            std::mem::take(&mut self.computed_ahead.calls);
         let farthest = if query.root.has_at_most_one_row() { Reach::FirstRow } else { Reach::End };
         let mut settings = BTreeMap::new();
         let mut note = |name: &str, reach: Reach| {
@@ -244,11 +299,21 @@ impl Session {
             _ => (watch, farthest),
         };
         let watches = Vec::from_iter(watches.into_iter().map(with_reach));
-        if settings.is_empty() && !reads_any && watches.is_empty() {
+        if settings.is_empty() && !reads_any && watches.is_empty() && !has_effect {
             return None;
         }
         let own_settings = reads_any.then(|| self.settings.users_own());
-        let basis = Arc::new(Basis { settings, own_settings, watches, settled: OnceLock::new() });
+        let built_in_settings = watches.iter().any(|(watch, _)| watch.reads_settings).then(|| self.built_in_settings());
+        let system_changes = AtomicU64::new(self.computed_ahead.system_changes);
+        let basis = Arc::new(Basis {
+            settings,
+            own_settings,
+            watches,
+            built_in_settings,
+            has_effect,
+            system_changes,
+            settled: OnceLock::new(),
+        });
         self.computed_ahead.unsettled.retain(|basis| basis.strong_count() > 0);
         self.computed_ahead.unsettled.push(Arc::downgrade(&basis));
         Some(basis)
@@ -263,7 +328,8 @@ impl Session {
     /// The same for the cursor of this name, if there is one.
     pub(super) async fn check_basis_of_cursor(&mut self, name: &str) -> Result<()> {
         let Some(cursor) = self.cursors.get(name) else { return Ok(()) };
-        let change = self.change_for(cursor.rows.reading.clone());
+        let reading = cursor.rows.reading.clone();
+        let change = self.change_for(reading);
         refuse_if_affected(&mut self.cursors.get_mut(name).expect("it has been found").rows, change).await
     }
 
@@ -275,6 +341,10 @@ impl Session {
                 basis.settled.get_or_init(|| change);
             }
         }
+    }
+
+    fn built_in_settings(&self) -> BuiltInSettings {
+        (self.current_role(), self.session_role(), self.settings.built_in())
     }
 
     /// The one that reaches farthest.
@@ -291,16 +361,24 @@ impl Session {
         if basis.own_settings.as_ref().is_some_and(|own| *own != self.settings.users_own()) {
             changes.push((Reach::LastRow, refusal("a setting, on which they may depend")));
         }
+        let has_system_changed = basis.system_changes.load(Relaxed) != self.computed_ahead.system_changes;
+        let has_setting_changed = basis.built_in_settings.as_ref().is_some_and(|it| *it != self.built_in_settings());
         for (watch, reach) in &basis.watches {
-            if self.transaction.as_ref().is_some_and(|transaction| watch.is_changed_by(&transaction.work)) {
+            let is_written =
+                self.transaction.as_ref().is_some_and(|transaction| watch.is_changed_by(&transaction.work));
+            if is_written || watch.reads_system && has_system_changed || watch.reads_settings && has_setting_changed {
                 changes.push((*reach, missed_write()));
             }
         }
         changes.into_iter().max_by_key(|(reach, _)| *reach)
     }
 
-    fn change_for(&self, reading: dispatch::Reading) -> Option<Change> {
+    fn change_for(&mut self, reading: dispatch::Reading) -> Option<Change> {
         let basis = reading.basis.filter(|_| !reading.has_ended)?.downcast::<Basis>().ok()?;
+        if basis.has_effect {
+            self.computed_ahead.system_changes += 1;
+            basis.system_changes.fetch_add(1, Relaxed);
+        }
         self.change_of(&basis).filter(|(reach, _)| *reach > Reach::FirstRow || reading.rows == 0)
     }
 }

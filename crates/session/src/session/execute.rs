@@ -220,6 +220,7 @@ impl Session {
         self.begin_statement(session_statement.as_ref())?;
         if let Some(statement) = session_statement {
             self.routines.check_allows(&statement)?;
+            self.computed_ahead.note_statement(&statement);
             return Ok((statement, None));
         }
         let work_at_bind = self.portal_view.as_ref().map(|view| view.work.clone());

@@ -16,6 +16,7 @@ mod later_calls;
 mod lookup;
 mod once;
 mod operands;
+mod system_reads;
 mod volatility;
 
 pub use borrowed::is_borrowed;
@@ -25,6 +26,8 @@ pub use lookup::{callee_of, column_types, refuse_row_type};
 use model::catalog::{Returns, Volatility};
 use model::{ObjectId, Result, SqlError, SqlState};
 use plan::logical::Logical;
+pub(crate) use system_reads::state_read_by;
+pub use system_reads::{SESSION_SETTINGS, SYSTEM_STATE, state_read_in};
 
 use crate::binder::Binder;
 use crate::invocation::Repeats;
@@ -116,12 +119,13 @@ impl Binder<'_> {
         call: lookup::Call,
         bind: impl FnOnce(&mut Self, lookup::Call) -> Result<T>,
     ) -> Result<T> {
+        let tables_before = self.calls.tables_read.len();
+        self.note_state_named_in(&call.callee)?;
         if call.callee.routine.volatility != Volatility::Volatile {
             return bind(self, call);
         }
         self.calls.declared_volatile += 1;
         let repeats = self.repeats_of(&call);
-        let tables_before = self.calls.tables_read.len();
         let inner_calls = self.calls.read_by_volatile.len();
         let bound = bind(self, call)?;
         self.calls.read_by_volatile.truncate(inner_calls);

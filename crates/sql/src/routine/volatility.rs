@@ -135,6 +135,16 @@ impl Binder<'_> {
         routine: &Arc<Routine>,
         is_effect: impl Fn(&str) -> bool,
     ) -> Result<Survey> {
+        let mut all = self.survey_of_bodies(routine, is_effect)?;
+        // A view that reads no table is only a list of expressions, and so is a sequence.
+        all.has_effect |= self.catalog.relations().any(|relation| {
+            matches!(relation, Relation::View(_) | Relation::Sequence(_)) && all.named.contains(&relation.name().name)
+        });
+        Ok(all)
+    }
+
+    /// The same, without regard to the relations that they name.
+    pub(super) fn survey_of_bodies(&self, routine: &Arc<Routine>, is_effect: impl Fn(&str) -> bool) -> Result<Survey> {
         let mut all = Survey::default();
         let mut pending = vec![routine];
         while let Some(routine) = pending.pop() {
@@ -154,10 +164,6 @@ impl Binder<'_> {
                 pending.extend(self.catalog.routines_named(&name));
             }
         }
-        // A view that reads no table is only a list of expressions, and so is a sequence.
-        all.has_effect |= self.catalog.relations().any(|relation| {
-            matches!(relation, Relation::View(_) | Relation::Sequence(_)) && all.named.contains(&relation.name().name)
-        });
         Ok(all)
     }
 
@@ -167,6 +173,11 @@ impl Binder<'_> {
             |id| self.catalog.root_table(id).is_some_and(|it| it.distribution == Distribution::Replicated);
         self.levels.iter().rev().skip(1).any(|level| level.clause == Clause::Where)
             && self.locks.iter().any(|(id, mode)| mode.escalated() == LockMode::Modify && is_replicated(*id))
+    }
+
+    pub fn names_effect(&self) -> bool {
+        let is_effect = |name: &str| matches!(name, "nextval" | "setval") || self.names_volatile_system_function(name);
+        self.calls.names.iter().any(|name| is_effect(name))
     }
 
     /// Whether it may name a volatile built-in function.

@@ -320,6 +320,7 @@ impl Binder<'_> {
             return Ok(None);
         }
         self.modifiers.stable_values += 1;
+        self.calls.tables_read.push(crate::SESSION_SETTINGS);
         let mut values = Vec::new();
         for arg in args {
             values.push((self.value_now(arg)?.unwrap_or(Value::Null), arg.ty()));
