@@ -2,10 +2,11 @@
 
 | Module | Gives |
 | --- | --- |
+| `bank` | The tables of pgbench, and a subscription to them |
 | `cluster` | A cluster on loopback, made by `ledgerline up` |
 | `disk` | A disk of limited speed, and a page cache of limited size |
 | `distant` | The machines of `machines`, with a delay between them |
 | `machines` | A cluster of `ledgerline host` on machines that are network namespaces |
-| `postgres` | A PostgreSQL 15 to compare with |
+| `postgres` | A PostgreSQL 15 to compare with or to subscribe to |
 | `processes` | Signals, waits and peaks of memory |
 """

@@ -16,6 +16,7 @@ pub mod parquet_file;
 pub mod raft_record;
 mod rows;
 pub mod segment_log;
+pub mod source_change;
 pub mod sql_text;
 
 use std::path::Path;
@@ -44,6 +45,7 @@ pub const TARGETS: &[Target] = targets!(
     parquet_file,
     raft_record,
     segment_log,
+    source_change,
     sql_text
 );
 

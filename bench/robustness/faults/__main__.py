@@ -11,6 +11,7 @@
     python bench/robustness/faults --policies                       # features, and policies that change and databases that come and go
     python bench/robustness/faults --archive                        # racks and features, on seven hosts with an archive, which is then restored
     python bench/robustness/faults --follower                       # features, and a second site that is read and killed, and then promoted
+    python bench/robustness/faults --subscription                   # features, and a subscription to a PostgreSQL under pgbench, which crashes too
     python bench/robustness/faults --growth                         # features, and each fault strikes while a host is being added or retired
     python bench/robustness/faults --maintenance [--old-build OLD]  # features, and drains and moves, alone and with a fault; each drain upgrades
     python bench/robustness/faults --soak 60
@@ -36,7 +37,7 @@ sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
 sys.path.append(str(Path(__file__).resolve().parents[2]))
 
 from faults import close, repertoire, soak, stalls, trial
-from faults import with_archive, with_audit, with_features, with_follower, with_growth, with_maintenance, with_policies, with_undo
+from faults import with_archive, with_audit, with_features, with_follower, with_growth, with_maintenance, with_policies, with_subscription, with_undo
 from faults.rig import HOSTS, PRIVATE_NAMESPACES, set_aside
 from servers import RELEASE_BUILD
 
@@ -126,6 +127,7 @@ parser.add_argument("--racks", action="store_true", help="put the hosts in three
 parser.add_argument("--features", action="store_true", help="with the clients of bench/robustness/features too")
 parser.add_argument("--archive", action="store_true", help="with racks, features and an archive; retire a host, and end by restoring random moments")
 parser.add_argument("--follower", action="store_true", help="with features and an archive, which a second site follows until it is promoted")
+parser.add_argument("--subscription", action="store_true", help="with features, and a subscription whose balances must add up in every snapshot")
 parser.add_argument("--growth", action="store_true", help="with features; add or retire a host before each fault")
 parser.add_argument("--maintenance", action="store_true", help="with features; each fault strikes in a drain or a move")
 parser.add_argument("--old-build", type=os.path.abspath, help="for --maintenance: begin with this program, and end upgraded and raised")
@@ -148,6 +150,7 @@ if arguments.soak:
     arguments.clusters = 1
 if arguments.trial:
     kinds = {"soak": soak, "close": close, "stalls": stalls, "archive": with_archive, "growth": with_growth, "maintenance": with_maintenance}
+    kinds |= {"subscription": with_subscription}
     kinds |= {"audit": with_audit, "follower": with_follower, "policies": with_policies, "undo": with_undo, "features": with_features}
     kind = next((module for option, module in kinds.items() if getattr(arguments, option)), trial)
     kind.run(arguments, *json.loads(arguments.trial))

@@ -154,6 +154,7 @@ pub fn run_coordinator(parent: &Parent, id: CoordinatorId, is_first_of_generatio
                 })
                 .await??;
         let warehouse = session::Warehouse::new(coordinator.clone(), network, broker, config, motions, entry, &logbook);
+        tokio::spawn(subscriber::run_subscriptions(warehouse.clone()));
         tokio::spawn(frontend::serve(listener, sql_port, warehouse));
         tokio::spawn(shrink_after_work(coordinator.clone()));
         tokio::select! {

@@ -81,7 +81,9 @@ impl Leader {
         let state = &self.applied().state;
         let follower = state.follower().ok_or_else(|| SqlError::interrupted("the cluster was promoted meanwhile"))?;
         self.reserve_ids_of(state.catalog());
-        let changes = Changes { catalog: state.catalog().sequence_skips(), ..Changes::default() };
+        let takeovers =
+            state.catalog().subscription_takeovers(follower.source.cluster, self.log.peers.config.cluster_id);
+        let changes = Changes { catalog: [state.catalog().sequence_skips(), takeovers].concat(), ..Changes::default() };
         tracing::warn!("promoting the cluster, at {:?}", follower.source);
         let step = RestoreStep::Promote { has_fenced, is_lossless };
         self.commit_step(self.begin(), follower, step, changes, None).await?;

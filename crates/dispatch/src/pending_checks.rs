@@ -19,6 +19,9 @@ pub struct PendingChecks {
     pub tables_with_unnamed_rows: BTreeSet<ObjectId>,
     /// An ALTER has checked their rows at the latest commit. Those of an older snapshot may break what it added.
     pub validated_storages: BTreeSet<StorageId>,
+    /// It applies another database's changes, which include what that one's foreign keys did. So foreign keys take no
+    /// action here, and are checked at COMMIT.
+    pub is_replica: bool,
     /// What SET CONSTRAINTS ALL last said.
     defers_all: Option<bool>,
     /// What SET CONSTRAINTS has said since of single constraints.

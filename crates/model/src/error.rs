@@ -15,6 +15,7 @@ impl SqlState {
     pub const WARNING: Self = Self(*b"01000");
     pub const PRIVILEGE_NOT_REVOKED: Self = Self(*b"01006");
     pub const PRIVILEGE_NOT_GRANTED: Self = Self(*b"01007");
+    pub const CONNECTION_FAILURE: Self = Self(*b"08006");
     pub const TRANSACTION_RESOLUTION_UNKNOWN: Self = Self(*b"08007");
     pub const PROTOCOL_VIOLATION: Self = Self(*b"08P01");
     pub const FEATURE_NOT_SUPPORTED: Self = Self(*b"0A000");

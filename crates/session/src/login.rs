@@ -8,7 +8,7 @@
 
 use std::sync::Arc;
 
-use model::catalog::{Catalog, DATABASE, Privileges, Role, TEMPLATE, TEMPLATE_NAME};
+use model::catalog::{Catalog, DATABASE, Privileges, Role, Subscription, TEMPLATE, TEMPLATE_NAME};
 use model::scram::{Key, Verifier};
 use model::{ObjectId, Result, RoleId, SqlError, SqlState};
 use trust::{Ldap, LdapUnavailable};
@@ -116,6 +116,15 @@ impl Challenge {
 }
 
 impl Login {
+    /// For the coordinator's own session that applies a subscription, which a superuser has ordered.
+    pub fn of_subscription(subscription: &Subscription, catalog: &Catalog) -> Result<Login> {
+        let owner = catalog.roles().get(subscription.owner).filter(|role| role.is_superuser && role.can_log_in);
+        owner.cloned().map(Login).ok_or_else(|| {
+            SqlError::denied("the subscription's owner is no longer a superuser who may log in")
+                .hint(format!("Run ALTER SUBSCRIPTION {} OWNER TO another.", subscription.name))
+        })
+    }
+
     /// The role as it is now, and the database's id, if it may connect. A client can take its time over a challenge.
     pub(crate) fn role_in<'c>(&self, database: &str, catalog: &'c Catalog) -> Result<(&'c Arc<Role>, ObjectId)> {
         let role = catalog.roles().get(self.0.id).filter(|now| now.password == self.0.password);

@@ -82,7 +82,7 @@ impl Warehouse {
         self.locator.cut_off().await;
     }
 
-    pub(crate) async fn leader(&self) -> Result<LeaderHandle> {
+    pub async fn leader(&self) -> Result<LeaderHandle> {
         self.locator.leader().await
     }
 

@@ -68,6 +68,7 @@ pub(crate) enum Command {
     CloneTable(Box<CloneTable>),
     Undrop(Name),
     ResourceGroup(ResourceGroupCommand),
+    Subscription(String, Box<crate::subscription_command::SubscriptionCommand>),
     CreateTable(CreateTable),
     Partition(Box<PartitionCommand>),
     CreateView(CreateView),

@@ -271,6 +271,7 @@ impl Definer<'_> {
                 self.truncate(names, *restarts_identity, *cascade)?
             }
             Command::ResourceGroup(command) => self.resource_group_command(command)?,
+            Command::Subscription(name, command) => self.subscription_command(name, command)?,
             Command::Role(command) => self.role_command(command)?,
             Command::Grant(command) => self.grant_command(command)?,
             Command::Policy(statement) => self.policy_statement(statement)?,

@@ -75,6 +75,7 @@ mod sequence_uses;
 mod set_functions;
 mod statement;
 mod stored;
+mod subscription_command;
 mod syntax;
 mod type_name;
 mod validation;
@@ -107,6 +108,7 @@ pub use statement::{
     Reorganize, Reshape, Statement, TableClone, Target, TrailPosition, TransactionMode, Validation, Write, WriteVerb,
 };
 pub use stored::{Printer, Reader};
+pub use subscription_command::{Refresh, SubscriptionAction, SubscriptionOptions, SubscriptionStatement};
 pub use syntax::{parse, parse_for_client, parse_name, parse_type, without_passwords};
 pub use type_name::ROW_ARRAY_OFFSET;
 pub use variables::{Content, DeclaredType, Letters, NameConflict, Variable, Variables};

@@ -38,6 +38,7 @@ pub enum Statement {
     Reorganize(Box<Reorganize>),
     /// CREATE TABLE ... CLONE, or UNDROP TABLE.
     CloneTable(Box<TableClone>),
+    Subscription(Box<crate::SubscriptionStatement>),
     Explain {
         statement: Box<Statement>,
         analyze: bool,

@@ -26,6 +26,7 @@ pub use extents::{Extent, Extents, Measure};
 pub use function::{Args, Function, function};
 pub use listing::Listing;
 pub use module::Module;
+pub use pg_catalog::types::spell_type;
 pub use registry::Registry;
 pub use relation::{Relation, batches};
 pub use snapshot::{Asker, Snapshot};

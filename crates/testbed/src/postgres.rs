@@ -16,7 +16,14 @@ echo 'CREATE DATABASE ledgerline' | "$0/postgres" --single -F -D data postgres >
 read _; kill -QUIT $!; wait; rm -rf "$dir"
 "#;
 /// PostgreSQL refuses to run as root.
-const NOBODY: u32 = 65534;
+pub(crate) const NOBODY: u32 = 65534;
+
+/// The folder of PostgreSQL's programs.
+pub(crate) fn programs() -> String {
+    let programs = std::env::var("PG_BIN").unwrap_or_else(|_| "/usr/lib/postgresql/15/bin".to_owned());
+    assert!(std::path::Path::new(&programs).exists(), "there is no PostgreSQL in {programs}; run scripts/test");
+    programs
+}
 
 pub struct Postgres {
     server: Child,
@@ -25,11 +32,9 @@ pub struct Postgres {
 
 impl Postgres {
     pub async fn start() -> Postgres {
-        let programs = std::env::var("PG_BIN").unwrap_or_else(|_| "/usr/lib/postgresql/15/bin".to_owned());
-        assert!(std::path::Path::new(&programs).exists(), "there is no PostgreSQL in {programs}; run scripts/test");
         let ports = eventually("a port is free", async || Ports::try_reserve(1)).await;
         let mut command = Command::new("sh");
-        command.args(["-c", SERVER, &programs, &ports.first.to_string()]).current_dir("/").process_group(0);
+        command.args(["-c", SERVER, &programs(), &ports.first.to_string()]).current_dir("/").process_group(0);
         command.env("LC_ALL", "C");
         if nix::unistd::geteuid().is_root() {
             command.uid(NOBODY).gid(NOBODY).env_remove("TMPDIR");

@@ -37,6 +37,7 @@ mod resumption;
 mod rewrites;
 mod sessions;
 mod shared_state;
+mod subscriptions;
 mod takeover;
 mod undo;
 mod upgrade;

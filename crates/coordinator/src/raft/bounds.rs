@@ -203,6 +203,8 @@ fn needs_no_room(catalog: &Catalog, change: &CatalogChange) -> bool {
         | CatalogChange::DropRole(_)
         | CatalogChange::DropDatabase(_)
         | CatalogChange::ReplaceResourceGroup { new: None, .. }
+        | CatalogChange::ReplaceSubscription { new: None, .. }
+        | CatalogChange::AdvanceSubscription { .. }
         | CatalogChange::DropRoutine(_) => true,
         _ => false,
     }
@@ -216,6 +218,7 @@ fn creates(change: &CatalogChange) -> bool {
             | CatalogChange::CreateRole(_)
             | CatalogChange::CreateDatabase(..)
             | CatalogChange::ReplaceResourceGroup { old: None, .. }
+            | CatalogChange::ReplaceSubscription { old: None, .. }
             | CatalogChange::CreateRoutine(..)
     )
 }

@@ -144,6 +144,7 @@ impl Catalog {
 
     /// Its schemas have been dropped already, unless another transaction has made one since.
     pub(super) fn drop_database(&mut self, id: ObjectId) -> Result<()> {
+        self.check_has_no_subscription(id)?;
         self.namespaces.remove(&id).filter(|it| it.schemas.is_empty()).ok_or_else(database_changed_meanwhile)?;
         self.databases.remove(&id);
         self.access.remove(&id);

@@ -26,13 +26,16 @@ use crate::catalog::sequences::{
     Counter, Identity, OwnedSequence, Position, Run, Sequence, SequenceOperation, SequenceOptions,
 };
 use crate::catalog::spreading::Spreading;
+use crate::catalog::subscriptions::{
+    Conninfo, Failure, FailureKind, Lsn, Progress, SourcePosition, SubscribedTable, Subscription,
+};
 use crate::catalog::{
     Catalog, CatalogChange, CheckConstraint, Distribution, Index, Materialized, QualifiedName, Relation, Renumbering,
     Table, TableColumn, View,
 };
 use crate::codec::{Budget, DecodeError, Decoder, EncodeError, Encoder, Format, Sampler, Write};
 use crate::scram::Verifier;
-use crate::{ColumnNumber, ObjectId, RoleId, StorageId, Type, Value};
+use crate::{ClusterId, ColumnNumber, ObjectId, RoleId, SqlError, StorageId, Type, Value};
 
 crate::formats! {
     custom Privileges {}
@@ -287,6 +290,8 @@ crate::formats! {
         #[since(V4)] 181 => ReplaceDatabase { 0 => old: Arc<Database>, 1 => new: Arc<Database> },
         #[since(V4)] 182 => DropDatabase(0 => object_id: ObjectId),
         #[since(V4)] 200 => ReplaceResourceGroup { 0 => old: Option<Arc<ResourceGroup>>, 1 => new: Option<Arc<ResourceGroup>> },
+        #[since(V6)] 220 => ReplaceSubscription { 0 => old: Option<Arc<Subscription>>, 1 => new: Option<Arc<Subscription>> },
+        #[since(V6)] 221 => AdvanceSubscription { 0 => id: ObjectId, 1 => revision: u64, 2 => from: Option<Lsn>, 3 => to: Box<Progress> },
     }
 
     struct Routine {
@@ -331,9 +336,42 @@ crate::formats! {
         #[since(V2)] 9 => routines: OrdMap<ObjectId, Arc<Routine>>,
         #[since(V2)] 10 => routine_names: OrdMap<String, Vec<ObjectId>>,
         #[since(V4)] 13 => databases: OrdMap<ObjectId, Arc<Database>>,
-        #[since(V4)] 14 => namespaces: OrdMap<ObjectId, Namespace>;
+        #[since(V4)] 14 => namespaces: OrdMap<ObjectId, Namespace>,
+        #[since(V6)] 18 => subscriptions: OrdMap<ObjectId, Arc<Subscription>>,
+        #[since(V6)] 19 => progress: OrdMap<ObjectId, Progress>;
         scope
     }
+
+    struct Subscription {
+        0 => id: ObjectId,
+        1 => revision: u64,
+        2 => database: ObjectId,
+        3 => name: String,
+        4 => owner: RoleId,
+        5 => connection: Conninfo,
+        6 => publications: Vec<String>,
+        7 => slot: Option<String>,
+        8 => site: Option<ClusterId>,
+        9 => is_enabled: bool,
+        10 => disables_on_error: bool,
+        11 => skip: Option<Lsn>,
+        12 => listed_at: Option<Lsn>,
+        13 => tables: Vec<SubscribedTable>,
+    }
+
+    struct Progress {
+        0 => position: Option<SourcePosition>,
+        1 => source_time: Option<i64>,
+        2 => applied_time: Option<i64>,
+        3 => failure: Option<Arc<Failure>>,
+    }
+
+    newtype Lsn(u64)
+    newtype Conninfo(Vec<(String, String)>)
+    struct SubscribedTable { 0 => source: u32, 1 => name: QualifiedName, 2 => local: ObjectId, 3 => needs_copy: bool }
+    struct SourcePosition { 0 => system: u64, 1 => timeline: u32, 2 => lsn: Lsn }
+    struct Failure { 0 => error: SqlError, 1 => transaction: Option<Lsn>, 2 => kind: FailureKind }
+    enum FailureKind { 0 => Transient, 1 => Lasting, 2 => Final }
 
     struct Newest { 0 => object: ObjectId, 1 => role: RoleId }
 

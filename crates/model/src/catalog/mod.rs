@@ -32,6 +32,7 @@ mod routines;
 mod sequences;
 mod spreading;
 mod storage_hints;
+mod subscriptions;
 mod table_copy;
 mod translation;
 
@@ -63,6 +64,7 @@ pub use roles::{BOOTSTRAP_ROLE, Role, RoleMembership, Roles, no_such_role};
 pub use routines::{Language, Parameter, ParameterMode, Returns, Routine, SignatureType, Volatility};
 pub use sequences::{Counter, Identity, OwnedSequence, Position, Run, Sequence, SequenceOperation, SequenceOptions};
 pub use spreading::{REJECT_LOG_COLUMNS, Spreading};
+pub use subscriptions::{Conninfo, Failure, FailureKind, Lsn, Progress, SourcePosition, SubscribedTable, Subscription};
 pub use table_copy::CopiedTable;
 pub use translation::Translation;
 
@@ -429,6 +431,18 @@ pub enum CatalogChange {
         new: Arc<Database>,
     },
     DropDatabase(ObjectId),
+    /// Creates, alters or drops one, while it is still `old`.
+    ReplaceSubscription {
+        old: Option<Arc<Subscription>>,
+        new: Option<Arc<Subscription>>,
+    },
+    /// Applies only while the subscription has this revision, and is at `from`.
+    AdvanceSubscription {
+        id: ObjectId,
+        revision: u64,
+        from: Option<Lsn>,
+        to: Box<Progress>,
+    },
 }
 
 impl CatalogChange {
@@ -455,6 +469,8 @@ pub struct Catalog {
     counters: OrdMap<Counter, Position>,
     databases: OrdMap<ObjectId, Arc<Database>>,
     namespaces: OrdMap<ObjectId, Namespace>,
+    subscriptions: OrdMap<ObjectId, Arc<Subscription>>,
+    progress: OrdMap<ObjectId, Progress>,
     /// The only database whose objects it shows. It is not stored.
     scope: Option<ObjectId>,
 }
@@ -477,6 +493,8 @@ impl Default for Catalog {
             counters: OrdMap::new(),
             databases: OrdMap::new(),
             namespaces: OrdMap::new(),
+            subscriptions: OrdMap::new(),
+            progress: OrdMap::new(),
             scope: None,
         }
     }
@@ -675,6 +693,10 @@ impl Catalog {
             CatalogChange::CreateDatabase(database, access) => self.create_database(database, access),
             CatalogChange::ReplaceDatabase { old, new } => self.replace_database(old, new),
             CatalogChange::DropDatabase(id) => self.drop_database(*id),
+            CatalogChange::ReplaceSubscription { old, new } => self.replace_subscription(old.as_ref(), new.as_ref()),
+            CatalogChange::AdvanceSubscription { id, revision, from, to } => {
+                self.advance_subscription(*id, *revision, *from, to)
+            }
         }
     }
 
@@ -733,6 +755,9 @@ impl Catalog {
                 format!("target of policy {} on {}", policy.name, self.describe(object))
             }
             Some((object, _)) => format!("privileges for {}", self.describe(object)),
+            None if let Some(owned) = self.subscriptions().find(|it| it.owner == id) => {
+                format!("owner of subscription {}", owned.name)
+            }
             None if in_defaults => "default privileges".to_owned(),
             None => return Ok(()),
         };

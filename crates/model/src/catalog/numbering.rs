@@ -34,6 +34,7 @@ impl Newest {
             }
             CatalogChange::CreateRoutine(routine, _) => self.object = self.object.max(routine.id),
             CatalogChange::CreateDatabase(database, _) => self.object = self.object.max(database.id),
+            CatalogChange::ReplaceSubscription { new: Some(new), .. } => self.object = self.object.max(new.id),
             CatalogChange::CreateRole(role) => self.role = self.role.max(role.id),
             CatalogChange::ReplaceResourceGroup { new: Some(group), .. } => self.role = self.role.max(group.id),
             _ => {}
@@ -69,7 +70,7 @@ impl Numbering {
             loop {
                 given.object =
                     ObjectId(if given.object.0 < LAST_ID { FIRST_ID.max(given.object.0 + 1) } else { FIRST_ID });
-                if catalog.access(given.object).is_none() {
+                if catalog.access(given.object).is_none() && catalog.subscription(given.object).is_none() {
                     return given.object;
                 }
             }

@@ -17,6 +17,7 @@ impl Catalog {
         self.relations.is_empty()
             && self.routines.is_empty()
             && self.namespaces.is_empty()
+            && self.subscriptions.is_empty()
             && self.schemas.keys().all(|schema| schema == DEFAULT_SCHEMA)
             && self.newest.role == RoleId::default()
     }
@@ -39,7 +40,9 @@ impl Catalog {
 
     /// It keeps the roles, so that a cluster whose tables are being replaced lets in the same clients meanwhile.
     pub fn without_relations(&self) -> Result<Catalog> {
-        self.with(&self.removal(self.relations().map(Relation::id)).changes)
+        let emptied = self.with(&self.removal(self.relations().map(Relation::id)).changes)?;
+        // A subscription's position is true only of the tables that it had.
+        Ok(Catalog { subscriptions: Default::default(), progress: Default::default(), ..emptied })
     }
 
     /// The ids of its storages and of its sequences' generations.

@@ -182,6 +182,9 @@ fn objects_of(change: &CatalogChange, all_changes: &[CatalogChange], catalog: &C
         CatalogChange::CreateDatabase(new, _) | CatalogChange::ReplaceDatabase { new, .. } => {
             vec![format!("database {}", new.name)]
         }
+        CatalogChange::ReplaceSubscription { old, new } => {
+            vec![format!("subscription {}", new.as_ref().or(old.as_ref())?.name)]
+        }
         CatalogChange::DropRole(id) => vec![roles.name_of(*id)],
         CatalogChange::ReplaceAccess { object, old, new } => {
             let name = name_of(*object)?;

@@ -495,6 +495,7 @@ impl Session {
             Statement::Reshape(reshape) => reshape.tag,
             Statement::Reorganize(reorganize) => reorganize.tag,
             Statement::CloneTable(clone) => clone.tag,
+            Statement::Subscription(statement) => statement.tag(),
             Statement::Cluster { changes, .. } if !changes.is_empty() => "CLUSTER",
             Statement::Explain { statement, analyze: true, .. } => return self.check_writable(statement, view),
             _ => return Ok(false),

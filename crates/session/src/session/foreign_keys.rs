@@ -146,6 +146,12 @@ impl Session {
 
     /// Call once a statement's writes are part of its transaction.
     pub(super) async fn enforce_foreign_keys(&mut self, mut agenda: Agenda) -> Result<()> {
+        let is_replica = self.open_transaction().work.pending_checks.is_replica;
+        if is_replica {
+            agenda.actions.clear();
+            agenda.resets.clear();
+            agenda.checks.values_mut().for_each(|due| due.may_leave_rows = true);
+        }
         let mut update_rounds = BTreeMap::<ReferenceId, u32>::new();
         let mut first_actions = BTreeMap::new();
         while let Some((_, changes)) = agenda.actions.pop_first() {
@@ -185,7 +191,8 @@ impl Session {
         let view = self.open_transaction().latest_view().await?;
         for (id, mut due) in agenda.checks {
             let Some(reference) = Reference::find(&view.catalog, id) else { continue };
-            due.was_deferred = view.work.pending_checks.is_deferred(id.1, reference.foreign.options.timing);
+            due.was_deferred =
+                is_replica || view.work.pending_checks.is_deferred(id.1, reference.foreign.options.timing);
             if due.was_deferred {
                 let may_show = view.may_read(self.current_role(), reference.parent.id);
                 for reset in agenda.resets.iter().filter(|reset| reset.reference == id) {

@@ -65,6 +65,7 @@ mod row_locks;
 mod sequences;
 mod setting_calls;
 mod statements;
+mod subscriptions;
 mod takeovers;
 mod tids;
 mod unlocked_keys;

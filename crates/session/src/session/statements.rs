@@ -191,6 +191,7 @@ impl Session {
             }
             Statement::Reorganize(reorganize) => self.reorganize(*reorganize, view).await,
             Statement::CloneTable(clone) => Box::pin(self.clone_table(*clone, view)).await,
+            Statement::Subscription(statement) => Box::pin(self.define_subscription(*statement, view)).await,
             Statement::Explain { statement, analyze, style } => self.explain(*statement, analyze, style, view).await,
             Statement::Analyze(tables) => {
                 for table in tables {

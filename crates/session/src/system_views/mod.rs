@@ -20,6 +20,7 @@ mod sizes;
 mod snapshots;
 mod statement_totals;
 mod statistics;
+mod subscriptions;
 
 use std::collections::HashMap;
 use std::sync::atomic::AtomicBool;
@@ -71,6 +72,7 @@ pub(crate) const MODULES: &[Module<Live>] = &[
     logbook::MODULE,
     moves::MODULE,
     statement_totals::MODULE,
+    subscriptions::MODULE,
 ];
 
 pub(crate) static LISTING: Global<Listing> = Global::new(|| Listing::with(MODULES));

@@ -26,6 +26,7 @@ mod resource_groups;
 mod roles;
 mod routine;
 mod sequence;
+mod subscriptions;
 mod table;
 mod view;
 

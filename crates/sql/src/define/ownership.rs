@@ -68,6 +68,7 @@ impl Definer<'_> {
             }
             self.give(object, to)?;
         }
+        self.reassign_subscriptions(&from, to)?;
         Ok(())
     }
 

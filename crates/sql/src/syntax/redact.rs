@@ -5,12 +5,14 @@
 use model::{SqlError, SqlState};
 
 const KEYWORD: &[u8] = b"password";
+const QUOTES: [char; 2] = ['\'', '$'];
 const NOUNS: [&[u8]; 3] = [b"role", b"user", b"group"];
 /// The grammar says this of any stray word, such as the middle of a password whose quotes were not doubled.
 const UNKNOWN_OPTION: &str = "unrecognized role option";
 
-/// Cuts the text short after the word PASSWORD, if ROLE, USER or GROUP comes before that.
+/// Cuts the text short after the word PASSWORD, if ROLE, USER or GROUP comes before that, and before a connection string.
 pub fn without_passwords(sql: &str) -> &str {
+    let sql = before_connection_string(sql);
     let end_of = |words: &[&[u8]], from: usize| {
         let bytes = sql.as_bytes();
         let is_letter = |byte: &u8| byte.is_ascii_alphabetic() || *byte == b'_';
@@ -21,6 +23,31 @@ pub fn without_passwords(sql: &str) -> &str {
         })
     };
     end_of(&NOUNS, 0).and_then(|noun| end_of(&[KEYWORD], noun)).map_or(sql, |end| &sql[..end])
+}
+
+/// A connection string is the first string after CREATE or ALTER SUBSCRIPTION, or one that follows the word CONNECTION.
+fn before_connection_string(sql: &str) -> &str {
+    let is_letter = |byte: &u8| byte.is_ascii_alphabetic() || *byte == b'_';
+    let mut end = 0;
+    let mut previous: &[u8] = b"";
+    for run in sql.as_bytes().chunk_by(|a, b| is_letter(a) == is_letter(b)) {
+        end += run.len();
+        if !is_letter(&run[0]) {
+            continue;
+        }
+        let rest = &sql[end..];
+        let is_defined = || [&b"create"[..], b"alter"].iter().any(|verb| previous.eq_ignore_ascii_case(verb));
+        let has_string = || rest.trim_start().trim_start_matches(['e', 'E']).starts_with(QUOTES);
+        if run.eq_ignore_ascii_case(b"subscription") && is_defined()
+            || run.eq_ignore_ascii_case(b"connection") && rest.starts_with(char::is_whitespace) && has_string()
+        {
+            // A quoted name may come first, unless it is the string in the wrong quotes.
+            let quote = rest.find(QUOTES).or_else(|| rest.find('"').filter(|_| rest.contains('=')));
+            return quote.map_or(sql, |at| &sql[..end + at]);
+        }
+        previous = run;
+    }
+    sql
 }
 
 /// Whether a statement speaks of a secret anywhere, even within a name or a function's body, or has a URL that may carry one.
@@ -58,6 +85,22 @@ mod tests {
     fn nothing_after_a_roles_password_is_shown_even_if_the_statement_is_misspelt() {
         assert_eq!(without_passwords("SELECT 1; ALTR User é Password'x'; SELECT 2"), "SELECT 1; ALTR User é Password");
         assert_eq!(without_passwords("SELECT password FROM users"), "SELECT password FROM users");
+    }
+
+    #[test]
+    fn no_connection_string_is_shown() {
+        for sql in [
+            "CREATE SUBSCRIPTION s CONNECTION 'postgres://a:secret@b/c' PUBLICATION p",
+            "alter subscription s conection $$password=secret$$",
+            "CREATE SUBSCRIPTON s CONNECTION E'password=secret'",
+            "CREATE SUBSCRIPTION s CONNECTION \"password=secret\" PUBLICATION p",
+            "CREATE SUBSCRIPTION s CONNECTION 'password='secret' host=b' PUBLICATION p",
+        ] {
+            assert!(!without_passwords(sql).contains("secret"), "{sql}");
+            assert!(!crate::parse(sql).is_err_and(|error| error.message.contains("secret")), "{sql}");
+        }
+        let query = "SELECT connection, 'connection' FROM subscription WHERE plan = 'gold'";
+        assert_eq!(without_passwords(query), query);
     }
 
     #[test]

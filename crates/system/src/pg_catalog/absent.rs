@@ -58,11 +58,6 @@ pub const MODULE: Module<Snapshot> = Module {
             oid: Oid, stxrelid: Oid, stxname: Name, stxnamespace: Oid, stxowner: Oid, stxstattarget: Int4,
             stxkeys: Int2Vector, stxkind: CHAR_ARRAY, stxexprs: NodeTree,
         }
-        pg_catalog.pg_subscription(6100) {
-            oid: Oid, subdbid: Oid, subskiplsn: Text, subname: Name, subowner: Oid, subenabled: Bool, subbinary: Bool,
-            substream: Bool, subtwophasestate: InternalChar, subdisableonerr: Bool, subconninfo: Text,
-            subslotname: Name, subsynccommit: Text, subpublications: TEXT_ARRAY,
-        }
         pg_catalog.pg_trigger(2620) {
             oid: Oid, tgrelid: Oid, tgparentid: Oid, tgname: Name, tgfoid: Oid, tgtype: Int2, tgenabled: InternalChar,
             tgisinternal: Bool, tgconstrrelid: Oid, tgconstrindid: Oid, tgconstraint: Oid, tgdeferrable: Bool,

@@ -23,7 +23,7 @@ mod routine_sql;
 mod routines;
 mod sequences;
 mod server;
-mod types;
+pub(crate) mod types;
 mod usage;
 
 pub(crate) use constraints::{check_clause, is_enforced, referenced_key};

@@ -17,6 +17,7 @@ mod roles;
 mod routines;
 mod sequences;
 mod session;
+mod subscriptions;
 mod utility;
 mod write;
 
@@ -132,6 +133,7 @@ impl Lowering<'_> {
             Kind::CreateSchemaStmt(schema) => definition::create_schema(schema),
             Kind::AlterTableStmt(alter) if let Some(command) = self.attach_or_detach(alter)? => Ok(command),
             Kind::AlterTableStmt(alter) => self.alter_table(alter),
+            node if let Some(command) = subscriptions::statement(node)? => Ok(command),
             Kind::RenameStmt(rename) => self.rename(rename),
             Kind::AlterObjectSchemaStmt(alter) => self.set_schema(alter),
             Kind::AlterOwnerStmt(alter) => self.set_owner(alter),

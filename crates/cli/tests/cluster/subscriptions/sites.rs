@@ -1,0 +1,77 @@
+//! A subscription goes on at a promoted follower or a restored cluster, or says why not. A clone leaves the slot alone.
+
+use testbed::{Cluster, eventually};
+
+use super::rig::{MARKS, Pair, catch_up, stop};
+use crate::LEDGERLINE;
+
+#[tokio::test]
+async fn a_promoted_follower_gets_what_the_lost_site_had_not_archived_and_a_clone_gets_nothing() {
+    let first = Cluster::reserve(LEDGERLINE, 3, 1).await;
+    let archive = first.scratch("archive").display().to_string();
+    first.try_up(&["--archive", &archive]).await.unwrap();
+    let start = || Cluster::start(LEDGERLINE, 3, 1);
+    let (pair, follower, clone) = tokio::join!(Pair::around(first), start(), start());
+    let Pair { there, here, cluster, .. } = &pair;
+    pair.on_both(MARKS).await;
+    there.run("CREATE PUBLICATION p FOR ALL TABLES").await;
+    here.run(&pair.create("")).await;
+    pair.catch_up().await;
+    cluster.ledgerline(&["backup"]).await.unwrap();
+    follower.ledgerline(&["restore", "--from", &archive, "--follow"]).await.unwrap();
+    clone.ledgerline(&["restore", "--from", &archive]).await.unwrap();
+    let state = "SELECT state FROM pg_stat_subscription";
+    assert_eq!(follower.connect().await.value(state).await, "standby");
+    let cloned = clone.connect().await;
+    assert!(stop(&cloned, "error_message").await.contains("restored"));
+    assert_eq!(&cloned.error("ALTER SUBSCRIPTION s ENABLE").await[..5], "55006");
+
+    pair.catch_up().await;
+    let archived = here.value("SELECT latest_end_lsn FROM pg_stat_subscription").await;
+    cluster.ledgerline(&["backup"]).await.unwrap();
+    let confirmed = format!("SELECT FROM pg_replication_slots WHERE confirmed_flush_lsn >= '{archived}'");
+    eventually("what is archived is confirmed", async || there.rows(&confirmed).await.pop()).await;
+    // These take longer than a confirmation would, and end before the next record is due.
+    for _ in 0..3 {
+        pair.catch_up().await;
+    }
+    cluster.status().await.all().kill();
+
+    let free = "SELECT FROM pg_replication_slots WHERE NOT active";
+    eventually("the slot is free", async || there.rows(free).await.pop()).await;
+    assert!(cloned.error("ALTER SUBSCRIPTION s ENABLE").await.contains("has moved on"));
+    cloned.run("DROP SUBSCRIPTION s").await;
+    assert_eq!(there.rows(free).await.len(), 1);
+
+    follower.ledgerline(&["promote"]).await.unwrap();
+    let promoted = follower.connect().await;
+    catch_up(there, &promoted).await;
+    let marks = "SELECT mark FROM marks ORDER BY mark";
+    assert_eq!(promoted.rows(marks).await, there.rows(marks).await);
+}
+
+#[tokio::test]
+async fn a_cluster_that_is_restored_to_the_archives_end_takes_the_slot_when_it_is_told_to() {
+    let first = Cluster::reserve(LEDGERLINE, 3, 1).await;
+    let archive = first.scratch("archive").display().to_string();
+    first.try_up(&["--archive", &archive]).await.unwrap();
+    let (pair, second) = tokio::join!(Pair::around(first), Cluster::start(LEDGERLINE, 3, 1));
+    let Pair { there, here, cluster, .. } = &pair;
+    pair.on_both(MARKS).await;
+    there.run("CREATE PUBLICATION p FOR ALL TABLES").await;
+    here.run(&pair.create("")).await;
+    pair.catch_up().await;
+    cluster.ledgerline(&["backup"]).await.unwrap();
+    for _ in 0..3 {
+        pair.catch_up().await;
+    }
+    cluster.status().await.all().kill();
+
+    second.ledgerline(&["restore", "--from", &archive]).await.unwrap();
+    let restored = second.connect().await;
+    stop(&restored, "state").await;
+    restored.run("ALTER SUBSCRIPTION s ENABLE").await;
+    catch_up(there, &restored).await;
+    let marks = "SELECT mark FROM marks ORDER BY mark";
+    assert_eq!(restored.rows(marks).await, there.rows(marks).await);
+}

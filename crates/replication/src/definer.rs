@@ -1,0 +1,265 @@
+//! What CREATE, ALTER and DROP SUBSCRIPTION ask of the source, and change in the catalog.
+//!
+//! A slot is made last and dropped first, since the source cannot take part in the commit. If a CREATE then fails to
+//! commit, its slot is left over and the next try names it. If a DROP does, the subscription stops, and can be dropped again.
+//!
+//! Invariant: only the subscription's own site drops its slot, and no other becomes that while the slot is in use.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use leader::LeaderHandle;
+use memory::Account;
+use model::catalog::{
+    Catalog, CatalogChange, FailureKind, Lsn, Progress, QualifiedName, Relation, SourcePosition, SubscribedTable,
+    Subscription,
+};
+use model::{ObjectId, Result, SqlError, SqlState};
+use sql::{Refresh, SubscriptionAction as Action, SubscriptionOptions, SubscriptionStatement};
+
+use crate::conninfo;
+use crate::source::Source;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+pub struct Definer<'a> {
+    pub catalog: &'a Catalog,
+    pub leader: &'a LeaderHandle,
+    pub memory: &'a Account,
+    /// The error if the statement is not a transaction by itself.
+    pub is_alone: Result<()>,
+}
+
+/// The changes to the catalog, and the notices for the client.
+type Defined = (Vec<CatalogChange>, Vec<SqlError>);
+
+/// The table here that takes the rows of the source's table with this name.
+pub fn local_table(catalog: &Catalog, name: &QualifiedName) -> Result<ObjectId> {
+    let stores_rows = |relation: &Relation| {
+        let table = catalog.root_table(relation.id());
+        table.is_some_and(|table| table.external.is_none() && table.materialized.is_none())
+    };
+    let problem =
+        |state, problem| SqlError::new(state, format!("relation \"{}.{}\" {problem}", name.schema, name.name));
+    let error = match catalog.find(name) {
+        Some(relation) if stores_rows(relation) => return Ok(relation.id()),
+        Some(_) => problem(SqlState::WRONG_OBJECT_TYPE, "is not a table that stores rows"),
+        None => problem(SqlState::UNDEFINED_TABLE, "does not exist"),
+    };
+    Err(error.table(&name.schema, &name.name).hint("Create each published table here, under the same name."))
+}
+
+fn notice(message: String) -> SqlError {
+    SqlError::new(SqlState::SUCCESSFUL_COMPLETION, message)
+}
+
+fn refusal(message: impl Into<String>) -> SqlError {
+    SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
+}
+
+impl Definer<'_> {
+    pub async fn run(
+        &self,
+        SubscriptionStatement { subscription: old, action }: SubscriptionStatement,
+    ) -> Result<Defined> {
+        let mut new = Subscription { revision: old.revision + 1, ..Subscription::clone(&old) };
+        let mut refresh = None;
+        match action {
+            Action::Create { connection, publications, options } => {
+                return self
+                    .create(Subscription { connection: conninfo::parse(&connection)?, publications, ..new }, options)
+                    .await;
+            }
+            Action::Drop { .. } => return self.drop(old).await,
+            Action::SetConnection(connection) => new.connection = conninfo::parse(&connection)?,
+            Action::SetPublications(names, then) => (new.publications, refresh) = (names, then),
+            Action::AddPublications(names, then) => {
+                (new.publications, refresh) = (with_publications(&old, names)?, then)
+            }
+            Action::DropPublications(names, then) => {
+                (new.publications, refresh) = (without_publications(&old, &names)?, then);
+            }
+            Action::Refresh(how) => refresh = Some(how),
+            Action::SetEnabled(true) => self.enable(&mut new).await?,
+            Action::SetEnabled(false) => new.is_enabled = false,
+            Action::Set(options) => {
+                new.slot = options.slot_name.unwrap_or(new.slot);
+                new.disables_on_error = options.disable_on_error.unwrap_or(new.disables_on_error);
+                if new.is_enabled && new.slot.is_none() {
+                    return Err(refusal("cannot set slot_name = NONE for enabled subscription"));
+                }
+            }
+            Action::Skip(lsn) => {
+                let position = self.position(&old);
+                if let Some(lsn) = lsn.filter(|lsn| *lsn < position) {
+                    let message = format!("skip WAL location (LSN {lsn}) must be greater than origin LSN {position}");
+                    return Err(SqlError::new(SqlState::INVALID_PARAMETER_VALUE, message));
+                }
+                new.skip = lsn;
+            }
+        }
+        let has_new_publication = new.publications.iter().any(|name| !old.publications.contains(name));
+        if refresh.is_some() || has_new_publication && old.is_enabled {
+            let mut source = Source::connect(&new, self.memory).await?;
+            if let Some(refresh) = refresh {
+                self.list_tables(&mut source, &mut new, refresh).await?;
+            }
+            if has_new_publication {
+                self.await_position(&old, source.end_of_log().await?.lsn).await;
+            }
+        }
+        Ok((vec![CatalogChange::ReplaceSubscription { old: Some(old), new: Some(Arc::new(new)) }], Vec::new()))
+    }
+
+    fn position(&self, subscription: &Subscription) -> Lsn {
+        self.catalog.progress_of(subscription.id).position.map(|position| position.lsn).unwrap_or_default()
+    }
+
+    async fn create(&self, mut new: Subscription, options: SubscriptionOptions) -> Result<Defined> {
+        let connects = options.connect.unwrap_or(true);
+        new.slot = options.slot_name.unwrap_or_else(|| Some(new.name.clone()));
+        let exclusive = |one: &str, other: &str| {
+            SqlError::new(SqlState::SYNTAX_ERROR, format!("{one} and {other} = true are mutually exclusive options"))
+        };
+        let chosen = |name, given: Option<bool>, needs_slot: bool| match given.unwrap_or(connects) {
+            true if !connects => Err(exclusive("connect = false", name)),
+            true if needs_slot && new.slot.is_none() => Err(exclusive("slot_name = NONE", name)),
+            chosen => Ok(chosen),
+        };
+        let creates_slot = chosen("create_slot", options.create_slot, true)?;
+        let copies_data = chosen("copy_data", options.copy_data, false)?;
+        new.is_enabled = chosen("enabled", options.enabled, true)?;
+        new.disables_on_error = options.disable_on_error.unwrap_or(false);
+        if creates_slot {
+            self.is_alone.clone()?;
+        }
+        let mut notices = Vec::new();
+        let mut position = None;
+        if connects {
+            let mut source = Source::connect(&new, self.memory).await?;
+            let end = self.list_tables(&mut source, &mut new, Refresh { copies_data }).await?;
+            let start = match &new.slot {
+                Some(slot) if creates_slot => {
+                    notices.push(notice(format!("created replication slot \"{slot}\" on publisher")));
+                    Some(source.create_slot(slot).await.map_err(|error| with_hint_for_slot(error, slot))?)
+                }
+                Some(slot) => free_slot(&mut source, slot).await?,
+                None => None,
+            };
+            position = start.map(|lsn| SourcePosition { lsn, ..end });
+            new.site = Some(self.leader.config().cluster_id);
+        } else {
+            let message = "tables were not subscribed, you will have to run ALTER SUBSCRIPTION ... REFRESH PUBLICATION";
+            notices.push(SqlError::new(SqlState::WARNING, message));
+        }
+        let start = new.advance(&Progress::default(), Progress { position, ..Progress::default() });
+        Ok((vec![CatalogChange::ReplaceSubscription { old: None, new: Some(Arc::new(new)) }, start], notices))
+    }
+
+    /// A table stays as it is if it is the same one on both sides. Returns the end of the source's log.
+    async fn list_tables(&self, source: &mut Source, new: &mut Subscription, how: Refresh) -> Result<SourcePosition> {
+        // A table that is published after this has no change before it.
+        let end = source.end_of_log().await?;
+        let mut tables = Vec::new();
+        for published in source.published_tables(&new.publications).await? {
+            let known = new.tables.iter().find(|it| it.source == published.id && self.catalog.get(it.local).is_some());
+            let (local, needs_copy) = match known {
+                Some(known) => (known.local, known.needs_copy),
+                None => (local_table(self.catalog, &published.name)?, how.copies_data),
+            };
+            tables.push(SubscribedTable { source: published.id, name: published.name, local, needs_copy });
+        }
+        new.tables = tables;
+        new.listed_at = Some(end.lsn);
+        Ok(end)
+    }
+
+    /// PostgreSQL looks a publication up as of each change, and fails for good on one from before it was made. So a
+    /// subscription that runs gets a new publication only once it has passed those.
+    async fn await_position(&self, subscription: &Arc<Subscription>, lsn: Lsn) {
+        if !subscription.is_enabled || subscription.obstacle(self.leader.config().cluster_id).is_some() {
+            return;
+        }
+        loop {
+            let catalog = self.leader.latest_catalog();
+            let progress = catalog.progress_of(subscription.id);
+            if catalog.subscription(subscription.id) != Some(subscription)
+                || progress.failure.is_some_and(|failure| failure.kind != FailureKind::Transient)
+                || progress.position.is_some_and(|position| position.lsn >= lsn)
+            {
+                return;
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    async fn enable(&self, new: &mut Subscription) -> Result<()> {
+        let slot =
+            new.slot.as_ref().ok_or_else(|| refusal("cannot enable subscription that does not have a slot name"))?;
+        let here = Some(self.leader.config().cluster_id);
+        if new.site != here {
+            let confirmed = free_slot(&mut Source::connect(new, self.memory).await?, slot).await?;
+            let position = self.position(new);
+            if let Some(confirmed) = confirmed.filter(|confirmed| *confirmed > position && position != Lsn(0)) {
+                let message =
+                    format!("slot \"{slot}\" has moved on to {confirmed}, and the tables here are at {position}");
+                return Err(refusal(message).hint("Drop the subscription, truncate its tables, and create it again."));
+            }
+        }
+        (new.site, new.is_enabled) = (here, true);
+        Ok(())
+    }
+
+    async fn drop(&self, old: Arc<Subscription>) -> Result<Defined> {
+        let mut notices = Vec::new();
+        if let Some(slot) = &old.slot {
+            let outcome = if old.site == Some(self.leader.config().cluster_id) {
+                self.is_alone.clone()?;
+                let hint = "To drop it without its slot, DISABLE it and SET (slot_name = NONE) first.";
+                let dropping = async { Source::connect(&old, self.memory).await?.drop_slot(slot).await };
+                if dropping.await.map_err(|error| error.hint(hint))? { "dropped" } else { "found no" }
+            } else {
+                "left another cluster's"
+            };
+            notices.push(notice(format!("{outcome} replication slot \"{slot}\" on publisher")));
+        }
+        Ok((vec![CatalogChange::ReplaceSubscription { old: Some(old), new: None }], notices))
+    }
+}
+
+/// Where a slot stands, if it exists. Fails if somebody is using it.
+async fn free_slot(source: &mut Source, name: &str) -> Result<Option<Lsn>> {
+    match source.slot(name).await? {
+        Some(slot) if slot.is_active => {
+            let message = format!("replication slot \"{name}\" is in use by another subscriber");
+            Err(SqlError::new(SqlState::OBJECT_IN_USE, message))
+        }
+        slot => Ok(slot.map(|slot| slot.confirmed)),
+    }
+}
+
+fn with_hint_for_slot(error: SqlError, slot: &str) -> SqlError {
+    if error.state != SqlState::DUPLICATE_OBJECT {
+        return error;
+    }
+    error.hint(format!("Give another slot_name, or run pg_drop_replication_slot('{slot}') there if it is left over."))
+}
+
+fn with_publications(subscription: &Subscription, names: Vec<String>) -> Result<Vec<String>> {
+    if let Some(name) = names.iter().find(|name| subscription.publications.contains(name)) {
+        let message = format!("publication \"{name}\" is already in subscription \"{}\"", subscription.name);
+        return Err(SqlError::new(SqlState::DUPLICATE_OBJECT, message));
+    }
+    Ok([subscription.publications.clone(), names].concat())
+}
+
+fn without_publications(subscription: &Subscription, names: &[String]) -> Result<Vec<String>> {
+    let invalid = |message| Err(SqlError::new(SqlState::INVALID_OBJECT_DEFINITION, message));
+    if let Some(name) = names.iter().find(|name| !subscription.publications.contains(name)) {
+        return invalid(format!("publication \"{name}\" is not in subscription \"{}\"", subscription.name));
+    }
+    if names.len() == subscription.publications.len() {
+        return invalid("cannot drop all the publications from a subscription".to_owned());
+    }
+    Ok(subscription.publications.iter().filter(|name| !names.contains(name)).cloned().collect())
+}

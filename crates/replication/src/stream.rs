@@ -1,0 +1,130 @@
+//! Receives a slot's changes in a task of its own, which keeps the connection alive however long applying them takes.
+//!
+//! Invariant: the source is told that a position is flushed only once [`Stream::confirm`] has been given it.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use bytes::BufMut;
+use itertools::Itertools;
+use memory::{Account, Reservation};
+use model::catalog::Lsn;
+use model::{Result, SqlError};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::time::{Instant, MissedTickBehavior};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::connection::{Connection, lost};
+use crate::pgoutput::Event;
+use crate::source::{Source, literal, quoted};
+
+/// So much is read ahead, which lets the source decode while earlier changes are applied.
+const BUFFER_BYTES: usize = 16 << 20;
+const STATUS_INTERVAL: Duration = Duration::from_millis(500);
+/// Each status asks for a reply, and even a source that is busy decoding sends one every ten seconds.
+const RECEIVE_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// An event, the memory that it takes, and its room in the buffer.
+type Buffered = (Event, usize, OwnedSemaphorePermit);
+
+pub struct Stream {
+    events: mpsc::UnboundedReceiver<Result<Buffered>>,
+    confirmed: Arc<AtomicU64>,
+    _receiver: AbortOnDropHandle<()>,
+    _memory: Reservation,
+}
+
+impl Stream {
+    /// If the slot has been confirmed beyond `from`, the source silently starts there instead.
+    pub async fn start(
+        source: Source,
+        slot: &str,
+        from: Lsn,
+        publications: &[String],
+        memory: &Account,
+    ) -> Result<Stream> {
+        let _memory = memory.require(BUFFER_BYTES)?;
+        let mut connection = source.connection;
+        let names = literal(&publications.iter().map(|name| quoted(name)).join(","));
+        let options = format!("proto_version '1', publication_names {names}");
+        connection.begin_copy(&format!("START_REPLICATION SLOT {} LOGICAL {from} ({options})", quoted(slot))).await?;
+        let (sender, events) = mpsc::unbounded_channel();
+        let confirmed = Arc::<AtomicU64>::default();
+        let mut receiver = Receiver { connection, received: from, confirmed: confirmed.clone() };
+        let task = tokio::spawn(async move {
+            let Err(error) = receiver.run(&sender).await;
+            let _unless_dropped = sender.send(Err(error));
+        });
+        Ok(Stream { events, confirmed, _receiver: AbortOnDropHandle::new(task), _memory })
+    }
+
+    /// The next event, and the memory that it takes. One comes at least every second, while all is well.
+    pub async fn next(&mut self) -> Result<(Event, usize)> {
+        let (event, bytes, _room) =
+            self.events.recv().await.ok_or_else(|| SqlError::internal("a stream has ended"))??;
+        Ok((event, bytes))
+    }
+
+    /// Lets the source drop its log up to here, for good.
+    pub fn confirm(&self, lsn: Lsn) {
+        self.confirmed.fetch_max(lsn.0, Relaxed);
+    }
+}
+
+struct Receiver {
+    connection: Connection,
+    received: Lsn,
+    confirmed: Arc<AtomicU64>,
+}
+
+impl Receiver {
+    async fn run(&mut self, sender: &mpsc::UnboundedSender<Result<Buffered>>) -> Result<std::convert::Infallible> {
+        let buffer = Arc::new(Semaphore::new(BUFFER_BYTES));
+        let mut statuses = tokio::time::interval(STATUS_INTERVAL);
+        statuses.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut waiting: Option<(Event, usize)> = None;
+        let mut heard = Instant::now();
+        loop {
+            let wanted = waiting.as_ref().map(|(_, bytes)| BUFFER_BYTES.min(*bytes) as u32);
+            tokio::select! {
+                biased;
+                _ = statuses.tick() => {
+                    if wanted.is_none() && heard.elapsed() > RECEIVE_TIMEOUT {
+                        return Err(lost("it has fallen silent"));
+                    }
+                    // Replies that are not being read would pile up.
+                    self.send_status(Lsn(self.confirmed.load(Relaxed)), wanted.is_none()).await?;
+                }
+                Ok(room) = buffer.clone().acquire_many_owned(wanted.unwrap_or(0)), if wanted.is_some() => {
+                    let (event, bytes) = waiting.take().expect("room was wanted for it");
+                    let _unless_dropped = sender.send(Ok((event, bytes, room)));
+                    heard = Instant::now();
+                }
+                message = self.connection.copied(), if wanted.is_none() => {
+                    let message = message?.ok_or_else(|| lost("it is shutting down"))?;
+                    let length = message.len();
+                    let event = Event::decode(message)?;
+                    if let Event::Keepalive { lsn, wants_reply, .. } = event {
+                        self.received = self.received.max(lsn);
+                        if wants_reply {
+                            // A source that is shutting down waits until all is flushed, or else received if it is
+                            // told of no flush. It must not wait for this cluster's archive.
+                            self.send_status(Lsn(0), false).await?;
+                        }
+                    }
+                    let bytes = length + event.overhead();
+                    waiting = Some((event, bytes));
+                }
+            }
+        }
+    }
+
+    async fn send_status(&mut self, flushed: Lsn, wants_reply: bool) -> Result<()> {
+        let mut status = vec![b'r'];
+        let no_time = 0;
+        [self.received.max(flushed).0, flushed.0, flushed.0, no_time].into_iter().for_each(|it| status.put_u64(it));
+        status.push(wants_reply.into());
+        self.connection.send_copy_data(&status[..]).await
+    }
+}

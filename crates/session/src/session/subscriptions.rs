@@ -1,0 +1,58 @@
+//! Runs the statements that define a subscription, and lets its worker do what no SQL can ask for.
+
+use dispatch::ReadView;
+use model::catalog::{Catalog, CatalogChange};
+use model::{Result, RoleId};
+use sql::{Parsed, SubscriptionStatement};
+
+use super::statements::done;
+use super::{Outcome, Session};
+use crate::copy_in::CopySource;
+
+impl Session {
+    pub(super) async fn define_subscription(
+        &mut self,
+        statement: SubscriptionStatement,
+        view: ReadView,
+    ) -> Result<Outcome> {
+        let tag = statement.tag();
+        // It may wait long for the source, and must not hold a snapshot meanwhile.
+        let catalog = view.catalog.clone();
+        drop(view);
+        let definer = replication::Definer {
+            catalog: &catalog,
+            leader: &self.leader,
+            memory: &self.memory,
+            is_alone: self.check_may_commit(tag),
+        };
+        let (changes, notices) = definer.run(statement).await?;
+        self.notices.extend(notices);
+        let view = self.open_transaction().view().await?;
+        self.change_catalog(&view, changes)?;
+        done(tag)
+    }
+
+    /// Has the open transaction treat foreign keys [as a replica's](dispatch::PendingChecks::is_replica).
+    pub fn act_as_replica(&mut self) {
+        self.pending_checks().is_replica = true;
+    }
+
+    /// The catalog by which the open transaction's next statement would be bound.
+    pub async fn catalog(&mut self) -> Result<Catalog> {
+        Ok(self.open_transaction().view().await?.catalog)
+    }
+
+    /// Runs a write as a table's owner, so that the functions in its defaults and checks gain no rights.
+    pub async fn execute_as(&mut self, role: RoleId, parsed: &Parsed, rows: &mut impl CopySource) -> Result<Outcome> {
+        let view = self.open_transaction().view().await?;
+        let outcome = self.guard().run(Box::pin(self.run_restricted(role, parsed, view, rows))).await;
+        self.bound_memory = None;
+        outcome
+    }
+
+    /// Adds a subscription's progress to the open transaction. It is no definition, so it is not audited.
+    pub async fn record_progress(&mut self, changes: Vec<CatalogChange>) -> Result<()> {
+        let view = self.open_transaction().view().await?;
+        self.open_transaction().change_catalog(&view, changes, None)
+    }
+}
