@@ -19,6 +19,7 @@ use tokio::net::{TcpStream, UnixStream};
 const DEFAULT_CONNECT_TIMEOUT: u64 = 20;
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
 const READ_BYTES: usize = 64 << 10;
+const HEADER_BYTES: usize = 5;
 /// A row is held as it came, and up to three times more while it is escaped and loaded.
 const MESSAGE_COPIES: usize = 4;
 /// `postgres-protocol` does not know this message, which begins a stream of changes.
@@ -136,11 +137,13 @@ impl Connection {
     async fn receive(&mut self) -> Result<Message> {
         loop {
             let header = Header::parse(&self.received).map_err(|_| unexpected())?;
-            let length = header.map_or(usize::MAX, |header| header.len() as usize + 1);
+            let length = header.map_or(HEADER_BYTES, |header| header.len() as usize + 1);
             if self.received.len() < length {
-                let wanted = header.map_or(READ_BYTES, |_| length.max(READ_BYTES));
-                self.memory.require(MESSAGE_COPIES * wanted)?;
-                self.received.reserve(READ_BYTES.max(wanted - self.received.len()));
+                // Each message keeps its buffer alive, so a buffer is filled before the next is made.
+                if self.received.capacity() < length {
+                    self.memory.require(MESSAGE_COPIES * length.max(READ_BYTES))?;
+                    self.received.reserve(length.max(READ_BYTES) - self.received.len());
+                }
                 if self.socket.read_buf(&mut self.received).await.map_err(lost)? == 0 {
                     return Err(lost("it was closed"));
                 }

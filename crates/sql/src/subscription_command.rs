@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use model::catalog::{Lsn, Subscription};
 
-use crate::syntax::RoleName;
+use crate::command::RoleName;
 
 pub(crate) enum SubscriptionCommand {
     Rename(String),

@@ -22,10 +22,9 @@ const TRANSIENT_PAUSE: Duration = Duration::from_secs(1);
 const MIN_STOPPED_PAUSE: Duration = Duration::from_secs(5);
 const MAX_STOPPED_PAUSE: Duration = Duration::from_secs(60);
 /// No setting of the owner's or the database's may cut a batch short, or change what a value means.
-const SETTINGS: [(&str, &str); 8] = [
+const SETTINGS: [(&str, &str); 7] = [
     ("statement_timeout", "0"),
     ("lock_timeout", "0"),
-    ("role", "none"),
     ("search_path", "public, pg_temp"),
     ("datestyle", "ISO, MDY"),
     ("intervalstyle", "postgres"),

@@ -1,0 +1,79 @@
+# Following PostgreSQL
+
+## The problem
+
+Nothing kept a table in step with the database that its rows come from. A tool that replays changes one statement at a time gets 118 to 439 rows a second,
+and shows readers half of a transaction. The target is 50,000 changes a second, seen within ten seconds, each exactly once.
+[The manual](../docs/subscriptions.md) says what was built. Unless a number is given, an option below lost by reasoning and was not built.
+
+## The library
+
+| Option | Why it lost or won |
+| --- | --- |
+| `pgwire-replication` 0.5 | Its TLS feature turns on rustls's default features, and so a second cryptography library for the whole program. It has no COPY, and leaves row messages undecoded. |
+| `pg_walstream` 0.10 | Its TLS is that second library, or else libpq. |
+| `tokio-postgres` | It cannot open a replication connection. Its connection strings lack `verify-full` and `sslrootcert`. |
+| Polling `pg_logical_slot_peek_binary_changes` | It needs no such connection, but always starts at the confirmed position, which is held back for the archive. |
+| **`postgres-protocol` with `tokio-rustls`** | Both were in the tree already. They give framing, SCRAM and MD5. The decoder of `pgoutput` is ours, and has a fuzz target. |
+
+## Where the position is kept
+
+| Option | Why it lost or won |
+| --- | --- |
+| Only in the slot | A crash between our commit and the confirmation repeats changes. |
+| A row of a table | It commits with the rows, but it can be dropped, cloned or restored alone, and each batch would pay for one more UPDATE. |
+| **The catalog** | It is part of the commit record, so backups, followers and rollbacks carry it with no code of theirs. |
+
+The change says which position and which revision of the definition it starts from. That one comparison fences a deposed leader's worker, settles a commit
+whose outcome is unknown, and makes DISABLE take effect when it returns. So workers need no lease, and are not waited for. The reason for a stop is kept
+there too, which lets any coordinator show it without a call to the leader.
+
+## When the publisher may drop its log
+
+PostgreSQL does not refuse a client that asks for changes from before the slot's confirmed position. It starts later, and says so only in its own log.
+So safety is a check of ours: the slot must not be ahead of the tables. It is made again over a second connection once the slot is held, since another
+subscriber could move it between the first check and the start. When to confirm then decides only how often a subscription has to stop.
+
+| Confirm a position | What follows |
+| --- | --- |
+| When it is committed | Every unplanned promotion loses about ten seconds that the publisher has dropped, and needs a new copy. |
+| When it is archived | A promotion or a rollback goes on. A broken archive fills the disk of the operational database. |
+| When it has left the archive's 35 days | Any restore goes on, and the publisher keeps 35 days of log. |
+| **When it is archived, or after 15 minutes** | A new copy is needed only if the archive and then the site fail. |
+
+Two things follow from the check. An idle subscription must commit a position before it confirms it, which it does every five seconds. And a publisher's
+fast shutdown waits for its subscribers to confirm everything, so it would wait for our archive. It settles for the received position if it is told of
+no flush, and that is how its requests for a reply are answered.
+
+A subscription names the one cluster that may use or drop its slot. A promotion passes that on in its own commit, and a restore does not.
+Disabling subscriptions in a restore would not have been enough, since the natural thing to do in a clone is to drop them, and that drops the slot.
+
+## Applying changes
+
+| Option | Why it lost or won |
+| --- | --- |
+| A statement for each change | A hundredth of the target. |
+| Delete every changed key, and insert the last versions | An update does not send the long values that it left alone. Columns that exist only here would be reset. |
+| One MERGE or upsert by the new key | It cannot say that two rows swapped their keys, and needs a key here. |
+| **Follow each row from its first identity to its last version** | The changes become independent: one DELETE, one UPDATE and one COPY for each table. |
+
+The first two join to a temporary table that is distributed like the target. It is emptied by DELETE, since a TRUNCATE would put a definition in the
+coordinators' log for each batch. The counts of both are checked, so a table that has drifted is noticed at the first change to a missing row.
+
+Sets lose the order among tables, which foreign keys need. Sorting the tables fails for cycles, and for a key that is deleted and used again. Not checking,
+as PostgreSQL does, would break plans that rely on an enforced key. So they are checked at the commit, and their actions are left to the publisher.
+
+Version 2 of the protocol streams open transactions, which we would have to spool. Version 1 leaves that to the publisher. A large transaction is applied
+in sets of bounded size, within one transaction here.
+
+A set cannot say which transaction broke it. Replaying it one transaction at a time could take tens of thousands of commits, so the batch is halved
+until one is left. That takes at most 13 batches for 1,000 transactions, and all before the culprit are applied.
+
+## The first copy
+
+PostgreSQL copies each table from its own snapshot, and lets readers see them as they finish. Here all come from one snapshot and commit together,
+with the other tables' changes up to that snapshot. The price is that a failover begins a long copy anew.
+A table that the publisher rewrites after the snapshot looks empty to it, so the tables are locked first and their files compared.
+
+## Results
+
