@@ -77,3 +77,21 @@ A table that the publisher rewrites after the snapshot looks empty to it, so the
 
 ## Results
 
+`bench/benchmarks/subscription.py --seconds 40`, once each, on 12 cores that the cluster of eight segments shared with PostgreSQL and pgbench.
+**These are of a development build**, and the machine's other cores were busy. A release build has not been timed.
+
+| Changes | A second | Median lag | Worst lag |
+| --- | --- | --- | --- |
+| Half by pgbench's transactions, half by updates of 1,000 rows | 49,728 | 0.6 s | 1.3 s |
+| By updates of 1,000 rows, with `--changes 150000 --bulk 1` | 149,729 | 1.1 s | 3.1 s |
+| Only pgbench's, with `--bulk 0`. PostgreSQL did not reach the 50,000 that were asked for. | 29,608 | 0.6 s | 0.9 s |
+
+The first copy of 2,000,000 rows took 1.5 s. The limit was not found. Tables are written one after another, and hundreds of busy tables, or a table
+that is far larger than the page cache, have not been tried.
+
+A wrong first version asked for 64 KiB of free buffer before each read. A decoded value keeps its buffer alive, so each small transaction would have
+held a buffer of its own, and only its few hundred bytes would have been counted. A buffer is now filled before the next is made.
+
+`bench/robustness/faults --subscription` ran once, with six faults and four crashes of the publisher, on that build and a machine with seven runnable
+threads for each core. The subscription kept its promises. The run failed all the same, because another client gave up after 40 s on a cursor that calls
+`setval` for each row. Such cursors took up to 19 s for 300 rows in that run. Whether the subscription's commits add to that was not measured.

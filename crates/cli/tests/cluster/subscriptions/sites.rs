@@ -5,19 +5,26 @@ use testbed::{Cluster, eventually};
 use super::rig::{MARKS, Pair, catch_up, stop};
 use crate::LEDGERLINE;
 
-#[tokio::test]
-async fn a_promoted_follower_gets_what_the_lost_site_had_not_archived_and_a_clone_gets_nothing() {
+/// Returns the archive's folder too.
+async fn archived_subscription() -> (Pair, String) {
     let first = Cluster::reserve(LEDGERLINE, 3, 1).await;
     let archive = first.scratch("archive").display().to_string();
     first.try_up(&["--archive", &archive]).await.unwrap();
-    let start = || Cluster::start(LEDGERLINE, 3, 1);
-    let (pair, follower, clone) = tokio::join!(Pair::around(first), start(), start());
+    let pair = Pair::around(first).await;
     let Pair { there, here, cluster, .. } = &pair;
     pair.on_both(MARKS).await;
     there.run("CREATE PUBLICATION p FOR ALL TABLES").await;
     here.run(&pair.create("")).await;
     pair.catch_up().await;
     cluster.ledgerline(&["backup"]).await.unwrap();
+    (pair, archive)
+}
+
+#[tokio::test]
+async fn a_promoted_follower_gets_what_the_lost_site_had_not_archived_and_a_clone_gets_nothing() {
+    let start = || Cluster::start(LEDGERLINE, 3, 1);
+    let ((pair, archive), follower, clone) = tokio::join!(archived_subscription(), start(), start());
+    let Pair { there, here, cluster, .. } = &pair;
     follower.ledgerline(&["restore", "--from", &archive, "--follow"]).await.unwrap();
     clone.ledgerline(&["restore", "--from", &archive]).await.unwrap();
     let state = "SELECT state FROM pg_stat_subscription";
@@ -52,16 +59,8 @@ async fn a_promoted_follower_gets_what_the_lost_site_had_not_archived_and_a_clon
 
 #[tokio::test]
 async fn a_cluster_that_is_restored_to_the_archives_end_takes_the_slot_when_it_is_told_to() {
-    let first = Cluster::reserve(LEDGERLINE, 3, 1).await;
-    let archive = first.scratch("archive").display().to_string();
-    first.try_up(&["--archive", &archive]).await.unwrap();
-    let (pair, second) = tokio::join!(Pair::around(first), Cluster::start(LEDGERLINE, 3, 1));
-    let Pair { there, here, cluster, .. } = &pair;
-    pair.on_both(MARKS).await;
-    there.run("CREATE PUBLICATION p FOR ALL TABLES").await;
-    here.run(&pair.create("")).await;
-    pair.catch_up().await;
-    cluster.ledgerline(&["backup"]).await.unwrap();
+    let ((pair, archive), second) = tokio::join!(archived_subscription(), Cluster::start(LEDGERLINE, 3, 1));
+    let Pair { there, cluster, .. } = &pair;
     for _ in 0..3 {
         pair.catch_up().await;
     }
@@ -74,4 +73,18 @@ async fn a_cluster_that_is_restored_to_the_archives_end_takes_the_slot_when_it_i
     catch_up(there, &restored).await;
     let marks = "SELECT mark FROM marks ORDER BY mark";
     assert_eq!(restored.rows(marks).await, there.rows(marks).await);
+}
+
+#[tokio::test]
+async fn a_cluster_that_is_rolled_back_fetches_what_it_lost_again() {
+    let (pair, _) = archived_subscription().await;
+    for _ in 0..3 {
+        pair.catch_up().await;
+    }
+    let copies = pair.cluster.await_health().await.copies_of(0);
+    copies.pause();
+    copies.0.iter().for_each(|copy| std::fs::remove_dir_all(&copy.dir).unwrap());
+    copies.kill();
+    eventually("it is rolled back", async || pair.cluster.ledgerline(&["rollback", "--accept-loss"]).await.ok()).await;
+    Pair { here: pair.cluster.connect().await, ..pair }.assert_equal("marks").await;
 }
