@@ -245,7 +245,11 @@ impl<'a> Target<'a> {
         let mapping = Mapping::of(&self.catalog().await?, id, &table.columns)?;
         source.begin_copy(table).await?;
         let mut rows = Copied { source, rest: BytesMut::from(HEADER), has_ended: false };
-        self.run_with(&mapping.copy_statement(), Some(mapping.owner), &mut rows).await?;
+        let copied = self.run_with(&mapping.copy_statement(), Some(mapping.owner), &mut rows).await;
+        copied.map_err(|error| match error.state {
+            SqlState::UNIQUE_VIOLATION => error.hint("Truncate the table, since a copy adds to the rows that it has."),
+            _ => error,
+        })?;
         self.check_is_unchanged(id, &table.columns, &mapping).await
     }
 

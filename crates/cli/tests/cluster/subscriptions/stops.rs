@@ -74,9 +74,11 @@ async fn a_publisher_that_no_longer_has_the_next_transaction_is_not_followed() {
     here.run("ALTER SUBSCRIPTION s ENABLE").await;
     assert!(pair.stop("error_message").await.contains("has moved on"));
     assert_eq!(here.value("SELECT count(*) FROM ledger").await, "0");
-    for remedy in ["DROP SUBSCRIPTION s", "TRUNCATE marks, ledger", &pair.create("")] {
+    for remedy in ["DROP SUBSCRIPTION s", "INSERT INTO ledger VALUES (1, 0)", &pair.create("")] {
         here.run(remedy).await;
     }
+    assert!(pair.stop("error_hint").await.starts_with("Truncate"));
+    here.run("TRUNCATE marks, ledger; ALTER SUBSCRIPTION s ENABLE").await;
     pair.assert_equal("ledger").await;
 
     // Its disk is put back to an earlier state, slot and all. Its log then grows past the position again.
