@@ -8,8 +8,9 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
-use memory::{Account, OVERSIZE_BYTES, Reservation, SpillFile, SpillReader, SpillWriter};
+use memory::{Account, OVERSIZE_BYTES, Reservation};
 use model::{Batch, ColumnNumber, ObjectId, Result, Type, Value};
+use spill::{SpillFile, SpillReader, SpillWriter, Spills};
 use tokio::sync::mpsc;
 
 use crate::on_demand::{Next, OnDemand, may_be_of_row};
@@ -33,7 +34,7 @@ pub struct Field {
     /// The oid of its type, if it holds a relation's rows.
     pub row_type: Option<u32>,
     pub modifier: Option<plan::Modifier>,
-    pub letters: plan::Letters,
+    pub collation: expr::Collation,
 }
 
 impl Field {
@@ -268,12 +269,6 @@ impl Rows {
         }
         self.wait_for_row().await?;
         Ok(self.has_row_at_hand())
-    }
-
-    /// Some of the next rows, if any are in memory. They stay to be read.
-    pub fn peek(&self, limit: usize, bytes: usize) -> Option<Batch> {
-        let batch = self.batch.as_ref().filter(|batch| batch.rows() > 0)?;
-        Some(batch.slice(0, Self::rows_within(batch, bytes).min(limit)))
     }
 
     fn rows_within(batch: &Batch, bytes: usize) -> usize {

@@ -33,7 +33,7 @@ mod health;
 mod history;
 mod load;
 mod mirroring;
-#[cfg(feature = "next-format")]
+#[cfg(debug_assertions)]
 mod next_format;
 mod old_files;
 mod orphans;
@@ -90,6 +90,7 @@ pub async fn run(settings: Settings) -> Result<Infallible> {
     let Settings { directory, credentials, segment, host, slot, dir } = settings;
     let config = directory.current();
     let broker = Broker::new(config.segment_memory.0 as usize, dir.join("spill"))?;
+    disk::use_device_of(&dir.join("spill"));
     let network = Network::new(credentials);
     let server = Server::open(&directory, segment, Place { host, slot }, &dir, &network)?;
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
@@ -126,16 +127,14 @@ pub async fn run(settings: Settings) -> Result<Infallible> {
         let executor = watched.clone();
         async move { Ok(executor.observe(call).await) }
     });
-    #[cfg(feature = "next-format")]
+    #[cfg(debug_assertions)]
     next_format::serve(&network);
     answer(&network, &server, |server, MeasurePressure| async move { Ok(pressure::measure(&server.store).await) });
     network.handle(|Probe| std::future::ready(Ok(())));
     network.handle(|_: BandwidthProbe| std::future::ready(Ok(())));
-    let lender = broker.clone();
-    answer(&network, &server, move |server, ListFiles { pattern, filter }| {
+    answer(&network, &server, |server, ListFiles { pattern, filter }| {
         let folder = server.load_folder.clone();
-        let memory = lender.account(0, false);
-        let list = move || copy::list_filtered(filter.as_ref(), &folder, &memory, |skip| folder.list(&pattern, skip));
+        let list = move || copy::list_filtered(filter.as_ref(), |skip| folder.list(&pattern, skip));
         async move { copy::FolderThread::acquire().await.run(list).await }
     });
     let lender = broker.clone();

@@ -12,7 +12,7 @@ use model::{ObjectId, SqlError, Type, Value};
 use plan::logical::Query;
 
 use crate::node_id::NodeId;
-use crate::variables::Letters;
+use crate::variables::Collation;
 
 /// A routine, with the types that one call of it has chosen.
 #[derive(Clone, Debug)]
@@ -21,7 +21,7 @@ pub struct Callee {
     /// What `anyelement` stands for.
     pub element: Option<Type>,
     /// The collation of its arguments.
-    pub letters: Letters,
+    pub collation: Collation,
     /// The positions of the arguments that are arrays which start at subscript 0.
     pub zero_based: Vec<u8>,
     /// The columns of its result.
@@ -35,6 +35,13 @@ impl Callee {
     }
 }
 
+/// When PostgreSQL makes a call, in one run of its query.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
+pub enum Repeats {
+    ForFirstRow,
+    ForEachRow,
+}
+
 #[derive(Clone, Debug)]
 pub struct Invocation {
     pub callee: Callee,
@@ -42,15 +49,16 @@ pub struct Invocation {
     pub arguments: Query,
     /// Whether PostgreSQL would make the call exactly once. Otherwise it may have no effect, and nothing may vary in it.
     pub is_made_once: bool,
+    /// Whether a policy makes it under `ledgerline.as_of`, so that it must read the present.
+    pub is_of_present: bool,
     /// Whether it stands for a volatile call in each row of a FROM clause.
     pub is_for_rows: bool,
     /// Whether it stands for a volatile call in each row that takes a column's default.
     pub is_in_default: bool,
-    /// The settings that the plan changes before each row needs the call, and a query that gives one row with their values.
-    pub settings: Option<(Vec<String>, Query)>,
-    /// Whether the plan may change a setting before a row needs the call, and whether the time zone would then matter.
-    pub follows_change: bool,
-    pub uses_zone: bool,
+    pub repeats: Repeats,
+    /// Whether the plan may change a setting before a row needs the call, and whether those of times would then matter.
+    pub may_miss_change: bool,
+    pub uses_times: bool,
     /// Whether it can be given up in the middle of a statement, and leave nothing behind.
     pub may_be_abandoned: bool,
     /// Whether the plan could make it instead, for each row that needs it.
@@ -117,5 +125,5 @@ pub struct CallKey(pub(crate) Key);
 pub(crate) enum Key {
     MadeOnce(NodeId),
     /// It stands for all equal calls.
-    Shared(ObjectId, Vec<Expr>),
+    Shared(ObjectId, Vec<Expr>, Repeats),
 }

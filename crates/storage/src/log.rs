@@ -11,7 +11,7 @@ use std::fs::File;
 use std::io::{self, BufRead, BufReader, Read, Seek, SeekFrom};
 use std::sync::Arc;
 
-use memory::PageFile;
+use disk::PageFile;
 use model::version::FormatVersion;
 use model::{ClusterId, CommitNumber, SegmentId, StorageId, TxnId};
 use xxhash_rust::xxh3::Xxh3;
@@ -65,7 +65,7 @@ pub(crate) enum Record {
     /// Sets [`Manifest::retired_through`](crate::manifest::Manifest). It comes before the horizon moves there.
     Retired(CommitNumber),
     /// The record that the made-up next version adds, with which upgrades are tested. No other build can decode it.
-    #[cfg(feature = "next-format")]
+    #[cfg(debug_assertions)]
     Remark(String),
 }
 

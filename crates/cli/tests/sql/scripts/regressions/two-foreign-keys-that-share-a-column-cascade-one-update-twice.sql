@@ -5,6 +5,7 @@
 -- Cause: `enforce_foreign_keys` runs each foreign key's action for all changed keys at once. The second action takes the values that the
 -- first has just written for old keys. PostgreSQL runs both for one parent before it comes to the next.
 -- Control: PostgreSQL, and `note`, which has one foreign key.
+-- Such a statement is now refused, and keeps nothing.
 CREATE TABLE account (id int PRIMARY KEY, currency text, name text, UNIQUE (id, currency));
 CREATE TABLE payment (
     id int REFERENCES account ON UPDATE CASCADE, currency text, payer text,
@@ -14,6 +15,7 @@ CREATE TABLE note (id int REFERENCES account ON UPDATE CASCADE, currency text, a
 INSERT INTO account VALUES (1, 'EUR', 'Acme'), (2, 'EUR', 'Bolt'), (3, 'EUR', 'Kite');
 INSERT INTO payment TABLE account;
 INSERT INTO note TABLE account;
+-- expect: 0A000
 UPDATE account SET id = id - 1;
 SELECT payer, name FROM payment JOIN account USING (id);
 SELECT about, name FROM note JOIN account USING (id);
@@ -26,12 +28,14 @@ CREATE TABLE leg (
 );
 INSERT INTO hub VALUES (1, 1), (1, 2), (2, 1), (2, 2);
 INSERT INTO leg VALUES ('north', 1, 1, 2), ('south', 2, 1, 2);
+-- expect: 0A000
 UPDATE hub SET region = region - 1;
 SELECT * FROM leg;
+UPDATE hub SET region = region + 10;
 UPDATE hub SET id = id - 1;
 SELECT * FROM leg;
 
--- The second foreign key's other actions find no row either.
+-- The second foreign key's other actions would find the wrong rows too.
 CREATE TABLE refund (
     id int REFERENCES account ON UPDATE CASCADE, currency text, payee text,
     FOREIGN KEY (id, currency) REFERENCES account (id, currency) ON UPDATE SET NULL,
@@ -39,8 +43,12 @@ CREATE TABLE refund (
     FOREIGN KEY (currency, id) REFERENCES account (currency, id) ON UPDATE RESTRICT
 ) DISTRIBUTED REPLICATED;
 INSERT INTO refund TABLE account;
+-- expect: 0A000
 UPDATE account SET id = id - 1;
 SELECT * FROM refund;
+UPDATE account SET id = id + 10;
+SELECT * FROM refund;
+SELECT payer, name FROM payment JOIN account USING (id);
 
 -- The shared column changes by way of two tables.
 CREATE TABLE tenant (id int PRIMARY KEY);
@@ -55,10 +63,11 @@ INSERT INTO tenant VALUES (1), (2), (3);
 INSERT INTO truck SELECT id, 7 FROM tenant;
 INSERT INTO driver SELECT id, 8 FROM tenant;
 INSERT INTO trip SELECT 'of ' || id, id, 7, 8 FROM tenant;
+-- expect: 0A000
 UPDATE tenant SET id = id - 1;
 SELECT * FROM trip;
 
--- A key that changes in two steps takes along a row that has had the first step from elsewhere.
+-- A key changes in two steps, and a row has had the first step from elsewhere.
 CREATE TABLE port (id int PRIMARY KEY);
 CREATE TABLE lane (
     origin int REFERENCES port ON UPDATE CASCADE, destination int REFERENCES port ON UPDATE CASCADE, PRIMARY KEY (origin, destination)
@@ -70,7 +79,11 @@ CREATE TABLE booking (
 INSERT INTO port VALUES (1), (2);
 INSERT INTO lane VALUES (1, 2);
 INSERT INTO booking VALUES (1, 2);
+-- expect: 0A000
 UPDATE port SET id = id + 10;
+SELECT * FROM booking;
+UPDATE port SET id = 11 WHERE id = 1;
+UPDATE port SET id = 12 WHERE id = 2;
 SELECT * FROM booking;
 
 -- A table refers to itself twice.
@@ -79,5 +92,8 @@ CREATE TABLE staff (
     FOREIGN KEY (boss, team) REFERENCES staff (id, team) ON UPDATE CASCADE
 );
 INSERT INTO staff VALUES (1, 5, NULL), (2, 5, 1), (3, 5, 2), (4, 5, 3);
+-- expect: 0A000
 UPDATE staff SET id = id - 1;
+SELECT * FROM staff;
+UPDATE staff SET id = id + 10;
 SELECT * FROM staff;
