@@ -48,7 +48,8 @@ async fn a_subscription_is_altered_and_dropped_as_in_postgresql() {
     pair.assert_equal("tree").await;
     assert_eq!(here.rows("SELECT * FROM a ORDER BY id").await, ["2|2", "3|3"]);
     let worker = "SELECT subname, lag_seconds < 3600 FROM pg_stat_subscription JOIN pg_stat_activity USING (pid)";
-    assert_eq!(here.value(worker).await, "s|t");
+    // A worker begins anew, in another session, once it has committed a copy.
+    assert_eq!(eventually("the worker has a session", async || here.rows(worker).await.pop()).await, "s|t");
 
     here.run("ALTER SUBSCRIPTION s DISABLE").await;
     there.run("INSERT INTO tree VALUES (3)").await;
