@@ -18,7 +18,7 @@ use model::{ObjectId, Result, SqlError, SqlState};
 use sql::{Refresh, SubscriptionAction as Action, SubscriptionOptions, SubscriptionStatement};
 
 use crate::conninfo;
-use crate::source::Source;
+use crate::source::{Source, quoted_name};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -167,6 +167,12 @@ impl Definer<'_> {
                 Some(known) => (known.local, known.needs_copy),
                 None => (local_table(self.catalog, &published.name)?, how.copies_data),
             };
+            if let Some(other) = tables.iter().find(|it: &&SubscribedTable| it.local == local) {
+                let [one, other] = [&other.name, &published.name].map(quoted_name);
+                let message = format!("the published tables {one} and {other} would be written to the same table here");
+                return Err(SqlError::new(SqlState::DUPLICATE_TABLE, message)
+                    .hint("Rename the table here as it was renamed at the publisher, and create the other."));
+            }
             tables.push(SubscribedTable { source: published.id, name: published.name, local, needs_copy });
         }
         new.tables = tables;

@@ -246,7 +246,8 @@ impl<'a> Follower<'a> {
         match replication::local_table(&catalog, &relation.name) {
             Err(_) => stop("is published, but does not exist here", "Create it"),
             Ok(local) if self.tables.values().any(|table| table.local == local) => {
-                stop("has been replaced by another at the publisher", "Truncate it here")
+                let remedy = "If the former was renamed there, rename it here too and create the new one. Otherwise truncate it here";
+                stop("has been replaced by another at the publisher", remedy)
             }
             Ok(_) => {
                 let (subscription, table) = (&self.subscription.name, &relation.name.name);

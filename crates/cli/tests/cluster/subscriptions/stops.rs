@@ -45,6 +45,12 @@ async fn a_change_that_cannot_be_applied_is_named_and_all_before_it_are_applied(
     assert!(pair.stop("error_message").await.contains("replaced"));
     here.run(&format!("TRUNCATE late; {refresh}")).await;
     pair.assert_equal("late").await;
+    let rotate = "ALTER TABLE late RENAME TO early; CREATE TABLE late (id int)";
+    there.run(&format!("{rotate}; INSERT INTO early VALUES (4); INSERT INTO late VALUES (5)")).await;
+    assert!(pair.stop("error_hint").await.contains("rename it here too"));
+    assert_eq!(&here.error(refresh).await[..5], "42P07");
+    here.run(&format!("{rotate}; {refresh}")).await;
+    pair.assert_equal("early late").await;
 
     here.run("DROP TABLE late; ALTER SUBSCRIPTION s SET (disable_on_error)").await;
     there.run("INSERT INTO late VALUES (3)").await;
