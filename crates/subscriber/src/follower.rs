@@ -13,7 +13,7 @@ use model::catalog::{
     Failure, FailureKind, Lsn, Progress, QualifiedName, SourcePosition, SubscribedTable, Subscription,
 };
 use model::{Result, SqlError, SqlState};
-use replication::pgoutput::{Event, Relation};
+use replication::pgoutput::{Change, Event, Relation};
 use replication::{Source, Stream};
 use tokio::sync::Mutex;
 
@@ -193,13 +193,14 @@ impl<'a> Follower<'a> {
             Event::Keepalive { lsn, time, .. } => self.batch.keepalive(lsn, time),
             Event::Begin(finish) => self.batch.begin(finish, Instant::now()),
             Event::Commit { end, time } => self.batch.commit(end, time),
-            Event::Relation(relation) => {
-                if self.pending.get(&relation.id).is_some_and(|pending| *pending.relation != relation) {
-                    self.apply_pending().await?;
-                }
-                self.relations.insert(relation.id, Arc::new(relation));
-            }
+            Event::Relation(relation) => self.describe(relation).await?,
             Event::Row(id, change) if self.is_wanted(id).await? => {
+                // A partitioned table may have no identity though its partitions have, as with REPLICA IDENTITY FULL on each.
+                if self.relations[&id].identity.is_empty() && !matches!(change, Change::Insert(_)) {
+                    let relation = Relation::clone(&self.relations[&id]);
+                    let identity = (0..relation.columns.len()).collect();
+                    self.describe(Relation { identity, has_full_identity: true, ..relation }).await?;
+                }
                 let relation = &self.relations[&id];
                 let pending = self.pending.entry(id).or_insert_with(|| NetChanges::new(relation.clone()));
                 pending.add(change).map_err(about(&relation.name))?;
@@ -218,6 +219,15 @@ impl<'a> Follower<'a> {
             self.batch.hurry(Instant::now());
             self.apply_pending().await?;
         }
+        Ok(())
+    }
+
+    /// Notes the shape of a table's next changes, which cannot share a set with those of another shape.
+    async fn describe(&mut self, relation: Relation) -> Result<()> {
+        if self.pending.get(&relation.id).is_some_and(|pending| *pending.relation != relation) {
+            self.apply_pending().await?;
+        }
+        self.relations.insert(relation.id, Arc::new(relation));
         Ok(())
     }
 

@@ -15,7 +15,7 @@ async fn a_subscription_is_altered_and_dropped_as_in_postgresql() {
     there
         .run(
             "ALTER TABLE a ADD private text; INSERT INTO a SELECT n, n, 'no' FROM generate_series(-2, 2) n; INSERT INTO b VALUES (1);
-             CREATE TABLE tree (id int PRIMARY KEY) PARTITION BY LIST (id); CREATE TABLE leaf PARTITION OF tree DEFAULT;
+             CREATE TABLE tree (id int) PARTITION BY LIST (id); CREATE TABLE leaf PARTITION OF tree DEFAULT;
              INSERT INTO tree VALUES (1); CREATE TABLE noise (n int); CREATE PUBLICATION absent FOR TABLE noise;
              CREATE PUBLICATION p FOR TABLE marks, a (id, n) WHERE (id > 0), tree WITH (publish_via_partition_root)",
         )
@@ -72,6 +72,10 @@ async fn a_subscription_is_altered_and_dropped_as_in_postgresql() {
     there.run("INSERT INTO b VALUES (3)").await;
     pair.catch_up().await;
     assert_eq!(here.value("SELECT count(*) FROM b").await, "2");
+
+    there.run("ALTER TABLE leaf REPLICA IDENTITY FULL; INSERT INTO tree VALUES (3); UPDATE tree SET id = id * 2").await;
+    there.run("DELETE FROM tree WHERE id = 2").await;
+    pair.assert_equal("tree").await;
 
     // The slot moves on though nothing that is published changes.
     there.run("INSERT INTO noise SELECT generate_series(1, 10000)").await;
