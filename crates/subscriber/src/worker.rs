@@ -21,8 +21,10 @@ const TRANSIENT_PAUSE: Duration = Duration::from_secs(1);
 /// A stopped subscription rests for as long as its last try took, within these bounds.
 const MIN_STOPPED_PAUSE: Duration = Duration::from_secs(5);
 const MAX_STOPPED_PAUSE: Duration = Duration::from_secs(60);
-/// No setting of the owner's or the database's may cut a batch short, or change what a value means.
-const SETTINGS: [(&str, &str); 7] = [
+/// No setting of the owner's or the database's may cut a batch short, or change what a value means. A row policy that
+/// would hide rows from a table's owner is an error instead.
+const SETTINGS: [(&str, &str); 8] = [
+    ("row_security", "off"),
     ("statement_timeout", "0"),
     ("lock_timeout", "0"),
     ("search_path", "public, pg_temp"),
@@ -130,8 +132,12 @@ impl Worker {
         }
         let Verdict::Blame(transaction) = follower.search.failed(&follower.batch) else { return None };
         let mut remedy = error.hint.clone().unwrap_or_else(|| {
-            let is_about_table = error.subject.is_some();
-            if is_about_table { "Change the table so that it takes the rows." } else { "Mend the cause." }.to_owned()
+            let remedy = match (&error.subject, error.state) {
+                (None, _) => "Mend the cause.",
+                (_, SqlState::INSUFFICIENT_PRIVILEGE) => "Rows are written as the table's owner, who needs that right.",
+                _ => "Change the table so that it takes the rows.",
+            };
+            remedy.to_owned()
         });
         if let Some(lsn) = transaction {
             let name = &self.subscription.name;

@@ -144,6 +144,13 @@ async fn a_subscription_lends_nobody_its_password_or_its_rights() {
     pair.catch_up().await;
     assert_eq!(here.rows("SELECT * FROM owned ORDER BY id").await, ["1|3|clerk", "2|3|clerk"]);
 
+    clerk.run("ALTER TABLE owned ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY").await;
+    there.run("UPDATE owned SET n = 4").await;
+    assert_eq!(pair.stop("error_code, error_message LIKE '%row-level security%'").await, "42501|t");
+    here.run("ALTER TABLE owned NO FORCE ROW LEVEL SECURITY; ALTER SUBSCRIPTION s ENABLE").await;
+    pair.catch_up().await;
+    assert_eq!(here.value("SELECT sum(n) FROM owned").await, "8");
+
     let audit = here.rows("SELECT * FROM gp_audit_log").await;
     assert!(audit.iter().any(|entry| entry.contains("CREATE SUBSCRIPTION") && entry.contains("subscription s")));
     for view in ["gp_audit_log", "gp_query_history", "pg_stat_statements", "pg_subscription", "pg_stat_subscription"] {
