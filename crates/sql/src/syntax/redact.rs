@@ -25,27 +25,30 @@ pub fn without_passwords(sql: &str) -> &str {
     end_of(&NOUNS, 0).and_then(|noun| end_of(&[KEYWORD], noun)).map_or(sql, |end| &sql[..end])
 }
 
-/// A connection string is the first string after CREATE or ALTER SUBSCRIPTION, or one that follows the word CONNECTION.
+/// A connection string is the first string after CREATE or ALTER SUBSCRIPTION, or after the word CONNECTION.
 fn before_connection_string(sql: &str) -> &str {
     let is_letter = |byte: &u8| byte.is_ascii_alphabetic() || *byte == b'_';
     let mut end = 0;
-    let mut previous: &[u8] = b"";
+    let (mut follows_verb, mut has_verb, mut has_noun) = (false, false, false);
     for run in sql.as_bytes().chunk_by(|a, b| is_letter(a) == is_letter(b)) {
         end += run.len();
         if !is_letter(&run[0]) {
             continue;
         }
         let rest = &sql[end..];
-        let is_defined = || [&b"create"[..], b"alter"].iter().any(|verb| previous.eq_ignore_ascii_case(verb));
+        let is = |word: &str| run.eq_ignore_ascii_case(word.as_bytes());
         let has_string = || rest.trim_start().trim_start_matches(['e', 'E']).starts_with(QUOTES);
-        if run.eq_ignore_ascii_case(b"subscription") && is_defined()
-            || run.eq_ignore_ascii_case(b"connection") && rest.starts_with(char::is_whitespace) && has_string()
+        if is("subscription") && follows_verb
+            || is("connection") && (has_noun || rest.starts_with(char::is_whitespace) && has_string())
         {
             // A quoted name may come first, unless it is the string in the wrong quotes.
-            let quote = rest.find(QUOTES).or_else(|| rest.find('"').filter(|_| rest.contains('=')));
+            let quote = rest.find(QUOTES).or_else(|| rest.find('"').filter(|_| rest.contains(['=', '@'])));
             return quote.map_or(sql, |at| &sql[..end + at]);
         }
-        previous = run;
+        // Comments may lie between the words.
+        has_noun |= has_verb && is("subscription");
+        follows_verb = is("create") || is("alter");
+        has_verb |= follows_verb;
     }
     sql
 }
@@ -94,6 +97,8 @@ mod tests {
             "alter subscription s conection $$password=secret$$",
             "CREATE SUBSCRIPTON s CONNECTION E'password=secret'",
             "CREATE SUBSCRIPTION s CONNECTION \"password=secret\" PUBLICATION p",
+            "CREATE SUBSCRIPTION s CONNECTION \"postgres://a:secret@b/c\" PUBLICATION p",
+            "ALTER /* one */ SUBSCRIPTION s CONNECTION -- two\n 'postgres://a:secret@b/c'",
             "CREATE SUBSCRIPTION s CONNECTION 'password='secret' host=b' PUBLICATION p",
         ] {
             assert!(!without_passwords(sql).contains("secret"), "{sql}");

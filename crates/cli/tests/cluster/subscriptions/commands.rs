@@ -127,6 +127,7 @@ async fn a_subscription_lends_nobody_its_password_or_its_rights() {
     ] {
         shown.push(format!("{:?}", here.try_rows(&mistyped).await.unwrap_err()));
     }
+    shown.push(here.error(r#"CREATE SUBSCRIPTION s CONNECTION "postgresql://feed:hunter2@db" PUBLICATION p"#).await);
     here.run(&create).await;
     shown.extend(clerk.rows("SELECT * FROM pg_subscription").await);
     let watcher = cluster.connect().await;
@@ -136,6 +137,8 @@ async fn a_subscription_lends_nobody_its_password_or_its_rights() {
     here.run(&format!("ALTER SUBSCRIPTION s CONNECTION '{url}'")).await;
     shown.extend(watcher.rows("SELECT query FROM pg_stat_activity").await);
     assert!(shown.iter().any(|text| text.starts_with("ALTER SUBSCRIPTION s CONNECTION")));
+    here.run(&format!("ALTER /* again */ SUBSCRIPTION s CONNECTION -- moved\n '{url}'")).await;
+    shown.extend(watcher.rows("SELECT query FROM pg_stat_activity").await);
     for statement in ["ALTER SUBSCRIPTION s DISABLE", "DROP SUBSCRIPTION s"] {
         assert_eq!(&clerk.error(statement).await[..5], "42501");
     }
