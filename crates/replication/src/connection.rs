@@ -22,6 +22,8 @@ const READ_BYTES: usize = 64 << 10;
 const HEADER_BYTES: usize = 5;
 /// A row is held as it came, and up to three times more while it is escaped and loaded.
 const MESSAGE_COPIES: usize = 4;
+/// Only a row is longer than this.
+const LONGEST_DESCRIPTION: usize = 1 << 20;
 /// `postgres-protocol` does not know this message, which begins a stream of changes.
 const COPY_BOTH_RESPONSE: u8 = b'W';
 /// Values must print as Ledgerline reads them, and no timeout or row policy of the role's may cut a copy short.
@@ -50,6 +52,8 @@ pub(crate) struct Connection {
     socket: Box<dyn Socket>,
     received: BytesMut,
     memory: Reservation,
+    /// What is left of a row that there was no memory for. The connection can go on after that error.
+    pub unread: usize,
 }
 
 pub(crate) fn lost(error: impl std::fmt::Display) -> SqlError {
@@ -77,7 +81,8 @@ impl Connection {
         let is_tls_required = conninfo.get("sslmode").is_some_and(|mode| mode != "prefer");
         let open = async {
             let socket = dial(host, port, tls, is_tls_required).await.map_err(failed)?;
-            let mut connection = Connection { socket, received: BytesMut::new(), memory: memory.reservation() };
+            let mut connection =
+                Connection { socket, received: BytesMut::new(), memory: memory.reservation(), unread: 0 };
             connection.log_in(conninfo, name, is_walsender).await?;
             Ok(connection)
         };
@@ -136,12 +141,19 @@ impl Connection {
     /// The next message that is not only news. It is safe to cancel.
     async fn receive(&mut self) -> Result<Message> {
         loop {
+            let passed = self.unread.min(self.received.len());
+            self.received.advance(passed);
+            self.unread -= passed;
             let header = Header::parse(&self.received).map_err(|_| unexpected())?;
             let length = header.map_or(HEADER_BYTES, |header| header.len() as usize + 1);
             if self.received.len() < length {
                 // Each message keeps its buffer alive, so a buffer is filled before the next is made.
                 if self.received.capacity() < length {
-                    self.memory.require(MESSAGE_COPIES * length.max(READ_BYTES))?;
+                    let room = self.memory.require(MESSAGE_COPIES * length.max(READ_BYTES));
+                    if room.is_err() && length > LONGEST_DESCRIPTION {
+                        self.unread = length;
+                    }
+                    room?;
                     self.received.reserve(length.max(READ_BYTES) - self.received.len());
                 }
                 if self.socket.read_buf(&mut self.received).await.map_err(lost)? == 0 {

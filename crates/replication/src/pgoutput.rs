@@ -27,6 +27,8 @@ pub enum Event {
     /// It comes before a table's first change, and again whenever the table may have been altered.
     Relation(Relation),
     Row(u32, Change),
+    /// In place of a row of so many bytes, which there was no memory for.
+    TooLarge(usize),
     Truncate(Vec<u32>),
     /// The name of a type or of an origin.
     Other,

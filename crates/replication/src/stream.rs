@@ -10,7 +10,7 @@ use bytes::BufMut;
 use itertools::Itertools;
 use memory::{Account, Reservation};
 use model::catalog::Lsn;
-use model::{Result, SqlError};
+use model::{Result, SqlError, SqlState};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::time::{Instant, MissedTickBehavior};
 use tokio_util::task::AbortOnDropHandle;
@@ -102,7 +102,13 @@ impl Receiver {
                     heard = Instant::now();
                 }
                 message = self.connection.copied(), if wanted.is_none() => {
-                    let message = message?.ok_or_else(|| lost("it is shutting down"))?;
+                    let message = match message {
+                        Err(error) if error.state == SqlState::OUT_OF_MEMORY && self.connection.unread > 0 => {
+                            waiting = Some((Event::TooLarge(self.connection.unread), size_of::<Event>()));
+                            continue;
+                        }
+                        message => message?.ok_or_else(|| lost("it is shutting down"))?,
+                    };
                     let length = message.len();
                     let event = Event::decode(message)?;
                     if let Event::Keepalive { lsn, wants_reply, .. } = event {

@@ -206,7 +206,12 @@ impl<'a> Follower<'a> {
                 pending.add(change).map_err(about(&relation.name))?;
             }
             Event::Truncate(ids) => self.truncate(ids).await?,
-            Event::Row(..) | Event::Other => {}
+            Event::TooLarge(bytes) if self.batch.open.is_none() || self.batch.open != self.subscription.skip => {
+                let message = format!("there is no memory for a published row of {bytes} bytes");
+                return Err(SqlError::new(SqlState::OUT_OF_MEMORY, message)
+                    .hint("To avoid more such rows, leave the long column out of the publication."));
+            }
+            Event::Row(..) | Event::TooLarge(_) | Event::Other => {}
         }
         if self.pending.is_empty() {
             return Ok(());

@@ -106,5 +106,12 @@ async fn a_transaction_larger_than_the_coordinators_memory_is_seen_whole_or_not_
         tokio::time::sleep(std::time::Duration::from_millis(200)).await;
     }
     assert_eq!(here.value(digest).await, whole);
+
+    // One row that is too large can be skipped, though it cannot be received.
+    there.run("INSERT INTO wide VALUES (0, repeat('x', 300000000))").await;
+    assert_eq!(pair.stop("error_code").await, "53200");
+    here.run(&format!("ALTER SUBSCRIPTION s SKIP (lsn = '{}')", pair.stop("error_lsn").await)).await;
+    pair.catch_up().await;
+    assert_eq!(here.value(digest).await, whole);
     pair.cluster.status().await.assert_within_memory_caps();
 }
