@@ -86,12 +86,34 @@ A table that the publisher rewrites after the snapshot looks empty to it, so the
 | By updates of 1,000 rows, with `--changes 150000 --bulk 1` | 149,729 | 1.1 s | 3.1 s |
 | Only pgbench's, with `--bulk 0`. PostgreSQL did not reach the 50,000 that were asked for. | 29,608 | 0.6 s | 0.9 s |
 
-The first copy of 2,000,000 rows took 1.5 s. The limit was not found. Tables are written one after another, and hundreds of busy tables, or a table
-that is far larger than the page cache, have not been tried.
+The first copy of 2,000,000 rows took 1.5 s. The limit was not found. A table that is far larger than the page cache has not been tried.
+Tables are written one after another. On a development build and a busy machine, a transaction that updated, deleted and inserted in each of 300 tables
+took 18 to 25 s to arrive.
 
 A wrong first version asked for 64 KiB of free buffer before each read. A decoded value keeps its buffer alive, so each small transaction would have
 held a buffer of its own, and only its few hundred bytes would have been counted. A buffer is now filled before the next is made.
 
 `bench/robustness/faults --subscription` ran once, with six faults and four crashes of the publisher, on that build and a machine with seven runnable
 threads for each core. The subscription kept its promises. The run failed all the same, because another client gave up after 40 s on a cursor that calls
-`setval` for each row. Such cursors took up to 19 s for 300 rows in that run. Whether the subscription's commits add to that was not measured.
+`setval` for each row. Such cursors took up to 19 s for 300 rows in that run.
+
+The subscription is not the cause. `--subscription` and `--features` then ran side by side, with the same seed and six faults, and up to nine runnable
+threads for each core. Each failed that check 17 times and no other. Nine such cursors gave up with a subscription, and eight without. With no other
+clients, 300 calls took 0.05 to 0.12 s whether a subscription under pgbench was enabled or not. So the rig has yet to pass with a subscription.
+
+## What an independent review found
+
+| Trial | Result |
+| --- | --- |
+| The publisher renames a table and makes another under its name | REFRESH wrote both into one table. It now refuses. |
+| REPLICA IDENTITY FULL on the partitions, published through a root without it | It stopped for good. Such a table's rows are now matched whole. |
+| A URL after a comment, or in double quotes | Its password showed in `pg_stat_activity` or in the syntax error. |
+| A row of 300 MB | SKIP could not pass it. Its bytes are now read and dropped. |
+| FORCE ROW LEVEL SECURITY | It said that rows were missing. It now names the policy. |
+| 1,477 random transactions with changed keys, long values, duplicates, savepoints and prepared transactions | Each snapshot had the digest that its last transaction stored. |
+| The leader's host is paused | It went on after 21 s, when the publisher freed the slot. After a kill it took 5 s. |
+| Growth, a retirement and a drain, or a small close, under pgbench | The tables were equal, and the lag stayed under 6 s. |
+
+A publisher that is put back to a snapshot, and whose log has regrown, is still not noticed. The check would be to ask for the last applied transaction
+again, and compare its position and time. That sends a large one again at each reconnection, and needs another starting point once a publication is added.
+It was not built.
