@@ -101,6 +101,9 @@ The subscription is not the cause. `--subscription` and `--features` then ran si
 threads for each core. Each failed that check 17 times and no other. Nine such cursors gave up with a subscription, and eight without. With no other
 clients, 300 calls took 0.05 to 0.12 s whether a subscription under pgbench was enabled or not. So the rig has yet to pass with a subscription.
 
+A run with `--only 'cut_host leader' --faults 2`, on the same overloaded machine, failed too: other clients hung or waited up to 72 s.
+The subscription's own checks passed. It had no twin without a subscription, so its cause is not known.
+
 ## What an independent review found
 
 | Trial | Result |
