@@ -117,6 +117,6 @@ The subscription's own checks passed. It had no twin without a subscription, so 
 | The leader's host is paused | It went on after 21 s, when the publisher freed the slot. After a kill it took 5 s. |
 | Growth, a retirement and a drain, or a small close, under pgbench | The tables were equal, and the lag stayed under 6 s. |
 
-A publisher that is put back to a snapshot, and whose log has regrown, is still not noticed. The check would be to ask for the last applied transaction
-again, and compare its position and time. That sends a large one again at each reconnection, and needs another starting point once a publication is added.
-It was not built.
+A publisher that was put back to a snapshot went unnoticed once its log had regrown past the position. Its identity and timeline stay the same, and a slot also goes back after an ordinary crash, so neither tells.
+Each stream now begins with an overlap (`subscriber/src/overlap.rs`): from the last applied transaction, or from the slot's position if that is later. It must hold that transaction, with the same commit time, and no other.
+The price is that one transaction, which may be large, is sent again at a reconnection, unless it was confirmed. The overlap never reaches back past a change of the list of publications, since those had other transactions.

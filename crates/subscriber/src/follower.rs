@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use leader::LeaderHandle;
 use memory::Reservation;
 use model::catalog::{
-    Failure, FailureKind, Lsn, Progress, QualifiedName, SourcePosition, SubscribedTable, Subscription,
+    Failure, FailureKind, LastTransaction, Lsn, Progress, QualifiedName, SourcePosition, SubscribedTable, Subscription,
 };
 use model::{Result, SqlError, SqlState};
 use replication::pgoutput::{Change, Event, Relation};
@@ -20,6 +20,7 @@ use tokio::sync::Mutex;
 use crate::batch::{Batch, Search};
 use crate::confirmations::Confirmations;
 use crate::net_changes::NetChanges;
+use crate::overlap::{Finding, Overlap};
 use crate::target::Target;
 
 /// Changes are applied when they take this much, also in the middle of a transaction. That is some 100,000 short rows.
@@ -44,6 +45,11 @@ pub(crate) struct Follower<'a> {
     pub has_diverged: bool,
     /// As last committed.
     progress: Progress,
+    /// The last transaction that the stream has given, in this try or an earlier one.
+    last: Option<LastTransaction>,
+    followed_from: Option<Lsn>,
+    /// Set until the stream has come as far as the position.
+    overlap: Option<Overlap>,
     confirmations: Confirmations,
     /// These are by the source's ids.
     tables: HashMap<u32, &'a SubscribedTable>,
@@ -80,6 +86,9 @@ impl<'a> Follower<'a> {
             search,
             batch: Batch::new(Lsn(0), Instant::now()),
             has_diverged: false,
+            last: progress.last,
+            followed_from: progress.followed_from,
+            overlap: None,
             progress,
             confirmations: Confirmations::default(),
             tables: subscription.tables.iter().map(|table| (table.source, table)).collect(),
@@ -110,6 +119,9 @@ impl<'a> Follower<'a> {
                 self.batch.hurry(Instant::now());
             }
             let (event, bytes) = stream.next().await?;
+            if !self.is_new(&event)? {
+                continue;
+            }
             let is_keepalive = matches!(event, Event::Keepalive { .. });
             self.take(event, bytes).await?;
             if self.batch.open.is_none() && self.batch.is_due(self.search, Instant::now()) {
@@ -127,7 +139,7 @@ impl<'a> Follower<'a> {
         }
     }
 
-    /// Returns a stream that begins with the very next transaction, its position, and the end of the source's log.
+    /// Returns a stream that leaves out no transaction, the tables' position, and the end of the source's log.
     async fn connect(&mut self) -> Result<(Stream, SourcePosition, Lsn)> {
         let Subscription { slot, publications, .. } = &**self.subscription;
         let slot = slot.as_deref().ok_or_else(|| SqlError::internal("an enabled subscription has no slot"))?;
@@ -163,11 +175,35 @@ impl<'a> Follower<'a> {
             false => Ok(()),
         };
         check(found.confirmed)?;
-        let stream = Stream::start(source, slot, position.lsn, publications, &memory).await?;
+        if self.progress.publications != *publications {
+            // Other publications had other transactions.
+            self.last = None;
+            self.followed_from = Some(position.lsn);
+        }
+        let overlap = |confirmed: Lsn| {
+            Overlap::new(self.last.as_ref(), confirmed.max(self.followed_from.unwrap_or(confirmed)), position.lsn)
+        };
+        let (_, start) = overlap(found.confirmed);
+        let stream = Stream::start(source, slot, start, publications, &memory).await?;
         // Only now that the slot is held can nobody else move it.
         let mut witness = Source::connect_for_sql(self.subscription, &memory).await?;
-        check(witness.slot(slot).await?.ok_or_else(lost)?.confirmed)?;
+        let confirmed = witness.slot(slot).await?.ok_or_else(lost)?.confirmed;
+        check(confirmed)?;
+        self.overlap = Some(overlap(confirmed).0);
         Ok((stream, position, end.lsn))
+    }
+
+    /// False for what the tables have already. The source describes a table only once, so its description always counts.
+    fn is_new(&mut self, event: &Event) -> Result<bool> {
+        match self.overlap.as_mut().map(|overlap| overlap.take(event)) {
+            Some(Finding::Known) => return Ok(matches!(event, Event::Relation(_))),
+            Some(Finding::Diverged) => {
+                self.has_diverged = true;
+                return Err(broken("the publisher's log has gone back, and has other transactions now".to_owned()));
+            }
+            Some(Finding::Past) | None => self.overlap = None,
+        }
+        Ok(true)
     }
 
     async fn copy_tables(&mut self) -> Result<()> {
@@ -192,7 +228,10 @@ impl<'a> Follower<'a> {
         match event {
             Event::Keepalive { lsn, time, .. } => self.batch.keepalive(lsn, time),
             Event::Begin(finish) => self.batch.begin(finish, Instant::now()),
-            Event::Commit { end, time } => self.batch.commit(end, time),
+            Event::Commit { end, time } => {
+                self.last = self.batch.open.map(|finish| LastTransaction { finish, time });
+                self.batch.commit(end, time);
+            }
             Event::Relation(relation) => self.describe(relation).await?,
             Event::Row(id, change) if self.is_wanted(id).await? => {
                 // A partitioned table may have no identity though its partitions have, as with REPLICA IDENTITY FULL on each.
@@ -308,6 +347,9 @@ impl<'a> Follower<'a> {
             source_time: self.batch.source_time.or(self.progress.source_time),
             applied_time: Some(model::clock::now_micros()),
             failure: self.progress.failure.clone().filter(is_unresolved),
+            last: self.last,
+            publications: self.subscription.publications.clone(),
+            followed_from: self.followed_from,
         };
         let mut changes = vec![self.subscription.advance(&self.progress, progress.clone())];
         if has_copy {

@@ -25,6 +25,7 @@ mod batch;
 mod confirmations;
 mod follower;
 mod net_changes;
+mod overlap;
 mod target;
 mod worker;
 

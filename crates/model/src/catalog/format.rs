@@ -28,7 +28,7 @@ use crate::catalog::sequences::{
 };
 use crate::catalog::spreading::Spreading;
 use crate::catalog::subscriptions::{
-    Conninfo, Failure, FailureKind, Lsn, Progress, SourcePosition, SubscribedTable, Subscription,
+    Conninfo, Failure, FailureKind, LastTransaction, Lsn, Progress, SourcePosition, SubscribedTable, Subscription,
 };
 use crate::catalog::{
     Catalog, CatalogChange, CheckConstraint, Distribution, Index, Materialized, QualifiedName, Relation, Renumbering,
@@ -370,7 +370,12 @@ crate::formats! {
         1 => source_time: Option<i64>,
         2 => applied_time: Option<i64>,
         3 => failure: Option<Arc<Failure>>,
+        4 => last: Option<LastTransaction>,
+        5 => publications: Vec<String>,
+        6 => followed_from: Option<Lsn>,
     }
+
+    struct LastTransaction { 0 => finish: Lsn, 1 => time: i64 }
 
     newtype Lsn(u64)
     newtype Conninfo(Vec<(String, String)>)

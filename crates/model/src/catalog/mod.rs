@@ -67,7 +67,9 @@ pub use roles::{BOOTSTRAP_ROLE, Role, RoleMembership, Roles, no_such_role};
 pub use routines::{Language, Parameter, ParameterMode, Returns, Routine, SignatureType, Volatility};
 pub use sequences::{Counter, Identity, OwnedSequence, Position, Run, Sequence, SequenceOperation, SequenceOptions};
 pub use spreading::{REJECT_LOG_COLUMNS, Spreading};
-pub use subscriptions::{Conninfo, Failure, FailureKind, Lsn, Progress, SourcePosition, SubscribedTable, Subscription};
+pub use subscriptions::{
+    Conninfo, Failure, FailureKind, LastTransaction, Lsn, Progress, SourcePosition, SubscribedTable, Subscription,
+};
 pub use table_copy::CopiedTable;
 pub use translation::Translation;
 

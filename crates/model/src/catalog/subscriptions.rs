@@ -101,6 +101,19 @@ pub struct Progress {
     /// When they came to show it, by this cluster's clock.
     pub applied_time: Option<i64>,
     pub failure: Option<Arc<Failure>>,
+    /// The last transaction that `publications` gave before the position.
+    pub last: Option<LastTransaction>,
+    /// Those that were followed when the position was stored, and from where.
+    pub publications: Vec<String>,
+    pub followed_from: Option<Lsn>,
+}
+
+/// Tells one transaction of the source from any that another history could have in its place.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct LastTransaction {
+    pub finish: Lsn,
+    /// When it committed, by the source's clock.
+    pub time: i64,
 }
 
 /// The tables have every transaction that finished before `lsn`, and no other.

@@ -1,6 +1,6 @@
 """A publisher's disk is put back to a snapshot, and its log grows past the subscription's position before that connects again.
 
-The subscription must stop. It goes on instead, with a row that the publisher no longer has.
+The subscription must stop. It went on instead, with a row that the publisher no longer has.
 """
 
 import subprocess
