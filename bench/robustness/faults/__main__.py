@@ -15,6 +15,7 @@
     python bench/robustness/faults --maintenance [--old-build OLD]  # features, and drains and moves, alone and with a fault; each drain upgrades
     python bench/robustness/faults --soak 60
     python bench/robustness/faults --close '--rows 100000000 --decks 10'
+    python bench/robustness/faults --close '--rows 10000000' --full-disks     # each host is lost in turn, with every disk 90% full
 
 It needs Linux with user namespaces, `ip`, `tc`, `nft`, `strace` and /dev/fuse. Each cluster takes about one core.
 A run that fails keeps its records and its clusters' logs, and says where.
@@ -134,6 +135,7 @@ parser.add_argument("--undo", action="store_true", help="with features, and a cl
 parser.add_argument("--policies", action="store_true", help="with features, and clients of changing policies and of new databases")
 parser.add_argument("--soak", type=float, metavar="MINUTES", help="instead, one cluster under the close, loads and faults, which must not creep")
 parser.add_argument("--close", metavar="OPTIONS", help="instead, lose hosts during the close, run with these options")
+parser.add_argument("--full-disks", action="store_true", help="for --close: lose each host in turn, with every disk 90%% full")
 parser.add_argument("--stalls", metavar="PATTERN", help="instead, the scenarios of stalls.py whose names match")
 parser.add_argument("--keep", help="a new folder for the records and logs, even of a run that passes")
 parser.add_argument("--trial", help=argparse.SUPPRESS)

@@ -56,13 +56,15 @@ JOINED_ROWS = 600_000
 # Each key meets one row of `x` and one of `y`, so the sum is twice that of all the numbers.
 LONG_JOIN = f"""SELECT count(*), sum(x.n + y.n) FROM joined f JOIN joined x ON x.k = f.n * 7919 % {JOINED_ROWS} JOIN joined y ON y.k = x.n * 104729 % {JOINED_ROWS}
     WHERE length(md5(repeat((f.n + x.n + y.n)::text, 2000))) = 32"""
+# A tenth of this is room for some loads, and for no stand-in.
+FULL_DISK_BYTES = 1200 << 20
 DISKS = ["same", "empty", "old", "damaged"]
 # When one of these hits the leader, the sessions of the other coordinators must carry on. One that only half fails may hold them up for longer.
-OUTRIGHT = ["kill_process", "pause_process", "kill_host", "pause_host", "cut_host", "freeze_in_serial_insert"]
+OUTRIGHT = ["kill_process", "pause_process", "kill_host", "pause_host", "cut_host", "freeze_in_serial_insert", "lose_host_on_full_disks"]
 # A soak is dealt these only when `--only` asks, so that its seeds go on dealing the faults on record in docs/promises.md.
 BEYOND_THE_SOAK = ["block_result_port", "lose_coordinator", "hang_load_folder", "hang_logs", "fail_again_after_a_minute"]
 BEYOND_THE_SOAK += ["block_results_of_one_host", "fail_new_connections", "die_in_a_move", "damage_the_last_copy"]
-BEYOND_THE_SOAK += ["fail_in_long_join", "stay_down"]
+BEYOND_THE_SOAK += ["fail_in_long_join", "stay_down", "lose_host_on_full_disks"]
 
 
 def deck(has_relays=False, has_racks=False):
@@ -107,6 +109,7 @@ def deck(has_relays=False, has_racks=False):
         "fail_again_after_a_minute": [WORKLOADS],
         "fail_in_long_join": [["rounds", "stage"], WHOSE, ["killed", "paused", "cut off"]],
         "stay_down": [WHOSE],
+        "lose_host_on_full_disks": [WHOSE],
     }
     if has_relays:
         variants["relay_fails"] = [["select", "insert", "copy"], ["killed", "paused", "cut off", "cut from one"]]
@@ -161,6 +164,8 @@ class Fault:
         return self.random.choice(fitting)
 
     def host(self, whose):
+        if whose in self.rig.names:
+            return whose
         return HOSTS[-1] if whose == "plain" else self.having("coordinator" if whose == "leader" else "standby")["host"]
 
     def hit(self, process):
@@ -303,6 +308,17 @@ class Fault:
         with self.rig.full_disk(host) if trouble == "full" else traced(self.rig.pids(host), "fdatasync,fsync", injection):
             time.sleep(2)
             self.endure()
+
+    def lose_host_on_full_disks(self, whose):
+        """Every disk is 90% full, and stays so until the cluster is whole again. No statement may get 53100."""
+        host = self.hit_host(self.host(whose))
+        with self.rig.crowded_disks(0.9, FULL_DISK_BYTES):
+            time.sleep(2)
+            self.line["at"] = now()
+            self.rig.kill_hosts(host)
+            self.endure(at_least=10)
+            self.rig.start(host)
+            self.rig.await_health()
 
     def degraded_host(self, whose, trouble):
         """It must lose its roles and the leadership, and get none back while it is degraded."""

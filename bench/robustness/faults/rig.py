@@ -17,6 +17,7 @@ import tempfile
 import threading
 import time
 from collections import Counter
+from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
@@ -215,6 +216,18 @@ class Rig(Machines):
         yield
         (disk / "filler").unlink()
         sh(f"mount -o remount,size={DISK_SIZE} tmpfs {disk}")
+
+    @contextmanager
+    def crowded_disks(self, share_used: float, least_bytes: int) -> Iterator[None]:
+        """Shrinks every disk to fit what it holds. One that would be smaller than `least_bytes` is padded with a filler."""
+        for disk in map(self.disk, self.names):
+            used = shutil.disk_usage(disk).used
+            size = max(least_bytes, int(used / share_used))
+            sh(f"mount -o remount,size={size} tmpfs {disk} && fallocate -l {max(1, int(size * share_used) - used)} {disk}/filler")
+        yield
+        for disk in map(self.disk, self.names):
+            (disk / "filler").unlink()
+            sh(f"mount -o remount,size={DISK_SIZE} tmpfs {disk}")
 
     @contextmanager
     def read_only_disk(self, host):

@@ -6,7 +6,7 @@ use model::call::{Call, TrafficClass};
 use model::catalog::Table;
 use model::{CommitNumber, SegmentId, SegmentStamp, StorageId, TxnId};
 use protocol::{OpenTransactions, RestoreSource};
-use storage::HeldBack;
+use storage::{FileId, HeldBack};
 
 use crate::ManifestRef;
 
@@ -72,6 +72,54 @@ pub struct Room {
     pub free_bytes: u64,
     /// The most that this copy could free by giving up its history.
     pub history_bytes: u64,
+}
+
+/// Asks any copy of a segment that has no primary what it still has.
+pub struct InspectRemains {
+    pub segment: SegmentId,
+    /// The files that another copy lacks.
+    pub wanted: Vec<FileId>,
+}
+
+impl Call for InspectRemains {
+    type Reply = Remains;
+    const NAME: &'static str = "inspect_remains";
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Queries;
+}
+
+#[derive(Clone, Debug)]
+pub struct Remains {
+    pub applied: CommitNumber,
+    /// Whether it has write sets that it has yet to apply.
+    pub has_prepared: bool,
+    /// Some of the files that its manifest names and its disk lacks.
+    pub missing: Vec<FileId>,
+    /// Those of the wanted files that it could supply.
+    pub held: Vec<FileId>,
+}
+
+/// Has such a copy give its manifest to no other for a while.
+pub struct WithholdManifest {
+    pub segment: SegmentId,
+}
+
+impl Call for WithholdManifest {
+    type Reply = ();
+    const NAME: &'static str = "withhold_manifest";
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Queries;
+}
+
+/// Has such a copy move all that it has out of the way, and start again empty.
+pub struct SetAsideRemains {
+    pub segment: SegmentId,
+    /// The commit to which the cluster is going back.
+    pub commit: CommitNumber,
+}
+
+impl Call for SetAsideRemains {
+    type Reply = ();
+    const NAME: &'static str = "set_aside_remains";
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Queries;
 }
 
 /// Has a segment [prune its files](crate::Archive::prune_files).

@@ -7,12 +7,14 @@ use model::catalog::Table;
 use model::version::FormatVersion;
 use model::{ClusterId, CommitNumber, SegmentId, SegmentStamp, StorageId, TxnId};
 use protocol::{DatedCommit, HistoryUpdate, Misdating, OpenTransactions, RestoreSource};
+use storage::FileId;
 
 use crate::calls::{
     ArchiveEarly, ArchiveFiles, FilesRestored, MeasureHeldBack, PruneFiles, RestoreFiles, RestoredTable,
 };
 use crate::ownership::Marker;
 use crate::{Base, Fence, FollowFiles, Increment, ManifestRef, MeasureRoom, Record, Room, SetAsideFiles};
+use crate::{InspectRemains, Remains, SetAsideRemains, WithholdManifest};
 
 model::formats! {
     struct Marker { 0 => cluster: ClusterId }
@@ -52,6 +54,10 @@ model::formats! {
     #[since(V4)] call MeasureHeldBack { 0 => after: CommitNumber, 1 => dropped: Vec<StorageId> }
     #[since(V5)] call MeasureRoom {}
     struct Room { 0 => device: u64, 1 => free_bytes: u64, 2 => history_bytes: u64 }
+    #[since(V6)] call InspectRemains { 0 => segment: SegmentId, 1 => wanted: Vec<FileId> }
+    struct Remains { 0 => applied: CommitNumber, 1 => has_prepared: bool, 2 => missing: Vec<FileId>, 3 => held: Vec<FileId> }
+    #[since(V6)] call WithholdManifest { 0 => segment: SegmentId }
+    #[since(V6)] call SetAsideRemains { 0 => segment: SegmentId, 1 => commit: CommitNumber }
 
     #[since(V4)] call PruneFiles {
         0 => location: String,

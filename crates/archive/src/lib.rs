@@ -42,7 +42,9 @@ mod upload;
 mod verify;
 
 pub use calls::{ArchiveEarly, ArchiveFiles, FilesRestored, MeasureHeldBack, PruneFiles, RestoreFiles, RestoredTable};
-pub use calls::{FollowFiles, MeasureRoom, Room, SetAsideFiles};
+pub use calls::{
+    FollowFiles, InspectRemains, MeasureRoom, Remains, Room, SetAsideFiles, SetAsideRemains, WithholdManifest,
+};
 pub use catch_up::{CatchUp, NetChange};
 pub use fence::Fence;
 pub use log::{Base, Increment, Record, printed};

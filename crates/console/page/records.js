@@ -1,5 +1,6 @@
 // The pages of lasting records: gp_query_history, pg_stat_statements and gp_audit_log.
 
+import { disksPage } from "./disks.js";
 import { bar, bytes, count, duration, make, moment, table } from "./elements.js";
 import { stateBadge } from "./queries.js";
 
@@ -16,6 +17,7 @@ const page = (title, columns, rows) => make("section", {}, make("h2", {}, title)
 
 /** How each page is drawn, by its name in the address and in the API. */
 export const RECORDS = new Map(Object.entries({
+  disks: disksPage,
   statements: (rows) => page("The latest statements", [
     WHEN, USER, DATABASE, ["State", "", stateBadge], ["Time", "number", (row) => duration(row.elapsed_ms)], ROWS, SPILL, TEXT,
   ], rows),

@@ -49,6 +49,20 @@ const SOURCES: &[MetricGroup] = &[
         ],
     },
     MetricGroup {
+        labels: &[("host", "dfhostname"), ("device", "dfdevice")],
+        from: "gp_disk_free GROUP BY 1, 2",
+        metrics: &[
+            ("disk_total_bytes", "pg_catalog.max(total_bytes)", "The size of a disk that holds copies."),
+            ("disk_free_bytes", "pg_catalog.min(free_bytes)", "What is free on it."),
+            ("disk_loadable_bytes", "pg_catalog.min(loadable_bytes)", "What loads may take before history gives way."),
+        ],
+    },
+    MetricGroup {
+        labels: &[("schema", "schemaname"), ("table", "relname")],
+        from: "gp_largest_tables",
+        metrics: &[("table_bytes", "bytes", "The size of one of the largest tables, without its mirrors.")],
+    },
+    MetricGroup {
         labels: &[("state", "coalesce(state, 'hidden')")],
         from: "pg_stat_activity WHERE pid <> pg_catalog.pg_backend_pid() GROUP BY 1",
         metrics: &[("sessions", "pg_catalog.count(*)", "Clients that are connected.")],

@@ -32,6 +32,7 @@ const FILES: &[(&str, &str, &str)] = &[
     ("/icon.svg", "image/svg+xml", include_str!("../page/icon.svg")),
     ("/console.css", "text/css; charset=utf-8", include_str!("../page/console.css")),
     ("/console.js", SCRIPT, include_str!("../page/console.js")),
+    ("/disks.js", SCRIPT, include_str!("../page/disks.js")),
     ("/elements.js", SCRIPT, include_str!("../page/elements.js")),
     ("/map.js", SCRIPT, include_str!("../page/map.js")),
     ("/queries.js", SCRIPT, include_str!("../page/queries.js")),

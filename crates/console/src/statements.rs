@@ -18,11 +18,17 @@ pub(crate) const PROCESSES: &str = "SELECT * FROM pg_catalog.gp_segment_configur
 pub(crate) const ARCHIVE: &str =
     "SELECT *, extract(epoch FROM archived_until) AS until FROM pg_catalog.gp_stat_archive";
 
+const DISKS: &str = "SELECT 'disk' AS kind, dfhostname AS name, pg_catalog.max(total_bytes) AS total_bytes,
+        pg_catalog.min(free_bytes) AS free_bytes, pg_catalog.min(loadable_bytes) AS loadable_bytes
+    FROM pg_catalog.gp_disk_free GROUP BY dfhostname, dfdevice
+    UNION ALL SELECT 'table', pg_catalog.concat(schemaname, '.', relname), bytes, NULL, NULL FROM pg_catalog.gp_largest_tables
+    ORDER BY free_bytes, total_bytes DESC, name LIMIT 2000";
+
 /// The setting that lists the digests of the console's statements. No statement could hold its own digest.
 pub(crate) fn own_digests() -> String {
     let fixed = [USER, PROCESSES, ARCHIVE].map(String::from);
     let composed = [queries(), active_sessions(), failovers(), locks(), moves(), query(0), nodes(0), is_open(0)];
-    let records = ["statements", "totals", "audit"].into_iter().filter_map(records);
+    let records = ["statements", "totals", "audit", "disks"].into_iter().filter_map(records);
     let all = fixed.into_iter().chain(composed).chain(records).chain(crate::metrics::statements());
     let digests: Vec<_> = all.map(|sql| BASE64_STANDARD.encode(Md5::digest(sql))).collect();
     format!("console.statements={}", digests.join(","))
@@ -107,6 +113,7 @@ pub(crate) fn records(page: &str) -> Option<String> {
              FROM pg_catalog.pg_stat_statements ORDER BY total_exec_time DESC LIMIT {MAX_EVENTS}"
         )),
         "audit" => Some(audit(&query)),
+        "disks" => Some(DISKS.to_owned()),
         _ => None,
     }
 }

@@ -16,7 +16,7 @@ use model::call::{Call, TrafficClass};
 use model::config::{ConfigDigest, FOUNDING_LAYOUT_VERSION};
 use model::version::FormatVersion;
 use model::{CoordinatorId, Epoch, HostId, Result, SegmentId, Slot, SqlError, codec};
-use protocol::{ClusterLayout, ClusterState, Command, Member, Place, TimeoutScale, Watermark};
+use protocol::{ClusterLayout, ClusterSpace, ClusterState, Command, Member, Place, TimeoutScale, Watermark};
 use tokio::time::{Instant, timeout};
 
 use crate::archiving::ArchiveStatus;
@@ -114,6 +114,8 @@ pub struct ClusterStatus {
     pub damaged_tables: Vec<DamagedTable>,
     pub backfills: Vec<(SegmentId, Place, protocol::BackfillProgress)>,
     pub spreading: Option<crate::SpreadingStatus>,
+    /// `None` from a build that does not budget it.
+    pub space: Option<ClusterSpace>,
 }
 
 /// A table that has a damaged file in one copy of a segment.
@@ -354,6 +356,7 @@ impl Leader {
             damaged_tables: self.damaged_tables(state),
             backfills: self.heartbeats.backfills(state),
             spreading: self.spreading_status(),
+            space: Some(self.heartbeats.space(state)),
         })
     }
 

@@ -16,7 +16,7 @@ use futures::future::try_join_all;
 use model::catalog::{Partitioning, Table};
 use model::version::{self, FormatVersion};
 use model::{CommitNumber, LockMode, Lockable, ObjectId, OwnWrites, Result, SegmentId, SqlError, SqlState};
-use model::{StatementNumber, StorageId, TxnId};
+use model::{DiskSpace, StatementNumber, StorageId, TxnId};
 use protocol::Compact;
 use rand::seq::SliceRandom;
 use roaring::RoaringBitmap;
@@ -35,6 +35,8 @@ const LOCK_TIMEOUT: Duration = Duration::from_secs(30);
 const GAP_TIMEOUT: Duration = Duration::from_millis(100);
 /// A sort whose temporary files do not fit would otherwise fill the disk again every second.
 const REST_AFTER_FULL_DISK: Duration = Duration::from_secs(600);
+/// On a full disk, a step needs the room of the files that the last one replaced. Those go once the horizon has passed it.
+const ROOM_TIMEOUT: Duration = Duration::from_secs(15);
 /// Keeps VACUUM from chasing a table that is being written for ever.
 const MAX_ROUNDS: usize = 64;
 const THE_STATEMENT: StatementNumber = StatementNumber(0);
@@ -76,8 +78,8 @@ impl Caller {
 /// What one step of compaction did.
 #[derive(Default)]
 struct Step {
-    /// The segments that rewrote something.
-    rewritten: BTreeSet<SegmentId>,
+    /// The segments that rewrote something, or had to leave their turn at a disk to another.
+    unfinished: BTreeSet<SegmentId>,
     /// Whether an UPDATE or a DELETE may have committed while they worked.
     has_raced: bool,
 }
@@ -99,7 +101,7 @@ impl Leader {
                     Err(error) if error.state == SqlState::DEADLOCK_DETECTED && caller.session.is_none() => continue,
                     step => step?,
                 };
-                segments = step.rewritten;
+                segments = step.unfinished;
                 locks_first = step.has_raced;
             }
         }
@@ -112,14 +114,15 @@ impl Leader {
             let mut segments = segments_of(table);
             for _ in 0..MAX_ROUNDS {
                 if !segments.is_empty() {
-                    segments = match self.compact_once(table.id, storage, &segments, Effort::Vacuum, caller).await {
+                    segments = match self.compact_when_room(table.id, storage, &segments, Effort::Vacuum, caller).await
+                    {
                         // PostgreSQL's VACUUM too leaves what an open transaction is using.
                         Err(error)
                             if [SqlState::DEADLOCK_DETECTED, SqlState::LOCK_NOT_AVAILABLE].contains(&error.state) =>
                         {
                             break;
                         }
-                        step => step?.rewritten,
+                        step => step?.unfinished,
                     };
                 }
             }
@@ -137,7 +140,7 @@ impl Leader {
         before: TxnId,
     ) -> Result<BTreeSet<SegmentId>> {
         let caller = Caller { session: None, timeout: Some(LOCK_TIMEOUT) };
-        Ok(self.compact_once(table, storage, segments, Effort::Purge(before), caller).await?.rewritten)
+        Ok(self.compact_when_room(table, storage, segments, Effort::Purge(before), caller).await?.unfinished)
     }
 
     pub(crate) async fn compact_untidy_tables(self: &Arc<Self>) {
@@ -219,7 +222,7 @@ impl Leader {
                 && self
                     .compact_once(table.id, storage, &segments, Effort::Background, Caller::default())
                     .await?
-                    .rewritten
+                    .unfinished
                     .is_empty()
             {
                 done.insert(storage);
@@ -291,6 +294,25 @@ impl Leader {
         transaction
     }
 
+    async fn compact_when_room(
+        self: &Arc<Self>,
+        table: ObjectId,
+        storage: StorageId,
+        segments: &BTreeSet<SegmentId>,
+        effort: Effort,
+        caller: Caller,
+    ) -> Result<Step> {
+        let began = Instant::now();
+        loop {
+            match self.compact_once(table, storage, segments, effort, caller).await {
+                Err(error) if error.state == SqlState::DISK_FULL && began.elapsed() < ROOM_TIMEOUT => {
+                    tokio::time::sleep(INTERVAL).await;
+                }
+                step => return step,
+            }
+        }
+    }
+
     /// Takes one step in compacting a partition.
     async fn compact_once(
         self: &Arc<Self>,
@@ -329,11 +351,20 @@ impl Leader {
             [vec![named.unwrap_or(table.id)], named.map_or(Vec::new(), |id| snapshot.catalog().ancestors(id))];
         // The segments have no use for the other partitions, which may be thousands.
         let table = &Arc::new(Table { partitioning: Partitioning::single(storage), ..Table::clone(table) });
-        let rewrites =
-            segments.iter().map(|segment| self.rewrite(*segment, table, storage, &snapshot, transaction.id(), effort));
-        let rewritten: BTreeSet<_> = try_join_all(rewrites).await?.into_iter().flatten().collect();
-        if rewritten.is_empty() {
-            return Ok(Step::default());
+        // In no fixed order, so that a segment whose step never fits cannot keep the others from theirs.
+        let mut waiting: Vec<_> = segments.iter().copied().collect();
+        waiting.shuffle(&mut rand::rng());
+        let mut rewritten = BTreeSet::new();
+        while rewritten.is_empty() {
+            let turns = self.heartbeats.next_to_rewrite(&self.applied().state, &waiting);
+            if turns.is_empty() {
+                return Ok(Step::default());
+            }
+            let asked: HashSet<_> = turns.iter().map(|(segment, _)| *segment).collect();
+            waiting.retain(|segment| !asked.contains(segment));
+            let rewrites =
+                turns.into_iter().map(|turn| self.rewrite(turn, table, storage, &snapshot, transaction.id(), effort));
+            rewritten.extend(try_join_all(rewrites).await?.into_iter().flatten());
         }
         transaction.is_compaction = true;
         transaction.may_have_sorted = !table.clustering_key().is_empty();
@@ -347,13 +378,13 @@ impl Leader {
         let has_raced = may_have_announced(modified_tables, &lock_names.concat());
         let writes = rewritten.iter().map(|segment| (*segment, RoaringBitmap::from([THE_STATEMENT.0]))).collect();
         transaction.commit(Changes { writes, storages: vec![storage], catalog: Vec::new() }).await?;
-        Ok(Step { rewritten, has_raced })
+        Ok(Step { unfinished: rewritten.into_iter().chain(waiting).collect(), has_raced })
     }
 
     /// Returns the segment if it wrote anything.
     async fn rewrite(
         &self,
-        segment: SegmentId,
+        (segment, fuller_disk): (SegmentId, Option<DiskSpace>),
         table: &Arc<Table>,
         storage: StorageId,
         snapshot: &Snapshot,
@@ -365,6 +396,7 @@ impl Leader {
         let call = Compact {
             table: table.clone(),
             storage,
+            fuller_disk,
             stamp: snapshot.stamp(segment, &route, Some(own)),
             thorough: matches!(effort, Effort::Vacuum | Effort::Purge(_)),
             sort_before: match effort {

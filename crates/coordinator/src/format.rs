@@ -103,6 +103,7 @@ model::formats! {
         #[skippable(V4)] 20 => damaged_tables: Vec<DamagedTable>,
         #[advisory(V4)] 30 => spreading: Option<SpreadingStatus>,
         #[skippable(V4)] 31 => backfills: Vec<(SegmentId, Place, protocol::BackfillProgress)>,
+        #[skippable(V6)] 23 => space: Option<protocol::ClusterSpace>,
         #[skippable(V5)] 44 => is_being_replaced: bool,
         #[advisory(V4)] 45 => archive: Option<ArchiveStatus>,
         #[advisory(V4)] 46 => restoring_from: Option<String>,

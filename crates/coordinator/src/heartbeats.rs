@@ -11,11 +11,11 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use model::call::Call;
-use model::{CommitNumber, CoordinatorId, Epoch, HostId, SegmentId, StorageId};
+use model::{CommitNumber, CoordinatorId, DiskSpace, Epoch, HostId, SegmentId, StorageId};
 use parking_lot::Mutex;
 use protocol::{
-    ClusterState, Command, CopyAhead, Declined, FailureDetector, HEARTBEAT, Heartbeat, Member, MemberHosts, Outage,
-    Place, ReadBalancer, Report, TimeoutScale, Watermark, WriteGate,
+    ClusterSpace, ClusterState, Command, CopyAhead, Declined, FailureDetector, HEARTBEAT, Heartbeat, Member,
+    MemberHosts, Outage, Place, ReadBalancer, Report, TimeoutScale, Watermark, WriteGate,
 };
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
@@ -119,6 +119,14 @@ impl HeartbeatDriver {
     /// Whether the copy has applied no commit, by its last report.
     pub fn is_empty(&self, (segment, place): CopyId) -> bool {
         self.detector.lock().last_report(segment, place).is_some_and(|report| report.applied.0 == 0)
+    }
+
+    pub fn space(&self, state: &ClusterState) -> ClusterSpace {
+        self.detector.lock().space(state)
+    }
+
+    pub fn next_to_rewrite(&self, state: &ClusterState, segments: &[SegmentId]) -> Vec<(SegmentId, Option<DiskSpace>)> {
+        self.detector.lock().next_to_rewrite(state, segments)
     }
 
     pub fn has_answered_since(&self, copy: CopyId, since: Instant) -> bool {

@@ -57,6 +57,7 @@ mod locks;
 mod promotion;
 mod raft;
 mod rebalance;
+mod remains;
 mod restoring;
 mod rollback;
 mod roster_file;

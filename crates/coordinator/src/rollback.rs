@@ -5,7 +5,8 @@
 //! empty the cluster and begin the lost segments anew, which go on to fetch their files.
 //!
 //! Invariant: no table is dropped until every object that replaces it has been read and found sound, and there is
-//! room for them. A segment is begun anew only if every one of its copies answers, and has no commit.
+//! room for them. A segment is begun anew only if every one of its copies answers, and has no commit. `remains`
+//! empties the copies that are old or half built.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -92,7 +93,7 @@ impl Leader {
                 (source.clone(), lost.clone())
             }
             _ => {
-                let lost = self.lost_segments(state)?;
+                let lost = self.lost_segments(state).await?;
                 let (archive, _) = self.open_archive(&self.archive_state()?).await?;
                 (archive.locate(None).await?, lost)
             }
@@ -105,14 +106,14 @@ impl Leader {
         })
     }
 
-    fn lost_segments(&self, state: &ClusterState) -> Result<Vec<SegmentId>> {
+    async fn lost_segments(&self, state: &ClusterState) -> Result<Vec<SegmentId>> {
         let mut lost = Vec::new();
         for segment in state.layout().segment_ids() {
             match state.membership(segment).primary {
                 Some(primary) if self.heartbeats.is_answering(segment, primary) => {}
                 // If it has never had a commit, an empty copy is whole.
                 None if state.last_commit(segment).0 > 0 => {
-                    self.check_is_destroyed(state, segment)?;
+                    self.check_is_destroyed(state, segment).await?;
                     lost.push(segment);
                 }
                 _ => return Err(refusal(format!("segment {segment} is failing over")).hint("Try again in a moment.")),
@@ -123,21 +124,6 @@ impl Leader {
                 .hint("To take back a mistake, read the table as of a time before it, or restore it."));
         }
         Ok(lost)
-    }
-
-    fn check_is_destroyed(&self, state: &ClusterState, segment: SegmentId) -> Result<()> {
-        for &place in &state.membership(segment).copies {
-            let copy = format!("the copy of segment {segment} on {}", state.layout().host(place.host).name);
-            if !self.heartbeats.answered_last_call((segment, place)) {
-                return Err(refusal(format!("{copy} does not answer, and may still have every commit"))
-                    .hint("Start that host, with an empty disk if its own is destroyed."));
-            }
-            if !self.heartbeats.is_empty((segment, place)) {
-                return Err(refusal(format!("{copy} is not whole, but is not empty either"))
-                    .hint("Stop that host, move the copy's folder elsewhere, and start it again. `status` names it."));
-            }
-        }
-        Ok(())
     }
 
     /// Takes the next step of a rollback that has not yet emptied the cluster.
@@ -185,7 +171,8 @@ impl Leader {
         let mut disks = BTreeMap::new();
         for (segment, place, room) in rooms.into_iter().flatten() {
             let (needed, available) = disks.entry((place.host, room.device)).or_insert((0, room.free_bytes));
-            *needed += lost.get(&segment).unwrap_or(&0);
+            // A stand-in gets no role, and is dropped.
+            *needed += lost.get(&segment).filter(|_| state.membership(segment).rank(place) < 2).unwrap_or(&0);
             *available += room.history_bytes;
         }
         let Some(((host, _), (needed, available))) =
@@ -218,7 +205,7 @@ impl Leader {
         try_join_all(self.layout().segment_ids().filter(|segment| !lost.contains(segment)).map(set_aside)).await?;
         let state = &self.applied().state;
         for segment in lost.iter().filter(|segment| state.membership(**segment).primary.is_none()) {
-            self.check_is_destroyed(state, *segment)?;
+            self.set_aside_remains(*segment, restore.source.commit).await?;
         }
         tracing::warn!("rolling the cluster back to {:?}", restore.source);
         self.commit_step(self.begin(), restore, RestoreStep::Clear, Changes::default(), None).await?;

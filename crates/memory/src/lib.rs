@@ -88,7 +88,6 @@ pub use refusal::{refusable, sharing_state};
 pub use request_cost::{USUAL_REQUEST_COST_BYTES, is_disk_congested, request_cost_bytes};
 pub use service::Service;
 pub use spill::{SpillBlocks, SpillFile, SpillPages, SpillQueue, SpillReader, SpillWriter};
-pub use spill_quota::KEPT_FOR_LOGS_BYTES;
 pub use stack::trim_stack;
 pub use step::{HUGE_BYTES, OVERSIZE_BYTES, make_room};
 pub use turns::allow_turns;

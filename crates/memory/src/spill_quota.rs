@@ -12,15 +12,13 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Weak};
 
-use model::{Result, SqlError, SqlState};
+use model::{Claim, DiskSpace, Result, SqlError, SqlState};
 use parking_lot::Mutex;
 
 use crate::spill_area::SpillArea;
 use crate::spill_extents::Backing;
 use crate::{FileRange, REQUEST_BYTES, Service, charge_to_process, page_cache, step};
 
-/// Neither temporary files nor data files take the last of a disk. Without their logs, the coordinators would stop.
-pub const KEPT_FOR_LOGS_BYTES: u64 = 32 << 20;
 /// The disk's free space is looked at each time that temporary files have grown by this much.
 const QUOTA_STRIDE: u64 = 256 << 10;
 const DISK_BLOCK_BYTES: u64 = 4096;
@@ -122,9 +120,11 @@ impl TemporaryFile {
         let outcome = charge_to_process(|| {
             let _turn = area.quota.turn.lock();
             let disk = area.read(|| nix::sys::statvfs::statvfs(&area.dir).map_err(io::Error::from))?;
-            let free_bytes = disk.blocks_available() * disk.fragment_size();
+            let [free_bytes, total_bytes] =
+                [disk.blocks_available(), disk.blocks()].map(|it| it * disk.fragment_size());
+            let room = DiskSpace { free_bytes, total_bytes, ..DiskSpace::default() }.room_for(Claim::Load);
             self.check()?;
-            area.quota.enforce(*account, free_bytes.saturating_sub(KEPT_FOR_LOGS_BYTES + more))
+            area.quota.enforce(*account, room.saturating_sub(more))
         });
         // Otherwise the next writer would find the stride crossed, and not look.
         outcome.inspect_err(|_| self.uncount(more))

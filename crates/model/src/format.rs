@@ -11,6 +11,7 @@ use crate::archive_settings::ArchiveSettings;
 use crate::codec::{Budget, DecodeError, Decoder, EncodeError, Encoder, Format, Sampler, Write, array_length};
 use crate::config::{COORDINATORS, ConfigDigest, Generations};
 use crate::dictionary::DictionaryValues;
+use crate::disk_space::DiskSpace;
 use crate::error::{Fields, Retry, SqlError, SqlState, Subject};
 use crate::ids::{QueryId, Site};
 use crate::numeric::{Long, Numeric};
@@ -28,6 +29,7 @@ crate::formats! {
     newtype ByteSize(u64)
     struct ArchiveSettings { 0 => location: String, 1 => keep_days: u32, 2 => hold_back: ByteSize }
     newtype ConfigDigest(u64)
+    struct DiskSpace { 0 => device: u64, 1 => free_bytes: u64, 2 => total_bytes: u64 }
     newtype Generations([u32; COORDINATORS])
     newtype SqlState([u8; 5])
     newtype SqlError(Box<Fields>)

@@ -12,6 +12,7 @@ pub mod config;
 pub mod copying;
 pub mod dictionary;
 pub mod directory;
+mod disk_space;
 pub mod distribution;
 mod error;
 mod format;
@@ -39,6 +40,7 @@ pub mod xxh3;
 
 pub use batch::Batch;
 pub use byte_size::ByteSize;
+pub use disk_space::{Claim, DiskSpace, KEPT_FOR_LOGS_BYTES};
 pub use error::{Position, Result, Retry, SqlError, SqlState, Subject};
 pub use ids::*;
 pub use lock::{LockMode, Lockable};

@@ -16,7 +16,7 @@ use crate::logbook::copies::{CopyBook, HandOverLogbook, ListChunks, ReadChunk};
 use crate::logbook::{Action, ActionKind, Actor, Book, Entry, Event as LoggedEvent, Execution, Outcome, RecordedQuery};
 use crate::metrics::{Process, ProcessKind};
 use crate::peers::{GetQueryTotals, ListQueries, ListSessions, SessionStatus, Signal, SignalSession};
-use crate::status::{GetLiveStatus, LiveStatus};
+use crate::status::{GetLiveStatus, ListLargestTables, LiveStatus};
 
 model::formats! {
     struct Process {
@@ -33,6 +33,7 @@ model::formats! {
     }
 
     call GetLiveStatus {}
+    #[since(V6)] call ListLargestTables {}
 
     struct LiveStatus {
         0 => processes: Vec<Process>,

@@ -28,4 +28,4 @@ pub use interrupt::{Guard, Handle};
 pub use metrics::{Monitor, Process, ProcessKind, TableSize};
 pub use peers::{ListQueries, SessionStatus, Signal};
 pub use sessions::SessionRegistry;
-pub use status::{GetLiveStatus, LiveStatus};
+pub use status::{GetLiveStatus, ListLargestTables, LiveStatus};

@@ -28,6 +28,16 @@ impl Call for GetLiveStatus {
     const CANCELLABLE: bool = true;
 }
 
+/// Sent to the same place. The reply has some tables' names and their bytes on the primaries, the largest first.
+pub struct ListLargestTables;
+
+impl Call for ListLargestTables {
+    type Reply = Vec<(String, u64)>;
+    const NAME: &'static str = "largest_tables";
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Queries;
+    const CANCELLABLE: bool = true;
+}
+
 pub struct LiveStatus {
     pub processes: Vec<Process>,
     pub sessions: usize,

@@ -9,8 +9,8 @@ use model::codec::{Budget, DecodeError, Decoder, EncodeError, Encoder, Format, S
 use model::config::ArchiveSettings;
 use model::version::FormatVersion;
 use model::{
-    ClusterId, CommitNumber, CoordinatorId, Epoch, HostId, SegmentId, SegmentStamp, Slot, SqlError, StorageId, Term,
-    TxnId,
+    ClusterId, CommitNumber, CoordinatorId, DiskSpace, Epoch, HostId, SegmentId, SegmentStamp, Slot, SqlError,
+    StorageId, Term, TxnId,
 };
 use roaring::RoaringBitmap;
 
@@ -24,6 +24,7 @@ use crate::messages::{
 };
 use crate::outcomes::{Outcomes, TxnStatus};
 use crate::probes::ProbeTarget;
+use crate::space::{ClusterSpace, CopySpace};
 use crate::state::history_update::{Erasure, HistoryLoss, HistoryUpdate, TableDrop};
 use crate::state::layout_changes::LayoutChange;
 use crate::state::misdating::{Misdated, Misdating};
@@ -115,6 +116,7 @@ model::formats! {
         9 => version: FormatVersion,
         10 => defers_backfill: bool,
         #[skippable(V3)] 11 => unlinked: Vec<CoordinatorId>,
+        #[skippable(V6)] 23 => wanted_free_bytes: u64,
         #[since(V2)] 84 => digests: Vec<(CommitNumber, WriteSetDigest)>,
         #[since(V4)] 85 => history: Option<HistoryOrder>,
     }
@@ -163,6 +165,16 @@ model::formats! {
         #[skippable(V4)] 70 => has_separate_disk: bool,
         #[skippable(V5)] 71 => damage_digest: Option<u32>,
         #[skippable(V5)] 77 => owes_open_work: bool,
+        #[skippable(V6)] 23 => space: Option<CopySpace>,
+    }
+
+    struct CopySpace { 0 => disk: DiskSpace, 1 => stored_bytes: u64, 2 => missing_bytes: u64, 3 => history_bytes: u64 }
+
+    struct ClusterSpace {
+        0 => disks: Vec<(HostId, DiskSpace)>,
+        1 => room: Vec<(HostId, u64)>,
+        2 => segment_bytes: Vec<u64>,
+        3 => unfillable: Vec<(SegmentId, HostId)>,
     }
 
     struct BackfillProgress { 0 => bytes_left: u64, 1 => bytes_per_second: u64 }
@@ -188,6 +200,7 @@ model::formats! {
         2 => stamp: SegmentStamp,
         3 => thorough: bool,
         #[since(V2)] 4 => sort_before: Option<TxnId>,
+        #[skippable(V6)] 5 => fuller_disk: Option<DiskSpace>,
     }
 
     struct Outcomes { 0 => committed: OrdSet<TxnId>, 1 => forgotten_through: Option<TxnId> }

@@ -6,10 +6,10 @@ use std::time::Duration;
 use model::call::{Call, TrafficClass};
 use model::catalog::Table;
 use model::version::FormatVersion;
-use model::{CommitNumber, CoordinatorId, Epoch, HostId, SegmentId, SegmentStamp, StorageId, Term, TxnId};
+use model::{CommitNumber, CoordinatorId, DiskSpace, Epoch, HostId, SegmentId, SegmentStamp, StorageId, Term, TxnId};
 use roaring::RoaringBitmap;
 
-use crate::{FailedDial, Incarnation, Membership, ProbePlan, TermRecord, Watermark, WriteSetDigest};
+use crate::{CopySpace, FailedDial, Incarnation, Membership, ProbePlan, TermRecord, Watermark, WriteSetDigest};
 
 /// The heartbeat: everything that the log says about one segment.
 ///
@@ -38,9 +38,11 @@ pub struct Heartbeat {
     pub history: Option<crate::HistoryOrder>,
     /// The cluster version.
     pub version: FormatVersion,
-    /// Whether this copy stands in for one that will soon be back, and so should not fetch old files yet. This
-    /// is advice and not a fact, and the next heartbeat replaces it.
+    /// Whether this copy should not fetch old files yet: they would not fit, or it stands in for one that will soon be back.
+    /// This is advice and not a fact, and the next heartbeat replaces it.
     pub defers_backfill: bool,
+    /// The copy gives up history while its disk has less free, for the sake of a copy that is being filled. This is advice too.
+    pub wanted_free_bytes: u64,
     /// Sent only to a copy whose last report was of another layout.
     pub probes: Option<ProbePlan>,
     /// The coordinators that have no link to the leader, and whose jobs are to end. The next heartbeat replaces this too.
@@ -110,7 +112,7 @@ pub struct Report {
     /// A digest of the ids of its damaged files, if it is suspect for those alone.
     pub damage_digest: Option<u32>,
     pub sweep: u64,
-    /// How long its own disk has been stuck, full or failing.
+    /// How long its own disk has been stuck, failing, or too full even for its log.
     pub disk_stall: Duration,
     /// How long its flushes have all been slow, by their sum. One that is under way counts.
     pub slow_streak: Duration,
@@ -154,6 +156,8 @@ pub struct Report {
     /// Whether it is a primary that has yet to send this epoch's mirror what open transactions did earlier.
     pub owes_open_work: bool,
     pub backfill: Option<BackfillProgress>,
+    /// It may be a second old. `None` from a build that does not measure it.
+    pub space: Option<CopySpace>,
 }
 
 /// How far a copy is in fetching the files that it lacks.
@@ -217,6 +221,8 @@ pub struct Compact {
     /// For CLUSTER: sort completely what the transactions before this one wrote, and do nothing else. With `thorough`,
     /// which only the mover combines it with: rewrite those of their files that have lost rows.
     pub sort_before: Option<TxnId>,
+    /// The disk of the member that has less room. The new files must fit on both.
+    pub fuller_disk: Option<DiskSpace>,
 }
 
 impl Call for Compact {

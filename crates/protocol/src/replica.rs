@@ -50,12 +50,14 @@ pub struct Replica {
     membership: Membership,
     outdated_in_a_row: u32,
     ended: EndedTransactions,
+    /// The last commit and the open transactions of the earliest heartbeat whose end the store has yet to reach.
+    unreached: Option<(CommitNumber, OpenTransactions)>,
 }
 
 impl Replica {
     pub fn new(me: Member) -> Replica {
         let ended = EndedTransactions::default();
-        Replica { me, term: Term(0), membership: Membership::default(), outdated_in_a_row: 0, ended }
+        Replica { me, term: Term(0), membership: Membership::default(), outdated_in_a_row: 0, ended, unreached: None }
     }
 
     pub fn me(&self) -> Member {
@@ -123,8 +125,21 @@ impl Replica {
         // Until the copy has applied the whole chain, an ended transaction may be a commit that it still needs.
         if store.applied() >= heartbeat.last_commit() {
             store.discard_ended(&heartbeat.open);
+            self.unreached = None;
+        } else {
+            self.follow_from_behind(heartbeat, store);
         }
         Ok(store.applied() == heartbeat.last_commit())
+    }
+
+    /// A copy without a role never reaches the latest heartbeat of a busy segment, but may need the room of its old files
+    /// in order to catch up. So it follows an earlier heartbeat once it has reached that one's end, as if that had come late.
+    fn follow_from_behind(&mut self, heartbeat: &Heartbeat, store: &mut impl CommitStore) {
+        self.unreached.take_if(|(_, open)| open.term != heartbeat.open.term);
+        if let Some((_, open)) = self.unreached.take_if(|(end, _)| store.applied() >= *end) {
+            store.discard_ended(&open);
+        }
+        self.unreached.get_or_insert_with(|| (heartbeat.last_commit(), heartbeat.open.clone()));
     }
 
     /// Whether the copy has missed commits and must take its manifest from another. Any that is at the epoch's base or

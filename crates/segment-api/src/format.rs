@@ -4,7 +4,7 @@ use std::time::SystemTime;
 
 use columnar::Sketch;
 use model::call::Address;
-use model::{SegmentStamp, StorageId};
+use model::{DiskSpace, SegmentStamp, StorageId};
 
 use crate::calls::{Describe, Description, ListFiles, Measure, SliceSize};
 use crate::health::{Backfill, GetProcessHealth, Integrity, ProcessHealth};
@@ -30,6 +30,7 @@ model::formats! {
         3 => backfill: Option<Backfill>,
         4 => integrity: Option<Integrity>,
         #[advisory(V4)] 85 => history_bytes: Option<u64>,
+        #[skippable(V6)] 23 => disk: Option<DiskSpace>,
     }
 
     struct Integrity {

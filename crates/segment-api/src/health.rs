@@ -3,6 +3,7 @@
 use std::time::SystemTime;
 
 use memory::Broker;
+use model::DiskSpace;
 use model::call::{Call, TrafficClass};
 use serde::Serialize;
 
@@ -28,6 +29,8 @@ pub struct ProcessHealth {
     pub integrity: Option<Integrity>,
     /// What its undo log takes on disk. `None` for a coordinator.
     pub history_bytes: Option<u64>,
+    /// The disk that holds its folder. `None` for a coordinator.
+    pub disk: Option<DiskSpace>,
 }
 
 /// What a copy knows of damage to its folder.
@@ -68,6 +71,7 @@ impl ProcessHealth {
             backfill: None,
             integrity: None,
             history_bytes: None,
+            disk: None,
         }
     }
 }

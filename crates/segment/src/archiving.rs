@@ -1,11 +1,9 @@
 //! A segment's share of writing and pruning the archive. The mirror does it if the primary cannot reach the archive.
 
-use std::os::unix::fs::MetadataExt;
-use std::path::PathBuf;
 use std::sync::Arc;
 
 use archive::{Archive, ArchiveEarly, ArchiveFiles, ManifestRef, MeasureHeldBack, PruneFiles, Room};
-use model::{Result, SqlState};
+use model::{Claim, Result, SqlState};
 use parking_lot::Mutex;
 use storage::{Condition, FileRecord, HeldBack};
 
@@ -68,13 +66,13 @@ pub async fn measure_held_back(server: Arc<Server>, call: MeasureHeldBack) -> Re
     blocking(move || Ok(server.store.held_back(call.after, &call.dropped))).await
 }
 
-/// `dir` is the copy's folder.
-pub async fn measure_room(server: Arc<Server>, dir: PathBuf) -> Result<Room> {
+pub async fn measure_room(server: Arc<Server>) -> Result<Room> {
     blocking(move || {
         let files = server.store.files();
+        let disk = files.disk_space()?;
         Ok(Room {
-            device: dir.metadata()?.dev(),
-            free_bytes: files.free_bytes()?.saturating_sub(memory::KEPT_FOR_LOGS_BYTES),
+            device: disk.device,
+            free_bytes: disk.room_for(Claim::Load),
             history_bytes: files.undo_log().usage().bytes,
         })
     })

@@ -25,7 +25,7 @@ use crate::statements::SegmentTables;
 static TURN: Semaphore = Semaphore::const_new(1);
 
 pub async fn compact(server: Arc<Server>, broker: Arc<Broker>, call: Compact) -> Result<bool> {
-    let Compact { table, storage, stamp, thorough, sort_before } = call;
+    let Compact { table, storage, stamp, thorough, sort_before, fuller_disk: disk } = call;
     let turn = TURN.acquire().await;
     let tables = SegmentTables::at(&server, stamp).await?;
     let cancelled = CancellationToken::new();
@@ -38,7 +38,7 @@ pub async fn compact(server: Arc<Server>, broker: Arc<Broker>, call: Compact) ->
         let rewrites_old_files =
             !thorough && server.old_files.is_step_due() && server.store.storages_to_rewrite().contains(&storage);
         let goal =
-            Goal { columns: &numbers, indexed: &options.indexed, key, thorough, sort_before, rewrites_old_files };
+            Goal { columns: &numbers, indexed: &options.indexed, key, thorough, sort_before, rewrites_old_files, disk };
         let Some(files) = tables.statement.begin_compaction(storage, &goal)? else { return Ok(false) };
         if files.iter().any(|file| storage::is_old(&file.summary)) {
             server.old_files.note_step(files.iter().map(|file| file.summary.bytes).sum());

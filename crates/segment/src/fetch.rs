@@ -15,7 +15,7 @@ use bytes::Bytes;
 use futures::future::{BoxFuture, Shared};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use model::call::TrafficClass;
-use model::{Result, SqlError, SqlState};
+use model::{Claim, Result, SqlError, SqlState};
 use parking_lot::Mutex;
 use protocol::Place;
 use storage::{Draft, FileId, FileRecord, Recovered, Store};
@@ -81,14 +81,14 @@ impl Fetcher {
     }
 
     /// Starts to fetch a file, or joins the transfer that already has.
-    pub fn fetch(self: &Arc<Self>, file: &Arc<FileRecord>, urgency: Urgency) -> Transfer {
+    pub fn fetch(self: &Arc<Self>, file: &Arc<FileRecord>, urgency: Urgency, claim: Claim) -> Transfer {
         let start = || {
             let fetcher = self.clone();
             let file = file.clone();
             let is_urgent = Arc::new(AtomicBool::new(urgency == Urgency::Commit));
             let flag = is_urgent.clone();
             let task = tokio::spawn(async move {
-                let result = fetcher.fetch_from_any(&file, urgency, &flag).await;
+                let result = fetcher.fetch_from_any(&file, urgency, claim, &flag).await;
                 fetcher.under_way.lock().remove(&file.id);
                 result
             });
@@ -114,7 +114,7 @@ impl Fetcher {
     }
 
     async fn read_manifest(&self, place: Place) -> Result<Option<Recovered>> {
-        let mut draft = self.new_draft().await?;
+        let mut draft = self.new_draft(Claim::Rewrite).await?;
         let mut pieces = pin!(stripes::read(|piece| self.peers.log_piece(place, piece)));
         while let Some(piece) = pieces.try_next().await? {
             draft = self.append(draft, piece).await?;
@@ -123,7 +123,13 @@ impl Fetcher {
         blocking(move || Recovered::from_log(draft.path(), &store)).await
     }
 
-    async fn fetch_from_any(&self, file: &FileRecord, urgency: Urgency, is_urgent: &AtomicBool) -> Result<()> {
+    async fn fetch_from_any(
+        &self,
+        file: &FileRecord,
+        urgency: Urgency,
+        claim: Claim,
+        is_urgent: &AtomicBool,
+    ) -> Result<()> {
         let mut prefers_mirror = false;
         let (turns, traffic_class) = match urgency {
             // On the traffic class for files, a small commit would wait behind the chunks of a load.
@@ -148,7 +154,7 @@ impl Fetcher {
         }
         let mut result = Err(SqlError::interrupted("no other copy is known"));
         for place in if prefers_mirror { self.peers.places_from_mirror() } else { self.peers.places() } {
-            result = self.fetch_from(place, traffic_class, file, is_urgent).await;
+            result = self.fetch_from(place, traffic_class, file, claim, is_urgent).await;
             if result.as_ref().map_or_else(|error| error.state == SqlState::DISK_FULL, |()| true) {
                 break;
             }
@@ -161,9 +167,10 @@ impl Fetcher {
         place: Place,
         traffic_class: TrafficClass,
         file: &FileRecord,
+        claim: Claim,
         is_urgent: &AtomicBool,
     ) -> Result<()> {
-        let draft = self.download(place, traffic_class, file, is_urgent).await?;
+        let draft = self.download(place, traffic_class, file, claim, is_urgent).await?;
         let id = file.id;
         blocking(move || Ok(draft.publish(id)?)).await
     }
@@ -174,14 +181,10 @@ impl Fetcher {
         place: Place,
         traffic_class: TrafficClass,
         file: &FileRecord,
+        claim: Claim,
         is_urgent: &AtomicBool,
     ) -> Result<Draft> {
-        let files = self.store.files().clone();
-        let id = file.id;
-        // A copy that is being rebuilt is not whole without the files of temporary tables.
-        let is_being_written = is_urgent.load(Ordering::Relaxed);
-        let mut draft =
-            blocking(move || Ok(if is_being_written { files.draft_of(id) } else { files.draft() }?)).await?;
+        let mut draft = self.new_draft(claim).await?;
         let chunks_ahead = if matches!(traffic_class, TrafficClass::Manifest(_)) { CHUNKS_AHEAD } else { 1 };
         let read = |offset| async move {
             let chunk = self.peers.file_chunk(place, traffic_class, file.id, offset, file.length);
@@ -199,9 +202,9 @@ impl Fetcher {
         Ok(draft)
     }
 
-    pub async fn new_draft(&self) -> Result<Draft> {
+    pub async fn new_draft(&self, claim: Claim) -> Result<Draft> {
         let files = self.store.files().clone();
-        blocking(move || Ok(files.draft()?)).await
+        blocking(move || Ok(files.draft(claim)?)).await
     }
 
     pub async fn append(&self, mut draft: Draft, chunk: Bytes) -> Result<Draft> {

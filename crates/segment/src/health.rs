@@ -2,9 +2,12 @@
 
 use memory::Broker;
 use segment_api::{Backfill, Integrity, ProcessHealth};
-use storage::{Condition, Store};
+use storage::Condition;
 
-pub(crate) fn of_copy(broker: &Broker, store: &Store) -> ProcessHealth {
+use crate::server::Server;
+
+pub(crate) fn of_copy(broker: &Broker, server: &Server) -> ProcessHealth {
+    let store = &server.store;
     let missing_bytes = store.files_that_are(Condition::Missing).iter().map(|file| file.length).sum();
     let backfill = (missing_bytes > 0).then(|| Backfill { missing_bytes, total_bytes: store.stored_bytes() });
     let integrity = Integrity {
@@ -13,5 +16,12 @@ pub(crate) fn of_copy(broker: &Broker, store: &Store) -> ProcessHealth {
         has_quarantine: store.has_quarantine(),
     };
     let history_bytes = Some(store.files().undo_log().usage().bytes);
-    ProcessHealth { backfill, integrity: Some(integrity), history_bytes, ..ProcessHealth::of_this_process(broker) }
+    let disk = Some(server.space.lock().disk);
+    ProcessHealth {
+        backfill,
+        integrity: Some(integrity),
+        history_bytes,
+        disk,
+        ..ProcessHealth::of_this_process(broker)
+    }
 }

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use columnar::WriteOptions;
 use memory::Broker;
 use model::call::{Call, TrafficClass};
-use model::{Batch, ColumnNumber, CommitNumber, Result, SegmentId, Site, SqlError, Type};
+use model::{Batch, Claim, ColumnNumber, CommitNumber, Result, SegmentId, Site, SqlError, Type};
 use protocol::{CloneStorages, Cloned, Place, ReadPage, WritePage};
 use storage::{Chunk, ChunkId, FileRecord};
 use tokio::time::{Instant, sleep, timeout};
@@ -222,7 +222,7 @@ async fn fetch_indexes(server: &Server) -> Result<()> {
 }
 
 async fn fetch_index(server: &Server, place: Place, chunk: ChunkId) -> Result<()> {
-    let mut draft = server.fetcher.new_draft().await?;
+    let mut draft = server.fetcher.new_draft(Claim::Committed).await?;
     loop {
         let call = ReadIndex { segment: server.segment, chunk, offset: draft.length() };
         let bytes = server.peers.read(place, TrafficClass::Files, &call).await?;
@@ -268,7 +268,7 @@ async fn fetch_files(server: &Server) -> Result<Attempt> {
 async fn fetch_file(server: &Server, chunk: &Arc<Chunk>, file: &Arc<FileRecord>) -> Result<()> {
     let mut outcome = Err(SqlError::interrupted("no other copy is known"));
     for place in server.peers.places() {
-        outcome = server.fetcher.download(place, TrafficClass::Files, file, &AtomicBool::new(false)).await;
+        outcome = server.fetcher.download(place, TrafficClass::Files, file, Claim::Load, &AtomicBool::new(false)).await;
         if outcome.is_ok() {
             break;
         }

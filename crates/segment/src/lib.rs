@@ -40,6 +40,7 @@ mod orphans;
 mod peers;
 mod pressure;
 mod probes;
+mod remains;
 mod restoring;
 mod row_names;
 mod salvage;
@@ -65,7 +66,7 @@ use protocol::{Compact, Heartbeat, Peer, Place, Prepare};
 use segment_api::{Describe, GetProcessHealth, ListFiles, Measure};
 
 pub use storage::predates_first_release;
-pub use storage::{Identity, SET_ASIDE_FOLDER, last_scrub, watermark_in};
+pub use storage::{Identity, SET_ASIDE_FOLDER, last_scrub, measure_disk, watermark_in};
 
 use crate::mirroring::{Mirror, MirrorPart, MirrorWork, Offer};
 use crate::peers::{ReadFile, ReadLog};
@@ -107,12 +108,16 @@ pub async fn run(settings: Settings) -> Result<Infallible> {
     answer(&network, &server, |server, call: MirrorWork| mirroring::follow_work(server, call));
     answer(&network, &server, |server, call: Offer| async move { mirroring::take_offer(&server, call) });
     answer(&network, &server, |server, call: ReadFile| peers::read_file(server.store.clone(), call));
-    answer(&network, &server, |server, call: ReadLog| peers::read_log(server.store.clone(), call));
+    answer(&network, &server, |server, call: ReadLog| async move {
+        server.check_shares_manifest()?;
+        peers::read_log(server.store.clone(), call).await
+    });
     answer(&network, &server, |server, call: Describe| statements::describe(server, call));
     answer(&network, &server, |server, call: Measure| statements::measure(server, call));
     let watched = broker.clone();
-    let store = server.store.clone();
-    network.handle(move |GetProcessHealth| std::future::ready(Ok(health::of_copy(&watched, &store))));
+    answer(&network, &server, move |server, GetProcessHealth| {
+        std::future::ready(Ok(health::of_copy(&watched, &server)))
+    });
     let watched = executor.clone();
     network.handle(move |call: ListJobs| std::future::ready(Ok(watched.jobs(call))));
     let watched = executor.clone();
@@ -155,7 +160,10 @@ pub async fn run(settings: Settings) -> Result<Infallible> {
     answer(&network, &server, archiving::archive_files);
     answer(&network, &server, archiving::archive_early);
     answer(&network, &server, archiving::measure_held_back);
-    answer(&network, &server, move |server, archive::MeasureRoom| archiving::measure_room(server, dir.clone()));
+    answer(&network, &server, |server, archive::MeasureRoom| archiving::measure_room(server));
+    answer(&network, &server, remains::inspect);
+    answer(&network, &server, remains::withhold_manifest);
+    answer(&network, &server, remains::set_aside);
     answer(&network, &server, archiving::prune_files);
     answer(&network, &server, following::follow_files);
     answer(&network, &server, restoring::set_aside_files);
@@ -171,6 +179,7 @@ pub async fn run(settings: Settings) -> Result<Infallible> {
     tracing::info!(%segment, %address, applied = %server.store.applied(), "started");
     tokio::select! {
         failure = upkeep::run(&server, &broker) => failure,
+        () = server.restart.notified() => Err(SqlError::interrupted("a rollback has this copy start again, empty")),
         never = server.probes.run(&server.peers) => Ok(never),
         never = network.keep_redialling(|address| Peer::at(&directory.current(), address).is_some()) => Ok(never),
         never = server.blocked.run(&network, &directory) => Ok(never),

@@ -21,13 +21,13 @@ use std::time::{Duration, Instant};
 use futures::future::try_join_all;
 use interconnect::CallError;
 use model::call::{Call, TrafficClass};
-use model::{Epoch, Result, SegmentId, SqlError, SqlState, TxnId};
+use model::{Claim, Epoch, Result, SegmentId, SqlError, SqlState, TxnId};
 use parking_lot::Mutex;
 use protocol::{Member, Membership, Preparation, Prepare, Readiness, Replica, Vote, WriteSetDigest};
 use storage::{Assembly, FileRecord, WorkUpdate, WriteSet, WriteSetPart};
 use tokio::time::{sleep, timeout};
 
-use crate::fetch::Urgency;
+use crate::fetch::{Transfer, Urgency};
 use crate::server::{Server, check_segment};
 
 /// A mirror that is still fetching says so this often.
@@ -38,7 +38,7 @@ const CHUNKS_THAT_ARE_PROGRESS: u64 = 8;
 /// More than a connection's own checks and a few small calls amount to.
 const BYTES_THAT_ARE_DELIVERY: u64 = 16 << 10;
 const RETRY_AFTER: Duration = Duration::from_millis(50);
-/// The leader takes a role from a copy whose disk has been full or failing for 5 s, if the other member's is not.
+/// The leader takes a role from a copy whose disk has been failing, or too full for its log, for 5 s, if the other member's is not.
 const BAD_DISK_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a mirror may lack the memory for a write set before its transaction fails. The leader waits for longer before
 /// it takes the mirror for stalled, which would hold up every other commit.
@@ -112,6 +112,7 @@ impl Call for MirrorWork {
 pub struct Offer {
     pub(crate) segment: SegmentId,
     pub(crate) file: Arc<FileRecord>,
+    pub(crate) is_compaction: bool,
 }
 
 impl Call for Offer {
@@ -120,18 +121,29 @@ impl Call for Offer {
     const TRAFFIC_CLASS: TrafficClass = TrafficClass::Log;
 }
 
-pub async fn offer(server: Arc<Server>, file: Arc<FileRecord>) {
+pub async fn offer(server: Arc<Server>, file: Arc<FileRecord>, is_compaction: bool) {
     crate::archiving::note_new_file(&server, file.clone());
     let mirror = server.replica.borrow().membership().mirror;
     if let Some(mirror) = mirror {
-        let _ = timeout(OFFER_TIMEOUT, server.peers.call(mirror.place, &Offer { segment: server.segment, file })).await;
+        let offer = Offer { segment: server.segment, file, is_compaction };
+        let _ = timeout(OFFER_TIMEOUT, server.peers.call(mirror.place, &offer)).await;
     }
 }
 
 pub fn take_offer(server: &Server, offer: Offer) -> Result<()> {
     check_segment(server.segment, offer.segment)?;
-    drop(server.fetcher.fetch(&offer.file, Urgency::Commit));
+    drop(fetch_new_file(server, &offer.file, offer.is_compaction));
     Ok(())
+}
+
+fn fetch_new_file(server: &Server, file: &Arc<FileRecord>, is_compaction: bool) -> Transfer {
+    let claim = match is_compaction && !file.id.is_temporary() {
+        false => file.id.claim_of_new_rows(),
+        // A tail may not have the files that are replaced, and would get no room back.
+        true if server.store.file_counts().missing > 0 => Claim::Committed,
+        true => Claim::Rewrite,
+    };
+    server.fetcher.fetch(file, Urgency::Commit, claim)
 }
 
 /// The primary's side.
@@ -347,7 +359,8 @@ async fn note_deliveries(server: &Server, mirror: Member, stall: &Stall<'_>) -> 
 pub async fn mirror(server: Arc<Server>, call: Mirror) -> Result<Mirrored> {
     check_segment(server.segment, call.segment)?;
     let Mirror { epoch, writes, .. } = call;
-    let me = match fetch_as_mirror(&server, writes.txn, epoch, writes.files().collect()).await? {
+    let me = match fetch_as_mirror(&server, writes.txn, epoch, writes.files().collect(), writes.is_compaction()).await?
+    {
         ControlFlow::Continue(me) => me,
         ControlFlow::Break(answer) => return Ok(answer),
     };
@@ -358,10 +371,11 @@ pub async fn mirror_part(server: Arc<Server>, call: MirrorPart) -> Result<Mirror
     check_segment(server.segment, call.segment)?;
     let MirrorPart { epoch, part, .. } = call;
     let txn = part.writes.txn;
-    let me = match fetch_as_mirror(&server, txn, epoch, part.writes.files().collect()).await? {
-        ControlFlow::Continue(me) => me,
-        ControlFlow::Break(answer) => return Ok(answer),
-    };
+    let me =
+        match fetch_as_mirror(&server, txn, epoch, part.writes.files().collect(), part.writes.is_compaction()).await? {
+            ControlFlow::Continue(me) => me,
+            ControlFlow::Break(answer) => return Ok(answer),
+        };
     place(&server, part.writes.clone()).await?;
     match server.assemblies.add(epoch, part)? {
         Some(writes) => flush_as_mirror(&server, me, writes).await,
@@ -397,7 +411,9 @@ async fn flush_as_mirror(server: &Server, me: Member, writes: Arc<WriteSet>) -> 
 pub async fn follow_work(server: Arc<Server>, call: MirrorWork) -> Result<Mirrored> {
     check_segment(server.segment, call.segment)?;
     let MirrorWork { epoch, update, .. } = call;
-    if let ControlFlow::Break(answer) = fetch_as_mirror(&server, update.txn, epoch, update.files().collect()).await? {
+    if let ControlFlow::Break(answer) =
+        fetch_as_mirror(&server, update.txn, epoch, update.files().collect(), false).await?
+    {
         return Ok(answer);
     }
     let store = server.store.clone();
@@ -416,6 +432,7 @@ async fn fetch_as_mirror(
     txn: TxnId,
     epoch: Epoch,
     files: Vec<&Arc<FileRecord>>,
+    is_compaction: bool,
 ) -> Result<ControlFlow<Mirrored, Member>> {
     // The primary takes this for a stall, and the leader then finds a mirror that may do better.
     if *server.no_manifest_in.lock() == Some(epoch) {
@@ -428,7 +445,7 @@ async fn fetch_as_mirror(
         };
         let admitted = server.admit(readiness).await;
         let lacking = files.iter().filter(|file| admitted.is_some() && !server.store.files().has(file));
-        let transfers: Vec<_> = lacking.map(|file| server.fetcher.fetch(file, Urgency::Commit)).collect();
+        let transfers: Vec<_> = lacking.map(|file| fetch_new_file(server, file, is_compaction)).collect();
         try_join_all(transfers).await.map(|_| admitted)
     };
     let Ok(admitted) = timeout(PROGRESS_EVERY, ready).await else {

@@ -17,7 +17,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use model::call::{Call, TrafficClass};
-use model::{Result, SegmentId, SqlError};
+use model::{Claim, Result, SegmentId, SqlError};
 use protocol::Place;
 use storage::{Condition, FileId, FileRecord};
 use tokio::time::Instant;
@@ -141,7 +141,7 @@ async fn has_other_files(primary: Place, server: &Server, count: usize) -> Resul
 
 async fn copy(server: &Server, mut source: Source<'_>) -> Result<()> {
     let file = source.file;
-    let mut draft = server.fetcher.new_draft().await?;
+    let mut draft = server.fetcher.new_draft(Claim::Committed).await?;
     for chunk in pieces(0..file.length, CHUNK_BYTES) {
         let bytes = source.read_around_bad_sectors(chunk).await?;
         draft = server.fetcher.append(draft, bytes.into()).await?;

@@ -5,15 +5,15 @@
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use interconnect::Network;
 use model::directory::Directory;
 use model::{ByteSize, Epoch, Result, SegmentId, SqlError, StorageId, TxnId};
 use parking_lot::Mutex;
-use protocol::{Declined, Heartbeat, Incarnation, Member, Place, Readiness, Replica, Report};
+use protocol::{CopySpace, Declined, Heartbeat, Incarnation, Member, Place, Readiness, Replica, Report};
 use storage::{Identity, Recovered, Store};
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 
 use crate::archiving::NewFiles;
 use crate::backfill::Backfill;
@@ -74,6 +74,12 @@ pub struct Server {
     pub old_files: OldFiles,
     pub damaged: Mutex<Vec<StorageId>>,
     pub damage_digest: Mutex<Option<u32>>,
+    /// A background task refreshes this too.
+    pub space: Mutex<CopySpace>,
+    /// Set while a rollback is emptying the segment's copies.
+    pub withholds_manifest_until: Mutex<Option<Instant>>,
+    /// Has the process exit, so that its host starts it afresh.
+    pub restart: Notify,
 }
 
 impl Server {
@@ -95,6 +101,7 @@ impl Server {
             copy::LoadFolder { host: place.host, path: config.load_folder_of(place.host).map(Into::into) };
         Ok(Arc::new(Server {
             segment,
+            space: Mutex::new(store.measure_space()?),
             store,
             replica,
             peers,
@@ -123,6 +130,8 @@ impl Server {
             old_files: OldFiles::new(config.scrub_rate(place.host)),
             damaged: Mutex::default(),
             damage_digest: Mutex::default(),
+            withholds_manifest_until: Mutex::default(),
+            restart: Notify::new(),
         }))
     }
 
@@ -135,6 +144,7 @@ impl Server {
             followed = replica.follow(heartbeat, &mut &*self.store);
             let Ok(is_at_end) = followed else { return false };
             self.defers_backfill.store(heartbeat.defers_backfill, Ordering::Relaxed);
+            self.store.files().undo_log().keep_free(heartbeat.wanted_free_bytes);
             self.has_writers.store(!heartbeat.open.sequences.is_empty(), Ordering::Relaxed);
             if replica.is_astray() {
                 tracing::warn!(epoch = %before, "starting over, since no leader knows of this copy's term or epoch");
@@ -197,12 +207,20 @@ impl Server {
             blocked: self.blocked.hosts(),
             damaged: self.damaged.lock().clone(),
             backfill: self.backfill.progress(),
+            space: Some(*self.space.lock()),
             shed_floor: self.store.files().undo_log().shed_floor(),
             holds_writers_back: self.store.holds_writers_back(),
             owes_open_work: !self.owed_work.lock().is_empty(),
             is_crowded: self.store.is_crowded(),
             failed_dials: self.peers.failed_dials(),
         }))
+    }
+
+    pub fn check_shares_manifest(&self) -> Result<()> {
+        match *self.withholds_manifest_until.lock() {
+            Some(until) if Instant::now() < until => Err(SqlError::interrupted("this copy is being set aside")),
+            _ => Ok(()),
+        }
     }
 
     pub fn adopt(&self, manifest: Recovered) {

@@ -12,7 +12,7 @@ use executor::{Executor, Job, JobReport, NewFile, Role, RunJob, Tables};
 use futures::{StreamExt, TryStreamExt};
 use memory::{Broker, charge_to_process};
 use model::call::Address;
-use model::{Result, Rule, SegmentStamp, Since, Site, SqlError, StorageId};
+use model::{Claim, Result, Rule, SegmentStamp, Since, Site, SqlError, StorageId};
 use roaring::RoaringBitmap;
 use segment_api::{Describe, Description, Measure, SliceSize};
 use storage::{FileBuilder, Statement};
@@ -203,8 +203,9 @@ impl Write for MirroredFile {
 impl NewFile for MirroredFile {
     fn finish(self: Box<Self>, summary: FileSummary) -> Result<()> {
         charge_to_process(|| {
+            let is_compaction = self.builder.claim() == Claim::Rewrite;
             if let Some(file) = self.builder.finish(summary)?.filter(|file| file.inline.is_none()) {
-                self.runtime.spawn(mirroring::offer(self.server, file));
+                self.runtime.spawn(mirroring::offer(self.server, file, is_compaction));
             }
             Ok(())
         })
@@ -214,7 +215,7 @@ impl NewFile for MirroredFile {
         charge_to_process(|| {
             let file = self.builder.finish_patch(summary, position, changed)?;
             if file.inline.is_none() {
-                self.runtime.spawn(mirroring::offer(self.server, file));
+                self.runtime.spawn(mirroring::offer(self.server, file, false));
             }
             Ok(())
         })

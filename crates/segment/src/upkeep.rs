@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use memory::Broker;
-use model::{ByteSize, Epoch, Result, SqlState, StorageId};
+use model::{ByteSize, Claim, Epoch, Result, SqlState, StorageId};
 use rand::seq::SliceRandom;
 use storage::{Condition, FileRecord};
 use tokio::time::{Instant, sleep, sleep_until};
@@ -33,6 +33,9 @@ const TIDIES_UNDER_PRESSURE: u32 = 4;
 const MAX_UNTRIED: Duration = Duration::from_secs(3);
 const MAX_PAUSE: Duration = Duration::from_secs(16);
 const RETRY_MANIFEST_AFTER: Duration = Duration::from_millis(100);
+/// A copy that waits for room takes a newer manifest this often, or spends at most one part in so many of its time on that.
+const REFRESH_MANIFEST_EVERY: Duration = Duration::from_secs(3);
+const REFRESH_REST_FACTOR: u32 = 50;
 const MAX_SLOW_FAILURES: u32 = 3;
 const MAX_UNTIDY_REPORTED: usize = 16;
 const MAX_DAMAGED_REPORTED: usize = 16;
@@ -42,6 +45,7 @@ pub async fn run(server: &Arc<Server>, broker: &Arc<Broker>) -> Result<Infallibl
     tokio::select! {
         never = keep_manifest_current(server) => Ok(never),
         never = backfill(server) => Ok(never),
+        never = look_for_room(server) => Ok(never),
         never = send_owed_work(server) => Ok(never),
         never = repair(server) => Ok(never),
         never = crate::history::repair(server) => Ok(never),
@@ -73,6 +77,18 @@ async fn keep_manifest_current(server: &Server) -> Infallible {
             *server.no_manifest_in.lock() = (failures.1 >= MAX_SLOW_FAILURES).then_some(epoch);
         }
         sleep(RETRY_MANIFEST_AFTER).await;
+    }
+}
+
+/// A copy without a role follows no commits. Only a newer manifest shows it which of its files it no longer needs.
+async fn look_for_room(server: &Server) -> Infallible {
+    loop {
+        let began = Instant::now();
+        let lacks_room = server.space.lock().disk.is_short() || server.defers_backfill.load(Ordering::Relaxed);
+        if lacks_room && !server.replica.borrow().is_member() {
+            adopt_a_manifest(server).await;
+        }
+        sleep(REFRESH_MANIFEST_EVERY.max((began.elapsed() * REFRESH_REST_FACTOR).min(MAX_PAUSE * 10))).await;
     }
 }
 
@@ -147,8 +163,9 @@ pub async fn fetch_all(server: &Server, condition: Condition) -> bool {
     let wanted = server.store.files_that_are(condition);
     let is_backfill = condition == Condition::Missing;
     let may_go_on = || !(is_backfill && server.defers_backfill.load(Ordering::Relaxed));
+    let claim = if is_backfill { Claim::Committed } else { Claim::Rewrite };
     let fetch = async |file: Arc<FileRecord>| {
-        let mut outcome = server.fetcher.fetch(&file, Urgency::Background).await;
+        let mut outcome = server.fetcher.fetch(&file, Urgency::Background, claim).await;
         if outcome.as_ref().is_err_and(|error| error.state != SqlState::DISK_FULL) {
             let files = server.store.files().clone();
             let record = file.clone();
@@ -251,7 +268,9 @@ async fn tidy(server: &Arc<Server>) -> Result<Infallible> {
         let (untidy, mut damaged, damage_digest) = blocking(tidy).await?;
         *server.damage_digest.lock() = damage_digest;
         let shared = server.clone();
-        let old = blocking(move || Ok(shared.old_files.storage_to_report(&shared.store))).await?;
+        let measure = move || Ok((shared.old_files.storage_to_report(&shared.store), shared.store.measure_space()?));
+        let (old, space) = blocking(measure).await?;
+        *server.space.lock() = space;
         let old = old.filter(|storage| !untidy.contains(storage));
         *server.untidy.lock() = some_to_report(untidy.into_iter().chain(old).collect());
         damaged.truncate(MAX_DAMAGED_REPORTED);

@@ -26,6 +26,7 @@ mod client_statements;
 mod conflict_locks;
 mod copy_in;
 mod identity;
+mod largest_tables;
 mod login;
 mod long_row_turns;
 mod parsing;

@@ -45,10 +45,11 @@ impl Warehouse {
         let long_row_turns = LongRowTurns::new(broker.clone(), config.coordinator_memory.bytes());
         let locator = Locator::start(coordinator, network.clone(), &config);
         let dispatcher = Arc::new(Dispatcher::new(network.clone(), broker.clone(), config, address));
-        let monitor = Monitor::start(dispatcher.clone(), network, locator.clone(), broker.clone(), logbook);
+        let monitor = Monitor::start(dispatcher.clone(), network.clone(), locator.clone(), broker.clone(), logbook);
         tokio::spawn(temporary::drop_orphans(locator.clone()));
         tokio::spawn(end_sessions_while_unfit(locator.clone(), monitor.clone()));
         let services = Services { locator: locator.clone(), dispatcher: dispatcher.clone(), broker: broker.clone() };
+        crate::largest_tables::serve(&network, services.clone(), monitor.clone());
         tokio::spawn(spread_tables(services));
         Arc::new(Warehouse {
             locator,

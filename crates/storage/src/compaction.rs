@@ -5,11 +5,14 @@
 //!
 //! In a table with a declared order every rewrite sorts, and [`clustering`] chooses more files when these rules find none.
 //! Last of all come [old](is_old) files.
+//!
+//! On a disk that is short of room, a step that gives room back comes first. Merging gives none, and stops before it has
+//! used up the reserve that those steps need.
 
 use std::ops::Range;
 
 use columnar::{FILE_ROWS, FileSummary, MAX_FILE_BYTES, VisibleFile};
-use model::{ColumnNumber, Result, TxnId};
+use model::{Claim, ColumnNumber, DiskSpace, Result, TxnId};
 
 use crate::FileId;
 use crate::clustering::{self, Candidate};
@@ -55,6 +58,8 @@ pub struct Goal<'a> {
     pub sort_before: Option<TxnId>,
     /// Whether to take old files, if there is nothing else to do.
     pub rewrites_old_files: bool,
+    /// The fuller of the disks that the new files go to, if it is known.
+    pub disk: Option<DiskSpace>,
 }
 
 /// Whether a file's columns lie in short pieces, as they did before cluster version 4.
@@ -70,16 +75,26 @@ impl Goal<'_> {
         listing: &Listing,
         first_writer: impl Fn(FileId) -> Result<TxnId>,
     ) -> Result<Option<Vec<usize>>> {
+        // Other copies on the disk may be rewriting too, and the old files stay for some seconds.
+        let most_bytes = self.disk.map_or(u64::MAX, |disk| disk.room_for(Claim::Rewrite) / 4);
         if let Some(first_ignored) = self.sort_before.filter(|_| self.thorough) {
-            return Ok(choose_to_purge(listing, first_ignored));
+            return Ok(choose_to_purge(listing, first_ignored, most_bytes));
         }
         if self.sort_before.is_some() {
             return self.choose_to_sort(listing, first_writer);
         }
         let weights = listing.files.iter().map(|file| Weight::of(file, self.columns, self.indexed));
         let weights = weights.collect::<Result<Vec<_>>>()?;
+        if let Some(disk) = self.disk.filter(|disk| disk.is_short()) {
+            let gives_room =
+                |position: usize| weights[position].bytes > TINY_BYTES && weights[position].is_bloated(self.thorough);
+            let range = neighbours_that_fit(&weights, gives_room, most_bytes);
+            if range.is_some() || disk.room_for(Claim::Committed) == 0 {
+                return Ok(range.map(Iterator::collect));
+            }
+        }
         if let Some(range) = choose(&weights, self.thorough) {
-            return Ok(Some(range.collect()));
+            return Ok(Some(within_room(&weights, range, most_bytes).collect()));
         }
         let old = || choose_old(&weights).filter(|_| self.rewrites_old_files).map(Iterator::collect);
         Ok(self.choose_to_sort(listing, first_writer)?.or_else(old))
@@ -187,18 +202,38 @@ fn first_neighbours(files: &[Weight], is_wanted: impl Fn(&Weight) -> bool) -> Op
 }
 
 /// The first neighbours that are old and have lost enough rows. A patch counts as new, or steady updates could undo every step.
-fn choose_to_purge(listing: &Listing, first_ignored: TxnId) -> Option<Vec<usize>> {
+fn choose_to_purge(listing: &Listing, first_ignored: TxnId, most_bytes: u64) -> Option<Vec<usize>> {
     let weights = listing.files.iter().map(|file| Weight::of_rows(&file.summary, file.live_rows()));
     let weights: Vec<_> = weights.collect();
-    let mut run = 0..0;
-    for (position, (id, file)) in listing.ids.iter().zip(&weights).enumerate() {
-        if (file.rows - file.live_rows) * ROWS_PER_PURGED_ROW >= file.rows && id.txn < first_ignored {
-            run = if run.is_empty() { position } else { run.start }..position + 1;
-        } else if !run.is_empty() {
-            break;
-        }
-    }
-    (!run.is_empty()).then(|| within_bounds(&weights, run, 1).collect())
+    let is_due = |position: usize| {
+        let file = &weights[position];
+        (file.rows - file.live_rows) * ROWS_PER_PURGED_ROW >= file.rows && listing.ids[position].txn < first_ignored
+    };
+    neighbours_that_fit(&weights, is_due, most_bytes).map(Iterator::collect)
+}
+
+/// The first wanted neighbours whose live rows take at most `most_bytes`. If none does, it is the lightest wanted file.
+fn neighbours_that_fit(files: &[Weight], is_wanted: impl Fn(usize) -> bool, most_bytes: u64) -> Option<Range<usize>> {
+    let wanted = (0..files.len()).filter(|position| is_wanted(*position));
+    let first = wanted.min_by_key(|position| files[*position].live_bytes().max(most_bytes))?;
+    let mut bytes = 0;
+    let mut fits = |position: &usize| {
+        bytes += files[*position].live_bytes();
+        is_wanted(*position) && bytes <= most_bytes
+    };
+    let count = (first..files.len()).take_while(&mut fits).count();
+    Some(within_bounds(files, first..first + count, 1))
+}
+
+/// Cuts a step down to `most_bytes`, but to no fewer than two files, so that a merge still makes progress.
+fn within_room(files: &[Weight], range: Range<usize>, most_bytes: u64) -> Range<usize> {
+    let mut bytes = 0;
+    let mut fits = |file: &&Weight| {
+        bytes += file.live_bytes();
+        bytes <= most_bytes
+    };
+    let count = files[range.clone()].iter().take_while(&mut fits).count();
+    range.start..range.end.min(range.start + count.max(2))
 }
 
 /// How many files at the head of a run are each heavier than all that follow them.
@@ -239,6 +274,14 @@ mod tests {
         assert_eq!(choose(&files, false), None);
         files[7].live_rows = 75_000;
         assert_eq!(choose(&files, false), Some(7..8));
+    }
+
+    #[test]
+    fn with_little_room_a_step_takes_what_fits_or_else_the_lightest_file() {
+        let files = [file(40 << 20), file(3 << 20), file(2 << 20), file(9 << 20)];
+        assert_eq!(neighbours_that_fit(&files, |_| true, u64::MAX), Some(0..4));
+        assert_eq!(neighbours_that_fit(&files, |_| true, 6 << 20), Some(1..3));
+        assert_eq!(neighbours_that_fit(&files, |_| true, 1 << 20), Some(2..3));
     }
 
     #[test]

@@ -3,26 +3,25 @@
 //! A copy only reports its troubles, because one that all copies share, as when one machine plays many hosts, is no
 //! reason to move anything.
 //!
-//! Invariant: data files leave the last of a disk to the logs. A load that is too large fills every disk at once, and
-//! without their logs the coordinators would stop, so that nobody could even drop a table.
+//! It also holds each write to the floor of its [`Claim`].
 
 use std::fs::File;
 use std::io::{self, ErrorKind};
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use memory::{DiskWork, KEPT_FOR_LOGS_BYTES, watched};
+use memory::{DiskWork, watched};
+use model::{Claim, DiskSpace, KEPT_FOR_LOGS_BYTES};
 use parking_lot::Mutex;
 
 use crate::settings::Medium;
 
-/// Less than this will not hold one more file of a load.
-const MIN_FREE_BYTES: u64 = 2 * KEPT_FOR_LOGS_BYTES;
+/// No data file takes a disk this far, so something else is filling it, and the logs will soon have no room.
+const MIN_FREE_BYTES: u64 = KEPT_FOR_LOGS_BYTES / 4 * 3;
 /// A segment's log leaves this much to the coordinator's, and to its own short records, such as a dropped table's.
 const KEPT_FOR_SHORT_RECORDS_BYTES: u64 = KEPT_FOR_LOGS_BYTES / 2;
-/// Temporary tables leave this much to lasting ones, or a sixteenth of a small disk.
-const KEPT_FOR_LASTING_TABLES_BYTES: u64 = 256 << 20;
 const SHORT_RECORD_BYTES: u64 = 16 << 10;
 /// Other copies on the same disk find the same room at the same moment, and bitmaps are paged out as well as logged.
 const ROOM_PER_LOGGED_BYTE: u64 = 4;
@@ -97,7 +96,7 @@ impl Disk {
         so_far.or(lately(record.slow_streak)).unwrap_or_default()
     }
 
-    /// How long it has been full, or failing writes.
+    /// How long it has been too full for the logs, or failing writes.
     pub(crate) fn unfit_for(&self) -> Duration {
         self.record.lock().unfit_since.map_or(Duration::ZERO, |since| since.elapsed())
     }
@@ -140,25 +139,9 @@ impl Disk {
     }
 }
 
-/// Refuses to let a data file in `folder` grow into the room that is kept for logs.
-pub(crate) fn check_room(folder: &Path, bytes: u64) -> io::Result<()> {
-    require_free(folder, bytes + KEPT_FOR_LOGS_BYTES)
-}
-
-fn kept_for_lasting_tables(capacity: u64) -> u64 {
-    KEPT_FOR_LASTING_TABLES_BYTES.min(capacity / 16)
-}
-
-/// The same for a temporary table's file, which stops well before the disk is [nearly full](is_nearly_full).
-pub(crate) fn check_room_for_temporary_table(folder: &Path, bytes: u64) -> io::Result<()> {
-    let (_, capacity) = free_and_total_bytes(folder)?;
-    check_room(folder, bytes + kept_for_lasting_tables(capacity))
-}
-
-/// Whether the next write of a lasting table, by any copy on the disk, may find no room.
-pub(crate) fn is_nearly_full(folder: &Path) -> bool {
-    free_and_total_bytes(folder)
-        .is_ok_and(|(free, capacity)| free < KEPT_FOR_LOGS_BYTES + kept_for_lasting_tables(capacity) / 8)
+/// Refuses to let a data file in `folder` take the disk below the floor of its claim.
+pub(crate) fn check_room(folder: &Path, bytes: u64, claim: Claim) -> io::Result<()> {
+    if free_and_total(folder)?.room_for(claim) < bytes { Err(no_space()) } else { Ok(()) }
 }
 
 /// Refuses to let a write set or a checkpoint take the last of the room that is kept for logs.
@@ -175,19 +158,27 @@ pub(crate) fn check_room_to_adopt(log: &Path, bytes: u64) -> io::Result<()> {
 }
 
 fn require_free(path: &Path, bytes: u64) -> io::Result<()> {
-    if free_bytes(path)? < bytes {
-        return Err(io::Error::new(ErrorKind::StorageFull, "could not extend file: No space left on device"));
-    }
-    Ok(())
+    if free_bytes(path)? < bytes { Err(no_space()) } else { Ok(()) }
+}
+
+fn no_space() -> io::Error {
+    io::Error::new(ErrorKind::StorageFull, "could not extend file: No space left on device")
 }
 
 pub(crate) fn free_bytes(folder: &Path) -> io::Result<u64> {
-    free_and_total_bytes(folder).map(|(free, _)| free)
+    free_and_total(folder).map(|space| space.free_bytes)
 }
 
-pub(crate) fn free_and_total_bytes(folder: &Path) -> io::Result<(u64, u64)> {
+/// Leaves the device out, which saves each write a call.
+pub(crate) fn free_and_total(folder: &Path) -> io::Result<DiskSpace> {
     let space = watched(DiskWork::Read, || Ok(nix::sys::statvfs::statvfs(folder)?))?;
-    Ok((space.blocks_available() * space.fragment_size(), space.blocks() * space.fragment_size()))
+    let [free_bytes, total_bytes] = [space.blocks_available(), space.blocks()].map(|it| it * space.fragment_size());
+    Ok(DiskSpace { free_bytes, total_bytes, ..DiskSpace::default() })
+}
+
+/// The disk that holds a folder.
+pub fn measure_disk(folder: &Path) -> io::Result<DiskSpace> {
+    Ok(DiskSpace { device: folder.metadata()?.dev(), ..free_and_total(folder)? })
 }
 
 #[cfg(test)]
@@ -219,8 +210,8 @@ mod tests {
     #[test]
     fn a_file_that_would_fit_but_leave_the_logs_no_room_is_refused() {
         let folder = std::env::temp_dir();
-        check_room(&folder, 1).unwrap();
-        let refusal = check_room(&folder, free_bytes(&folder).unwrap() - 1).unwrap_err();
+        check_room(&folder, 1, Claim::Rewrite).unwrap();
+        let refusal = check_room(&folder, free_bytes(&folder).unwrap() - 1, Claim::Rewrite).unwrap_err();
         assert_eq!(SqlError::from(refusal).state, SqlState::DISK_FULL);
     }
 }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use columnar::FileSummary;
-use model::{Epoch, Term, TxnId};
+use model::{Claim, Epoch, Term, TxnId};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct FileId {
@@ -33,6 +33,11 @@ impl FileId {
     /// It decides only what room the file may take, and whether it is archived before its commit.
     pub fn is_temporary(self) -> bool {
         self.number & FileId::TEMPORARY != 0
+    }
+
+    /// The claim of a statement that writes new rows to it.
+    pub fn claim_of_new_rows(self) -> Claim {
+        if self.is_temporary() { Claim::Temporary } else { Claim::Load }
     }
 
     pub fn from_name(name: &str) -> Option<FileId> {

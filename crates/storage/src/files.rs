@@ -15,7 +15,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use bytes::Bytes;
 use columnar::{BlockChecksum, FileBytes};
 use memory::{DiskWork, FileRange, watched};
-use model::{Result, SqlError, SqlState};
+use model::{Claim, DiskSpace, Result, SqlError, SqlState};
 use nix::fcntl::{OFlag, PosixFadviseAdvice, posix_fadvise};
 use parking_lot::Mutex;
 
@@ -162,32 +162,17 @@ impl Files {
         self.losses.lock().insert(id, loss);
     }
 
-    pub fn draft(self: &Arc<Self>) -> io::Result<Draft> {
+    pub fn draft(self: &Arc<Self>, claim: Claim) -> io::Result<Draft> {
         let path = self.incoming.join(self.drafts.fetch_add(1, Ordering::Relaxed).to_string());
         let file = self.disk.write(|| File::create_new(&path))?;
-        Ok(Draft {
-            files: self.clone(),
-            path,
-            file,
-            hasher: crc32fast::Hasher::new(),
-            length: 0,
-            flushed: 0,
-            is_temporary: false,
-        })
-    }
-
-    /// A draft for a statement's file. If that is a temporary table's, no history gives way to it.
-    pub fn draft_of(self: &Arc<Self>, id: FileId) -> io::Result<Draft> {
-        let mut draft = self.draft()?;
-        draft.is_temporary = id.is_temporary();
-        Ok(draft)
+        Ok(Draft { files: self.clone(), path, file, hasher: crc32fast::Hasher::new(), length: 0, flushed: 0, claim })
     }
 
     /// Writes and flushes a file without a name, for the sake of what [`Disk`] notes of it.
     pub fn try_a_flush(&self) -> io::Result<()> {
         let page = [0; 4096];
         let mut file = self.disk.write(|| tempfile::tempfile_in(&self.incoming))?;
-        disk::check_room(&self.incoming, page.len() as u64)?;
+        disk::check_room(&self.incoming, page.len() as u64, Claim::Rewrite)?;
         self.disk.write(|| file.write_all(&page))?;
         self.disk.flush(&file)
     }
@@ -271,6 +256,15 @@ impl Files {
 
     pub fn free_bytes(&self) -> io::Result<u64> {
         disk::free_bytes(&self.dir)
+    }
+
+    pub fn disk_space(&self) -> io::Result<DiskSpace> {
+        disk::measure_disk(&self.dir)
+    }
+
+    /// Whether another copy could fetch this file from here, as far as is known.
+    pub fn can_supply(&self, id: FileId) -> bool {
+        self.present.lock().get(&id).is_some_and(|(_, condition)| *condition != Condition::Damaged)
     }
 
     pub(crate) fn doubts(&self) -> u64 {
@@ -389,15 +383,16 @@ pub struct Draft {
     hasher: crc32fast::Hasher,
     length: u64,
     flushed: u64,
-    is_temporary: bool,
+    claim: Claim,
 }
 
 impl Draft {
     pub fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
-        if self.is_temporary {
-            disk::check_room_for_temporary_table(&self.files.incoming, bytes.len() as u64)?;
+        let check_room = || disk::check_room(&self.files.incoming, bytes.len() as u64, self.claim);
+        if self.claim == Claim::Temporary {
+            check_room()?;
         } else {
-            self.files.make_room(|| disk::check_room(&self.files.incoming, bytes.len() as u64))?;
+            self.files.make_room(check_room)?;
             self.files.undo_log.note_lasting_write(bytes.len() as u64);
         }
         self.files.disk.write(|| self.file.write_all(bytes))?;

@@ -49,6 +49,7 @@ mod set_aside;
 mod settings;
 mod settling;
 mod shelf;
+mod space;
 mod statement;
 mod store;
 mod transaction;
@@ -59,7 +60,7 @@ mod write_set;
 mod write_set_parts;
 
 pub use compaction::{Goal, is_old};
-pub use disk::Disk;
+pub use disk::{Disk, measure_disk};
 pub use file_counts::FileCounts;
 pub use file_record::{FileId, FileRecord};
 pub use files::{Condition, Draft, Files, OtherCopy};

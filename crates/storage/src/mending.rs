@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use columnar::{BlockChecksum, Deleted, VisibleFile};
-use model::{Result, SqlError, SqlState};
+use model::{Claim, Result, SqlError, SqlState};
 
 use crate::{Condition, FileRecord, Files, Store};
 
@@ -49,7 +49,7 @@ impl Files {
             return Err(not_whole());
         }
 
-        let mut draft = self.draft()?;
+        let mut draft = self.draft(Claim::Rewrite)?;
         let mut still_bad = Vec::new();
         for block @ (range, checksum) in &blocks {
             let mut bytes = self.own_bytes(record, block);

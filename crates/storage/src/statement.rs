@@ -11,7 +11,7 @@ use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use columnar::{Deleted, FileSummary, RowSet, VisibleFile};
-use model::{OwnWrites, Result, RoleId, SegmentStamp, Since, SqlError, StatementNumber, StorageId};
+use model::{Claim, OwnWrites, Result, RoleId, SegmentStamp, Since, SqlError, StatementNumber, StorageId};
 use parking_lot::Mutex;
 use roaring::RoaringBitmap;
 
@@ -252,7 +252,9 @@ impl Statement {
         let is_temporary = storage.is_temporary() && !self.writes_history.load(Relaxed);
         let number = self.store.next_file_number() | if is_temporary { FileId::TEMPORARY } else { 0 };
         let id = FileId { tenure: self.stamp.epoch, number, txn: self.own()?.txn };
-        Ok(FileBuilder { statement: self.clone(), storage, id, buffer: Vec::new(), draft: None })
+        let is_compaction = matches!(*self.purpose.lock(), Purpose::Compaction { .. });
+        let claim = if is_compaction && !is_temporary { Claim::Rewrite } else { id.claim_of_new_rows() };
+        Ok(FileBuilder { statement: self.clone(), storage, id, claim, buffer: Vec::new(), draft: None })
     }
 
     /// Adds a file of [`FileBuilder::finish_copy`] to the statement's writes, without the rows in `deleted`.
@@ -526,11 +528,16 @@ pub struct FileBuilder {
     statement: Arc<Statement>,
     storage: StorageId,
     id: FileId,
+    claim: Claim,
     buffer: Vec<u8>,
     draft: Option<Draft>,
 }
 
 impl FileBuilder {
+    pub fn claim(&self) -> Claim {
+        self.claim
+    }
+
     /// Adds the file to the statement's writes, unless it has no rows.
     pub fn finish(self, summary: FileSummary) -> Result<Option<Arc<FileRecord>>> {
         (summary.rows > 0).then(|| self.publish(summary, None)).transpose()
@@ -663,7 +670,7 @@ impl FileBuilder {
     }
 
     fn drain(&mut self) -> io::Result<Draft> {
-        let mut draft = self.draft.take().map_or_else(|| self.statement.store.files().draft_of(self.id), Ok)?;
+        let mut draft = self.draft.take().map_or_else(|| self.statement.store.files().draft(self.claim), Ok)?;
         draft.append(&self.buffer)?;
         self.buffer.clear();
         Ok(draft)

@@ -100,6 +100,7 @@ impl Store {
         other_copy: OtherCopy,
         settings: Settings,
     ) -> Result<(Arc<Store>, LogTask)> {
+        crate::set_aside::set_aside_remains(folder, &Disk::new(settings.medium.clone()))?;
         let log_path = folder.join("log");
         let pages = PageFile::new(folder.to_owned(), settling::BUDGET_BYTES);
         let found = Recovered::read(&log_path, identity, &pages, &|_, _| {})?;
@@ -226,7 +227,7 @@ impl Store {
         self.state.lock().sweep
     }
 
-    /// How long the disk has been stuck, full or failing.
+    /// How long the disk has been stuck, failing, or too full for the log.
     pub fn disk_stall(&self) -> Duration {
         let stuck_for = self.progress.borrow().busy_since.map_or(Duration::ZERO, |since| since.elapsed());
         stuck_for.max(self.files.disk().unfit_for())

@@ -125,6 +125,10 @@ pub struct WriteSet {
 }
 
 impl WriteSet {
+    pub fn is_compaction(&self) -> bool {
+        self.tables.values().any(|table| !table.replaced.is_empty())
+    }
+
     pub fn digest(&self) -> Result<WriteSetDigest> {
         let (_, hash) = long_records::encode(&WriteSet { label: None, ..self.clone() }, 0, |_| Ok(()))
             .map_err(|error| SqlError::internal(format!("cannot encode a write set: {error}")))?;

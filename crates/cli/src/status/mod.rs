@@ -5,6 +5,7 @@
 
 mod archive;
 mod console;
+mod disks;
 mod placement;
 mod restore;
 mod table;
@@ -85,6 +86,10 @@ pub struct Status {
     pub restore: RestoreReport,
     #[serde(flatten)]
     pub placement: Placement,
+    disks: Vec<disks::Disk>,
+    /// Only a person is shown these, since every segment is asked.
+    #[serde(skip)]
+    largest_tables: Vec<(String, u64)>,
     pub processes: Vec<ProcessStatus>,
     #[serde(skip)]
     pub leader: Option<CoordinatorId>,
@@ -246,6 +251,8 @@ impl Status {
         let restore = cluster_status.as_ref().map(RestoreReport::new).unwrap_or_default();
         Status {
             placement: Placement::of(config, &layout, cluster_status.as_ref(), &processes),
+            disks: disks::of(cluster, &layout, cluster_status.as_ref()),
+            largest_tables: Vec::new(),
             dsn: config.dsn(),
             balanced_dsn: config.balanced_dsn(),
             jdbc_url: config.jdbc_url(),
@@ -418,6 +425,9 @@ pub async fn print(dir: &Path, as_json: bool) -> Result<()> {
         None => None,
     };
     live_status.iter().for_each(|live_status| status.add_health(live_status));
+    if let Some((leader, version)) = status.leader.zip(status.version).filter(|_| !as_json) {
+        status.largest_tables = disks::largest_tables(&network, &config.motion_address(leader), version).await;
+    }
     let text = match as_json {
         true => serde_json::to_string_pretty(&status)? + "\n",
         false => table::describe(&status, live_status.as_ref()),

@@ -69,6 +69,7 @@ impl Placement {
         let lines_on_copies = moving.len();
         let rebuilding = rebuilds(cluster);
         moving.extend(summary_of(&rebuilding));
+        moving.extend(unfillable_copies(cluster));
         moving.extend(moving_rows(cluster));
         moving.extend(moving_coordinators.clone());
         moving.extend(layout.retiring().map(|host| format!("{} is being retired", layout.host(host).name)));
@@ -130,6 +131,7 @@ fn availability(cluster: &ClusterStatus, processes: &[ProcessStatus]) -> Availab
         coordinators: Some(coordinators.map(|id| layout.coordinator_host(*id)).collect()),
         whole_copies: by_segment(cluster).map(|copies| copies.iter().filter(is_whole).map(host_of).collect()).collect(),
         copies: by_segment(cluster).map(|copies| copies.iter().map(host_of).collect()).collect(),
+        space: cluster.space.clone().unwrap_or_default(),
     }
 }
 
@@ -195,6 +197,15 @@ fn rebuilds(cluster: &ClusterStatus) -> Vec<Rebuild> {
         seconds_left: progress.bytes_left.checked_div(progress.bytes_per_second),
     };
     backfills.map(rebuild).collect()
+}
+
+fn unfillable_copies(cluster: &ClusterStatus) -> Option<String> {
+    let unfillable = &cluster.space.as_ref()?.unfillable;
+    let segments = unfillable.iter().map(|(segment, _)| *segment).dedup().collect_vec();
+    let hosts =
+        unfillable.iter().map(|(_, host)| &cluster.layout.host(*host).name).unique().take(MAX_LOSSES_SHOWN).join(", ");
+    (!segments.is_empty())
+        .then(|| format!("there is no room on {hosts} for the older rows of {}", name_segments(&segments)))
 }
 
 /// They run side by side, so the slowest decides.

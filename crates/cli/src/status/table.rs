@@ -46,6 +46,7 @@ pub(super) fn describe(status: &Status, live_status: Option<&LiveStatus>) -> Str
     }
     paragraphs.extend(status.archive.iter().map(|archive| archive.describe()));
     paragraphs.extend(status.restore.paragraphs());
+    paragraphs.extend(super::disks::paragraphs(&status.disks, &status.largest_tables));
     paragraphs.extend(status.placement.paragraphs());
     paragraphs.extend(status.draining.iter().map(|host| format!("{host} gets no work until `ledgerline undrain`.")));
     if let Some(version) = status.version.filter(|version| *version < SUPPORTED.newest) {

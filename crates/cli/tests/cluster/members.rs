@@ -74,6 +74,7 @@ fn order_from_the_future(term: u64, epoch: u64) -> Heartbeat {
         live_storages: None,
         version: FormatVersion::FIRST,
         defers_backfill: false,
+        wanted_free_bytes: 0,
         probes: None,
         unlinked: Vec::new(),
     }

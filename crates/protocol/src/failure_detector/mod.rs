@@ -12,6 +12,7 @@ mod absence;
 mod culprits;
 mod cuts;
 mod degraded;
+mod disk_budget;
 mod evidence;
 mod failed_links;
 mod hosts;
@@ -25,12 +26,13 @@ mod spares;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use model::{CommitNumber, Epoch, HostId, SegmentId, StorageId};
+use model::{CommitNumber, DiskSpace, Epoch, HostId, SegmentId, StorageId};
 use roaring::RoaringBitmap;
 
 use self::absence::PlannedAbsence;
 use self::cuts::Cuts;
 use self::degraded::DegradedHosts;
+use self::disk_budget::DiskBudget;
 pub use self::penalty::Penalty;
 pub use self::restarts::Restarts;
 use self::roles::{PRIMARY_SILENCE, Roles, Trouble};
@@ -39,8 +41,8 @@ use self::sightings::{Sightings, has_working_disk, is_caught_up};
 use self::spares::Spares;
 use crate::timing::HEARTBEAT;
 use crate::{
-    ClusterState, Command, CoordinatorReport, CopyAhead, Declined, Heartbeat, Member, OpenTransactions, Outage, Place,
-    ProbePlan, Report, RouteTarget, TimeoutScale, Watermark, WriteGate,
+    ClusterSpace, ClusterState, Command, CoordinatorReport, CopyAhead, Declined, Heartbeat, Member, OpenTransactions,
+    Outage, Place, ProbePlan, Report, RouteTarget, TimeoutScale, Watermark, WriteGate,
 };
 
 /// How long probes must go unanswered before a host is reported unreachable. Even with one heartbeat's delay in
@@ -59,6 +61,7 @@ pub struct FailureDetector {
     cuts: Cuts,
     degraded: DegradedHosts,
     absence: PlannedAbsence,
+    budget: DiskBudget,
     /// Each segment, with each member to which a running statement has been sent.
     routes_in_use: BTreeSet<(SegmentId, RouteTarget)>,
     troubles: BTreeMap<SegmentId, Trouble>,
@@ -148,9 +151,14 @@ impl FailureDetector {
         let layout_version = state.layout_version();
         let needs_plan = last.is_some_and(|report| report.layout_version != layout_version);
         let probes = needs_plan.then(|| ProbePlan { layout_version, targets: state.layout().probed_by(place) });
-        let defers_backfill = state.membership(segment).rank(place) == 2
+        let awaits_drained_host = state.membership(segment).rank(place) == 2
             && self.absence.defers_backfill(self.last_decision, state, &self.sightings, segment);
-        Heartbeat { probes, defers_backfill, ..state.heartbeat(segment, open, last, declined) }
+        Heartbeat {
+            probes,
+            defers_backfill: awaits_drained_host || self.budget.defers_backfill(state, segment, place),
+            wanted_free_bytes: self.budget.wanted_free_bytes(segment, place),
+            ..state.heartbeat(segment, open, last, declined)
+        }
     }
 
     /// Records the routes that running statements still use. This is called before each decision, with routes that
@@ -219,24 +227,31 @@ impl FailureDetector {
         self.degraded.review(now, &self.sightings);
         self.degraded.isolated.clone_from(self.cuts.isolated_hosts());
         self.absence.review(now, state);
+        self.budget.review(now, state, &self.sightings);
 
         let cuts = &self.cuts;
         let degraded = &self.degraded;
+        let budget = &self.budget;
         let mut commands = Vec::new();
         let mut spares = None;
         for segment in state.layout().segment_ids() {
             let trouble = self.troubles.entry(segment).or_default();
             let routes_in_use = &self.routes_in_use;
             let sightings = &mut self.sightings;
-            let mut roles = Roles { now, state, segment, sightings, cuts, degraded, trouble, gate, routes_in_use };
+            let mut roles =
+                Roles { now, state, segment, sightings, cuts, degraded, budget, trouble, gate, routes_in_use };
             commands.extend(roles.next_step());
-            if roles.wants_another_copy() {
-                let spares = spares.get_or_insert_with(|| Spares::find(now, state, &self.sightings, degraded));
-                let host = spares.take_for(state, segment, cuts);
+            let takes_any_host = roles.wants_another_copy();
+            if takes_any_host
+                || (roles.wants_a_copy_that_fits()
+                    && !self.absence.defers_backfill(now, state, &self.sightings, segment))
+            {
+                let spares = spares.get_or_insert_with(|| Spares::find(now, state, &self.sightings, degraded, budget));
+                let host = spares.take_for(state, segment, cuts, budget.bytes_of(segment), !takes_any_host);
                 commands.extend(host.map(|host| Command::AddCopy { segment, host }));
             }
         }
-        commands.extend(moves::due(now, state, &self.sightings, degraded));
+        commands.extend(moves::due(now, state, &self.sightings, degraded, budget));
         commands.extend(self.tidy(now, state, oldest_snapshot));
         commands
     }
@@ -268,6 +283,7 @@ impl FailureDetector {
     /// Whether a copy answers but does not do its work, whether or not another has taken that over.
     pub fn is_failing(&self, now: Duration, segment: SegmentId, place: Place) -> bool {
         self.sightings.is_failing(now, segment, place)
+            || self.budget.is_evicted(segment, place)
             || self.cuts.is_benched(place.host)
             || self.cuts.shares_everyones_fault(place.host)
     }
@@ -395,6 +411,17 @@ impl FailureDetector {
     pub fn backfills(&self, state: &ClusterState) -> Vec<(SegmentId, Place, crate::BackfillProgress)> {
         let of_copy = |(segment, place)| Some((segment, place, self.last_report(segment, place)?.backfill?));
         state.copies().filter_map(of_copy).collect()
+    }
+
+    pub fn space(&self, state: &ClusterState) -> ClusterSpace {
+        self.budget.summary(state)
+    }
+
+    /// Those of the segments that can rewrite files at the same time, each with the fuller of its members' disks. Earlier
+    /// segments come first, and the first is never left out.
+    pub fn next_to_rewrite(&self, state: &ClusterState, segments: &[SegmentId]) -> Vec<(SegmentId, Option<DiskSpace>)> {
+        let together = self.budget.may_rewrite_together(state, segments);
+        together.into_iter().map(|segment| (segment, self.budget.fuller_disk(state, segment))).collect()
     }
 
     /// Raises the horizon, and forgets the links that both members have flushed. An idle cluster proposes nothing.

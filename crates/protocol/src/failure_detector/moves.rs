@@ -3,7 +3,8 @@
 //! To begin one is only to change a home. [`Roles`](super::roles::Roles) gives the new copy its role once it has caught
 //! up, and drops the old one once both members are whole.
 //!
-//! Invariant: a move begins only for a segment with two whole members, and between hosts that are filling no other copy.
+//! Invariant: a move begins only for a segment with two whole members, between hosts that are filling no other copy,
+//! and if the segment fits on its new disk.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -13,6 +14,7 @@ use model::catalog::Table;
 use model::{Epoch, HostId};
 
 use super::degraded::DegradedHosts;
+use super::disk_budget::DiskBudget;
 use super::sightings::{Sightings, has_failing_disk, is_caught_up};
 use crate::{ClusterState, Command, LayoutChange, PlannedMove};
 
@@ -50,6 +52,7 @@ pub(super) fn due(
     state: &ClusterState,
     sightings: &Sightings,
     degraded: &DegradedHosts,
+    budget: &DiskBudget,
 ) -> Vec<Command> {
     let layout = state.layout();
     if layout.planned_moves().is_empty() || state.are_moves_paused() {
@@ -64,7 +67,7 @@ pub(super) fn due(
     {
         return Vec::new();
     }
-    let mut busy = busy_hosts(now, state, sightings, degraded);
+    let mut busy = busy_hosts(now, state, sightings, degraded, budget);
     // How many more homes each host has than it will have. One that has more gives first, which bounds its memory.
     let mut surplus = BTreeMap::<HostId, i32>::new();
     for planned in layout.planned_moves() {
@@ -83,6 +86,7 @@ pub(super) fn due(
             && fit.contains(&to)
             && !degraded.has(to)
             && sightings.equal_members(now, segment, membership).is_some()
+            && budget.may_be_home(state, segment, to)
             && has_slot();
         if is_due {
             busy.extend([source, to]);
@@ -94,12 +98,13 @@ pub(super) fn due(
 
 /// The hosts of the copies that answer and have no role or are catching up, and the hosts of those copies' primaries.
 ///
-/// A copy that is kept out of its role, or whose host is leaving, is not being filled. Waiting for it might never end.
+/// A copy that is kept out of its role, that has no room, or whose host is leaving, is not being filled. Waiting for it might never end.
 fn busy_hosts(
     now: Duration,
     state: &ClusterState,
     sightings: &Sightings,
     degraded: &DegradedHosts,
+    budget: &DiskBudget,
 ) -> BTreeSet<HostId> {
     let mut busy = BTreeSet::new();
     for (segment, place) in state.copies() {
@@ -110,7 +115,7 @@ fn busy_hosts(
             || degraded.has(place.host)
             || sightings.keeps_dying(now, segment, place)
             || answer.is_some_and(|(_, report)| has_failing_disk(report));
-        if is_unwanted && !has_role {
+        if budget.is_unfillable(segment, place) || ((is_unwanted || budget.is_evicted(segment, place)) && !has_role) {
             continue;
         }
         let is_settled = || sightings.equal_members(now, segment, membership).is_some();

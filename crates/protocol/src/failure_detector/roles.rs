@@ -11,6 +11,7 @@ use model::{CommitNumber, SegmentId};
 
 use super::cuts::Cuts;
 use super::degraded::DegradedHosts;
+use super::disk_budget::DiskBudget;
 use super::moves::CatchUp;
 use super::sightings::{
     Sightings, has_failed_beside, has_failing_disk, has_quick_disk, has_same_damage, has_working_disk, is_as_good_as,
@@ -68,6 +69,7 @@ pub(super) struct Roles<'a> {
     pub sightings: &'a mut Sightings,
     pub cuts: &'a Cuts,
     pub degraded: &'a DegradedHosts,
+    pub budget: &'a DiskBudget,
     pub trouble: &'a mut Trouble,
     pub gate: &'a mut WriteGate,
     pub routes_in_use: &'a BTreeSet<(SegmentId, RouteTarget)>,
@@ -127,7 +129,8 @@ impl<'a> Roles<'a> {
             }
             // Reads that are stuck on a mirror start again only when it has left.
             Some(mirror)
-                if mirror_has_bad_disk || (mirrors_disk_has_failed && self.is_in_use(RouteTarget::Mirror(mirror))) =>
+                if (mirror_has_bad_disk && !self.is_irreplaceable(primary, mirror))
+                    || (mirrors_disk_has_failed && self.is_in_use(RouteTarget::Mirror(mirror))) =>
             {
                 self.sightings.distrust(self.now, self.segment, mirror.place);
                 self.replace_mirror(primary)
@@ -156,8 +159,33 @@ impl<'a> Roles<'a> {
         mirror.is_none_or(|mirror| self.is_degraded(mirror) || self.is_draining(mirror) || has_failed(mirror))
             && self.answer_of(primary).is_some()
             && self.mirror_candidate(primary, |other| self.is_trusted(other)).is_none()
-            && !self.membership().copies.iter().any(|place| self.is_starting(*place) && !self.is_on_lost_host(*place))
+            && self.may_add_a_copy(primary)
+    }
+
+    /// Whether the mirror cannot be filled, and no other copy that answers can either.
+    pub fn wants_a_copy_that_fits(&self) -> bool {
+        let Membership { primary: Some(primary), mirror: Some(mirror), .. } = *self.membership() else { return false };
+        self.is_unfillable(mirror)
+            && self.answer_of(primary).is_some()
+            && self.mirror_candidate(primary, |other| self.is_trusted(other) && !self.is_unfillable(other)).is_none()
+            && self.may_add_a_copy(primary)
+    }
+
+    fn may_add_a_copy(&self, primary: Member) -> bool {
+        !self.membership().copies.iter().any(|place| self.is_starting(*place) && !self.is_on_lost_host(*place))
             && self.usable_copies(primary) < MAX_ANSWERING_COPIES
+    }
+
+    fn has_no_host_left(&self, primary: Member) -> bool {
+        let layout = self.state.layout();
+        let elsewhere = layout.host_ids().filter(|host| !layout.share_a_rack(*host, primary.place.host));
+        self.usable_copies(primary) > elsewhere.take(MAX_ANSWERING_COPIES - 1).count()
+    }
+
+    /// Whether the mirror would only be appointed again, as better than none.
+    fn is_irreplaceable(&self, primary: Member, mirror: Member) -> bool {
+        self.has_no_host_left(primary)
+            && self.mirror_candidate(primary, |other| other != mirror && self.is_unpunished(other)).is_none()
     }
 
     fn replace_primary(&self) -> Option<Command> {
@@ -185,10 +213,7 @@ impl<'a> Roles<'a> {
         let trusted = self.mirror_candidate(primary, |other| self.is_trusted(other));
         // Where no other copy has turned up, a slow mirror is better than none.
         let is_hopeless = old.is_none() && self.sightings.steady_for(self.now, self.segment, primary.place) > PROBATION;
-        let layout = self.state.layout();
-        let elsewhere = layout.host_ids().filter(|host| !layout.share_a_rack(*host, primary.place.host));
-        let has_no_room = self.usable_copies(primary) > elsewhere.take(MAX_ANSWERING_COPIES - 1).count();
-        let is_bearable = |other| self.is_unpunished(other) || (is_hopeless && has_no_room);
+        let is_bearable = |other| self.is_unpunished(other) || (is_hopeless && self.has_no_host_left(primary));
         let mirror = trusted.or_else(|| self.mirror_candidate(primary, is_bearable));
         (mirror != old).then(|| self.reconfigure(Some(primary), mirror))
     }
@@ -220,13 +245,14 @@ impl<'a> Roles<'a> {
         self.gate.try_close(self.now, self.segment, waited).then(|| self.reconfigure(Some(mirror), Some(primary)))
     }
 
-    /// Brings a home copy back in as the mirror once it has caught up, lets the better member lead, and
-    /// drops the copies that stood in.
+    /// Brings a home copy back in as the mirror once it has caught up, or any copy if the mirror cannot be filled.
+    /// Lets the better member lead, and drops the copies that stood in.
     fn restore_balance(&mut self, primary: Member, report: &Report, mirror: Member) -> Option<Command> {
         let membership = self.membership();
         let returning = self.answers().find(|(other, others)| {
             !membership.has(*other)
-                && membership.rank(other.place) < membership.rank(mirror.place)
+                && (membership.rank(other.place) < membership.rank(mirror.place) || self.is_unfillable(mirror))
+                && !self.is_unfillable(*other)
                 && is_as_good_as(others, report, membership)
                 && self.is_reliable(*other, report)
                 && self.can_appoint(primary, *other)
@@ -328,8 +354,10 @@ impl<'a> Roles<'a> {
     /// Chooses the copy with the least to fetch as the mirror. A copy with a slow disk is the last choice.
     fn mirror_candidate(&self, primary: Member, is_allowed: impl Fn(Member) -> bool) -> Option<Member> {
         let others = self.answers().filter(|(other, _)| self.can_appoint(primary, *other) && is_allowed(*other));
-        let cost = |its: &Report| (its.slow_streak > SLOW_STREAK, its.missing_files, Reverse(its.applied));
-        others.min_by_key(|(_, report)| cost(report)).map(|(other, _)| other)
+        let cost = |other: Member, its: &Report| {
+            (its.slow_streak > SLOW_STREAK, self.is_unfillable(other), its.missing_files, Reverse(its.applied))
+        };
+        others.min_by_key(|(other, report)| cost(*other, report)).map(|(other, _)| other)
     }
 
     fn reconfigure(&self, primary: Option<Member>, mirror: Option<Member>) -> Command {
@@ -387,7 +415,13 @@ impl<'a> Roles<'a> {
 
     /// Whether it should have a role only while no other copy can take that.
     fn is_degraded(&self, process: Member) -> bool {
-        self.degraded.has(process.place.host) || self.sightings.keeps_dying(self.now, self.segment, process.place)
+        self.degraded.has(process.place.host)
+            || self.sightings.keeps_dying(self.now, self.segment, process.place)
+            || self.budget.is_evicted(self.segment, process.place)
+    }
+
+    fn is_unfillable(&self, process: Member) -> bool {
+        self.budget.is_unfillable(self.segment, process.place)
     }
 
     /// A stand-in on a retiring host counts too, if the home that would relieve it is down.

@@ -123,6 +123,10 @@ impl Sightings {
         self.copies.get(&(segment, place))?.report.as_ref()
     }
 
+    pub fn heard_at(&self, segment: SegmentId, place: Place) -> Option<Duration> {
+        self.copies.get(&(segment, place)).map(|sighting| sighting.heard_at)
+    }
+
     pub fn silence(&self, now: Duration, segment: SegmentId, place: Place) -> Duration {
         self.copies.get(&(segment, place)).map_or(Duration::ZERO, |sighting| now.saturating_sub(sighting.heard_at))
     }
@@ -257,7 +261,7 @@ pub(super) fn has_same_damage(report: &Report, other: &Report) -> bool {
     report.damage_digest.is_some() && report.damage_digest == other.damage_digest
 }
 
-fn lacks_nothing(report: &Report, membership: &Membership) -> bool {
+pub(super) fn lacks_nothing(report: &Report, membership: &Membership) -> bool {
     report.applied >= membership.base && report.missing_files == 0
 }
 

@@ -1,6 +1,7 @@
 //! Works out which single losses, of a host or of a rack, a cluster would not survive.
 //!
-//! To survive is to go on reading and committing with no operator. The same reckoning serves `status`, which applies it
+//! To survive is to go on reading and committing, and to get back to two whole copies, with no operator.
+//! The same reckoning serves `status`, which applies it
 //! to the cluster as it is, and a change of layout, which is refused unless the cluster would survive when all is well.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -9,7 +10,7 @@ use std::fmt;
 use model::{HostId, Result, SegmentId};
 
 use super::{ClusterLayout, refusal, require};
-use crate::Place;
+use crate::{ClusterSpace, Place};
 
 const MAX_SEGMENTS_NAMED: usize = 8;
 
@@ -23,6 +24,8 @@ pub struct Availability {
     pub whole_copies: Vec<Vec<HostId>>,
     /// For each segment, the hosts of all of its copies.
     pub copies: Vec<Vec<HostId>>,
+    /// The default leaves disk space out of the reckoning.
+    pub space: ClusterSpace,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -65,7 +68,8 @@ impl ClusterLayout {
         require(has_homes, "no host that answers can take the copies that would have to move")?;
         let fits = self.hosts.iter().zip(self.home_counts()).all(|(host, homes)| homes <= host.slots);
         require(fits, "a host would have more copies than it has slots")?;
-        let availability = Availability { hosts, coordinators: None, whole_copies: copies.clone(), copies };
+        let availability =
+            Availability { hosts, coordinators: None, whole_copies: copies.clone(), copies, ..Availability::default() };
         let Some(loss) = self.fatal_losses(&availability).into_iter().next() else { return Ok(()) };
         let error = refusal(&format!("the cluster would not survive the loss of {loss}"));
         let hint =
@@ -129,7 +133,34 @@ impl Reckoning<'_> {
         if !self.has_room_for_stand_ins(&is_left) {
             reasons.push("the other hosts could run out of slots for the copies that would stand in".to_owned());
         }
+        let unbuilt = self.segments_without_room(lost, &is_left);
+        if !unbuilt.is_empty() {
+            let segments = name_segments(&unbuilt);
+            reasons.push(format!("no disk would have room to rebuild {segments}, so older rows would have one copy"));
+        }
         reasons
+    }
+
+    /// The segments that would be left with one whole copy, and for which no host in another rack would have the bytes.
+    fn segments_without_room(&self, lost: &BTreeSet<HostId>, is_left: &[bool]) -> Vec<SegmentId> {
+        let Availability { whole_copies, space, .. } = self.availability;
+        let mut room = vec![u64::MAX; self.racks.len()];
+        space.room.iter().for_each(|(host, bytes)| room[usize::from(host.0)] = *bytes);
+        let mut unbuilt = Vec::new();
+        for ((segment, whole), bytes) in (0..=u16::MAX).map(SegmentId).zip(whole_copies).zip(&space.segment_bytes) {
+            let kept = match whole[..] {
+                [gone, kept] | [kept, gone] if lost.contains(&gone) && !lost.contains(&kept) => kept,
+                _ => continue,
+            };
+            let rack = self.racks[usize::from(kept.0)];
+            let others = (0..room.len()).filter(|host| is_left[*host] && self.racks[*host] != rack);
+            match others.max_by_key(|host| room[*host]) {
+                Some(roomiest) if room[roomiest] >= *bytes => room[roomiest] -= bytes,
+                Some(_) => unbuilt.push(segment),
+                None => {}
+            }
+        }
+        unbuilt
     }
 
     /// Whether each segment that is left with copies in only one rack finds a slot in another, in whatever order they ask.

@@ -308,6 +308,7 @@ impl ClusterState {
             history: self.history_order(),
             version: self.version,
             defers_backfill: false,
+            wanted_free_bytes: 0,
             probes: None,
             unlinked: Vec::new(),
         }

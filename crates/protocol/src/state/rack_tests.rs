@@ -128,7 +128,13 @@ fn a_second_loss_is_fatal_where_it_takes_the_last_whole_copy_or_a_second_coordin
         let left = |all: &Vec<HostId>| all.iter().copied().filter(|host| hosts.contains(host)).collect();
         let whole_copies = copies.iter().map(left).collect();
         let coordinators = Some(left(&layout.coordinators));
-        let losses = layout.fatal_losses(&Availability { hosts, coordinators, whole_copies, copies: copies.clone() });
+        let losses = layout.fatal_losses(&Availability {
+            hosts,
+            coordinators,
+            whole_copies,
+            copies: copies.clone(),
+            ..Default::default()
+        });
         losses.iter().map(ToString::to_string).collect::<Vec<_>>()
     };
     assert_eq!(fatal_without(9), [""; 0]);

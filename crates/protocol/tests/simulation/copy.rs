@@ -4,12 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ledgerline_protocol::{
-    CommitStore, Declined, Heartbeat, Label, Member, Membership, OpenTransactions, PROBE_SILENCE, Preparation, Prepare,
-    Readiness, Replica, Report, Vote, Watermark, WorkPosition, WriteSetDigest,
+    CommitStore, CopySpace, Declined, Heartbeat, Label, Member, Membership, OpenTransactions, PROBE_SILENCE,
+    Preparation, Prepare, Readiness, Replica, Report, Vote, Watermark, WorkPosition, WriteSetDigest,
 };
 use model::{CommitNumber, Epoch, HostId, OwnWrites, SegmentId, SegmentStamp, TxnId};
 use rand::Rng;
 
+use crate::disk_space::FILE_BYTES;
 use crate::network::{Envelope, Message, Node, Outcome};
 use crate::work::{Work, WriteSet};
 use crate::world::{Bug, Context};
@@ -289,6 +290,12 @@ impl Process {
             disk_trouble: context.failing_disks.get(&here).map(|since| context.now - *since),
             damaged: Vec::new(),
             backfill: None,
+            space: context.disk_space.get(&here).map(|disk| CopySpace {
+                disk: *disk,
+                stored_bytes: self.store.image.chain.len() as u64 * FILE_BYTES,
+                missing_bytes: missing_files * FILE_BYTES,
+                history_bytes: 0,
+            }),
             failed_dials: context.failed_dials_of(here),
             blocked: context.blocked_links.iter().filter(|(from, _)| *from == here).map(|(_, to)| *to).collect(),
         })

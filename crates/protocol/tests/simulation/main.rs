@@ -13,6 +13,7 @@ mod checker;
 mod coordinator_moves;
 mod copy;
 mod dials;
+mod disk_space;
 mod faults;
 mod layout;
 mod leader;

@@ -5,13 +5,14 @@ use std::time::Duration;
 
 use ledgerline_protocol::{ClusterLayout, ClusterState, Command, FailedDial, Incarnation, LinkSpeed, Member, Place};
 use model::version::FormatVersion;
-use model::{HostId, SegmentId, Term};
+use model::{DiskSpace, HostId, SegmentId, Term};
 use rand::rngs::StdRng;
 use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
 
 use crate::checker::{Checker, Violation};
 use crate::copy::{Disk, Process};
+use crate::disk_space::DiskSizes;
 use crate::leader::Leader;
 use crate::network::{Envelope, Message, Network, Node};
 
@@ -50,6 +51,7 @@ pub struct Context<'a> {
     pub failing_disks: &'a BTreeMap<HostId, Duration>,
     pub blocked_links: &'a BTreeSet<(HostId, HostId)>,
     pub busy_networks: &'a BTreeSet<HostId>,
+    pub disk_space: &'a BTreeMap<HostId, DiskSpace>,
     network: &'a mut Network,
 }
 
@@ -95,6 +97,7 @@ macro_rules! context {
             failing_disks: &$world.failing_disks,
             blocked_links: &$world.blocked_links,
             busy_networks: &$world.busy_networks,
+            disk_space: &$world.disk_space,
             network: &mut $world.network,
         }
     };
@@ -127,6 +130,8 @@ pub struct World {
     /// The links whose first end reports that they drop large packets.
     pub blocked_links: BTreeSet<(HostId, HostId)>,
     pub busy_networks: BTreeSet<HostId>,
+    pub disk_sizes: DiskSizes,
+    disk_space: BTreeMap<HostId, DiskSpace>,
     pub paused_hosts: BTreeSet<HostId>,
     /// Whether some disk may hold commits that the log does not know. Otherwise an alarm is a violation.
     pub log_is_rewound: bool,
@@ -163,6 +168,8 @@ impl World {
             failing_disks: BTreeMap::new(),
             blocked_links: BTreeSet::new(),
             busy_networks: BTreeSet::new(),
+            disk_sizes: DiskSizes::default(),
+            disk_space: BTreeMap::new(),
             log_is_rewound: false,
             runs_scripts: false,
             raise_version_at: None,
@@ -176,6 +183,7 @@ impl World {
         }
         self.hold_elections();
         self.obey_the_log_on_hosts();
+        self.disk_space = self.disk_sizes.measure(&self.folders);
         while let Some(envelope) = self.network.next_arrival(self.now) {
             self.deliver(envelope);
         }

@@ -100,7 +100,10 @@ impl Session {
         let outcome = match Box::pin(self.record_changes(key)).await {
             Ok(()) => commit.await,
             Err(error) => {
-                Err(SqlError::new(error.state, "the transaction was rolled back, because it cannot be audited")
+                // A coordinator whose disk has failed soon ends its sessions, so a client that tries again reaches another.
+                let state =
+                    if error.state == SqlState::IO_ERROR { SqlState::SERIALIZATION_FAILURE } else { error.state };
+                Err(SqlError::new(state, "the transaction was rolled back, because it cannot be audited")
                     .detail(&error.message)
                     .hint("Mend this coordinator's disk, or connect to another coordinator."))
             }

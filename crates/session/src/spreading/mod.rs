@@ -203,6 +203,13 @@ impl<'a> Mover<'a> {
             };
             match outcome {
                 Ok(()) => _ = memory.done.1.insert(storage),
+                // The rows that have left already may hold the room that the next ones need.
+                Err(error) if error.state == SqlState::DISK_FULL && table.is_moving() => {
+                    for storage in table.storages().take(position + 1) {
+                        self.compact(&table, storage).await?;
+                    }
+                    return Err(error);
+                }
                 Err(error) if latest().await?.is_some_and(|now| now.storages().any(|it| it == storage)) => {
                     return Err(error);
                 }

@@ -21,6 +21,7 @@ const APPLICATION_NAME: &str = "ledgerline rebalance";
 const WEAK_LOCK_PATIENCE: u32 = 10;
 
 /// What the mover shares with its coordinator's sessions.
+#[derive(Clone)]
 pub(crate) struct Services {
     pub locator: Arc<Locator>,
     pub dispatcher: Arc<Dispatcher>,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use leader::{Change, Event};
 use model::config::COORDINATORS;
-use model::{CommitNumber, HostId, Result};
+use model::{Claim, CommitNumber, DiskSpace, HostId, Result, SegmentId};
 use monitor::{Process, ProcessKind};
 use protocol::{ArchiveState, ClusterLayout};
 use system::{Module, NULL, relation};
@@ -52,6 +52,15 @@ pub(crate) const CLUSTER: Module<Live> = Module {
                 history_bytes: Int8 = process.health.and_then(|health| health.history_bytes),
             }
         ),
+        relation!(pg_catalog.gp_disk_free(12623), |live| for (segment, host, disk) in live.watcher.disks().await? => {
+            dfsegment: Int4 = segment.0,
+            dfhostname: Text = live.watcher.layout().host(*host).name.clone(),
+            dfdevice: Text = disk.device.to_string(),
+            dfspace: Int8 = disk.free_bytes >> 10,
+            free_bytes: Int8 = disk.free_bytes,
+            total_bytes: Int8 = disk.total_bytes,
+            loadable_bytes: Int8 = disk.room_for(Claim::Load),
+        }),
         relation!(pg_catalog.gp_configuration_history(12221), |live| for (number, event, dbid) in live.watcher.events().await? => {
             time: TimestampTz = timestamp(event.at),
             dbid: Int4 = *dbid,
@@ -85,6 +94,15 @@ impl Watcher {
     /// The archive, if there is one, with the cluster's latest commit.
     fn archive(&self) -> Vec<(ArchiveState, CommitNumber)> {
         Vec::from_iter(self.view.leader.archive())
+    }
+
+    /// The disk of each copy that answers.
+    async fn disks(&self) -> Result<Vec<(SegmentId, HostId, DiskSpace)>> {
+        let of_copy = |process: Process| match process.kind {
+            ProcessKind::Copy(copy) => Some((copy.segment, process.host, process.health?.disk?)),
+            ProcessKind::Coordinator { .. } => None,
+        };
+        Ok(self.monitor.processes(&self.view.leader).await?.into_iter().filter_map(of_copy).collect())
     }
 
     fn layout(&self) -> Arc<ClusterLayout> {

@@ -3,6 +3,7 @@
 //! A size is that of the files which the statement's snapshot sees, on the primaries. The mirrors hold as much again.
 //! As in PostgreSQL anyone may know it, but only those who may read a table are told of its rows.
 
+use std::cmp::Reverse;
 use std::collections::HashMap;
 use std::time::Duration;
 
@@ -14,8 +15,9 @@ use system::{Args, Extent, Extents, Function, IntoValue, Measure, Module, functi
 
 use super::{LISTING, Live, Watcher, skew};
 
-/// `pg_class` can be read while a segment is down. After so long, it says that the sizes are unknown.
+/// `pg_class` and the metrics can be read while a segment is down. After so long, they say that the sizes are unknown.
 const CATALOG_TIMEOUT: Duration = Duration::from_secs(2);
+const LARGEST_TABLES: usize = 20;
 const RELATION: &[Type] = &[Type::Reg(Registry::Class)];
 
 pub(crate) const SIZES: Module<Live> = Module {
@@ -32,6 +34,12 @@ pub(crate) const SIZES: Module<Live> = Module {
             max_rows: Int8 = size.most_rows.map(|(rows, _)| rows),
             max_segment: Int4 = size.most_rows.map(|(_, segment)| segment.0),
             skew: Float8 = size.most_rows.and_then(|(most, _)| skew(most, size.total.rows, table.segments)),
+        }),
+        relation!(pg_catalog.gp_largest_tables(12624), |live| for (table, size) in live.watcher.largest_tables().await => {
+            relid: Oid = table.id,
+            schemaname: Name = &table.name.schema,
+            relname: Name = &table.name.name,
+            bytes: Int8 = size.total.bytes,
         }),
     ],
     // There are no indexes and no TOAST, so these are all one.
@@ -128,16 +136,24 @@ impl Measure for Live {
             let [rows, deleted_rows] = [total.rows, total.deleted_rows].map(|rows| rows / copies_of(table));
             (table.id, Extent { rows, deleted_rows, bytes: total.bytes })
         };
-        Box::pin(async move {
-            let tables = tokio::time::timeout(CATALOG_TIMEOUT, self.watcher.tables()).await;
-            Ok(tables.ok().and_then(Result::ok).unwrap_or_default().into_iter().map(extent).collect())
-        })
+        Box::pin(async move { Ok(self.watcher.tables_if_known().await.into_iter().map(extent).collect()) })
     }
 }
 
 impl Watcher {
     async fn sizes(&self) -> Result<&HashMap<ObjectId, TableSize>> {
         self.sizes.get_or_try_init(|| self.monitor.measure(&self.view)).await
+    }
+
+    async fn tables_if_known(&self) -> Vec<(&Table, TableSize)> {
+        tokio::time::timeout(CATALOG_TIMEOUT, self.tables()).await.ok().and_then(Result::ok).unwrap_or_default()
+    }
+
+    async fn largest_tables(&self) -> Vec<(&Table, TableSize)> {
+        let mut tables = self.tables_if_known().await;
+        tables.sort_by_key(|(_, size)| Reverse(size.total.bytes));
+        tables.truncate(LARGEST_TABLES);
+        tables
     }
 
     async fn tables(&self) -> Result<Vec<(&Table, TableSize)>> {

@@ -63,6 +63,8 @@ pub struct UndoLog {
     shed_bytes: AtomicU64,
     /// What lasting tables have written since the disk last had its margin, or history last gave way to them.
     lasting_bytes: AtomicU64,
+    /// What the leader wants free, for a copy that is being filled on the same disk.
+    wanted_free_bytes: AtomicU64,
     /// Held while chunks are replaced.
     pruning: Mutex<()>,
     pub(crate) last_written: Mutex<Option<Instant>>,
@@ -102,6 +104,7 @@ impl UndoLog {
             shed_floor: 0.into(),
             shed_bytes: 0.into(),
             lasting_bytes: 0.into(),
+            wanted_free_bytes: 0.into(),
             pruning: Mutex::default(),
             last_written: Mutex::default(),
             last_wait_for_room: Mutex::default(),

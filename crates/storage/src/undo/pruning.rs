@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use model::{CommitNumber, Result, SqlState};
+use model::{CommitNumber, DiskSpace, Result, SqlState};
 use protocol::Retention;
 
 use super::chunk::ChunkWriter;
@@ -81,7 +81,9 @@ impl UndoLog {
     /// Uses the disk, perhaps for seconds.
     pub(crate) fn tidy(&self, disk: &Disk, merged_chunks: usize) -> Result<()> {
         self.restore_margin(disk);
-        self.shed_until(disk, || !disk::is_nearly_full(&self.folder));
+        let is_enough =
+            |space: DiskSpace| !space.is_nearly_full() && space.free_bytes >= self.wanted_free_bytes.load(Relaxed);
+        self.shed_until(disk, || disk::free_and_total(&self.folder).ok().is_none_or(is_enough));
         self.forget_shortage();
         self.prune(disk)?;
         let _one_at_a_time = self.pruning.lock();
@@ -130,8 +132,20 @@ impl UndoLog {
     }
 
     fn free_and_margin(&self) -> Option<(u64, u64)> {
-        let (free, capacity) = disk::free_and_total_bytes(&self.folder).ok()?;
-        Some((free, MIN_MARGIN_BYTES.max(capacity / 50).min(capacity / 4)))
+        let DiskSpace { free_bytes, total_bytes, .. } = disk::free_and_total(&self.folder).ok()?;
+        Some((free_bytes, MIN_MARGIN_BYTES.max(total_bytes / 50).min(total_bytes / 4)))
+    }
+
+    /// The most that shedding could free. Tables and named snapshots may need some of the same files.
+    pub(crate) fn unnamed_bytes(&self) -> u64 {
+        let Some(orders) = self.orders() else { return 0 };
+        let unshed = self.known_chunks(&orders).into_iter().filter(|it| it.id.through > orders.retention.floor);
+        unshed.map(|chunk| chunk.bytes()).sum()
+    }
+
+    /// Has history give way, from now on, while less than this is free.
+    pub fn keep_free(&self, bytes: u64) {
+        self.wanted_free_bytes.store(bytes, Relaxed);
     }
 
     /// A disk may be full by accident. Once there is ample room again, what was shed is fetched from the other copy,

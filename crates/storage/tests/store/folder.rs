@@ -26,6 +26,7 @@ const THOROUGH: Goal = Goal {
     thorough: true,
     sort_before: None,
     rewrites_old_files: false,
+    disk: None,
 };
 
 /// Tenures name files, and so key the process's cache of footers. Tests share a process, so they share this counter.

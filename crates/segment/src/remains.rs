@@ -1,0 +1,55 @@
+//! A copy's part in a rollback of a segment that has no whole copy: it shows what it has, and then sets that aside.
+//!
+//! Copies fill each other, so one that was emptied alone would soon be half built again. All therefore stop serving their
+//! manifests first, and only then does each start afresh.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use archive::{InspectRemains, Remains, SetAsideRemains, WithholdManifest};
+use model::{Result, SegmentId, SqlError};
+use rand::seq::IteratorRandom;
+use storage::Condition;
+
+use crate::blocking;
+use crate::server::{Server, check_segment};
+
+const MAX_FILES_LISTED: usize = 4096;
+/// A rollback that is interrupted leaves the copies as they were.
+const WITHHOLD_FOR: Duration = Duration::from_secs(60);
+
+pub async fn inspect(server: Arc<Server>, call: InspectRemains) -> Result<Remains> {
+    check_segment(server.segment, call.segment)?;
+    let store = &server.store;
+    let missing = store.files_that_are(Condition::Missing).into_iter().map(|file| file.id);
+    Ok(Remains {
+        applied: store.applied(),
+        has_prepared: store.has_prepared(),
+        missing: missing.choose_multiple(&mut rand::rng(), MAX_FILES_LISTED),
+        held: call.wanted.into_iter().filter(|file| store.files().can_supply(*file)).collect(),
+    })
+}
+
+pub async fn withhold_manifest(server: Arc<Server>, call: WithholdManifest) -> Result<()> {
+    check_is_unused(&server, call.segment)?;
+    *server.withholds_manifest_until.lock() = Some(Instant::now() + WITHHOLD_FOR);
+    Ok(())
+}
+
+/// The process exits, and the next one moves the folder's contents before it opens them.
+pub async fn set_aside(server: Arc<Server>, call: SetAsideRemains) -> Result<()> {
+    check_is_unused(&server, call.segment)?;
+    let store = server.store.clone();
+    blocking(move || store.set_aside_at_next_start(call.commit)).await?;
+    server.restart.notify_one();
+    Ok(())
+}
+
+/// A call may be late, and meet a segment that has come back or has been begun anew.
+fn check_is_unused(server: &Server, segment: SegmentId) -> Result<()> {
+    check_segment(server.segment, segment)?;
+    match server.replica.borrow().membership().primary {
+        Some(_) => Err(SqlError::interrupted(format!("segment {segment} has a primary"))),
+        None => Ok(()),
+    }
+}
