@@ -1,4 +1,4 @@
-# A cluster that grows because it is full never gets its room back (open)
+# A cluster that grows because it is full never gets its room back
 
 - **Found by** an independent test of the operator's tools.
 - **How it shows.** Hosts are added after a load got 53100. A third of the rows move, but the old hosts keep their space, and `rebalance` never ends.
@@ -11,5 +11,8 @@
   The later runs also had stand-ins avoid disks that they would fill, and pardoned a copy once its disk had room. It was undone, since a table that is stuck with parked rows is worse off than before.
 - **A second cause.** Roles do not settle when most disks are full. A copy with under 64 MiB free loses its role, and its stand-in is put on a disk with just over that, which it fills. It then takes any room that a rewrite gains.
   Once a segment has four copies, `replace_mirror` appoints a full one as better than none, and `next_step` drops it again for its disk. One run went through 5,600 epochs in under three minutes, and the mover found those segments unavailable.
-- **Left to try.** Keep a mirror that nothing can replace, and drop a stand-in that cannot become whole, so that a new host can take its place. Then park rows as above.
-- **Test.** `layout/a-cluster-that-grows-because-it-is-full-never-gets-its-room-back.py`, an expected failure. It once passed by chance, so it now loads until five loads in a row are refused, and counts the rows.
+- **Fix.** [Disks have a budget](../disk-budget.md). Loads leave a reserve that holds a whole file, which the first attempt's did not. Segments that share a short disk rewrite in turn, each what fits.
+  A disk that loads have filled no longer counts as failed, and a mirror that nothing can replace is kept. No row is parked.
+- **Test.** `layout/a-cluster-that-grows-because-it-is-full-never-gets-its-room-back.py`. It once passed by chance, so it loads until five loads in a row are refused, and counts the rows.
+  In `layout/a-full-cluster-cannot-spread-a-table-to-a-new-host-of-the-same-size.py` the new host's disk is small too.
+- **Cost.** The reserve, on every disk.

@@ -44,7 +44,7 @@ impl DiskSpace {
     pub fn floor(self, claim: Claim) -> u64 {
         let reserve = self.reserve_bytes();
         let kept = match claim {
-            Claim::StandIn => 2 * reserve + self.total_bytes / 50,
+            Claim::StandIn => 2 * reserve + reserve / 2,
             Claim::Temporary => reserve + reserve / 4,
             Claim::Load => reserve,
             Claim::Committed => reserve - reserve / 4,

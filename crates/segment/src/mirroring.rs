@@ -40,6 +40,7 @@ const BYTES_THAT_ARE_DELIVERY: u64 = 16 << 10;
 const RETRY_AFTER: Duration = Duration::from_millis(50);
 /// The leader takes a role from a copy whose disk has been failing, or too full for its log, for 5 s, if the other member's is not.
 const BAD_DISK_TIMEOUT: Duration = Duration::from_secs(10);
+const FULL_DISK_RETRY: Duration = Duration::from_secs(1);
 /// How long a mirror may lack the memory for a write set before its transaction fails. The leader waits for longer before
 /// it takes the mirror for stalled, which would hold up every other commit.
 const FULL_MEMORY_TIMEOUT: Duration = Duration::from_secs(2);
@@ -149,7 +150,7 @@ fn fetch_new_file(server: &Server, file: &Arc<FileRecord>, is_compaction: bool) 
 /// The primary's side.
 ///
 /// Data files leave the last of a disk to the logs, so a write that has no data files did not fill the disk on which it
-/// fails. It waits for the leader to replace that copy. A load fails at once, since only its rollback may make room.
+/// fails. It waits for room, or for the leader to replace that copy. A load fails at once, since only its rollback may make room.
 /// Any write waits so if the disk has failed: the mirror has its work, and commits it once it has taken over.
 pub async fn prepare(server: Arc<Server>, call: Prepare) -> Result<Vote> {
     check_segment(server.segment, call.segment)?;
@@ -157,15 +158,23 @@ pub async fn prepare(server: Arc<Server>, call: Prepare) -> Result<Vote> {
         SqlState::DISK_FULL => !server.store.has_data_files(call.txn),
         state => state == SqlState::IO_ERROR,
     };
-    match try_to_prepare(&server, &call).await {
-        Err(error) if is_the_disks_fault(&error) => {
-            let mut changes = server.replica.subscribe();
-            let next_epoch = changes.wait_for(|replica| replica.membership().epoch != call.epoch);
-            timeout(BAD_DISK_TIMEOUT, next_epoch).await.map(|_| Vote::Superseded).map_err(|_| error)
+    let began = Instant::now();
+    let mut changes = server.replica.subscribe();
+    loop {
+        match try_to_prepare(&server, &call).await {
+            Err(error) if is_the_disks_fault(&error) && began.elapsed() < BAD_DISK_TIMEOUT => {
+                let may_pass = error.state == SqlState::DISK_FULL;
+                let next_epoch = changes.wait_for(|replica| replica.membership().epoch != call.epoch);
+                match timeout(if may_pass { FULL_DISK_RETRY } else { BAD_DISK_TIMEOUT }, next_epoch).await {
+                    Ok(_) => return Ok(Vote::Superseded),
+                    Err(_) if may_pass => {}
+                    Err(_) => return Err(error),
+                }
+            }
+            // Whatever went wrong, the next primary may do better.
+            Err(_) if server.replica.borrow().membership().epoch != call.epoch => return Ok(Vote::Superseded),
+            outcome => return outcome,
         }
-        // Whatever went wrong, the next primary may do better.
-        Err(_) if server.replica.borrow().membership().epoch != call.epoch => Ok(Vote::Superseded),
-        outcome => outcome,
     }
 }
 

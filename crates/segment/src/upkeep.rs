@@ -84,7 +84,9 @@ async fn keep_manifest_current(server: &Server) -> Infallible {
 async fn look_for_room(server: &Server) -> Infallible {
     loop {
         let began = Instant::now();
-        let lacks_room = server.space.lock().disk.is_short() || server.defers_backfill.load(Ordering::Relaxed);
+        let disk = server.space.lock().disk;
+        let lacks_room =
+            disk.room_for(Claim::Load) < disk.reserve_bytes() || server.defers_backfill.load(Ordering::Relaxed);
         if lacks_room && !server.replica.borrow().is_member() {
             adopt_a_manifest(server).await;
         }

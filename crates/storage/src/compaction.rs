@@ -86,8 +86,10 @@ impl Goal<'_> {
         let weights = listing.files.iter().map(|file| Weight::of(file, self.columns, self.indexed));
         let weights = weights.collect::<Result<Vec<_>>>()?;
         if let Some(disk) = self.disk.filter(|disk| disk.is_short()) {
-            let gives_room =
-                |position: usize| weights[position].bytes > TINY_BYTES && weights[position].is_bloated(self.thorough);
+            let gives_room = |position: usize| {
+                let file = Weight { is_outdated: false, ..weights[position] };
+                file.bytes > TINY_BYTES && file.is_bloated(self.thorough)
+            };
             let range = neighbours_that_fit(&weights, gives_room, most_bytes);
             if range.is_some() || disk.room_for(Claim::Committed) == 0 {
                 return Ok(range.map(Iterator::collect));

@@ -25,7 +25,8 @@ enum Fill {
     Allowed,
     /// It fits once the disk's copies have given up more of their history.
     Paused,
-    Unfillable,
+    /// With the bytes that it lacks.
+    Unfillable(u64),
 }
 
 #[derive(Debug)]
@@ -33,12 +34,18 @@ struct Account {
     space: DiskSpace,
     history_bytes: u64,
     promised_bytes: u64,
+    is_filling_a_stand_in: bool,
     copies: usize,
 }
 
 impl Account {
     fn room_for(&self, claim: Claim) -> u64 {
         (self.space.free_bytes + self.history_bytes).saturating_sub(self.space.floor(claim) + self.promised_bytes)
+    }
+
+    /// A stand-in also leaves an eighth of its size, for what is written while it is filled.
+    fn room_for_stand_in(&self) -> u64 {
+        self.room_for(Claim::StandIn) / 9 * 8
     }
 }
 
@@ -78,7 +85,7 @@ impl DiskBudget {
     }
 
     pub fn is_unfillable(&self, segment: SegmentId, place: Place) -> bool {
-        self.fills.get(&(segment, place)) == Some(&Fill::Unfillable)
+        matches!(self.fills.get(&(segment, place)), Some(Fill::Unfillable(_)))
     }
 
     /// Whether a copy should leave its role to a stand-in, because its disk is full and most others are not.
@@ -86,12 +93,12 @@ impl DiskBudget {
         self.evicted.contains(&(segment, place))
     }
 
-    /// What a copy should keep free by giving up history. That stays ahead of the copies that are being filled on its disk,
+    /// What a copy should keep free by giving up history. That stays ahead of the stand-ins that are being filled on its disk,
     /// so history goes only as their files come.
     pub fn wanted_free_bytes(&self, segment: SegmentId, place: Place) -> u64 {
         let account = self.disks_of.get(&(segment, place)).map(|disk| &self.accounts[disk]);
         let wanted = |it: &Account| it.space.floor(Claim::StandIn) + it.promised_bytes.min(it.space.reserve_bytes());
-        account.filter(|account| account.promised_bytes > 0).map_or(0, wanted)
+        account.filter(|account| account.is_filling_a_stand_in).map_or(0, wanted)
     }
 
     /// A host that has not reported, as one without a copy has not, is taken to be empty.
@@ -105,9 +112,14 @@ impl DiskBudget {
 
     /// Whether a host has room to be a segment's home. It need keep none beyond the floor of loads.
     pub fn may_be_home(&self, state: &ClusterState, segment: SegmentId, host: HostId) -> bool {
-        match state.membership(segment).copies.iter().find(|copy| copy.host == host) {
-            Some(copy) => !self.is_unfillable(segment, *copy),
-            None => self.next_disk_of(host).is_none_or(|it| it.room_for(Claim::Load) >= self.bytes_of(segment)),
+        let Some(place) = state.membership(segment).copies.iter().find(|copy| copy.host == host) else {
+            return self.next_disk_of(host).is_none_or(|it| it.room_for(Claim::Load) >= self.bytes_of(segment));
+        };
+        match self.fills.get(&(segment, *place)) {
+            Some(Fill::Unfillable(need)) => {
+                self.accounts[&self.disks_of[&(segment, *place)]].room_for(Claim::Load) >= *need
+            }
+            _ => true,
         }
     }
 
@@ -132,7 +144,7 @@ impl DiskBudget {
     }
 
     pub fn summary(&self, state: &ClusterState) -> ClusterSpace {
-        let unfillable = self.fills.iter().filter(|(_, fill)| **fill == Fill::Unfillable);
+        let unfillable = self.fills.iter().filter(|(_, fill)| matches!(fill, Fill::Unfillable(_)));
         ClusterSpace {
             disks: self.accounts.iter().map(|((host, _), account)| (*host, account.space)).collect(),
             room: self.room.iter().map(|(host, room)| (*host, *room)).collect(),
@@ -151,7 +163,13 @@ impl DiskBudget {
         let mut largest = BTreeMap::<SegmentId, (bool, u64)>::new();
         for (copy @ (segment, place), space) in reports {
             let disk = (place.host, space.disk.device);
-            let empty = Account { space: space.disk, history_bytes: 0, promised_bytes: 0, copies: 0 };
+            let empty = Account {
+                space: space.disk,
+                history_bytes: 0,
+                promised_bytes: 0,
+                is_filling_a_stand_in: false,
+                copies: 0,
+            };
             let account = self.accounts.entry(disk).or_insert(empty);
             account.space = space.disk;
             account.history_bytes += space.history_bytes;
@@ -202,15 +220,17 @@ impl DiskBudget {
         needs.sort_unstable();
         for (is_spare, _, need, copy) in needs {
             let account = self.accounts.get_mut(&self.disks_of[&copy]).expect("it has reported its disk");
-            let fill = if need > account.room_for(if is_spare { Claim::StandIn } else { Claim::Committed }) {
-                Fill::Unfillable
+            let room = if is_spare { account.room_for_stand_in() } else { account.room_for(Claim::Committed) };
+            let fill = if need > room {
+                Fill::Unfillable(need)
             } else {
                 account.promised_bytes += need;
+                account.is_filling_a_stand_in |= is_spare && need > 0;
                 if is_spare && need > 0 && account.space.is_short() { Fill::Paused } else { Fill::Allowed }
             };
             self.fills.insert(copy, fill);
         }
-        let room_on = |host| Some((host, self.next_disk_of(host)?.room_for(Claim::StandIn)));
+        let room_on = |host| Some((host, self.next_disk_of(host)?.room_for_stand_in()));
         self.room = state.layout().host_ids().filter_map(room_on).collect();
         for (segment, place) in starting {
             let bytes = self.bytes_of(segment);

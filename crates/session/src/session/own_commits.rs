@@ -52,14 +52,17 @@ impl Session {
         .hint("What it committed stays. Find out how far it came before you run it again.")
     }
 
-    pub(super) async fn vacuum(&mut self, tables: &[Arc<Table>], view: &ReadView) -> Result<Outcome> {
+    pub(super) async fn vacuum(&mut self, tables: &[Arc<Table>], view: ReadView) -> Result<Outcome> {
+        // Its snapshot would keep every file that it replaces, and on a full disk each step needs the room of the last.
+        let leader = view.leader.clone();
+        drop(view);
         let open = self.open_transaction();
         // Its compactions would wait for ever for a lock of this transaction's.
         if open.must_last || open.has_locked_or_written() || self.is_in_block() {
             return Err(inside_transaction("VACUUM"));
         }
         for table in tables {
-            view.leader.compact(table, self.advisory.holder(), self.settings.timeout("lock_timeout")).await?;
+            leader.compact(table, self.advisory.holder(), self.settings.timeout("lock_timeout")).await?;
         }
         done("VACUUM")
     }

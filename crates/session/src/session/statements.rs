@@ -199,7 +199,7 @@ impl Session {
                 }
                 done("ANALYZE")
             }
-            Statement::Vacuum(tables) => self.vacuum(&tables, &view).await,
+            Statement::Vacuum(tables) => self.vacuum(&tables, view).await,
             Statement::Cluster { tables, changes } => self.cluster(tables, changes, &view),
             Statement::Lock => self.require_block_or_script("LOCK TABLE").and(done("LOCK TABLE")),
             Statement::Declare { cursor, query, hold } => self.declare(cursor, query, hold, view).await,

@@ -31,15 +31,25 @@ const LOCK_TIMEOUT: Duration = Duration::from_secs(60);
 struct Window {
     rows: u64,
     least: u64,
+    /// Lowered when a step finds a disk full, and raised slowly.
+    most: u64,
     aim: Duration,
 }
 
 impl Window {
     const MAX_ROWS: u64 = 16 << 20;
+    const MIN_ROWS_ON_A_FULL_DISK: u64 = 1 << 10;
 
     fn adjust(&mut self, took: Duration) {
         let factor = self.aim.div_duration_f64(took).clamp(0.25, 4.0);
-        self.rows = ((self.rows as f64 * factor) as u64).clamp(self.least, Window::MAX_ROWS);
+        self.most = Window::MAX_ROWS.min(self.most + self.most / 8);
+        self.rows = ((self.rows as f64 * factor) as u64).max(self.least).min(self.most);
+    }
+
+    /// A shorter step can sort its rows in memory, and so needs no room for spill files.
+    fn shorten_for_a_full_disk(&mut self) {
+        self.most = Window::MIN_ROWS_ON_A_FULL_DISK.max(self.rows / 4);
+        self.rows = self.most;
     }
 
     /// For rows so long that a step has run out of memory.
@@ -67,8 +77,8 @@ impl Pacing {
 impl Default for Pacing {
     fn default() -> Pacing {
         Pacing {
-            unlocked: Window { rows: 64 << 10, least: 32 << 10, aim: UNLOCKED_STEP },
-            locked: Window { rows: 16 << 10, least: 4 << 10, aim: LOCKED_STEP },
+            unlocked: Window { rows: 64 << 10, least: 32 << 10, most: Window::MAX_ROWS, aim: UNLOCKED_STEP },
+            locked: Window { rows: 16 << 10, least: 4 << 10, most: Window::MAX_ROWS, aim: LOCKED_STEP },
             locked_steps_left: 0,
             order: None,
         }
@@ -158,6 +168,10 @@ impl Mover<'_> {
                 }
                 Err(error) if error.state == SqlState::OUT_OF_MEMORY && rows > 1 => {
                     pacing.window().narrow();
+                    continue;
+                }
+                Err(error) if error.state == SqlState::DISK_FULL && rows > Window::MIN_ROWS_ON_A_FULL_DISK => {
+                    pacing.window().shorten_for_a_full_disk();
                     continue;
                 }
                 counts => counts?,
