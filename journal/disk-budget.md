@@ -50,6 +50,8 @@ Single runs of a debug build, on a machine that other work had oversubscribed.
 | Six disks of 300 MiB with 98 free, and a host lost for 95 s | Loads failed, and went on failing after its return | 19 of 19 loads, and healthy after its return |
 | The same with 189 free | Rebuilt | Rebuilt within 7 s |
 | A host lost under the fault rig's clients, with every disk 90% full | Not run | No reads for 0.8 to 1.9 s, no commits for 2.4 to 3.1 s, and whole within 3 s of its return |
+| Each of four hosts lost in turn during the close (`--rows 2000000 --decks 25`), every disk padded to 90% | Not run | No answer wrong or failed. No commits for 2.7 to 3.6 s, and whole in 3 to 11 s. |
+| Four full hosts of two segments, grown to six of the same size | Not run | `rebalance` took 14 s, and loads fitted again |
 
 ## What it costs, and what is left
 

@@ -15,7 +15,7 @@
     python bench/robustness/faults --maintenance [--old-build OLD]  # features, and drains and moves, alone and with a fault; each drain upgrades
     python bench/robustness/faults --soak 60
     python bench/robustness/faults --close '--rows 100000000 --decks 10'
-    python bench/robustness/faults --close '--rows 10000000' --full-disks     # each host is lost in turn, with every disk 90% full
+    python bench/robustness/faults --close '--rows 2000000 --decks 25' --full-disks     # each host is lost in turn, with every disk 90% full
 
 It needs Linux with user namespaces, `ip`, `tc`, `nft`, `strace` and /dev/fuse. Each cluster takes about one core.
 A run that fails keeps its records and its clusters' logs, and says where.

@@ -7,6 +7,7 @@ VACUUM give room back. `status`, `gp_disk_free` and the metrics show the room, a
 import shutil
 import time
 import urllib.request
+from functools import partial
 
 import psycopg
 import rig
@@ -38,6 +39,10 @@ def is_served(number):
     return ask(insert).startswith("INSERT") and ask(counts) == [(loads * ROWS, 100 * (number + 1))]
 
 
+def scrape(console):
+    return urllib.request.urlopen(console.rstrip("/") + "/metrics").read().decode()
+
+
 def check_figures():
     status = cluster.status()
     require([sorted(disk) for disk in status["disks"]] == [["free_bytes", "host", "total_bytes"]] * 4, f"disks are {status['disks']}")
@@ -49,9 +54,8 @@ def check_figures():
     view = ask("SELECT count(DISTINCT dfhostname), max(total_bytes), bool_and(dfspace = free_bytes / 1024) FROM gp_toolkit.gp_disk_free")
     require(view == [(4, MEBIBYTES << 20, True)], f"gp_disk_free gave {view}")
     require(wait_for(lambda: "public.reading: " in cluster.command("status").stdout, 30), "status names no large table")
-    scrape = lambda: urllib.request.urlopen(status["console"].rstrip("/") + "/metrics").read().decode()
     wanted = ['ledgerline_disk_free_bytes{host="h3"', 'ledgerline_table_bytes{schema="public",table="reading"}']
-    require(wait_for(lambda: all(map(scrape().count, wanted)), 30), "the metrics lack the disks or the tables")
+    require(wait_for(lambda: all(map(scrape(status["console"]).count, wanted)), 30), "the metrics lack the disks or the tables")
 
 
 with rig.Cluster(hosts=4, segments_per_host=1) as cluster, small_disks(cluster, MEBIBYTES) as folders:
@@ -66,7 +70,7 @@ with rig.Cluster(hosts=4, segments_per_host=1) as cluster, small_disks(cluster, 
     check_figures()
     for number, folder in enumerate(folders):
         cluster.signal(cluster.processes(host=folder.name))
-        require(wait_for(lambda: is_served(number), 60, every=0.5), f"there was no service without {folder.name}")
+        require(wait_for(partial(is_served, number), 60, every=0.5), f"there was no service without {folder.name}")
         require(wait_for(lambda: "there is no room on" in cluster.command("status").stdout, 30), "status does not say that room is lacking")
         require(cluster.heal(), f"the cluster was not whole when {folder.name} was back")
     done = [ask("DELETE FROM reading WHERE id % 2 = 0"), ask("VACUUM reading")]

@@ -17,7 +17,10 @@ from _disks import small_disks
 LOAD = "INSERT INTO t SELECT g, random(), random(), random(), random() FROM generate_series(1, {}) g"
 
 with rig.Cluster(hosts=6, segments_per_host=1) as k, small_disks(k, 300) as folders:
-    free = lambda: [shutil.disk_usage(folder).free >> 20 for folder in folders]
+
+    def free():
+        return [shutil.disk_usage(folder).free >> 20 for folder in folders]
+
     c = k.connect()
     c.execute("CREATE TABLE t (i int, a float8, b float8, c float8, d float8) DISTRIBUTED BY (i)")
     while min(free()) > int(os.environ.get("FREE", 105)):
