@@ -39,6 +39,9 @@ pub async fn withhold_manifest(server: Arc<Server>, call: WithholdManifest) -> R
 /// The process exits, and the next one moves the folder's contents before it opens them.
 pub async fn set_aside(server: Arc<Server>, call: SetAsideRemains) -> Result<()> {
     check_is_unused(&server, call.segment)?;
+    if server.check_shares_manifest().is_ok() {
+        return Err(SqlError::interrupted("this process has not been told of a rollback"));
+    }
     let store = server.store.clone();
     blocking(move || store.set_aside_at_next_start(call.commit)).await?;
     server.restart.notify_one();
@@ -48,8 +51,11 @@ pub async fn set_aside(server: Arc<Server>, call: SetAsideRemains) -> Result<()>
 /// A call may be late, and meet a segment that has come back or has been begun anew.
 fn check_is_unused(server: &Server, segment: SegmentId) -> Result<()> {
     check_segment(server.segment, segment)?;
-    match server.replica.borrow().membership().primary {
-        Some(_) => Err(SqlError::interrupted(format!("segment {segment} has a primary"))),
-        None => Ok(()),
+    let replica = server.replica.borrow();
+    let membership = replica.membership();
+    // A process that has had no heartbeat yet knows of no copy, and cannot tell.
+    match membership.primary.is_none() && !membership.copies.is_empty() {
+        true => Ok(()),
+        false => Err(SqlError::interrupted(format!("segment {segment} may have a primary"))),
     }
 }
