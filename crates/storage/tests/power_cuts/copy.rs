@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use ledgerline_storage::{Assembly, Condition, FileRecord, Identity, LogTask, Recovered, Settings, Store, WriteSet};
-use model::{ClusterId, CommitNumber, Result, SegmentId, SegmentStamp, SqlError, TxnId};
+use model::{Claim, ClusterId, CommitNumber, Result, SegmentId, SegmentStamp, SqlError, TxnId};
 use protocol::{CommitStore, Declined, Heartbeat, Member, Readiness, Replica};
 
 use crate::Bug;
@@ -102,7 +102,7 @@ impl Process {
         if !peers.any(|peer| peer.store.files().read_at(file.id, 0, &mut bytes).is_ok()) {
             return false;
         }
-        let mut draft = self.store.files().draft().unwrap();
+        let mut draft = self.store.files().draft(Claim::Load).unwrap();
         draft.append(&bytes).unwrap();
         assert_eq!(draft.checksum(), file.checksum, "a copy has lost a file's bytes, and kept its name");
         draft.publish(file.id).is_ok()

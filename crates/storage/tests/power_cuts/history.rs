@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use ledgerline_storage::{Statement, Store};
-use model::{CommitNumber, PastReads, SegmentStamp, SqlState};
+use model::{Claim, CommitNumber, PastReads, SegmentStamp, SqlState};
 use rand::Rng;
 
 use crate::rows;
@@ -21,7 +21,7 @@ impl World {
         let store = self.process(host).store.clone();
         let peers: Vec<_> = self.peers_of(host).map(|peer| peer.store.clone()).collect();
         let draft_of = |bytes: &[u8]| {
-            let mut draft = store.files().draft().unwrap();
+            let mut draft = store.files().draft(Claim::Load).unwrap();
             draft.append(bytes).map(|()| draft).unwrap()
         };
         let log = store.files().undo_log();

@@ -6,7 +6,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::path::Path;
 
 use ledgerline_storage::{Condition, FileCounts, Store, last_scrub};
-use model::CommitNumber;
+use model::{Claim, CommitNumber};
 use protocol::{ClusterLayout, ClusterState, HistoryOrder, LiveStorages};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -225,7 +225,7 @@ fn history_whose_index_is_fetched_again_is_not_whole_until_its_damaged_files_are
     assert!(log.offered().is_empty());
 
     let draft_of = |bytes: &[u8]| {
-        let mut draft = store.files().draft().unwrap();
+        let mut draft = store.files().draft(Claim::Load).unwrap();
         draft.append(bytes).map(|()| draft).unwrap()
     };
     store.adopt_chunk(chunk, &draft_of(&index)).unwrap();

@@ -4,7 +4,7 @@ use std::fs;
 use std::sync::Arc;
 
 use ledgerline_storage::{Condition, FileCounts, Identity, Recovered, Store};
-use model::{ClusterId, CommitNumber, SegmentId, SqlState, StorageId};
+use model::{Claim, ClusterId, CommitNumber, SegmentId, SqlState, StorageId};
 use protocol::CommitStore;
 
 use crate::folder::{Folder, IDENTITY, TABLE, compact, delete, insert, many_rows, rows_of};
@@ -140,7 +140,7 @@ fn an_old_copy_adopts_a_newer_manifest_and_lacks_only_the_new_files() {
     old.store.adopt(Recovered::from_log(&current.dir.path().join("log"), &old.store).unwrap().unwrap());
     let old = old.restart_after(|_| {});
     let [missing] = &old.store.files_that_are(Condition::Missing)[..] else { panic!("exactly one file is new") };
-    let mut draft = old.store.files().draft().unwrap();
+    let mut draft = old.store.files().draft(Claim::Load).unwrap();
     draft.append(&fs::read(current.dir.path().join("files").join(missing.id.to_string())).unwrap()).unwrap();
     assert_eq!(draft.checksum(), missing.checksum);
     draft.publish(missing.id).unwrap();
