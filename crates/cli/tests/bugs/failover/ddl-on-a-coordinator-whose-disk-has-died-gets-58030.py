@@ -18,8 +18,10 @@ subprocess.run(["mount", "--make-rprivate", "/"], check=True)
 with rig.Cluster(hosts=4, segments_per_host=1) as k:
     k.command("down")
     subprocess.run("mv h1 old && mkdir h1 && truncate -s 500M img && mkfs.ext4 -q img && mount -o loop img h1 && rmdir h1/lost+found && cp -a old/. h1/", shell=True, cwd=k.dir, check=True)
+    stranded = []
     try:
         k.heal()
+        stranded = k.processes(host="h1")  # `down` cannot find them once their disk has died
         c, seen = k.connect("h2" if "CONTROL" in os.environ else "h1"), []
         c.execute("CREATE TABLE first (i int)")
         disk = os.open(k.dir / "h1", os.O_RDONLY)
@@ -32,6 +34,6 @@ with rig.Cluster(hosts=4, segments_per_host=1) as k:
         print(f"{time.monotonic() - began:.1f} s:", {outcome: seen.count(outcome) for outcome in seen})
     finally:
         k.command("down")
-        k.signal(k.processes())
+        k.signal(stranded + k.processes())
         subprocess.run(["umount", "--lazy", k.dir / "h1"])
     rig.verdict("58030" in seen, f"{seen.count('58030')} statements got 58030")
