@@ -1,4 +1,4 @@
-# Two rows that a cascade makes equal share one entry in the trail (partly open)
+# Two rows that a cascade makes equal share one entry in the trail
 
 - **Found by** an independent test of [the trail](three-foreign-keys-to-a-pair-renumber-a-shared-column-twice.md), which caused it.
 - **How it showed.** A cascade gave two rows the same key with a NULL, and changed the shared column of only one. The other missed the second foreign key's cascade, and silently referred to another parent.
@@ -9,3 +9,4 @@
 - **Left to try.** Have an UPDATE output the addresses of the rows that it stores, and find entries by those.
 - **Tests.** The reproduction of this name, and `keys/one-of-two-rows-that-a-cascade-makes-equal-is-renumbered-twice.py`, an expected failure.
 - **Cost.** None.
+- **Since.** [A refusal](../cascades-that-meet.md) has replaced this, with tests of its own.

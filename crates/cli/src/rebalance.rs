@@ -7,7 +7,6 @@ use std::path::PathBuf;
 use anyhow::Result;
 use coordinator::{Replan, SetThrottle};
 use model::HostId;
-use model::version::FormatVersion;
 
 use crate::down;
 use crate::folder::read_config;
@@ -44,7 +43,6 @@ pub async fn rebalance(cluster: &maintenance::Options, options: &Options) -> Res
     let config = &maintenance.cluster.config;
     let status = await_status(cluster, "a leader", |_| Vec::new()).await?;
     if options.throttle.is_some() || options.pause || options.resume {
-        require_version_4(&status)?;
         let is_paused = (options.pause || options.resume).then_some(options.pause);
         maintenance
             .request(&SetThrottle { config_digest: config.digest(), percent: options.throttle, is_paused })
@@ -65,7 +63,7 @@ pub async fn rebalance(cluster: &maintenance::Options, options: &Options) -> Res
     let racks = from_file.into_iter().filter(|(host, _)| !is_overridden(host)).chain(options.racks.clone());
     let racks: Vec<_> = racks.collect();
     if !racks.is_empty() || !status.layout.planned_moves().is_empty() {
-        replan(&maintenance, &status, racks, None).await?;
+        replan(&maintenance, racks, None).await?;
     }
     if options.pause {
         println!("Moves are paused. `ledgerline rebalance --resume` goes on with them.");
@@ -90,8 +88,8 @@ pub async fn rebalance(cluster: &maintenance::Options, options: &Options) -> Res
 pub async fn retire(options: &maintenance::Options, name: &str) -> Result<()> {
     let maintenance = options.open()?;
     let host = maintenance.cluster.config.host_named(name)?;
-    let status = await_status(options, "a leader", |_| Vec::new()).await?;
-    replan(&maintenance, &status, Vec::new(), Some(host)).await?;
+    await_status(options, "a leader", |_| Vec::new()).await?;
+    replan(&maintenance, Vec::new(), Some(host)).await?;
     let obstacles = |Status { placement, .. }: &Status| {
         if placement.awaits_only_absent_hosts { Vec::new() } else { placement.moving.clone() }
     };
@@ -111,31 +109,13 @@ pub async fn retire(options: &maintenance::Options, name: &str) -> Result<()> {
 }
 
 /// Tells the cluster its racks, and returns when the coordinators, which the DSN names, are where they will stay.
-pub async fn tell_racks(
-    options: &maintenance::Options,
-    status: &Status,
-    racks: Vec<(String, String)>,
-) -> Result<Status> {
-    replan(&options.open()?, status, racks, None).await?;
+pub async fn tell_racks(options: &maintenance::Options, racks: Vec<(String, String)>) -> Result<Status> {
+    replan(&options.open()?, racks, None).await?;
     await_status(options, "the coordinators", |status| status.placement.moving_coordinators.clone()).await
 }
 
-async fn replan(
-    maintenance: &Maintenance,
-    status: &Status,
-    racks: Vec<(String, String)>,
-    retiring: Option<HostId>,
-) -> Result<()> {
-    require_version_4(status)?;
+async fn replan(maintenance: &Maintenance, racks: Vec<(String, String)>, retiring: Option<HostId>) -> Result<()> {
     maintenance.request(&Replan { config_digest: maintenance.cluster.config.digest(), racks, retiring }).await
-}
-
-pub fn require_version_4(status: &Status) -> Result<()> {
-    anyhow::ensure!(
-        status.version >= Some(FormatVersion::V4),
-        "that needs cluster version 4; upgrade every host, and then run `ledgerline raise-version`"
-    );
-    Ok(())
 }
 
 /// Returns the first status that has a leader and shows no obstacles.

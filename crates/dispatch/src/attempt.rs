@@ -74,7 +74,7 @@ pub(crate) struct Attempt<'a> {
     /// Whether it does something that giving it up would not undo.
     pub has_effect: bool,
     /// Whether the query may be run again from its start, while its client has seen no row.
-    pub is_repeatable: bool,
+    pub may_retry: bool,
     /// What earlier attempts with the same plan have kept. This one adds to it.
     pub checkpoints: Arc<Checkpoints>,
     pub stages: Option<Arc<KeptStages>>,
@@ -390,7 +390,7 @@ impl Attempt<'_> {
         participants: &Participants,
         admitted: Option<&Admitted>,
     ) -> Job {
-        let short_work = admitted.and_then(|admitted| admitted.grant).map_or(MIN_SHORT_WORK, |grant| grant.short_work);
+        let short_work = admitted.map_or(MIN_SHORT_WORK, |admitted| admitted.grant.short_work);
         let coordinator = (Site::Coordinator, self.dispatcher.address.clone());
         let segments = participants.iter().map(|(segment, route)| (Site::Segment(segment), route.address.clone()));
         Job {
@@ -560,7 +560,7 @@ impl Attempt<'_> {
         admitted.recalled(Recall::Asked).await;
         let must_stop = async {
             self.proven_misjudged(query, plan, admitted, began).await;
-            let can_start_again = self.is_repeatable && !self.delivery.has_begun();
+            let can_start_again = self.may_retry && !self.delivery.has_begun();
             if !can_start_again {
                 admitted.recalled(Recall::Forced).await;
             }
@@ -583,7 +583,7 @@ impl Attempt<'_> {
             return;
         }
         let Admitted { routes, grant, .. } = admitted;
-        let estimate = self.expected_work(plan, routes.len()).max(grant.map_or(Duration::ZERO, |it| it.expected_work));
+        let estimate = self.expected_work(plan, routes.len()).max(grant.expected_work);
         let call = GetTimeSpent { query };
         let ask = async |route: &Route| {
             let answer = tokio::time::timeout(EARLIEST_RECALL, self.dispatcher.network.call(&route.address, &call));

@@ -7,9 +7,10 @@ use model::{Rules, SqlState, Type, Value};
 
 use crate::aggregate::{Aggregate, AggregateFunction, SortKey};
 use crate::context::Context;
+use crate::functions::resolve_decoded;
 use crate::program::{Action, Condition, Handler, Program, Step};
 use crate::system::SystemFunction;
-use crate::tree::{Column, ColumnId, CompareOp};
+use crate::tree::{Column, ColumnId, CompareOp, Function};
 use crate::{Expr, IntervalStyle};
 
 model::formats! {
@@ -54,7 +55,7 @@ model::formats! {
 
     enum IntervalStyle { 0 => Iso8601, 1 => SqlStandard, 2 => PostgresVerbose }
 
-    struct SystemFunction { 0 => name: String, 1 => is_volatile: bool; id, is_declared_volatile, changes_state }
+    struct SystemFunction { 0 => name: String, 1 => is_volatile: bool; id, is_declared_volatile, changes_state, meaning }
     newtype ColumnId(u32)
     struct Column { 0 => id: ColumnId, 1 => ty: Type }
     enum CompareOp { 0 => Eq, 1 => NotEq, 2 => Lt, 3 => LtEq, 4 => Gt, 5 => GtEq, 6 => NotDistinct }
@@ -64,7 +65,7 @@ model::formats! {
         1 => Literal(0 => value: Value, 1 => ty: Type),
         2 => Parameter(0 => number: u16, 1 => ty: Type),
         3 => Cast { 0 => input: Box<Expr>, 1 => to: Type, 2 => explicit: bool },
-        4 => Call { 0 => name: String, 1 => args: Vec<Expr>, 2 => ty: Type },
+        4 => Call { 0 => function: Function, 1 => args: Vec<Expr>, 2 => ty: Type } then resolve_decoded,
         5 => SystemFunctionCall { 0 => function: Box<SystemFunction>, 1 => args: Vec<Expr>, 2 => ty: Type },
         6 => Compare(0 => op: CompareOp, 1 => left: Box<Expr>, 2 => right: Box<Expr>),
         7 => And(0 => parts: Vec<Expr>),

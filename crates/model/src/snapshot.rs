@@ -33,6 +33,9 @@ pub struct PastReads {
 }
 
 impl PastReads {
+    /// Under `ledgerline.as_of`, the position among the moments of the present, which policies read.
+    pub const PRESENT: usize = 0;
+
     /// The storage that a name stands for, and the commit at which to read it, if that is an old one.
     pub fn resolve(&self, name: StorageId) -> Option<(StorageId, CommitNumber)> {
         match name.split_moment() {
@@ -77,5 +80,6 @@ pub enum Since {
     /// those of their statements that no longer count.
     Contested,
     /// Exactly the rows that the transaction's own statements have stored, from this one on. They keep their row ids.
+    /// Only a coordinator of 0.4.0 asks for it.
     Written(StatementNumber),
 }

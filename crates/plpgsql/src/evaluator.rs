@@ -5,9 +5,9 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use expr::system::FunctionId;
-use expr::{Column, ColumnId, Context, Expr};
+use expr::{Column, ColumnId, Context, Expr, Meaning};
 use futures::FutureExt;
-use model::catalog::{Catalog, Routine};
+use model::catalog::{Catalog, Drift, Past, Routine};
 use model::scram::Salt;
 use model::{ObjectId, Result, RoleId, SqlError, Type, Value};
 use plan::logical::{Logical, Query};
@@ -38,6 +38,7 @@ const ASKED_OF_SESSION: &str = "pg_current_xact_id txid_current pg_xact_status t
 /// What binding an expression needs to know of a session.
 pub struct SessionFacts {
     pub(crate) catalog: Catalog,
+    as_of: Option<Arc<Past>>,
     pub(crate) settings: crate::Settings,
     current_role: RoleId,
     session_role: RoleId,
@@ -54,6 +55,7 @@ impl SessionFacts {
         let answer = |name| Some((name, session.session_function(name, &[])?.ok()?));
         Self {
             catalog: session.catalog().clone(),
+            as_of: session.as_of().cloned(),
             settings,
             current_role: session.current_role(),
             session_role: session.session_role(),
@@ -110,7 +112,7 @@ impl Evaluator {
             };
             let Some(values) = constant_row(&query, context, self.tentative.is_none())? else { return Ok(None) };
             let declared = |column: Column| {
-                DeclaredType::of_column(column.ty, query.columns.modifier(column), query.columns.letters_of(column))
+                DeclaredType::of_column(column.ty, query.columns.modifier(column), query.columns.collation_of(column))
             };
             let outputs = query.outputs.into_iter().zip(values);
             Ok(Some(outputs.map(|((name, it), value)| (name, value, it.ty, declared(it))).collect()))
@@ -154,10 +156,8 @@ pub fn constant_row(query: &Query, context: &Context, allows_volatile: bool) -> 
 
 fn can_evaluate(node: &Expr, context: &Context, allows_volatile: bool) -> bool {
     match node {
-        Expr::Call { name, .. } if name.starts_with("pg_sleep") => false,
-        Expr::Call { name, ty, .. } => {
-            allows_volatile || !Expr::Call { name: name.clone(), args: Vec::new(), ty: *ty }.is_volatile()
-        }
+        _ if node.meaning() == Some(Meaning::Sleep) => false,
+        Expr::Call { function, .. } => allows_volatile || !function.is_volatile(),
         _ if node.is_stand_in() => false,
         Expr::SystemFunctionCall { function, .. } if function.id == FunctionId::ROUTINE => true,
         Expr::SystemFunctionCall { function, .. } => {
@@ -171,6 +171,14 @@ fn can_evaluate(node: &Expr, context: &Context, allows_volatile: bool) -> bool {
 impl Environment for Evaluator {
     fn catalog(&self) -> &Catalog {
         &self.facts.catalog
+    }
+
+    fn drift(&self) -> Option<&Drift> {
+        self.as_of().map(|past| &*past.drift)
+    }
+
+    fn as_of(&self) -> Option<&Arc<Past>> {
+        self.facts.as_of.as_ref()
     }
 
     fn context(&self) -> &Context {

@@ -12,10 +12,10 @@ use plan::logical::CteId;
 
 use crate::ast::MAX_DEPTH;
 use crate::calls::Calls;
+use crate::collation::Collations;
 use crate::deferred::Deferred;
 use crate::earlier_writes::EarlierWrites;
 use crate::feed::Feed;
-use crate::letter_case::LetterCases;
 use crate::modifiers::Modifiers;
 use crate::node_id::NodeId;
 use crate::orphans::Referrers;
@@ -67,8 +67,10 @@ pub(crate) struct Binder<'a> {
     pub writes: Writes,
     pub relied_on: Vec<ObjectId>,
     pub locks_rows: bool,
-    /// How many tables it reads with FOR SYSTEM_TIME.
+    /// How many tables it reads at another moment than its own.
     pub past_reads: u32,
+    /// Set while a part is bound that is of another moment than the statement. `catalog` is then of that one.
+    pub other_moment: Option<crate::past::OtherMoment>,
     pub sequence_uses: SequenceUses,
     /// The outputs of queries that have one value in all their rows.
     pub constant_columns: std::collections::HashSet<ColumnId>,
@@ -81,7 +83,7 @@ pub(crate) struct Binder<'a> {
     pub collation: Option<String>,
     /// Those that the views, defaults and checks which it reads name.
     pub stored_collations: BTreeSet<String>,
-    pub letter_cases: LetterCases,
+    pub collations: Collations,
     /// The fields of the records that the statement makes. A [`model::RowShape`] is a position here.
     pub shapes: Vec<Shape>,
     /// The first right to a relation's rows that the plan needs and lacks.
@@ -156,7 +158,7 @@ impl<'a> Binder<'a> {
             modifiers: Modifiers::default(),
             collation: None,
             stored_collations: BTreeSet::new(),
-            letter_cases: LetterCases::default(),
+            collations: Collations::default(),
             shapes: Vec::new(),
             denial: None,
             is_only_checked: false,
@@ -166,6 +168,7 @@ impl<'a> Binder<'a> {
             locks: Vec::new(),
             locks_rows: false,
             past_reads: 0,
+            other_moment: None,
             notices: Vec::new(),
             depth: 0,
             joins: 0,
@@ -235,7 +238,7 @@ impl<'a> Binder<'a> {
         memory::checkpoint();
         let column = self.columns.add(name, expr.ty());
         self.columns.set_modifier(column, self.modifier_of_column(expr));
-        self.letter_cases.note(column, expr);
+        self.collations.note(column, expr);
         let origin = expr.as_column().and_then(|copied| self.columns.origins.get(&copied.id).copied());
         self.columns.origins.extend(origin.map(|origin| (column.id, origin)));
         column
@@ -321,7 +324,8 @@ impl<'a> Binder<'a> {
 
     /// Goes one level deeper into the statement.
     pub fn nested<T>(&mut self, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
-        const RED_ZONE_BYTES: usize = 512 << 10;
+        // Enough to drop a plan of `MAX_JOINS` steps, which takes over 2 MiB in an optimised build.
+        const RED_ZONE_BYTES: usize = 4 << 20;
         if self.depth >= MAX_DEPTH || self.columns.count() > MAX_COLUMNS {
             return Err(too_complex());
         }

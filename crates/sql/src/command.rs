@@ -9,12 +9,11 @@ use model::{LockMode, ObjectId, Position, RoleId, SqlError, Type, Value};
 
 use crate::database_command::DatabaseAction;
 use crate::invocation::{CallResult, EarlierValues, Place};
-use crate::node_id::NodeId;
 use crate::partition_command::PartitionCommand;
 use crate::policy_command::PolicyStatement;
 use crate::routine_command::{CreateRoutine, RoutineAlteration, RoutineName};
 use crate::variables::Variables;
-use crate::{KeyChanges, Statement, TrailPosition, Validation, ast};
+use crate::{KeyChanges, Statement, Validation, ast};
 
 /// The dotted parts of a name.
 pub(crate) type Name = Vec<String>;
@@ -81,7 +80,7 @@ pub(crate) enum Command {
     /// The search for rows that break a check. It has no syntax either.
     Validate(Box<Validation>),
     /// What a foreign key does to the rows that refer to changed keys. It has no syntax either.
-    ReferentialAction(KeyChanges, TrailPosition),
+    ReferentialAction(KeyChanges),
     /// No names means ALL.
     SetConstraints {
         names: Vec<Name>,
@@ -418,6 +417,8 @@ pub(crate) enum Alteration {
     EnableRowSecurity(bool),
     ForceRowSecurity(bool),
     ViewOptions(ViewOptions),
+    /// The table that a file log is to belong to, if any.
+    FileLogOf(Option<String>),
 }
 
 /// A role as a statement names it.
@@ -514,6 +515,8 @@ pub(crate) struct Grant {
     pub verb: GrantVerb,
     pub privileges: Privileges,
     pub of_columns: Vec<(String, Privileges)>,
+    /// Whether HISTORY is named, or ALL is revoked.
+    pub has_history: bool,
     pub grantees: Vec<RoleName>,
 }
 
@@ -539,7 +542,6 @@ pub struct Parsed {
     pub(crate) results: Vec<CallResult>,
     pub(crate) later_results: HashMap<crate::CallKey, CallResult>,
     pub(crate) earlier_values: HashMap<Place, Value>,
-    pub(crate) hidden_outputs: Option<Arc<HiddenOutputs>>,
     /// The time zone and clock by which its literals are read, if it was prepared.
     pub(crate) prepared_in: Option<Arc<expr::Context>>,
     /// Set if no more of its rows will be read.
@@ -550,30 +552,6 @@ pub struct Parsed {
     pub is_read_on_demand: bool,
     /// Set if a client sent it.
     pub summary: Option<Arc<Summary>>,
-}
-
-/// Outputs that a SELECT gives after those that were written.
-pub(crate) struct HiddenOutputs {
-    pub select: NodeId,
-    pub values: Vec<ast::Expr>,
-    /// The written outputs that may be computed again from them.
-    pub late: Vec<Slot>,
-}
-
-/// Where a column is among the written outputs, counted from a side on which there is no `*`.
-#[derive(Clone, Copy)]
-pub(crate) enum Slot {
-    FromFirst(usize),
-    FromLast(usize),
-}
-
-impl Slot {
-    pub fn position(self, width: usize) -> usize {
-        match self {
-            Self::FromFirst(count) => count,
-            Self::FromLast(count) => width - 1 - count,
-        }
-    }
 }
 
 /// A statement's text as it may be recorded: short, and without secrets.
@@ -597,7 +575,6 @@ impl Parsed {
             results: Vec::new(),
             later_results: HashMap::new(),
             earlier_values: HashMap::new(),
-            hidden_outputs: None,
             prepared_in: None,
             most_rows: None,
             feed_rows: None,

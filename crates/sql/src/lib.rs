@@ -19,6 +19,7 @@ mod binder;
 mod blame;
 mod branches;
 mod calls;
+mod collation;
 mod column_collations;
 mod column_names;
 mod column_rights;
@@ -37,12 +38,10 @@ mod feed;
 mod for_update;
 mod foreign_key_hints;
 mod foreign_keys;
-mod guards;
 mod in_memory;
 mod interval_fields;
 mod invocation;
 mod keywords;
-mod letter_case;
 mod mentions;
 mod merge;
 mod modifiers;
@@ -88,11 +87,10 @@ pub use command::Summary;
 pub use database_command::Vacancy;
 pub use define::inherited_keys::{inherited_key_id, inherited_keys};
 pub use dispatch::{Bound, bind};
-pub use environment::{BodyPart, Environment, Repetition, Survey};
+pub use environment::{Environment, Survey};
 pub use for_update::search_for_locked_rows;
-pub use guards::choices_of;
 pub use in_memory::InMemory;
-pub use invocation::{CallKey, CallResult, Callee, Invocation};
+pub use invocation::{CallKey, CallResult, Callee, Invocation, Repeats};
 pub use orphans::Orphans;
 pub use parameters::Parameters;
 pub use past::moment_of;
@@ -100,14 +98,14 @@ pub use prepared_literals::read_literals;
 pub use program_builder::{Label, ProgramBuilder};
 pub use proposed_keys::{contested_keys, recorded_values};
 pub use rebinding::check_restored_table;
-pub use routine::{LateOutputs, Redefinition, callee_of, column_types, is_borrowed, refuse_row_type};
+pub use routine::{callee_of, column_types, is_borrowed, refuse_row_type};
 pub use scan_of_rows::ScanOfRows;
 pub use statement::{
-    Discard, ExplainStyle, Fetch, IfMet, Isolation, KeyChanges, KeyEvent, MatchedBy, ProposedKeys, Reference,
-    Reorganize, Reshape, Statement, TableClone, Target, TrailPosition, TransactionMode, Validation, Write, WriteVerb,
+    ClonedRows, Discard, ExplainStyle, Fetch, IfMet, Isolation, KeyChanges, KeyEvent, MatchedBy, ProposedKeys,
+    Reference, Reorganize, Reshape, Statement, TableClone, Target, TransactionMode, Validation, Write, WriteVerb,
 };
 pub use stored::{Printer, Reader};
 pub use syntax::{parse, parse_for_client, parse_name, parse_type, without_passwords};
 pub use type_name::ROW_ARRAY_OFFSET;
-pub use variables::{Content, DeclaredType, Letters, NameConflict, Variable, Variables};
+pub use variables::{Collation, Content, DeclaredType, NameConflict, Variable, Variables};
 pub use write_steps::steps_of_write;

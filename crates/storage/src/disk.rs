@@ -12,7 +12,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use memory::{DiskWork, watched};
+use disk::{DiskWork, watched};
 use model::{Claim, DiskSpace, KEPT_FOR_LOGS_BYTES};
 use parking_lot::Mutex;
 

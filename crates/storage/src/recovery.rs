@@ -11,7 +11,7 @@ use std::io::ErrorKind;
 use std::path::Path;
 use std::sync::Arc;
 
-use memory::PageFile;
+use disk::PageFile;
 use model::version::{self, FormatVersion};
 use model::{CommitNumber, Result, SqlError, SqlState, TxnId};
 use protocol::{Label, Watermark};
@@ -145,7 +145,7 @@ impl Recovered {
                 }
                 Record::Retired(through) => recovered.manifest.retired_through = Some(through),
                 Record::Dropped { horizon, storages } => recovered.manifest.reclaim(horizon, &storages),
-                #[cfg(feature = "next-format")]
+                #[cfg(debug_assertions)]
                 Record::Remark(_) => {}
             }
             if reader.end.offset - settled_at > SETTLE_EVERY_BYTES {

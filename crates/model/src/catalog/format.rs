@@ -10,6 +10,7 @@ use crate::catalog::comments::{Part, Subject};
 use crate::catalog::databases::{Database, Namespace};
 use crate::catalog::definition::{Definition, RangeEntry, RangeIndex, Term};
 use crate::catalog::external::{External, ExternalRejects};
+use crate::catalog::file_logs::FileLogOf;
 use crate::catalog::index_method::IndexMethod;
 use crate::catalog::keys::{ForeignKey, ForeignKeyOptions, Key, KeyKind, ReferentialAction, Timing};
 use crate::catalog::named_partitions::{NamedPartition, Relations, Repartition};
@@ -48,6 +49,7 @@ crate::formats! {
         #[since(V4)] 5 => row_security: Option<Arc<RowSecurity>>,
         #[since(V4)] 6 => is_barrier: bool,
         #[since(V4)] 7 => is_invoker: bool,
+        #[since(V6)] 8 => history: Vec<RoleId>,
     }
 
     struct RowSecurity { 0 => is_enabled: bool, 1 => is_forced: bool, 2 => policies: Vec<Policy> }
@@ -129,7 +131,11 @@ crate::formats! {
         #[since(V4)] 18 => spreading: Option<Spreading>,
         #[since(V5)] 19 => has_first_numbers: bool,
         #[since(V5)] 20 => renumberings: Vec<Renumbering>,
+        #[since(V6)] 30 => file_log_of: Option<FileLogOf>,
+        #[since(V6)] 31 => missing_file_logs: Vec<String>,
     }
+
+    struct FileLogOf { 0 => table: ObjectId, 1 => former_names: Vec<String> }
 
     enum Spreading {
         0 => Pinned,

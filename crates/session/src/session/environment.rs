@@ -49,12 +49,13 @@ impl sql::Environment for Environment<'_> {
         self.view.drift.as_deref()
     }
 
-    fn as_of(&self) -> Option<&Past> {
-        self.view.as_of.as_deref()
+    fn as_of(&self) -> Option<&Arc<Past>> {
+        self.view.as_of.as_ref()
     }
 
     fn past(&self, moment: &Moment) -> Option<(usize, Arc<Past>)> {
-        self.supply.past(moment)
+        // Under `ledgerline.as_of` the present comes first.
+        self.supply.past(moment).map(|(position, past)| (position + usize::from(self.view.as_of.is_some()), past))
     }
 
     fn dropped_table(
@@ -140,7 +141,7 @@ impl sql::Environment for Environment<'_> {
     }
 
     fn pins_new_tables(&self) -> bool {
-        self.session.settings.table_segments().is_some() && model::version::allows(model::version::FormatVersion::V4)
+        self.session.settings.table_segments().is_some()
     }
 
     fn new_table_partitions(&self) -> u32 {

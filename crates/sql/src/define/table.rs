@@ -8,7 +8,6 @@ use model::catalog::{
     Bounds, CatalogChange, Distribution, Part, Partition, Privileges, QualifiedName, RangeBound, Relation, Subject,
     Table, TableColumn,
 };
-use model::version::{self, FormatVersion};
 use model::{ObjectId, Result, SqlError, SqlState, Type, Value};
 
 use super::keys::distribution_for_keys;
@@ -302,7 +301,7 @@ impl Definer<'_> {
             self.add_check(table, name, condition, false, check.is_uninherited)?;
         }
         for index in model.indexes.iter().filter(|_| including.indexes) {
-            let is_hint = !model.enforces(index) && version::allows(FormatVersion::V4);
+            let is_hint = !model.enforces(index);
             let key = index.key.map(|key| model::catalog::Key { is_enforced: is_hint.then_some(false), ..key });
             self.add_index(table, None, index.columns.iter().map(|number| numbers[number]).collect(), key)?;
         }
@@ -346,7 +345,6 @@ impl Definer<'_> {
         table.distribution = given.map_or(Ok(default), |given| declared_distribution(&table, given))?;
         table.has_default_distribution = given.is_none();
         Self::settle_enforcement(None, &mut table);
-        self.note_hints(None, &mut table)?;
         self.partition_for_tests(&mut table);
         let table = Arc::new(table);
         self.create_relation(Relation::Table(table.clone()))?;
@@ -395,6 +393,7 @@ impl Definer<'_> {
         ids.iter().for_each(|id| self.require_on_rows(*id, Privileges::TRUNCATE));
         if self.denial.is_none() {
             self.check_may_truncate(&ids)?;
+            self.check_logs_go_with_tables(&ids.iter().copied().collect(), "truncate")?;
         }
         for id in ids {
             let Some(old) = self.catalog.get(id).and_then(Relation::as_table).cloned() else {
@@ -410,9 +409,10 @@ impl Definer<'_> {
                 )?;
             }
             let mut new = self.emptied(&old);
-            new.partitioning.lost_rows_at = super::file_log_marks::present();
+            new.missing_file_logs.clear();
             super::reshape::end_move(&mut new);
             self.replace(Relation::Table(old), Relation::Table(Arc::new(new)))?;
+            self.truncate_file_logs(id)?;
         }
         Ok(self.defined("TRUNCATE TABLE"))
     }

@@ -3,27 +3,29 @@
 //! The session makes an interpreted call before the statement runs. If the call, or a `set_config` before it, may change a
 //! setting such as the time zone, the session first computes the [`EarlierValues`] that depend on one, all in one query.
 
-use expr::Expr;
+use expr::{Expr, Meaning};
 use model::{Result, Type};
 
 use super::lookup::Call;
 use crate::binder::Binder;
 use crate::invocation::{EarlierValues, Place};
 
+pub(super) fn is_of_time(ty: Type) -> bool {
+    let ty = ty.element().unwrap_or(ty);
+    matches!(ty, Type::Date | Type::Time | Type::Timestamp | Type::TimestampTz | Type::Interval) || ty.has_records()
+}
+
 fn may_depend_on_setting(expr: &Expr) -> bool {
-    let is_of_time = |it: &Expr| {
-        let ty = it.ty().element().unwrap_or(it.ty());
-        matches!(ty, Type::Date | Type::Time | Type::Timestamp | Type::TimestampTz | Type::Interval) || ty.has_records()
-    };
     let mut is_found = false;
     expr.visit(&mut |part| {
         is_found |= match part {
             Expr::Call { args, .. } if args.is_empty() && part.ty() == Type::TimestampTz => false,
-            Expr::Call { name, .. } if name == "format" || name == "quote_ident" => true,
+            _ if matches!(part.meaning(), Some(Meaning::Format | Meaning::QuotedIdentifier)) => true,
             Expr::Cast { input, .. } if matches!(**input, Expr::Literal(_, Type::Unknown)) => false,
             Expr::Cast { input, to, .. } if input.ty() == Type::Interval && to.is_string() => true,
             Expr::Call { .. } | Expr::Cast { .. } => {
-                (is_of_time(part) || part.children().into_iter().any(is_of_time)) && !part.is_immutable()
+                (is_of_time(part.ty()) || part.children().into_iter().map(Expr::ty).any(is_of_time))
+                    && !part.is_immutable()
             }
             Expr::Program { .. } => !part.is_immutable(),
             _ => false,
@@ -53,7 +55,7 @@ impl Binder<'_> {
             let result = Expr::Literal(result.clone(), value.ty());
             self.modifiers.stable_values += 1;
             self.calls.uncomputed.truncate(before);
-            let result = self.result_under_letters(result, self.letter_cases.of_all([&value].into_iter()))?;
+            let result = self.result_under_collation(result, self.collations.of(&value))?;
             self.calls.replaced.push((value, result.clone()));
             return Ok(result);
         }

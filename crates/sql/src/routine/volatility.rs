@@ -8,9 +8,11 @@ use std::sync::Arc;
 
 use expr::Expr;
 use model::catalog::{Distribution, Relation, Routine, Volatility};
-use model::{LockMode, Result, SqlState, Type};
+use model::{LockMode, Result, SqlState};
 
 use super::earlier_effects::{uses_sequence, uses_session_state};
+use super::earlier_values::is_of_time;
+use super::lookup::Call;
 use super::once::names_called_once;
 use crate::binder::Binder;
 use crate::calls::TIME_SETTINGS;
@@ -54,12 +56,18 @@ impl Binder<'_> {
         Ok(has_any(&["set_config", "execute", "reset"]) || has_any(&["set"]) && names_setting)
     }
 
-    /// Whether it plainly works with instants, and so may depend on the time zone.
-    pub(super) fn names_instants(&self, routine: &Arc<Routine>) -> Result<bool> {
-        const WORDS: [&str; 7] =
-            ["current_date", "current_timestamp", "localtime", "localtimestamp", "now", "timestamptz", "to_timestamp"];
-        let Survey { called, named, .. } = self.survey_with_callees(routine, |_| false)?;
-        Ok(WORDS.iter().any(|word| named.contains(*word) || called.contains(*word)))
+    /// Whether it takes, gives or names a date, a time or an interval, and so may depend on their settings.
+    pub(super) fn works_with_times(&self, Call { callee, arguments, .. }: &Call) -> Result<bool> {
+        const WORDS: &str = "age clock_timestamp current_date current_timestamp date interval localtime localtimestamp \
+            make_interval make_timestamptz now statement_timestamp timestamp timestamptz to_timestamp transaction_timestamp";
+        let mut types = arguments.iter().map(Expr::ty).chain(callee.columns.iter().map(|(_, ty)| *ty));
+        let Survey { called, named, .. } = self.survey_with_callees(&callee.routine, |_| false)?;
+        Ok(types.any(is_of_time) || WORDS.split(' ').any(|word| named.contains(word) || called.contains(word)))
+    }
+
+    /// Whether it may use a sequence or an advisory lock, change a setting, or run a statement that does.
+    pub(super) fn may_use_session_state(&self, routine: &Arc<Routine>) -> Result<bool> {
+        Ok(self.survey_with_callees(routine, |name| name != "current_setting" && uses_session_state(name))?.has_effect)
     }
 
     /// Whether its statements only read, and take no lock.
@@ -74,6 +82,16 @@ impl Binder<'_> {
             ["select", "perform", "table", "values"].iter().any(|it| named.contains(*it) || called.contains(*it));
         let mut routines = called.iter().flat_map(|name| self.catalog.routines_named(name)).chain([routine]);
         Ok(!has_effect && !has_query && routines.all(|it| !it.is_security_definer && it.settings.is_empty()))
+    }
+
+    /// Whether it reads no table or catalog, and the statement's own catalog has it and all that it calls as the binder's has.
+    pub(super) fn is_the_same_at_every_moment(&self, routine: &Arc<Routine>) -> Result<bool> {
+        let own = self.environment.catalog();
+        let called = self.survey_with_callees(routine, |_| false)?.called;
+        Ok(self.only_evaluates(routine)?
+            && own.routine(routine.id) == Some(routine)
+            && !called.iter().any(|name| self.asks_statements_catalog(name))
+            && called.iter().all(|name| own.routines_named(name).eq(self.catalog.routines_named(name))))
     }
 
     /// Whether it names a function that [changes state](Expr::changes_state).
@@ -153,9 +171,7 @@ impl Binder<'_> {
 
     /// Whether it may name a volatile built-in function.
     fn may_name_volatile(&self, name: &str) -> bool {
-        uses_session_state(name)
-            || Expr::Call { name: name.into(), args: Vec::new(), ty: Type::Unknown }.is_volatile()
-            || self.names_volatile_system_function(name)
+        uses_session_state(name) || expr::names_volatile_function(name) || self.names_volatile_system_function(name)
     }
 
     fn names_volatile_system_function(&self, name: &str) -> bool {

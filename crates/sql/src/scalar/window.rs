@@ -224,7 +224,7 @@ impl Binder<'_> {
         let column = self.columns.add(name, ty);
         let alone = Window { calls: vec![(column, call.clone())], ..Window::default() };
         let may_be_shared = self.may_share_call(alone.exprs());
-        self.letter_cases.note_all(column, alone.exprs());
+        self.collations.note_all(column, alone.exprs());
         let windows = &mut self.level().windows;
         match windows
             .iter_mut()
@@ -289,7 +289,7 @@ impl Binder<'_> {
             let partition_by = window.partition_by.iter().map(|key| binder.window_key(key)).collect::<Result<_>>()?;
             let sort_key = |&ast::OrderKey { ref expr, descending, nulls_first }| {
                 let key = binder.window_key(expr)?;
-                Ok(SortKey { expr: binder.letter_cases.order_key(key)?, descending, nulls_first })
+                Ok(SortKey { expr: binder.collations.order_key(key)?, descending, nulls_first })
             };
             let mut order_by = window.order_by.iter().map(sort_key).collect::<Result<Vec<_>>>()?;
             let frame = window.frame.as_ref().map(|frame| binder.frame(frame, &mut order_by)).transpose()?;
@@ -395,7 +395,12 @@ impl Binder<'_> {
         if size.as_int().is_some_and(|size| size > i32::MAX.into()) {
             offset = super::statistics::as_decimal(offset)?;
         }
-        expr::call(if is_added { "+" } else { "-" }, vec![value, offset])
+        let shift = |value| expr::call(if is_added { "+" } else { "-" }, vec![value, offset.clone()]);
+        let bound = shift(value.clone())?;
+        match bound.ty() {
+            Type::Decimal { precision: Type::MAX_PRECISION, .. } => shift(super::statistics::unconstrained(value)?),
+            _ => Ok(bound),
+        }
     }
 
     /// The value of an offset, which must be a constant. It is NULL if it is not known until the plan is to run.

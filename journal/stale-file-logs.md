@@ -1,34 +1,0 @@
-# A file log that outlives its rows
-
-**Problem.** After `TRUNCATE`, a load with `FILE_LOG` skipped every file and left the table empty. So it did after DROP and CREATE, or the loss of a partition.
-
-| How to notice | Verdict |
-| --- | --- |
-| DDL clears the log | A log is any table that a statement names, so DDL cannot find it, and may lack the right to change it. |
-| The table is empty | Misses a partition, and a table that has been refilled. Kept for old entries and for `DELETE`. |
-| Each entry has all the table's storages | Dropping last year's partition would make today's entries stale. |
-| **Each entry has the storages that its round wrote to** | Chosen. A rewrite also makes new storages, so a partition remembers its first. |
-
-The load then fails, and does not load the files again. A staging table that is emptied into another each night looks just like one that was truncated for a reload,
-and so does a table that was rebuilt by `CREATE TABLE AS` and a rename. Loading again would double their rows.
-
-**SPLIT PARTITION** keeps all rows, but in two new storages.
-
-| How to follow it | Verdict |
-| --- | --- |
-| Both halves keep the old name | If one were then truncated, the other would still vouch for its rows, and their files would be skipped. |
-| The same, and losing one half renames the other | Where each day is split off the default partition, dropping the oldest day would make every entry stale. |
-| **One half records the split** | Chosen. A name lasts while both halves' do. It takes three ids for each split, and the default partition holds none. |
-
-A `DELETE` of some rows goes unnoticed. Rows do not record their files.
-
-**A restore of one table** brings back only the rows of a moment, and the storage's name stood for later ones too.
-
-| How to notice | Verdict |
-| --- | --- |
-| Trust the entries whose `loaded_at` is before the moment | That is when a round began. One that was under way at the moment would be skipped. |
-| Read the log as of the moment | Exact, but only while history lasts, so the feed would begin to fail a week later. |
-| The restored table gets new names | Safe, but refuses a table and a log that were restored together. |
-| **New names, each with the old name and the moment** | Chosen. An entry is trusted if its log and its rows came through the same restores. That also catches a log that went back alone, provided that it has one of the listed files. |
-
-**Which table an entry belongs to** is told by the same storages, so a new name or schema needs no change to any log. An entry without storages has only `relname`.
