@@ -42,10 +42,8 @@ pub async fn set_aside(server: Arc<Server>, call: SetAsideRemains) -> Result<()>
     if server.check_shares_manifest().is_ok() {
         return Err(SqlError::interrupted("this process has not been told of a rollback"));
     }
-    let store = server.store.clone();
-    blocking(move || store.set_aside_at_next_start(call.commit)).await?;
-    server.restart.notify_one();
-    Ok(())
+    // One step, since the caller may die between two, and a copy that ran on would be emptied at some later start.
+    blocking(move || server.store.set_aside_at_next_start(call.commit).map(|()| server.restart.notify_one())).await
 }
 
 /// A call may be late, and meet a segment that has come back or has been begun anew.
