@@ -20,7 +20,7 @@ export function disksPage(rows) {
       ["Left for loads", "number", (disk) => (disk.loadable_bytes > 0 ? bytes(disk.loadable_bytes) : "none")],
     ], rows.filter((row) => row.kind === "disk"), { empty: "No copy has reported its disk." })),
     make("section", {}, make("h2", {}, "The largest tables, without their mirrors"), table([
-      ["Table", "", (row) => row.name],
+      ["Table", "name", (row) => row.name],
       ["Size", "progress", (row) => [bar(row.total_bytes / tables[0].total_bytes), bytes(row.total_bytes)]],
     ], tables, { empty: "There is none that you may read, or a segment does not answer." })));
 }
