@@ -3,7 +3,7 @@
 //! Each kind of write has a [`Claim`], and stops at that claim's *floor* of free bytes. A write that can give room back has
 //! a lower floor than one that takes it, so a disk that loads have filled can still be emptied.
 //!
-//! Invariant: no data file takes a disk below [`KEPT_FOR_LOGS_BYTES`], and only a compaction takes it far into the reserve.
+//! Invariant: no data file takes a disk below [`KEPT_FOR_LOGS_BYTES`], and only compactions and spills go far into the reserve.
 
 /// Without their logs the coordinators would stop, and nobody could even drop a table.
 pub const KEPT_FOR_LOGS_BYTES: u64 = 32 << 20;
@@ -26,12 +26,14 @@ pub enum Claim {
     StandIn,
     /// A temporary table's files, which stop before any history has to give way.
     Temporary,
-    /// New rows, and spill files.
+    /// New rows.
     Load,
     /// Rows that are committed already: small commits that move from the log into a file, or a copy that catches up.
     Committed,
     /// A file that takes the place of others, which are then removed.
     Rewrite,
+    /// Another copy's log, or a trial write. Without those, a copy that returns could not take its role again.
+    Log,
 }
 
 impl DiskSpace {
@@ -49,12 +51,18 @@ impl DiskSpace {
             Claim::Load => reserve,
             Claim::Committed => reserve - reserve / 4,
             Claim::Rewrite => 0,
+            Claim::Log => return KEPT_FOR_LOGS_BYTES / 4 * 3,
         };
         KEPT_FOR_LOGS_BYTES + kept
     }
 
     pub fn room_for(self, claim: Claim) -> u64 {
         self.free_bytes.saturating_sub(self.floor(claim))
+    }
+
+    /// Spill files give their room back, so on a disk that loads have filled they may borrow half of the reserve.
+    pub fn room_for_spills(self) -> u64 {
+        self.room_for(Claim::Load).max(self.room_for(Claim::Rewrite).min(self.reserve_bytes() / 2))
     }
 
     /// Whether the next write of a load may find no room.
@@ -76,7 +84,7 @@ mod tests {
     fn each_claim_goes_further_than_the_one_before_on_a_disk_of_any_size() {
         for total_bytes in [100 << 20, 1 << 30, 4 << 40] {
             let disk = DiskSpace { total_bytes, ..DiskSpace::default() };
-            let claims = [Claim::StandIn, Claim::Temporary, Claim::Load, Claim::Committed, Claim::Rewrite];
+            let claims = [Claim::StandIn, Claim::Temporary, Claim::Load, Claim::Committed, Claim::Rewrite, Claim::Log];
             assert!(claims.is_sorted() && claims.map(|claim| disk.floor(claim)).is_sorted_by(|a, b| a > b));
         }
     }

@@ -114,7 +114,7 @@ impl Fetcher {
     }
 
     async fn read_manifest(&self, place: Place) -> Result<Option<Recovered>> {
-        let mut draft = self.new_draft(Claim::Rewrite).await?;
+        let mut draft = self.new_draft(Claim::Log).await?;
         let mut pieces = pin!(stripes::read(|piece| self.peers.log_piece(place, piece)));
         while let Some(piece) = pieces.try_next().await? {
             draft = self.append(draft, piece).await?;

@@ -14,7 +14,7 @@ use std::sync::{Arc, Weak};
 
 use disk::{FileRange, REQUEST_BYTES};
 use memory::{Account, Service, charge_to_process};
-use model::{Claim, DiskSpace, Result, SqlError, SqlState};
+use model::{DiskSpace, Result, SqlError, SqlState};
 use parking_lot::Mutex;
 
 use crate::area::SpillArea;
@@ -129,7 +129,7 @@ impl TemporaryFile {
             let disk = area.read(|| nix::sys::statvfs::statvfs(&area.dir).map_err(io::Error::from))?;
             let [free_bytes, total_bytes] =
                 [disk.blocks_available(), disk.blocks()].map(|it| it * disk.fragment_size());
-            let room = DiskSpace { free_bytes, total_bytes, ..DiskSpace::default() }.room_for(Claim::Load);
+            let room = DiskSpace { free_bytes, total_bytes, ..DiskSpace::default() }.room_for_spills();
             self.check()?;
             area.quota.enforce(*account, room.saturating_sub(more))
         });

@@ -172,7 +172,7 @@ impl Files {
     pub fn try_a_flush(&self) -> io::Result<()> {
         let page = [0; 4096];
         let mut file = self.disk.write(|| tempfile::tempfile_in(&self.incoming))?;
-        disk::check_room(&self.incoming, page.len() as u64, Claim::Rewrite)?;
+        disk::check_room(&self.incoming, page.len() as u64, Claim::Log)?;
         self.disk.write(|| file.write_all(&page))?;
         self.disk.flush(&file)
     }
