@@ -40,6 +40,11 @@ Only those in bold were built, so the others have reasons and no figures.
 - **The reproduction of growth passed at once**, in 39 s, but its new hosts had large disks. With disks of the same size, 4 to 5 hosts and 4 to 6 were both stuck after 100 s.
   A step of the mover had grown until its sort spilled, and was retried at that size. It is now cut to a quarter after each 53100.
 - **A returning copy could not free its old files.** It removed garbage only at the end of the latest heartbeat, which a copy without a role never reaches while commits go on. It now follows an earlier heartbeat.
+- **A manifest was first fetched with a compaction's claim.** An independent review held a snapshot over a DELETE on full disks, and compaction took them from 57 MiB free to 32.
+  A host that returned then could not fetch a manifest, and had no role until the snapshot ended. A manifest is a log, and now goes down to 24 MiB.
+  To stop compaction at half of the reserve was rejected: a disk that something else had taken below that could never be emptied.
+- **Spills first stopped where loads do**, so a full cluster refused every query that spilled. Each process may now borrow half of the reserve.
+  With compaction's floor instead, several large spills could have made history give way.
 
 ## Figures
 
@@ -55,7 +60,9 @@ Single runs of a debug build, on a machine that other work had oversubscribed.
 
 ## What it costs, and what is left
 
-- Loads and spills lose the reserve: 48 MiB and a thousandth of each disk.
+- Loads lose the reserve: 48 MiB and a thousandth of each disk.
+- History goes in coarse steps. To rebuild two segments of 42 MiB, with 150 MiB free on disks of 400, a cluster gave up nearly all of its 650 MiB of unnamed history.
+- `retire` does not check beforehand that the rows fit.
 - A file is rewritten whole. The reserve holds one of ordinary rows on a disk of 480 MiB, and one of the widest rows from about 150 GiB.
 - A snapshot that is held, or named, keeps what compaction has replaced. Compaction can then use up the reserve, until that snapshot goes.
 - Hosts that share a disk, as under `up`, are each promised all of its room. Their fills stop as it falls, so only `would_not_survive` is misled.

@@ -149,3 +149,26 @@ A query costs the grown cluster no more processor time, so files and statistics 
 - A narrow table that is joined to a wider one is redistributed too, though moving only the other side would do.
 - Spare segments are never removed, so a cluster can shrink to about half before its hosts run out of slots.
 - A large replicated table that is updated all the time keeps UPDATE waiting for one copy of it.
+
+## Stages and figures in 0.5.0
+
+| Stage | Locks | Queries |
+| --- | --- | --- |
+| It begins | An exclusive one, for one commit. It goes ahead of writers that are queued, and waits up to 2 s for the open ones, while new ones wait behind it. If writers that overlap leave no room for that, the table changes stage beside them, and each stage waits for those that were open. | |
+| Rows move, a window of each partition at a time | That of a large UPDATE, on one partition, to commit. After a conflict, it is held for a few steps of about 0.3 s. | Joins and groupings redistribute the table, and a look-up by its key asks every segment. |
+| It ends | One more commit | Co-located again with every table that has moved. |
+| Files that lost a twentieth of their rows are rewritten | As for compaction | |
+
+`bench/benchmarks/growth.py --rows 100000000 --faults` gave these figures in one run with `--seconds 30`, on a release build and an otherwise idle machine of 32 cores. A host was dead for 5 s of each move. No answer was wrong, none failed, and 42 were retried.
+
+| | Seconds | Queries an hour | Of the rate on 4 hosts | Processor seconds a query | Writer's worst, s | Tables, MiB |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: |
+| 4 hosts | 30 | 324,000 | | 0.350 | 0.3 | 1,604 |
+| growing to 6 | 57 | 237,000 | 73% | 0.418 | 2.2 | 1,484 |
+| 6 hosts | 30 | 322,000 | 100% | 0.324 | 0.5 | 1,484 |
+| shrinking to 5 | 30 | 256,000 | 79% | 0.417 | 2.3 | 1,492 |
+| 5 hosts | 30 | 315,000 | 97% | 0.346 | 0.6 | 1,492 |
+| loaded on 5 hosts | 30 | 326,000 | 101% | 0.363 | 0.6 | 1,605 |
+
+So it ended at 97% of the loaded cluster's rate. A run with `--throttle 50` grew in 38 s at 65%, shrank at 81%, and ended at 87%, which is not explained.
+Where hosts share a machine, each copy's threads follow its share of the cores as hosts come and go.

@@ -71,3 +71,60 @@ With hints of up to 16 MiB it takes 2.6 s alone and 7 s beside the close.
 ## Not done
 
 The cost of a request is a constant. A disk that is short of bandwidth would do better with shorter islands and gaps, and the queue's timings could tell.
+
+## The design in 0.5.0
+
+### How a scan reads
+
+A scan takes a file in *stripes*: runs of 64 to 512 blocks, long enough for a column of one to fill a request of 512 KiB. A stripe
+of a wide table is shorter, so that it has at most 8 MiB. What is cached is read at once. For the rest, the query yields its worker until the bytes have come.
+
+| What | When it is requested |
+| --- | --- |
+| A column that most blocks have needed | Up to 16 stripes or 16 MiB ahead, across files, while the disk has room for more. Where requests are dear, a stripe's last is filled with the start of the next. |
+| Any other column | When a row first needs it, for just the blocks of the stripe in which rows survive. A gap is read through if that costs less than a request. |
+| Footers, and the filters that a look-up asks | For the next 16 files at once |
+| A dictionary | With its column, unless the rows are so few that a page for each costs less |
+| Rows that are fetched by id | The blocks of up to 4,096 rows at once, across files until they cost 8 MiB, and the rest of the stripe if they are dense |
+| A spill file | 512 KiB at a time |
+
+Disabling the [rule](../docs/rules.md) `read_ahead` makes a worker read each block of a table when it needs it, outside the queue.
+What a request costs is learned from the device's counters while reads queue: from 8 KiB where bandwidth is short, to 512 KiB where requests are. Without counters, or without the rule `learned_request_cost`, it is 64 KiB.
+When its turn comes, a request shrinks to what is still missing. Where it is cached in short pieces, those are read again, so that it stays one request.
+A read that could not be foreseen blocks its thread, and another thread takes that one's place among the workers.
+Ledgerline asks what is cached with `cachestat`. Before Linux 6.5, and on a container's overlay, it uses `mincore`, which costs a little more.
+
+### When the cache is too small
+
+The kernel keeps what was read last, so a scan that is larger than the cache would evict everything and leave nothing for the next.
+Once the kernel, for want of memory, has evicted bytes that a segment had read, that segment changes how it scans. Until then none of this happens.
+
+| What changes | How | [Rule](../docs/rules.md) |
+| --- | --- | --- |
+| What stays cached | Reads are counted for each span of a column, of 128 KiB or more, and old counts fade. What would cost the disk most for its size stays, so where requests are dear, lean columns go first. A span that earns its place by single blocks is read whole. A scan evicts the rest as it goes, unless another will soon read it. | `scan_eviction` |
+| What is read only once | A gap that was read through is dropped at once. A block that a fetch or a look-up read is dropped after about two seconds, or sooner if there are many, unless it had lately been dropped before. | `scan_eviction` |
+| Where a scan starts | One that feeds an aggregate, a sort, a window or a join's build side goes to where another is reading its columns from the disk, and wraps around. | `shared_scans` |
+| Which queries run together | When a long query starts, those that wait and read the same table, columns and dates start with it. Otherwise five long queries run at a time, not six, and those that want over a quarter of a segment's memory take turns. Short queries are not held up. | `shared_scans` |
+| Which copy is read | The primary, unless it does not answer. A mirror's copy would need the same cache again. | `shared_scans` |
+
+Each segment measures how much cache it has, so it follows a container's limit, other programs and spill files by itself.
+Files of less than 32 KiB, dictionaries and key indexes are left to the kernel.
+While reads queue at the disk, joins, windows and aggregates keep three times as many rows in memory before they spill, if the memory is free, and what they spill is compressed.
+A scan whose rows go straight to a client, a `LIMIT` or an `INSERT` never changes its order. The journal has the figures, for [sharing](reading-less.md), for [requests and spills](the-cost-of-a-request.md) and for [wide rows](weighing-reads.md).
+
+### Who goes first
+
+Each process has one queue of reads, and keeps 2 to 32 of them under way. A small request counts as a fraction, by its cost. It halves that depth whenever a request takes 30 ms,
+so the device's own queue stays short however many processes share it.
+
+| Work | Its place |
+| --- | --- |
+| Commits, and the writes of loads and compaction | Straight to the device, behind the few reads that are under way |
+| Queries | Roles, and their short and long queries, [take turns by weight](../docs/sharing.md). Among those of one class, the one whose requests have cost least goes next. A short one, or one that has read far less, may pass the depth by four requests. |
+| UPDATE and DELETE | As a query that has read a thirty-second of what they have, since they hold locks |
+| Long queries, and compaction's reads | Every fourth request is the one that has waited longest, so none starves. |
+| A load's files | Read up to 16 MiB ahead, outside the queue. A load also gets twice as much of the workers' time as its role's long queries together. |
+| Scrub and backfill | One request at a time, outside the queue, at [their own rates](../docs/operating.md) |
+
+Waiting for a disk is not a sign of a bad estimate. It adds nothing to a node's time in EXPLAIN ANALYZE, and a query is neither
+probed nor started again for it. While the cache is too small, a scan goes to the other copies only if its host has lagged for a minute.

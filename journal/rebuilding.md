@@ -35,3 +35,23 @@ Reading them back from the log would have saved a write, but a checkpoint moves 
 
 Those rates were the overloaded machine's. The same code, with 875 MiB in each copy on an idle one, gave 364 to 370 MiB/s, and 368 to 370 beside 16 readers, in one run each.
 That is 92% of the limit of 400, and over 80% of a plain copy of the same files on the one disk that all four shared. So nothing was changed. A real link has still not been tried.
+
+## Pacing and figures in 0.5.0
+
+A rebuild gives way to statements, but never stops. It reads in chunks of 1 MiB, and five times a second it looks at both machines and their link:
+
+| What it finds | Chunks on their way, for each copy |
+| --- | --- |
+| Room to spare | Up to 12 |
+| Either machine's processors are less than an eighth idle | One for each eight of its cores. With two cores, one for a quarter of the time. |
+| The source's scans are reading from disk, a flush has taken over 0.5 s, or the link has a queue of 25 ms | One |
+
+`rebuild.py --mebibytes 8000` gave these, before rebuilds gave way to statements, in one run on an otherwise idle machine of 32 cores, where four copies of 875 MiB shared one disk and no real link.
+
+| MiB/s for each copy | Idle | Beside 16 readers |
+| --- | ---: | ---: |
+| Rebuilt, with `backfill_rate` at 400 | 364 to 370 | 368 to 370 |
+| A plain copy of the same files | 458 | 436 |
+
+A lost host's 3.3 TB are eight copies of 417 GB, each rebuilt between another pair of hosts. At 368 MiB/s that takes 18 minutes, and a third of a 10 Gbit link. Thirty minutes need 232 MB/s.
+Segments of 1 TB need a `backfill_rate` of 600 MiB/s for that. A machine whose processors are oversubscribed sixfold has given only 64 to 92 MiB/s.
