@@ -29,6 +29,7 @@ mod copy_in;
 mod cursors;
 mod identity;
 mod kept_work;
+mod largest_tables;
 mod login;
 mod long_row_turns;
 mod outcome;

@@ -1,6 +1,6 @@
 //! Shares a process's room for temporary files among its queries and sessions.
 //!
-//! The quota is half of what the disk would have free without those files, apart from the room that is kept for logs.
+//! The quota is half of what the disk would have free without those files, apart from its reserve.
 //! When it runs out, the account that holds the most fails. If that is not the one that is writing, it may be an idle
 //! session or a query that is waiting, so its files are *revoked*: they are emptied at once, and fail at their next use.
 //!
@@ -14,14 +14,12 @@ use std::sync::{Arc, Weak};
 
 use disk::{FileRange, REQUEST_BYTES};
 use memory::{Account, Service, charge_to_process};
-use model::{Result, SqlError, SqlState};
+use model::{DiskSpace, Result, SqlError, SqlState};
 use parking_lot::Mutex;
 
 use crate::area::SpillArea;
 use crate::extents::Backing;
 
-/// Neither temporary files nor data files take the last of a disk. Without their logs, the coordinators would stop.
-pub const KEPT_FOR_LOGS_BYTES: u64 = 32 << 20;
 /// The disk's free space is looked at each time that temporary files have grown by this much.
 const QUOTA_STRIDE: u64 = 256 << 10;
 const DISK_BLOCK_BYTES: u64 = 4096;
@@ -129,9 +127,11 @@ impl TemporaryFile {
         let outcome = charge_to_process(|| {
             let _turn = area.quota.turn.lock();
             let disk = area.read(|| nix::sys::statvfs::statvfs(&area.dir).map_err(io::Error::from))?;
-            let free_bytes = disk.blocks_available() * disk.fragment_size();
+            let [free_bytes, total_bytes] =
+                [disk.blocks_available(), disk.blocks()].map(|it| it * disk.fragment_size());
+            let room = DiskSpace { free_bytes, total_bytes, ..DiskSpace::default() }.room_for_spills();
             self.check()?;
-            area.quota.enforce(*account, free_bytes.saturating_sub(KEPT_FOR_LOGS_BYTES + more))
+            area.quota.enforce(*account, room.saturating_sub(more))
         });
         // Otherwise the next writer would find the stride crossed, and not look.
         outcome.inspect_err(|_| self.uncount(more))

@@ -199,6 +199,8 @@ fn needs_no_room(catalog: &Catalog, change: &CatalogChange) -> bool {
         | CatalogChange::DropRole(_)
         | CatalogChange::DropDatabase(_)
         | CatalogChange::ReplaceResourceGroup { new: None, .. }
+        | CatalogChange::ReplaceSubscription { new: None, .. }
+        | CatalogChange::AdvanceSubscription { .. }
         | CatalogChange::DropRoutine(_) => true,
         _ => false,
     }
@@ -212,6 +214,7 @@ fn creates(change: &CatalogChange) -> bool {
             | CatalogChange::CreateRole(_)
             | CatalogChange::CreateDatabase(..)
             | CatalogChange::ReplaceResourceGroup { old: None, .. }
+            | CatalogChange::ReplaceSubscription { old: None, .. }
             | CatalogChange::CreateRoutine(..)
     )
 }
