@@ -76,9 +76,9 @@ impl Goal<'_> {
         first_writer: impl Fn(FileId) -> Result<TxnId>,
     ) -> Result<Option<Vec<usize>>> {
         // Other copies on the disk may be rewriting too, and the old files stay for some seconds.
-        let most_bytes = self.disk.map_or(u64::MAX, |disk| disk.room_for(Claim::Rewrite) / 4);
+        let max_bytes = self.disk.map_or(u64::MAX, |disk| disk.room_for(Claim::Rewrite) / 4);
         if let Some(first_ignored) = self.sort_before.filter(|_| self.thorough) {
-            return Ok(choose_to_purge(listing, first_ignored, most_bytes));
+            return Ok(choose_to_purge(listing, first_ignored, max_bytes));
         }
         if self.sort_before.is_some() {
             return self.choose_to_sort(listing, first_writer);
@@ -90,13 +90,13 @@ impl Goal<'_> {
                 let file = Weight { is_outdated: false, ..weights[position] };
                 file.bytes > TINY_BYTES && file.is_bloated(self.thorough)
             };
-            let range = neighbours_that_fit(&weights, gives_room, most_bytes);
+            let range = neighbours_that_fit(&weights, gives_room, max_bytes);
             if range.is_some() || disk.room_for(Claim::Committed) == 0 {
                 return Ok(range.map(Iterator::collect));
             }
         }
         if let Some(range) = choose(&weights, self.thorough) {
-            return Ok(Some(within_room(&weights, range, most_bytes).collect()));
+            return Ok(Some(within_room(&weights, range, max_bytes).collect()));
         }
         let old = || choose_old(&weights).filter(|_| self.rewrites_old_files).map(Iterator::collect);
         Ok(self.choose_to_sort(listing, first_writer)?.or_else(old))
@@ -204,35 +204,35 @@ fn first_neighbours(files: &[Weight], is_wanted: impl Fn(&Weight) -> bool) -> Op
 }
 
 /// The first neighbours that are old and have lost enough rows. A patch counts as new, or steady updates could undo every step.
-fn choose_to_purge(listing: &Listing, first_ignored: TxnId, most_bytes: u64) -> Option<Vec<usize>> {
+fn choose_to_purge(listing: &Listing, first_ignored: TxnId, max_bytes: u64) -> Option<Vec<usize>> {
     let weights = listing.files.iter().map(|file| Weight::of_rows(&file.summary, file.live_rows()));
     let weights: Vec<_> = weights.collect();
     let is_due = |position: usize| {
         let file = &weights[position];
         (file.rows - file.live_rows) * ROWS_PER_PURGED_ROW >= file.rows && listing.ids[position].txn < first_ignored
     };
-    neighbours_that_fit(&weights, is_due, most_bytes).map(Iterator::collect)
+    neighbours_that_fit(&weights, is_due, max_bytes).map(Iterator::collect)
 }
 
-/// The first wanted neighbours whose live rows take at most `most_bytes`. If none does, it is the lightest wanted file.
-fn neighbours_that_fit(files: &[Weight], is_wanted: impl Fn(usize) -> bool, most_bytes: u64) -> Option<Range<usize>> {
+/// The first wanted neighbours whose live rows take at most `max_bytes`. If none does, it is the lightest wanted file.
+fn neighbours_that_fit(files: &[Weight], is_wanted: impl Fn(usize) -> bool, max_bytes: u64) -> Option<Range<usize>> {
     let wanted = (0..files.len()).filter(|position| is_wanted(*position));
-    let first = wanted.min_by_key(|position| files[*position].live_bytes().max(most_bytes))?;
+    let first = wanted.min_by_key(|position| files[*position].live_bytes().max(max_bytes))?;
     let mut bytes = 0;
     let mut fits = |position: &usize| {
         bytes += files[*position].live_bytes();
-        is_wanted(*position) && bytes <= most_bytes
+        is_wanted(*position) && bytes <= max_bytes
     };
     let count = (first..files.len()).take_while(&mut fits).count();
     Some(within_bounds(files, first..first + count, 1))
 }
 
-/// Cuts a step down to `most_bytes`, but to no fewer than two files, so that a merge still makes progress.
-fn within_room(files: &[Weight], range: Range<usize>, most_bytes: u64) -> Range<usize> {
+/// Cuts a step down to `max_bytes`, but to no fewer than two files, so that a merge still makes progress.
+fn within_room(files: &[Weight], range: Range<usize>, max_bytes: u64) -> Range<usize> {
     let mut bytes = 0;
     let mut fits = |file: &&Weight| {
         bytes += file.live_bytes();
-        bytes <= most_bytes
+        bytes <= max_bytes
     };
     let count = files[range.clone()].iter().take_while(&mut fits).count();
     range.start..range.end.min(range.start + count.max(2))

@@ -187,8 +187,8 @@ impl DiskBudget {
         let before = std::mem::take(&mut self.full_since);
         for (disk, account) in &self.accounts {
             let since = before.get(disk).copied();
-            let least_room = account.space.reserve_bytes() / if since.is_some() { 1 } else { 2 };
-            if account.room_for(Claim::Load) < least_room {
+            let min_room = account.space.reserve_bytes() / if since.is_some() { 1 } else { 2 };
+            if account.room_for(Claim::Load) < min_room {
                 self.full_since.insert(*disk, since.unwrap_or(now));
             }
         }
