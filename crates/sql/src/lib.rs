@@ -80,6 +80,7 @@ mod statement;
 mod stored;
 mod subscription_command;
 mod syntax;
+mod system_state;
 mod type_name;
 mod validation;
 mod variables;
@@ -103,9 +104,7 @@ pub use prepared_literals::read_literals;
 pub use program_builder::{Label, ProgramBuilder};
 pub use proposed_keys::{contested_keys, recorded_values};
 pub use rebinding::check_restored_table;
-pub use routine::{
-    SESSION_SETTINGS, SYSTEM_STATE, callee_of, column_types, is_borrowed, refuse_row_type, state_read_in,
-};
+pub use routine::{callee_of, column_types, is_borrowed, refuse_row_type};
 pub use scan_of_rows::ScanOfRows;
 pub use statement::{
     ClonedRows, Discard, ExplainStyle, Fetch, IfMet, Isolation, KeyChanges, KeyEvent, MatchedBy, ProposedKeys,
@@ -114,6 +113,7 @@ pub use statement::{
 pub use stored::{Printer, Reader};
 pub use subscription_command::{Refresh, SubscriptionAction, SubscriptionOptions, SubscriptionStatement};
 pub use syntax::{parse, parse_for_client, parse_name, parse_type, without_passwords};
+pub use system_state::{SESSION_SETTINGS, SYSTEM_STATE, state_read_in};
 pub use type_name::ROW_ARRAY_OFFSET;
 pub use variables::{Collation, Content, DeclaredType, NameConflict, Variable, Variables};
 pub use write_steps::steps_of_write;

@@ -312,7 +312,7 @@ impl Binder<'_> {
         let rows = self.beyond_row_locks(|binder| binder.apart(|binder| binder.perhaps_unneeded(|it| it.query(query))));
         self.calls.inlining.pop();
         (self.calls.variables, self.calls.made_once, self.views, self.policies) = outer;
-        self.calls.tables_read.extend(rows.iter().flat_map(|rows| super::state_read_in(&rows.plan)));
+        self.calls.tables_read.extend(rows.iter().flat_map(|rows| crate::state_read_in(&rows.plan)));
         if routine.volatility == Volatility::Volatile {
             let tables =
                 self.calls.tables_read[tables_before..].iter().filter(|id| self.catalog.root_table(**id).is_some());

@@ -26,8 +26,6 @@ pub use lookup::{callee_of, column_types, refuse_row_type};
 use model::catalog::{Returns, Volatility};
 use model::{ObjectId, Result, SqlError, SqlState};
 use plan::logical::Logical;
-pub(crate) use system_reads::state_read_by;
-pub use system_reads::{SESSION_SETTINGS, SYSTEM_STATE, state_read_in};
 
 use crate::binder::Binder;
 use crate::invocation::Repeats;

@@ -113,7 +113,7 @@ impl Binder<'_> {
         self.modifiers.is_in_choice = was_in_choice;
         let value = value.map_err(|error| expr.blame(error))?;
         self.check_object_names(&value, 2)?;
-        self.calls.tables_read.extend(crate::routine::state_read_by(&value));
+        self.calls.tables_read.extend(crate::system_state::state_read_by(&value));
         self.note_modifier(expr, &value, stable_values);
         self.recorder.note_subquery(expr, &value);
         let value = if self.modifiers.stable_values > stable_values { self.stable_key(expr, value) } else { value };
