@@ -7,6 +7,7 @@ To learn when a cursor ends, one had to read four files. The files also imported
 
 The counts are of the methods in `impl Binder` and `impl Session` blocks. A ring is a strongly connected set of files in the graph that
 `scripts/check-imports` builds. That script itself refuses only the rings that cross a folder.
+All counts are from just before and just after this change, without the features that were added meanwhile.
 
 ## How the parts were chosen
 
