@@ -418,7 +418,7 @@ pub(crate) enum Alteration {
     ForceRowSecurity(bool),
     ViewOptions(ViewOptions),
     /// The table that a file log is to belong to, if any.
-    FileLogOf(Option<String>),
+    FileLogOf(Option<Vec<String>>),
 }
 
 /// A role as a statement names it.

@@ -45,8 +45,11 @@ impl Session {
             return Ok((!covers_table).then(|| log.give_file_log(FileLogOf { table: root.id, ..of.clone() })));
         }
         let may_belong = version::allows(FormatVersion::V6) && catalog.may_be_file_log_of(log, table);
+        // The table's owner could then drop the log, so that takes its owner's rights, in her or in the loader.
+        let owners_rights = [Some(self.current_role()), catalog.access(table.id).map(|it| it.owner)];
+        let may_adopt = may_belong && owners_rights.into_iter().flatten().any(|role| catalog.owns(role, log.id));
         let storages = if has_storages(log) { STORAGES } else { "NULL" };
-        let wanted = if may_belong { "true" } else { listed };
+        let wanted = if may_adopt { "true" } else { listed };
         let name = quoted(&log.name);
         let query = format!("SELECT DISTINCT {storages}, {wanted} FROM {name} WHERE bytes > 0 OR filename = ''");
         let entries = self.query_log(&query, client).await?;
@@ -69,7 +72,7 @@ impl Session {
                 !self.query_log(&format!("SELECT 1 FROM {name} WHERE {later} LIMIT 1"), client).await?.is_empty();
         }
         match [table, root].into_iter().find(matches).filter(|_| is_current) {
-            Some(owner) => Ok(may_belong.then(|| log.give_file_log(FileLogOf::new(owner.id)))),
+            Some(owner) => Ok(may_adopt.then(|| log.give_file_log(FileLogOf::new(owner.id)))),
             None => Err(no_match(log, table, may_belong, !is_current, entries.is_empty())),
         }
     }
@@ -78,7 +81,7 @@ impl Session {
 fn no_match(log: &Table, table: &Table, may_belong: bool, is_restored: bool, is_empty: bool) -> SqlError {
     let name = quoted(&log.name);
     let remedy = match may_belong {
-        true => format!("ALTER TABLE {name} SET (file_log_of = '{}.{}')", table.name.schema, table.name.name),
+        true => format!("ALTER TABLE {name} SET (file_log_of = {})", literal(&quoted(&table.name))),
         false if is_empty => format!("DROP TABLE {name}"),
         false if !has_storages(log) => format!("ALTER TABLE {name} ADD {STORAGES} text DEFAULT ''"),
         false => format!("UPDATE {name} SET {STORAGES} = ''{}", if is_restored { ", loaded_at = now()" } else { "" }),

@@ -103,6 +103,19 @@ with tempfile.TemporaryDirectory() as folder:
         db.execute("CREATE TABLE scan_files (LIKE second_files)")
         load("*", "COPY 3", "hers")
 
+        begin("another role's log")
+        db.execute("ALTER TABLE scan_files RESET (file_log_of); UPDATE scan_files SET storages = ''")
+        db.execute("GRANT SELECT, INSERT, DELETE ON scan_files TO ann; GRANT pg_read_server_files TO ann; SET ROLE ann; CREATE TABLE hers (day int)")
+        load(1, "COPY 0", "hers")
+        db.execute("DROP TABLE hers; RESET ROLE")
+        is_whole(1)
+
+        begin("a name with a dot")
+        db.execute('CREATE TABLE "Scan.v2" AS TABLE scan')
+        for name in '"Scan.v2"', """'public."Scan.v2"'""":
+            expect(f"ALTER TABLE scan_files SET (file_log_of = {name})", "ALTER TABLE")
+        is_whole(1, '"Scan.v2"')
+
         begin("partitions", PARTITIONED)
         db.execute("TRUNCATE scan")
         load(1, "COPY 1", "low", "low_files")

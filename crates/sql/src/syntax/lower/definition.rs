@@ -290,8 +290,8 @@ impl Lowering<'_> {
             {
                 // The grammar takes a name without quotes for a type.
                 Alteration::FileLogOf(Some(match kind(table)? {
-                    Kind::TypeName(name) => strings(&name.names)?.join("."),
-                    _ => super::value_text(table)?,
+                    Kind::TypeName(name) => strings(&name.names)?.into_iter().map(Into::into).collect(),
+                    _ => crate::syntax::parse_name(&super::value_text(table)?)?,
                 }))
             }
             AlterTableType::AtResetRelOptions
