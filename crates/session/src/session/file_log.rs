@@ -115,6 +115,11 @@ impl Session {
         let table = write.table.clone();
         let catalog = &view.catalog;
         let log = catalog.find(&load.log.name).and_then(|it| catalog.table_of(it)).ok_or_else(changed_meanwhile)?;
+        if catalog.limits_rows(self.current_role(), log.id) {
+            return Err(SqlError::unsupported(format!("a load whose file log {name} has policies for the loader"))
+                .detail("A file whose entry they hid would be loaded again.")
+                .hint("Load as the log's owner, or give the loader BYPASSRLS."));
+        }
         let listed = entries_like(files);
         let adoption = self.claim_file_log(&log, &table, catalog, &listed, client).await?;
         let logged = self.read_file_log(&log.name, &listed, client).await?;

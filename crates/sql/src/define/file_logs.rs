@@ -51,9 +51,14 @@ impl Definer<'_> {
         alone.try_for_each(|log| self.catalog.check_is_no_file_log(log, verb))
     }
 
+    /// These tables or partitions, and the logs that are emptied with them.
+    pub(super) fn with_file_logs(&self, ids: &[ObjectId]) -> Vec<ObjectId> {
+        let logs = ids.iter().flat_map(|id| self.catalog.file_logs(*id)).map(|log| log.id);
+        ids.iter().copied().chain(logs).collect()
+    }
+
     pub(super) fn truncate_file_logs(&mut self, table: ObjectId) -> Result<()> {
         for log in self.catalog.file_logs(table) {
-            self.check_may_truncate(&[log.id])?;
             self.notice(SqlState::SUCCESSFUL_COMPLETION, format!("truncate empties file log \"{}\"", log.name.name));
             let mut new = self.emptied(&log);
             super::reshape::end_move(&mut new);

@@ -213,6 +213,7 @@ impl Definer<'_> {
 
     /// Fails unless each table that refers to one of these is emptied with them.
     pub(super) fn check_may_truncate(&self, ids: &[ObjectId]) -> Result<()> {
+        let ids = self.with_file_logs(ids);
         let mut referrers = ids.iter().flat_map(|id| self.catalog.foreign_keys_to(*id));
         let Some((child, _)) = referrers.find(|(child, foreign)| foreign.is_enforced && !ids.contains(&child.id))
         else {

@@ -422,7 +422,7 @@ impl Definer<'_> {
         let catalog = self.catalog.clone();
         let mut next = 0;
         while let Some(&id) = ids.get(next) {
-            for (table, _) in catalog.foreign_keys_to(id) {
+            for (table, _) in self.with_file_logs(&[id]).into_iter().flat_map(|id| catalog.foreign_keys_to(id)) {
                 if !ids.contains(&table.id) {
                     ids.push(table.id);
                     let message = format!("truncate cascades to table \"{}\"", table.name.name);

@@ -110,6 +110,22 @@ with tempfile.TemporaryDirectory() as folder:
         db.execute("DROP TABLE hers; RESET ROLE")
         is_whole(1)
 
+        begin("a policy that hides entries")
+        db.execute("GRANT ALL ON scan, scan_files TO ann; ALTER TABLE scan_files ENABLE ROW LEVEL SECURITY")
+        db.execute("CREATE POLICY blind ON scan_files USING (false) WITH CHECK (true); SET ROLE ann")
+        load("*", "0A000")
+        db.execute("RESET ROLE")
+        is_whole(1)
+
+        begin("a foreign key to the log")
+        db.execute("ALTER TABLE scan_files ADD UNIQUE (filename); CREATE TABLE remark (file text REFERENCES scan_files (filename))")
+        expect("TRUNCATE scan", "0A000")
+        for sql in "TRUNCATE scan, remark", "TRUNCATE scan CASCADE":
+            db.execute("INSERT INTO remark VALUES ('1.csv')")
+            expect(sql, "TRUNCATE TABLE")
+            expect("TABLE remark", [])
+            is_whole(3)
+
         begin("a name with a dot")
         db.execute('CREATE TABLE "Scan.v2" AS TABLE scan')
         for name in '"Scan.v2"', """'public."Scan.v2"'""":
