@@ -23,7 +23,12 @@ A function in FROM has returned all its rows by the first fetch, so only a write
 An independent review found that this refused `FOR r IN SELECT ... WHERE balance(id) > 0 ORDER BY id LOOP`, which 0.4.0 got right: a sort has tested every row by the first fetch.
 So the FROM and WHERE of an outermost query that sorts or groups count as a function in FROM does. Its select list does not, since PostgreSQL puts off a volatile output until after the sort.
 The review also found stale values for a call in a later row of VALUES or in the argument of a lateral function, and for a function that reads a system view. Those are now refused,
-as is a fetch after a change of the table's policies. A built-in that looks up a name, such as `to_regclass`, is not watched, nor is a new object that shadows a name.
+as is a fetch after a change of the table's policies.
+
+A second review found stale values after a temporary clone took the table's name, after UNDROP, and after SET ROLE under a policy.
+A look-up of a name, as by `to_regclass`, now counts as a read of `pg_class`, and a sequence is watched by the count of the session's moves.
+Refusing after any change of role or search path was rejected: a function with `SECURITY DEFINER` and `SET search_path` could not return such a cursor.
+So the role counts only under a policy, and the path only if a namesake exists.
 
 ## A `set_config` beside a function of constants
 

@@ -52,6 +52,8 @@ pub struct OwnSequences {
     /// Held from moving a counter until its value is remembered. Sites ask at once, and the leader's replies can
     /// overtake each other, which would leave `currval` with a value that was not the last.
     turn: tokio::sync::Mutex<()>,
+    /// How often the session has moved each sequence, in any transaction.
+    moves: Mutex<HashMap<ObjectId, u64>>,
 }
 
 /// The queries that are running, by their numbers.
@@ -378,6 +380,9 @@ impl Served {
     }
 
     async fn count(&self, sequence: &Arc<Sequence>, operation: CounterOperation) -> Result<(Vec<Run>, Position)> {
+        if !matches!(operation, CounterOperation::Read) {
+            *self.user.own.moves.lock().entry(sequence.id).or_default() += 1;
+        }
         let mut callers = self.user.own.caller.subscribe();
         loop {
             let caller = *callers.borrow_and_update();
@@ -395,6 +400,11 @@ impl Served {
 }
 
 impl OwnSequences {
+    /// A number that rises with each `nextval` or `setval` of the session on this sequence.
+    pub fn moves_of(&self, sequence: ObjectId) -> u64 {
+        self.moves.lock().get(&sequence).copied().unwrap_or_default()
+    }
+
     /// Call whenever the transaction may have changed. `changes` are all that it has made to the catalog.
     pub fn follow(&self, caller: SequenceCaller, changes: &[CatalogChange]) {
         let defined = changes.iter().filter_map(|change| match change {

@@ -4,6 +4,7 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use expr::system::Heading;
+use expr::system::SystemMeaning::{HasPrivilegeOnPath, UsesSearchPath};
 use expr::{Column, ColumnId, Expr};
 use model::catalog::{
     Distribution, Partitioning, Privileges, QualifiedName, Relation, Table, TableColumn, View, changed_meanwhile,
@@ -167,6 +168,8 @@ impl Binder<'_> {
                 return Ok(self.system_scan(heading, alias));
             }
         }
+        // A function may catch this error.
+        self.note_read_of_pg_class();
         Err(no_such_relation(name))
     }
 
@@ -177,6 +180,20 @@ impl Binder<'_> {
             return system.relation(&QualifiedName { schema: "pg_catalog".to_owned(), name: name.name.clone() });
         }
         system.relation(name)
+    }
+
+    /// A call that looks up a name, as `to_regclass` does, counts as a read of `pg_class`.
+    pub fn note_name_lookup(&mut self, call: &Expr) {
+        let Expr::SystemFunctionCall { function, ty, .. } = call else { return };
+        if matches!(ty, Type::Reg(_)) || matches!(function.meaning, Some(UsesSearchPath | HasPrivilegeOnPath)) {
+            self.note_read_of_pg_class();
+        }
+    }
+
+    fn note_read_of_pg_class(&mut self) {
+        let name = QualifiedName { schema: "pg_catalog".to_owned(), name: "pg_class".to_owned() };
+        let pg_class = self.system_relation(&name).map(|heading| heading.id);
+        self.calls.tables_read.extend(pg_class);
     }
 
     fn system_scan(&mut self, heading: &Heading, alias: Option<&str>) -> (Logical, Source) {
@@ -228,7 +245,10 @@ impl Binder<'_> {
                 }
                 (self.visible_rows(scan, table.id)?, source)
             }
-            Relation::Sequence(sequence) => self.read_sequence(sequence.id)?,
+            Relation::Sequence(sequence) => {
+                self.calls.tables_read.push(sequence.id);
+                self.read_sequence(sequence.id)?
+            }
             Relation::View(view) => {
                 self.relied_on.push(view.id);
                 let (mut plan, fields) = self.expand_view(view)?;

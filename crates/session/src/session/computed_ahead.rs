@@ -11,14 +11,16 @@ use std::sync::{Arc, OnceLock, Weak};
 use dispatch::{ReadView, Rows, Work};
 use expr::Expr;
 use expr::system::SystemMeaning::ReadsSetting;
-use model::catalog::{Catalog, CatalogChange};
-use model::{ObjectId, Result, SqlError, StorageId, Type, Value};
+use model::catalog::{Catalog, CatalogChange, Relation};
+use model::{ObjectId, Result, RoleId, SqlError, StorageId, Type, Value};
 use plan::logical::{Logical, Query};
 use sql::{Bound, Repeats, Statement};
 
 use super::Session;
 use super::routines::any_node;
-use super::setting_calls::{DATE_STYLE, TIME_ZONE, is_routine_call, settings_in_use, settings_of, visit_with_bodies};
+use super::setting_calls::{
+    DATE_STYLE, SEARCH_PATH, TIME_ZONE, is_routine_call, settings_in_use, settings_of, visit_with_bodies,
+};
 use crate::system_views::pg_settings::CURRENT_SETTING;
 
 #[derive(Default)]
@@ -59,17 +61,31 @@ impl Reads {
     }
 
     /// Watches the tables that are read for the VOLATILE calls of each kind, from the point of `work` on.
-    fn watches(&self, catalog: &Catalog, work: &Work) -> Vec<Watch> {
+    fn watches(&self, session: &Session, catalog: &Catalog, work: &Work) -> Vec<Watch> {
         let watch = |repeats| {
             let ids = self.volatile.iter().filter(|(_, it)| *it == repeats).map(|(id, _)| *id);
             let tables = Vec::from_iter(ids.clone().filter_map(|id| catalog.root_table(id)));
-            let reads_catalog = ids.count() > tables.len();
+            let sequences = ids.clone().filter(|id| catalog.sequence(*id).is_some());
+            let sequences = Vec::from_iter(sequences.map(|id| (id, session.own_sequences.moves_of(id))));
+            let reads_catalog = ids.count() > tables.len() + sequences.len();
             let relations = tables.iter().flat_map(|table| catalog.descendants(table.id).into_iter().chain([table.id]));
             let storages = tables.iter().flat_map(|table| table.storages()).collect();
-            (reads_catalog || !tables.is_empty()).then(|| Watch {
+            if !reads_catalog && tables.is_empty() && sequences.is_empty() {
+                return None;
+            }
+            let others = self.definitions.iter().copied().chain(sequences.iter().map(|(id, _)| *id));
+            let objects = BTreeSet::from_iter(relations.chain(others));
+            let name_of = |id| catalog.get(id).map(|it| it.name()).or_else(|| catalog.routine(id).map(|it| &it.name));
+            let has_policies = objects.iter().any(|id| catalog.row_security(*id).is_some_and(|it| it.is_enabled));
+            Some(Watch {
                 repeats,
                 reads_catalog,
-                objects: relations.chain(self.definitions.iter().copied()).collect(),
+                names: objects.iter().filter_map(|id| name_of(*id)).map(|it| it.name.clone()).collect(),
+                objects,
+                catalog: catalog.clone(),
+                search_path: session.show(SEARCH_PATH).ok(),
+                sequences,
+                role: has_policies.then(|| session.current_role()),
                 earlier_rows: rows_changed_in(&storages, work),
                 earlier_definitions: work.catalog.len(),
                 storages,
@@ -85,15 +101,27 @@ struct Watch {
     /// Whether they read a system view, which may show any definition.
     reads_catalog: bool,
     objects: BTreeSet<ObjectId>,
+    /// Theirs, without the schema. Another object that takes one may now be found first.
+    names: BTreeSet<String>,
+    catalog: Catalog,
+    search_path: Option<String>,
+    /// Each with how often the session had moved it.
+    sequences: Vec<(ObjectId, u64)>,
+    /// The current one, if policies may show each role other rows.
+    role: Option<RoleId>,
     storages: BTreeSet<StorageId>,
     earlier_rows: u64,
     earlier_definitions: usize,
 }
 
 impl Watch {
-    fn is_changed_by(&self, work: &Work) -> bool {
+    fn is_changed_by(&self, session: &Session, work: &Work) -> bool {
         let is_watched = |change: &CatalogChange| match change {
-            CatalogChange::Replace { old, .. } => self.objects.contains(&old.id()),
+            CatalogChange::Create(new, _) => self.names.contains(&new.name().name),
+            CatalogChange::CreateRoutine(new, _) => self.names.contains(&new.name.name),
+            CatalogChange::Replace { old, new } => {
+                self.objects.contains(&old.id()) || old.name() != new.name() && self.names.contains(&new.name().name)
+            }
             CatalogChange::ReplaceRoutine { old, .. } => self.objects.contains(&old.id),
             CatalogChange::Drop(id) => self.objects.contains(id),
             CatalogChange::Repartition(change) => self.objects.contains(&change.table),
@@ -102,7 +130,11 @@ impl Watch {
             }
             _ => false,
         };
+        let is_namesake = |it: &Relation| self.names.contains(&it.name().name) && !self.objects.contains(&it.id());
         rows_changed_in(&self.storages, work) != self.earlier_rows
+            || self.sequences.iter().any(|(id, moves)| session.own_sequences.moves_of(*id) != *moves)
+            || session.show(SEARCH_PATH).ok() != self.search_path && self.catalog.relations().any(is_namesake)
+            || self.role.is_some_and(|role| role != session.current_role())
             || work.catalog.iter().skip(self.earlier_definitions).any(|it| self.reads_catalog || is_watched(it))
     }
 }
@@ -189,7 +221,7 @@ impl Session {
         // A portal's plan reads the tables as they were at its Bind.
         if matches!(bound.statement, Statement::Query(_)) && !Arc::ptr_eq(&view.work, &work) {
             let in_plan = Reads { volatile: bound.read_by_volatile.iter().copied().collect(), ..Reads::default() };
-            if in_plan.watches(&view.catalog, &view.work).iter().any(|watch| watch.is_changed_by(&work)) {
+            if in_plan.watches(self, &view.catalog, &view.work).iter().any(|watch| watch.is_changed_by(self, &work)) {
                 return Err(missed_write());
             }
         }
@@ -207,7 +239,7 @@ impl Session {
             .any(|routine| routine.body.to_lowercase().contains(CURRENT_SETTING));
         let has_shared = std::mem::take(&mut self.computed_ahead.has_shared_call);
         self.computed_ahead.calls =
-            Calls { has_shared, may_read_settings, watches: reads.watches(&view.catalog, &work) };
+            Calls { has_shared, may_read_settings, watches: reads.watches(self, &view.catalog, &work) };
         Ok(())
     }
 
@@ -292,7 +324,7 @@ impl Session {
             changes.push((Reach::LastRow, refusal("a setting, on which they may depend")));
         }
         for (watch, reach) in &basis.watches {
-            if self.transaction.as_ref().is_some_and(|transaction| watch.is_changed_by(&transaction.work)) {
+            if self.transaction.as_ref().is_some_and(|transaction| watch.is_changed_by(self, &transaction.work)) {
                 changes.push((*reach, missed_write()));
             }
         }

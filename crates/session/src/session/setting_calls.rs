@@ -21,7 +21,7 @@ pub(super) const TIME_ZONE: &str = "timezone";
 pub(super) const DATE_STYLE: &str = "datestyle";
 pub(super) const INTERVAL_STYLE: &str = "intervalstyle";
 const QUOTING: &str = "quote_all_identifiers";
-const SEARCH_PATH: &str = "search_path";
+pub(super) const SEARCH_PATH: &str = "search_path";
 
 /// The columns of system relations that hold SQL, whose names are spelled by the search path.
 const DEFINITION_COLUMNS: [&str; 8] = [

@@ -294,7 +294,9 @@ impl Binder<'_> {
         {
             return Err(no_such_schema(schema));
         }
-        self.any_function(name, args)
+        let call = self.any_function(name, args)?;
+        self.note_name_lookup(&call);
+        Ok(call)
     }
 
     pub(super) fn lacks_schema(&self, schema: &str) -> bool {
