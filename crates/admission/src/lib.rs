@@ -96,7 +96,6 @@ pub struct Demand {
     pub is_memory_retry: bool,
     /// What it reads. It is `None` while the page cache holds all that queries read.
     pub footprint: Option<Footprint>,
-    /// `None` below cluster version 4.
     pub tenant: Option<Tenant>,
     /// The process id of its session.
     pub session: i32,

@@ -42,7 +42,6 @@ pub struct Job {
     pub absent: Vec<SegmentId>,
     pub stage_mirroring: Option<Arc<StageMirroring>>,
     pub row_naming: Option<Arc<RowNaming>>,
-    /// `None` below cluster version 4.
     pub terms: Option<ServiceTerms>,
 }
 
@@ -93,7 +92,7 @@ pub struct JobReport {
     pub wrote: bool,
     /// How many tables and partitions it wrote to.
     pub storages_written: u32,
-    /// Which ones. Empty below cluster version 4.
+    /// Which ones.
     pub storages: Vec<StorageId>,
     /// The names that [`Job::row_naming`] asked for, each with its table. `None` if there were too many.
     pub row_names: Option<Vec<(ObjectId, u64)>>,
@@ -106,7 +105,7 @@ pub struct JobReport {
     pub fired: RuleSet,
     /// Empty unless [`Tuning::reports_observations`] is set.
     pub observations: Vec<NodeObservation>,
-    /// Its [work](memory::Service) on this site, and its sleep. `None` below cluster version 4.
+    /// Its [work](memory::Service) on this site, and its sleep.
     pub work: Option<Duration>,
 }
 

@@ -45,7 +45,7 @@ pub struct CopyOptions {
     pub header: bool,
     /// Whether the header must have `column_names`.
     pub matches_header: bool,
-    /// The names of the columns that are read. There are none below cluster version 4.
+    /// The names of the columns that are read.
     pub column_names: Vec<String>,
     /// Has a segment of release 0.4 hold these columns to their folders' values, as a later one always does.
     pub decided_by_folders: Option<Vec<String>>,

@@ -103,7 +103,6 @@ impl Window {
             let began = Instant::now();
             let has_failed = matches!(timeout(ANSWER_TIMEOUT, peers.call(source, &Probe)).await, Ok(Err(_)));
             let trip = (!has_failed).then(|| began.elapsed());
-            // Before cluster version 4 this is refused, and only the round trip tells of the source.
             let pressure = timeout(ANSWER_TIMEOUT, peers.call(source, &MeasurePressure)).await;
             (source, trip, pressure.ok().and_then(Result::ok))
         };

@@ -9,7 +9,7 @@ use model::{LockMode, Lockable, ObjectId, SegmentId, Site, StatementNumber, Stor
 pub(crate) struct Written {
     /// Each statement number, with the segments that hold something under it.
     pub statements: Vec<(StatementNumber, Vec<SegmentId>)>,
-    /// Those that it wrote to. Empty below cluster version 4.
+    /// Those that it wrote to.
     pub storages: BTreeSet<StorageId>,
     pub rows: u64,
     /// The rows that a load left out.

@@ -87,7 +87,7 @@ impl Session {
         rows.map(|row| (row, LockMode::Exclusive)).collect()
     }
 
-    /// Asks for rows as marks, for which only a leader of release 0.3 may lack room. It does not hear of their last change.
+    /// Asks for rows as marks, for which there is more room. It does not hear of their last change.
     async fn probe_as_marks(&mut self, rows: &[(Lockable, LockMode)], wait: Wait) -> Result<Grant> {
         let marks: Vec<_> = rows.iter().map(|(row, _)| (*row, LockMode::Share)).collect();
         self.probe_locks(&marks, wait).await
