@@ -15,6 +15,8 @@ with storages in each entry, dates of lost partitions, marks on clones, and a ro
 | A log and table that were restored to one moment before adoption | Refused, unless the log has a later entry. | Trusting equal moments, which was the other two. |
 | A clone of a log that belongs to no table | It counts as restored, and is refused. | Going by its entries alone. One that was emptied or vouched for was adopted, and doubled later files. |
 | A copy that does not get a log, since that was not yet adopted or is not readable | The copy records the log's name, and no load creates it. An independent review found that the next load doubled every file. | Refusing the clone, which analysts make every day. Taking free logs along, since the catalog of that moment does not say whose they are. |
+| Another role's free log | Adopted only if the loader or the table's owner owns it. Otherwise each load checks it. | Adoption by whoever may write to it. She could bind it to her own table, and drop both. |
+| A policy on the log | The load is refused. A hidden entry's file was doubled. | Reading past the policy, which would tell the loader of hidden entries. |
 
 A load now locks its table before its log, as TRUNCATE does. The reverse order would deadlock.
 

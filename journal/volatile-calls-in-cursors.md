@@ -25,10 +25,10 @@ So the FROM and WHERE of an outermost query that sorts or groups count as a func
 The review also found stale values for a call in a later row of VALUES or in the argument of a lateral function, and for a function that reads a system view. Those are now refused,
 as is a fetch after a change of the table's policies.
 
-A second review found stale values after a temporary clone took the table's name, after UNDROP, and after SET ROLE under a policy.
+A second review found stale values after a temporary clone took the table's name, and after SET ROLE under a policy.
 A look-up of a name, as by `to_regclass`, now counts as a read of `pg_class`, and a sequence is watched by the count of the session's moves.
-Refusing after any change of role or search path was rejected: a function with `SECURITY DEFINER` and `SET search_path` could not return such a cursor.
-So the role counts only under a policy, and the path only if a namesake exists.
+The role counts only under a policy, and the search path only if a namesake exists, since they otherwise change no value.
+A function that catches the error of a missing table is still not watched. Noting the failed look-up in the binder did nothing: such a body is interpreted, and the session notes only the reads of statements that bind.
 
 ## A `set_config` beside a function of constants
 

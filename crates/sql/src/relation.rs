@@ -168,8 +168,6 @@ impl Binder<'_> {
                 return Ok(self.system_scan(heading, alias));
             }
         }
-        // A function may catch this error.
-        self.note_read_of_pg_class();
         Err(no_such_relation(name))
     }
 

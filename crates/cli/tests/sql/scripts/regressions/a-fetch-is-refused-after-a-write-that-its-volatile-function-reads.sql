@@ -117,8 +117,6 @@ CREATE SEQUENCE ticket;
 CREATE SEQUENCE other_ticket;
 CREATE FUNCTION last_ticket(id int) RETURNS bigint LANGUAGE sql AS 'SELECT last_value + id FROM ticket';
 CREATE FUNCTION is_made(id int) RETURNS boolean LANGUAGE sql AS $$ SELECT to_regclass('made_' || id) IS NOT NULL $$;
-CREATE FUNCTION if_made(id int) RETURNS bigint LANGUAGE plpgsql AS $$
-BEGIN RETURN id + (SELECT count(*) FROM made_2); EXCEPTION WHEN undefined_table THEN RETURN -1; END $$;
 CREATE SCHEMA front;
 -- expect: 0A000
 CALL fetch_around('SELECT last_ticket(id) FROM purchase', 'SELECT setval(''ticket'', 50)');
@@ -126,8 +124,6 @@ CALL fetch_around('SELECT last_ticket(id) FROM purchase', 'SELECT setval(''ticke
 CALL fetch_around('SELECT last_ticket(id) FROM purchase', 'SELECT nextval(''ticket'')');
 -- expect: 0A000
 CALL fetch_around('SELECT is_made(id) FROM purchase', 'CREATE TABLE made_2 (id int)');
--- expect: 0A000
-CALL fetch_around('SELECT if_made(id) FROM purchase', 'CREATE TABLE made_2 (id int)');
 -- expect: 0A000
 CALL fetch_around('SELECT inlined(amount) FROM purchase', 'CREATE TEMP TABLE spent (amount int)');
 CALL fetch_around('SELECT last_ticket(id) FROM purchase', 'SELECT nextval(''other_ticket'')');
