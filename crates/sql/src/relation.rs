@@ -4,7 +4,6 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use expr::system::Heading;
-use expr::system::SystemMeaning::{HasPrivilegeOnPath, UsesSearchPath};
 use expr::{Column, ColumnId, Expr};
 use model::catalog::{
     Distribution, Partitioning, Privileges, QualifiedName, Relation, Table, TableColumn, View, changed_meanwhile,
@@ -180,20 +179,6 @@ impl Binder<'_> {
         system.relation(name)
     }
 
-    /// A call that looks up a name, as `to_regclass` does, counts as a read of `pg_class`.
-    pub fn note_name_lookup(&mut self, call: &Expr) {
-        let Expr::SystemFunctionCall { function, ty, .. } = call else { return };
-        if matches!(ty, Type::Reg(_)) || matches!(function.meaning, Some(UsesSearchPath | HasPrivilegeOnPath)) {
-            self.note_read_of_pg_class();
-        }
-    }
-
-    fn note_read_of_pg_class(&mut self) {
-        let name = QualifiedName { schema: "pg_catalog".to_owned(), name: "pg_class".to_owned() };
-        let pg_class = self.system_relation(&name).map(|heading| heading.id);
-        self.calls.tables_read.extend(pg_class);
-    }
-
     fn system_scan(&mut self, heading: &Heading, alias: Option<&str>) -> (Logical, Source) {
         let field = |&(name, ty): &(&str, Type)| {
             let column = self.columns.add(format!("{}.{name}", alias.unwrap_or(heading.name)), ty);
@@ -203,7 +188,7 @@ impl Binder<'_> {
         let fields: Vec<_> = heading.columns.iter().map(field).collect();
         let version = heading.is_catalog().then(|| self.field("xmin".to_owned(), Type::Xid));
         let columns = fields.iter().chain(&version).map(|field| field.column).zip(0..).collect();
-        self.calls.tables_read.push(heading.id);
+        self.calls.tables_read.push(crate::SYSTEM_STATE);
         let scan = SystemScan { relation: heading.id, name: heading.name.to_owned(), columns };
         let name = vec![heading.schema.to_owned(), heading.name.to_owned()];
         let own_id = self.field("tableoid".to_owned(), Type::Oid);
@@ -217,6 +202,11 @@ impl Binder<'_> {
         self.require_on_columns(relation.id(), Privileges::SELECT, &[]);
         self.usage.relations.push((relation.id(), self.reader()));
         self.require_name_in_old_view(relation);
+        let is_plain = matches!(relation, Relation::View(_) | Relation::Partition(_))
+            || matches!(relation, Relation::Table(table) if table.external.is_none());
+        if !is_plain {
+            self.calls.tables_read.push(crate::SYSTEM_STATE);
+        }
         let (plan, mut source) = match relation {
             Relation::Table(table) if let Some(external) = &table.external => {
                 if matches!(self.other_moment, Some(OtherMoment::Past(_))) {
@@ -243,10 +233,7 @@ impl Binder<'_> {
                 }
                 (self.visible_rows(scan, table.id)?, source)
             }
-            Relation::Sequence(sequence) => {
-                self.calls.tables_read.push(sequence.id);
-                self.read_sequence(sequence.id)?
-            }
+            Relation::Sequence(sequence) => self.read_sequence(sequence.id)?,
             Relation::View(view) => {
                 self.relied_on.push(view.id);
                 let (mut plan, fields) = self.expand_view(view)?;

@@ -220,6 +220,7 @@ impl Session {
         self.begin_statement(session_statement.as_ref())?;
         if let Some(statement) = session_statement {
             self.routines.check_allows(&statement)?;
+            self.computed_ahead.note_statement(&statement);
             return Ok((statement, None));
         }
         let work_at_bind = self.portal_view.as_ref().map(|view| view.work.clone());
@@ -490,6 +491,7 @@ impl Session {
             Statement::Reshape(reshape) => reshape.tag,
             Statement::Reorganize(reorganize) => reorganize.tag,
             Statement::CloneTable(clone) => clone.tag,
+            Statement::Subscription(statement) => statement.tag(),
             Statement::Cluster { changes, .. } if !changes.is_empty() => "CLUSTER",
             Statement::Explain { statement, analyze: true, .. } => return self.check_writable(statement, view),
             _ => return Ok(false),

@@ -191,6 +191,7 @@ impl Session {
             }
             Statement::Reorganize(reorganize) => self.reorganize(*reorganize, view).await,
             Statement::CloneTable(clone) => Box::pin(self.clone_table(*clone, view)).await,
+            Statement::Subscription(statement) => Box::pin(self.define_subscription(*statement, view)).await,
             Statement::Explain { statement, analyze, style } => self.explain(*statement, analyze, style, view).await,
             Statement::Analyze(tables) => {
                 for table in tables {
@@ -199,7 +200,7 @@ impl Session {
                 }
                 done("ANALYZE")
             }
-            Statement::Vacuum(tables) => self.vacuum(&tables, &view).await,
+            Statement::Vacuum(tables) => self.vacuum(&tables, view).await,
             Statement::Cluster { tables, changes } => self.cluster(tables, changes, &view),
             Statement::Lock => self.require_block_or_script("LOCK TABLE").and(done("LOCK TABLE")),
             Statement::Declare { cursor, query, hold } => self.declare(cursor, query, hold, view).await,
