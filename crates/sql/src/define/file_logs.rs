@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::UNIX_EPOCH;
 
-use model::catalog::{Catalog, FileLogOf, Relation, Split, Table};
+use model::catalog::{Catalog, FileLogOf, PastUse, Relation, Split, Table};
 use model::version::{self, FormatVersion};
 use model::{LockMode, ObjectId, Result, SqlError, SqlState};
 
@@ -79,7 +79,11 @@ impl Definer<'_> {
         let mut cloned = Vec::new();
         let mut withheld = Vec::new();
         for log in then.file_logs(source.id) {
-            if !is_undrop && !then.may_read_all_of(self.user(), log.id) {
+            let may_read = match past {
+                Some(it) => it.past.check_may_read(self.user(), &Relation::Table(log.clone()), PastUse::Whole).is_ok(),
+                None => self.may_name(&log.name) && then.may_read_all_of(self.user(), log.id),
+            };
+            if !is_undrop && !may_read {
                 let message = format!("the clone does not get file log \"{}\", which you may not read", log.name.name);
                 self.notice(SqlState::WARNING, message);
                 withheld.push(log);

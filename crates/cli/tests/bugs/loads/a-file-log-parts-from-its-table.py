@@ -110,6 +110,17 @@ with tempfile.TemporaryDirectory() as folder:
         db.execute("DROP TABLE hers; RESET ROLE")
         is_whole(1)
 
+        begin("a log that is out of a reader's reach")
+        db.execute("GRANT SELECT ON scan, scan_files TO ann; CREATE SCHEMA vault")
+        [(moment,)] = db.execute("SELECT clock_timestamp()::text")
+        past = f"FOR SYSTEM_TIME AS OF '{moment}'"
+        dropping = "ALTER TABLE vault.scan_files SET SCHEMA public; ALTER TABLE scan_files RESET (file_log_of); DROP TABLE scan_files"
+        changes = [("SELECT", ""), ("SELECT", past), ("ALTER TABLE scan_files SET SCHEMA vault", ""), ("SELECT", past), (dropping, past)]
+        for number, (change, when) in enumerate(changes):
+            db.execute(change)
+            db.execute(f"SET ROLE ann; CREATE TABLE copy{number} CLONE scan {when}; RESET ROLE")
+            expect(f"SELECT count(*) FROM copy{number}_files", [(2,)] if number < 2 else "42P01")
+
         begin("a policy that hides entries")
         db.execute("GRANT ALL ON scan, scan_files TO ann; ALTER TABLE scan_files ENABLE ROW LEVEL SECURITY")
         db.execute("CREATE POLICY blind ON scan_files USING (false) WITH CHECK (true); SET ROLE ann")
