@@ -23,7 +23,8 @@ A function in FROM has returned all its rows by the first fetch, so only a write
 An independent review found that this refused `FOR r IN SELECT ... WHERE balance(id) > 0 ORDER BY id LOOP`, which 0.4.0 got right: a sort has tested every row by the first fetch.
 So the FROM and WHERE of an outermost query that sorts or groups count as a function in FROM does. Its select list does not, since PostgreSQL puts off a volatile output until after the sort.
 The review also found stale values for a call in a later row of VALUES or in the argument of a lateral function, and for a function that reads a system view. Those are now refused,
-as is a fetch after a change of the table's policies. A new object that shadows a name in the function's body is not watched.
+as is a fetch after a change of the table's policies. A second review added a new object that shadows a name, and a change of role or setting under a policy.
+A table whose absence the function caught is not watched, since the session notes only the reads of statements that bind.
 
 ## A function that reads more than tables
 

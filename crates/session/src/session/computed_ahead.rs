@@ -103,11 +103,19 @@ impl Reads {
             let reads_system = ids.count() > tables.len() + usize::from(reads_settings);
             let relations = tables.iter().flat_map(|table| catalog.descendants(table.id).into_iter().chain([table.id]));
             let storages = tables.iter().flat_map(|table| table.storages()).collect();
-            (reads_system || reads_settings || !tables.is_empty()).then(|| Watch {
+            if !reads_system && !reads_settings && tables.is_empty() {
+                return None;
+            }
+            let objects = BTreeSet::from_iter(relations.chain(self.definitions.iter().copied()));
+            let name_of = |id| catalog.get(id).map(|it| it.name()).or_else(|| catalog.routine(id).map(|it| &it.name));
+            let has_policies = objects.iter().any(|id| catalog.row_security(*id).is_some_and(|it| it.is_enabled));
+            Some(Watch {
                 repeats,
                 reads_system,
-                reads_settings,
-                objects: relations.chain(self.definitions.iter().copied()).collect(),
+                reads_settings: reads_settings || has_policies,
+                has_policies,
+                names: objects.iter().filter_map(|id| name_of(*id)).map(|it| it.name.clone()).collect(),
+                objects,
                 earlier_rows: rows_changed_in(&storages, work),
                 earlier_definitions: work.catalog.len(),
                 storages,
@@ -124,7 +132,11 @@ struct Watch {
     reads_settings: bool,
     /// Whether they read anything else but plain tables.
     reads_system: bool,
+    /// A policy may go by the role, or by any setting.
+    has_policies: bool,
     objects: BTreeSet<ObjectId>,
+    /// Theirs, without the schema. Another object that takes one may now be found first.
+    names: BTreeSet<String>,
     storages: BTreeSet<StorageId>,
     earlier_rows: u64,
     earlier_definitions: usize,
@@ -133,7 +145,11 @@ struct Watch {
 impl Watch {
     fn is_changed_by(&self, work: &Work) -> bool {
         let is_watched = |change: &CatalogChange| match change {
-            CatalogChange::Replace { old, .. } => self.objects.contains(&old.id()),
+            CatalogChange::Create(new, _) => self.names.contains(&new.name().name),
+            CatalogChange::CreateRoutine(new, _) => self.names.contains(&new.name.name),
+            CatalogChange::Replace { old, new } => {
+                self.objects.contains(&old.id()) || old.name() != new.name() && self.names.contains(&new.name().name)
+            }
             CatalogChange::ReplaceRoutine { old, .. } => self.objects.contains(&old.id),
             CatalogChange::Drop(id) => self.objects.contains(id),
             CatalogChange::Repartition(change) => self.objects.contains(&change.table),
@@ -302,6 +318,7 @@ impl Session {
         if settings.is_empty() && !reads_any && watches.is_empty() && !has_effect {
             return None;
         }
+        reads_any |= watches.iter().any(|(watch, _)| watch.has_policies);
         let own_settings = reads_any.then(|| self.settings.users_own());
         let built_in_settings = watches.iter().any(|(watch, _)| watch.reads_settings).then(|| self.built_in_settings());
         let system_changes = AtomicU64::new(self.computed_ahead.system_changes);

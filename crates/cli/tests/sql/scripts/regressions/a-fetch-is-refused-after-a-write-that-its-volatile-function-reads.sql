@@ -112,6 +112,17 @@ BEGIN
 END $$;
 TABLE spent;
 
+-- A namesake may come first, and a policy may go by the role or a setting.
+-- expect: 0A000
+CALL fetch_around('SELECT inlined(amount) FROM purchase', 'CREATE TEMP TABLE spent (amount int)');
+ALTER TABLE spent ENABLE ROW LEVEL SECURITY;
+-- expect: 0A000
+CALL fetch_around('SELECT inlined(amount) FROM purchase', 'SET LOCAL ROLE pg_read_all_data');
+-- expect: 0A000
+CALL fetch_around('SELECT inlined(amount) FROM purchase', 'SET LOCAL app.tenant = 2');
+ALTER TABLE spent DISABLE ROW LEVEL SECURITY;
+CALL fetch_around('SELECT inlined(amount) FROM purchase', 'SET LOCAL ROLE pg_read_all_data');
+
 -- A write that has been undone does not count. One before the first fetch does, even for a call that is made once.
 BEGIN;
 DECLARE each_row CURSOR FOR SELECT inlined(amount) FROM purchase;
