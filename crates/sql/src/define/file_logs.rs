@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::UNIX_EPOCH;
 
-use model::catalog::{Catalog, FileLogOf, Relation, Split, Table};
+use model::catalog::{Catalog, FileLogOf, PastUse, Relation, Split, Table};
 use model::version::{self, FormatVersion};
 use model::{LockMode, ObjectId, Result, SqlError, SqlState};
 
@@ -23,13 +23,13 @@ pub(super) fn mark_as_set_back(log: &mut Table) {
 
 impl Definer<'_> {
     /// `ALTER TABLE log SET (file_log_of = 'table')`, by which the owner of both says that they match, or RESET.
-    pub(super) fn set_file_log_of(&mut self, log: &mut Table, table: Option<&str>) -> Result<()> {
+    pub(super) fn set_file_log_of(&mut self, log: &mut Table, table: Option<&[String]>) -> Result<()> {
         let Some(name) = table else {
             log.file_log_of = None;
             return Ok(());
         };
         version::require(FormatVersion::V6, "file_log_of")?;
-        let table = self.table(&name.split('.').map(str::to_owned).collect::<Vec<_>>())?;
+        let table = self.table(name)?;
         self.require_owner(table.id)?;
         self.lock(table.id, LockMode::Append);
         if !self.catalog.may_be_file_log_of(log, &table) {
@@ -51,9 +51,14 @@ impl Definer<'_> {
         alone.try_for_each(|log| self.catalog.check_is_no_file_log(log, verb))
     }
 
+    /// These tables or partitions, and the logs that are emptied with them.
+    pub(super) fn with_file_logs(&self, ids: &[ObjectId]) -> Vec<ObjectId> {
+        let logs = ids.iter().flat_map(|id| self.catalog.file_logs(*id)).map(|log| log.id);
+        ids.iter().copied().chain(logs).collect()
+    }
+
     pub(super) fn truncate_file_logs(&mut self, table: ObjectId) -> Result<()> {
         for log in self.catalog.file_logs(table) {
-            self.check_may_truncate(&[log.id])?;
             self.notice(SqlState::SUCCESSFUL_COMPLETION, format!("truncate empties file log \"{}\"", log.name.name));
             let mut new = self.emptied(&log);
             super::reshape::end_move(&mut new);
@@ -74,7 +79,11 @@ impl Definer<'_> {
         let mut cloned = Vec::new();
         let mut withheld = Vec::new();
         for log in then.file_logs(source.id) {
-            if !is_undrop && !then.may_read_all_of(self.user(), log.id) {
+            let may_read = match past {
+                Some(it) => it.past.check_may_read(self.user(), &Relation::Table(log.clone()), PastUse::Whole).is_ok(),
+                None => self.may_name(&log.name) && then.may_read_all_of(self.user(), log.id),
+            };
+            if !is_undrop && !may_read {
                 let message = format!("the clone does not get file log \"{}\", which you may not read", log.name.name);
                 self.notice(SqlState::WARNING, message);
                 withheld.push(log);
