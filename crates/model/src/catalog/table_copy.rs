@@ -114,7 +114,13 @@ impl Catalog {
                 changes.push(CatalogChange::SetCounter(new.counter(), Some(self.position(old))));
             }
             let access = self.access(relation.id()).ok_or_else(|| SqlError::internal("a relation has no owner"))?;
-            changes.push(CatalogChange::Create(new, copy.access(access)?));
+            let mut access = copy.access(access)?;
+            // Nobody asked for a file log to leave its schema, which may have been all that kept its grantees out.
+            if table.file_log_of.is_some() && name.schema != table.name.schema {
+                access.grants = None;
+                access.columns.clear();
+            }
+            changes.push(CatalogChange::Create(new, access));
         }
         for (subject, text) in self.comments() {
             changes.extend(copy.subject(subject).map(|subject| CatalogChange::Comment(subject, Some(text.into()))));

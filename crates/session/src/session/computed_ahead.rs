@@ -26,6 +26,7 @@ use super::setting_calls::{
     DATE_STYLE, TIME_ZONE, has_part, is_routine_call, settings_in_use, settings_of, visit_with_bodies,
 };
 use crate::routine_scope::any_node;
+use crate::settings::AS_OF;
 use crate::system_views::pg_settings::CURRENT_SETTING;
 
 #[derive(Default)]
@@ -44,6 +45,13 @@ pub(super) struct ComputedAhead {
 impl ComputedAhead {
     pub fn note_statement(&mut self, statement: &Statement) {
         self.system_changes += u64::from(!keeps_system_state(statement));
+    }
+
+    /// A function that catches the error has learnt something of the catalog.
+    pub fn note_failure_to_bind(&mut self) {
+        if let Some(reads) = &mut self.reads_of_call {
+            reads.tables.insert(sql::SYSTEM_STATE);
+        }
     }
 }
 
@@ -264,6 +272,7 @@ impl Session {
         if let Some(of_call) = &mut self.computed_ahead.reads_of_call {
             of_call.add(&reads);
             of_call.tables.extend(&bound.tables_read);
+            of_call.settings.extend((!bound.tables_read.is_empty()).then_some(AS_OF));
             of_call.tables.extend(bound.statement.query().into_iter().flat_map(|it| sql::state_read_in(&it.root)));
             of_call.settings.extend(bound.statement.query().into_iter().flat_map(settings_in_use));
         }
@@ -315,6 +324,9 @@ impl Session {
             _ => (watch, farthest),
         };
         let watches = Vec::from_iter(watches.into_iter().map(with_reach));
+        for (_, reach) in watches.iter().filter(|(watch, _)| !watch.names.is_empty()) {
+            note("search_path", *reach);
+        }
         if settings.is_empty() && !reads_any && watches.is_empty() && !has_effect {
             return None;
         }

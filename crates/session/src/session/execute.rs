@@ -257,7 +257,7 @@ impl Session {
                             continue;
                         }
                     }
-                    bound?
+                    bound.inspect_err(|_| self.computed_ahead.note_failure_to_bind())?
                 }
             };
             self.routines.check_allows_bound(&bound)?;

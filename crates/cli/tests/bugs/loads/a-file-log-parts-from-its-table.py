@@ -49,6 +49,14 @@ with tempfile.TemporaryDirectory() as folder:
         (loads / f"{day}.csv").write_text(f"{day}\n")
     with rig.Cluster("--archive", archive, "--load-folder", loads, hosts=3, segments_per_host=1) as cluster:
         db = cluster.connect()
+        begin("a log in a closed schema")
+        db.execute("CREATE ROLE keeper; CREATE ROLE peeker; CREATE SCHEMA closed; ALTER TABLE scan OWNER TO keeper")
+        db.execute("GRANT SELECT ON scan_files TO peeker; ALTER TABLE scan_files SET SCHEMA closed")
+        db.execute("DROP TABLE scan")
+        db.execute("UNDROP TABLE scan")
+        expect("SELECT has_table_privilege('peeker', 'public.scan_files', 'SELECT')", [(False,)])
+        is_whole(1)
+
         moment = begin("the log alone")
         db.execute("CREATE TABLE logs (LIKE scan_files) PARTITION BY LIST (host); CREATE SCHEMA apart")
         for alone in ["TRUNCATE {}", "DROP TABLE {} CASCADE", "CREATE TABLE kept CLONE {}", "ALTER TABLE logs ATTACH PARTITION {} DEFAULT"]:

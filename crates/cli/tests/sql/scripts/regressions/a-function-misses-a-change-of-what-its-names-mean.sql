@@ -1,0 +1,27 @@
+-- A function that is computed ahead must not miss a change of what its names mean, or of the moment that it reads.
+CREATE TABLE item AS SELECT generate_series(1, 2) AS id;
+
+-- It catches the error of a missing table.
+CREATE FUNCTION if_made(id int) RETURNS bigint LANGUAGE plpgsql AS $$
+BEGIN RETURN id + (SELECT count(*) FROM made); EXCEPTION WHEN undefined_table THEN RETURN -1; END $$;
+BEGIN;
+DECLARE counts CURSOR FOR SELECT if_made(id) FROM item ORDER BY id;
+FETCH counts;
+CREATE TABLE made (n int);
+-- expect: 0A000
+FETCH counts;
+ROLLBACK;
+
+-- Another search path may find another table.
+CREATE FUNCTION items_above(least_id int) RETURNS bigint LANGUAGE sql AS 'SELECT count(*) FROM item WHERE id > least_id';
+BEGIN;
+DECLARE counts CURSOR FOR SELECT items_above(id) FROM item ORDER BY id;
+FETCH counts;
+SET LOCAL search_path = public;
+-- expect: 0A000
+FETCH counts;
+ROLLBACK;
+
+CREATE FUNCTION items() RETURNS bigint STABLE LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT count(*) FROM item); END';
+-- expect: 0A000
+SELECT set_config('ledgerline.as_of', now()::text, true), items() FROM item;
