@@ -17,4 +17,4 @@ A figure is what was measured at the time, on the machine that the entry names. 
 | Clients | [JSON, and rows as values](json.md) · [what tools need](tools.md) · [a row's name in 48 bits](ctid.md) · [the system catalogs](system-catalogs.md), [comparing them with PostgreSQL's](catalogs-beside-postgresql.md) |
 | Security | [members and TLS](members-and-tls.md) · [roles and grants](roles-and-grants.md) · [local users](local-users.md) · [row security](row-security.md) · [databases](databases.md) · [LDAP](ldap.md) |
 | Operating | [watching a cluster](watching-a-cluster.md) · [the history and the audit](logbook.md) · [rolling upgrades](rolling-upgrades.md) · [following the runbooks](following-the-runbooks.md) |
-| Speed | [the baseline and the results](speed.md) · [a second workload](text-keys.md) · [a third, and its cliffs](unseen-workloads.md) · [less work for each row](work-per-row.md) · [scalar expressions](scalar-expressions.md) · [dashboards, and hostile skew](dashboards-and-skew.md) · [a numeric as a decimal and a scale](shown-scales.md) · [groupings and windows that carry less](carrying-less.md) · [long queries that tools write](long-queries.md) · [regaining the cached close](regaining-the-cached-close.md) · [equal runs, and what a load costs](equal-runs-of-the-close.md) |
+| Speed | [the baseline and the results](speed.md) · [a second workload](text-keys.md) · [a third, and its cliffs](unseen-workloads.md) · [less work for each row](work-per-row.md) · [scalar expressions](scalar-expressions.md) · [dashboards, and hostile skew](dashboards-and-skew.md) · [a numeric as a decimal and a scale](shown-scales.md) · [groupings and windows that carry less](carrying-less.md) · [long queries that tools write](long-queries.md) · [regaining the cached close](regaining-the-cached-close.md) · [equal runs, and what a load costs](equal-runs-of-the-close.md) · [reusing work, a design](reusing-work.md) |
