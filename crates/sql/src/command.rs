@@ -8,7 +8,7 @@ use model::catalog::{ForeignKeyOptions, Identity, IndexMethod, Key, ObjectClass,
 use model::{LockMode, ObjectId, Position, RoleId, SqlError, Type, Value};
 
 use crate::database_command::DatabaseAction;
-use crate::invocation::{CallResult, EarlierValues, Place};
+use crate::invocation::{CallResult, EarlierValues, ExprSite};
 use crate::partition_command::PartitionCommand;
 use crate::policy_command::PolicyStatement;
 use crate::routine_command::{CreateRoutine, RoutineAlteration, RoutineName};
@@ -67,6 +67,7 @@ pub(crate) enum Command {
     CloneTable(Box<CloneTable>),
     Undrop(Name),
     ResourceGroup(ResourceGroupCommand),
+    Subscription(String, Box<crate::subscription_command::SubscriptionCommand>),
     CreateTable(CreateTable),
     Partition(Box<PartitionCommand>),
     CreateView(CreateView),
@@ -418,7 +419,7 @@ pub(crate) enum Alteration {
     ForceRowSecurity(bool),
     ViewOptions(ViewOptions),
     /// The table that a file log is to belong to, if any.
-    FileLogOf(Option<String>),
+    FileLogOf(Option<Vec<String>>),
 }
 
 /// A role as a statement names it.
@@ -541,11 +542,11 @@ pub struct Parsed {
     /// What its calls have given so far, in the order in which binding meets them.
     pub(crate) results: Vec<CallResult>,
     pub(crate) later_results: HashMap<crate::CallKey, CallResult>,
-    pub(crate) earlier_values: HashMap<Place, Value>,
+    pub(crate) earlier_values: HashMap<ExprSite, Value>,
     /// The time zone and clock by which its literals are read, if it was prepared.
     pub(crate) prepared_in: Option<Arc<expr::Context>>,
     /// Set if no more of its rows will be read.
-    pub(crate) most_rows: Option<u64>,
+    pub(crate) max_rows: Option<u64>,
     /// Set if it stands for so many statements: see [`crate::feed`].
     pub(crate) feed_rows: Option<usize>,
     /// Whether its reader may stop before its last row.
@@ -576,7 +577,7 @@ impl Parsed {
             later_results: HashMap::new(),
             earlier_values: HashMap::new(),
             prepared_in: None,
-            most_rows: None,
+            max_rows: None,
             feed_rows: None,
             is_read_on_demand: false,
             summary: None,
@@ -614,8 +615,8 @@ impl Parsed {
 
     /// A query then makes no call for the rows beyond these, as under a LIMIT.
     #[must_use]
-    pub fn read_up_to(self, most_rows: u64) -> Self {
-        Self { most_rows: Some(most_rows), ..self.read_on_demand() }
+    pub fn read_up_to(self, max_rows: u64) -> Self {
+        Self { max_rows: Some(max_rows), ..self.read_on_demand() }
     }
 
     #[must_use]

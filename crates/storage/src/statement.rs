@@ -11,7 +11,7 @@ use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use columnar::{Deleted, FileSummary, RowSet, VisibleFile};
-use model::{OwnWrites, Result, RoleId, SegmentStamp, Since, SqlError, StatementNumber, StorageId};
+use model::{Claim, OwnWrites, Result, RoleId, SegmentStamp, Since, SqlError, StatementNumber, StorageId};
 use parking_lot::Mutex;
 use roaring::RoaringBitmap;
 
@@ -22,7 +22,7 @@ use crate::fate::{self, LATEST, all_rows};
 use crate::footprint::Footprint;
 use crate::footprint_shares::{Admitted, Writer};
 use crate::manifest::{Listing, Manifest};
-use crate::moves::Move;
+use crate::moves::{Move, concurrent_update};
 use crate::past::PastFile;
 use crate::permutation::PermutationBuilder;
 use crate::transaction::{Crowd, Transaction};
@@ -256,7 +256,9 @@ impl Statement {
         let is_temporary = storage.is_temporary() && !self.writes_history.load(Relaxed);
         let number = self.store.next_file_number() | if is_temporary { FileId::TEMPORARY } else { 0 };
         let id = FileId { tenure: self.stamp.epoch, number, txn: self.own()?.txn };
-        Ok(FileBuilder { statement: self.clone(), storage, id, buffer: Vec::new(), draft: None })
+        let is_compaction = matches!(*self.purpose.lock(), Purpose::Compaction { .. });
+        let claim = if is_compaction && !is_temporary { Claim::Rewrite } else { id.claim_of_new_rows() };
+        Ok(FileBuilder { statement: self.clone(), storage, id, claim, buffer: Vec::new(), draft: None })
     }
 
     /// Adds a file of [`FileBuilder::finish_copy`] to the statement's writes, without the rows in `deleted`.
@@ -459,7 +461,7 @@ impl Statement {
         self.with_transaction(|transaction, manifest| {
             let committed = manifest.entry(storage, id).map(|entry| &entry.file);
             let record = committed.or_else(|| transaction.files().find(|file| file.id == id));
-            record.cloned().ok_or_else(conflicts::concurrent_update)
+            record.cloned().ok_or_else(concurrent_update)
         })
     }
 
@@ -520,7 +522,7 @@ impl Statement {
         // The transaction deleted rows from a file that this snapshot no longer lists. If the file was compacted, those
         // rows would reappear in its replacement.
         if !own.deleted.is_empty() {
-            return Err(conflicts::concurrent_update());
+            return Err(concurrent_update());
         }
         Ok(Listing { ids, files: files.into() })
     }
@@ -531,11 +533,16 @@ pub struct FileBuilder {
     statement: Arc<Statement>,
     storage: StorageId,
     id: FileId,
+    claim: Claim,
     buffer: Vec<u8>,
     draft: Option<Draft>,
 }
 
 impl FileBuilder {
+    pub fn claim(&self) -> Claim {
+        self.claim
+    }
+
     /// Adds the file to the statement's writes, unless it has no rows.
     pub fn finish(self, summary: FileSummary) -> Result<Option<Arc<FileRecord>>> {
         (summary.rows > 0).then(|| self.publish(summary, None)).transpose()
@@ -668,7 +675,7 @@ impl FileBuilder {
     }
 
     fn drain(&mut self) -> io::Result<Draft> {
-        let mut draft = self.draft.take().map_or_else(|| self.statement.store.files().draft_of(self.id), Ok)?;
+        let mut draft = self.draft.take().map_or_else(|| self.statement.store.files().draft(self.claim), Ok)?;
         draft.append(&self.buffer)?;
         self.buffer.clear();
         Ok(draft)

@@ -22,10 +22,11 @@ use plan::logical::{Logical, Query};
 use sql::{Bound, Repeats, SESSION_SETTINGS, Statement};
 
 use super::Session;
-use super::routines::any_node;
 use super::setting_calls::{
     DATE_STYLE, TIME_ZONE, has_part, is_routine_call, settings_in_use, settings_of, visit_with_bodies,
 };
+use crate::routine_scope::any_node;
+use crate::settings::AS_OF;
 use crate::system_views::pg_settings::CURRENT_SETTING;
 
 #[derive(Default)]
@@ -44,6 +45,13 @@ pub(super) struct ComputedAhead {
 impl ComputedAhead {
     pub fn note_statement(&mut self, statement: &Statement) {
         self.system_changes += u64::from(!keeps_system_state(statement));
+    }
+
+    /// A function that catches the error has learnt something of the catalog.
+    pub fn note_failure_to_bind(&mut self) {
+        if let Some(reads) = &mut self.reads_of_call {
+            reads.tables.insert(sql::SYSTEM_STATE);
+        }
     }
 }
 
@@ -103,11 +111,19 @@ impl Reads {
             let reads_system = ids.count() > tables.len() + usize::from(reads_settings);
             let relations = tables.iter().flat_map(|table| catalog.descendants(table.id).into_iter().chain([table.id]));
             let storages = tables.iter().flat_map(|table| table.storages()).collect();
-            (reads_system || reads_settings || !tables.is_empty()).then(|| Watch {
+            if !reads_system && !reads_settings && tables.is_empty() {
+                return None;
+            }
+            let objects = BTreeSet::from_iter(relations.chain(self.definitions.iter().copied()));
+            let name_of = |id| catalog.get(id).map(|it| it.name()).or_else(|| catalog.routine(id).map(|it| &it.name));
+            let has_policies = objects.iter().any(|id| catalog.row_security(*id).is_some_and(|it| it.is_enabled));
+            Some(Watch {
                 repeats,
                 reads_system,
-                reads_settings,
-                objects: relations.chain(self.definitions.iter().copied()).collect(),
+                reads_settings: reads_settings || has_policies,
+                has_policies,
+                names: objects.iter().filter_map(|id| name_of(*id)).map(|it| it.name.clone()).collect(),
+                objects,
                 earlier_rows: rows_changed_in(&storages, work),
                 earlier_definitions: work.catalog.len(),
                 storages,
@@ -124,7 +140,11 @@ struct Watch {
     reads_settings: bool,
     /// Whether they read anything else but plain tables.
     reads_system: bool,
+    /// A policy may go by the role, or by any setting.
+    has_policies: bool,
     objects: BTreeSet<ObjectId>,
+    /// Theirs, without the schema. Another object that takes one may now be found first.
+    names: BTreeSet<String>,
     storages: BTreeSet<StorageId>,
     earlier_rows: u64,
     earlier_definitions: usize,
@@ -133,7 +153,11 @@ struct Watch {
 impl Watch {
     fn is_changed_by(&self, work: &Work) -> bool {
         let is_watched = |change: &CatalogChange| match change {
-            CatalogChange::Replace { old, .. } => self.objects.contains(&old.id()),
+            CatalogChange::Create(new, _) => self.names.contains(&new.name().name),
+            CatalogChange::CreateRoutine(new, _) => self.names.contains(&new.name.name),
+            CatalogChange::Replace { old, new } => {
+                self.objects.contains(&old.id()) || old.name() != new.name() && self.names.contains(&new.name().name)
+            }
             CatalogChange::ReplaceRoutine { old, .. } => self.objects.contains(&old.id),
             CatalogChange::Drop(id) => self.objects.contains(id),
             CatalogChange::Repartition(change) => self.objects.contains(&change.table),
@@ -248,6 +272,7 @@ impl Session {
         if let Some(of_call) = &mut self.computed_ahead.reads_of_call {
             of_call.add(&reads);
             of_call.tables.extend(&bound.tables_read);
+            of_call.settings.extend((!bound.tables_read.is_empty()).then_some(AS_OF));
             of_call.tables.extend(bound.statement.query().into_iter().flat_map(|it| sql::state_read_in(&it.root)));
             of_call.settings.extend(bound.statement.query().into_iter().flat_map(settings_in_use));
         }
@@ -299,9 +324,13 @@ impl Session {
             _ => (watch, farthest),
         };
         let watches = Vec::from_iter(watches.into_iter().map(with_reach));
+        for (_, reach) in watches.iter().filter(|(watch, _)| !watch.names.is_empty()) {
+            note("search_path", *reach);
+        }
         if settings.is_empty() && !reads_any && watches.is_empty() && !has_effect {
             return None;
         }
+        reads_any |= watches.iter().any(|(watch, _)| watch.has_policies);
         let own_settings = reads_any.then(|| self.settings.users_own());
         let built_in_settings = watches.iter().any(|(watch, _)| watch.reads_settings).then(|| self.built_in_settings());
         let system_changes = AtomicU64::new(self.computed_ahead.system_changes);
@@ -327,10 +356,10 @@ impl Session {
 
     /// The same for the cursor of this name, if there is one.
     pub(super) async fn check_basis_of_cursor(&mut self, name: &str) -> Result<()> {
-        let Some(cursor) = self.cursors.get(name) else { return Ok(()) };
+        let Ok(cursor) = self.cursors.cursor(name) else { return Ok(()) };
         let reading = cursor.rows.reading.clone();
         let change = self.change_for(reading);
-        refuse_if_affected(&mut self.cursors.get_mut(name).expect("it has been found").rows, change).await
+        refuse_if_affected(&mut self.cursors.cursor(name).expect("it has been found").rows, change).await
     }
 
     /// Comes before the end of a transaction that a result may outlive.

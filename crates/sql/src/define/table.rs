@@ -170,7 +170,7 @@ impl Definer<'_> {
         distribution: Option<&DistributedBy>,
     ) -> Result<Statement> {
         let (plan, fields) = self.materialize(rows)?;
-        fields.iter().try_for_each(|field| self.check_may_store_collation(field))?;
+        fields.iter().try_for_each(|field| self.collations.check_may_store(field))?;
         let column = |field: &Field| {
             let (ty, second_digits) = self.columns.declared_type(field.column);
             TableElement::Column(plain_column(field.name.clone(), ty, second_digits))
@@ -422,7 +422,7 @@ impl Definer<'_> {
         let catalog = self.catalog.clone();
         let mut next = 0;
         while let Some(&id) = ids.get(next) {
-            for (table, _) in catalog.foreign_keys_to(id) {
+            for (table, _) in self.with_file_logs(&[id]).into_iter().flat_map(|id| catalog.foreign_keys_to(id)) {
                 if !ids.contains(&table.id) {
                     ids.push(table.id);
                     let message = format!("truncate cascades to table \"{}\"", table.name.name);

@@ -8,7 +8,7 @@ use model::{Result, Type};
 
 use super::lookup::Call;
 use crate::binder::Binder;
-use crate::invocation::{EarlierValues, Place};
+use crate::invocation::{EarlierValues, ExprSite};
 
 pub(super) fn is_of_time(ty: Type) -> bool {
     let ty = ty.element().unwrap_or(ty);
@@ -36,20 +36,20 @@ fn may_depend_on_setting(expr: &Expr) -> bool {
 
 impl Binder<'_> {
     /// Binds an expression, and gives its result in its place if the session has computed that.
-    pub fn by_settings_of(&mut self, place: Place, bind: impl FnOnce(&mut Self) -> Result<Expr>) -> Result<Expr> {
+    pub fn by_settings_of(&mut self, place: ExprSite, bind: impl FnOnce(&mut Self) -> Result<Expr>) -> Result<Expr> {
         let before = self.calls.uncomputed.len();
         let guarded_effects = self.calls.guarded_effects;
         let value = bind(self)?;
         let is_computed_once = match place {
-            Place::Written(node) | Place::Assigned(node) => self.calls.computed_once.contains(&node),
-            Place::Default { .. } => self.calls.are_made_first,
+            ExprSite::Written(node) | ExprSite::Assigned(node) => self.calls.computed_once.contains(&node),
+            ExprSite::Default { .. } => self.calls.are_made_first,
         };
-        if !is_computed_once || self.recorder.is_some() {
+        if !is_computed_once || self.recorder.is_on() {
             return Ok(value);
         }
         let value = match place {
-            Place::Written(_) => self.with_guarded_effects(value, guarded_effects)?,
-            Place::Assigned(_) | Place::Default { .. } => value,
+            ExprSite::Written(_) => self.with_guarded_effects(value, guarded_effects)?,
+            ExprSite::Assigned(_) | ExprSite::Default { .. } => value,
         };
         if let Some(result) = self.calls.computed.get(&place) {
             let result = Expr::Literal(result.clone(), value.ty());
@@ -59,7 +59,7 @@ impl Binder<'_> {
             self.calls.replaced.push((value, result.clone()));
             return Ok(result);
         }
-        let has = |test: fn(&Expr) -> bool| test(&value) || self.waits_for(&value, test);
+        let has = |test: fn(&Expr) -> bool| test(&value) || self.deferred.waits_for(&value, test);
         if !has(may_depend_on_setting) {
             self.calls.uncomputed.truncate(before);
         } else if self.calls.first_effect.is_none()
@@ -76,7 +76,7 @@ impl Binder<'_> {
 
     /// Whether a value has no subquery, and may depend on a setting. `stable_values` is their count from before it was bound.
     pub fn may_follow_settings(&self, value: &Expr, stable_values: usize) -> bool {
-        (may_depend_on_setting(value) || self.modifiers.stable_values > stable_values) && !self.has_deferred(value)
+        (may_depend_on_setting(value) || self.modifiers.stable_values > stable_values) && !self.deferred.any_in(value)
     }
 
     /// A sort key as it would have been bound among the outputs, if that is otherwise.
@@ -87,7 +87,7 @@ impl Binder<'_> {
         for _ in &replaced {
             output.replace(&mut |part| {
                 let mut is_it =
-                    |value: &Expr| part == value || self.has_deferred(value) && self.means_the_same(value, part);
+                    |value: &Expr| part == value || self.deferred.any_in(value) && self.means_the_same(value, part);
                 replaced.iter().find(|(value, _)| is_it(value)).map(|(_, result)| result.clone())
             });
         }

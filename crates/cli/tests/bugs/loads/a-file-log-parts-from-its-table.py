@@ -49,6 +49,14 @@ with tempfile.TemporaryDirectory() as folder:
         (loads / f"{day}.csv").write_text(f"{day}\n")
     with rig.Cluster("--archive", archive, "--load-folder", loads, hosts=3, segments_per_host=1) as cluster:
         db = cluster.connect()
+        begin("a log in a closed schema")
+        db.execute("CREATE ROLE keeper; CREATE ROLE peeker; CREATE SCHEMA closed; ALTER TABLE scan OWNER TO keeper")
+        db.execute("GRANT SELECT ON scan_files TO peeker; ALTER TABLE scan_files SET SCHEMA closed")
+        db.execute("DROP TABLE scan")
+        db.execute("UNDROP TABLE scan")
+        expect("SELECT has_table_privilege('peeker', 'public.scan_files', 'SELECT')", [(False,)])
+        is_whole(1)
+
         moment = begin("the log alone")
         db.execute("CREATE TABLE logs (LIKE scan_files) PARTITION BY LIST (host); CREATE SCHEMA apart")
         for alone in ["TRUNCATE {}", "DROP TABLE {} CASCADE", "CREATE TABLE kept CLONE {}", "ALTER TABLE logs ATTACH PARTITION {} DEFAULT"]:
@@ -102,6 +110,46 @@ with tempfile.TemporaryDirectory() as folder:
         load("*", "55000", "hers")
         db.execute("CREATE TABLE scan_files (LIKE second_files)")
         load("*", "COPY 3", "hers")
+
+        begin("another role's log")
+        db.execute("ALTER TABLE scan_files RESET (file_log_of); UPDATE scan_files SET storages = ''")
+        db.execute("GRANT SELECT, INSERT, DELETE ON scan_files TO ann; GRANT pg_read_server_files TO ann; SET ROLE ann; CREATE TABLE hers (day int)")
+        load(1, "COPY 0", "hers")
+        db.execute("DROP TABLE hers; RESET ROLE")
+        is_whole(1)
+
+        begin("a log that is out of a reader's reach")
+        db.execute("GRANT SELECT ON scan, scan_files TO ann; CREATE SCHEMA vault")
+        [(moment,)] = db.execute("SELECT clock_timestamp()::text")
+        past = f"FOR SYSTEM_TIME AS OF '{moment}'"
+        dropping = "ALTER TABLE vault.scan_files SET SCHEMA public; ALTER TABLE scan_files RESET (file_log_of); DROP TABLE scan_files"
+        changes = [("SELECT", ""), ("SELECT", past), ("ALTER TABLE scan_files SET SCHEMA vault", ""), ("SELECT", past), (dropping, past)]
+        for number, (change, when) in enumerate(changes):
+            db.execute(change)
+            db.execute(f"SET ROLE ann; CREATE TABLE copy{number} CLONE scan {when}; RESET ROLE")
+            expect(f"SELECT count(*) FROM copy{number}_files", [(2,)] if number < 2 else "42P01")
+
+        begin("a policy that hides entries")
+        db.execute("GRANT ALL ON scan, scan_files TO ann; ALTER TABLE scan_files ENABLE ROW LEVEL SECURITY")
+        db.execute("CREATE POLICY blind ON scan_files USING (false) WITH CHECK (true); SET ROLE ann")
+        load("*", "0A000")
+        db.execute("RESET ROLE")
+        is_whole(1)
+
+        begin("a foreign key to the log")
+        db.execute("ALTER TABLE scan_files ADD UNIQUE (filename); CREATE TABLE remark (file text REFERENCES scan_files (filename))")
+        expect("TRUNCATE scan", "0A000")
+        for sql in "TRUNCATE scan, remark", "TRUNCATE scan CASCADE":
+            db.execute("INSERT INTO remark VALUES ('1.csv')")
+            expect(sql, "TRUNCATE TABLE")
+            expect("TABLE remark", [])
+            is_whole(3)
+
+        begin("a name with a dot")
+        db.execute('CREATE TABLE "Scan.v2" AS TABLE scan')
+        for name in '"Scan.v2"', """'public."Scan.v2"'""":
+            expect(f"ALTER TABLE scan_files SET (file_log_of = {name})", "ALTER TABLE")
+        is_whole(1, '"Scan.v2"')
 
         begin("partitions", PARTITIONED)
         db.execute("TRUNCATE scan")
