@@ -52,3 +52,9 @@ It counts if the function's queries depend on it, or if the function takes, give
 
 A statement that computes each expression once still makes its calls from left to right, since `VALUES (nextval('s'), reference())` is everyday SQL.
 Where an effect cannot be computed ahead, as in a whole `ROW(...)`, a function that could miss it is refused.
+
+## What names mean
+
+A second review found stale values after a temporary clone took a table's name, after SET ROLE under a policy, after a new search path, and in a function that catches the error of a missing table.
+The first three are now watched. For the last, a body or a statement that fails to bind counts as a read of the catalog.
+Counting every handler for `others` as one was rejected: it refuses a loop that calls a safe cast and inserts into a table with a `serial` column.

@@ -354,6 +354,11 @@ impl Binder<'_> {
                 Ok((_, queries)) if !queries.is_empty() => allows_queries,
                 Ok(_) => self.calls.is_compiling || self.environment.is_enabled(Rule::CompiledFunctions),
                 Err(error) if error.state == model::SqlState::OUT_OF_MEMORY => return Err(error),
+                // A handler may catch the error of a missing name, so the value then depends on the catalog.
+                Err(error) if error.state.as_str().starts_with("42") => {
+                    self.calls.tables_read.push(crate::SYSTEM_STATE);
+                    false
+                }
                 Err(_) => false,
             };
             if !is_fit || trial.denial.is_some() || trial.locks_rows || trial.collations.has_named() {
