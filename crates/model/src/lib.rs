@@ -34,6 +34,7 @@ mod types;
 pub mod units;
 mod value;
 pub mod version;
+pub mod view;
 pub mod vocabulary;
 pub mod xxh3;
 
@@ -49,6 +50,7 @@ pub use rules::{Rule, RuleSet, Rules};
 pub use snapshot::{OwnWrites, PastReads, SegmentStamp, Since};
 pub use types::{Layout, Registry, RowShape, Type};
 pub use value::{Interval, Value};
+pub use view::BatchView;
 
 /// PostgreSQL cuts a name to this length.
 pub const MAX_NAME_BYTES: usize = 63;
