@@ -11,7 +11,8 @@ use model::batch::{BATCH_BYTES, BATCH_ROWS};
 use model::dictionary::TextDictionary;
 use model::{Batch, Result};
 
-use crate::stream::{self, Rows};
+use crate::rowset::piece::Piece;
+use crate::stream::{self, Pieces};
 
 /// A batch with this many rows passes untouched.
 const LARGE_ENOUGH: usize = BATCH_ROWS / 8;
@@ -20,29 +21,34 @@ const MAX_HELD: usize = 32;
 /// A dictionary saves less than a batch costs, for rows that take no more than this when flat.
 const MAX_FLATTENED_BYTES: usize = 8 << 10;
 
-/// Keeps the order of rows.
-pub fn coalesce(mut input: Rows) -> Rows {
-    stream::generate(|output| async move {
+/// Keeps the order of rows. A tiny view is gathered, since no view may be kept.
+pub fn coalesce<T: Piece>(mut input: Pieces<T>) -> Pieces<T> {
+    stream::generate(|output: stream::Output<T>| async move {
         let mut held = Held::default();
         // The first batch is often the only one, or all that a LIMIT needs.
         let mut is_first = true;
-        while let Some(mut batch) = input.try_next().await? {
-            let passes = std::mem::take(&mut is_first) || batch.rows() >= LARGE_ENOUGH;
+        while let Some(piece) = input.try_next().await? {
+            if std::mem::take(&mut is_first) || piece.rows() >= LARGE_ENOUGH {
+                if !held.batches.is_empty() {
+                    output.emit(held.take()?.into()).await;
+                }
+                output.emit(piece).await;
+                continue;
+            }
+            let mut batch = piece.into_batch()?;
             let differs = held.batches.first().is_some_and(|first| !share_dictionaries(first, &batch));
-            if !passes && differs && held.bytes.max(batch.flat_bytes()) <= MAX_FLATTENED_BYTES {
+            if differs && held.bytes.max(batch.flat_bytes()) <= MAX_FLATTENED_BYTES {
                 held.batches = held.batches.iter().map(Batch::flatten).collect::<Result<_>>()?;
                 batch = batch.flatten()?;
-            } else if !held.batches.is_empty() && (passes || differs) {
-                output.emit(held.take()?).await;
+            } else if differs {
+                output.emit(held.take()?.into()).await;
             }
-            if passes {
-                output.emit(batch).await;
-            } else if held.push(batch) {
-                output.emit(held.take()?).await;
+            if held.push(batch) {
+                output.emit(held.take()?.into()).await;
             }
         }
         if !held.batches.is_empty() {
-            output.emit(held.take()?).await;
+            output.emit(held.take()?.into()).await;
         }
         Ok(())
     })

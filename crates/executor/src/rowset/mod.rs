@@ -8,8 +8,10 @@ pub mod interner;
 pub mod key;
 pub mod oversize;
 pub mod partition_store;
+pub mod piece;
 pub mod placement;
 pub mod projection;
+pub mod reads;
 
 #[cfg(test)]
 pub mod samples;

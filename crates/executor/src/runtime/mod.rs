@@ -8,6 +8,7 @@
 mod build_once;
 mod clustered;
 mod collective;
+mod deferring;
 pub mod dispatch;
 pub mod executor;
 pub mod memory_need;

@@ -17,7 +17,8 @@ use model::Result;
 use plan::physical::{NodeId, NodeMetrics};
 
 use crate::rowset::oversize;
-use crate::stream::{Messages, Rows};
+use crate::rowset::piece::Piece;
+use crate::stream::{Messages, Pieces};
 use crate::worker::key_sample::KeySample;
 use crate::worker::scheduler::slice_is_over;
 
@@ -134,11 +135,11 @@ impl Meter {
 
     /// Wraps one worker's output of this node. What the node holds is freed as soon as its rows end.
     /// The memory guard may unwind the node at any allocation, unless its rows are [`crate::stream::sharing_state`].
-    pub fn watch(self: &Arc<Self>, rows: Rows) -> Rows {
+    pub fn watch<T: Piece>(self: &Arc<Self>, rows: Pieces<T>) -> Pieces<T> {
         self.streams_opened.fetch_add(1, Relaxed);
         let meter = self.clone();
         let mut rows = Some(rows);
-        let mut pieces = Vec::new();
+        let mut pieces: Vec<T> = Vec::new();
         let mut waits = Waits::default();
         let next = move |context: &mut std::task::Context<'_>| {
             while let Some(input) = &mut rows {
