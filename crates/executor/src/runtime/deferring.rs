@@ -1,7 +1,7 @@
 //! The part of the test mode [`super::reencode`] that gives an operator which takes views its columns in random forms.
 //!
-//! A column is left dense, or hidden among other rows behind a selection. Columns share selections or have their own,
-//! their NULLs are in the source or in the selection, and some have been gathered already.
+//! A column is left dense, or hidden among other rows behind a list of positions or a range. Columns share selections or have
+//! their own, their NULLs are in the source or in the selection, and some have been gathered already.
 
 use std::sync::Arc;
 
@@ -33,6 +33,14 @@ impl Shuffle {
     fn new(rows: usize, random: &mut impl Rng) -> Self {
         let mut contents: Vec<u32> = (0..rows as u32).collect();
         contents.extend((0..random.random_range(0..4)).map(|_| random.random_range(0..rows as u32)));
+        if random.random_ratio(1, 3) {
+            let before = random.random_range(0..=contents.len() - rows);
+            contents.rotate_right(before);
+            return Self {
+                contents: contents.into(),
+                selection: Selection::range(before as u32..(before + rows) as u32),
+            };
+        }
         contents.shuffle(random);
         let mut positions = vec![0; rows];
         contents.iter().zip(0..).for_each(|(&row, position)| positions[row as usize] = position);

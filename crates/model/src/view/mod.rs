@@ -84,6 +84,11 @@ impl ColumnView {
         }
     }
 
+    /// Where the values lie, unless the column is dense.
+    pub fn parts(&self) -> Option<(&Source, &Selection)> {
+        self.as_deferred().map(|deferred| (&deferred.source, &deferred.selection))
+    }
+
     /// No less than the bytes that [`Self::gather`] has yet to write.
     pub fn deferred_bytes(&self) -> usize {
         self.as_deferred().map_or(0, |deferred| deferred.source.width() * deferred.selection.rows())

@@ -1,5 +1,7 @@
 //! Where the values of a deferred column lie.
 
+use std::any::Any;
+use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, UInt32Array};
@@ -11,12 +13,17 @@ use crate::dictionary::TextDictionary;
 use crate::strings::{longest_string, offsets};
 
 /// A column that is held in a form of its own, as a join's build side is.
-pub trait Gather: Send + Sync {
+pub trait Gather: Any + Send + Sync {
     /// The values at these positions, each of which is in range. A NULL position gives NULL.
     ///
     /// It may run much later than the rows were chosen, or never. So it reads only memory that does not change, waits
     /// for nothing, and raises no error that depends on a value.
     fn gather(&self, positions: &UInt32Array) -> Result<ArrayRef>;
+
+    /// The same for consecutive rows.
+    fn gather_range(&self, rows: Range<u32>) -> Result<ArrayRef> {
+        self.gather(&UInt32Array::from_iter_values(rows))
+    }
 }
 
 #[derive(Clone)]
@@ -50,14 +57,26 @@ impl Source {
         offsets(array).map_or_else(fixed, |offsets| size_of::<i32>() + longest_string(offsets))
     }
 
+    /// The values, if they are a `T`. A reader that knows their form may use them without gathering.
+    pub fn downcast<T: Gather>(&self) -> Option<&T> {
+        let Values::Other(values) = &self.values else { return None };
+        (&**values as &dyn Any).downcast_ref()
+    }
+
+    pub fn as_array(&self) -> Option<&ArrayRef> {
+        if let Values::Array(array) = &self.values { Some(array) } else { None }
+    }
+
     pub(super) fn width(&self) -> usize {
         self.width
     }
 
     pub(super) fn gather(&self, selection: &Selection) -> Result<ArrayRef> {
-        match &self.values {
-            Values::Array(array) => take(array, selection.positions()),
-            Values::Other(values) => values.gather(selection.positions()),
+        match (&self.values, selection.as_range()) {
+            (Values::Array(array), Some(rows)) => Ok(array.slice(rows.start as usize, rows.len())),
+            (Values::Array(array), None) => take(array, &selection.positions()),
+            (Values::Other(values), Some(rows)) => values.gather_range(rows),
+            (Values::Other(values), None) => values.gather(&selection.positions()),
         }
     }
 }

@@ -69,6 +69,22 @@ fn columns_that_share_a_selection_go_on_sharing_it() {
 }
 
 #[test]
+fn a_reader_can_see_the_source_and_a_slice_of_a_range_is_still_a_range() {
+    let (column, counting) = counted(&Selection::range(10..20));
+    let view = BatchView::new(vec![column], 10).slice(2, 5);
+    let (source, selection) = view.column(0).parts().unwrap();
+    assert!(std::ptr::eq(source.downcast::<Counting>().unwrap(), &*counting) && source.as_array().is_none());
+    assert_eq!(selection.as_range(), Some(12..17));
+    assert_eq!(rows_of(&view.slice(3, 2).gather().unwrap()), [15, 16].map(|number| [Value::Int(number)]));
+}
+
+#[test]
+#[should_panic(expected = "out of bounds")]
+fn a_position_beyond_a_range_is_refused_although_the_source_has_that_row() {
+    let _ = BatchView::new(vec![counted(&Selection::range(0..10)).0], 10).select(&first(11));
+}
+
+#[test]
 fn a_gathered_batch_keeps_no_source_alive() {
     let (column, source) = counted(&first(10));
     let batch = BatchView::new(vec![column], 10).gather().unwrap();
@@ -127,7 +143,9 @@ fn random_step(view: &BatchView, rows: Vec<Vec<Value>>, random: &mut StdRng) -> 
         2 => {
             let start = random.random_range(0..=rows.len() / 2);
             let end = random.random_range(rows.len() / 2..=rows.len());
-            (view.slice(start, end - start), rows[start..end].to_vec())
+            let range = Selection::range(start as u32..end as u32);
+            let part = if random.random() { view.slice(start, end - start) } else { view.select(&range) };
+            (part, rows[start..end].to_vec())
         }
         3 => {
             let positions: Vec<_> = (0..width).map(|_| random.random_range(0..width)).collect();
@@ -138,12 +156,15 @@ fn random_step(view: &BatchView, rows: Vec<Vec<Value>>, random: &mut StdRng) -> 
             view.gather_columns([random.random_range(0..width)]).unwrap();
             (view.clone(), rows)
         }
-        // As a join adds a column of its build side.
+        // As a join adds a column of its build side, or a reader one of a message.
         _ => {
-            let table = random_array(20, random);
-            let positions = random_positions(rows.len(), 20, random);
-            let added = take(&table, &positions).unwrap();
-            let column = ColumnView::deferred(Source::of_array(table), Selection::new(positions));
+            let table = random_array(160, random);
+            let selection = match random.random_range(0..5) {
+                start @ 0..3 => Selection::range(start..start + rows.len() as u32),
+                _ => Selection::new(random_positions(rows.len(), 160, random)),
+            };
+            let added = take(&table, &selection.positions()).unwrap();
+            let column = ColumnView::deferred(Source::of_array(table), selection);
             let row = |(number, row): (usize, Vec<Value>)| [row, vec![Value::from_array(&added, number)]].concat();
             let view = BatchView::new([view.columns(), &[column]].concat(), view.rows());
             (view, rows.into_iter().enumerate().map(row).collect())
