@@ -22,6 +22,7 @@ pub mod masks;
 mod notice;
 pub mod numeric;
 pub mod oids;
+pub mod recycled;
 mod released_rules;
 mod rules;
 pub mod scattering;
