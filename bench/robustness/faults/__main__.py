@@ -11,10 +11,12 @@
     python bench/robustness/faults --policies                       # features, and policies that change and databases that come and go
     python bench/robustness/faults --archive                        # racks and features, on seven hosts with an archive, which is then restored
     python bench/robustness/faults --follower                       # features, and a second site that is read and killed, and then promoted
+    python bench/robustness/faults --subscription                   # features, and a subscription to a PostgreSQL under pgbench, which crashes too
     python bench/robustness/faults --growth                         # features, and each fault strikes while a host is being added or retired
     python bench/robustness/faults --maintenance [--old-build OLD]  # features, and drains and moves, alone and with a fault; each drain upgrades
     python bench/robustness/faults --soak 60
     python bench/robustness/faults --close '--rows 100000000 --decks 10'
+    python bench/robustness/faults --close '--rows 2000000 --decks 25' --full-disks     # each host is lost in turn, with every disk 90% full
 
 It needs Linux with user namespaces, `ip`, `tc`, `nft`, `strace` and /dev/fuse. Each cluster takes about one core.
 A run that fails keeps its records and its clusters' logs, and says where.
@@ -36,7 +38,7 @@ sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
 sys.path.append(str(Path(__file__).resolve().parents[2]))
 
 from faults import close, repertoire, soak, stalls, trial
-from faults import with_archive, with_audit, with_features, with_follower, with_growth, with_maintenance, with_policies, with_undo
+from faults import with_archive, with_audit, with_features, with_follower, with_growth, with_maintenance, with_policies, with_subscription, with_undo
 from faults.rig import HOSTS, PRIVATE_NAMESPACES, set_aside
 from servers import RELEASE_BUILD
 
@@ -126,6 +128,7 @@ parser.add_argument("--racks", action="store_true", help="put the hosts in three
 parser.add_argument("--features", action="store_true", help="with the clients of bench/robustness/features too")
 parser.add_argument("--archive", action="store_true", help="with racks, features and an archive; retire a host, and end by restoring random moments")
 parser.add_argument("--follower", action="store_true", help="with features and an archive, which a second site follows until it is promoted")
+parser.add_argument("--subscription", action="store_true", help="with features, and a subscription whose balances must add up in every snapshot")
 parser.add_argument("--growth", action="store_true", help="with features; add or retire a host before each fault")
 parser.add_argument("--maintenance", action="store_true", help="with features; each fault strikes in a drain or a move")
 parser.add_argument("--old-build", type=os.path.abspath, help="for --maintenance: begin with this program, and end upgraded and raised")
@@ -134,6 +137,7 @@ parser.add_argument("--undo", action="store_true", help="with features, and a cl
 parser.add_argument("--policies", action="store_true", help="with features, and clients of changing policies and of new databases")
 parser.add_argument("--soak", type=float, metavar="MINUTES", help="instead, one cluster under the close, loads and faults, which must not creep")
 parser.add_argument("--close", metavar="OPTIONS", help="instead, lose hosts during the close, run with these options")
+parser.add_argument("--full-disks", action="store_true", help="for --close: lose each host in turn, with every disk 90%% full")
 parser.add_argument("--stalls", metavar="PATTERN", help="instead, the scenarios of stalls.py whose names match")
 parser.add_argument("--keep", help="a new folder for the records and logs, even of a run that passes")
 parser.add_argument("--trial", help=argparse.SUPPRESS)
@@ -148,6 +152,7 @@ if arguments.soak:
     arguments.clusters = 1
 if arguments.trial:
     kinds = {"soak": soak, "close": close, "stalls": stalls, "archive": with_archive, "growth": with_growth, "maintenance": with_maintenance}
+    kinds |= {"subscription": with_subscription}
     kinds |= {"audit": with_audit, "follower": with_follower, "policies": with_policies, "undo": with_undo, "features": with_features}
     kind = next((module for option, module in kinds.items() if getattr(arguments, option)), trial)
     kind.run(arguments, *json.loads(arguments.trial))

@@ -26,7 +26,7 @@ use crate::footer::{BlockEntry, ColumnIndex, Footer};
 use crate::key_index::{KeyIndexBuilder, Stripes};
 use crate::sketch::{Sketch, SketchBuilder};
 use crate::strings::Strings;
-use crate::time_order::{BlockOrder, Place};
+use crate::time_order::{BlockOrder, ColumnPart};
 use crate::waiting::Waiting;
 use crate::write_options::WriteOptions;
 use crate::zone::Zone;
@@ -81,7 +81,7 @@ pub struct FileWriter<W> {
     columns: Vec<ColumnWriter>,
     context: EncodingContext,
     limits: Limits,
-    most_rows: u32,
+    max_rows: u32,
     /// What a row takes in a batch, besides its strings.
     row_width: usize,
     block_rows: usize,
@@ -149,7 +149,7 @@ impl<W: Write> FileWriter<W> {
             context: EncodingContext { encodings, dictionary_room: 0, blocks_per_file: 0, zstd: Zstd::default() },
             limits: Limits::of(columns.len(), encodings),
             columns: columns.iter().map(column).collect(),
-            most_rows: u32::MAX,
+            max_rows: u32::MAX,
             row_width,
             block_rows: (BLOCK_FIXED_BYTES / row_width.max(1)).clamp(1, BATCH_ROWS),
             block_starts: vec![0],
@@ -165,8 +165,8 @@ impl<W: Write> FileWriter<W> {
 
     /// Has the file be full at so many rows, so that a test can have many files without much data.
     #[must_use]
-    pub fn full_at(self, most_rows: u32) -> Self {
-        Self { most_rows, ..self }
+    pub fn full_at(self, max_rows: u32) -> Self {
+        Self { max_rows, ..self }
     }
 
     pub fn write(&mut self, batch: &Batch) -> Result<()> {
@@ -223,7 +223,7 @@ impl<W: Write> FileWriter<W> {
         let rows = self.block_starts[self.blocks()] as usize + self.waiting.rows;
         bytes >= if rows >= FILE_ROWS { FILE_BYTES } else { MAX_FILE_BYTES }
             || self.blocks() * self.columns.len().max(1) >= FILE_BLOCK_ENTRIES
-            || rows >= self.most_rows as usize
+            || rows >= self.max_rows as usize
     }
 
     /// Has the file's offsets begin after so many bytes that lie elsewhere.
@@ -257,7 +257,7 @@ impl<W: Write> FileWriter<W> {
             column.string_bytes.take_if(|_| is_small);
             column.text.close_dictionary(&mut self.context);
             column.store_finished_dictionary(position, blocks, &mut self.chunks)?;
-            let mut push = |bytes: &[u8]| self.chunks.push(position, Place::PagesBefore(blocks), bytes);
+            let mut push = |bytes: &[u8]| self.chunks.push(position, ColumnPart::PagesBefore(blocks), bytes);
             column.vocabulary = column.text.vocabulary().map(|bytes| push(&bytes)).transpose()?;
         }
         self.chunks.finish(&mut self.out)?;
@@ -351,7 +351,7 @@ impl<W: Write> FileWriter<W> {
             });
             dictionary_bytes += column.text.dictionary_bytes();
             column.store_finished_dictionary(position, number, &mut self.chunks)?;
-            column.add_block(&plain, self.chunks.push(position, Place::Block(number), encoded)?);
+            column.add_block(&plain, self.chunks.push(position, ColumnPart::Block(number), encoded)?);
             self.chunks.order.add(position, plain.zone);
             self.sketch.count(position, &plain, column.text.new_entries());
             let distinct = || self.sketch.distinct_values(position);
@@ -439,7 +439,7 @@ impl ColumnWriter {
     fn store_finished_dictionary(&mut self, position: usize, end_block: usize, chunks: &mut Chunks) -> Result<()> {
         if let Some(pages) = self.text.finished.take() {
             chunks.order.end_dictionary(end_block);
-            let push = |page: &[u8]| chunks.push(position, Place::PagesBefore(end_block), page);
+            let push = |page: &[u8]| chunks.push(position, ColumnPart::PagesBefore(end_block), page);
             self.paged_dictionaries.push(pages.store(end_block, push)?);
         }
         Ok(())

@@ -20,7 +20,7 @@ use plan::physical::{
 
 use crate::Environment;
 use crate::finish::MotionIds;
-use crate::phantoms::{Caution, makes_phantoms};
+use crate::phantoms::{PhantomPolicy, makes_phantoms};
 use crate::scalar::{filtered_column, widened_column};
 
 /// Fewer rows than this are not worth an operator to filter them.
@@ -31,7 +31,7 @@ const FILTER_BYTES_PER_ROW: f64 = 6.0;
 /// The most bytes that are worth uniting, for a filter against which each site tests so many rows.
 ///
 /// Among relays, the head's host receives and sends the whole filter once for each row of the grid, while all others wait.
-pub fn most_exchanged_bytes(grid: Grid, tested_rows: f64) -> f64 {
+pub fn max_exchanged_bytes(grid: Grid, tested_rows: f64) -> f64 {
     let copies = if grid.has_relays() { grid.height() } else { 1 };
     FILTER_BYTES_PER_ROW * tested_rows / f64::from(copies)
 }
@@ -51,16 +51,13 @@ pub fn connect(
         }
     });
     let from_whole_builds = HashSet::new();
-    let caution = Caution { has_hidden_rows };
-    Connector { motions, environment, caution, has_partial_copies, nodes, filters: 0, from_whole_builds }.connect(
-        root,
-        Gang::Coordinator,
-        false,
-    )
+    let phantom_policy = PhantomPolicy { has_hidden_rows };
+    Connector { motions, environment, phantom_policy, has_partial_copies, nodes, filters: 0, from_whole_builds }
+        .connect(root, Gang::Coordinator, false)
 }
 
 struct Connector<'a> {
-    caution: Caution,
+    phantom_policy: PhantomPolicy,
     motions: &'a mut MotionIds,
     environment: &'a Environment<'a>,
     /// Whether rows are deleted from a narrow replicated table. A segment without a copy takes an empty build side for
@@ -78,8 +75,8 @@ impl Connector<'_> {
         // Lower joins go first, so that a scan tries its filters in the order that the search found best.
         for (position, input) in node.inputs.iter_mut().enumerate() {
             let may_fail = match &node.operator {
-                Operator::Join(join) => self.caution.minds_keys(&join.keys, position),
-                other => may_fail || self.caution.minds_operator(other),
+                Operator::Join(join) => self.phantom_policy.minds_keys(&join.keys, position),
+                other => may_fail || self.phantom_policy.minds_operator(other),
             };
             self.connect(input, node.operator.input_gang(position, gang), may_fail)?;
         }
@@ -88,8 +85,8 @@ impl Connector<'_> {
                 for filter in std::mem::take(&mut join.runtime_filters) {
                     // A phantom has no partner of an equal key, so only a range can bring one to the residual.
                     let residual = join.residual.as_ref().filter(|_| !matches!(filter.basis, FilterBasis::Keys(_)));
-                    let may_fail =
-                        self.caution.minds_keys(&join.keys, 0) || residual.is_some_and(|it| self.caution.minds(it));
+                    let may_fail = self.phantom_policy.minds_keys(&join.keys, 0)
+                        || residual.is_some_and(|it| self.phantom_policy.minds(it));
                     join.runtime_filters.extend(self.land(
                         filter,
                         &join.keys,
@@ -145,12 +142,12 @@ impl Connector<'_> {
         let operands = filter.basis.operands(keys);
         let is_forced = self.environment.options.exaggeration % 2 == 1;
         let mut descent = Descent {
-            caution: self.caution,
+            phantom_policy: self.phantom_policy,
             id: filter.id,
             from_whole_builds: &self.from_whole_builds,
             rules,
             nodes: &mut self.nodes,
-            least_intermediate_rows: if is_forced { 0.0 } else { MIN_INTERMEDIATE_ROWS },
+            min_intermediate_rows: if is_forced { 0.0 } else { MIN_INTERMEDIATE_ROWS },
             may_cross,
             is_of_keys,
             is_of_dates: matches!(operands[..], [[_, build]] if build.ty() == Type::Date),
@@ -174,11 +171,11 @@ impl Connector<'_> {
         if is_of_keys && rules.is_enabled(Rule::LargeKeyFilter) {
             let exchanges = if needs_exchange { Some((self.motions.take()?, self.motions.take()?)) } else { None };
             let tested_rows = tested_rows / f64::from(self.environment.segments);
-            let most_bytes = match needs_exchange {
-                true => most_exchanged_bytes(self.environment.grid(), tested_rows),
+            let max_bytes = match needs_exchange {
+                true => max_exchanged_bytes(self.environment.grid(), tested_rows),
                 false => FILTER_BYTES_PER_ROW * tested_rows,
             } as u64;
-            filter.enlargement = Some(Enlargement { most_bytes, exchanges });
+            filter.enlargement = Some(Enlargement { max_bytes, exchanges });
         }
         rules.record(if is_of_keys { Rule::RuntimeKeyFilter } else { Rule::RuntimeRangeFilter });
         self.filters += 1;
@@ -187,12 +184,12 @@ impl Connector<'_> {
 }
 
 struct Descent<'a> {
-    caution: Caution,
+    phantom_policy: PhantomPolicy,
     id: RuntimeFilterId,
     from_whole_builds: &'a HashSet<RuntimeFilterId>,
     rules: &'a Rules,
     nodes: &'a mut u32,
-    least_intermediate_rows: f64,
+    min_intermediate_rows: f64,
     may_cross: bool,
     is_of_keys: bool,
     /// Whether the filter holds dates. Only a scan can test a timestamp against those.
@@ -205,7 +202,7 @@ struct Descent<'a> {
 impl Descent<'_> {
     /// Tests the output of `node`, which is about to cross a motion.
     fn apply_above(&mut self, node: &mut Node, key: Vec<Expr>) {
-        let is_large = node.estimated_rows >= self.least_intermediate_rows;
+        let is_large = node.estimated_rows >= self.min_intermediate_rows;
         if !(is_large && self.rules.try_fire(Rule::IntermediateKeyFilter)) {
             return;
         }
@@ -247,7 +244,7 @@ impl Descent<'_> {
             let rest = key[1..].iter().map(|part| Some(source(part)?.1));
             if let Some(key) = [Some(first)].into_iter().chain(rest).collect::<Option<Vec<_>>>() {
                 let crosses = is_motion || (has_whole_build && position == 1);
-                let may_fail = may_fail || self.caution.minds_operator(&node.operator);
+                let may_fail = may_fail || self.phantom_policy.minds_operator(&node.operator);
                 self.follow(&mut node.inputs[position], &key, is_past_motion || crosses, may_fail);
                 has_gone_on = true;
             }

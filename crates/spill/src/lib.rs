@@ -10,4 +10,3 @@ mod quota;
 
 pub use area::SpillArea;
 pub use files::{SpillBlocks, SpillFile, SpillPages, SpillQueue, SpillReader, SpillWriter, Spills};
-pub use quota::KEPT_FOR_LOGS_BYTES;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use expr::{Column, Expr};
 use model::{ObjectId, Value};
 
-use crate::invocation::{CallKey, CallResult, EarlierEffect, Invocation, Place, Repeats};
+use crate::invocation::{CallKey, CallResult, EarlierEffect, ExprSite, Invocation, Repeats};
 use crate::mentions::ClosedCall;
 use crate::node_id::NodeId;
 use crate::variables::Variables;
@@ -37,7 +37,7 @@ pub(crate) struct Calls {
     pub are_made_first: bool,
     /// What each call that stands for many has given, so that an equal call is an equal expression.
     pub answered: HashMap<(ObjectId, Vec<Expr>, Repeats), CallResult>,
-    /// The tables and system views that the statement has read so far. A partition counts as its table.
+    /// The tables that the statement has read so far. A partition counts as its table, and all else as [`crate::SYSTEM_STATE`].
     pub tables_read: Vec<ObjectId>,
     /// Those that inlined volatile functions read, each with whether it is read once, as a whole set.
     pub volatile_reads: Vec<(ObjectId, bool)>,
@@ -59,8 +59,8 @@ pub(crate) struct Calls {
     /// The statement's own expressions that PostgreSQL would compute exactly once.
     pub computed_once: HashSet<NodeId>,
     /// Those so far that depend on a setting, with the results that the session has given, or else with their values.
-    pub computed: HashMap<Place, Value>,
-    pub uncomputed: Vec<(Place, Expr)>,
+    pub computed: HashMap<ExprSite, Value>,
+    pub uncomputed: Vec<(ExprSite, Expr)>,
     /// Each value that such a result has replaced so far, with that result.
     pub replaced: Vec<(Expr, Expr)>,
     /// The functions that are being inlined, outermost first.

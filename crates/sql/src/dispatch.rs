@@ -35,8 +35,8 @@ pub struct Bound {
     pub frozen: Option<Arc<Table>>,
     /// Whether an inlined function reads a table, and should see what the statement's other calls have written.
     pub has_volatile_reads: bool,
-    /// The tables and system views that it reads, and those that its plan reads for a VOLATILE function.
-    /// A partition counts as its table.
+    /// The tables that it reads, and those that its plan reads for a VOLATILE function.
+    /// A partition counts as its table, and all that is no plain table as [`crate::SYSTEM_STATE`].
     pub tables_read: Vec<ObjectId>,
     pub read_by_volatile: Vec<(ObjectId, crate::Repeats)>,
     /// Whether one of its constants, such as an OFFSET, may have another value the next time that it is bound.
@@ -47,6 +47,8 @@ pub struct Bound {
     pub settings_read_early: Vec<String>,
     /// The names of the functions that it calls, without their schemas.
     pub called_names: Vec<String>,
+    /// Whether one of those is a built-in function with an effect, though the call may have left only its result in the plan.
+    pub names_effect: bool,
     /// A call that must be made first. The statement is then of no use, and must be bound again with the result.
     pub call: Option<Box<Invocation>>,
     /// Any number of the first of these may be made after it, in their order, before the statement is bound again.
@@ -124,29 +126,24 @@ impl Definer<'_> {
             binder.sequence_uses.check_order(query)?;
         }
         if let Statement::Query(query) | Statement::Write(Write { verb: WriteVerb::Select, query, .. }) = &mut statement
-            && let Some(most_rows) = parsed.most_rows
+            && let Some(max_rows) = parsed.max_rows
         {
-            crate::sequence_uses::spare_unread_rows(&mut query.root, most_rows);
+            crate::sequence_uses::spare_unread_rows(&mut query.root, max_rows);
         }
         let parameter_types = binder.parameter_types();
         if binder.locks_rows
             && matches!(&statement, Statement::Query(it) if crate::search_for_locked_rows(it).is_some())
         {
-            for (_, mode) in &mut binder.locks {
-                *mode = mode.by_rows();
-            }
+            binder.locks.weaken_to_rows();
         }
-        // One order for all statements, so that two of them alone cannot deadlock. Sequences come last, since a write
-        // locks one only when it calls `nextval` on it.
-        let catalog = binder.environment.catalog();
-        binder.locks.sort_by_key(|(object, mode)| (catalog.sequence(*object).is_some(), *object, mode.rank()));
-        binder.locks.dedup();
+        let locks = binder.locks.take_in_order(binder.environment.catalog());
         Ok(Bound {
             statement,
             parameter_types,
             relies_on_search_path: binder.relies_on_search_path(),
-            locks_rows: binder.locks_rows && !binder.locks.is_empty(),
-            locks: binder.locks,
+            names_effect: binder.names_effect(),
+            locks_rows: binder.locks_rows && !locks.is_empty(),
+            locks,
             relied_on: binder.relied_on,
             continued_sequences,
             notices: binder.notices,
@@ -279,6 +276,7 @@ impl Definer<'_> {
                 self.truncate(names, *restarts_identity, *cascade)?
             }
             Command::ResourceGroup(command) => self.resource_group_command(command)?,
+            Command::Subscription(name, command) => self.subscription_command(name, command)?,
             Command::Role(command) => self.role_command(command)?,
             Command::Grant(command) => self.grant_command(command)?,
             Command::Policy(statement) => self.policy_statement(statement)?,

@@ -105,7 +105,7 @@ pub fn filter(node: &Node, predicate: &Expr, context: &Context, input: Vec<Views
 }
 
 /// How a projection makes one of its columns.
-enum Made {
+enum ColumnSource {
     Passed(usize),
     /// Passed, but not for the first time, so it makes the rows wider.
     Repeated(usize),
@@ -123,10 +123,14 @@ pub fn project(node: &Node, exprs: &[(Column, Expr)], context: &Context, input: 
             Some((_, Expr::Column(source))) => position(source.id, &available)?,
             Some((_, expr)) => {
                 computed.push(expr);
-                return Ok(Made::Computed(computed.len() - 1));
+                return Ok(ColumnSource::Computed(computed.len() - 1));
             }
         };
-        Ok(if std::mem::replace(&mut is_passed[source], true) { Made::Repeated(source) } else { Made::Passed(source) })
+        Ok(if std::mem::replace(&mut is_passed[source], true) {
+            ColumnSource::Repeated(source)
+        } else {
+            ColumnSource::Passed(source)
+        })
     };
     let columns = node.columns.iter().map(compile).collect::<Result<Vec<_>>>()?;
     let reads = ColumnsRead::by(&computed, &available)?;
@@ -135,10 +139,12 @@ pub fn project(node: &Node, exprs: &[(Column, Expr)], context: &Context, input: 
         let operands = reads.gather(view)?;
         let evaluation = computed.on(&operands);
         let mut size_check = BatchSizeCheck::default();
-        let make = |made: &Made| match made {
-            Made::Passed(position) => Ok(view.column(*position).clone()),
-            Made::Repeated(position) => size_check.add(view.column(*position).gather()?.clone()).map(ColumnView::from),
-            Made::Computed(position) => size_check.add(evaluation.evaluate(*position)?).map(ColumnView::from),
+        let make = |made: &ColumnSource| match made {
+            ColumnSource::Passed(position) => Ok(view.column(*position).clone()),
+            ColumnSource::Repeated(position) => {
+                size_check.add(view.column(*position).gather()?.clone()).map(ColumnView::from)
+            }
+            ColumnSource::Computed(position) => size_check.add(evaluation.evaluate(*position)?).map(ColumnView::from),
         };
         Ok(BatchView::new(columns.iter().map(make).collect::<Result<_>>()?, view.rows()))
     }))

@@ -9,10 +9,11 @@ use hashbrown::HashSet;
 use model::Type::{Bool, Bytea, Int4, Int8, Text};
 use model::{Layout, Result, Type};
 
+use super::Meaning;
 use super::call::{Call, Row};
+use super::overload::{ANY, ANY_ARRAY, Overload, WRITTEN, function, ok, writer};
 use super::string::Needle;
 use super::value_index::{ValueIndex, offset_in};
-use super::{ANY, ANY_ARRAY, Meaning, Overload, WRITTEN, function, ok, writer};
 use crate::array::{self, Elements, element_of, is_null};
 use crate::value_formats::array::numbered_fields;
 use crate::value_formats::text;
@@ -162,9 +163,9 @@ fn arrays_of_integers(call: &Call, args: &[Datum]) -> Option<ArrayRef> {
     let layout = Some(element.layout()).filter(|layout| matches!(layout, Layout::I16 | Layout::I32 | Layout::I64))?;
     let views = call.argument_types.iter().all(|ty| *ty == element).then(|| call.views(args))?;
     let rows = args.iter().map(|arg| arg.array().len()).max()?;
-    let most_bytes = rows * args.len() * (1 + layout.width()?);
-    check_size(most_bytes).ok()?;
-    let mut bytes = Vec::with_capacity(most_bytes + size_of::<i64>());
+    let max_bytes = rows * args.len() * (1 + layout.width()?);
+    check_size(max_bytes).ok()?;
+    let mut bytes = Vec::with_capacity(max_bytes + size_of::<i64>());
     let mut ends = Vec::with_capacity(rows + 1);
     ends.push(0);
     for row in 0..rows {

@@ -59,10 +59,10 @@ pub(super) struct Request<'b, 'a> {
     pub filter: Option<Expr>,
     /// The call's ORDER BY, which decides how a sum of floats is rounded.
     float_order: Vec<SortKey>,
-    place: Place,
+    place: AggregateScope,
 }
 
-enum Place {
+enum AggregateScope {
     /// In the grouping of this level.
     Group(usize),
     Window(Over),
@@ -74,12 +74,14 @@ impl Request<'_, '_> {
             Aggregate { function, args, distinct: self.distinct, filter: self.filter.clone(), order_by, ty };
         let name = format!("{function:?}").to_lowercase();
         if let Some(filter) = &self.filter {
-            aggregate.exprs().for_each(|argument| self.binder.guard_by_filter(argument, filter));
+            aggregate.exprs().for_each(|argument| self.binder.deferred.guard_by_filter(argument, filter));
         }
         let may_be_shared = self.binder.may_share_call(aggregate.exprs());
         match &self.place {
-            Place::Window(over) => self.binder.add_window_call(over, &name, WindowFunction::Aggregate(aggregate), ty),
-            Place::Group(level) => {
+            AggregateScope::Window(over) => {
+                self.binder.add_window_call(over, &name, WindowFunction::Aggregate(aggregate), ty)
+            }
+            AggregateScope::Group(level) => {
                 let aggregates = &mut self.binder.levels[*level].aggregates;
                 let existing = aggregates.iter().find(|(_, other)| *other == aggregate).map(|(column, _)| *column);
                 Expr::Column(existing.filter(|_| may_be_shared).unwrap_or_else(|| {
@@ -273,7 +275,7 @@ impl Request<'_, '_> {
 
     /// DISTINCT over a window. Returns the result if it has computed that, and otherwise leaves a plain call to be made.
     fn distinct_over_window(&mut self, name: &str, args: &mut [Expr]) -> Result<Option<Expr>> {
-        let Place::Window(over) = &mut self.place else { return Ok(None) };
+        let AggregateScope::Window(over) = &mut self.place else { return Ok(None) };
         if !std::mem::take(&mut self.distinct) || matches!(name, "min" | "max") {
             return Ok(None);
         }
@@ -304,7 +306,7 @@ impl Request<'_, '_> {
                 expr::call("+", vec![epoch, distance])
             }
             ty if ty == Type::Interval || is_number(&value) => {
-                if let Place::Window(over) = &self.place {
+                if let AggregateScope::Window(over) = &self.place {
                     let value = if ty == Type::Interval {
                         value
                     } else {
@@ -428,17 +430,17 @@ impl Binder<'_> {
             key.expr = self.collations.order_key(key.expr.clone())?;
         }
         let place = match &call.over {
-            Some(over) => Place::Window(self.over(over)?),
+            Some(over) => AggregateScope::Window(self.over(over)?),
             None if call.within_group.is_empty() => {
-                Place::Group(self.aggregate_level(first_reference, "aggregate functions")?)
+                AggregateScope::Group(self.aggregate_level(first_reference, "aggregate functions")?)
             }
             None => {
                 let level = self.aggregate_level(after_arguments, "aggregate functions")?;
                 self.note_direct_arguments(level, first_reference..after_arguments, &args)?;
-                Place::Group(level)
+                AggregateScope::Group(level)
             }
         };
-        if let Place::Group(level) = place {
+        if let AggregateScope::Group(level) = place {
             // The aggregate is computed in its own query, where such a CTE is not in scope.
             let reads_nested_cte =
                 self.ctes.iter().zip(cte_reads).any(|(cte, before)| cte.level > level && cte.reads > before);
@@ -469,7 +471,9 @@ impl Binder<'_> {
                 && !args.contains(&expr::fixed_scale(key.expr.clone()))
             {
                 key.expr = value.clone();
-                [argument, &written.expr].into_iter().for_each(|copy| self.record_shared_key(copy, argument.id()));
+                [argument, &written.expr]
+                    .into_iter()
+                    .for_each(|copy| self.recorder.note_shared_key(copy, argument.id()));
             }
         }
     }
@@ -495,7 +499,7 @@ impl Binder<'_> {
 
     /// Finds what the clause alone does not show: an aggregate of an outer query within another of the same query.
     fn check_not_nested<'e>(&self, level: usize, inputs: impl IntoIterator<Item = &'e Expr>) -> Result<()> {
-        let used = inputs.into_iter().flat_map(|input| self.columns_needed_by(input)).collect();
+        let used = inputs.into_iter().flat_map(|input| self.deferred.columns_needed_by(input)).collect();
         if self.levels[level].aggregates_any(&used) {
             return Err(SqlError::new(SqlState::GROUPING_ERROR, "aggregate function calls cannot be nested"));
         }
@@ -510,8 +514,8 @@ impl Binder<'_> {
         }
         for arg in args {
             // A subquery's own column is made beneath the grouping, so what counts is the columns that it reads.
-            if self.has_deferred(arg) {
-                let needed = self.columns_needed_by(arg);
+            if self.deferred.any_in(arg) {
+                let needed = self.deferred.columns_needed_by(arg);
                 let read = unqualified_fields(&self.levels[level].sources).map(|field| field.column);
                 let read: Vec<_> = read.filter(|column| needed.contains(&column.id)).map(Expr::Column).collect();
                 self.levels[level].direct_arguments.extend(read);

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use ledgerline_storage::{Assembly, Condition, FileRecord, Identity, LogTask, Recovered, Settings, Store, WriteSet};
-use model::{ClusterId, CommitNumber, Result, SegmentId, SegmentStamp, SqlError, TxnId};
+use model::{Claim, ClusterId, CommitNumber, Result, SegmentId, SegmentStamp, SqlError, TxnId};
 use protocol::{CommitStore, Declined, Heartbeat, Member, Readiness, Replica};
 
 use crate::Bug;
@@ -78,8 +78,8 @@ impl Process {
     }
 
     /// Returns false if the log has failed for good, so that the process must end.
-    pub fn write_log(&mut self, most_jobs: usize) -> bool {
-        self.log.write_some(most_jobs).err().is_none_or(|error| error.kind() == ErrorKind::StorageFull)
+    pub fn write_log(&mut self, max_jobs: usize) -> bool {
+        self.log.write_some(max_jobs).err().is_none_or(|error| error.kind() == ErrorKind::StorageFull)
     }
 
     pub fn has_flushed(&self) -> bool {
@@ -102,7 +102,7 @@ impl Process {
         if !peers.any(|peer| peer.store.files().read_at(file.id, 0, &mut bytes).is_ok()) {
             return false;
         }
-        let mut draft = self.store.files().draft().unwrap();
+        let mut draft = self.store.files().draft(Claim::Load).unwrap();
         draft.append(&bytes).unwrap();
         assert_eq!(draft.checksum(), file.checksum, "a copy has lost a file's bytes, and kept its name");
         draft.publish(file.id).is_ok()

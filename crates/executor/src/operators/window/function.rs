@@ -117,6 +117,7 @@ impl Call {
             Sql::LastValue(value) => Function::Last { value: tape.add(value)? },
             Sql::OfValues(function, value) => Function::OfValues(*function, tape.add(value)?),
             Sql::Aggregate(aggregate) => {
+                let aggregate = &*crate::operators::aggregate::fold::without_widening(aggregate);
                 let filter = aggregate.filter.as_ref();
                 let arguments = aggregate.args.iter().map(|argument| tape.add(&guarded(argument, filter)));
                 let arguments = arguments.collect::<Result<Vec<_>>>()?;
@@ -165,7 +166,7 @@ impl Call {
             };
         };
         let largest_partition = tape.partitions().windows(2).map(|at| at[1] - at[0]).max().unwrap_or(0);
-        let frame_rows = self.frame.and_then(|frame| frame.most_rows()).unwrap_or(usize::MAX);
+        let frame_rows = self.frame.and_then(|frame| frame.max_rows()).unwrap_or(usize::MAX);
         2 * tape.longest_string() * largest_partition.min(frame_rows)
     }
 
