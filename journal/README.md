@@ -11,7 +11,7 @@ A figure is what was measured at the time, on the machine that the entry names. 
 | Changing data | [rules for reading files](reading-by-rule.md) · [keys, MERGE and ON CONFLICT](keys.md) · [row locks](row-locks.md) · [granting rows together](row-sets.md) · [attempts that do not count](attempts.md) · [holding writers back](back-pressure.md) · [foreign keys](foreign-keys.md) · [cascades that meet](cascades-that-meet.md) · [keys that change hands](keys-that-change-hands.md) · [sequences](sequences.md) · [numbering the lines of a COPY](numbering-the-lines-of-a-copy.md) · [whole exports](whole-exports.md) · [stale file logs](file-logs.md) · [functions](functions.md) · [functions over batches](functions-over-batches.md) · [batches of INSERTs](batches-of-inserts.md) · [altering a table while it is loaded](altering.md) |
 | Checking it | [one queue for all tests](one-test-queue.md) · [the promises, from outside](checking-the-promises.md) · [simulating the real store, and attempts](simulating-the-store.md) · [fuzzing the decoders](fuzzing-the-decoders.md) · [features in pairs](features-in-pairs.md) · [what reviews left](leftovers.md) |
 | Planning | [subqueries](subqueries.md) · [what may run early or twice](hazards.md) · [what a call holds](resolved-calls.md) · [the rules of volatile calls](volatile-calls.md), [and those that could miss a change](volatile-calls-in-cursors.md) · [calls that no row needs](unneeded-calls.md) · [rows that nobody reads](rows-that-nobody-reads.md) · [a census of volatile calls](census-of-calls.md) · [written orders](written-order.md) · [ending a recursion](recursion-limits.md), [or making its rows on demand](recursions-on-demand.md) · [join order](join-order.md) · [joins that were quadratic](quadratic-joins.md) · [probing for empty inputs](emptiness-probes.md) · [motion planning](motion-planning.md) · [deciding with true sizes](replanning.md) · [naming the rewrites and fast paths](rewrite-rules.md) |
-| Execution | [sessions, dispatch and stages](splitting-the-session.md) · [the crates below the engine](rooms-below-the-engine.md) · [phases and threads](execution-order.md) · [the interconnect](interconnect.md) · [moving rows](moving-rows.md) · [partitioning once](partitioning-once.md) · [cold caches and short loops](cold-caches.md) · [many segments](many-segments.md) · [scaling out](scaling-out.md) · [small motions](small-motions.md) · [scaling further](scaling-further.md) · [one shuffle](one-shuffle.md) · [round trips](round-trips.md) · [uneven hosts](uneven-hosts.md) · [up to 500 machines](runs/separate-machines.md) · [the hash join](hash-join.md) · [aggregation](aggregation.md) · [sorting and windows](sorting-and-windows.md) · [huge partitions](range-partitioning.md) · [clustered keys](clustered-keys.md) · [loading](loading.md) · [wide files and skipped folders](wide-files.md) · [external data](external-data.md) · [late materialisation](late-materialization.md) · [reading ahead](reading-ahead.md) · [reading less](reading-less.md) · [the cost of a request](the-cost-of-a-request.md) · [weighing reads](weighing-reads.md) · [a load's assistants](assistants-of-a-load.md) · [long texts](long-texts.md) · [many groups](many-groups.md) · [large joins and their filters](large-joins.md) |
+| Execution | [sessions, dispatch and stages](splitting-the-session.md) · [the crates below the engine](rooms-below-the-engine.md) · [phases and threads](execution-order.md) · [the interconnect](interconnect.md) · [moving rows](moving-rows.md) · [partitioning once](partitioning-once.md) · [cold caches and short loops](cold-caches.md) · [many segments](many-segments.md) · [scaling out](scaling-out.md) · [small motions](small-motions.md) · [scaling further](scaling-further.md) · [one shuffle](one-shuffle.md) · [round trips](round-trips.md) · [uneven hosts](uneven-hosts.md) · [up to 500 machines](runs/separate-machines.md) · [the hash join](hash-join.md) · [aggregation](aggregation.md) · [sorting and windows](sorting-and-windows.md) · [huge partitions](range-partitioning.md) · [clustered keys](clustered-keys.md) · [loading](loading.md) · [wide files and skipped folders](wide-files.md) · [external data](external-data.md) · [late materialisation](late-materialization.md) · [batches that refer to values](batches-that-refer.md) · [reading ahead](reading-ahead.md) · [reading less](reading-less.md) · [the cost of a request](the-cost-of-a-request.md) · [weighing reads](weighing-reads.md) · [a load's assistants](assistants-of-a-load.md) · [long texts](long-texts.md) · [many groups](many-groups.md) · [large joins and their filters](large-joins.md) |
 | Memory | [admission](admission.md) · [fair shares, and short by fact](fair-shares.md) · [short queries in a burst](short-queries-in-a-burst.md) · [the broker and the guard](memory.md) · [refusing an allocation](refusing-allocations.md) · [preemption](preemption.md) |
 | Right answers | [other people's queries](outside-suites.md) · [the fuzzer](right-answers.md) · [the forms of a column](vector-forms.md) |
 | Clients | [JSON, and rows as values](json.md) · [what tools need](tools.md) · [a row's name in 48 bits](ctid.md) · [the system catalogs](system-catalogs.md), [comparing them with PostgreSQL's](catalogs-beside-postgresql.md) |
