@@ -9,39 +9,34 @@ use std::task::Poll;
 use columnar::ScanCursor;
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryStreamExt};
-use model::{Batch, BatchView, Result};
+use model::{Batch, Result};
 use packing::NarrowBatch;
 use parking_lot::Mutex;
 
 use crate::operator::Transform;
-use crate::rowset::piece::Piece;
 
-pub type Pieces<T> = BoxStream<'static, Result<T>>;
-pub type Rows = Pieces<Batch>;
-/// One worker's rows, with columns that may not have been gathered. The reader drops each view before it asks for the next.
-pub type Views = Pieces<BatchView>;
+pub type Rows = BoxStream<'static, Result<Batch>>;
 /// One worker's rows of a motion, in the form in which they travel.
 pub type Messages = BoxStream<'static, Result<NarrowBatch>>;
 
 /// Where the body of a [`generate`]d stream puts its batches.
-pub struct Output<T = Batch>(Arc<Mutex<Option<T>>>);
+pub struct Output(Arc<Mutex<Option<Batch>>>);
 
-impl<T: Piece> Output<T> {
+impl Output {
     /// Hands `batch` to the stream's consumer, and waits until the consumer asks for another.
-    pub async fn emit(&self, batch: T) {
+    pub async fn emit(&self, batch: Batch) {
         *self.0.lock() = Some(batch);
         futures::pending!();
     }
 
     pub async fn still_working(&self) {
-        self.emit(Batch::new(Vec::new(), 0).into()).await;
+        self.emit(Batch::new(Vec::new(), 0)).await;
     }
 }
 
 /// Lets an operator be written as a plain loop. The body runs only while a batch is wanted.
-pub fn generate<T, Body>(body: impl FnOnce(Output<T>) -> Body) -> Pieces<T>
+pub fn generate<Body>(body: impl FnOnce(Output) -> Body) -> Rows
 where
-    T: Piece,
     Body: Future<Output = Result<()>> + Send + 'static,
 {
     let slot = Arc::new(Mutex::new(None));
@@ -67,21 +62,13 @@ pub fn scan(mut cursor: ScanCursor) -> Rows {
     stream::poll_fn(move |context| cursor.poll_next(context).map(Result::transpose)).boxed()
 }
 
-pub fn nothing<T: Piece>() -> Pieces<T> {
+pub fn nothing() -> Rows {
     stream::empty().boxed()
 }
 
 /// One batch out for each batch in.
-pub fn map<T: Piece, U: Piece>(input: Pieces<T>, mut step: impl FnMut(T) -> Result<U> + Send + 'static) -> Pieces<U> {
+pub fn map(input: Rows, mut step: impl FnMut(Batch) -> Result<Batch> + Send + 'static) -> Rows {
     input.map(move |batch| step(batch?)).boxed()
-}
-
-pub fn gathered(views: Views) -> Rows {
-    map(views, |view| view.gather())
-}
-
-pub fn viewed(rows: Rows) -> Views {
-    map(rows, |batch| Ok(batch.into()))
 }
 
 pub fn transform(mut input: Rows, mut transform: Box<dyn Transform>) -> Rows {

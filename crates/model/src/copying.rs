@@ -66,7 +66,7 @@ pub fn look_up<T: Copy, U>(entries: &[T], positions: &[u32], convert: impl Fn(T)
 }
 
 #[inline]
-pub(crate) fn check_bounds(positions: &[u32], entries: usize) {
+fn check_bounds(positions: &[u32], entries: usize) {
     let greatest = positions.iter().fold(0, |greatest, &position| greatest.max(position));
     assert!(positions.is_empty() || (greatest as usize) < entries, "a position is out of bounds");
 }

@@ -23,7 +23,6 @@ pub mod masks;
 mod notice;
 pub mod numeric;
 pub mod oids;
-pub mod recycled;
 mod released_rules;
 mod rules;
 pub mod scattering;
@@ -36,7 +35,6 @@ mod types;
 pub mod units;
 mod value;
 pub mod version;
-pub mod view;
 pub mod vocabulary;
 pub mod xxh3;
 
@@ -53,7 +51,6 @@ pub use rules::{Rule, RuleSet, Rules};
 pub use snapshot::{OwnWrites, PastReads, SegmentStamp, Since};
 pub use types::{Layout, Registry, RowShape, Type};
 pub use value::{Interval, Value};
-pub use view::BatchView;
 
 /// PostgreSQL cuts a name to this length.
 pub const MAX_NAME_BYTES: usize = 63;

@@ -55,17 +55,6 @@ impl<'a> FlatStrings<'a> {
     }
 }
 
-/// The offsets of a flat array whose values vary in length.
-pub fn offsets(array: &dyn Array) -> Option<&OffsetBuffer<i32>> {
-    let text = array.as_string_opt::<i32>().map(|text| text.offsets());
-    let bytes = || array.as_binary_opt::<i32>().or_else(|| crate::numeric::column::strings(array));
-    text.or_else(|| bytes().map(|bytes| bytes.offsets()))
-}
-
-pub fn longest_string(offsets: &[i32]) -> usize {
-    offsets.iter().zip(&offsets[1..]).fold(0, |longest, (start, end)| longest.max(end - start)) as usize
-}
-
 /// The running sums of some lengths. `None` if one is negative or they are too much for one array.
 pub fn offsets_of(lengths: &[i32]) -> Option<OffsetBuffer<i32>> {
     let total: u64 = lengths.iter().map(|&length| u64::from(length as u32)).sum();

@@ -16,7 +16,7 @@ use model::Result;
 use plan::physical::{Node, NodeId, Operator};
 
 use crate::rowset::columns::positions;
-use crate::stream::{self, Rows, Views};
+use crate::stream::{self, Rows};
 
 struct Count {
     seen: Arc<AtomicU64>,
@@ -38,7 +38,7 @@ impl Progress {
 }
 
 /// Cuts the batches of a node beneath a limit, so that the limit needs all the rows of each.
-pub fn pace(progress: Progress, mut rows: Views) -> Views {
+pub fn pace(progress: Progress, mut rows: Rows) -> Rows {
     stream::generate(|output| async move {
         while let Some(mut rest) = rows.try_next().await? {
             while rest.rows() > 0 {

@@ -5,33 +5,28 @@ use std::sync::Arc;
 
 use arrow::array::BooleanArray;
 use arrow::buffer::BooleanBuffer;
-use expr::{Column, Context, EvaluatorList, Expr};
+use expr::{Column, Context, Evaluator, EvaluatorList, Expr};
 use futures::TryStreamExt;
 use model::batch::BATCH_ROWS;
-use model::view::ColumnView;
-use model::{Batch, BatchView, Result, Value};
+use model::{Batch, Result, Value};
 use plan::physical::Node;
 
 use crate::rowset::columns::{ids, position, positions};
 use crate::rowset::oversize::{self, BatchSizeCheck};
-use crate::rowset::reads::{ColumnsRead, ViewEvaluator};
-use crate::stream::{self, Rows, Views};
+use crate::stream::{self, Rows};
 
 /// Keeps the columns at these positions.
 pub fn select(workers: Vec<Rows>, positions: &[usize]) -> Vec<Rows> {
-    let select = |rows: Rows| {
+    let select = |rows| {
         let positions = positions.to_vec();
         stream::map(rows, move |batch| Ok(batch.project(&positions)))
     };
     workers.into_iter().map(select).collect()
 }
 
-fn evaluate_all(
-    workers: Vec<Views>,
-    step: impl Fn(&BatchView) -> Result<BatchView> + Send + Sync + 'static,
-) -> Vec<Views> {
+fn evaluate_all(workers: Vec<Rows>, step: impl Fn(&Batch) -> Result<Batch> + Send + Sync + 'static) -> Vec<Rows> {
     let step = Arc::new(step);
-    let worker = |mut rows: Views| {
+    let worker = |mut rows: Rows| {
         let step = step.clone();
         stream::generate(|output| async move {
             let mut pending = Vec::new();
@@ -94,14 +89,11 @@ fn batch_of_values(columns: &[Column], wanted: &[usize], rows: &[Vec<Expr>], con
     Ok(Batch::new(wanted.iter().map(column).collect::<Result<_>>()?, rows.len()))
 }
 
-pub fn filter(node: &Node, predicate: &Expr, context: &Context, input: Vec<Views>) -> Result<Vec<Views>> {
+pub fn filter(node: &Node, predicate: &Expr, context: &Context, input: Vec<Rows>) -> Result<Vec<Rows>> {
     let available = node.inputs[0].column_ids();
-    let predicate = ViewEvaluator::new(predicate, &available, context)?;
+    let predicate = Evaluator::new(predicate, &available, context)?;
     let outputs = positions(&node.columns, &available)?;
-    Ok(evaluate_all(input, move |view| {
-        let passed = predicate.select(view)?;
-        Ok(view.project(outputs.iter().copied()).filter(&passed))
-    }))
+    Ok(evaluate_all(input, move |batch| keep(batch.project(&outputs), predicate.select(batch)?)))
 }
 
 /// How a projection makes one of its columns.
@@ -113,7 +105,7 @@ enum ColumnSource {
     Computed(usize),
 }
 
-pub fn project(node: &Node, exprs: &[(Column, Expr)], context: &Context, input: Vec<Views>) -> Result<Vec<Views>> {
+pub fn project(node: &Node, exprs: &[(Column, Expr)], context: &Context, input: Vec<Rows>) -> Result<Vec<Rows>> {
     let available = node.inputs[0].column_ids();
     let mut is_passed = vec![false; available.len()];
     let mut computed = Vec::new();
@@ -133,70 +125,15 @@ pub fn project(node: &Node, exprs: &[(Column, Expr)], context: &Context, input: 
         })
     };
     let columns = node.columns.iter().map(compile).collect::<Result<Vec<_>>>()?;
-    let reads = ColumnsRead::by(&computed, &available)?;
-    let computed = EvaluatorList::new(&computed, &reads.ids, context)?;
-    Ok(evaluate_all(input, move |view| {
-        let operands = reads.gather(view)?;
-        let evaluation = computed.on(&operands);
+    let computed = EvaluatorList::new(&computed, &available, context)?;
+    Ok(evaluate_all(input, move |batch| {
+        let evaluation = computed.on(batch);
         let mut size_check = BatchSizeCheck::default();
         let make = |made: &ColumnSource| match made {
-            ColumnSource::Passed(position) => Ok(view.column(*position).clone()),
-            ColumnSource::Repeated(position) => {
-                size_check.add(view.column(*position).gather()?.clone()).map(ColumnView::from)
-            }
-            ColumnSource::Computed(position) => size_check.add(evaluation.evaluate(*position)?).map(ColumnView::from),
+            ColumnSource::Passed(position) => Ok(batch.column(*position).clone()),
+            ColumnSource::Repeated(position) => size_check.add(batch.column(*position).clone()),
+            ColumnSource::Computed(position) => size_check.add(evaluation.evaluate(*position)?),
         };
-        Ok(BatchView::new(columns.iter().map(make).collect::<Result<_>>()?, view.rows()))
+        Ok(Batch::new(columns.iter().map(make).collect::<Result<_>>()?, batch.rows()))
     }))
-}
-
-#[cfg(test)]
-mod tests {
-    use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-
-    use arrow::array::{ArrayRef, Int64Array, UInt32Array};
-    use expr::{ColumnId, CompareOp};
-    use futures::StreamExt;
-    use model::Type;
-    use model::view::{Gather, Selection, Source};
-    use plan::physical::{NodeId, Operator};
-
-    use super::*;
-
-    /// Numbers from 0, and a count of how many have been gathered.
-    #[derive(Default)]
-    struct Counting(AtomicUsize);
-
-    impl Gather for Counting {
-        fn gather(&self, positions: &UInt32Array) -> Result<ArrayRef> {
-            self.0.fetch_add(positions.len(), Relaxed);
-            Ok(Arc::new(Int64Array::from_iter_values(positions.values().iter().map(|&position| position.into()))))
-        }
-    }
-
-    fn node(columns: &[Column], inputs: Vec<Node>) -> Node {
-        let operator = Operator::UnionAll { columns: columns.to_vec() };
-        Node { id: NodeId(0), operator, inputs, columns: columns.to_vec(), estimated_rows: 1.0 }
-    }
-
-    #[tokio::test]
-    async fn a_filter_and_a_projection_gather_only_what_their_expressions_read() {
-        let [tested, added, passed, sum] = [0, 1, 2, 3].map(|id| Column { id: ColumnId(id), ty: Type::Int8 });
-        let sources = [(); 3].map(|()| Arc::new(Counting::default()));
-        let all = Selection::new((0..1000).collect());
-        let defer = |source: &Arc<Counting>| ColumnView::deferred(Source::new(source.clone(), 8), all.clone());
-        let view = BatchView::new(sources.iter().map(defer).collect(), 1000);
-        let input = futures::stream::iter([Ok(view)]).boxed();
-
-        let context = Context::default();
-        let filtered = node(&[added, passed], vec![node(&[tested, added, passed], Vec::new())]);
-        let predicate = Expr::Compare(CompareOp::Lt, Box::new(tested.into()), Box::new(Expr::bigint(10)));
-        let workers = filter(&filtered, &predicate, &context, vec![input]).unwrap();
-        let exprs = [(sum, expr::call("+", vec![added.into(), Expr::bigint(1)]).unwrap())];
-        let mut workers = project(&node(&[passed, sum], vec![filtered]), &exprs, &context, workers).unwrap();
-        let output = workers[0].try_next().await.unwrap().unwrap();
-
-        assert_eq!(sources.each_ref().map(|source| source.0.load(Relaxed)), [1000, 10, 0]);
-        assert_eq!(output.gather().unwrap().row(9), [Value::Int(9), Value::Int(10)]);
-    }
 }

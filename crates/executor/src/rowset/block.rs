@@ -2,12 +2,11 @@
 
 use std::ops::Range;
 
-use arrow::array::{Array, ArrayRef, UInt32Array};
+use arrow::array::{Array, ArrayRef, AsArray, UInt32Array};
 use arrow::buffer::OffsetBuffer;
 use arrow::compute;
 use model::batch::{BATCH_ROWS, flat_bytes};
 use model::dictionary::TextDictionary;
-pub use model::strings::{longest_string, offsets};
 use model::{Batch, Result};
 
 /// The target size of a spilled block. It is small because a merge holds one block of each run in memory at once.
@@ -68,6 +67,16 @@ impl Widths {
         };
         rows.take(BATCH_ROWS).take_while(fits).count()
     }
+}
+
+pub fn offsets(array: &dyn Array) -> Option<&OffsetBuffer<i32>> {
+    let text = array.as_string_opt::<i32>().map(|text| text.offsets());
+    let bytes = || array.as_binary_opt::<i32>().or_else(|| model::numeric::column::strings(array));
+    text.or_else(|| bytes().map(|bytes| bytes.offsets()))
+}
+
+pub fn longest_string(offsets: &[i32]) -> usize {
+    offsets.iter().zip(&offsets[1..]).fold(0, |longest, (start, end)| longest.max(end - start)) as usize
 }
 
 /// No less than the bytes that any one value takes when it is flat.

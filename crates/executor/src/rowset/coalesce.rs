@@ -11,8 +11,7 @@ use model::batch::{BATCH_BYTES, BATCH_ROWS};
 use model::dictionary::TextDictionary;
 use model::{Batch, Result};
 
-use crate::rowset::piece::Piece;
-use crate::stream::{self, Pieces};
+use crate::stream::{self, Rows};
 
 /// A batch with this many rows passes untouched.
 const LARGE_ENOUGH: usize = BATCH_ROWS / 8;
@@ -21,34 +20,29 @@ const MAX_HELD: usize = 32;
 /// A dictionary saves less than a batch costs, for rows that take no more than this when flat.
 const MAX_FLATTENED_BYTES: usize = 8 << 10;
 
-/// Keeps the order of rows. A tiny view is gathered, since no view may be kept.
-pub fn coalesce<T: Piece>(mut input: Pieces<T>) -> Pieces<T> {
-    stream::generate(|output: stream::Output<T>| async move {
+/// Keeps the order of rows.
+pub fn coalesce(mut input: Rows) -> Rows {
+    stream::generate(|output| async move {
         let mut held = Held::default();
         // The first batch is often the only one, or all that a LIMIT needs.
         let mut is_first = true;
-        while let Some(piece) = input.try_next().await? {
-            if std::mem::take(&mut is_first) || piece.rows() >= LARGE_ENOUGH {
-                if !held.batches.is_empty() {
-                    output.emit(held.take()?.into()).await;
-                }
-                output.emit(piece).await;
-                continue;
-            }
-            let mut batch = piece.into_batch()?;
+        while let Some(mut batch) = input.try_next().await? {
+            let passes = std::mem::take(&mut is_first) || batch.rows() >= LARGE_ENOUGH;
             let differs = held.batches.first().is_some_and(|first| !share_dictionaries(first, &batch));
-            if differs && held.bytes.max(batch.flat_bytes()) <= MAX_FLATTENED_BYTES {
+            if !passes && differs && held.bytes.max(batch.flat_bytes()) <= MAX_FLATTENED_BYTES {
                 held.batches = held.batches.iter().map(Batch::flatten).collect::<Result<_>>()?;
                 batch = batch.flatten()?;
-            } else if differs {
-                output.emit(held.take()?.into()).await;
+            } else if !held.batches.is_empty() && (passes || differs) {
+                output.emit(held.take()?).await;
             }
-            if held.push(batch) {
-                output.emit(held.take()?.into()).await;
+            if passes {
+                output.emit(batch).await;
+            } else if held.push(batch) {
+                output.emit(held.take()?).await;
             }
         }
         if !held.batches.is_empty() {
-            output.emit(held.take()?.into()).await;
+            output.emit(held.take()?).await;
         }
         Ok(())
     })

@@ -8,10 +8,8 @@ pub mod interner;
 pub mod key;
 pub mod oversize;
 pub mod partition_store;
-pub mod piece;
 pub mod placement;
 pub mod projection;
-pub mod reads;
 
 #[cfg(test)]
 pub mod samples;

@@ -8,7 +8,6 @@
 mod build_once;
 mod clustered;
 mod collective;
-mod deferring;
 pub mod dispatch;
 pub mod executor;
 pub mod memory_need;

@@ -3,8 +3,6 @@
 //! The source decides how many workers there are: one if its rows are ordered or few. Workers share the source,
 //! each taking the next morsel when it is ready for one, and every operator above maps their streams one to one.
 //!
-//! Filters, projections and joins pass [views](model::view) to each other. The last of such a chain gathers them.
-//!
 //! Invariant: there is at least one stream, and its batches have the node's columns, in order.
 
 use std::sync::Arc;
@@ -21,18 +19,11 @@ use crate::operators::rowwise;
 use crate::operators::{aggregate, export, fetch, join, limit, load, motion, partition_top_n, series, write};
 use crate::rowset::coalesce::coalesce;
 use crate::rowset::columns::{ids, positions};
-use crate::rowset::oversize;
 use crate::runtime::reencode::Reencoding;
 use crate::runtime::run::{Prepared, Run};
 use crate::runtime::{recursive, rounds};
-use crate::stream::{self, Rows, Views};
+use crate::stream::{self, Rows};
 use crate::worker::workers_for;
-
-/// None of these shares state with other queries.
-fn outputs_views(node: &Node) -> bool {
-    use Operator::*;
-    matches!(node.operator, Filter(_) | Project(_) | Join(_) | Prefilter(_) | ApplyFilter { .. })
-}
 
 impl Run {
     /// Opens `node`, which `gang` runs, for at most `width` workers. The phases before it must be over.
@@ -57,20 +48,7 @@ impl Run {
         Ok(workers.into_iter().enumerate().map(watch).collect())
     }
 
-    /// As [`Self::open`], for a reader that gathers only the columns that it needs.
-    pub fn open_views(self: &Arc<Self>, node: &Node, gang: Gang, width: usize) -> Result<Vec<Views>> {
-        let reencoding = Reencoding::of(&self.local, node);
-        let runs_itself = !self.is_skipped(node) && self.substitute_for(node).is_none();
-        if !(outputs_views(node) && runs_itself && matches!(reencoding, Reencoding::Off)) {
-            let view = |(worker, rows)| reencoding.view(rows, worker);
-            return Ok(self.open(node, gang, width)?.into_iter().enumerate().map(view).collect());
-        }
-        let meter = self.local.meter(node);
-        let watch = |views| meter.watch(stream::map(views, oversize::settle));
-        Ok(self.open_view_operator(node, gang, width)?.into_iter().map(watch).collect())
-    }
-
-    fn paced(&self, node: &Node, input: Vec<Views>) -> Vec<Views> {
+    fn paced(&self, node: &Node, input: Vec<Rows>) -> Vec<Rows> {
         let limits = self.paces.lock().remove(&node.id).unwrap_or_default();
         input
             .into_iter()
@@ -116,13 +94,8 @@ impl Run {
                 }
                 Ok(workers)
             }
-            Operator::Filter(_)
-            | Operator::Project(_)
-            | Operator::Join(_)
-            | Operator::Prefilter(_)
-            | Operator::ApplyFilter { .. } => {
-                Ok(self.open_view_operator(node, gang, width)?.into_iter().map(stream::gathered).collect())
-            }
+            Operator::Filter(predicate) => rowwise::filter(node, predicate, context, self.paced(node, input(0)?)),
+            Operator::Project(exprs) => rowwise::project(node, exprs, context, self.paced(node, input(0)?)),
             Operator::Limit { offset, limit } => {
                 let progress = limit::Progress::new(*offset, *limit);
                 let paced = limit.and_then(|_| limit::node_to_pace(node));
@@ -132,6 +105,32 @@ impl Run {
                 // Two workers would each ask for all the rows that the limit lacks.
                 let width = if paced.is_some() { 1 } else { width };
                 limit::limit(node, *offset, *limit, progress, self.open(&node.inputs[0], gang, width)?)
+            }
+            Operator::Join(_) => {
+                let Prepared::Join(built) = self.take_prepared(node)? else { unreachable!("a join is built") };
+                let probe = match built.stores_probe_side().then(|| self.open_messages(&node.inputs[0], gang, width)) {
+                    Some(Some(workers)) => workers.into_iter().map(ProbeInput::Messages).collect(),
+                    _ => input(0)?.into_iter().map(coalesce).map(ProbeInput::Rows).collect(),
+                };
+                if built.outputs_nothing()
+                    && !node.writes_when_read()
+                    && self.local.context.rules.try_fire(Rule::EmptyBuildShortCircuit)
+                {
+                    return Ok(vec![stream::nothing()]);
+                }
+                Ok(join::probe(built, probe))
+            }
+            Operator::Prefilter(_) | Operator::ApplyFilter { .. } => {
+                let workers = input(0)?;
+                if let Operator::ApplyFilter { id, key } = &node.operator
+                    && let Some(filter) = self.filters.lock().get(id).map(join::ReadyFilter::filter)
+                {
+                    return workers
+                        .into_iter()
+                        .map(|rows| join::apply_filter(node, key, &filter, context, rows))
+                        .collect();
+                }
+                Ok(rowwise::select(workers, &positions(&node.columns, &node.inputs[0].column_ids())?))
             }
             Operator::Aggregate { partial: true, .. } => {
                 let workers = input(0)?;
@@ -199,42 +198,6 @@ impl Run {
                 let spawner = (self.max_workers > 1).then_some(&self.local.tasks);
                 write::insert(node, write::Target::new(&self.local)?, &setup, spawner, input(0)?)
             }
-        }
-    }
-
-    fn open_view_operator(self: &Arc<Self>, node: &Node, gang: Gang, width: usize) -> Result<Vec<Views>> {
-        let input = || self.open_views(&node.inputs[0], gang, width);
-        let context = &self.local.context;
-        match &node.operator {
-            Operator::Filter(predicate) => rowwise::filter(node, predicate, context, self.paced(node, input()?)),
-            Operator::Project(exprs) => rowwise::project(node, exprs, context, self.paced(node, input()?)),
-            Operator::Join(_) => {
-                let Prepared::Join(built) = self.take_prepared(node)? else { unreachable!("a join is built") };
-                let probe = match built.stores_probe_side().then(|| self.open_messages(&node.inputs[0], gang, width)) {
-                    Some(Some(workers)) => workers.into_iter().map(ProbeInput::Messages).collect(),
-                    _ => input()?.into_iter().map(coalesce).map(ProbeInput::Views).collect(),
-                };
-                if built.outputs_nothing()
-                    && !node.writes_when_read()
-                    && self.local.context.rules.try_fire(Rule::EmptyBuildShortCircuit)
-                {
-                    return Ok(vec![stream::nothing()]);
-                }
-                Ok(join::probe(built, probe))
-            }
-            Operator::Prefilter(_) | Operator::ApplyFilter { .. } => {
-                let workers = input()?;
-                if let Operator::ApplyFilter { id, key } = &node.operator
-                    && let Some(filter) = self.filters.lock().get(id).map(join::ReadyFilter::filter)
-                {
-                    return workers
-                        .into_iter()
-                        .map(|rows| join::apply_filter(node, key, &filter, context, rows))
-                        .collect();
-                }
-                rowwise::project(node, &[], context, workers)
-            }
-            _ => unreachable!("the operator does not output views"),
         }
     }
 

@@ -3,8 +3,7 @@
 //! An operator usually meets only the forms that its usual inputs make, so a wrong assumption can hide for millions of
 //! test queries. Here every batch that leaves an operator is checked, and then rebuilt with the same rows in the same
 //! order, using each freedom that [`model::batch`] and [`model::dictionary`] allow. Writes, motions, spills and the
-//! client's results all take their rows from an operator, so they get these forms too. An operator that takes views
-//! gets them with columns that are [deferred](super::deferring) at random.
+//! client's results all take their rows from an operator, so they get these forms too.
 //!
 //! Batches are cut but never joined, because holding rows back would change when a LIMIT or a cursor stops a query.
 //! It is slow, and no broker accounts for its copies.
@@ -25,8 +24,7 @@ use plan::physical::{Node, NodeId};
 use rand::prelude::*;
 use rand::rngs::SmallRng;
 
-use crate::runtime::deferring::defer_at_random;
-use crate::stream::{self, Rows, Views};
+use crate::stream::{self, Rows};
 use crate::worker::site::SiteContext;
 
 /// A larger batch is only checked, so that the copies cannot take a process to its cap.
@@ -56,20 +54,6 @@ impl Reencoding {
             Self::On { types, seed } => reencode(rows, types.clone(), (seed, stream)),
         }
     }
-
-    /// Makes views of what [`Self::apply`] made, once a meter has taken out its empty batches.
-    pub fn view(&self, rows: Rows, stream: impl Hash) -> Views {
-        let Self::On { seed, .. } = self else { return stream::viewed(rows) };
-        let mut random = seeded((seed, stream, "views"));
-        stream::map(rows, move |batch| {
-            // A batch's few rows may be long, and a source has some of them twice.
-            if batch.flat_bytes() > BATCH_BYTES / 2 { Ok(batch.into()) } else { defer_at_random(&batch, &mut random) }
-        })
-    }
-}
-
-fn seeded(seed: impl Hash) -> SmallRng {
-    SmallRng::seed_from_u64(foldhash::quality::FixedState::default().hash_one(seed))
 }
 
 fn reencode(mut input: Rows, types: Vec<Type>, seed: impl Hash) -> Rows {
@@ -158,7 +142,7 @@ struct ColumnState {
 
 impl Reencoder {
     fn new(columns: usize, seed: impl Hash) -> Self {
-        let mut random = seeded(seed);
+        let mut random = SmallRng::seed_from_u64(foldhash::quality::FixedState::default().hash_one(seed));
         let column = |_| {
             let lasting_form = TEXT_FORMS.choose(&mut random).copied().filter(|_| random.random());
             ColumnState { lasting_form, shared: None }

@@ -30,7 +30,7 @@ impl Run {
         };
         let Some(top_n) = scan.keep_first(*limit, output, *descending, *nulls_first)? else { return Ok(workers) };
         let key = position(key.id, &sort.inputs[0].column_ids())?;
-        let worker = |rows: Rows| {
+        let worker = |rows| {
             let top_n = top_n.clone();
             stream::map(rows, move |batch| {
                 top_n.observe(batch.column(key));

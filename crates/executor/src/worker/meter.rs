@@ -17,8 +17,7 @@ use model::Result;
 use plan::physical::{NodeId, NodeMetrics};
 
 use crate::rowset::oversize;
-use crate::rowset::piece::Piece;
-use crate::stream::{Messages, Pieces};
+use crate::stream::{Messages, Rows};
 use crate::worker::key_sample::KeySample;
 use crate::worker::scheduler::slice_is_over;
 
@@ -135,11 +134,11 @@ impl Meter {
 
     /// Wraps one worker's output of this node. What the node holds is freed as soon as its rows end.
     /// The memory guard may unwind the node at any allocation, unless its rows are [`crate::stream::sharing_state`].
-    pub fn watch<T: Piece>(self: &Arc<Self>, rows: Pieces<T>) -> Pieces<T> {
+    pub fn watch(self: &Arc<Self>, rows: Rows) -> Rows {
         self.streams_opened.fetch_add(1, Relaxed);
         let meter = self.clone();
         let mut rows = Some(rows);
-        let mut pieces: Vec<T> = Vec::new();
+        let mut pieces = Vec::new();
         let mut waits = Waits::default();
         let next = move |context: &mut std::task::Context<'_>| {
             while let Some(input) = &mut rows {

@@ -1,7 +1,6 @@
 //! A coordinator and three segments in one process, with tables in memory.
 
 use std::collections::BTreeMap;
-use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
@@ -28,11 +27,6 @@ pub const ROOMY: Tuning = Tuning {
     reports_observations: false,
 };
 pub const CRAMPED: Tuning = Tuning { force_spill: true, motion_buffer_bytes: 1, ..ROOMY };
-
-/// Gives every operator its input in random forms.
-pub fn reencoded(seed: u64) -> Tuning {
-    Tuning { reencode: NonZeroU32::new(seed as u32 + 1), ..ROOMY }
-}
 
 pub struct Cluster {
     /// The coordinator is last.

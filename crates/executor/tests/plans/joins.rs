@@ -8,7 +8,7 @@ use plan::physical::{Gang, Join, JoinKey, JoinKind, Node, Operator, Routing, Tab
 use rand::prelude::*;
 
 use crate::build::*;
-use crate::cluster::{CRAMPED, Cluster, ROOMY, reencoded};
+use crate::cluster::{CRAMPED, Cluster, ROOMY};
 
 /// Each side's rows are an id, a number for the residual, some text, and then the keys.
 const KEYS_START: usize = 3;
@@ -180,7 +180,7 @@ async fn every_kind_agrees_with_nested_loops_in_memory_and_spilled() {
     let cluster = Cluster::start().await;
     for (seed, kind) in (0..1500).zip(kinds().into_iter().cycle()) {
         let case = Case::random(&mut StdRng::seed_from_u64(seed), kind);
-        for tuning in [ROOMY, CRAMPED, reencoded(seed)] {
+        for tuning in [ROOMY, CRAMPED] {
             case.check(&cluster, tuning, &format!("seed {seed}")).await;
         }
     }
@@ -233,7 +233,7 @@ async fn every_kind_agrees_with_nested_loops_on_one_key_or_another() {
     let cluster = Cluster::start().await;
     for (seed, kind) in (0..600).zip(kinds().into_iter().cycle()) {
         let case = Case { is_on_any_key: true, ..Case::random(&mut StdRng::seed_from_u64(seed), kind) };
-        for tuning in [ROOMY, CRAMPED, reencoded(seed)].into_iter().filter(|_| case.keys.len() > 1) {
+        for tuning in [ROOMY, CRAMPED].into_iter().filter(|_| case.keys.len() > 1) {
             case.check(&cluster, tuning, &format!("seed {seed}")).await;
         }
     }

@@ -7,5 +7,4 @@ mod joins;
 mod motions;
 mod partitions;
 mod sources;
-mod views;
 mod writes;

@@ -16,7 +16,6 @@ use plan::lookup::Sides;
 use plan::physical::{Join, JoinKey, JoinKind, Node, Operator};
 use spill::{SpillFile, Spills};
 
-use super::Output;
 use super::partitions::{Partitions, Splitter, fan_out};
 use super::probe::Prober;
 use super::spec::{JoinSpec, Side};
@@ -24,7 +23,7 @@ use super::spill::{PartitionedJoin, TABLE_BYTES_PER_FLAT_BYTE};
 use super::table::BuildRows;
 use crate::operators::rowwise::keep;
 use crate::rowset::partition_store::{PartitionBatches, PartitionRows};
-use crate::stream::{self, Views};
+use crate::stream::{self, Output, Rows};
 
 /// The ids of the columns that are made up here begin with this one, far above any plan's.
 const MARK: Column = Column { id: ColumnId(u32::MAX / 2), ty: Type::Bool };
@@ -135,7 +134,7 @@ impl ArrangedJoin {
         for (number, arm) in arms.iter().enumerate() {
             let spec = self.spec(JoinKind::Mark(MARK), arm, self.residual.clone(), &outputs)?;
             let rows = unmatched.take().map_or_else(|| probe.batches(), |file| Box::new(file.reader()));
-            let mut marked = stream::gathered(hash_join(spec, rows, build.clone(), memory.clone()));
+            let mut marked = hash_join(spec, rows, build.clone(), memory.clone());
             let mut later = (number + 1 < arms.len()).then(|| memory.spill()).transpose()?;
             while let Some(batch) = marked.try_next().await? {
                 if let Some((marks, columns)) = batch.columns().split_last().filter(|_| batch.rows() > 0) {
@@ -146,7 +145,7 @@ impl ArrangedJoin {
                         rows = keep(rows, marks)?;
                         marks = BooleanBuffer::new_set(rows.rows());
                     }
-                    judge.probe(&rows.into(), Some(&marks), true, output).await?;
+                    judge.probe(&rows, Some(&marks), true, output).await?;
                 }
                 output.still_working().await;
             }
@@ -166,8 +165,8 @@ fn equality(key: JoinKey) -> Expr {
     Expr::Compare(op, Box::new(key.probe), Box::new(key.build))
 }
 
-fn hash_join(spec: JoinSpec, probe: PartitionBatches, build: PartitionRows, memory: Account) -> Views {
-    stream::generate(|output: Output| async move {
+fn hash_join(spec: JoinSpec, probe: PartitionBatches, build: PartitionRows, memory: Account) -> Rows {
+    stream::generate(|output| async move {
         let count = fan_out(build.flat_bytes() as usize * TABLE_BYTES_PER_FLAT_BYTE);
         let join = PartitionedJoin::new(Partitions::new(count, 1, &memory), &memory);
         let sides = [

@@ -11,7 +11,6 @@ use arrow::buffer::{NullBuffer, ScalarBuffer};
 use model::batch::{concat, flat_bytes};
 use model::copying::{look_up, take, take_nulls};
 use model::dictionary::{DictionaryValues, TextDictionary};
-use model::view::{Gather, Source};
 use model::vocabulary::{MAX_WORDS, Vocabulary};
 use model::{Layout, Result};
 
@@ -182,18 +181,8 @@ impl BuildColumn {
         })
     }
 
-    /// The most bytes that are written to gather one row. Text leaves as keys.
-    pub fn gathered_width(&self) -> usize {
-        match self {
-            Self::Plain(values) => Source::width_of(values),
-            Self::Text { .. } | Self::Narrow { meaning: Meaning::Text(_), .. } => size_of::<u32>(),
-            Self::Narrow { meaning: Meaning::Above(..), .. } => size_of::<i64>(),
-        }
-    }
-}
-
-impl Gather for BuildColumn {
-    fn gather(&self, rows: &UInt32Array) -> Result<ArrayRef> {
+    /// The values at these rows. A NULL row gives NULL, but must still hold a valid position.
+    pub fn gather(&self, rows: &UInt32Array) -> Result<ArrayRef> {
         match self {
             Self::Text { array, values } => {
                 let keys = UInt32Array::new(rows.values().clone(), take_nulls(array.nulls(), rows));

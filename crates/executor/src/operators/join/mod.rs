@@ -42,7 +42,7 @@ use std::sync::atomic::AtomicU64;
 
 use futures::TryStreamExt;
 use memory::Account;
-use model::{BatchView, Result};
+use model::{Batch, Result};
 
 pub use self::agreement::is_true_everywhere;
 use self::barrier::Ticket;
@@ -56,10 +56,7 @@ use self::probe::Prober;
 use self::spec::JoinSpec;
 use self::spill::PartitionedJoin;
 use self::table::Table;
-use crate::rowset::oversize;
-use crate::stream::{self, Messages, Views};
-
-type Output = stream::Output<BatchView>;
+use crate::stream::{self, Messages, Output, Rows};
 
 /// What a join needs in order to finish by spilling: a buffer to partition through, and a chunk of its build side.
 pub const MINIMUM_BYTES: usize = partitions::BUFFER_BYTES + spill::CHUNK_BYTES;
@@ -122,18 +119,18 @@ impl Built {
 
 /// One worker's part of the probe side.
 pub enum ProbeInput {
-    Views(Views),
+    Rows(Rows),
     /// Only for a join that [`Built::stores_probe_side`].
     Messages(Messages),
 }
 
-pub fn probe(built: Arc<Built>, input: Vec<ProbeInput>) -> Vec<Views> {
+pub fn probe(built: Arc<Built>, input: Vec<ProbeInput>) -> Vec<Rows> {
     let tickets = barrier::tickets(input.len());
     let worker = |(number, (input, mut ticket)): (usize, (ProbeInput, Ticket))| {
         let built = built.clone();
-        stream::generate(move |output: Output| async move {
+        stream::generate(move |output| async move {
             match input {
-                ProbeInput::Views(rows) => probe_resident(&built, rows, &output).await?,
+                ProbeInput::Rows(rows) => probe_resident(&built, rows, &output).await?,
                 ProbeInput::Messages(messages) => store_messages(&built, messages).await?,
             }
             let is_last = ticket.arrive();
@@ -156,9 +153,9 @@ pub fn probe(built: Arc<Built>, input: Vec<ProbeInput>) -> Vec<Views> {
     input.into_iter().zip(tickets).enumerate().map(worker).collect()
 }
 
-async fn probe_resident(built: &Built, mut rows: Views, output: &Output) -> Result<()> {
+async fn probe_resident(built: &Built, mut rows: Rows, output: &Output) -> Result<()> {
     let mut prober = Prober::new(&built.spec, &built.table, &built.memory);
-    let mut probe = async |view: BatchView| prober.probe(&view, None, true, output).await;
+    let mut probe = async |batch: Batch| prober.probe(&batch, None, true, output).await;
     let mut pending = Vec::new();
     let Some(spilled) = &built.spilled else {
         while let Some(batch) = next_arranged(built, &mut rows, &mut pending).await? {
@@ -168,13 +165,13 @@ async fn probe_resident(built: &Built, mut rows: Views, output: &Output) -> Resu
     };
     let mut splitter = Splitter::new(spilled.partitions.probe.clone(), &built.memory)?;
     loop {
-        let next = next_arranged(built, &mut rows, &mut pending).await?.map(|view| view.gather()).transpose()?;
+        let next = next_arranged(built, &mut rows, &mut pending).await?;
         if let Some(batch) = &next {
             splitter.push(&built.spec.probe, batch, spilled.resident)?;
         }
         if next.is_none() || splitter.is_full() {
             for batch in splitter.flush(spilled.resident)? {
-                probe(batch.into()).await?;
+                probe(batch).await?;
             }
         }
         if next.is_none() {
@@ -204,9 +201,9 @@ async fn store_messages(built: &Built, mut messages: Messages) -> Result<()> {
     splitter.flush(0).map(drop)
 }
 
-async fn next_arranged(built: &Built, rows: &mut Views, pending: &mut Vec<BatchView>) -> Result<Option<BatchView>> {
+async fn next_arranged(built: &Built, rows: &mut Rows, pending: &mut Vec<Batch>) -> Result<Option<Batch>> {
     if pending.is_empty() {
         pending.extend(rows.try_next().await?);
     }
-    oversize::apply_to_next(pending, |view| built.spec.probe.arrange(view))
+    built.spec.probe.arrange_next(pending)
 }

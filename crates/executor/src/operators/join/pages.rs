@@ -14,12 +14,12 @@ use model::batch::BATCH_ROWS;
 use model::{Batch, Result};
 use spill::{SpillBlocks, Spills};
 
-use super::Output;
 use super::partitions::{Partitions, Splitter};
 use super::spec::{JoinSpec, Side};
 use crate::operators::sort::Sorter;
 use crate::rowset::key::hash_comparable_keys;
 use crate::rowset::partition_store::PartitionRows;
+use crate::stream::Output;
 
 /// Few enough that most buckets lie within one page.
 const BUCKET_ROWS: u64 = 128;

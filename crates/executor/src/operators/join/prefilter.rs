@@ -4,29 +4,29 @@ use std::sync::Arc;
 
 use arrow::array::ArrayRef;
 use columnar::{FilterTrial, KeyFilter, composite_key};
-use expr::{Context, Expr};
+use expr::{Context, Evaluator, Expr};
 use futures::TryStreamExt;
-use model::{Batch, BatchView, Result, Type};
+use model::{Batch, Result, Type};
 use plan::physical::{Node, Prefilter};
 
 use super::filters::{FilterCollector, FilterWriter};
 use super::gatherer::empty_key_filter;
 use crate::operator::Writer;
+use crate::operators::rowwise::keep;
 use crate::rowset::columns::positions;
 use crate::rowset::oversize::{self, BatchSizeCheck};
-use crate::rowset::reads::ViewEvaluator;
-use crate::stream::{self, Views};
+use crate::stream::{self, Rows};
 
 /// Computes what stands for a row's key in a filter.
-struct FilterKey(Vec<ViewEvaluator>);
+struct FilterKey(Vec<Evaluator>);
 
 impl FilterKey {
     fn new<'a>(parts: impl Iterator<Item = &'a Expr>, input: &Node, context: &Context) -> Result<Self> {
         let available = input.column_ids();
-        parts.map(|part| ViewEvaluator::new(part, &available, context)).collect::<Result<_>>().map(Self)
+        parts.map(|part| Evaluator::new(part, &available, context)).collect::<Result<_>>().map(Self)
     }
 
-    fn evaluate(&self, batch: &BatchView) -> Result<ArrayRef> {
+    fn evaluate(&self, batch: &Batch) -> Result<ArrayRef> {
         let mut size_check = BatchSizeCheck::default();
         let mut parts = self.0.iter().map(|part| size_check.add(part.evaluate(batch)?)).collect::<Result<Vec<_>>>()?;
         Ok(if parts.len() == 1 { parts.remove(0) } else { Arc::new(composite_key(&parts)) })
@@ -51,7 +51,7 @@ impl PrefilterWriter {
 
 impl Writer for PrefilterWriter {
     fn push(&mut self, batch: Batch) -> Result<()> {
-        let mut pending = vec![BatchView::from(batch)];
+        let mut pending = vec![batch];
         while let Some(keys) = oversize::apply_to_next(&mut pending, |piece| self.key.evaluate(piece))? {
             self.filter.insert(&keys)?;
         }
@@ -69,12 +69,12 @@ pub fn apply_filter(
     key: &[Expr],
     filter: &Arc<KeyFilter>,
     context: &Context,
-    mut rows: Views,
-) -> Result<Views> {
+    mut rows: Rows,
+) -> Result<Rows> {
     let key = FilterKey::new(key.iter(), &node.inputs[0], context)?;
     let outputs = positions(&node.columns, &node.inputs[0].column_ids())?;
     let filter = filter.clone();
-    Ok(stream::generate(|output: stream::Output<BatchView>| async move {
+    Ok(stream::generate(|output| async move {
         let mut trial = FilterTrial::default();
         let mut pending = Vec::new();
         while let Some(batch) = rows.try_next().await? {
@@ -83,15 +83,14 @@ pub fn apply_filter(
                 continue;
             }
             if trial.rests() {
-                output.emit(batch.project(outputs.iter().copied())).await;
+                output.emit(batch.project(&outputs)).await;
                 continue;
             }
             pending.push(batch);
-            let select =
-                |piece: &BatchView| Ok((piece.project(outputs.iter().copied()), filter.select(&key.evaluate(piece)?)));
+            let select = |piece: &Batch| Ok((piece.project(&outputs), filter.select(&key.evaluate(piece)?)));
             while let Some((piece, passed)) = oversize::apply_to_next(&mut pending, select)? {
                 trial.record(&filter, piece.rows(), passed.count_set_bits());
-                output.emit(piece.filter(&passed)).await;
+                output.emit(keep(piece, passed)?).await;
             }
         }
         Ok(())

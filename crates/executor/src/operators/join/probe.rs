@@ -1,8 +1,7 @@
 //! Joins batches of the probe side to a table.
 //!
-//! A batch's keys are looked up together. That gives candidate pairs, which the residual thins to matches. The
-//! output refers to the matches' rows on both sides, so a join to a unique key gathers only its keys and what its residual reads.
-//! A join to several rows for each key gathers its probe rows first, to measure them and to read them once.
+//! A batch's keys are looked up together. That gives candidate pairs, which the residual thins to matches. If keys
+//! are unique and every row matches, as in most joins to a dimension, the probe side's columns pass on untouched.
 //!
 //! Invariant: however many matches a row has, and however wide they are, no step handles more than a batch of them.
 
@@ -16,21 +15,22 @@ use arrow::buffer::{BooleanBuffer, NullBuffer};
 use expr::Evaluator;
 use memory::Account;
 use model::batch::{BATCH_BYTES, BATCH_ROWS};
+use model::copying::take;
 use model::copying::{look_up, positions_of};
 use model::masks::mask_of;
-use model::view::{ColumnView, Selection};
-use model::{Batch, BatchView, Layout, Result, Rule, SqlError, SqlState};
+use model::{Batch, Result, Rule, SqlError, SqlState};
 use plan::physical::JoinKind;
 
-use super::Output;
 use super::band::Bounds;
 use super::disjunction::{ArmLookups, without_repeats};
 use super::keys::NONE;
 use super::pairs::{Candidates, Pairs, Unmatched};
 use super::spec::{JoinOutput, JoinSpec};
 use super::table::{Members, Table};
+use crate::operators::rowwise::keep;
 use crate::rowset::block::Widths;
 use crate::rowset::block::widest_value;
+use crate::stream::Output;
 
 /// The loop for each row is no worse once groups are larger than this.
 const LOCKSTEP_ROUNDS: usize = 4;
@@ -68,7 +68,7 @@ impl<'a> Prober<'a> {
     /// chunks, and only in the last is it known which rows have no match at all.
     pub async fn probe(
         &mut self,
-        batch: &BatchView,
+        batch: &Batch,
         earlier: Option<&BooleanBuffer>,
         is_last_chunk: bool,
         output: &Output,
@@ -83,20 +83,20 @@ impl<'a> Prober<'a> {
             return Ok(());
         }
         let mut groups = Vec::with_capacity(batch.rows());
-        self.table.find(self.spec, &self.spec.probe.gather_keys(batch)?, batch.rows(), &mut self.codes, &mut groups);
+        self.table.find(self.spec, batch, &mut self.codes, &mut groups);
         if self.spec.tracks_probe_rows() {
             self.matched.clear();
             self.matched.extend(earlier.into_iter().flatten());
             self.matched.resize(batch.rows(), false);
         }
         self.residual = self.spec.residual.as_ref();
-        let members = if self.look_up_in_band(batch, &mut groups)? { &Members::Identity } else { &self.table.members };
+        let members = if self.look_up_in_band(batch, &mut groups) { &Members::Identity } else { &self.table.members };
         match members {
             _ if self.spec.needs_only_keys() => {
                 self.matched.iter_mut().zip(groups).for_each(|(matched, group)| *matched |= group != NONE);
             }
             _ if let (Some(disjunction), Some(indexes)) = (&self.spec.disjunction, &self.table.arms)
-                && let Some(arms) = disjunction.find(indexes, &self.gather_payload(batch)?, &groups) =>
+                && let Some(arms) = disjunction.find(indexes, &self.spec.probe.payload_of(batch), &groups) =>
             {
                 self.spec.rules.record(Rule::DisjunctiveJoin);
                 self.tried.groups = groups;
@@ -122,27 +122,27 @@ impl<'a> Prober<'a> {
             }
         }
         if is_last_chunk && self.spec.tracks_probe_rows() {
-            output.emit(self.verdicts(batch)).await;
+            output.emit(self.verdicts(batch)?).await;
         }
         Ok(())
     }
 
     /// Replaces each row's group by the one member that it could match, if the band leaves no row more than one.
-    fn look_up_in_band(&mut self, batch: &BatchView, groups: &mut [u32]) -> Result<bool> {
+    fn look_up_in_band(&mut self, batch: &Batch, groups: &mut [u32]) -> bool {
         let Table { members: Members::Many { starts, rows }, bounds: Some(bounds), arms: None, .. } = self.table else {
-            return Ok(false);
+            return false;
         };
-        let Some(band) = self.spec.band.as_ref().filter(|_| self.may_look_up) else { return Ok(false) };
-        let positions = band.locate(&self.gather_payload(batch)?, bounds);
+        let Some(band) = self.spec.band.as_ref().filter(|_| self.may_look_up) else { return false };
+        let positions = band.locate(&self.spec.probe.payload_of(batch), bounds);
         let Some(positions) = positions.filter(|positions| bounds.are_disjoint_for(positions)) else {
             self.may_look_up = false;
-            return Ok(false);
+            return false;
         };
         self.spec.rules.record(Rule::BandJoin);
         self.spec.rules.record(Rule::DisjointBandLookup);
         bounds.look_up(&positions, starts, rows, groups);
         self.residual.take_if(|_| band.decides(&positions, bounds));
-        Ok(true)
+        true
     }
 
     pub fn matched(&self) -> BooleanBuffer {
@@ -157,7 +157,7 @@ impl<'a> Prober<'a> {
             && !matches!(self.table.members, Members::Many { .. })
     }
 
-    fn can_pad_in_place(&self, batch: &BatchView) -> bool {
+    fn can_pad_in_place(&self, batch: &Batch) -> bool {
         matches!(self.spec.kind, JoinKind::Left | JoinKind::Single)
             && self.residual.is_none()
             && !self.table.is_empty()
@@ -165,7 +165,7 @@ impl<'a> Prober<'a> {
     }
 
     /// A left join in which each row has one partner or [`NONE`]: its own columns pass on untouched.
-    fn pad_in_place(&self, batch: &BatchView, mut partners: Vec<u32>) -> Result<BatchView> {
+    fn pad_in_place(&self, batch: &Batch, mut partners: Vec<u32>) -> Result<Batch> {
         let has_partner = NullBuffer::new(BooleanBuffer::collect_bool(partners.len(), |row| partners[row] != NONE));
         partners.iter_mut().for_each(|partner| *partner = if *partner == NONE { 0 } else { *partner });
         let build = UInt32Array::new(partners.into(), (has_partner.null_count() > 0).then_some(has_partner));
@@ -175,7 +175,7 @@ impl<'a> Prober<'a> {
     /// Pairs each row with all the members of its group.
     async fn expand(
         &mut self,
-        batch: &BatchView,
+        batch: &Batch,
         groups: &[u32],
         (starts, members): (&[u32], &[u32]),
         bounds: Option<&Bounds>,
@@ -197,10 +197,10 @@ impl<'a> Prober<'a> {
         if let Some(condition) = &self.spec.probe_condition
             && spans.iter().any(|(_, span)| span.len() > 1)
         {
-            let may_match = condition.may_match(&self.gather_payload(batch)?);
+            let may_match = condition.may_match(&self.spec.probe.payload_of(batch));
             spans.retain(|(row, _)| may_match.value(*row as usize));
         }
-        let payload = self.gather_payload(batch)?;
+        let payload = self.spec.probe.payload_of(batch);
         let band = self.spec.band.as_ref().zip(bounds);
         let Some((bounds, positions)) = band.and_then(|(band, it)| Some((it, band.locate(&payload, it)?))) else {
             return self.pair(batch, spans, None, members, output).await;
@@ -224,13 +224,13 @@ impl<'a> Prober<'a> {
     /// Pairs each row with a span of the members. `whole` has the spans as they were before a band narrowed them.
     async fn pair(
         &mut self,
-        batch: &BatchView,
+        batch: &Batch,
         mut spans: Vec<(u32, Range<usize>)>,
         whole: Option<&[(u32, Range<usize>)]>,
         members: &[u32],
         output: &Output,
     ) -> Result<()> {
-        let widest_probe_row = self.gather_payload(batch)?.columns().iter().map(|column| widest_value(column)).sum();
+        let widest_probe_row = self.payload(batch).iter().map(|column| widest_value(column)).sum();
         let mut candidates = Candidates::default();
         if self.settles_build_rows() {
             let mut open = Vec::new();
@@ -279,22 +279,22 @@ impl<'a> Prober<'a> {
         Ok(())
     }
 
-    fn gather_payload(&self, batch: &BatchView) -> Result<Batch> {
-        batch.gather_columns(0..self.spec.probe.payload_columns())
+    fn payload<'b>(&self, batch: &'b Batch) -> &'b [ArrayRef] {
+        &batch.columns()[..self.spec.probe.payload_columns()]
     }
 
     /// Handles candidates, in as many steps as their width calls for. `widest_probe_row` is 0 if no row repeats.
-    async fn offer(&mut self, batch: &BatchView, pairs: Pairs, widest_probe_row: usize, output: &Output) -> Result<()> {
+    async fn offer(&mut self, batch: &Batch, pairs: Pairs, widest_probe_row: usize, output: &Output) -> Result<()> {
         let table = self.table;
         let pairs = match &table.arms {
             Some(indexes) if !self.tried.groups.is_empty() => without_repeats(pairs, indexes, &self.tried),
             _ => pairs,
         };
-        // Rows that do not repeat already fit in a batch.
-        let repeated = if widest_probe_row == 0 { Vec::new() } else { self.gather_payload(batch)?.into_columns() };
-        let probe_widths = LazyCell::new(|| Widths::of(&repeated));
+        let payload = self.payload(batch);
         let mut done = 0;
         let mut most = usize::MAX;
+        // Rows that do not repeat already fit in a batch.
+        let probe_widths = LazyCell::new(|| Widths::of(if widest_probe_row == 0 { &[] } else { payload }));
         while done < pairs.build.len() {
             let pair_bytes = |pair: usize| {
                 probe_widths.row(pairs.probe_row(pair) as usize) + table.row_bytes(pairs.build.value(pair))
@@ -319,9 +319,9 @@ impl<'a> Prober<'a> {
         Ok(())
     }
 
-    fn matches(&self, batch: &BatchView, pairs: Pairs) -> Result<Pairs> {
+    fn matches(&self, batch: &Batch, pairs: Pairs) -> Result<Pairs> {
         let Some((residual, sources)) = self.residual else { return Ok(pairs) };
-        let holds = residual.select(&self.assemble(sources, batch, &pairs)?.gather()?)?;
+        let holds = residual.select(&self.assemble(sources, batch, &pairs)?)?;
         let count = holds.count_set_bits();
         if count == holds.len() {
             return Ok(pairs);
@@ -357,45 +357,32 @@ impl<'a> Prober<'a> {
         Ok(())
     }
 
-    fn assemble(&self, sources: &[JoinOutput], batch: &BatchView, pairs: &Pairs) -> Result<BatchView> {
-        let wanted =
-            sources.iter().filter_map(|source| if let JoinOutput::Probe(at) = source { Some(*at) } else { None });
-        let probe = match &pairs.probe {
-            Some(rows) => batch.project(wanted).select(&Selection::new(rows.clone())),
-            None => batch.project(wanted),
+    fn assemble(&self, sources: &[JoinOutput], batch: &Batch, pairs: &Pairs) -> Result<Batch> {
+        let column = |source: &JoinOutput| match (*source, &pairs.probe) {
+            (JoinOutput::Probe(position), None) => Ok(batch.column(position).clone()),
+            (JoinOutput::Probe(position), Some(rows)) => take(batch.column(position), rows),
+            (JoinOutput::Build(position), _) => self.table.columns[position].gather(&pairs.build),
+            (JoinOutput::Mark, _) => Err(SqlError::internal("a mark is not a column of a pair")),
         };
-        let mut probe_columns = probe.columns().iter().cloned();
-        let build = Selection::new(pairs.build.clone());
-        let column = |source: &JoinOutput| match *source {
-            JoinOutput::Probe(_) => Ok(probe_columns.next().expect("each wanted column was selected")),
-            JoinOutput::Build(position) => {
-                Ok(ColumnView::deferred(self.table.sources[position].clone(), build.clone()))
-            }
-            JoinOutput::Mark => Err(SqlError::internal("a mark is not a column of a pair")),
-        };
-        Ok(BatchView::new(sources.iter().map(column).collect::<Result<_>>()?, pairs.build.len()))
+        Ok(Batch::new(sources.iter().map(column).collect::<Result<_>>()?, pairs.build.len()))
     }
 
     /// The probe rows that are output by themselves, now that it is known which have matched.
-    fn verdicts(&self, batch: &BatchView) -> BatchView {
+    fn verdicts(&self, batch: &Batch) -> Result<Batch> {
         let matched = self.matched();
-        let payload = batch.project(0..self.spec.probe.payload_columns());
+        let payload = self.spec.probe.payload_of(batch);
         let kept = match self.spec.kind {
             JoinKind::Mark(_) => payload,
-            JoinKind::LeftSemi => payload.filter(&matched),
-            _ => payload.filter(&!&matched),
+            JoinKind::LeftSemi => keep(payload, matched.clone())?,
+            _ => keep(payload, !&matched)?,
         };
         let column = |source: &JoinOutput| match *source {
             JoinOutput::Probe(position) => kept.column(position).clone(),
-            JoinOutput::Build(position) => nulls(self.spec.build.layouts[position], kept.rows()),
-            JoinOutput::Mark => (Arc::new(BooleanArray::new(matched.clone(), None)) as ArrayRef).into(),
+            JoinOutput::Build(position) => new_null_array(&self.spec.build.layouts[position].data_type(), kept.rows()),
+            JoinOutput::Mark => Arc::new(BooleanArray::new(matched.clone(), None)),
         };
-        BatchView::new(self.spec.outputs.iter().map(column).collect(), kept.rows())
+        Ok(Batch::new(self.spec.outputs.iter().map(column).collect(), kept.rows()))
     }
-}
-
-fn nulls(layout: Layout, rows: usize) -> ColumnView {
-    new_null_array(&layout.data_type(), rows).into()
 }
 
 /// The rows that have a group, or `None` if all have, and those groups.
@@ -430,13 +417,13 @@ pub async fn emit_build_rows(spec: &JoinSpec, table: &Table, output: &Output) ->
         let mut done = 0;
         while done < rows.len() {
             let count = fitting(done..rows.len(), table.widest_row, |i| table.row_bytes(rows.value(i)));
-            let selection = Selection::new(rows.slice(done, count));
             let column = |source: &JoinOutput| match *source {
-                JoinOutput::Build(position) => ColumnView::deferred(table.sources[position].clone(), selection.clone()),
-                JoinOutput::Probe(position) => nulls(spec.probe.layouts[position], count),
+                JoinOutput::Build(position) => table.columns[position].gather(&rows.slice(done, count)),
+                JoinOutput::Probe(position) => Ok(new_null_array(&spec.probe.layouts[position].data_type(), count)),
                 JoinOutput::Mark => unreachable!("a mark join outputs no build rows"),
             };
-            output.emit(BatchView::new(spec.outputs.iter().map(column).collect(), count)).await;
+            let batch = Batch::new(spec.outputs.iter().map(column).collect::<Result<_>>()?, count);
+            output.emit(batch).await;
             done += count;
         }
     }

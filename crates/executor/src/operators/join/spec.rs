@@ -5,8 +5,7 @@ use std::sync::atomic::AtomicBool;
 use arrow::array::ArrayRef;
 use expr::{Column, ColumnId, Context, Evaluator, Expr, Hazard};
 use model::batch::comparable;
-use model::view::ColumnView;
-use model::{Batch, BatchView, Layout, Result, Rule, Rules, Type};
+use model::{Batch, Layout, Result, Rule, Rules, Type};
 use packing::NarrowBatch;
 use plan::physical::{Join, JoinKind, Node};
 
@@ -16,9 +15,7 @@ use super::disjunction::Disjunction;
 use super::one_sided::OneSidedCondition;
 use crate::rowset::columns::{ids, position};
 use crate::rowset::oversize::{self, BatchSizeCheck};
-use crate::rowset::piece::Piece;
 use crate::rowset::placement::PARTITIONS;
-use crate::rowset::reads::ViewEvaluator;
 
 pub struct JoinSpec {
     pub kind: JoinKind,
@@ -59,7 +56,7 @@ pub enum JoinOutput {
 pub struct Side {
     /// Positions in the input.
     payload: Vec<usize>,
-    other_keys: Vec<ViewEvaluator>,
+    other_keys: Vec<Evaluator>,
     /// Positions in an arranged batch.
     pub keys: Vec<usize>,
     pub layouts: Vec<Layout>,
@@ -176,7 +173,7 @@ impl Side {
             let held = key.as_column().and_then(|key| payload.iter().position(|column| column.id == key.id));
             side.keys.push(held.unwrap_or(side.layouts.len()));
             if held.is_none() {
-                side.other_keys.push(ViewEvaluator::new(key, &available, context)?);
+                side.other_keys.push(Evaluator::new(key, &available, context)?);
                 side.layouts.push(key.ty().layout());
                 side.columns.push(Column { id: ColumnId(u32::MAX - side.other_keys.len() as u32), ty: key.ty() });
                 input_positions.push(key.as_column().and_then(|key| available.iter().position(|id| *id == key.id)));
@@ -202,15 +199,12 @@ impl Side {
 
     /// Arranges as many of the first rows that are `pending`, a stack, as make a batch.
     pub fn arrange_next(&self, pending: &mut Vec<Batch>) -> Result<Option<Batch>> {
-        oversize::apply_to_next(pending, |input| self.arrange(&input.clone().into())?.into_batch())
-    }
-
-    /// Gathers only what the keys that are not among the payload read. Fails with 53200 if those are too large for one batch.
-    pub fn arrange(&self, input: &BatchView) -> Result<BatchView> {
-        let mut size_check = BatchSizeCheck::default();
-        let payload = self.payload.iter().map(|&position| Ok(input.column(position).clone()));
-        let keys = self.other_keys.iter().map(|key| size_check.add(key.evaluate(input)?).map(ColumnView::from));
-        Ok(BatchView::new(payload.chain(keys).collect::<Result<_>>()?, input.rows()))
+        oversize::apply_to_next(pending, |input| {
+            let mut size_check = BatchSizeCheck::default();
+            let payload = self.payload.iter().map(|&position| Ok(input.column(position).clone()));
+            let columns = payload.chain(self.other_keys.iter().map(|key| size_check.add(key.evaluate(input)?)));
+            Ok(Batch::new(columns.collect::<Result<_>>()?, input.rows()))
+        })
     }
 
     /// Arranges a message of a partitioned motion without opening it, if it is sorted and no key has to be computed.
@@ -222,10 +216,5 @@ impl Side {
     /// The keys of an arranged batch, ready to be hashed and equated.
     pub fn keys_of(&self, batch: &Batch) -> Vec<ArrayRef> {
         self.keys.iter().map(|&key| comparable(batch.column(key))).collect()
-    }
-
-    /// The same for an arranged view, of which nothing else is gathered.
-    pub fn gather_keys(&self, view: &BatchView) -> Result<Vec<ArrayRef>> {
-        self.keys.iter().map(|&key| view.column(key).gather().map(comparable)).collect()
     }
 }

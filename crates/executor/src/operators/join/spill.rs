@@ -21,7 +21,6 @@ use parking_lot::Mutex;
 use plan::lookup::Side;
 use spill::{SpillFile, SpillWriter, Spills};
 
-use super::Output;
 use super::band::Band;
 use super::pages::KeptPartitions;
 use super::partitions::{Partitions, Splitter, fan_out};
@@ -32,6 +31,7 @@ use super::table::{BuildRows, Table};
 use crate::rowset::key::hash_comparable_keys;
 use crate::rowset::partition_store::PartitionRows;
 use crate::rowset::spool::compact;
+use crate::stream::Output;
 
 /// A chunk of the build side is at least this large, whether or not the broker has it to lend.
 pub const CHUNK_BYTES: usize = 256 << 10;
@@ -188,7 +188,7 @@ impl Joiner<'_> {
                 let batch = batch?;
                 let before = earlier_marks.next().transpose()?;
                 let before = before.as_ref().map(|marks| marks.column(0).as_boolean().values());
-                prober.probe(&batch.clone().into(), before, is_last, self.output).await?;
+                prober.probe(&batch, before, is_last, self.output).await?;
                 if let Some(marks) = &mut marks {
                     marks
                         .write(&Batch::new(vec![Arc::new(BooleanArray::new(prober.matched(), None))], batch.rows()))?;
@@ -287,7 +287,7 @@ impl Joiner<'_> {
         for batch in probe.batches_of(stripe) {
             let batch = batch?;
             let before = earlier.as_ref().map(|earlier| earlier.slice(marks.len(), batch.rows()));
-            prober.probe(&batch.into(), before.as_ref(), is_last, self.output).await?;
+            prober.probe(&batch, before.as_ref(), is_last, self.output).await?;
             marks.append_buffer(&prober.matched());
             self.output.still_working().await;
         }

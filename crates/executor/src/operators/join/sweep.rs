@@ -17,12 +17,12 @@ use memory::{Account, Reservation};
 use model::{Batch, Result};
 use spill::{SpillBlocks, SpillFile, Spills};
 
-use super::Output;
 use super::band::{Band, CEILING, End, FLOOR, Values};
 use super::spec::{JoinSpec, Side};
 use crate::operators::sort::Sorter;
 use crate::rowset::key::{KeyValues, hash_comparable_keys};
 use crate::rowset::partition_store::PartitionRows;
+use crate::stream::Output;
 
 /// A side has about this many stripes at most, however large it is.
 const MAX_STRIPES: u64 = 2048;

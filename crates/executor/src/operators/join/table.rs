@@ -10,7 +10,6 @@ use arrow::array::{Array, ArrayRef, UInt32Array, new_empty_array};
 use memory::Reservation;
 use model::copying::look_up;
 use model::dictionary::TextDictionary;
-use model::view::Source;
 use model::vocabulary::MAX_WORDS;
 use model::{Batch, Result, Rule};
 
@@ -57,9 +56,7 @@ pub struct Table {
     /// Present if the join has a disjunction, and its keys could be computed.
     pub arms: Option<ArmIndexes>,
     /// The build side's payload.
-    columns: Vec<Arc<BuildColumn>>,
-    /// The same columns, for views to refer to.
-    pub sources: Vec<Source>,
+    pub columns: Vec<BuildColumn>,
     /// Kept only to confirm hashed matches.
     keys: Vec<ArrayRef>,
     pub rows: usize,
@@ -238,7 +235,8 @@ impl BuildRows {
         let key_bytes: usize = keys.iter().filter(|key| !is_payload(key)).map(|key| key.get_buffer_memory_size()).sum();
         let column_bytes: usize = columns.iter().map(BuildColumn::held_bytes).sum();
         held.require(key_bytes + column_bytes + index.bytes() + members.bytes() + matched.len() + residual_bytes)?;
-        Ok(Table { bounds, arms, keys, matched, ..Table::of_exact_codes(coding, index, members, columns, rows, held) })
+        let widest_row = columns.iter().map(BuildColumn::widest_value).sum();
+        Ok(Table { coding, index, members, bounds, arms, columns, keys, rows, widest_row, matched, _held: held })
     }
 }
 
@@ -352,24 +350,9 @@ impl Table {
         held: Reservation,
     ) -> Self {
         let widest_row = columns.iter().map(BuildColumn::widest_value).sum();
-        let columns: Vec<_> = columns.into_iter().map(Arc::new).collect();
-        let sources = columns.iter().map(|column| Source::new(column.clone(), column.gathered_width())).collect();
         let keys = Vec::new();
         let matched = Vec::new();
-        Self {
-            coding,
-            index,
-            members,
-            bounds: None,
-            arms: None,
-            columns,
-            sources,
-            keys,
-            rows,
-            widest_row,
-            matched,
-            _held: held,
-        }
+        Self { coding, index, members, bounds: None, arms: None, columns, keys, rows, widest_row, matched, _held: held }
     }
 
     /// Has each match confirmed by these keys, which have a value for each row.
@@ -386,14 +369,15 @@ impl Table {
         self.columns.iter().map(|column| column.value_bytes(row as usize)).sum()
     }
 
-    /// Sets `groups` to the group of each of so many probe rows, or [`NONE`]. `codes` is scratch space.
-    pub fn find(&self, spec: &JoinSpec, keys: &[ArrayRef], rows: usize, codes: &mut Vec<u64>, groups: &mut Vec<u32>) {
-        let only_text = if let [key] = keys { TextDictionary::of(key) } else { None };
+    /// Sets `groups` to the group of each row of an arranged probe batch, or [`NONE`]. `codes` is scratch space.
+    pub fn find(&self, spec: &JoinSpec, batch: &Batch, codes: &mut Vec<u64>, groups: &mut Vec<u32>) {
+        let keys = spec.probe.keys_of(batch);
+        let only_text = if let [key] = &keys[..] { TextDictionary::of(key) } else { None };
         // Each of a small dictionary's values is looked up once.
         let Some(text) =
             only_text.filter(|text| text.keys().null_count() == 0 && text.values().len() * 2 < text.rows())
         else {
-            return self.find_keys(spec, keys, rows, codes, groups);
+            return self.find_keys(spec, &keys, batch.rows(), codes, groups);
         };
         self.find_keys(spec, std::slice::from_ref(text.values()), text.values().len(), codes, groups);
         *groups = look_up(groups, text.keys().values(), |group| group);

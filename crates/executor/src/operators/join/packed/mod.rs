@@ -33,7 +33,6 @@ use arrow::datatypes::{BinaryType, ToByteSlice, Utf8Type};
 use memory::Reservation;
 use model::batch::{BATCH_BYTES, BATCH_ROWS};
 use model::dictionary::DictionaryValues;
-use model::view::Gather;
 use model::{Batch, Layout, Result, SqlError, strings};
 
 pub use self::broadcast::{BuiltOnce, build_once};
