@@ -13,7 +13,7 @@ use model::Result;
 use super::Scan;
 use super::requests::{Parts, is_dense};
 use super::stripe::{stripe_around, stripe_length};
-use crate::footer::PartialFooter;
+use crate::footer_cache::PartialFooter;
 
 const MAX_FILES_AHEAD: usize = 32;
 /// Requests count by their cost. In a longer batch, the first pages could be evicted before the last had come.
@@ -161,7 +161,7 @@ fn first_block<'a>(scan: &'a Scan, ids: &[i64]) -> Result<Parts<'a>> {
                 }
             }
         }
-        None => parts.add(file.summary.footer),
+        None => parts.add_footer(&stored)?,
     }
     Ok(parts)
 }

@@ -59,7 +59,7 @@ pub use top_n::TopN;
 pub use totals::Total;
 
 use crate::file::ColumnSummary;
-use crate::footer::PartialFooter;
+use crate::footer_cache::PartialFooter;
 use crate::zone::{Verdict, Zone};
 use crate::{KeyFilter, VisibleFile, deleted};
 

@@ -23,7 +23,7 @@ use super::ranges::KeyRange;
 use super::requests::Parts;
 use super::stripe::{ColumnHistory, Stripe, stripe_around, stripe_length};
 use super::{MORSEL_BLOCKS, Morsel, Scan};
-use crate::footer::PartialFooter;
+use crate::footer_cache::PartialFooter;
 use crate::zone::Verdict;
 
 const MAX_FILES_AHEAD: usize = 16;
@@ -175,9 +175,7 @@ impl Scan {
             }
             let mut parts = Parts::of(self, file);
             if !std::mem::replace(&mut next.has_footer, true) {
-                if PartialFooter::cached(file, &self.stored_positions(file)?).is_none() {
-                    parts.add(file.summary.footer);
-                }
+                parts.add_footer(&self.stored_positions(file)?)?;
             } else if let Some(lookup) =
                 self.lookup.as_ref().filter(|_| self.read_ahead.has_missed.load(Relaxed) || self.evicts())
                 && !std::mem::replace(&mut next.has_filters, true)
@@ -276,11 +274,9 @@ impl Scan {
     pub(super) fn request_footers(&self, positions: impl Iterator<Item = usize>) -> Result<Option<PendingReads>> {
         let mut requests = Vec::new();
         for file in positions.map(|position| &self.files[position]) {
-            if PartialFooter::cached(file, &self.stored_positions(file)?).is_none() {
-                let mut parts = Parts::of(self, file);
-                parts.add(file.summary.footer);
-                requests.extend(parts.into_requests());
-            }
+            let mut parts = Parts::of(self, file);
+            parts.add_footer(&self.stored_positions(file)?)?;
+            requests.extend(parts.into_requests());
         }
         Ok((!requests.is_empty()).then(|| disk::read_ahead(&self.memory, &requests)))
     }

@@ -25,7 +25,7 @@ use plan::BlockAddress;
 use super::keeping::{SMALL_BYTES, StoredColumn, is_sparse};
 use super::{ColumnOrigin, MORSEL_BLOCKS, Morsel, Queue, QueuedFile, Scan};
 use crate::VisibleFile;
-use crate::footer::PartialFooter;
+use crate::footer_cache::PartialFooter;
 use crate::retention::RETENTION;
 use crate::scramble::scramble;
 
