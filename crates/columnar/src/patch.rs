@@ -1,8 +1,8 @@
 //! Makes a new version of a file in which a few columns differ, without reading or writing the others.
 //!
-//! A *patch* holds the changed columns, for all the rows and in the same blocks, and their parts of the footer. If its
-//! base's footer is not by column, it holds the rest of the footer too. Its offsets
-//! begin where those of its *base* end, so the two end to end are an ordinary file, and no reader knows the difference.
+//! A *patch* holds the changed columns, for all the rows and in the same blocks, and their parts of the footer. Its
+//! offsets begin where those of its *base* end, so the two end to end are an ordinary file, and no reader knows the
+//! difference. If the base's footer is whole, the patch holds the footer of the other columns too.
 //! A patch of a patched file takes over the earlier patch's columns, and so has the same base.
 //!
 //! ```text

@@ -154,6 +154,7 @@ impl ScanCursor {
                 self.awaited = Some(reads);
                 return Ok(true);
             }
+            Taken::Nothing => return Ok(true),
             Taken::End => {}
         }
         let Some(morsel) = &self.morsel else {
