@@ -172,22 +172,23 @@ impl Footer {
     }
 
     /// What [`Self::read`] reads.
-    pub fn extents(file: &VisibleFile, wanted: &[usize]) -> Result<Vec<Extent>> {
+    pub fn extents(file: &VisibleFile, columns: &[ColumnSummary], wanted: &[usize]) -> Result<Vec<Extent>> {
         if !file.summary.is_by_column {
             return Ok(vec![file.summary.footer]);
         }
-        Ok(parts_for(&file.summary, wanted)?.into_iter().map(|(_, part)| part).collect())
+        Ok(parts_for(columns, wanted)?.into_iter().map(|(_, part)| part).collect())
     }
 
     /// Reads the columns at some positions, and any others that come with them. Returns the positions of all those.
-    pub fn read(file: &VisibleFile, wanted: &[usize]) -> Result<(Footer, Vec<usize>)> {
+    /// `columns` are those of the file's summary.
+    pub fn read(file: &VisibleFile, columns: &[ColumnSummary], wanted: &[usize]) -> Result<(Footer, Vec<usize>)> {
         let summary = &*file.summary;
         if !summary.is_by_column {
-            let columns = summary.columns.get()?.len();
+            let columns = columns.len();
             let footer = Footer::decode(&summary.footer.read(&*file.bytes)?, summary.rows)?;
             return if footer.fits(summary, columns) { Ok((footer, (0..columns).collect())) } else { Err(misfit()) };
         }
-        let parts = parts_for(summary, wanted)?;
+        let parts = parts_for(columns, wanted)?;
         let mut footer = Footer { sketch: summary.sketch, ..Footer::default() };
         // A patch and its base are two files on the disk.
         let are_adjacent = |a: Extent, b: Extent| a.end() == b.offset && u64::from(b.offset) != summary.base_bytes;
@@ -254,8 +255,7 @@ impl Footer {
 }
 
 /// The parts of the columns at some positions. If none is wanted, the shortest serves to say where the blocks begin.
-fn parts_for(summary: &FileSummary, wanted: &[usize]) -> Result<Vec<(usize, Extent)>> {
-    let columns = summary.columns.get()?;
+fn parts_for(columns: &[ColumnSummary], wanted: &[usize]) -> Result<Vec<(usize, Extent)>> {
     let part = |position: usize| Some((position, columns[position].part?));
     let parts: Option<Vec<_>> = match wanted {
         [] => (0..columns.len()).filter_map(part).min_by_key(|(_, part)| part.length).map(|part| vec![part]),

@@ -12,7 +12,7 @@ use model::Result;
 use parking_lot::Mutex;
 
 use crate::encoding::SymbolTable;
-use crate::file::Extent;
+use crate::file::{ColumnSummary, Extent};
 use crate::footer::{BlockEntry, ColumnIndex, Footer, SMALL_FOOTER_BYTES, misfit};
 use crate::{FileSummary, VisibleFile};
 
@@ -63,8 +63,9 @@ impl Search {
     }
 
     /// Reads what is missing, and caches it. It holds no lock while it reads or decodes.
-    fn complete(&mut self, file: &VisibleFile) -> Result<()> {
-        let (Footer { block_starts, columns, sketch, .. }, positions) = Footer::read(file, &self.missing_columns())?;
+    fn complete(&mut self, file: &VisibleFile, summaries: &[ColumnSummary]) -> Result<()> {
+        let (Footer { block_starts, columns, sketch, .. }, positions) =
+            Footer::read(file, summaries, &self.missing_columns())?;
         let block_starts: Arc<[u32]> = block_starts.into();
         let is_small = file.summary.footer.length <= SMALL_FOOTER_BYTES;
         let mut kept = Vec::new();
@@ -103,23 +104,36 @@ impl Search {
     }
 }
 
-/// In all of these, `wanted` are positions among the file's columns.
+/// In all of these, `wanted` are positions among the file's columns, and `summaries` are those columns.
 impl PartialFooter {
     pub fn cached(file: &VisibleFile, wanted: &[Option<usize>]) -> Option<Arc<PartialFooter>> {
         memory::charge_to_process(|| Search::in_cache(file, wanted).into_footer())
     }
 
     /// What [`Self::load`] would have to read.
-    pub fn missing_extents(file: &VisibleFile, wanted: &[Option<usize>]) -> Result<Vec<Extent>> {
+    pub fn missing_extents(
+        file: &VisibleFile,
+        summaries: &[ColumnSummary],
+        wanted: &[Option<usize>],
+    ) -> Result<Vec<Extent>> {
         let search = memory::charge_to_process(|| Search::in_cache(file, wanted));
-        if search.is_complete() { Ok(Vec::new()) } else { Footer::extents(file, &search.missing_columns()) }
+        if search.is_complete() { Ok(Vec::new()) } else { Footer::extents(file, summaries, &search.missing_columns()) }
     }
 
     pub fn load(file: &VisibleFile, wanted: &[Option<usize>]) -> Result<Arc<PartialFooter>> {
+        Self::cached(file, wanted).map_or_else(|| Self::load_with(file, &file.summary.columns.get()?, wanted), Ok)
+    }
+
+    /// For a caller that has the summaries already. Those of a wide file take longer to page in than a part to decode.
+    pub fn load_with(
+        file: &VisibleFile,
+        summaries: &[ColumnSummary],
+        wanted: &[Option<usize>],
+    ) -> Result<Arc<PartialFooter>> {
         memory::charge_to_process(|| {
             let mut search = Search::in_cache(file, wanted);
             if !search.is_complete() {
-                search.complete(file)?;
+                search.complete(file, summaries)?;
             }
             search.into_footer().ok_or_else(misfit)
         })

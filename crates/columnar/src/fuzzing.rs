@@ -57,7 +57,7 @@ pub fn file_from(input: &[u8], ty: Type) -> Result<VisibleFile> {
         let bytes = Arc::new(InMemory { key: NEXT_KEY.fetch_add(1, Relaxed), bytes });
         Ok(VisibleFile { summary: Arc::new(summary), bytes, deleted: Deleted::default() })
     };
-    let (mut footer, _) = Footer::read(&file_with(footer, false, None)?, &[0])?;
+    let mut footer = footer_of(&file_with(footer, false, None)?)?;
     for extent in footer.columns.iter_mut().flat_map(extents_of).chain(&mut footer.sketch) {
         let start = extent.offset as usize;
         if let Some(bytes) = blocks.get(start..start + extent.length as usize) {
@@ -68,6 +68,10 @@ pub fn file_from(input: &[u8], ty: Type) -> Result<VisibleFile> {
         return file_with(&footer.encode()?, false, None);
     }
     file_with(&Footer::encode_part(&footer.block_starts, footer.columns.remove(0), None)?, true, footer.sketch)
+}
+
+fn footer_of(file: &VisibleFile) -> Result<Footer> {
+    Ok(Footer::read(file, &file.summary.columns.get()?, &[0])?.0)
 }
 
 fn extents_of(column: &mut ColumnIndex) -> impl Iterator<Item = &mut Extent> {
@@ -82,7 +86,7 @@ fn extents_of(column: &mut ColumnIndex) -> impl Iterator<Item = &mut Extent> {
 
 /// Looks a few values up in the file's key index.
 pub fn probe_filters(file: &VisibleFile) -> Result<()> {
-    let (footer, _) = Footer::read(file, &[0])?;
+    let footer = footer_of(file)?;
     let mut is_candidate = vec![true; footer.blocks()];
     footer.columns.iter().try_for_each(|column| column.rule_out(&*file.bytes, &[0, 1, 2, 3], &mut is_candidate))
 }

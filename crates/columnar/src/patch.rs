@@ -86,7 +86,8 @@ impl PatchPlan {
             let ColumnSummary { number, part, .. } = stored[position];
             is_changed(number) || part.is_none_or(|part| u64::from(part.offset) >= base_bytes(summary))
         };
-        let (footer, positions) = Footer::read(file, &Vec::from_iter((0..stored.len()).filter(needs_new_part)))?;
+        let (footer, positions) =
+            Footer::read(file, &stored, &Vec::from_iter((0..stored.len()).filter(needs_new_part)))?;
         let mut columns: Vec<_> =
             changed.iter().map(|column| (column.number, column.ty, column.missing.clone())).collect();
         let mut stored_bytes = 0;

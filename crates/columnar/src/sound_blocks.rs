@@ -15,8 +15,8 @@ impl VisibleFile {
         // A part that lies in the base points only into the base.
         let is_own = |&position: &usize| columns[position].part.is_none_or(|part| u64::from(part.offset) >= base);
         let own = Vec::from_iter((0..columns.len()).filter(is_own));
-        let (footer, _) = Footer::read(self, &own)?;
-        let mut extents = Footer::extents(self, &own)?;
+        let (footer, _) = Footer::read(self, &columns, &own)?;
+        let mut extents = Footer::extents(self, &columns, &own)?;
         extents.extend(footer.sketch);
         for column in &footer.columns {
             extents.extend(column.blocks.iter().map(|block| block.extent).chain(column.pages().copied()));

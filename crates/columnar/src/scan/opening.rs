@@ -13,12 +13,15 @@ use model::Result;
 use super::Scan;
 use super::requests::Parts;
 use crate::VisibleFile;
+use crate::file::ColumnSummary;
 use crate::footer_cache::PartialFooter;
 
 /// How far a scan has come with opening one file.
 pub(super) struct Opening {
     pub position: usize,
     next: Step,
+    /// The columns of the file's summary, which are paged in once, by the first step.
+    summaries: Arc<Vec<ColumnSummary>>,
     /// For each of the scan's columns, its position among the file's if it is there.
     stored: Vec<Option<usize>>,
     asks_key_index: bool,
@@ -56,7 +59,15 @@ impl Opening {
     /// `possible` are all the file's blocks that zones did not rule out and no cursor has taken, if those are known.
     pub fn new(position: usize, asks_key_index: bool, possible: Option<Vec<u32>>) -> Opening {
         let candidates = possible.filter(|_| asks_key_index);
-        Opening { position, next: Step::RequestFirstParts, stored: Vec::new(), asks_key_index, candidates, reads: None }
+        Opening {
+            position,
+            next: Step::RequestFirstParts,
+            summaries: Arc::default(),
+            stored: Vec::new(),
+            asks_key_index,
+            candidates,
+            reads: None,
+        }
     }
 
     fn pending_reads(&self) -> Option<&Arc<PendingReads>> {
@@ -101,19 +112,20 @@ impl Opening {
     fn take_step(&mut self, scan: &Scan, parts: &mut Parts<'_>) -> Result<Step> {
         let file = &scan.files[self.position];
         if self.next == Step::RequestFirstParts {
-            self.stored = scan.stored_positions(file)?;
+            self.summaries = file.summary.columns.get()?;
+            self.stored = scan.positions_among(&self.summaries)?;
         }
         let stored = &self.stored;
         if !self.asks_key_index {
-            parts.add_footer(stored)?;
+            parts.add_footer(&self.summaries, stored)?;
             return Ok(Step::Done);
         }
         let first_columns = scan.first_columns(file, stored);
         if self.next == Step::RequestFirstParts {
-            parts.add_footer(&first_columns)?;
+            parts.add_footer(&self.summaries, &first_columns)?;
             return Ok(Step::RequestIndexPages);
         }
-        let footer = PartialFooter::load(file, &first_columns)?;
+        let footer = PartialFooter::load_with(file, &self.summaries, &first_columns)?;
         let candidates = self.candidates.get_or_insert_with(|| scan.possible_blocks(&footer, stored));
         if self.next == Step::RequestIndexPages
             && let Some(lookup) = scan.lookup.as_ref().filter(|_| scan.has_missed() || scan.evicts())
@@ -123,7 +135,7 @@ impl Opening {
         }
         *candidates = scan.probe(file, &footer, stored, candidates.clone())?;
         if !candidates.is_empty() {
-            parts.add_footer(stored)?;
+            parts.add_footer(&self.summaries, stored)?;
         }
         Ok(Step::Done)
     }
@@ -134,7 +146,7 @@ impl Opening {
         let file = &scan.files[self.position];
         let stored = self.stored.clone();
         let wanted = if self.is_ruled_out() { &scan.first_columns(file, &stored) } else { &stored };
-        let footer = scan.noting_misses(|| PartialFooter::load(file, wanted))?;
+        let footer = scan.noting_misses(|| PartialFooter::load_with(file, &self.summaries, wanted))?;
         Ok(OpenFile { position: self.position, stored, footer, candidates: self.candidates.clone() })
     }
 }

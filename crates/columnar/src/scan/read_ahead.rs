@@ -336,7 +336,8 @@ impl Scan {
         let mut requests = Vec::new();
         for file in positions.map(|position| &self.files[position]) {
             let mut parts = Parts::of(self, file);
-            parts.add_footer(&self.stored_positions(file)?)?;
+            let summaries = file.summary.columns.get()?;
+            parts.add_footer(&summaries, &self.positions_among(&summaries)?)?;
             requests.extend(parts.into_requests());
         }
         Ok((!requests.is_empty()).then(|| disk::read_ahead(&self.memory, &requests)))

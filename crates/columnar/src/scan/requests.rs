@@ -8,7 +8,7 @@ use model::{Result, Rule, Rules};
 use super::Scan;
 use crate::VisibleFile;
 use crate::encoding::PagedDictionary;
-use crate::file::Extent;
+use crate::file::{ColumnSummary, Extent};
 use crate::footer::ColumnIndex;
 use crate::footer_cache::PartialFooter;
 
@@ -43,8 +43,8 @@ impl<'a> Parts<'a> {
     }
 
     /// Adds what is not cached of the footer, for some of the file's columns.
-    pub fn add_footer(&mut self, columns: &[Option<usize>]) -> Result<()> {
-        PartialFooter::missing_extents(self.file, columns)?.into_iter().for_each(|extent| self.add(extent));
+    pub fn add_footer(&mut self, summaries: &[ColumnSummary], wanted: &[Option<usize>]) -> Result<()> {
+        PartialFooter::missing_extents(self.file, summaries, wanted)?.into_iter().for_each(|extent| self.add(extent));
         Ok(())
     }
 
