@@ -8,10 +8,10 @@ use std::sync::Arc;
 
 use columnar::{FileWriter, VisibleFile};
 use folder::{Folder, TABLE};
-use ledgerline_storage::{Goal, Statement};
+use ledgerline_storage::{Condition, Goal, Statement};
 use memory::Account;
 use model::version::{self, FormatVersion};
-use model::{Batch, ColumnNumber, Type, Value};
+use model::{Batch, ColumnNumber, StorageId, Type, Value};
 
 fn insert(statement: &Arc<Statement>, columns: &[ColumnNumber], rows: &[Vec<Value>]) {
     let columns: Vec<_> = columns.iter().map(|&number| (number, Type::Text)).collect();
@@ -32,7 +32,7 @@ fn rows_of(files: Arc<[VisibleFile]>) -> Vec<Vec<Value>> {
 }
 
 #[test]
-fn a_file_with_a_long_footer_is_rewritten_once_after_the_version_is_raised() {
+fn a_file_with_a_long_footer_is_rewritten_after_the_raise_and_can_then_be_mended_and_cloned() {
     version::join_cluster();
     let columns: Vec<_> = (1..=100).map(ColumnNumber).collect();
     // Each column has a dictionary in the footer.
@@ -54,4 +54,25 @@ fn a_file_with_a_long_footer_is_rewritten_once_after_the_version_is_raised() {
     let files = files(&folder);
     assert!(files.len() == 1 && files[0].summary.is_by_column);
     assert!(rows_of(files) == rows);
+
+    folder.reclaim(folder.store.applied());
+    let [path] = &folder.data_files()[..] else { panic!("the old file is still there") };
+    let sound = bytes::Bytes::from(std::fs::read(path).unwrap());
+    let dir = folder.close();
+    let mut damaged = sound.to_vec();
+    *damaged.last_mut().unwrap() ^= 1;
+    std::fs::write(path, damaged).unwrap();
+    let other_copy = sound.clone();
+    let folder = Folder::open(
+        dir,
+        Box::new(move |_, offset, length, _| Ok(other_copy.slice(offset as usize..).slice(..length))),
+    );
+    folder.store.scrub(&mut |_| {}).unwrap();
+    let [record] = &folder.store.files_that_are(Condition::Damaged)[..] else { panic!("the scrub missed a bad part") };
+    folder.store.files().mend(record).unwrap();
+    assert!(std::fs::read(path).unwrap() == sound);
+
+    let twin = StorageId(8);
+    let cloned = folder.autocommit(|it| assert_eq!(it.clone_storages(&[(TABLE, twin)]).unwrap(), 1000));
+    assert!(rows_of(folder.statement(cloned, None).unwrap().files(twin).unwrap()) == rows);
 }
