@@ -99,8 +99,7 @@ pub struct FileWriter<W> {
 /// What a footer and a summary say of some columns that are written already.
 #[derive(Default)]
 pub(crate) struct Contents {
-    /// A column has no index here if its part of the footer is written already too.
-    pub columns: Vec<(ColumnSummary, Option<ColumnIndex>)>,
+    pub columns: Vec<(ColumnSummary, ColumnIndex)>,
     pub sketch: Sketch,
 }
 
@@ -136,7 +135,7 @@ impl<W: Write> FileWriter<W> {
         let row_width: usize = columns.iter().map(|(_, ty)| ty.layout().usual_width().unwrap_or(4)).sum();
         let string_columns = columns.iter().filter(|(_, ty)| is_string(ty.layout())).count();
         let column = |&(number, ty): &(ColumnNumber, Type)| ColumnWriter {
-            summary: ColumnSummary { number, ty, zone: Zone::EMPTY, is_indexed: false, part: None },
+            summary: ColumnSummary { number, ty, zone: Zone::EMPTY, is_indexed: false },
             text: TextEncoder::new(TEXT_BYTES / string_columns.max(1), ty.layout(), encodings),
             blocks: Vec::new(),
             string_bytes: (needs_sizes && is_string(ty.layout())).then(Vec::new),
@@ -271,10 +270,10 @@ impl<W: Write> FileWriter<W> {
         let sketch = if self.blocks() > 1 { Some(self.out.append(&others.sketch.encode()?)?) } else { None };
         let written: Vec<_> = self.columns.drain(..).map(|column| column.finish(self.context.encodings)).collect();
         others.columns.retain(|(other, _)| written.iter().all(|(own, _)| own.number != other.number));
-        others.columns.extend(written.into_iter().map(|(summary, index)| (summary, Some(index))));
+        let (summaries, columns): (Vec<_>, Vec<_>) = others.columns.into_iter().chain(written).unzip();
         let rows = self.block_starts[self.blocks()];
-        let is_forced = self.context.encodings.is_forced;
-        let footer = Footer::store(self.block_starts, others.columns, sketch, is_forced, &mut self.out)?;
+        let footer = Footer { block_starts: std::mem::take(&mut self.block_starts), columns, sketch };
+        let footer = self.out.append(&footer.encode()?)?;
         let summary = FileSummary {
             rows,
             bytes: self.out.written as u64,
@@ -282,10 +281,8 @@ impl<W: Write> FileWriter<W> {
             sorted_by: Vec::new(),
             base_bytes: 0,
             is_chunked: true,
-            is_by_column: footer.is_by_column,
-            footer: footer.extent,
-            sketch: sketch.filter(|_| footer.is_by_column),
-            columns: Pageable::new(footer.columns),
+            footer,
+            columns: Pageable::new(summaries),
         };
         Ok((self.out.file, summary))
     }

@@ -7,8 +7,7 @@ use super::prune::{KeyRanges, bare_column};
 use super::requests::Parts;
 use crate::VisibleFile;
 use crate::bloom::member;
-use crate::footer::ColumnIndex;
-use crate::footer_cache::PartialFooter;
+use crate::footer::{ColumnIndex, PartialFooter};
 
 /// With more values than this, too many blocks would pass by chance.
 const MAX_VALUES: usize = 64;
