@@ -107,7 +107,7 @@ So a string view here is a position of 4 bytes: a deferred column, or a `TextDic
 
 ## The types
 
-They are in `crates/model/src/view/`, on the branch `engine` until that is merged. `Batch` does not change: it is what is kept, spilled, sent, and given to a kernel.
+They are in `crates/model/src/view/`, [once that is brought back](#what-is-built-and-what-comes-next). `Batch` does not change: it is what is kept, spilled, sent, and given to a kernel.
 
 ```rust
 pub struct BatchView { columns: Vec<ColumnView>, rows: usize }
@@ -215,7 +215,7 @@ Measure each step alone, by both methods above, since bytes repeat on a busy mac
 
 ## What is built, and what comes next
 
-Steps 1 and 2 are on the branch `engine`. Nothing but the test mode makes a range yet, and only tests use `parts`, `downcast` and `Recycled`.
+Steps 1 and 2 are built, and set aside until they have met a cluster: `git revert bae089abc` brings them back. Nothing but the test mode makes a range yet, and only tests use `parts`, `downcast` and `Recycled`.
 
 `cargo test -p ledgerline-model -p ledgerline-executor` passes: 67 tests of `model`, 58 of `executor`, and 41 that run plans on several executors. Among them:
 
@@ -230,7 +230,7 @@ To see whether these bite, composing was made to forget the inner selection's NU
 
 **Not run:** any other crate's build or tests, and so no SQL script, fuzzer or real cluster; lint; a release build. No gain or loss has been measured. The executor's public interface is unchanged.
 
-Before the branch is merged:
+Before they stay:
 
 1. Run lint, the SQL scripts with and without `REENCODE_SEED`, the fuzzer, and the tests of memory caps and huge rows. `settle` and `admit` decide when a gather is safe, and only a unit test covers them.
 2. Run the tests of very deep plans. Each filter, projection and join now has one more stream around it, and so polling takes more stack.

@@ -1,6 +1,6 @@
 # Metadata by column
 
-The footer by column is built, on the branch `footers`, and is not merged yet. The rest is a design. [The last section](#where-it-stands) says what was seen to pass, and what comes next.
+The footer by column is built, and set aside until it has met a cluster: `git revert 0324ed920` brings it back. Its last merge, with renamed limits, was not compiled. The rest is a design. [The last section](#where-it-stands) says what was seen to pass, and what comes next.
 
 ## The problem
 
