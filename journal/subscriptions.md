@@ -119,4 +119,7 @@ The subscription's own checks passed. It had no twin without a subscription, so 
 
 A publisher that was put back to a snapshot went unnoticed once its log had regrown past the position. Its identity and timeline stay the same, and a slot also goes back after an ordinary crash, so neither tells.
 Each stream now begins with an overlap (`subscriber/src/overlap.rs`): from the last applied transaction, or from the slot's position if that is later. It must hold that transaction, with the same commit time, and no other.
-The price is that one transaction, which may be large, is sent again at a reconnection, unless it was confirmed. The overlap never reaches back past a change of the list of publications, since those had other transactions.
+The price is that one transaction, which may be large, is sent again at a reconnection, unless it was confirmed. When the list of publications changes, the overlap is first checked under the former list. Later ones never reach back past that change.
+
+An independent review then found a false alarm: PostgreSQL may not send a transaction again if a publication was altered while it was open.
+Skipping the check whenever the published tables have changed would have cured that, but would also have let a real snapshot pass, so the stop stays. It is not final, and SKIP of that transaction vouches for the log.

@@ -106,10 +106,12 @@ impl Evaluator {
 
     /// The one row of a query, or `None` if only a session can compute it.
     pub(crate) fn row(&self, query: &Parsed) -> Result<Option<Row>> {
+        let mut is_bound = false;
         let outcome = self.guarded(|context| {
             let Statement::Query(query) = sql::bind(query, self, Parameters::Values(&[]))?.statement else {
                 return Ok(None);
             };
+            is_bound = true;
             let Some(values) = constant_row(&query, context, self.tentative.is_none())? else { return Ok(None) };
             let declared = |column: Column| {
                 DeclaredType::of_column(column.ty, query.columns.modifier(column), query.columns.collation_of(column))
@@ -119,7 +121,11 @@ impl Evaluator {
         });
         let Some(held) = &self.tentative else { return outcome };
         let notices = (!self.is_nested).then(|| held.take());
-        if outcome.as_ref().is_err_and(|error: &SqlError| error.state == needs_session().state) {
+        // The session must also see a name that is missing, since a cursor's rows then depend on the catalog.
+        let is_for_session = |error: &SqlError| {
+            error.state == needs_session().state || !is_bound && error.state.as_str().starts_with("42")
+        };
+        if outcome.as_ref().is_err_and(is_for_session) {
             return Ok(None);
         }
         notices.iter().flat_map(|(notices, _)| notices).for_each(|notice| self.runtime.notices.push(notice));

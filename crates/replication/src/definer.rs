@@ -89,6 +89,17 @@ impl Definer<'_> {
                     return Err(refusal("cannot set slot_name = NONE for enabled subscription"));
                 }
             }
+            // Naming the last transaction that was applied vouches that the source's log has it, so it is not asked for again.
+            Action::Skip(Some(lsn))
+                if let before = self.leader.latest_catalog().progress_of(old.id)
+                    && before.last.is_some_and(|last| last.finish == lsn) =>
+            {
+                let followed_from = before.position.map(|position| position.lsn);
+                let vouched =
+                    new.advance(&before, Progress { last: None, followed_from, failure: None, ..before.clone() });
+                let altered = CatalogChange::ReplaceSubscription { old: Some(old), new: Some(Arc::new(new)) };
+                return Ok((vec![altered, vouched], Vec::new()));
+            }
             Action::Skip(lsn) => {
                 let position = self.position(&old);
                 if let Some(lsn) = lsn.filter(|lsn| *lsn < position) {

@@ -47,6 +47,8 @@ pub(crate) struct Follower<'a> {
     progress: Progress,
     /// The last transaction that the stream has given, in this try or an earlier one.
     last: Option<LastTransaction>,
+    /// Those that the stream has. They are the former ones until their overlap has been checked.
+    publications: Vec<String>,
     followed_from: Option<Lsn>,
     /// Set until the stream has come as far as the position.
     overlap: Option<Overlap>,
@@ -87,6 +89,12 @@ impl<'a> Follower<'a> {
             batch: Batch::new(Lsn(0), Instant::now()),
             has_diverged: false,
             last: progress.last,
+            publications: if progress.publications.is_empty() {
+                &subscription.publications
+            } else {
+                &progress.publications
+            }
+            .clone(),
             followed_from: progress.followed_from,
             overlap: None,
             progress,
@@ -99,7 +107,8 @@ impl<'a> Follower<'a> {
         }
     }
 
-    /// Returns without an error only when it has committed a copy, which changes the subscription's definition.
+    /// Returns without an error only when it has committed a copy, which changes the subscription's definition, or has
+    /// taken up other publications.
     pub async fn run(&mut self) -> Result<()> {
         let (mut stream, position, end_of_log) = self.connect().await?;
         self.batch = Batch::new(position.lsn, Instant::now());
@@ -107,6 +116,9 @@ impl<'a> Follower<'a> {
         if self.progress.position.is_none() || self.progress.failure.iter().any(|it| it.kind == FailureKind::Transient)
         {
             self.commit(position).await?;
+        }
+        if self.publications != self.subscription.publications {
+            return self.change_publications(&mut stream, position).await;
         }
         let needs_copy = self.tables.values().any(|table| table.needs_copy);
         // A transaction that cannot be applied is better found before a long copy than after it.
@@ -141,7 +153,7 @@ impl<'a> Follower<'a> {
 
     /// Returns a stream that leaves out no transaction, the tables' position, and the end of the source's log.
     async fn connect(&mut self) -> Result<(Stream, SourcePosition, Lsn)> {
-        let Subscription { slot, publications, .. } = &**self.subscription;
+        let Subscription { slot, .. } = &**self.subscription;
         let slot = slot.as_deref().ok_or_else(|| SqlError::internal("an enabled subscription has no slot"))?;
         let memory = self.target.session.memory().clone();
         let mut source = Source::connect(self.subscription, &memory).await?;
@@ -175,16 +187,11 @@ impl<'a> Follower<'a> {
             false => Ok(()),
         };
         check(found.confirmed)?;
-        if self.progress.publications != *publications {
-            // Other publications had other transactions.
-            self.last = None;
-            self.followed_from = Some(position.lsn);
-        }
         let overlap = |confirmed: Lsn| {
             Overlap::new(self.last.as_ref(), confirmed.max(self.followed_from.unwrap_or(confirmed)), position.lsn)
         };
         let (_, start) = overlap(found.confirmed);
-        let stream = Stream::start(source, slot, start, publications, &memory).await?;
+        let stream = Stream::start(source, slot, start, &self.publications, &memory).await?;
         // Only now that the slot is held can nobody else move it.
         let mut witness = Source::connect_for_sql(self.subscription, &memory).await?;
         let confirmed = witness.slot(slot).await?.ok_or_else(lost)?.confirmed;
@@ -193,13 +200,35 @@ impl<'a> Follower<'a> {
         Ok((stream, position, end.lsn))
     }
 
+    /// Checks the overlap of the former publications, and then commits the new ones, whose transactions may differ.
+    async fn change_publications(&mut self, stream: &mut Stream, position: SourcePosition) -> Result<()> {
+        while let Some(overlap) = &self.overlap {
+            match stream.next().await {
+                // A publication that has been dropped gives nothing after the position.
+                Err(error) if error.state == SqlState::UNDEFINED_OBJECT && overlap.has_seen_last() => break,
+                event => self.is_new(&event?.0)?,
+            };
+        }
+        self.publications.clone_from(&self.subscription.publications);
+        self.last = None;
+        self.followed_from = Some(position.lsn);
+        self.commit(position).await
+    }
+
     /// False for what the tables have already. The source describes a table only once, so its description always counts.
     fn is_new(&mut self, event: &Event) -> Result<bool> {
         match self.overlap.as_mut().map(|overlap| overlap.take(event)) {
             Some(Finding::Known) => return Ok(matches!(event, Event::Relation(_))),
             Some(Finding::Diverged) => {
-                self.has_diverged = true;
-                return Err(broken("the publisher's log has gone back, and has other transactions now".to_owned()));
+                let name = &self.subscription.name;
+                let way_on = self.last.map_or_else(String::new, |LastTransaction { finish, .. }| {
+                    format!(
+                        " If instead a publication was altered during the last transaction, \
+                         go on with ALTER SUBSCRIPTION {name} SKIP (lsn = '{finish}'), which loses nothing."
+                    )
+                });
+                let remedy = format!("If its disk was put back: {COPY_AGAIN}{way_on}");
+                return Err(broken("the publisher's log no longer has what was applied".to_owned()).hint(remedy));
             }
             Some(Finding::Past) | None => self.overlap = None,
         }
@@ -348,7 +377,7 @@ impl<'a> Follower<'a> {
             applied_time: Some(model::clock::now_micros()),
             failure: self.progress.failure.clone().filter(is_unresolved),
             last: self.last,
-            publications: self.subscription.publications.clone(),
+            publications: self.publications.clone(),
             followed_from: self.followed_from,
         };
         let mut changes = vec![self.subscription.advance(&self.progress, progress.clone())];

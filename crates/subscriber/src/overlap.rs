@@ -32,6 +32,10 @@ impl Overlap {
         (Overlap { end, expected, open: None }, expected.map_or(confirmed, |(finish, _)| finish))
     }
 
+    pub fn has_seen_last(&self) -> bool {
+        self.expected.is_none()
+    }
+
     pub fn take(&mut self, event: &Event) -> Finding {
         match *event {
             Event::Begin(lsn) | Event::Keepalive { lsn, .. } if lsn >= self.end && self.open.is_none() => {

@@ -28,7 +28,14 @@ impl Binder<'_> {
         if called.iter().any(asks) || has_any(OBJECT_NAME_TYPES) || gives_name {
             self.calls.tables_read.push(SYSTEM_STATE);
         }
-        self.calls.tables_read.extend(has_any(SETTING_FUNCTIONS).then_some(SESSION_SETTINGS));
+        // The search path chooses between functions of one name.
+        let has_namesakes = |name: &String| {
+            let schemas = self.catalog.routines_named(name).map(|routine| &routine.name.schema);
+            schemas.collect::<std::collections::BTreeSet<_>>().len() + usize::from(expr::has_function(name)) > 1
+        };
+        if has_any(SETTING_FUNCTIONS) || called.iter().any(has_namesakes) {
+            self.calls.tables_read.push(SESSION_SETTINGS);
+        }
         Ok(())
     }
 }

@@ -27,8 +27,8 @@ with server("wal_level=logical") as source, rig.Cluster(hosts=3, segments_per_ho
         source.start()
 
     here.execute("CREATE TABLE t (n int)")
-    there("CREATE TABLE t (n int); CREATE PUBLICATION p FOR ALL TABLES")
-    here.execute(f"CREATE SUBSCRIPTION s CONNECTION '{source.dsn}' PUBLICATION p WITH (copy_data = false)")
+    there("CREATE TABLE t (n int); CREATE PUBLICATION p FOR ALL TABLES; CREATE PUBLICATION q")
+    here.execute(f"CREATE SUBSCRIPTION s CONNECTION '{source.dsn}' PUBLICATION p, q WITH (copy_data = false)")
     while_down("cp -a data earlier")
     there("INSERT INTO t VALUES (-1)")
     if not rig.processes.wait_for(lambda: has(-1), 60):
@@ -39,4 +39,7 @@ with server("wal_level=logical") as source, rig.Cluster(hosts=3, segments_per_ho
     here.execute("ALTER SUBSCRIPTION s ENABLE")
     if not rig.processes.wait_for(lambda: has(10000) or rig.attempt(here, STATE) == [("stopped",)], 60):
         rig.undecided("the subscription neither stopped nor went on")
+    # Nor does a change of its publications get it past the check.
+    here.execute("ALTER SUBSCRIPTION s DROP PUBLICATION q WITH (refresh = false)")
+    rig.processes.wait_for(lambda: has(10000), 5)
     rig.verdict(has(10000), f"it is {rig.attempt(here, STATE)}, and has the row that the publisher lost: {has(-1)}")

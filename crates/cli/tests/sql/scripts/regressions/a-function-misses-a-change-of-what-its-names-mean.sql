@@ -25,3 +25,24 @@ ROLLBACK;
 CREATE FUNCTION items() RETURNS bigint STABLE LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT count(*) FROM item); END';
 -- expect: 0A000
 SELECT set_config('ledgerline.as_of', now()::text, true), items() FROM item;
+
+BEGIN;
+DECLARE counts CURSOR FOR SELECT if_made(1) FROM item ORDER BY id;
+FETCH counts;
+CREATE TABLE made (n int);
+-- expect: 0A000
+FETCH counts;
+ROLLBACK;
+
+-- Another search path may find another function, too.
+CREATE SCHEMA other_rates;
+CREATE FUNCTION rate(int) RETURNS int LANGUAGE sql AS 'SELECT 1';
+CREATE FUNCTION other_rates.rate(int) RETURNS int LANGUAGE sql AS 'SELECT 2';
+CREATE FUNCTION rated(id int) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN rate(id); END';
+BEGIN;
+DECLARE rates CURSOR FOR SELECT rated(id) FROM item ORDER BY id;
+FETCH rates;
+SET LOCAL search_path = other_rates;
+-- expect: 0A000
+FETCH rates;
+ROLLBACK;
