@@ -86,10 +86,12 @@ pub(super) struct Reads {
     definitions: BTreeSet<ObjectId>,
     /// Those on which their expressions depend without naming them.
     pub settings: BTreeSet<&'static str>,
+    has_call: bool,
 }
 
 impl Reads {
     pub fn add_call(&mut self, call: Reads, is_volatile: bool, repeats: Repeats) {
+        self.has_call = true;
         let is_read_anew = |id: &&ObjectId| is_volatile || call.volatile.iter().any(|(table, _)| table == *id);
         self.volatile.extend(call.tables.iter().filter(is_read_anew).map(|id| (*id, repeats)));
         self.add(&Reads { volatile: BTreeSet::new(), ..call });
@@ -262,7 +264,11 @@ impl Session {
         let work = self.open_transaction().work.clone();
         // A portal's plan reads the tables as they were at its Bind.
         if matches!(bound.statement, Statement::Query(_)) && !Arc::ptr_eq(&view.work, &work) {
-            let in_plan = Reads { volatile: bound.read_by_volatile.iter().copied().collect(), ..Reads::default() };
+            // A call that has been made has read the catalog as it was then, and may itself have changed it.
+            let is_made =
+                |read: &(ObjectId, Repeats)| reads.has_call && *read == (sql::SYSTEM_STATE, Repeats::ForFirstRow);
+            let volatile = bound.read_by_volatile.iter().copied().filter(|read| !is_made(read)).collect();
+            let in_plan = Reads { volatile, ..Reads::default() };
             if in_plan.watches(&view.catalog, &view.work).iter().any(|watch| watch.is_changed_by(&work)) {
                 return Err(missed_write());
             }
