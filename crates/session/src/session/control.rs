@@ -11,7 +11,7 @@ use sql::{Discard, Fetch, Isolation, Statement, TransactionMode};
 
 use super::statements::done;
 use super::{ENTRY_BYTES, Session};
-use crate::cursors::{Cursor, no_such_cursor};
+use crate::cursors::{Cursor, Progress, no_such_cursor};
 use crate::outcome::{Outcome, Tag};
 use crate::settings::{self, Settings};
 use crate::system_views::pg_settings::Assignments;
@@ -213,8 +213,12 @@ impl Session {
     }
 
     async fn fetch_from_cursor(&mut self, Fetch { cursor, rows, skip }: Fetch) -> Result<Outcome> {
+        // A portal that this fetch begins has missed nothing, though it runs with the role of its Bind.
+        let begins_now = self.cursors.portal_mut(&cursor).is_some_and(|it| matches!(it.progress, Progress::NotStarted));
         self.adopt_portal(&cursor).await?;
-        Box::pin(self.check_basis_of_cursor(&cursor)).await?;
+        if !begins_now {
+            Box::pin(self.check_basis_of_cursor(&cursor)).await?;
+        }
         if self.cursors.cursor(&cursor)?.has_failed {
             let message = format!("portal \"{cursor}\" cannot be run");
             return Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
