@@ -64,7 +64,16 @@ A simulation of the queue on 8 lanes, with the costs above and a lane delivering
 | Seconds | 954 | 846 | 786 | 734 | 706 | 695 |
 
 With the cores 86% busy, as measured, the tests' 18,600 processor seconds take 675 s. The build comes before them, at an estimated 300 s.
-That makes 16 to 17 minutes, which misses the aim. No whole run had been made when this was written.
+That makes 16 to 17 minutes, which misses the aim.
+
+| Whole run, in a fresh clone | Install and build, s | In all, s | The cases' processor seconds | Failed |
+| --- | ---: | ---: | ---: | --- |
+| Beside six other builds | 569 | 1,498 | 20,002 | 6 of 2,230: five faults in the code or its files, and the fault check of the archive |
+| Beside one other build | 331 | 1,035 | 19,843 | 3 of 2,266, all faults in the code or the docs |
+
+The fault check of the archive used all of its four cores, and missed its deadlines, so it has eight now.
+The spill files that a recursion left open were [a real fault](bugs/a-recursion-outlives-its-timeout-while-it-spills.md), which the faster build reached.
+Builds and cases together take some 26,000 processor seconds, which is 13.5 minutes of 32 full cores. So 15 minutes needs less work, and not a better order.
 
 ## What is left to gain
 
