@@ -43,6 +43,8 @@ pub(crate) struct Calls {
     pub volatile_reads: Vec<(ObjectId, bool)>,
     /// The same, and those that the functions which they call read.
     pub read_by_volatile: Vec<(ObjectId, Repeats)>,
+    /// What the bodies of the VOLATILE calls that are made once name, apart from tables.
+    pub read_by_made_calls: Vec<(ObjectId, Repeats)>,
     /// Whether the FROM or WHERE of an outermost query that sorts or groups is being bound.
     pub is_beneath_sort: bool,
     /// How many calls so far were of functions that are declared VOLATILE, whatever their bodies do.

@@ -39,6 +39,8 @@ pub struct Bound {
     /// A partition counts as its table, and all that is no plain table as [`crate::SYSTEM_STATE`].
     pub tables_read: Vec<ObjectId>,
     pub read_by_volatile: Vec<(ObjectId, crate::Repeats)>,
+    /// What its VOLATILE calls that are made once have read, apart from tables. They may themselves have changed it.
+    pub read_by_made_calls: Vec<(ObjectId, crate::Repeats)>,
     /// Whether one of its constants, such as an OFFSET, may have another value the next time that it is bound.
     pub has_volatile_constant: bool,
     /// Whether its own `set_config` must not change the search path, since a function that it calls would miss that.
@@ -158,6 +160,7 @@ impl Definer<'_> {
             },
             tables_read: binder.calls.tables_read,
             read_by_volatile: binder.calls.read_by_volatile,
+            read_by_made_calls: binder.calls.read_by_made_calls,
             called_names: binder.calls.names.into_iter().collect(),
             call: binder.calls.pending.map(Box::new),
             later_calls: binder.calls.later.wanted,

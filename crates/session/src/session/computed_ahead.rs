@@ -86,12 +86,10 @@ pub(super) struct Reads {
     definitions: BTreeSet<ObjectId>,
     /// Those on which their expressions depend without naming them.
     pub settings: BTreeSet<&'static str>,
-    has_call: bool,
 }
 
 impl Reads {
     pub fn add_call(&mut self, call: Reads, is_volatile: bool, repeats: Repeats) {
-        self.has_call = true;
         let is_read_anew = |id: &&ObjectId| is_volatile || call.volatile.iter().any(|(table, _)| table == *id);
         self.volatile.extend(call.tables.iter().filter(is_read_anew).map(|id| (*id, repeats)));
         self.add(&Reads { volatile: BTreeSet::new(), ..call });
@@ -264,16 +262,12 @@ impl Session {
         let work = self.open_transaction().work.clone();
         // A portal's plan reads the tables as they were at its Bind.
         if matches!(bound.statement, Statement::Query(_)) && !Arc::ptr_eq(&view.work, &work) {
-            // A call that has been made has read the catalog as it was then, and may itself have changed it.
-            let is_made =
-                |read: &(ObjectId, Repeats)| reads.has_call && *read == (sql::SYSTEM_STATE, Repeats::ForFirstRow);
-            let volatile = bound.read_by_volatile.iter().copied().filter(|read| !is_made(read)).collect();
-            let in_plan = Reads { volatile, ..Reads::default() };
+            let in_plan = Reads { volatile: bound.read_by_volatile.iter().copied().collect(), ..Reads::default() };
             if in_plan.watches(&view.catalog, &view.work).iter().any(|watch| watch.is_changed_by(&work)) {
                 return Err(missed_write());
             }
         }
-        reads.volatile.extend(&bound.read_by_volatile);
+        reads.volatile.extend(bound.read_by_volatile.iter().chain(&bound.read_by_made_calls));
         reads.definitions.extend(&bound.relied_on);
         if let Some(of_call) = &mut self.computed_ahead.reads_of_call {
             of_call.add(&reads);

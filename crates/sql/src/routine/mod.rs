@@ -117,13 +117,19 @@ impl Binder<'_> {
         call: lookup::Call,
         bind: impl FnOnce(&mut Self, lookup::Call) -> Result<T>,
     ) -> Result<T> {
-        let tables_before = self.calls.tables_read.len();
+        let mut tables_before = self.calls.tables_read.len();
         self.note_state_named_in(&call.callee)?;
         if call.callee.routine.volatility != Volatility::Volatile {
             return bind(self, call);
         }
         self.calls.declared_volatile += 1;
         let repeats = self.repeats_of(&call);
+        if call.is_made_once {
+            self.calls
+                .read_by_made_calls
+                .extend(self.calls.tables_read[tables_before..].iter().map(|it| (*it, repeats)));
+            tables_before = self.calls.tables_read.len();
+        }
         let inner_calls = self.calls.read_by_volatile.len();
         let bound = bind(self, call)?;
         self.calls.read_by_volatile.truncate(inner_calls);

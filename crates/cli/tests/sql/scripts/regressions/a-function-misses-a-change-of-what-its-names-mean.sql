@@ -46,3 +46,12 @@ SET LOCAL search_path = other_rates;
 -- expect: 0A000
 FETCH rates;
 ROLLBACK;
+
+-- A call may change the catalog that it reads itself, but not one that another function of its statement reads.
+CREATE FUNCTION make(name text) RETURNS regclass LANGUAGE plpgsql AS $$ BEGIN EXECUTE format('CREATE TABLE %I (n int)', name); RETURN name; END $$;
+CREATE FUNCTION is_there(name text) RETURNS boolean LANGUAGE sql AS
+    $$ SELECT EXISTS (SELECT FROM pg_tables WHERE schemaname = current_schema AND tablename = name) $$;
+SELECT make('first_made')::text;
+SELECT m::text FROM make('second_made') m;
+-- expect: 0A000
+SELECT make('third_made')::text, is_there('third_made');
