@@ -419,7 +419,7 @@ pub(crate) enum Alteration {
     ForceRowSecurity(bool),
     ViewOptions(ViewOptions),
     /// The table that a file log is to belong to, if any.
-    FileLogOf(Option<Vec<String>>),
+    FileLogOf(Option<String>),
 }
 
 /// A role as a statement names it.

@@ -23,13 +23,13 @@ pub(super) fn mark_as_set_back(log: &mut Table) {
 
 impl Definer<'_> {
     /// `ALTER TABLE log SET (file_log_of = 'table')`, by which the owner of both says that they match, or RESET.
-    pub(super) fn set_file_log_of(&mut self, log: &mut Table, table: Option<&[String]>) -> Result<()> {
+    pub(super) fn set_file_log_of(&mut self, log: &mut Table, table: Option<&str>) -> Result<()> {
         let Some(name) = table else {
             log.file_log_of = None;
             return Ok(());
         };
         version::require(FormatVersion::V6, "file_log_of")?;
-        let table = self.table(name)?;
+        let table = self.table(&crate::syntax::parse_name(name)?)?;
         self.require_owner(table.id)?;
         self.lock(table.id, LockMode::Append);
         if !self.catalog.may_be_file_log_of(log, &table) {

@@ -290,8 +290,12 @@ impl Lowering<'_> {
             {
                 // The grammar takes a name without quotes for a type.
                 Alteration::FileLogOf(Some(match kind(table)? {
-                    Kind::TypeName(name) => strings(&name.names)?.into_iter().map(Into::into).collect(),
-                    _ => crate::syntax::parse_name(&super::value_text(table)?)?,
+                    Kind::TypeName(name) => strings(&name.names)?
+                        .iter()
+                        .map(|part| expr::quote_identifier(part))
+                        .collect::<Vec<_>>()
+                        .join("."),
+                    _ => super::value_text(table)?,
                 }))
             }
             AlterTableType::AtResetRelOptions
