@@ -93,3 +93,7 @@ Most uses of `strace` remain, since they do not aim at a moment: they are the sl
 **The look-up.** `a_look_up_requests_its_page_of_the_key_index_ahead` was right. A scan noted its first miss only if it had to wait for the footer.
 If its thread lost the processor for as long as the disk took, it saw no miss, and did not request the key index ahead.
 With each futex call delayed by 30 ms, the test failed five times of five before the fix, and never after it.
+
+**Sockets in a wide cluster.** The check that twelve shuffles at once need no more sockets once found 67 against 66.
+Its warm-up was sized for the grid's six columns, but a query picks its head among all 39 segments, and a head has connections of its own.
+By arithmetic, 120 queries leave out 1.7 heads on average. The warm-up is now 20 of the same queries for each segment. The extra socket itself was not traced.
