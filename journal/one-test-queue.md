@@ -70,7 +70,10 @@ That makes 16 to 17 minutes, which misses the aim.
 | --- | ---: | ---: | ---: | --- |
 | Beside six other builds | 569 | 1,498 | 20,002 | 6 of 2,230: five faults in the code or its files, and the fault check of the archive |
 | Beside one other build | 331 | 1,035 | 19,843 | 3 of 2,266, all faults in the code or the docs |
+| Beside two other builds | 295 | 1,026 | 19,678 | 3 of 2,267: a ring of imports, and two by chance |
 
+Those were at a load of 0.8. It is 0.65 now, since a failure by chance costs more than a minute does.
+One of the two by chance slept 5 s for a long statement to begin, and now waits until it has. The other is [the last below](#failures-by-chance).
 The fault check of the archive used all of its four cores, and missed its deadlines, so it has eight now.
 The spill files that a recursion left open were [a real fault](bugs/a-recursion-outlives-its-timeout-while-it-spills.md), which the faster build reached.
 Builds and cases together take some 26,000 processor seconds, which is 13.5 minutes of 32 full cores. So 15 minutes needs less work, and not a better order.
@@ -95,5 +98,5 @@ If its thread lost the processor for as long as the disk took, it saw no miss, a
 With each futex call delayed by 30 ms, the test failed five times of five before the fix, and never after it.
 
 **Sockets in a wide cluster.** The check that twelve shuffles at once need no more sockets once found 67 against 66.
-Its warm-up was sized for the grid's six columns, but a query picks its head among all 39 segments, and a head has connections of its own.
+Its warm-up was sized for the grid's six columns, but a query that overlaps others picks its head among all 39 segments, and a head has connections of its own.
 By arithmetic, 120 queries leave out 1.7 heads on average. The warm-up is now 20 of the same queries for each segment. The extra socket itself was not traced.

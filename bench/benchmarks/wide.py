@@ -165,7 +165,7 @@ def shuffle(args, machine):
     unevenness = max(map(busiest, motions[0]))
     print(f"{len(motions[0])} and {len(motions[1])} motions of {n} x {n} streams; busiest receiver {unevenness:.2f} of the mean; most buffered {most_kb} kB")
 
-    # Connections are made when they are first needed, and each query picks its head at random. So many leave out none.
+    # Connections are made when they are first needed, and queries that overlap pick their heads at random. So many leave out none.
     at_once(args, ["SELECT count(*) FROM lane"] * 20 * n, 4)
     before, during, began = machine.holdings(), Counter(), time.monotonic()
     with ThreadPoolExecutor(1) as pool:

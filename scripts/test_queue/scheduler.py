@@ -18,7 +18,7 @@ from .costs import UNRECORDED, Cost
 from .execution import IS_ROOT, Execution, Outcome
 
 CORES_PER_LANE = 4
-DEFAULT_LOAD = 0.8
+DEFAULT_LOAD = 0.65
 MIN_CORES = 0.3
 """What a case counts as using, at least. Even one that mostly waits works in bursts."""
 OWN_LANES = {
