@@ -64,6 +64,7 @@ pub use array::{ArrayDirectory, MAX_ARRAY_BYTES, array_elements, array_value};
 pub use collation::{Collation, Derivation};
 pub use context::{Context, IntervalStyle, Sequences};
 pub use eval::{Evaluation, Evaluator, EvaluatorList, as_join_key, evaluate_constant};
+pub use functions::like::RequiredSubstring;
 pub use functions::moments::Moments;
 pub use functions::power_sums::PowerSums;
 pub use functions::{

@@ -13,6 +13,7 @@ pub fn width_of(max: u64) -> usize {
     }
 }
 
+#[inline(always)]
 pub fn packed_bytes(count: usize, width: usize) -> usize {
     (count * width).div_ceil(8)
 }
@@ -68,7 +69,10 @@ pub fn get(packed: &[u8], width: usize, index: usize) -> u64 {
 #[inline]
 pub fn unpack(packed: &[u8], width: usize, out: &mut [[u32; 8]]) {
     #[cfg(target_feature = "avx2")]
-    avx2::unpack(packed, width, out);
+    avx2::for_each_eight(packed, width, out.len(), |group, lanes| {
+        // SAFETY: both are 32 bytes of integers.
+        out[group] = unsafe { std::mem::transmute::<std::arch::x86_64::__m256i, [u32; 8]>(lanes) };
+    });
     #[cfg(not(target_feature = "avx2"))]
     for (index, number) in out.as_flattened_mut().iter_mut().enumerate() {
         *number = get(packed, width, index) as u32;
@@ -87,42 +91,52 @@ pub fn unpack_wide(packed: &[u8], width: usize, out: &mut [[u64; 8]]) {
 }
 
 #[cfg(target_feature = "avx2")]
-mod avx2 {
+pub mod avx2 {
     use std::arch::x86_64::*;
 
     /// The widest number that lies within four bytes, at whichever bit it starts.
     const FOUR_BYTE_WIDTH: usize = 25;
 
+    /// For each width: the bytes that each of eight numbers begins with, within its half of a register, and its first bit.
+    static PLACES: [[[u32; 8]; 2]; 33] = {
+        let mut places = [[[0; 8]; 2]; 33];
+        let mut entry = 0;
+        while entry < 8 * places.len() {
+            let (width, lane) = (entry / 8, entry % 8);
+            let first_bit = (lane * width - lane / 4 * 8 * (width / 2)) as u32;
+            places[width][0][lane] = first_bit / 8 * 0x0101_0101 + 0x0302_0100;
+            places[width][1][lane] = first_bit % 8;
+            entry += 1;
+        }
+        places
+    };
+
+    /// Gives `sink` the number of each of the first `groups` of eight numbers, and those in a register.
+    ///
     /// Eight numbers take exactly `width` bytes. Each half of a register is loaded with the bytes of four of them,
     /// a shuffle moves the bytes of each into its lane, and a shift and a mask trim them.
-    #[inline]
-    pub fn unpack(packed: &[u8], width: usize, out: &mut [[u32; 8]]) {
-        assert!(width <= 32);
-        assert!(packed.len() + width >= out.len() * width + super::SLACK, "packed numbers lack their slack");
+    #[inline(always)]
+    pub fn for_each_eight(packed: &[u8], width: usize, groups: usize, mut sink: impl FnMut(usize, __m256i)) {
+        assert!(packed.len() + width >= groups * width + super::SLACK, "packed numbers lack their slack");
+        let [shuffle, shifts] = &PLACES[width];
         let upper_half = width / 2;
         // SAFETY: AVX2 is enabled. The last load ends `upper_half + 17 <= SLACK` bytes past the start of the last
-        // eight numbers, which the assertion puts within `packed`. Each store is of one element of `out`.
+        // eight numbers, which the assertion puts within `packed`.
         unsafe {
-            let skipped = 8 * upper_half as i32;
-            let first_bits = _mm256_sub_epi32(
-                _mm256_mullo_epi32(_mm256_setr_epi32(0, 1, 2, 3, 4, 5, 6, 7), _mm256_set1_epi32(width as i32)),
-                _mm256_setr_epi32(0, 0, 0, 0, skipped, skipped, skipped, skipped),
-            );
-            let first_bytes = _mm256_mullo_epi32(_mm256_srli_epi32(first_bits, 3), _mm256_set1_epi32(0x0101_0101));
-            let shuffle = _mm256_add_epi32(first_bytes, _mm256_set1_epi32(0x0302_0100));
-            let shifts = _mm256_and_si256(first_bits, _mm256_set1_epi32(7));
+            let shuffle = _mm256_loadu_si256(shuffle.as_ptr().cast());
+            let shifts = _mm256_loadu_si256(shifts.as_ptr().cast());
             let mask = _mm256_set1_epi32(!u32::MAX.unbounded_shl(width as u32) as i32);
-            for (group, numbers) in out.iter_mut().enumerate() {
-                let gather = |skip: usize| {
-                    let from = packed.as_ptr().add(group * width + skip);
-                    _mm256_shuffle_epi8(_mm256_loadu2_m128i(from.add(upper_half).cast(), from.cast()), shuffle)
-                };
-                let mut lanes = _mm256_srlv_epi32(gather(0), shifts);
+            let gather = |first_byte: usize| {
+                let from = packed.as_ptr().add(first_byte);
+                _mm256_shuffle_epi8(_mm256_loadu2_m128i(from.add(upper_half).cast(), from.cast()), shuffle)
+            };
+            for group in 0..groups {
+                let mut lanes = _mm256_srlv_epi32(gather(group * width), shifts);
                 if width > FOUR_BYTE_WIDTH {
-                    let with_fifth_byte = _mm256_sllv_epi32(gather(1), _mm256_sub_epi32(_mm256_set1_epi32(8), shifts));
-                    lanes = _mm256_or_si256(lanes, with_fifth_byte);
+                    let back = _mm256_sub_epi32(_mm256_set1_epi32(8), shifts);
+                    lanes = _mm256_or_si256(lanes, _mm256_sllv_epi32(gather(group * width + 1), back));
                 }
-                _mm256_storeu_si256(numbers.as_mut_ptr().cast(), _mm256_and_si256(lanes, mask));
+                sink(group, _mm256_and_si256(lanes, mask));
             }
         }
     }
@@ -164,7 +178,7 @@ pub fn put_varint(mut number: u64, out: &mut Vec<u8>) {
     out.push(number as u8);
 }
 
-#[inline]
+#[inline(always)]
 pub fn take_varint(input: &mut &[u8]) -> Option<u64> {
     let mut number = 0;
     let mut shift = 0;
@@ -179,7 +193,7 @@ pub fn take_varint(input: &mut &[u8]) -> Option<u64> {
     None
 }
 
-#[inline]
+#[inline(always)]
 pub fn take_bytes<'a>(input: &mut &'a [u8], length: usize) -> Option<&'a [u8]> {
     let (taken, rest) = input.split_at_checked(length)?;
     *input = rest;

@@ -3,7 +3,7 @@
 //! NULLs and matches come in no pattern, so a loop that tests each bit mostly waits for wrong guesses to be undone.
 //! It is far cheaper to compute something for every row, and then to overwrite the results that are not wanted.
 
-use std::hint::{black_box, select_unpredictable};
+use std::hint::select_unpredictable;
 
 use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer};
 
@@ -131,42 +131,71 @@ pub fn with_nulls_filled<T: Copy>(values: &[T], nulls: Option<&NullBuffer>, fill
 pub fn take_bits(bits: &BooleanBuffer, positions: &[u32]) -> BooleanBuffer {
     let last = bits.len().checked_sub(1).expect("there is a bit").min(u32::MAX as usize - 8) as u32;
     let first = bits.offset() as u32 % 8;
-    let bytes = &bits.values()[bits.offset() / 8..];
-    // SAFETY: `first + last` is the place of a bit of `bits`.
-    unsafe { test_bits(bytes, positions, move |position| first + last.min(position)) }
+    let mut bytes = &bits.values()[bits.offset() / 8..][..(first + last) as usize / 8 + 1];
+    let padded;
+    if bytes.len() < 4 {
+        padded = std::array::from_fn::<u8, 4, _>(|at| bytes.get(at).copied().unwrap_or(0));
+        bytes = &padded;
+    }
+    test_bits(bytes, positions, move |position| first + last.min(position))
 }
 
-/// For each value, the bit of `bytes` at its `place`.
-///
-/// # Safety
-/// Every place must be within `bytes`.
+/// For each value, the bit of `bytes` at its `place`. See [`test_places`].
 #[inline]
-pub unsafe fn test_bits<T: Copy>(bytes: &[u8], values: &[T], place: impl Fn(T) -> u32) -> BooleanBuffer {
+pub fn test_bits<T: Copy>(bytes: &[u8], values: &[T], place: impl Fn(T) -> u32) -> BooleanBuffer {
     let mut words = Vec::with_capacity(values.len().div_ceil(64));
-    let mut places = [0u32; 64];
-    let mut starts = [0u32; 64];
-    let mut fetched = [0u8; 64];
+    let mut places = [0; 64];
     let (chunks, rest) = values.as_chunks::<64>();
     for chunk in chunks {
-        for row in 0..64 {
-            places[row] = place(chunk[row]);
-            starts[row] = places[row] / 8;
-        }
-        // Only this loop cannot be vectorised. It is hidden from the compiler, which would merge it with the other two.
-        for (byte, &start) in fetched.iter_mut().zip(black_box(&starts)) {
-            // SAFETY: the caller's promise.
-            *byte = unsafe { *bytes.get_unchecked(start as usize) };
-        }
-        for (byte, place) in black_box(&mut fetched).iter_mut().zip(&places) {
-            *byte = (u32::from(*byte) << (7 - place % 8)) as u8;
-        }
-        words.push(top_bits(&fetched));
+        places.iter_mut().zip(chunk).for_each(|(slot, &value)| *slot = place(value));
+        words.push(test_places(bytes, &places));
     }
     if !rest.is_empty() {
-        let bit = |place: u32| u64::from(bytes[place as usize / 8] >> (place % 8) & 1);
-        words.push(rest.iter().rfold(0, |word, &value| word << 1 | bit(place(value))));
+        words.push(rest.iter().rfold(0, |word, &value| word << 1 | bit_at(bytes, place(value))));
     }
     BooleanBuffer::new(Buffer::from_vec(words), 0, values.len())
+}
+
+#[inline(always)]
+fn bit_at(bytes: &[u8], place: u32) -> u64 {
+    bytes.get(place as usize / 8).map_or(0, |byte| u64::from(byte >> (place % 8) & 1))
+}
+
+/// The bits of `bytes`, which are at least four, at some places. Those beyond the end are clear.
+#[inline(always)]
+pub fn test_places(bytes: &[u8], places: &[u32; 64]) -> u64 {
+    let last_start = u32::try_from(bytes.len().checked_sub(4).expect("there are four bytes")).unwrap_or(u32::MAX);
+    #[cfg(target_feature = "avx2")]
+    // SAFETY: AVX2 is enabled, each load of places is of one chunk, and four bytes follow every start.
+    unsafe {
+        use std::arch::x86_64::*;
+        let mut starts = [0; 64];
+        starts.iter_mut().zip(places).for_each(|(start, place)| *start = last_start.min(place / 8));
+        // The compiler would otherwise take each start out of a register, which is slower than loading it.
+        let starts = std::hint::black_box(&starts);
+        let mut found = [0u8; 8];
+        for ((found, starts), places) in found.iter_mut().zip(starts.as_chunks::<8>().0).zip(places.as_chunks::<8>().0)
+        {
+            // Broadcasts and blends are faster than the gather instruction, and on some processors far faster.
+            let load = |lane: usize| {
+                _mm256_set1_epi32(bytes.as_ptr().add(starts[lane] as usize).cast::<i32>().read_unaligned())
+            };
+            let pair = |lane: usize| _mm256_blend_epi32(load(lane), load(lane + 1), 0b1010_1010);
+            let four = |lane: usize| _mm256_blend_epi32(pair(lane), pair(lane + 2), 0b1100_1100);
+            let words = _mm256_blend_epi32(four(0), four(4), 0b1111_0000);
+            let first_bits = _mm256_slli_epi32(_mm256_loadu_si256(starts.as_ptr().cast()), 3);
+            let shifts = _mm256_sub_epi32(_mm256_loadu_si256(places.as_ptr().cast()), first_bits);
+            // A shift by over 31 leaves nothing.
+            let bits = _mm256_slli_epi32(_mm256_srlv_epi32(words, shifts), 31);
+            *found = _mm256_movemask_ps(_mm256_castsi256_ps(bits)) as u8;
+        }
+        u64::from_le_bytes(found)
+    }
+    #[cfg(not(target_feature = "avx2"))]
+    {
+        let _ = last_start;
+        places.iter().rfold(0, |word, &place| word << 1 | bit_at(bytes, place))
+    }
 }
 
 #[cfg(test)]

@@ -279,6 +279,12 @@ pub enum Rule {
     RangeFilterFusion,
     /// Tests a scan's filter once for each entry of a dictionary.
     DictionaryFilter,
+    /// Tests packed integers, codes, lengths and bitmaps of NULLs without decoding them.
+    EncodedFilter,
+    /// Looks for a LIKE pattern's longest literal in compressed text, and decodes only the frames that may have it.
+    CompressedSearch,
+    /// Leaves a text undecoded if the operator above its scan reads only its length in bytes, or whether it is NULL.
+    LengthOnlyScan,
     /// Changes the order of a scan's filters by how many rows each is seen to reject.
     AdaptiveFilterOrder,
     /// Requests the bytes that a scan will need from the disk in large pieces, and frees the worker until they have come.

@@ -89,7 +89,8 @@ pub fn from_parts<T: ByteArrayType<Offset = i32>>(
 
 /// Arrow's own check is not vectorised, and makes a scan of accented text several times slower.
 fn are_utf8(offsets: &[i32], bytes: &[u8]) -> bool {
-    bytes.is_ascii()
+    // `is_ascii` does not use the widest registers.
+    bytes.chunks(1024).all(|chunk| chunk.iter().fold(0, |all, byte| all | byte).is_ascii())
         || simdutf8::basic::from_utf8(bytes)
             .is_ok_and(|text| offsets.iter().all(|&offset| text.is_char_boundary(offset as usize)))
 }

@@ -29,6 +29,14 @@ impl Bitmap {
         Self { words, rows }
     }
 
+    pub fn filled(is_set: bool, rows: usize) -> Self {
+        Self::new(vec![u64::from(is_set).wrapping_neg(); rows.div_ceil(64)], rows)
+    }
+
+    pub fn into_mask(self) -> BooleanBuffer {
+        BooleanBuffer::new(Buffer::from_vec(self.words), 0, self.rows)
+    }
+
     pub fn of_test(values: &[i64], test: impl Fn(i64) -> bool) -> Self {
         Self::of_mask(&mask_of(values, test))
     }
@@ -61,6 +69,7 @@ impl Bitmap {
         self.words.iter().zip(&other.words).all(|(own, other)| other & !own == 0)
     }
 
+    #[inline(always)]
     pub fn get(&self, row: u32) -> bool {
         self.words[row as usize / 64] >> (row % 64) & 1 == 1
     }
@@ -71,8 +80,7 @@ impl Bitmap {
 
     /// The values of the rows whose bits are set.
     pub fn select(&self, values: &[i64]) -> Vec<i64> {
-        let mask = BooleanBuffer::new(Buffer::from_vec(self.words.clone()), 0, self.rows);
-        look_up(values, &positions_of(&mask), |value| value)
+        look_up(values, &positions_of(&self.clone().into_mask()), |value| value)
     }
 
     /// Returns a function that counts the set bits up to a row and with it.
@@ -133,8 +141,10 @@ impl Bitmap {
 
     pub fn of_bytes(bytes: &[u8], rows: usize) -> Self {
         let (whole, rest) = bytes.as_chunks::<8>();
-        let last = rest.iter().rev().fold(0, |word, &byte| word << 8 | u64::from(byte));
-        Self::new(whole.iter().map(|word| u64::from_le_bytes(*word)).chain([last]).collect(), rows)
+        let mut words = Vec::with_capacity(whole.len() + 1);
+        words.extend(whole.iter().map(|word| u64::from_le_bytes(*word)));
+        words.push(rest.iter().rev().fold(0, |word, &byte| word << 8 | u64::from(byte)));
+        Self::new(words, rows)
     }
 
     fn decode_list(input: &mut &[u8], rows: usize) -> Option<Self> {

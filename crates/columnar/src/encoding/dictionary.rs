@@ -5,10 +5,10 @@
 //! paged dictionary is full, the column begins another. Those of bytes, such as UUIDs, are always paged.
 
 use std::hash::BuildHasher;
+use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, StringArray, UInt32Array};
-use arrow::buffer::OffsetBuffer;
+use arrow::array::{Array, ArrayRef, BooleanBufferBuilder, StringArray, UInt32Array};
 use arrow::datatypes::{BinaryType, Utf8Type};
 use hashbrown::HashTable;
 use model::copying::{look_up, positions_of, take};
@@ -17,8 +17,11 @@ use model::masks::fill_nulls;
 use model::strings::{from_parts, offsets_of};
 use model::{Layout, Result};
 
-use super::frames::{self, Codec, Tables};
+use super::bitmaps::Bitmap;
+use super::frames::{self, Codec, Tables, TextTest};
 use super::integers::{Forms, Rows};
+use super::symbols::DECOMPRESSION_SLACK;
+use super::tokens::TokenEncoder;
 use super::{EncodingContext, SLACK, ill_formed};
 use crate::file::{Extent, FileBytes};
 use crate::strings::Strings;
@@ -29,6 +32,8 @@ const MAX_PAGED_ENTRIES: usize = u16::MAX as usize;
 const MAX_PAGED_BYTES: usize = 2 << 20;
 /// What a page holds on average, before it is compressed.
 const PAGE_BYTES: usize = 32 << 10;
+/// The most that one read of several pages takes.
+const READ_BYTES: u32 = 64 << 10;
 const FORCED_PAGE_ENTRIES: usize = 5;
 /// No block of codes stands for more than this, since a block ends with the value that takes it past its own limit.
 const MAX_BLOCK_BYTES: usize = super::LARGE_BLOCK_BYTES + MAX_PAGED_BYTES;
@@ -211,7 +216,8 @@ impl DictionaryBuilder {
         DictionaryValues::new(&StringArray::from_iter_values(values))
     }
 
-    pub fn into_pages(self, context: &mut EncodingContext) -> DictionaryPages {
+    /// Without `tokens`, the pages are compressed by zstd.
+    pub fn into_pages(self, tokens: Option<&TokenEncoder>, context: &mut EncodingContext) -> DictionaryPages {
         let entries = self.entries();
         let page_entries = match context.encodings.is_forced {
             true => FORCED_PAGE_ENTRIES.max(entries / 64),
@@ -219,7 +225,11 @@ impl DictionaryBuilder {
         };
         let page = |first: usize| {
             let offsets = &self.offsets[first..=entries.min(first + page_entries)];
-            let codec = if context.encodings.zstd_text { Codec::Zstd(&mut context.zstd) } else { Codec::Plain };
+            let codec = match tokens {
+                Some(tokens) => Codec::Tokens(tokens),
+                None if context.encodings.zstd_text => Codec::Zstd(&mut context.zstd),
+                None => Codec::Plain,
+            };
             let mut page = Vec::new();
             frames::encode(Strings { offsets, bytes: &self.bytes }, codec, true, Forms::default(), &mut page);
             page
@@ -285,14 +295,35 @@ impl PagedDictionary {
         self.string_bytes as usize + 4 * self.entries as usize
     }
 
-    pub fn load(&self, file: &dyn FileBytes, layout: Layout) -> Result<Entries> {
-        let mut values = Values::with_capacity(self.entries as usize, self.string_bytes as usize);
-        (0..self.pages.len()).try_for_each(|page| self.read_page(file, page, None, &mut values))?;
+    pub fn load(&self, file: &dyn FileBytes, tables: Tables, layout: Layout) -> Result<Entries> {
+        let max_bytes = self.string_bytes as usize;
+        let mut values = Values::with_capacity(self.entries as usize, max_bytes + DECOMPRESSION_SLACK);
+        self.read_pages(file, 0..self.pages.len(), |page, rows| {
+            frames::append_all(page, rows, tables, &mut values.bytes, max_bytes).map(|it| values.lengths.extend(it))
+        })?;
         values.finish(layout)
     }
 
+    /// Of each entry, in bytes.
+    pub fn lengths(&self, file: &dyn FileBytes) -> Result<Vec<i32>> {
+        let mut all = Vec::with_capacity(self.entries as usize);
+        self.read_pages(file, 0..self.pages.len(), |mut page, rows| {
+            frames::take_lengths(&mut page, rows).map(|(_, lengths)| all.extend(lengths))
+        })?;
+        Ok(all)
+    }
+
+    /// A bit for each entry.
+    pub fn select(&self, file: &dyn FileBytes, tables: Tables, test: &mut TextTest) -> Result<Vec<u64>> {
+        let mut all = BooleanBufferBuilder::new(self.entries as usize);
+        self.read_pages(file, 0..self.pages.len(), |page, rows| {
+            frames::select(page, rows, tables, test).map(|passed| all.append_buffer(&passed.into_mask()))
+        })?;
+        Ok(Bitmap::of_mask(&all.finish()).words)
+    }
+
     /// Reads only the pages that these codes need, and returns their strings.
-    fn fetch(&self, file: &dyn FileBytes, layout: Layout, codes: &UInt32Array) -> Result<ArrayRef> {
+    fn fetch(&self, file: &dyn FileBytes, tables: Tables, layout: Layout, codes: &UInt32Array) -> Result<ArrayRef> {
         let mut wanted: Vec<u32> = codes.iter().flatten().collect();
         wanted.sort_unstable();
         wanted.dedup();
@@ -302,22 +333,42 @@ impl PagedDictionary {
         let mut values = Values::with_capacity(wanted.len(), 0);
         for in_page in wanted.chunk_by(|a, b| a / self.page_entries == b / self.page_entries) {
             let positions: Vec<u32> = in_page.iter().map(|code| code % self.page_entries).collect();
-            self.read_page(file, (in_page[0] / self.page_entries) as usize, Some(&positions), &mut values)?;
+            let page = (in_page[0] / self.page_entries) as usize;
+            self.read_pages(file, page..page + 1, |page, rows| {
+                let (offsets, bytes) = frames::decode(page, Rows { positions: Some(&positions), ..rows }, tables)?;
+                values.lengths.extend(offsets.lengths().map(|length| length as i32));
+                values.bytes.extend_from_slice(&bytes);
+                (values.bytes.len() <= self.string_bytes as usize).then_some(())
+            })?;
         }
         let keys = codes.values().iter().map(|code| wanted.binary_search(code).unwrap_or(0) as u32).collect();
         values.finish(layout)?.look_up(&UInt32Array::new(keys, codes.nulls().cloned()))
     }
 
-    fn read_page(&self, file: &dyn FileBytes, page: usize, positions: Option<&[u32]>, out: &mut Values) -> Result<()> {
-        let mut stored = self.pages[page].read(file)?;
-        stored.extend([0; SLACK]);
-        let entries = (self.entries - page as u32 * self.page_entries).min(self.page_entries) as usize;
-        let (offsets, bytes) = frames::decode(&stored, Rows { positions, ..Rows::all(entries) }, Tables::default())
-            .ok_or_else(ill_formed)?;
-        if out.bytes.len() + bytes.len() > self.string_bytes as usize {
-            return Err(ill_formed());
+    /// Gives `read` each of some pages, checked and followed by [`SLACK`]. Neighbours in the file are read together.
+    fn read_pages(
+        &self,
+        file: &dyn FileBytes,
+        mut pages: Range<usize>,
+        mut read: impl FnMut(&[u8], Rows) -> Option<()>,
+    ) -> Result<()> {
+        let mut buffer = Vec::new();
+        while let Some(first) = self.pages[pages.clone()].first() {
+            let continues =
+                |pair: &[Extent]| pair[1].offset == pair[0].end() && pair[1].end() - first.offset <= READ_BYTES;
+            let count = 1 + self.pages[pages.clone()].windows(2).take_while(|pair| continues(pair)).count();
+            let length = (self.pages[pages.start + count - 1].end() - first.offset) as usize;
+            buffer.resize(buffer.len().max(length + SLACK), 0);
+            // What could not be read fails its checksum, and is then fetched from the other copy.
+            let _ = file.read_at(first.offset.into(), &mut buffer[..length]);
+            for page in pages.by_ref().take(count) {
+                let extent = self.pages[page];
+                let stored = &mut buffer[(extent.offset - first.offset) as usize..];
+                extent.check_or_replace(file, &mut stored[..extent.length as usize])?;
+                let entries = (self.entries - page as u32 * self.page_entries).min(self.page_entries);
+                read(&stored[..extent.length as usize + SLACK], Rows::all(entries as usize)).ok_or_else(ill_formed)?;
+            }
         }
-        out.push(&offsets, &bytes);
         Ok(())
     }
 }
@@ -331,11 +382,6 @@ struct Values {
 impl Values {
     fn with_capacity(entries: usize, bytes: usize) -> Self {
         Self { lengths: Vec::with_capacity(entries), bytes: Vec::with_capacity(bytes) }
-    }
-
-    fn push(&mut self, offsets: &OffsetBuffer<i32>, bytes: &[u8]) {
-        self.lengths.extend(offsets.windows(2).map(|pair| pair[1] - pair[0]));
-        self.bytes.extend_from_slice(bytes);
     }
 
     fn finish(self, layout: Layout) -> Result<Entries> {
@@ -402,12 +448,12 @@ pub(crate) enum Dictionary<'a> {
 }
 
 impl Dictionary<'_> {
-    pub(super) fn look_up(self, layout: Layout, codes: &UInt32Array) -> Result<ArrayRef> {
+    pub(super) fn look_up(self, layout: Layout, tables: Tables, codes: &UInt32Array) -> Result<ArrayRef> {
         match self {
             Dictionary::InFooter(values) if layout == Layout::Text => as_dictionary(codes, values),
             Dictionary::InFooter(_) => Err(ill_formed()),
             Dictionary::Loaded(entries) => entries.look_up(codes),
-            Dictionary::Paged(dictionary, file) => dictionary.fetch(file, layout, codes),
+            Dictionary::Paged(dictionary, file) => dictionary.fetch(file, tables, layout, codes),
         }
     }
 }

@@ -17,8 +17,11 @@ use model::copying::look_up;
 use model::strings::offsets_of;
 use zstd::zstd_safe::{self, CCtx, DCtx};
 
+use super::bitmaps::Bitmap;
 use super::integers::{self, Forms, Rows};
 use super::packed::{FRAME_ROWS, take_below};
+use super::search::Search;
+use super::select::{self, IntegerTest};
 use super::symbols::{DECOMPRESSION_SLACK, SymbolTable};
 use super::tokens::{TokenDecoder, TokenEncoder};
 use crate::strings::Strings;
@@ -147,8 +150,7 @@ impl Codec<'_> {
 /// Returns the offsets and bytes of all the strings, or of those that are wanted. `None` if `input` is
 /// ill-formed.
 pub(super) fn decode(mut input: &[u8], wanted: Rows, tables: Tables) -> Option<(OffsetBuffer<i32>, Buffer)> {
-    let kind = take_bytes(&mut input, 1)?[0];
-    let lengths = integers::decode::<i32>(&mut input, Rows { positions: None, ..wanted })?;
+    let (kind, lengths) = take_lengths(&mut input, wanted)?;
     let offsets = offsets_of(&lengths)?;
     let frames = Frames::parse(kind, input, &offsets, tables)?;
     let mut positions = match wanted.positions {
@@ -160,7 +162,12 @@ pub(super) fn decode(mut input: &[u8], wanted: Rows, tables: Tables) -> Option<(
         Some(positions) => positions,
     };
     let wanted_offsets = offsets_of(&look_up(&lengths, positions, |length| length))?;
-    let mut bytes = Vec::with_capacity(wanted_offsets[positions.len()] as usize);
+    let wanted_bytes = wanted_offsets[positions.len()];
+    if wanted_bytes == offsets[wanted.count] {
+        // The rows that are left out are empty or NULL.
+        return Some((wanted_offsets, frames.span(0..wanted.count)?));
+    }
+    let mut bytes = Vec::with_capacity(wanted_bytes as usize);
     let mut scratch = Vec::new();
     while !positions.is_empty() {
         let run = frames.run_for(positions);
@@ -168,9 +175,48 @@ pub(super) fn decode(mut input: &[u8], wanted: Rows, tables: Tables) -> Option<(
         let wanted = take_below(&mut positions, run_rows.end);
         let plain = frames.plain(run, &mut scratch)?;
         let place = |row: u32| (offsets[row as usize] - offsets[run_rows.start]) as usize;
-        wanted.iter().for_each(|&row| bytes.extend_from_slice(&plain[place(row)..place(row + 1)]));
+        for neighbours in wanted.chunk_by(|&row, &next| row + 1 == next) {
+            bytes.extend_from_slice(&plain[place(neighbours[0])..place(neighbours[neighbours.len() - 1] + 1)]);
+        }
     }
     Some((wanted_offsets, bytes.into()))
+}
+
+/// Takes the kind of the frames, and the lengths of all the strings.
+pub(super) fn take_lengths(input: &mut &[u8], rows: Rows) -> Option<(u8, Vec<i32>)> {
+    Some((take_bytes(input, 1)?[0], integers::decode(input, Rows { positions: None, ..rows })?))
+}
+
+/// Appends all the strings to `bytes`, provided that those then stay within `max_bytes`, and returns their lengths.
+pub(super) fn append_all(
+    mut input: &[u8],
+    rows: Rows,
+    tables: Tables,
+    bytes: &mut Vec<u8>,
+    max_bytes: usize,
+) -> Option<Vec<i32>> {
+    let (kind, lengths) = take_lengths(&mut input, rows)?;
+    let offsets = offsets_of(&lengths).filter(|offsets| bytes.len() + offsets[rows.count] as usize <= max_bytes)?;
+    let frames = Frames::parse(kind, input, &offsets, tables)?;
+    frames.append_runs(0..frames.stored.len(), bytes).map(|()| lengths)
+}
+
+/// What can be found out about strings without making an array of them.
+pub(crate) enum TextTest<'a> {
+    /// Of the length in bytes.
+    Length(IntegerTest<'a>),
+    Contains(&'a mut Search),
+}
+
+/// A bit for each string. `None` if `input` is ill-formed.
+pub(super) fn select(mut input: &[u8], rows: Rows, tables: Tables, test: &mut TextTest) -> Option<Bitmap> {
+    match test {
+        TextTest::Length(test) => select::select(&mut input.get(1..)?, rows, *test),
+        TextTest::Contains(search) => {
+            let (kind, lengths) = take_lengths(&mut input, rows)?;
+            Frames::parse(kind, input, &offsets_of(&lengths)?, tables)?.containing(search)
+        }
+    }
 }
 
 /// The frames of one block.
@@ -227,15 +273,54 @@ impl<'a> Frames<'a> {
     fn span(&self, rows: Range<usize>) -> Option<Buffer> {
         let all = rows.start / self.frame_rows..rows.end.div_ceil(self.frame_rows);
         let mut bytes = Vec::with_capacity(self.plain_bytes(all.clone()) + DECOMPRESSION_SLACK);
-        let mut frame = all.start;
-        while frame < all.end {
-            let end = (frame + 1..all.end).find(|&next| !self.continues_at(next)).unwrap_or(all.end);
-            self.append(frame..end, &mut bytes)?;
-            frame = end;
-        }
+        self.append_runs(all.clone(), &mut bytes)?;
         let skipped = self.offsets[rows.start] - self.offsets[all.start * self.frame_rows];
         let length = self.offsets[rows.end] - self.offsets[rows.start];
         Some(Buffer::from(bytes).slice_with_length(skipped as usize, length as usize))
+    }
+
+    fn append_runs(&self, frames: Range<usize>, out: &mut Vec<u8>) -> Option<()> {
+        let mut frame = frames.start;
+        while frame < frames.end {
+            let end = (frame + 1..frames.end).find(|&next| !self.continues_at(next)).unwrap_or(frames.end);
+            self.append(frame..end, out)?;
+            frame = end;
+        }
+        Some(())
+    }
+
+    /// The rows that have a substring. The text passes only through the first cache, and is not checked for UTF-8.
+    fn containing(&self, search: &mut Search) -> Option<Bitmap> {
+        let (finder, steps) =
+            search.prepare(if let Decoder::Tokens(tokens) = self.decoder { Some(tokens) } else { None });
+        let mut found = Bitmap::filled(false, self.offsets.len() - 1);
+        let mut scratch = Vec::new();
+        let mut end = 0;
+        while end < self.stored.len() {
+            let first = end;
+            end += 1;
+            if steps.is_some_and(|steps| !steps.may_be_in(self.stored_bytes(first..end))) {
+                continue;
+            }
+            while steps.is_none() && self.continues_at(end) && self.plain_bytes(first..end) < RUN_BYTES {
+                end += 1;
+            }
+            let plain = self.plain(first..end, &mut scratch)?;
+            let mut row = first * self.frame_rows;
+            let origin = self.offsets[row];
+            let end_of = |row: usize| (self.offsets[row + 1] - origin) as usize;
+            let mut from = 0;
+            while let Some(skipped) = finder.find(&plain[from..]) {
+                while end_of(row) <= from + skipped {
+                    row += 1;
+                }
+                // If this one reaches into the next row, so would any later one.
+                let is_within = from + skipped + finder.needle().len() <= end_of(row);
+                found.words[row / 64] |= u64::from(is_within) << (row % 64);
+                from = end_of(row);
+            }
+        }
+        Some(found)
     }
 
     /// Whether this frame exists, and can be decoded in one call with the one before it.

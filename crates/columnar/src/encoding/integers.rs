@@ -19,16 +19,16 @@ use super::expand::{self, PADDING};
 use super::packed::{self, Integer, Packing, unzigzag, zigzag};
 use crate::zone::bounds;
 
-const PACKED: u8 = 0;
+pub(super) const PACKED: u8 = 0;
 /// Runs as they were before version 4: whole words of bits, and packed values.
 const PACKED_RUNS: u8 = 1;
 // 2 begins a block of floats.
-const CONSTANT: u8 = 3;
-const RUNS: u8 = 4;
-const SPLIT: u8 = 5;
+pub(super) const CONSTANT: u8 = 3;
+pub(super) const RUNS: u8 = 4;
+pub(super) const SPLIT: u8 = 5;
 const DELTAS: u8 = 6;
 
-const MAX_LAYERS: u32 = 3;
+pub(super) const MAX_LAYERS: u32 = 3;
 /// A layer costs about a processor cycle for each row to decode. It must save one part in so many, and half a bit a row.
 const PARTS_PER_SAVED_PART: usize = 10;
 /// About what the headers of a layer's sequences take.
@@ -219,6 +219,11 @@ pub(super) fn decode<T: Integer>(input: &mut &[u8], rows: Rows) -> Option<Vec<T>
     decode_into(input, rows, MAX_LAYERS, &mut out).map(|()| out)
 }
 
+/// Takes a sequence off the front of `input` only if it is stored as the constant zero.
+pub(super) fn take_zeros(input: &mut &[u8]) -> bool {
+    input.strip_prefix(&[CONSTANT, 0]).map(|rest| *input = rest).is_some()
+}
+
 /// Appends to `out`.
 fn decode_into<T: Integer>(input: &mut &[u8], rows: Rows, layers: u32, out: &mut Vec<T>) -> Option<()> {
     let kind = take_bytes(input, 1)?[0];
@@ -246,7 +251,7 @@ fn decode_into<T: Integer>(input: &mut &[u8], rows: Rows, layers: u32, out: &mut
             decode_split(&Bitmap::decode(input, rows.count, rows.validity)?, few, |rows, out| inner(input, rows, out))?
         }
         DELTAS => {
-            let mut values = Vec::with_capacity(rows.count);
+            let mut values = Vec::with_capacity(rows.count + PADDING);
             values.push(T::truncate(unzigzag(take_varint(input)?)));
             inner(input, Rows::all(rows.count.checked_sub(1)?), &mut values)?;
             expand::running_sums(&mut values);
@@ -307,9 +312,18 @@ fn decode_split<T: Integer>(
     };
     let mut values = Vec::with_capacity(positions.len());
     let rank = mask.ranker();
-    let (mut set, mut unset): (Vec<u32>, Vec<u32>) = positions.iter().partition(|&&row| mask.get(row));
-    set.iter_mut().for_each(|row| *row = rank(*row) - 1);
-    unset.iter_mut().for_each(|row| *row -= rank(*row));
+    // Each row is written to both lists, and only its own moves on, since the bits come in no pattern.
+    let mut set = vec![0; positions.len()];
+    let mut unset = vec![0; positions.len()];
+    let mut found = 0;
+    for (number, &row) in positions.iter().enumerate() {
+        let ones = rank(row);
+        set[found] = ones.wrapping_sub(1);
+        unset[number - found] = row.wrapping_sub(ones);
+        found += usize::from(mask.get(row));
+    }
+    set.truncate(found);
+    unset.truncate(positions.len() - found);
     part(ones, Some(&set), &mut values)?;
     part(mask.rows - ones, Some(&unset), &mut values)?;
     let mut next = [set.len(), 0];

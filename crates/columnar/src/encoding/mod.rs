@@ -15,7 +15,10 @@ mod floats;
 mod frames;
 mod integers;
 mod numerics;
+mod open_block;
 mod packed;
+mod search;
+mod select;
 mod symbols;
 mod text;
 mod tokens;
@@ -24,21 +27,23 @@ use std::borrow::Cow;
 use std::sync::Arc;
 
 use arrow::array::*;
-use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer};
+use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::datatypes::*;
+use model::masks::take_bits;
 use model::{Layout, Result, SqlError};
 
 pub(crate) use dictionary::{Dictionary, Entries, PagedDictionary};
-pub(crate) use frames::{Tables, Zstd};
-use model::bits;
+pub(crate) use frames::{Tables, TextTest, Zstd};
 pub(crate) use model::bits::SLACK;
+pub(crate) use open_block::{Holds, OpenBlock};
+pub(crate) use search::Search;
+pub(crate) use select::IntegerTest;
 pub(crate) use symbols::SymbolTable;
 pub(crate) use text::{EncodingContext, TextEncoder};
 pub(crate) use tokens::TokenDecoder;
 
 use self::bitmaps::Bitmap;
 use self::integers::{Forms, Rows};
-use crate::mask::mask_of;
 use crate::zone::{Zone, keys_are_values, order_keys, without_nulls};
 
 /// The most that a block's strings may take in a wide table.
@@ -235,7 +240,7 @@ impl EncodedBlock<'_> {
     pub fn decode(&self, positions: Option<&[u32]>) -> Result<ArrayRef> {
         let array = self.decode_if_well_formed(positions).ok_or_else(ill_formed)?;
         match array.as_primitive_opt::<UInt32Type>() {
-            Some(codes) => self.dictionary.ok_or_else(ill_formed)?.look_up(self.layout, codes),
+            Some(codes) => self.dictionary.ok_or_else(ill_formed)?.look_up(self.layout, self.tables, codes),
             None => Ok(array),
         }
     }
@@ -245,25 +250,15 @@ impl EncodedBlock<'_> {
             let is_described = !self.zone.has_values() || keys_are_values(self.layout);
             return is_described.then(|| self.decode_zone(positions.map_or(self.rows, <[u32]>::len)));
         }
-        let input = &mut { self.bytes };
-        let validity = match self.zone.nulls {
-            0 => None,
-            _ if self.has_tagged_bitmaps => Some(Bitmap::decode(input, self.rows, None)?),
-            _ => Some(Bitmap::of_bytes(bits::take_bytes(input, self.rows.div_ceil(8))?, self.rows)),
-        };
-        let rows = Rows { count: self.rows, validity: validity.as_ref(), positions };
-        let nulls = validity.as_ref().map(|validity| {
-            NullBuffer::new(match positions {
-                Some(positions) => mask_of(positions, |row| validity.get(row)),
-                None => BooleanBuffer::new(Buffer::from_slice_ref(&validity.words), 0, self.rows),
-            })
-        });
-        let nulls = nulls.filter(|nulls| nulls.null_count() > 0);
+        let block = self.open_if_well_formed()?;
+        let input = &mut { block.body };
+        let rows = block.rows(positions);
+        let nulls = block.nulls(positions);
         let mut plane = || integers::decode::<i64>(input, rows).map(Vec::into_iter);
         Some(match self.layout {
             Layout::Bool => {
-                let values = integers::decode::<u8>(input, rows)?;
-                Arc::new(BooleanArray::new(mask_of(&values, |value| value != 0), nulls))
+                let all = select::select(input, rows, IntegerTest::Within(&[(1, 1)]))?.into_mask();
+                Arc::new(BooleanArray::new(positions.map_or_else(|| all.clone(), |rows| take_bits(&all, rows)), nulls))
             }
             Layout::I16 => primitive::<Int16Type>(integers::decode(input, rows)?, nulls),
             Layout::I32 => primitive::<Int32Type>(integers::decode(input, rows)?, nulls),
@@ -271,8 +266,14 @@ impl EncodedBlock<'_> {
             Layout::F32 => primitive::<Float32Type>(floats::decode(input, rows)?, nulls),
             Layout::F64 => primitive::<Float64Type>(floats::decode(input, rows)?, nulls),
             Layout::I128 => {
-                let values = plane()?.zip(plane()?).map(|(low, excess)| join_halves(low, excess));
-                primitive::<Decimal128Type>(values.collect(), nulls)
+                let lows = plane()?;
+                let values = match integers::take_zeros(input) {
+                    true => lows.map(i128::from).collect(),
+                    false => {
+                        lows.zip(integers::decode(input, rows)?).map(|(low, excess)| join_halves(low, excess)).collect()
+                    }
+                };
+                primitive::<Decimal128Type>(values, nulls)
             }
             Layout::Numeric => numerics::decode(input, rows, nulls)?,
             Layout::Interval => {

@@ -37,6 +37,11 @@ pub(super) fn append_long_entries(array: &dyn Array, out: &mut Vec<u8>) {
 pub(super) fn decode(input: &mut &[u8], rows: Rows, nulls: Option<NullBuffer>) -> Option<ArrayRef> {
     let mut plane = || integers::decode::<i64>(input, rows);
     let [lows, highs, headers] = [plane()?, plane()?, plane()?];
+    if let Some(&scale @ 0..=38) = headers.first()
+        && headers.iter().zip(&highs).fold(true, |all, (&header, &high)| all & (header == scale) & (high == 0))
+    {
+        return Some(column::of_units(&lows, scale as u8, nulls.as_ref()));
+    }
     let mut bytes = Vec::new();
     let mut lengths = Vec::with_capacity(lows.len());
     // Entries follow one another, so ill-formed planes cannot ask for more bytes than the block has.

@@ -12,7 +12,7 @@ use crate::zone::bounds;
 pub(super) const FRAME_ROWS: usize = 256;
 
 /// What a sequence can be decoded as.
-pub(super) trait Integer: ArrowNativeType {
+pub(crate) trait Integer: ArrowNativeType {
     fn truncate(value: i64) -> Self;
     /// Wraps around.
     fn plus(self, other: Self) -> Self;
@@ -33,7 +33,7 @@ macro_rules! integer {
         }
     )*};
 }
-integer!(u8, i16, i32, u32, i64);
+integer!(i16, i32, u32, i64);
 
 /// Makes small numbers of either sign small.
 pub(super) fn zigzag(value: i64) -> u64 {
@@ -139,63 +139,166 @@ impl ExactDivisor {
     }
 }
 
+/// How the numbers of a sequence stand for its values.
+#[derive(Clone, Copy)]
+pub(super) struct Scale {
+    min: i64,
+    pub step: u64,
+}
+
+impl Scale {
+    #[inline(always)]
+    pub fn take(input: &mut &[u8]) -> Option<Scale> {
+        Some(Scale { min: unzigzag(take_varint(input)?), step: take_varint(input)? })
+    }
+
+    #[inline(always)]
+    pub fn value(self, number: u64) -> i64 {
+        self.min.wrapping_add(self.step.wrapping_mul(number) as i64)
+    }
+
+    /// The least and the greatest number whose values are in an inclusive range, if any is.
+    #[cfg(target_feature = "avx2")]
+    pub fn numbers_within(self, (low, high): (i64, i64)) -> Option<(u64, u64)> {
+        let step = self.step.max(1);
+        let least = low.max(self.min).abs_diff(self.min).div_ceil(step);
+        let greatest = high.abs_diff(self.min) / step;
+        (self.min <= high && least <= greatest).then_some((least, greatest))
+    }
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Frame<'a> {
+    pub base: u64,
+    pub width: usize,
+    pub rows: usize,
+    /// From its first number to the end of the input, which is at least [`bits::SLACK`] bytes past its last.
+    pub packed: &'a [u8],
+}
+
+impl<'a> Frame<'a> {
+    #[inline(always)]
+    pub fn take(input: &mut &'a [u8], rows: usize) -> Option<Self> {
+        let base = take_varint(input)?;
+        let width = usize::from(take_bytes(input, 1)?[0]);
+        let packed = *input;
+        take_bytes(input, bits::packed_bytes(rows, width))?;
+        (matches!(width, 0..=57 | 64) && input.len() >= bits::SLACK).then_some(Frame { base, width, rows, packed })
+    }
+
+    #[inline(always)]
+    fn append<T: Integer>(self, scale: Scale, out: &mut Vec<T>) {
+        let Frame { width, rows, packed, .. } = self;
+        let base = scale.value(self.base);
+        let value = move |number: u64| T::truncate(base.wrapping_add(scale.step.wrapping_mul(number) as i64));
+        match width {
+            #[cfg(target_feature = "avx2")]
+            ..=32 if let Ok(step) = u32::try_from(scale.step) => self.append_narrow(base, step, out),
+            33..=57 if rows == FRAME_ROWS => {
+                let mut groups = [[0; 8]; FRAME_ROWS / 8];
+                bits::unpack_wide(packed, width, &mut groups);
+                let numbers = groups.as_flattened().iter();
+                match scale.step {
+                    1 => out.extend(numbers.map(|&number| T::truncate(base.wrapping_add(number as i64)))),
+                    _ => out.extend(numbers.map(|&number| value(number))),
+                }
+            }
+            64 => out.extend(packed.as_chunks().0[..rows].iter().map(|bytes| value(u64::from_le_bytes(*bytes)))),
+            _ => out.extend((0..rows).map(|row| value(bits::get(packed, width, row)))),
+        }
+    }
+
+    /// Each number goes from the register that unpacks it to its place in `out`.
+    #[cfg(target_feature = "avx2")]
+    #[inline(always)]
+    fn append_narrow<T: Integer>(self, base: i64, step: u32, out: &mut Vec<T>) {
+        use std::arch::x86_64::*;
+        let groups = self.rows.div_ceil(8);
+        let target = out.spare_capacity_mut()[..8 * groups].as_mut_ptr();
+        // SAFETY: AVX2 is enabled. Each group stores eight values, for which there is room, and any bits make an integer.
+        unsafe {
+            let step = _mm256_set1_epi32(step as i32);
+            bits::avx2::for_each_eight(self.packed, self.width, groups, |group, numbers| {
+                let target = target.add(8 * group);
+                if size_of::<T>() == 8 {
+                    let wide = |half| {
+                        _mm256_add_epi64(_mm256_mul_epu32(_mm256_cvtepu32_epi64(half), step), _mm256_set1_epi64x(base))
+                    };
+                    _mm256_storeu_si256(target.cast(), wide(_mm256_castsi256_si128(numbers)));
+                    return _mm256_storeu_si256(target.add(4).cast(), wide(_mm256_extracti128_si256(numbers, 1)));
+                }
+                let values = _mm256_add_epi32(_mm256_mullo_epi32(numbers, step), _mm256_set1_epi32(base as i32));
+                if size_of::<T>() == 4 {
+                    return _mm256_storeu_si256(target.cast(), values);
+                }
+                const { assert!(matches!(size_of::<T>(), 2 | 4 | 8)) };
+                let low = _mm256_and_si256(values, _mm256_set1_epi32(0xffff));
+                _mm_storeu_si128(
+                    target.cast(),
+                    _mm_packus_epi32(_mm256_castsi256_si128(low), _mm256_extracti128_si256(low, 1)),
+                );
+            });
+            out.set_len(out.len() + self.rows);
+        }
+    }
+}
+
 /// Takes `rows` values off the front of `input`, and appends them all, or those at ascending `positions`.
 /// `None` if the input is ill-formed.
 pub(super) fn decode<T: Integer>(
     input: &mut &[u8],
     rows: usize,
-    mut positions: Option<&[u32]>,
+    positions: Option<&[u32]>,
     out: &mut Vec<T>,
 ) -> Option<()> {
-    let min = unzigzag(take_varint(input)?);
-    let step = take_varint(input)? as i64;
-    out.reserve_exact(positions.map_or(rows, <[u32]>::len));
-    let mut scratch = [[0; 8]; FRAME_ROWS / 8];
-    let mut wide_scratch = None;
+    let scale = Scale::take(input)?;
+    if let Some(positions) = positions {
+        return pick(input, rows, scale, positions, out);
+    }
+    out.reserve_exact(rows.next_multiple_of(8));
     for start in (0..rows).step_by(FRAME_ROWS) {
-        let length = FRAME_ROWS.min(rows - start);
-        let base = min.wrapping_add(step.wrapping_mul(take_varint(input)? as i64));
-        let width = usize::from(take_bytes(input, 1)?[0]);
-        let packed = *input;
-        take_bytes(input, bits::packed_bytes(length, width))?;
-        if !matches!(width, 0..=57 | 64) || input.len() < bits::SLACK {
-            return None;
+        Frame::take(input, FRAME_ROWS.min(rows - start))?.append(scale, out);
+    }
+    Some(())
+}
+
+/// The frames' headers are read into a table first. One loop then serves the rows of all, with no branch where a frame ends.
+fn pick<T: Integer>(
+    input: &mut &[u8],
+    rows: usize,
+    scale: Scale,
+    mut positions: &[u32],
+    out: &mut Vec<T>,
+) -> Option<()> {
+    const FRAMES: usize = 16;
+    #[derive(Clone, Copy, Default)]
+    struct Header {
+        /// Where row 0 would begin, in bits, if all rows were as wide as this frame's.
+        origin: usize,
+        width: usize,
+        mask: u64,
+        base: i64,
+    }
+    out.reserve_exact(positions.len());
+    let bytes = *input;
+    let mut headers = [Header::default(); FRAMES];
+    for first in (0..rows).step_by(FRAMES * FRAME_ROWS) {
+        let end = rows.min(first + FRAMES * FRAME_ROWS);
+        for (header, start) in headers.iter_mut().zip((first..end).step_by(FRAME_ROWS)) {
+            let Frame { base, width, packed, .. } = Frame::take(input, FRAME_ROWS.min(end - start))?;
+            let origin = (8 * (bytes.len() - packed.len())).wrapping_sub(start * width);
+            *header = Header { origin, width, mask: !u64::MAX.unbounded_shl(width as u32), base: scale.value(base) };
         }
-        let value = |number: u64| T::truncate(base.wrapping_add(step.wrapping_mul(number as i64)));
-        let wanted = positions.as_mut().map(|rest| take_frame(rest, start + length));
-        let in_frame = |row: &u32| *row as usize % FRAME_ROWS;
-        let is_whole_and_wide = length == FRAME_ROWS && (33..64).contains(&width);
-        match wanted {
-            Some(wanted) if wanted.len() < FRAME_ROWS / 8 || width > 32 && !is_whole_and_wide => {
-                out.extend(wanted.iter().map(|row| value(bits::get(packed, width, in_frame(row)))));
-            }
-            None if width == 64 => {
-                out.extend(packed.as_chunks().0[..length].iter().map(|bytes| value(u64::from_le_bytes(*bytes))));
-            }
-            _ if is_whole_and_wide => {
-                let groups = wide_scratch.get_or_insert([[0; 8]; FRAME_ROWS / 8]);
-                bits::unpack_wide(packed, width, groups);
-                let numbers = groups.as_flattened();
-                let plus_base = |number: u64| T::truncate(base.wrapping_add(number as i64));
-                match (wanted, step) {
-                    (None, 1) => out.extend(numbers.iter().map(|&number| plus_base(number))),
-                    (None, _) => out.extend(numbers.iter().map(|&number| value(number))),
-                    (Some(wanted), _) => out.extend(wanted.iter().map(|row| value(numbers[in_frame(row)]))),
-                }
-            }
-            None if width > 32 => out.extend((0..length).map(|row| value(bits::get(packed, width, row)))),
-            _ => {
-                bits::unpack(packed, width, &mut scratch[..length.div_ceil(8)]);
-                let numbers = scratch.as_flattened();
-                let plus_base = |number: u32| T::truncate(base.wrapping_add(number.into()));
-                match (wanted, step) {
-                    (None, 1) => out.extend(numbers[..length].iter().map(|&number| plus_base(number))),
-                    (None, _) => out.extend(numbers[..length].iter().map(|&number| value(number.into()))),
-                    (Some(wanted), 1) => out.extend(wanted.iter().map(|row| plus_base(numbers[in_frame(row)]))),
-                    (Some(wanted), _) => out.extend(wanted.iter().map(|row| value(numbers[in_frame(row)].into()))),
-                }
-            }
-        }
+        let wanted = if end == rows { positions } else { take_below(&mut positions, end) };
+        let last_word = bytes.len() - 8;
+        let headers = &headers;
+        out.extend(wanted.iter().map(move |&row| {
+            let header = &headers[row as usize / FRAME_ROWS % FRAMES];
+            let bit = header.origin.wrapping_add(row as usize * header.width);
+            // SAFETY: eight bytes follow `last_word`.
+            let word = unsafe { bytes.as_ptr().add(last_word.min(bit / 8)).cast::<u64>().read_unaligned() };
+            T::truncate(header.base.wrapping_add(scale.step.wrapping_mul(word >> (bit % 8) & header.mask) as i64))
+        }));
     }
     Some(())
 }
@@ -204,15 +307,5 @@ pub(super) fn decode<T: Integer>(
 pub(super) fn take_below<'a>(positions: &mut &'a [u32], end: usize) -> &'a [u32] {
     let (below, rest) = positions.split_at(positions.partition_point(|&row| (row as usize) < end));
     *positions = rest;
-    below
-}
-
-/// The same for the positions of one frame. There are often none, and seldom more than it has rows.
-#[inline]
-fn take_frame<'a>(positions: &mut &'a [u32], end: usize) -> &'a [u32] {
-    let is_past = |count: &usize| positions.get(*count).is_some_and(|&row| row as usize >= end);
-    let most = [0, FRAME_ROWS].into_iter().find(is_past).unwrap_or(positions.len());
-    let below = take_below(&mut &positions[..most], end);
-    *positions = &positions[below.len()..];
     below
 }

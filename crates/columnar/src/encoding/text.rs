@@ -12,6 +12,7 @@ use arrow::datatypes::{BinaryType, Utf8Type};
 use model::Layout;
 use model::dictionary::DictionaryValues;
 use model::strings::from_parts;
+use model::version::{self, FormatVersion};
 
 use super::dictionary::{DictionaryBuilder, DictionaryLimits, DictionaryPages, Refusal};
 use super::frames::{self, Codec, Zstd};
@@ -22,7 +23,7 @@ use super::{EncodedBlock, Encodings};
 use crate::strings::Strings;
 
 /// The first byte of a block of codes. The other kinds are in [`frames`].
-const CODES: u8 = 0;
+pub(super) const CODES: u8 = 0;
 
 /// Fewer bytes than this do not pay for a table of symbols.
 const MIN_TRAINING_BYTES: usize = 4 << 10;
@@ -33,6 +34,8 @@ const TRIAL_BYTES: usize = 32 << 10;
 /// Strings that are shorter than this on average use only FSST.
 const MIN_LONG_LENGTH: usize = 24;
 const MIN_TOKEN_TRAINING_BYTES: usize = 40 << 10;
+/// A smaller dictionary is not worth learning a vocabulary from.
+const MIN_TOKEN_DICTIONARY_BYTES: usize = 256 << 10;
 /// A codec is chosen if the output of those that were tried before it is more than this many times as large.
 const TOKENS_ADVANTAGE: f64 = 1.05;
 const ZSTD_ADVANTAGE: f64 = 1.5;
@@ -63,6 +66,8 @@ pub(crate) struct TextEncoder {
     compressor: Option<fsst::Compressor>,
     tokens: Option<Tokens>,
     has_learned_tokens: bool,
+    /// Whether a vocabulary has been learned from a dictionary, which is done once at most.
+    has_learned_from_dictionary: bool,
     /// The total length of the strings that have been spelled out.
     spelled_bytes: usize,
     choice: Choice,
@@ -105,6 +110,7 @@ impl TextEncoder {
             compressor: None,
             tokens: None,
             has_learned_tokens: false,
+            has_learned_from_dictionary: false,
             spelled_bytes: 0,
             choice: Choice::Plain,
             blocks_until_trial: 0,
@@ -139,10 +145,41 @@ impl TextEncoder {
         let is_paged = context.encodings.paged_dictionaries
             && (context.encodings.is_forced || self.layout == Layout::Bytes || !dictionary.fits(self.footer_limits()));
         if is_paged {
-            self.finished = Some(dictionary.into_pages(context));
+            self.store(dictionary, context);
         } else {
             self.small_dictionary = Some(dictionary.into_values());
         }
+    }
+
+    /// Makes pages of a dictionary. Every scan reads them all, so they get tokens unless zstd makes them much smaller.
+    fn store(&mut self, dictionary: DictionaryBuilder, context: &mut EncodingContext) {
+        let Encodings { token_text, zstd_text, is_forced, .. } = context.encodings;
+        let all = dictionary.entries_from(0).all();
+        let mut has_tokens = token_text && self.layout == Layout::Text && version::allows(FormatVersion::V6);
+        if has_tokens && is_forced {
+            has_tokens = all.len() % 2 == 1;
+            self.tokens = self.tokens.take().or_else(|| has_tokens.then(|| Tokens::train(all)));
+        } else if has_tokens {
+            let (rest, sample) = split_off_sample(all);
+            // The encoder takes the room that the dictionary leaves.
+            let has_room = context.dictionary_room + dictionary.held_bytes() >= 2 * TokenEncoder::HELD_BYTES;
+            let may_learn = all.len() >= MIN_TOKEN_DICTIONARY_BYTES && has_room && !self.has_learned_from_dictionary;
+            if self.tokens.is_none() && may_learn {
+                self.tokens = Some(Tokens::train(rest));
+                self.has_learned_from_dictionary = true;
+            }
+            has_tokens = self.tokens.as_ref().is_some_and(|tokens| {
+                let by_zstd = || Codec::Zstd(&mut context.zstd).compressed_bytes(sample) as f64 * ZSTD_ADVANTAGE;
+                let max_bytes = zstd_text.then(by_zstd).unwrap_or(f64::MAX).min(sample.len() as f64);
+                Codec::Tokens(&tokens.encoder).compressed_bytes(sample) as f64 <= max_bytes
+            });
+        }
+        let tokens = self.tokens.as_mut().filter(|_| has_tokens).map(|tokens| {
+            tokens.is_used = true;
+            &tokens.encoder
+        });
+        self.finished = Some(dictionary.into_pages(tokens, context));
+        self.tokens.take_if(|tokens| !tokens.is_used);
     }
 
     /// Returns what belongs in the footer. The dictionary must have been closed.
@@ -208,8 +245,8 @@ impl TextEncoder {
         if is_paged && outcome == Err(Refusal::Full) && dictionary.has_paid() {
             let full = std::mem::take(dictionary);
             self.old_entries = 0;
-            self.finished = Some(full.into_pages(context));
-            outcome = dictionary.add(array, limits);
+            self.store(full, context);
+            outcome = self.dictionary.as_mut()?.add(array, limits);
         }
         if outcome.is_err() {
             self.close_dictionary(context);
@@ -229,8 +266,7 @@ impl TextEncoder {
             }
             _ => {}
         }
-        // A vocabulary flatters the text that it was learned from, so the sample is kept apart.
-        let (rest, sample) = all.split_at(all.len() - (all.len() / 4).min(TRIAL_BYTES));
+        let (rest, sample) = split_off_sample(all);
         let Some(compressor) = self.compressor(strings) else { return Choice::Plain };
         let mut best = (Choice::Plain, sample.len());
         let mut offer = |choice, codec: Codec, advantage: f64| {
@@ -278,6 +314,11 @@ impl TextEncoder {
         self.symbols = Some(SymbolTable::of(&compressor));
         Some(self.compressor.insert(compressor))
     }
+}
+
+/// A vocabulary flatters the text that it was learned from, so the sample for a trial is kept apart, at the end.
+fn split_off_sample(text: &[u8]) -> (&[u8], &[u8]) {
+    text.split_at(text.len() - (text.len() / 4).min(TRIAL_BYTES))
 }
 
 /// Returns the strings, or their codes as a `UInt32Array`. `None` if the block is ill-formed, in spite of its checksum.

@@ -6,12 +6,14 @@
 //!
 //! Codes are packed in groups of four, and the last group of a frame is filled with [`PADDING`].
 
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
 use hashbrown::HashMap;
 
-const TOKENS: usize = 4096;
+pub(super) const TOKENS: usize = 4096;
 /// A code that stands for no bytes.
 const PADDING: u16 = TOKENS as u16 - 1;
-const TOKEN_BYTES: usize = 16;
+pub(super) const TOKEN_BYTES: usize = 16;
 /// How much of a block a vocabulary is learned from.
 pub(super) const TRAINING_BYTES: usize = 256 << 10;
 const TRAINING_ROUNDS: usize = 8;
@@ -83,6 +85,14 @@ pub(crate) struct TokenDecoder {
     bytes: Box<[u128; TOKENS]>,
     /// Zero for a code that has no token.
     lengths: Box<[u8; TOKENS]>,
+    id: u64,
+}
+
+#[inline(always)]
+pub(super) fn codes_of(group: &[u8; 6]) -> [usize; 4] {
+    let [a, b, c, d, e, f] = *group;
+    let (low, high) = (u32::from_le_bytes([a, b, c, d]) as usize, u32::from_le_bytes([c, d, e, f]) as usize);
+    [low % TOKENS, (low >> 12) % TOKENS, (high >> 8) % TOKENS, high >> 20]
 }
 
 impl TokenDecoder {
@@ -110,7 +120,22 @@ impl TokenDecoder {
         }
         bytes.resize(TOKENS, 0);
         lengths.resize(TOKENS, 0);
-        Some(TokenDecoder { bytes: bytes.try_into().ok()?, lengths: lengths.try_into().ok()? })
+        static MADE: AtomicU64 = AtomicU64::new(0);
+        Some(TokenDecoder {
+            bytes: bytes.try_into().ok()?,
+            lengths: lengths.try_into().ok()?,
+            id: MADE.fetch_add(1, Relaxed),
+        })
+    }
+
+    /// No other decoder of this process has it.
+    pub(super) fn id(&self) -> u64 {
+        self.id
+    }
+
+    /// The bytes of each code, and how many of them count.
+    pub(super) fn tokens(&self) -> impl Iterator<Item = ([u8; TOKEN_BYTES], usize)> {
+        self.bytes.iter().zip(self.lengths.iter()).map(|(bytes, &length)| (bytes.to_le_bytes(), length.into()))
     }
 
     /// Appends exactly `length` bytes, or fails. Frames that lie end to end may be passed as one.
@@ -118,23 +143,20 @@ impl TokenDecoder {
         out.reserve(length + GROUP_BYTES);
         let target = out.spare_capacity_mut().as_mut_ptr();
         let mut written = 0;
-        let mut put_group = |group: &[u8; 6]| {
-            let mut word = [0; 8];
-            word[..6].copy_from_slice(group);
-            let word = u64::from_le_bytes(word);
+        let (bytes, lengths) = (&*self.bytes, &*self.lengths);
+        let (groups, []) = codes.as_chunks() else { return None };
+        for group in groups {
             if written > length {
                 return None;
             }
-            for shift in [0, 12, 24, 36] {
-                let code = (word >> shift) as usize % TOKENS;
+            for code in codes_of(group) {
                 // SAFETY: the group began within `length`, and the capacity has room for four whole tokens after that.
-                unsafe { target.add(written).cast::<u128>().write_unaligned(self.bytes[code]) };
-                written += usize::from(self.lengths[code]);
+                unsafe {
+                    target.add(written).cast::<[u8; TOKEN_BYTES]>().write(*std::ptr::from_ref(&bytes[code]).cast())
+                };
+                written += usize::from(lengths[code]);
             }
-            Some(())
-        };
-        let (groups, []) = codes.as_chunks() else { return None };
-        groups.iter().try_for_each(&mut put_group)?;
+        }
         // SAFETY: no token is longer than the 16 bytes that were written for it, so there are no gaps.
         (written == length).then(|| unsafe { out.set_len(out.len() + length) })
     }
@@ -178,7 +200,7 @@ impl TokenEncoder {
     pub const HELD_BYTES: usize = TOKENS * (8 + size_of::<LongToken>()) + (2 << BUCKET_BITS) + (2 << SLOT_BITS);
 
     pub fn new(vocabulary: &Vocabulary) -> TokenEncoder {
-        let TokenDecoder { bytes, lengths } =
+        let TokenDecoder { bytes, lengths, .. } =
             TokenDecoder::new(&vocabulary.to_bytes()).expect("a new vocabulary is well formed");
         let mut slots = vec![0; 1 << SLOT_BITS];
         let mut keys = vec![0; TOKENS];

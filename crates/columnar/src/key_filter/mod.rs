@@ -14,13 +14,13 @@ use arrow::array::{Array, ArrayRef, AsArray, Int64Array};
 use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::datatypes::{Int16Type, Int32Type, ToByteSlice};
 use arrow::util::bit_iterator::BitIndexIterator;
-use model::Layout;
 use model::copying::prefetch;
-use model::masks::test_bits;
+use model::{Layout, Result};
 
 pub use self::large::{KeptMembers, LargeFilterBuilder};
 pub use self::trial::FilterTrial;
 use crate::bloom::string_members;
+use crate::encoding::IntegerTest;
 use crate::mask::{and_not_null, mask_of};
 use crate::zone::{Verdict, Zone, bounds, order_keys, without_nulls};
 
@@ -350,19 +350,24 @@ impl KeyFilter {
         if matches!(self.members, Members::Except { .. }) { !&mask } else { mask }
     }
 
+    /// The same for integers that are not decoded. `select` finds the rows that pass a test and are not NULL, or declines.
+    pub(crate) fn select_by(
+        &self,
+        select: impl FnOnce(IntegerTest) -> Option<Result<BooleanBuffer>>,
+    ) -> Option<Result<BooleanBuffer>> {
+        let mask = match &self.members {
+            Members::Any => select(IntegerTest::Within(&[(self.min, self.max)])),
+            _ if let Some(test) = self.members.as_bitmap() => select(test),
+            _ => select(IntegerTest::Other(&|values| self.select_members(values))),
+        };
+        Some(mask?.map(|mask| if matches!(self.members, Members::Except { .. }) { !&mask } else { mask }))
+    }
+
     fn select_members<T: Copy + Into<i64>>(&self, values: &[T]) -> BooleanBuffer {
         match &self.members {
-            Members::None => BooleanBuffer::new_unset(values.len()),
-            Members::Any => mask_of(values, |value| (self.min..=self.max).contains(&value.into())),
-            Members::Bitmap { first_word, words } | Members::Except { first_word, words } => {
-                let bits = u32::try_from(64 * words.len()).expect("no filter has half a gigabyte");
-                let Some(last) = bits.checked_sub(1) else { return BooleanBuffer::new_unset(values.len()) };
-                let first = first_word << 6;
-                let place = move |value: T| value.into().wrapping_sub(first) as u64;
-                // SAFETY: no place is beyond the last bit.
-                let found = unsafe { test_bits(words.to_byte_slice(), values, move |it| last.min(place(it) as u32)) };
-                &found & &mask_of(values, move |value| place(value) <= last.into())
-            }
+            Members::Any => IntegerTest::Within(&[(self.min, self.max)]).of(values),
+            _ if let Some(test) = self.members.as_bitmap() => test.of(values),
+            Members::None | Members::Bitmap { .. } | Members::Except { .. } => BooleanBuffer::new_unset(values.len()),
             Members::Bloom(words) => {
                 let mask = words.len() - 1;
                 let words = &words[..=mask];
@@ -386,6 +391,12 @@ impl KeyFilter {
 }
 
 impl Members {
+    fn as_bitmap(&self) -> Option<IntegerTest<'_>> {
+        let (Members::Bitmap { first_word, words } | Members::Except { first_word, words }) = self else { return None };
+        assert!(words.len() < 1 << 26, "no filter has half a gigabyte");
+        (!words.is_empty()).then_some(IntegerTest::InBitmap { first: first_word << 6, words })
+    }
+
     fn words(&self) -> &[u64] {
         match self {
             Members::Bitmap { words, .. } | Members::Bloom(words) | Members::Except { words, .. } => words,

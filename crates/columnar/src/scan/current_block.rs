@@ -13,15 +13,15 @@ use model::copying::take;
 use model::dictionary::{DictionaryValues, TextDictionary};
 use model::{Batch, Layout, Result, Rule, Value};
 
-use super::dictionaries::{Demand, LoadedDictionary};
+use super::dictionaries::{Demand, Held};
 use super::fetch::row_id;
 use super::filter::{Filter, FilterState};
 use super::ranges::KeyRange;
 use super::reader::{Ahead, BlockReader};
 use super::selection::Selection;
 use super::stripe::Stripe;
-use super::{Morsel, Origin, Scan};
-use crate::encoding::Dictionary;
+use super::{Morsel, Origin, Scan, TopN};
+use crate::encoding::{Dictionary, EncodedBlock, Entries, Holds, PagedDictionary};
 use crate::zone::Verdict;
 
 /// If rows survive in this many blocks on end, they are taken to do so in the rest of the stripe.
@@ -34,7 +34,8 @@ pub(super) struct ColumnState {
     pub whole: Option<ArrayRef>,
     /// The column's value repeated, where a file does not hold it.
     constant: Option<ArrayRef>,
-    dictionary: Option<Arc<LoadedDictionary>>,
+    pub dictionary: Held<Entries>,
+    pub lengths: Held<Vec<i32>>,
 }
 
 /// The block that a cursor is at.
@@ -147,9 +148,8 @@ impl<'a> CurrentBlock<'a> {
                     state.record(filter, before, selection.count());
                 }
                 (Step::TopN, _, Some(top_n)) => {
-                    selection.narrow();
                     let before = selection.count();
-                    self.keep(selection, columns, needed, |keys| Ok(top_n.select(keys.column(0))))?;
+                    self.apply_top_n(top_n, selection, columns)?;
                     if selection.count() < before {
                         scan.rules.record(Rule::TopNPruning);
                     }
@@ -174,14 +174,19 @@ impl<'a> CurrentBlock<'a> {
                 let is_skipped = state.rests() || self.passes_all(filter) && scan.rules.try_fire(Rule::ZoneMapPruning);
                 (!is_skipped).then_some(&filter.columns)
             }
-            Step::TopN => scan.top_n.get().map(|top_n| std::slice::from_ref(&top_n.column)),
+            Step::TopN => {
+                scan.top_n.get().filter(|top_n| top_n.has_bound()).map(|top_n| std::slice::from_ref(&top_n.column))
+            }
             Step::Output => Some(&scan.output),
         }
     }
 
     fn apply(&self, state: &mut FilterState, selection: &mut Selection, columns: &mut [ColumnState]) -> Result<()> {
         let filter = &self.scan.filters[state.filter];
-        if !filter.prefers_whole_block(selection.share()) {
+        if self.apply_encoded(state, selection, columns)? {
+            return Ok(());
+        }
+        if !state.prefers_whole_block(filter, selection.share()) {
             selection.narrow();
         }
         debug_assert!(
@@ -190,6 +195,19 @@ impl<'a> CurrentBlock<'a> {
             "a filter that can fail or is volatile sees only live rows that passed the earlier filters"
         );
         self.keep(selection, columns, &filter.columns, |input| state.select(filter, input, &self.scan.rules))
+    }
+
+    fn apply_top_n(&self, top_n: &TopN, selection: &mut Selection, columns: &mut [ColumnState]) -> Result<()> {
+        if let ColumnState { reader, whole: None, .. } = &mut columns[top_n.column]
+            && let Some(block) = self.read(reader, top_n.column)?
+            && let Some(block) = block.open()?.filter(|block| block.holds == Holds::Values)
+            && self.scan.rules.try_fire(Rule::EncodedFilter)
+        {
+            selection.keep_of_block(top_n.select_encoded(&block)?);
+            return Ok(());
+        }
+        selection.narrow();
+        self.keep(selection, columns, &[top_n.column], |keys| Ok(top_n.select(keys.column(0))))
     }
 
     /// Whether these columns can be read without waiting.
@@ -309,41 +327,97 @@ impl<'a> CurrentBlock<'a> {
         columns: &[usize],
         positions: Option<&ScalarBuffer<u32>>,
     ) -> Result<Batch> {
-        let array = |&column: &usize| {
-            let state = &mut states[column];
-            Ok(match (&state.whole, positions) {
-                (Some(whole), None) => whole.clone(),
-                (Some(whole), Some(positions)) => take(whole, &UInt32Array::new(positions.clone(), None))?,
-                (None, Some(positions)) => self.decode_column(state, column, Some(positions))?,
-                (None, None) => {
-                    let whole = self.decode_column(state, column, None)?;
-                    state.whole.insert(whole).clone()
-                }
-            })
-        };
-        let arrays = columns.iter().map(array).collect::<Result<_>>()?;
+        self.batch_of(columns, positions, |column| self.decode_once(&mut states[column], column, positions))
+    }
+
+    /// The same for the output columns.
+    pub fn output(&self, states: &mut [ColumnState], positions: Option<&ScalarBuffer<u32>>) -> Result<Batch> {
+        self.batch_of(&self.scan.output, positions, |column| {
+            let lengths = self.lengths_as_text(&mut states[column], column, positions.map(|positions| &**positions))?;
+            lengths.map_or_else(|| self.decode_once(&mut states[column], column, positions), Ok)
+        })
+    }
+
+    fn batch_of(
+        &self,
+        columns: &[usize],
+        positions: Option<&ScalarBuffer<u32>>,
+        array: impl FnMut(usize) -> Result<ArrayRef>,
+    ) -> Result<Batch> {
+        let arrays = columns.iter().copied().map(array).collect::<Result<_>>()?;
         Ok(Batch::new(arrays, positions.map_or(self.rows() as usize, |positions| positions.len())))
     }
 
-    fn decode_column(&self, state: &mut ColumnState, column: usize, positions: Option<&[u32]>) -> Result<ArrayRef> {
+    fn decode_once(
+        &self,
+        state: &mut ColumnState,
+        column: usize,
+        positions: Option<&ScalarBuffer<u32>>,
+    ) -> Result<ArrayRef> {
+        match (&state.whole, positions) {
+            (Some(whole), None) => Ok(whole.clone()),
+            (Some(whole), Some(positions)) => take(whole, &UInt32Array::new(positions.clone(), None)),
+            (None, Some(positions)) => self.decode_column(state, column, Some(positions)),
+            (None, None) => {
+                let whole = self.decode_column(state, column, None)?;
+                Ok(state.whole.insert(whole).clone())
+            }
+        }
+    }
+
+    /// One of the scan's columns as it is stored, unless the file does not hold it.
+    pub fn read<'r>(&self, reader: &'r mut BlockReader, column: usize) -> Result<Option<EncodedBlock<'r>>>
+    where
+        'a: 'r,
+    {
         let Morsel { file, footer, stored, .. } = self.morsel;
+        let Some(position) = stored[column] else { return Ok(None) };
+        let stored = (position, self.scan.columns[column].0.layout());
+        if reader.is_at(self.block) {
+            return reader.read(&self.scan.files[*file], footer, stored, self.block, self.ahead).map(Some);
+        }
+        let waited_before = disk::time_waited_for_disk();
+        let block = reader.read(&self.scan.files[*file], footer, stored, self.block, self.ahead)?;
+        if let Some(stripe) = self.stripe {
+            stripe.note_read(column, self.block, disk::time_waited_for_disk() > waited_before);
+        }
+        Ok(Some(block))
+    }
+
+    /// What so many rows of a column ask of its paged dictionary, if it has one here.
+    pub fn demand(&self, column: usize, rows: usize) -> Option<Demand<'a>> {
+        let all = &self.morsel.footer.column(self.morsel.stored[column]?).paged_dictionaries;
+        let (dictionary, later) = all[all.iter().position(|it| self.block < it.end_block)?..].split_first()?;
+        Some(Demand { scan: self.scan, file: self.morsel.file, dictionary, later, rows })
+    }
+
+    /// Gives a block its paged dictionary whole, if that pays for so many rows.
+    pub fn load_dictionary<'r>(
+        &self,
+        block: &mut EncodedBlock<'r>,
+        held: &'r mut Held<Entries>,
+        column: usize,
+        rows: usize,
+    ) -> Result<()> {
+        let Some(Dictionary::Paged(_, file)) = block.dictionary.filter(|_| block.zone.has_values()) else {
+            return Ok(());
+        };
+        let Some(demand) = self.demand(column, rows) else { return Ok(()) };
+        let load = |dictionary: &PagedDictionary| dictionary.load(file, block.tables, block.layout);
+        let recent = &self.scan.dictionaries.entries[column];
+        if let Some(entries) = recent.provide(demand, held, PagedDictionary::loaded_bytes, load)? {
+            block.dictionary = Some(Dictionary::Loaded(entries));
+        }
+        Ok(())
+    }
+
+    fn decode_column(&self, state: &mut ColumnState, column: usize, positions: Option<&[u32]>) -> Result<ArrayRef> {
+        let Morsel { file, stored, .. } = self.morsel;
         Ok(match self.scan.origin(stored, column) {
-            Origin::File(position) => {
-                let stored = (position, self.scan.columns[column].0.layout());
-                let visible = &self.scan.files[*file];
-                let waited_before = disk::time_waited_for_disk();
-                let mut block = state.reader.read(visible, footer, stored, self.block, self.ahead)?;
-                if let Some(stripe) = self.stripe {
-                    stripe.note_read(column, self.block, disk::time_waited_for_disk() > waited_before);
-                }
-                if let Some(Dictionary::Paged(dictionary, _)) = block.dictionary.filter(|_| block.zone.has_values()) {
-                    let rows = positions.map_or(block.rows, <[u32]>::len);
-                    let demand = Demand { column, file: *file, visible, dictionary, layout: block.layout, rows };
-                    self.scan.dictionaries.provide(demand, &mut state.dictionary, self.scan)?;
-                    if let Some(loaded) = &state.dictionary {
-                        block.dictionary = Some(Dictionary::Loaded(&loaded.entries));
-                    }
-                }
+            Origin::File(_) => {
+                let mut block = self.read(&mut state.reader, column)?.expect("the file holds the column");
+                let rows = positions.map_or(block.rows, <[u32]>::len);
+                self.load_dictionary(&mut block, &mut state.dictionary, column, rows)?;
                 block.decode(positions)?
             }
             Origin::Constant(value) => {

@@ -16,6 +16,7 @@ use model::batch::BATCH_BYTES;
 use model::{Batch, Layout, Result, Rule, SqlError};
 
 use super::current_block::{ColumnState, CurrentBlock, Progress};
+use super::encoded_filter::EncodedTest;
 use super::fetch::{FetchAhead, blocks_of, file_of, row_id};
 use super::filter::FilterState;
 use super::output::Output;
@@ -67,6 +68,7 @@ pub struct ScanCursor {
 
 impl ScanCursor {
     pub(super) fn new(scan: Arc<Scan>, range: Option<KeyRange>) -> Self {
+        scan.dictionaries.add_cursor();
         Self {
             range,
             morsel: None,
@@ -283,7 +285,8 @@ impl ScanCursor {
         let strings = blocks().map(|block| morsel.string_bytes(0..self.columns.len(), block)).max().unwrap_or(0);
         // Slices bound the text that is decoded at once, but only a huge value makes a block larger than this.
         let strings = if strings > LARGE_BLOCK_BYTES { strings } else { strings.min(BATCH_BYTES) };
-        strings + morsel.stored.iter().zip(&self.scan.columns).map(column).sum::<usize>()
+        let filters = self.scan.filters.iter().flat_map(|filter| &filter.encoded).map(EncodedTest::held_bytes);
+        strings + filters.sum::<usize>() + morsel.stored.iter().zip(&self.scan.columns).map(column).sum::<usize>()
     }
 
     /// The next slice of the rows that pass, or else those of the next block, if any do.
@@ -310,11 +313,11 @@ impl ScanCursor {
             if selection.count() > current.slice_rows(&scan.output) {
                 self.slices = current.slices(&scan.output, selection.list()).rev().collect();
             } else if selection.count() > 0 {
-                piece = Some(current.decode(&mut self.columns, &scan.output, selection.positions())?);
+                piece = Some(current.output(&mut self.columns, selection.positions())?);
             }
         }
         if let Some(slice) = self.slices.pop() {
-            piece = Some(current.decode(&mut self.columns, &scan.output, Some(&slice))?);
+            piece = Some(current.output(&mut self.columns, Some(&slice))?);
         }
         if self.slices.is_empty() {
             for column in &mut self.columns {

@@ -5,7 +5,7 @@
 
 use std::sync::{Arc, Weak};
 
-use arrow::array::{Array, ArrayRef, AsArray, new_null_array};
+use arrow::array::{Array, ArrayRef, AsArray, BooleanBufferBuilder, new_null_array};
 use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::{ArrowPrimitiveType, DataType, Int16Type, Int32Type, Int64Type};
 use expr::{Column, ColumnId, Context, Evaluator, Expr};
@@ -14,14 +14,17 @@ use model::dictionary::TextDictionary;
 use model::{Batch, Layout, Result, Rule, Rules, SqlError, Type};
 use parking_lot::Mutex;
 
+use super::encoded_filter::{EncodedState, EncodedTest};
 use super::lookup::Lookup;
 use super::prune::{KeyRanges, ZoneTest};
+use crate::encoding::IntegerTest;
 use crate::mask::{and_not_null, mask_of};
-use crate::zone::Verdict;
+use crate::zone::{Verdict, keys_are_values, order_keys};
 use crate::{FilterTrial, KeyFilter, composite_key};
 
 /// Each range is a pass over the column. Longer lists are left to the evaluator.
 const MAX_RANGES: usize = 6;
+const REMEMBERED_DICTIONARIES: usize = 8;
 /// What a filter did to earlier rows counts for half after this many.
 const RECENT_ROWS: f32 = 16384.0;
 
@@ -31,12 +34,13 @@ pub(super) struct Filter {
     pub columns: Vec<usize>,
     /// Whether it may be run early, and on rows that were already rejected.
     pub movable: bool,
-    test: RowTest,
-    /// Its answers for the dictionary that a cursor met last, for the other cursors.
-    verdicts: Mutex<Option<Arc<DictionaryVerdicts>>>,
+    pub test: RowTest,
+    pub encoded: Option<EncodedTest>,
+    /// Its answers for the dictionaries that cursors met last, for the other cursors.
+    verdicts: Mutex<Vec<Arc<DictionaryVerdicts>>>,
 }
 
-enum RowTest {
+pub(super) enum RowTest {
     Ranges(KeyRanges),
     Keys(Arc<KeyFilter>),
     Expression(Evaluator),
@@ -71,12 +75,15 @@ impl Filter {
                         columns: vec![ranges.column],
                         movable: true,
                         test: RowTest::Ranges(ranges),
+                        encoded: None,
                         verdicts: Mutex::default(),
                     });
                 }
                 zone_test => {
                     let inputs: Vec<ColumnId> = condition.columns().into_iter().collect();
+                    let may_be_encoded = condition.is_leakproof() && context.rules.is_enabled(Rule::EncodedFilter);
                     filters.push(Filter {
+                        encoded: may_be_encoded.then(|| EncodedTest::of(&condition, &zone_test)).flatten(),
                         zone_test,
                         columns: inputs.iter().map(|id| position(columns, *id)).collect::<Result<_>>()?,
                         movable: condition.is_leakproof(),
@@ -100,6 +107,7 @@ impl Filter {
                 columns: parts,
                 movable: true,
                 test: RowTest::Keys(filter),
+                encoded: None,
                 verdicts: Mutex::default(),
             });
         }
@@ -123,34 +131,35 @@ impl Filter {
     /// Roughly the nanoseconds that a row takes, decoding included.
     fn cost(&self) -> f32 {
         match &self.test {
-            RowTest::Ranges(ranges) => 0.3 + 0.1 * ranges.ranges.len() as f32,
+            RowTest::Ranges(ranges) => 0.05 + 0.1 * ranges.ranges.len() as f32,
             RowTest::Keys(_) if self.columns.len() > 1 => 2.5 + self.columns.len() as f32,
-            RowTest::Keys(filter) if filter.is_cheap() => 1.0,
+            RowTest::Keys(filter) if filter.is_cheap() => 0.5,
             RowTest::Keys(_) => 2.5,
+            RowTest::Expression(_) if let Some(encoded) = &self.encoded => encoded.cost(),
             RowTest::Expression(_) => 1.0 + 2.0 * self.columns.len() as f32,
         }
     }
 
-    /// Whether testing a whole block beats picking out the rows that are left first, when this share of them is.
-    pub fn prefers_whole_block(&self, share_left: f32) -> bool {
-        self.movable && (1.0 - share_left) * self.cost() < 1.5 * share_left
-    }
-
     fn verdicts_on(&self, values: &ArrayRef) -> Result<Arc<DictionaryVerdicts>> {
-        if let Some(known) = self.verdicts.lock().clone().filter(|known| known.are_of(values)) {
-            return Ok(known);
+        if let Some(known) = self.verdicts.lock().iter().find(|known| known.are_of(values)) {
+            return Ok(known.clone());
         }
         // A paged dictionary has many batches' worth of strings.
         let entry_bytes = flat_bytes(values).div_ceil(values.len());
         let step = (BATCH_BYTES / entry_bytes).clamp(1, BATCH_ROWS);
-        let mut by_code = Vec::with_capacity(values.len());
+        let mut by_code = BooleanBufferBuilder::new(values.len());
         for start in (0..values.len()).step_by(step) {
             let some = values.slice(start, step.min(values.len() - start));
-            by_code.extend(&self.select(&Batch::new(vec![some.clone()], some.len()))?);
+            by_code.append_buffer(&self.select(&Batch::new(vec![some.clone()], some.len()))?);
         }
         let for_null = self.select(&Batch::new(vec![new_null_array(&DataType::Utf8, 1)], 1))?.value(0);
+        let by_code = by_code.finish().bit_chunks().iter_padded().take(values.len().div_ceil(64)).collect();
         let verdicts = Arc::new(DictionaryVerdicts { values: Arc::downgrade(values), by_code, for_null });
-        *self.verdicts.lock() = Some(verdicts.clone());
+        let mut known = self.verdicts.lock();
+        if known.len() == REMEMBERED_DICTIONARIES {
+            known.remove(0);
+        }
+        known.push(verdicts.clone());
         Ok(verdicts)
     }
 
@@ -166,7 +175,7 @@ impl Filter {
             RowTest::Ranges(KeyRanges { ranges, .. }) => match Layout::of(input.column(0)) {
                 Layout::I16 => within::<Int16Type>(input.column(0), ranges, i16::MIN, i16::MAX),
                 Layout::I32 => within::<Int32Type>(input.column(0), ranges, i32::MIN, i32::MAX),
-                _ => within::<Int64Type>(input.column(0), ranges, i64::MIN, i64::MAX),
+                _ => and_not_null(IntegerTest::Within(ranges).of(&order_keys(input.column(0))), input.column(0)),
             },
         })
     }
@@ -179,7 +188,7 @@ pub(super) fn position(columns: &[Column], id: ColumnId) -> Result<usize> {
 
 fn is_native(ranges: &KeyRanges, columns: &[Column]) -> bool {
     let layout = columns[ranges.column].ty.layout();
-    ranges.exact && ranges.ranges.len() <= MAX_RANGES && matches!(layout, Layout::I16 | Layout::I32 | Layout::I64)
+    ranges.exact && ranges.ranges.len() <= MAX_RANGES && (keys_are_values(layout) || layout == Layout::I128)
 }
 
 /// Compares in the column's own width, whose limits are `min` and `max`.
@@ -206,17 +215,22 @@ pub(super) struct FilterState {
     passed: f32,
     trial: FilterTrial,
     verdicts: Option<Arc<DictionaryVerdicts>>,
+    pub encoded: EncodedState,
 }
 
 /// A filter's answer for each entry of a dictionary, and for NULL.
-struct DictionaryVerdicts {
+pub(super) struct DictionaryVerdicts {
     /// Weak, so that the address cannot be reused but the values can be freed.
     values: Weak<dyn Array>,
-    by_code: Vec<bool>,
-    for_null: bool,
+    by_code: Vec<u64>,
+    pub for_null: bool,
 }
 
 impl DictionaryVerdicts {
+    pub fn test(&self) -> IntegerTest<'_> {
+        IntegerTest::InBitmap { first: 0, words: &self.by_code }
+    }
+
     fn are_of(&self, values: &ArrayRef) -> bool {
         std::ptr::addr_eq(self.values.as_ptr(), Arc::as_ptr(values))
     }
@@ -231,12 +245,18 @@ impl FilterState {
             passed: 1.0,
             trial: FilterTrial::default(),
             verdicts: None,
+            encoded: EncodedState::default(),
         }
     }
 
     /// What it costs to reject one row.
     pub fn rank(&self) -> f32 {
         self.cost / (1.0 - self.passed / self.tested).max(0.001)
+    }
+
+    /// Whether testing a whole block beats picking out the rows that are left first, when this share of them is.
+    pub fn prefers_whole_block(&self, filter: &Filter, share_left: f32) -> bool {
+        filter.movable && (1.0 - share_left) * self.cost < 1.5 * share_left
     }
 
     /// Whether to leave a run-time filter out for this block.
@@ -266,24 +286,21 @@ impl FilterState {
         (self.tested, self.passed) = (self.tested / 2.0, self.passed / 2.0);
     }
 
-    fn select_by_code(&mut self, filter: &Filter, dictionary: &TextDictionary) -> Result<BooleanBuffer> {
-        let values = dictionary.values();
+    pub fn verdicts_on(&mut self, filter: &Filter, values: &ArrayRef) -> Result<&DictionaryVerdicts> {
         let verdicts = match self.verdicts.take().filter(|known| known.are_of(values)) {
             Some(known) => known,
             None => filter.verdicts_on(values)?,
         };
-        let DictionaryVerdicts { by_code, for_null, .. } = &**self.verdicts.insert(verdicts);
-        self.cost = 0.6;
-        let codes = dictionary.keys().values();
-        let mask = if by_code.len() <= 32 {
-            // A shift is vectorised, where a look-up is not.
-            let bits = by_code.iter().rev().fold(0u32, |bits, &passes| bits << 1 | u32::from(passes));
-            mask_of(codes, |code| bits.wrapping_shr(code) & 1 == 1)
-        } else {
-            mask_of(codes, |code| by_code[code as usize])
-        };
+        // So few verdicts are looked up in a register.
+        self.cost = if values.len() <= 256 { 0.2 } else { 0.5 };
+        Ok(self.verdicts.insert(verdicts))
+    }
+
+    fn select_by_code(&mut self, filter: &Filter, dictionary: &TextDictionary) -> Result<BooleanBuffer> {
+        let verdicts = self.verdicts_on(filter, dictionary.values())?;
+        let mask = verdicts.test().of(dictionary.keys().values());
         Ok(match dictionary.nulls() {
-            Some(nulls) if *for_null => &mask | &!nulls.inner(),
+            Some(nulls) if verdicts.for_null => &mask | &!nulls.inner(),
             _ => and_not_null(mask, dictionary.keys()),
         })
     }

@@ -11,9 +11,11 @@
 mod current_block;
 mod cursor;
 mod dictionaries;
+mod encoded_filter;
 mod fetch;
 mod filter;
 mod keeping;
+mod lengths;
 mod lookup;
 mod order;
 mod output;
@@ -99,6 +101,7 @@ pub struct Scan {
     last_deletes: Mutex<Option<LoadedDeletes>>,
     top_n: OnceLock<Arc<TopN>>,
     totals: OnceLock<totals::Totals>,
+    lengths_only: OnceLock<lengths::LengthsOnly>,
     membership: Membership,
 }
 
@@ -194,6 +197,7 @@ impl Scan {
             last_deletes: Mutex::default(),
             top_n: OnceLock::new(),
             totals: OnceLock::new(),
+            lengths_only: OnceLock::new(),
             membership: Membership::default(),
         };
         scan.start()
@@ -225,6 +229,7 @@ impl Scan {
             last_deletes,
             top_n,
             totals,
+            lengths_only: OnceLock::new(),
             membership: Membership::default(),
         }
         .start()

@@ -36,6 +36,10 @@ impl BlockReader {
         (self.start, self.end, self.last) = (0, 0, None);
     }
 
+    pub fn is_at(&self, block: u32) -> bool {
+        self.last == Some(block)
+    }
+
     /// Notes that the scan got through a block without needing this column.
     pub fn pass_over(&mut self, block: u32) {
         if self.last != Some(block) {

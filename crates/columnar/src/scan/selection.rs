@@ -6,6 +6,7 @@
 use arrow::array::BooleanBufferBuilder;
 use arrow::buffer::{BooleanBuffer, ScalarBuffer};
 use model::copying::positions_of;
+use model::masks::take_bits;
 use roaring::RoaringBitmap;
 
 pub(super) struct Selection {
@@ -34,7 +35,6 @@ impl Selection {
         selection
     }
 
-    /// The rows at these positions, which ascend.
     pub fn count(&self) -> usize {
         self.count
     }
@@ -61,6 +61,11 @@ impl Selection {
     /// The rows to decode, if not the whole block.
     pub fn positions(&self) -> Option<&ScalarBuffer<u32>> {
         if let Rows::Positions(positions) = &self.rows { Some(positions) } else { None }
+    }
+
+    /// `passed` has a bit for each row of the block.
+    pub fn keep_of_block(&mut self, passed: BooleanBuffer) {
+        self.keep(self.positions().map_or_else(|| passed.clone(), |positions| take_bits(&passed, positions)));
     }
 
     /// `passed` has a bit for each of the [positions](Self::positions), or else for each row of the block.

@@ -17,6 +17,7 @@ use model::{Result, Rule};
 use parking_lot::Mutex;
 
 use super::{MORSEL_BLOCKS, QueuedFile, Scan};
+use crate::encoding::{IntegerTest, OpenBlock};
 use crate::footer::PartialFooter;
 use crate::zone::{Zone, order_keys};
 
@@ -131,7 +132,14 @@ impl TopN {
     pub(super) fn select(&self, values: &ArrayRef) -> BooleanBuffer {
         let ranks = self.ranks(values);
         let bound = self.bound.load(Relaxed);
-        BooleanBuffer::collect_bool(ranks.len(), |row| ranks[row] <= bound)
+        model::masks::mask_of(&ranks, |rank| rank <= bound)
+    }
+
+    /// The same for a block that holds values.
+    pub(super) fn select_encoded(&self, block: &OpenBlock) -> Result<BooleanBuffer> {
+        let bound = self.bound.load(Relaxed);
+        let keys = if self.descending { (!bound, i64::MAX) } else { (i64::MIN, bound) };
+        block.select(IntegerTest::Within(&[keys]), self.null_rank <= bound)
     }
 
     /// Tightens the bound by the keys of some rows that have reached the sort.

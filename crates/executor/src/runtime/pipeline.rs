@@ -41,6 +41,7 @@ impl Run {
         }
         let meter = self.local.meter(node);
         let workers = self.open_operator(node, gang, width)?;
+        self.tell_scan_of_lengths(node);
         let shares_state = node.operator.properties().shares_state;
         let guard = |rows| if shares_state { stream::sharing_state(rows) } else { rows };
         let reencoding = Reencoding::of(&self.local, node);

@@ -1,14 +1,14 @@
 //! Tells a scan how little the operator above it needs, so that it can decide more from zones and read less.
 //!
-//! A top-N needs only the first rows, and an aggregate of counts, minima and maxima needs only their totals. Each segment
-//! decides this alone, after it has opened the scan and before any worker has read from it.
+//! A top-N needs only the first rows, and an aggregate of counts, minima and maxima needs only their totals. Of some text,
+//! only the lengths may be needed. Each segment decides this alone, after it has opened the scan and before any worker has read from it.
 
 use std::sync::Arc;
 
 use columnar::Total;
-use expr::{Aggregate, AggregateFunction, Column, Expr, SortKey};
+use expr::{Aggregate, AggregateFunction, Column, ColumnId, Expr, Meaning, SortKey};
 use futures::StreamExt;
-use model::{Batch, Layout, Result, Rule};
+use model::{Batch, Layout, Result, Rule, Type};
 use plan::physical::{Join, JoinKind, Node, Operator};
 
 use crate::rowset::columns::position;
@@ -64,6 +64,30 @@ impl Run {
         Ok(workers.into_iter().map(worker).collect())
     }
 
+    /// If a projection or an aggregate reads only the lengths of some text of the scan beneath it, tells that scan.
+    pub fn tell_scan_of_lengths(&self, node: &Node) {
+        let (exprs, passed_on): (Vec<&Expr>, _) = match &node.operator {
+            Operator::Project(exprs) => (exprs.iter().map(|(_, expr)| expr).collect(), &node.columns),
+            Operator::Aggregate { keys, aggregates, partial: true } => {
+                (aggregates.iter().flat_map(|(_, aggregate)| operands(aggregate)).collect(), keys)
+            }
+            _ => return,
+        };
+        let scan =
+            self.opened_scan(&node.inputs[0]).filter(|_| self.local.context.rules.is_enabled(Rule::LengthOnlyScan));
+        let Some(scan) = scan else { return };
+        let needs_no_text = |column: &Column| {
+            matches!(column.ty, Type::Text | Type::Varchar(_))
+                && passed_on.iter().all(|other| other.id != column.id)
+                && !exprs.iter().any(|expr| reads_text_of(expr, column.id))
+        };
+        let columns = &node.inputs[0].columns;
+        let outputs: Vec<usize> = (0..columns.len()).filter(|&output| needs_no_text(&columns[output])).collect();
+        if !outputs.is_empty() {
+            scan.keep_only_lengths(&outputs);
+        }
+    }
+
     fn opened_scan(&self, node: &Node) -> Option<Arc<columnar::Scan>> {
         self.scans.lock().get(&node.id)?.0.upgrade()
     }
@@ -90,6 +114,25 @@ fn scanned<'a>(run: &Run, node: &'a Node, column: Column) -> Option<(&'a Node, u
         }
         _ => None,
     }
+}
+
+/// What an aggregate reads, but for a column that it only counts.
+fn operands(aggregate: &Aggregate) -> impl Iterator<Item = &Expr> {
+    let only_counts = aggregate.function == AggregateFunction::Count && !aggregate.distinct;
+    let args = aggregate.args.iter().filter(move |arg| !(only_counts && arg.as_column().is_some()));
+    args.chain(&aggregate.filter).chain(aggregate.order_by.iter().map(|key| &key.expr))
+}
+
+/// Whether it reads more of a column than its length in bytes and whether it is NULL.
+fn reads_text_of(expr: &Expr, column: ColumnId) -> bool {
+    let is_column = |expr: &Expr| expr.as_column().is_some_and(|other| other.id == column);
+    let mut reads = 0;
+    expr.visit(&mut |part| match (part, part.arguments_of(Meaning::ByteLength)) {
+        (Expr::IsNull(operand), _) => reads -= isize::from(is_column(operand)),
+        (_, Some([operand])) => reads -= isize::from(is_column(operand)),
+        _ => reads += isize::from(is_column(part)),
+    });
+    reads > 0
 }
 
 fn total_of(aggregate: &Aggregate, input: &Node) -> Option<Total> {

@@ -2,6 +2,7 @@
 
 use arrow::array::{Array, ArrayRef, AsArray, StringArray, UInt32Array};
 use model::dictionary::{DictionaryValues, TextDictionary};
+use model::numeric::column::{self, Units};
 use model::{Interval, Layout, Result, Type};
 
 use super::call::{Call, Row};
@@ -19,7 +20,7 @@ use crate::time::{self, DAY};
 use crate::value_formats::{fit_text, internal_char, text};
 use crate::vector::Datum;
 use crate::vector::cell::{Cell, View};
-use crate::vector::loops::{array_of, map};
+use crate::vector::loops::{array_of, map, values};
 use crate::{is_lossless_cast, reg};
 
 pub const EXPLICIT: Overload =
@@ -177,7 +178,9 @@ fn kernel(call: &Call, args: &[Datum]) -> Option<ArrayRef> {
     let from = call.argument_types[0];
     let to = call.ty;
     match (from, to) {
-        (Type::Numeric, Type::Decimal { .. }) => by_numerics(call, args, |args, row| Ok(args[0].numeric(row))),
+        (Type::Numeric, Type::Decimal { .. }) => {
+            convert_exact(arg, from, to).or_else(|| by_numerics(call, args, |args, row| Ok(args[0].numeric(row))))
+        }
         (Type::Float8, Type::Decimal { precision, scale })
             if let Some(units) = nearest_units(arg, precision, scale) =>
         {
@@ -282,12 +285,70 @@ pub fn resize(arg: &Datum, to: Layout) -> Option<ArrayRef> {
     }
 }
 
-/// From an integer or a `Decimal` to any exact number.
+/// The same exact numbers, as the narrowest `Decimal` that holds those of this batch, whatever their type allows.
+/// `None` for `Numeric`s that differ in scale, or that no `Decimal` holds.
+pub fn narrowed(arg: &Datum, ty: Type) -> Option<(Datum, Type)> {
+    const NARROW: u8 = Type::NARROW_PRECISION;
+    let decimal = |precision, scale, array| Some((arg.with_array(array), Type::Decimal { precision, scale }));
+    match (ty, ty.layout()) {
+        (Type::Numeric, _) => match column::units(arg.array())? {
+            (Units::Narrow(units), scale @ ..=NARROW) => {
+                decimal(NARROW, scale, array_of(units, arg.array().nulls().cloned()))
+            }
+            (Units::Narrow(units), scale) => {
+                let units = array_of(units.into_iter().map(i128::from).collect(), arg.array().nulls().cloned());
+                decimal(Type::MAX_PRECISION, scale, units)
+            }
+            (Units::Wide(units), scale) => {
+                let units = arg.with_array(array_of(units, arg.array().nulls().cloned()));
+                narrowed(&units, Type::Decimal { precision: Type::MAX_PRECISION, scale })
+            }
+        },
+        (Type::Decimal { scale: scale @ ..=NARROW, .. }, Layout::I128) => {
+            let limit = pow10(NARROW);
+            let narrow =
+                map(arg, |units: i128| (units as i64, units.wrapping_add(limit - 1) as u128 >= 2 * limit as u128 - 1));
+            narrow.map_or_else(|| Some((arg.clone(), ty)), |narrow| decimal(NARROW, scale, narrow))
+        }
+        _ => Some((arg.clone(), ty)),
+    }
+}
+
+/// Rounds away so many places, 1 to 18, of numbers that have at most 18 digits. It multiplies by a reciprocal, which
+/// is exact for every dividend below 2^63, and several times as fast as dividing.
+#[inline]
+fn rounder(places: u8) -> impl Fn(i64) -> i64 {
+    let divisor = pow10(places) as u64;
+    let shift = divisor.ilog2();
+    let reciprocal = (1_u128 << (64 + shift)).div_ceil(divisor.into()) as u64;
+    move |units| {
+        let product = u128::from(units.unsigned_abs().wrapping_add(divisor / 2)) * u128::from(reciprocal);
+        let sign = units >> 63;
+        (((product >> 64) as u64 >> shift) as i64 ^ sign).wrapping_sub(sign)
+    }
+}
+
+/// From one exact number to another.
 pub fn convert_exact(arg: &Datum, from: Type, to: Type) -> Option<ArrayRef> {
     if from == to {
         return Some(arg.array().clone());
     }
+    let is_rounded = fixed_scale_of(to).is_some_and(|new_scale| Some(new_scale) < fixed_scale_of(from));
+    let (arg, from) = &if from == Type::Numeric || is_rounded { narrowed(arg, from)? } else { (arg.clone(), from) };
+    let from = *from;
     let scale = fixed_scale_of(from)?;
+    let limit = if let Type::Decimal { precision, .. } = to { pow10(precision) } else { i64::MAX.into() };
+    if let (Layout::I64, Some(new_scale)) = (from.layout(), fixed_scale_of(to))
+        && let Some(places @ 1..=18) = scale.checked_sub(new_scale)
+    {
+        let round = rounder(places);
+        let limit = u64::try_from(limit).unwrap_or(u64::MAX);
+        let checked = |units| (round(units), round(units).unsigned_abs() >= limit);
+        return match to.layout() {
+            Layout::I128 => map(arg, |units| (i128::from(round(units)), false)),
+            layout => resize(&Datum::rows(map(arg, checked)?), layout),
+        };
+    }
     let is_wide = from.layout() == Layout::I128 || to.layout() == Layout::I128;
     let is_safe = is_lossless_cast(from, to);
     if is_safe && fixed_scale_of(to) == Some(scale) || from.is_integer() && to.is_integer() {
@@ -301,11 +362,12 @@ pub fn convert_exact(arg: &Datum, from: Type, to: Type) -> Option<ArrayRef> {
     }
     let units = Datum::rows(resize(arg, if is_wide { Layout::I128 } else { Layout::I64 })?);
     let Some(new_scale) = fixed_scale_of(to) else {
-        let units = View::new(units.array(), Type::Decimal { precision: Type::MAX_PRECISION, scale }, false);
-        let numerics = (0..arg.array().len()).map(|row| (!units.is_null(row)).then(|| units.numeric(row)));
-        return Some(model::numeric::column::of_values(numerics));
+        let nulls = units.array().nulls();
+        return Some(match is_wide {
+            true => column::of_units(values::<i128>(&units), scale, nulls),
+            false => column::of_units(values::<i64>(&units), scale, nulls),
+        });
     };
-    let limit = if let Type::Decimal { precision, .. } = to { pow10(precision) } else { i64::MAX.into() };
     let factor = pow10(new_scale.abs_diff(scale));
     let checked =
         |units: Option<i128>| units.filter(|units| units.abs() < limit).map_or((0, true), |units| (units, false));

@@ -3,6 +3,9 @@
 //! Where the arguments are `Decimal`s and the result's scale follows from theirs, the result is a `Decimal` wide
 //! enough for any value that they could give. Up to 18 digits that is plain 64-bit arithmetic, which cannot overflow
 //! and so is not checked. Beyond 38 the precision is capped, and the values are checked instead.
+//!
+//! A type only bounds the values. A batch whose own values are [narrower](cast::narrowed) gets the narrower loops, and so
+//! does one of `Numeric`s that have one scale.
 
 use arrow::array::ArrayRef;
 use model::Type::{Decimal, Int4, Numeric};
@@ -242,8 +245,27 @@ fn by_pairs(
     by_numerics(call, args, |args, row| step(&args[0].numeric(row), &args[1].numeric(row)))
 }
 
-fn converted(call: &Call, args: &[Datum], position: usize, to: Type) -> Option<Datum> {
-    Some(args[position].with_array(cast::convert_exact(&args[position], call.argument_types[position], to)?))
+/// An argument, with the type that it is computed in.
+type Operand = (Datum, Type);
+
+fn operands(call: &Call, args: &[Datum]) -> [Operand; 2] {
+    [0, 1].map(|position| (args[position].clone(), call.argument_types[position]))
+}
+
+/// Both arguments as narrow as their values allow, and their scales.
+fn narrowed(call: &Call, args: &[Datum]) -> Option<([Operand; 2], [u8; 2])> {
+    let a = cast::narrowed(&args[0], call.argument_types[0])?;
+    let b = cast::narrowed(&args[1], call.argument_types[1])?;
+    let scales = [fixed_scale_of(a.1)?, fixed_scale_of(b.1)?];
+    Some(([a, b], scales))
+}
+
+fn converted((datum, ty): &Operand, to: Type) -> Option<Datum> {
+    Some(datum.with_array(cast::convert_exact(datum, *ty, to)?))
+}
+
+fn widest(scale: u8) -> Type {
+    Decimal { precision: Type::MAX_PRECISION, scale }
 }
 
 #[inline]
@@ -253,24 +275,37 @@ fn is_too_long(units: i128) -> bool {
 
 /// Adds, or subtracts if the sign is negative.
 fn add(call: &Call, args: &[Datum], sign: i8) -> Option<ArrayRef> {
-    if call.ty == Numeric {
-        return if sign > 0 { by_pairs(call, args, numeric::add) } else { by_pairs(call, args, numeric::subtract) };
+    if call.ty != Numeric {
+        return add_decimals(&operands(call, args), call.ty, sign);
     }
-    let has_its_scale = |argument: &Type| fixed_scale_of(*argument) == fixed_scale_of(call.ty);
-    if call.ty.layout() == Layout::I128 && call.argument_types.iter().all(has_its_scale) {
-        let quick = match (call.argument_types[0].layout(), call.argument_types[1].layout()) {
+    let as_decimals = narrowed(call, args).and_then(|(operands, [a, b])| {
+        let ty = widest(a.max(b));
+        cast::convert_exact(&Datum::rows(add_decimals(&operands, ty, sign)?), ty, Numeric)
+    });
+    as_decimals.or_else(|| match sign > 0 {
+        true => by_pairs(call, args, numeric::add),
+        false => by_pairs(call, args, numeric::subtract),
+    })
+}
+
+fn add_decimals([a, b]: &[Operand; 2], ty: Type, sign: i8) -> Option<ArrayRef> {
+    let has_its_scale = |operand: &Operand| fixed_scale_of(operand.1) == fixed_scale_of(ty);
+    if ty.layout() == Layout::I128 && has_its_scale(a) && has_its_scale(b) {
+        let args = &[a.0.clone(), b.0.clone()];
+        let quick = match (a.1.layout(), b.1.layout()) {
             (Layout::I128, Layout::I128) => add_modest::<i128, i128>(args, sign),
             (Layout::I128, Layout::I64) => add_modest::<i128, i64>(args, sign),
             (Layout::I64, Layout::I128) => add_modest::<i64, i128>(args, sign),
+            (Layout::I64, Layout::I64) => add_modest::<i64, i64>(args, sign),
             _ => None,
         };
         if quick.is_some() {
             return quick;
         }
     }
-    let a = converted(call, args, 0, call.ty)?;
-    let b = converted(call, args, 1, call.ty)?;
-    match call.ty.layout() {
+    let a = converted(a, ty)?;
+    let b = converted(b, ty)?;
+    match ty.layout() {
         Layout::I64 if sign > 0 => zip(&a, &b, |a: i64, b| (a.wrapping_add(b), false)),
         Layout::I64 => zip(&a, &b, |a: i64, b| (a.wrapping_sub(b), false)),
         _ => add_modest::<i128, i128>(&[a.clone(), b.clone()], sign).or_else(|| {
@@ -293,19 +328,35 @@ fn add_modest<A: Native + Into<i128>, B: Native + Into<i128>>(args: &[Datum], si
 }
 
 fn multiply(call: &Call, args: &[Datum]) -> Option<ArrayRef> {
-    let layouts = (call.argument_types[0].layout(), call.argument_types[1].layout());
-    match (call.ty.layout(), layouts) {
-        (Layout::I64, _) => zip(&args[0], &args[1], |a: i64, b| (a.wrapping_mul(b), false)),
-        (Layout::I128, (Layout::I64, Layout::I64)) => {
-            zip(&args[0], &args[1], |a: i64, b: i64| (i128::from(a) * i128::from(b), false))
+    match call.ty.layout() {
+        Layout::I64 => zip(&args[0], &args[1], |a: i64, b| (a.wrapping_mul(b), false)),
+        Layout::I128 => multiply_wide(&operands(call, args)),
+        _ => {
+            let is_short = |(_, [a, b]): &(_, [u8; 2])| u32::from(a + b) <= MAX_DIGITS;
+            let as_decimals = narrowed(call, args).filter(is_short).and_then(|(operands, [a, b])| {
+                cast::convert_exact(&Datum::rows(multiply_wide(&operands)?), widest(a + b), Numeric)
+            });
+            as_decimals.or_else(|| by_pairs(call, args, numeric::multiply))
         }
-        (Layout::I128, _) => {
-            let widened = |position: usize| {
-                let scale = fixed_scale_of(call.argument_types[position])?;
-                converted(call, args, position, Decimal { precision: Type::MAX_PRECISION, scale })
-            };
-            zip(&widened(0)?, &widened(1)?, |a, b| product(a, b).map_or((0, true), |product| (product, false)))
-        }
-        _ => by_pairs(call, args, numeric::multiply),
+    }
+}
+
+/// The product's units, in 128 bits. Declines if one has over 38 digits.
+fn multiply_wide([(a, a_type), (b, b_type)]: &[Operand; 2]) -> Option<ArrayRef> {
+    fn multiply<A: Native + Into<i128>, B: Native + Into<i128>>(a: &Datum, b: &Datum) -> Option<ArrayRef> {
+        let narrow = |a: A, b: B| {
+            let (a, b): (i128, i128) = (a.into(), b.into());
+            let low = |value: i128| i128::from(value as i64);
+            (low(a) * low(b), (low(a) != a) | (low(b) != b))
+        };
+        let wide = |a: A, b: B| product(a.into(), b.into()).map_or((0, true), |product| (product, false));
+        zip(a, b, narrow).or_else(|| zip(a, b, wide))
+    }
+    match (a_type.layout(), b_type.layout()) {
+        (Layout::I64, Layout::I64) => multiply::<i64, i64>(a, b),
+        (Layout::I128, Layout::I64) => multiply::<i128, i64>(a, b),
+        (Layout::I64, Layout::I128) => multiply::<i128, i64>(b, a),
+        (Layout::I128, Layout::I128) => multiply::<i128, i128>(a, b),
+        _ => None,
     }
 }

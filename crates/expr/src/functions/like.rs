@@ -205,6 +205,24 @@ impl Pattern {
     }
 }
 
+/// A text that every match of a LIKE pattern has within it.
+pub struct RequiredSubstring {
+    pub bytes: Vec<u8>,
+    /// Whether having it is all that the pattern asks.
+    pub is_sufficient: bool,
+}
+
+impl RequiredSubstring {
+    /// The longest of those that need not be at either end of the text.
+    pub fn of_pattern(source: &str) -> Option<Self> {
+        let pattern = Pattern::new(source).ok().filter(|pattern| !pattern.ends_in_escape)?;
+        let is_empty = |part: &Part| matches!(part, Part::Exact(exact) if exact.needle().is_empty());
+        let is_sufficient =
+            matches!(&pattern.parts[..], [first, Part::Exact(_), last] if is_empty(first) && is_empty(last));
+        Some(Self { bytes: pattern.required?.needle().to_vec(), is_sufficient })
+    }
+}
+
 /// The `%`s and `_`s that a well-formed pattern ends in, without any that is escaped.
 fn last_wildcards(pattern: &str) -> &str {
     let before = pattern.trim_end_matches(['%', '_']);

@@ -31,6 +31,8 @@ pub enum Meaning {
     ILike,
     /// The negation of [`Self::ILike`].
     NotILike,
+    /// Counts the bytes of a text.
+    ByteLength,
     /// Tests whether its first argument starts with its second.
     StartsWith,
     /// Tests whether a text fails to match a LIKE pattern or a regular expression.

@@ -87,32 +87,41 @@ impl FromIterator<usize> for Positions {
     }
 }
 
+#[derive(Clone)]
 pub struct CharacterClass {
-    /// A bit for each ASCII character.
-    ascii: [u64; 2],
+    /// Whether every character that has a byte is a member.
+    by_byte: Box<[bool; 256]>,
     members: ClassUnicode,
     is_everything: bool,
 }
 
 impl CharacterClass {
     pub fn new(members: ClassUnicode) -> Self {
-        let mut ascii = [0; 2];
+        let mut by_byte = Box::new([false; 256]);
         for code in members.iter().flat_map(|range| range.start() as usize..=(range.end() as usize).min(127)) {
-            ascii[code / 64] |= 1 << (code % 64);
+            by_byte[code] = true;
         }
-        let is_everything = matches!(members.ranges(), [all] if all.start() == '\0' && all.end() == char::MAX);
-        Self { ascii, members, is_everything }
+        let last = members.ranges().last();
+        by_byte[128..].fill(last.is_some_and(|last| last.start() <= '\u{80}' && last.end() == char::MAX));
+        Self { is_everything: !by_byte.contains(&false), by_byte, members }
+    }
+
+    pub fn is_disjoint(&self, other: &Self) -> bool {
+        let mut common = self.members.clone();
+        common.intersect(&other.members);
+        common.ranges().is_empty()
     }
 
     /// The end of the character that starts here, if it is a member.
     #[inline]
     pub fn past_one(&self, text: &str, at: usize) -> Option<usize> {
         match usize::from(*text.as_bytes().get(at)?) {
-            code @ ..128 => (self.ascii[code / 64] >> (code % 64) & 1 == 1).then_some(at + 1),
+            code @ ..128 => self.by_byte[code].then_some(at + 1),
             _ => {
                 let next = text[at..].chars().next()?;
-                let is_member = self.members.iter().any(|range| (range.start()..=range.end()).contains(&next));
-                is_member.then_some(at + next.len_utf8())
+                let ranges = self.members.ranges();
+                let range = ranges.get(ranges.partition_point(|range| range.end() < next))?;
+                (range.start() <= next).then_some(at + next.len_utf8())
             }
         }
     }
@@ -124,9 +133,13 @@ impl CharacterClass {
     }
 
     /// The end of the members that start here, or of the first `most` of them.
+    #[inline]
     pub fn past_many(&self, text: &str, mut at: usize, most: u32) -> usize {
-        if self.is_everything && most as usize >= text.len() {
-            return text.len();
+        if most as usize >= text.len() {
+            if self.is_everything {
+                return text.len();
+            }
+            at += text.as_bytes()[at..].iter().take_while(|&&byte| self.by_byte[usize::from(byte)]).count();
         }
         for _ in 0..most {
             let Some(next) = self.past_one(text, at) else { break };

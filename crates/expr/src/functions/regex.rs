@@ -18,11 +18,12 @@ use regex_automata::{Anchored, Input, MatchKind};
 
 use super::Meaning;
 use super::call::{Call, Compiled, Row};
+use super::chain::{Chain, Marks};
 use super::like::negated;
 use super::long_search::{Automata, LongSearch};
 use super::overload::{Overload, WRITTEN, function, ok, writer};
 use super::regex_dialect::{Dialect, from_similar, invalid};
-use super::string::{split, subject};
+use super::string::{build_text, split, subject};
 use super::submatch::{Groups, Part, Subject};
 use crate::array;
 use crate::vector::Datum;
@@ -59,6 +60,7 @@ pub const FUNCTIONS: &[Overload] = &[
         .optional(1),
     writer("regexp_replace", &[Text, Text, Text, Text], Text, |r, out| replace(r, 3, 0, None, out))
         .optional(1)
+        .kernel(replace_all)
         .uses_regex(),
     writer("regexp_replace", &[Text, Text, Text, Int4, Int4, Text], Text, |r, out| {
         let nth = (r.count() > 4).then(|| at_least(r, 4, 0, "n")).transpose()?;
@@ -107,6 +109,7 @@ struct Pattern {
     /// `None` if the pattern prefers its shortest match, or if the first is sure to be the longest.
     longest: Option<Regex>,
     parts: Part,
+    chain: Option<Chain>,
     /// Whether matches are found by testing each character, because they are runs of one class and so tend to be many and short.
     scans_for_class: bool,
     is_global: bool,
@@ -115,6 +118,12 @@ struct Pattern {
     /// For longer texts. They are made from `source` when the first is met.
     automata: OnceLock<Option<Automata>>,
     source: (String, syntax::Config),
+}
+
+struct Match {
+    span: Range<usize>,
+    /// Its groups, if a chain found it.
+    marks: Option<Marks>,
 }
 
 impl Pattern {
@@ -164,7 +173,9 @@ impl Pattern {
         let scans_for_class = parts.as_class_run().is_some() && rules.try_fire(Rule::RegexShortcuts);
         let short_bytes = MAX_UNBROKEN_WORK / first.memory_usage().max(1);
         let source = (translated, syntax);
-        Ok(Self { first, longest, parts, scans_for_class, is_global, short_bytes, automata: OnceLock::new(), source })
+        let chain = Chain::of(&parts).filter(|_| rules.try_fire(Rule::RegexShortcuts));
+        let automata = OnceLock::new();
+        Ok(Self { first, longest, parts, chain, scans_for_class, is_global, short_bytes, automata, source })
     }
 
     /// `None` if the text is short.
@@ -185,43 +196,64 @@ impl Pattern {
     }
 
     /// Successive matches from a byte offset. An empty match is allowed right after another match.
-    fn matches<'a>(&'a self, text: &'a str, mut from: usize) -> impl Iterator<Item = Result<Range<usize>>> + 'a {
+    fn matches<'a>(&'a self, text: &'a str, mut from: usize) -> impl Iterator<Item = Result<Match>> + 'a {
         let class_run = self.parts.as_class_run().filter(|_| self.scans_for_class);
         let mut long_search = if class_run.is_none() { self.long_search(text) } else { None };
+        let mut chain = self.chain.as_ref();
         std::iter::from_fn(move || {
             memory::preemption_point();
             if let Some((class, most)) = class_run {
-                return class.find(text, from, most).inspect(|found| from = found.end).map(Ok);
+                let span = class.find(text, from, most).inspect(|found| from = found.end)?;
+                return Some(Ok(Match { span, marks: None }));
             }
-            let input = Input::new(text).range(Some(from).filter(|&from| from <= text.len())?..);
-            let Range { start, end } = match &mut long_search {
-                Some(search) => search.first(from)?,
-                None => self.first.search(&input)?.range(),
+            let found = match chain.map(|chain| chain.find(text, from)) {
+                Some(Ok(marks)) => Ok(Match { span: marks.as_ref()?.group(0)?, marks }),
+                _ => {
+                    chain = None;
+                    self.search(text, from, long_search.as_deref_mut())?.map(|span| Match { span, marks: None })
+                }
             };
-            let end = match &self.longest {
-                Some(_) if let Some(search) = &mut long_search => Ok(search.longest_end(start)?),
-                Some(longest) => Ok(longest.search_half(&input.range(start..).anchored(Anchored::Yes))?.offset()),
-                None if self.parts.prefers_shortest() => Subject::new(text, end).shortest_end(&self.parts, start),
-                None => Ok(end),
-            };
-            Some(end.map(|end| {
-                let next_char = text[end..].chars().next().map_or(1, char::len_utf8);
-                from = end + if start == end { next_char } else { 0 };
-                start..end
+            Some(found.inspect(|Match { span, .. }| {
+                let next_char = || text[span.end..].chars().next().map_or(1, char::len_utf8);
+                from = span.end + if span.is_empty() { next_char() } else { 0 };
             }))
         })
     }
 
+    /// Finds the first match from a byte offset by the automata.
+    fn search(&self, text: &str, from: usize, mut long: Option<&mut LongSearch>) -> Option<Result<Range<usize>>> {
+        let input = Input::new(text).range(Some(from).filter(|&from| from <= text.len())?..);
+        let Range { start, end } = match &mut long {
+            Some(search) => search.first(from)?,
+            None => self.first.search(&input)?.range(),
+        };
+        let end = match &self.longest {
+            Some(_) if let Some(search) = long => Ok(search.longest_end(start)?),
+            Some(longest) => Ok(longest.search_half(&input.range(start..).anchored(Anchored::Yes))?.offset()),
+            None if self.parts.prefers_shortest() => Subject::new(text, end).shortest_end(&self.parts, start),
+            None => Ok(end),
+        };
+        Some(end.map(|end| start..end))
+    }
+
     /// What each group gets of a match.
-    fn groups(&self, text: &str, whole: Range<usize>) -> Result<Groups> {
+    fn groups(&self, text: &str, found: &Match) -> Result<Groups> {
+        if let Some(marks) = &found.marks {
+            return Ok(Groups::of_marks(marks, self.first.captures_len() - 1));
+        }
         let mut groups = Groups::default();
-        Subject::new(text, whole.end).assign(&self.parts, whole, &mut groups)?;
+        Subject::new(text, found.span.end).assign(&self.parts, found.span.clone(), &mut groups)?;
         Ok(groups)
     }
 
     /// What one group gets of a match. Group 0 is all of it.
-    fn group(&self, text: &str, whole: Range<usize>, number: usize) -> Result<Option<Range<usize>>> {
-        Ok(if number == 0 { Some(whole) } else { self.groups(text, whole)?.get(number) })
+    #[inline]
+    fn group(&self, text: &str, found: &Match, number: usize) -> Result<Option<Range<usize>>> {
+        Ok(match &found.marks {
+            Some(marks) => marks.group(number),
+            None if number == 0 => Some(found.span.clone()),
+            None => self.groups(text, found)?.get(number),
+        })
     }
 
     /// The first group, or the whole match if there are no groups.
@@ -232,7 +264,7 @@ impl Pattern {
     /// The [`Self::first_group`] of the first match.
     fn extract<'t>(&self, text: &'t str) -> Result<Option<&'t str>> {
         let Some(whole) = self.matches(text, 0).next().transpose()? else { return Ok(None) };
-        Ok(self.group(text, whole, self.first_group())?.map(|span| &text[span]))
+        Ok(self.group(text, &whole, self.first_group())?.map(|span| &text[span]))
     }
 }
 
@@ -330,7 +362,7 @@ fn nth_span(r: Row, flags: usize) -> Result<Option<Range<usize>>> {
     let mut found = pattern.matches(text, start(r, 2)?);
     found.by_ref().take(nth - 1).try_for_each(|earlier| earlier.map(drop))?;
     let Some(whole) = found.next().transpose()? else { return Ok(None) };
-    pattern.group(text, whole, if group == 1 { pattern.first_group() } else { group })
+    pattern.group(text, &whole, if group == 1 { pattern.first_group() } else { group })
 }
 
 /// What each group gets of the first match; or all of it, if there are no groups.
@@ -338,7 +370,7 @@ fn groups(r: Row, out: &mut Vec<u8>) -> Result<Written> {
     let text = r.text(0);
     let pattern = single(r, 2)?;
     let Some(whole) = pattern.matches(text, 0).next().transpose()? else { return Ok(Written::Null) };
-    write_groups(&pattern, text, whole, out)
+    write_groups(&pattern, text, &whole, out)
 }
 
 fn groups_of_each(r: Row, out: &mut Vec<u8>) -> Result<Written> {
@@ -346,16 +378,16 @@ fn groups_of_each(r: Row, out: &mut Vec<u8>) -> Result<Written> {
     let mut groups = Vec::new();
     for whole in pattern.matches(r.text(0), 0).take(if pattern.is_global { usize::MAX } else { 1 }) {
         groups.clear();
-        write_groups(&pattern, r.text(0), whole?, &mut groups)?;
+        write_groups(&pattern, r.text(0), &whole?, &mut groups)?;
         array::push(groups.as_slice().into(), Type::Bytea, out)?;
     }
     WRITTEN
 }
 
-fn write_groups(pattern: &Pattern, text: &str, whole: Range<usize>, out: &mut Vec<u8>) -> Result<Written> {
-    let groups = pattern.groups(text, whole.clone())?;
+fn write_groups(pattern: &Pattern, text: &str, whole: &Match, out: &mut Vec<u8>) -> Result<Written> {
+    let groups = pattern.groups(text, whole)?;
     for number in pattern.first_group()..pattern.first.captures_len() {
-        let span = if number == 0 { Some(whole.clone()) } else { groups.get(number) };
+        let span = if number == 0 { Some(whole.span.clone()) } else { groups.get(number) };
         array::push(span.map(|span| &text[span]).into(), Text, out)?;
     }
     WRITTEN
@@ -367,7 +399,7 @@ fn pieces(r: Row, out: &mut Vec<u8>) -> Result<Written> {
     let pattern = single(r, 2)?;
     let mut start = 0;
     for found in pattern.matches(text, 0) {
-        let found = found?;
+        let found = found?.span;
         if found.start < text.len() && found.end > start {
             array::push_text(&text[start..found.start], out)?;
             start = found.end;
@@ -379,39 +411,137 @@ fn pieces(r: Row, out: &mut Vec<u8>) -> Result<Written> {
 
 /// Replaces the `nth` match, or all if that is 0; without one, the flags decide.
 fn replace(r: Row, flags: usize, from: usize, nth: Option<usize>, out: &mut Vec<u8>) -> Result<Written> {
-    let text = r.text(0);
-    let pattern = pattern(r, flags)?;
+    write_replaced(&*pattern(r, flags)?, r.text(0), r.bytes(2), from, nth, out)
+}
+
+fn replace_all(call: &Call, args: &[Datum]) -> Option<ArrayRef> {
+    let views = call.are_literals(&[1, 3]).then(|| call.views(args))?;
+    let flags = views.get(3).map_or("", |flags| flags.text(0));
+    let compile = || Pattern::new(views[1].text(0), flags, &call.clock.rules);
+    let pattern = call.compiled_with_scratch(&[1, 3], SCRATCH_BYTES, compile).ok()?;
+    // Other patterns may fail after long work, which the definition would then do again.
+    pattern.chain.as_ref()?;
+    build_text(args, |row, results| {
+        results.write(|out| write_replaced(&pattern, views[0].text(row), views[2].bytes(row), 0, None, out))
+    })
+}
+
+fn write_replaced(
+    pattern: &Pattern,
+    text: &str,
+    whole_template: &[u8],
+    from: usize,
+    nth: Option<usize>,
+    out: &mut Vec<u8>,
+) -> Result<Written> {
     let nth = nth.unwrap_or(usize::from(!pattern.is_global));
+    let append = |out: &mut Vec<u8>, bytes: &[u8]| if bytes.is_empty() { Ok(()) } else { append(out, bytes) };
+    let bytes = text.as_bytes();
     let mut copied = 0;
     for (count, whole) in (1..=if nth == 0 { usize::MAX } else { nth }).zip(pattern.matches(text, from)) {
         let whole = whole?;
         if count < nth {
             continue;
         }
-        append(out, &text[copied..whole.start])?;
-        copied = whole.end;
+        append(out, &bytes[copied..whole.span.start])?;
+        copied = whole.span.end;
         let mut groups = None;
-        let mut template = r.bytes(2);
+        let mut template = whole_template;
         while let Some(backslash) = template.iter().position(|&byte| byte == b'\\') {
             memory::checkpoint();
             append(out, &template[..backslash])?;
             let (inserted, length) = match template.get(backslash + 1) {
-                Some(b'&') => (&text[whole.clone()], 2),
+                Some(b'&') => (&bytes[whole.span.clone()], 2),
                 Some(digit @ b'1'..=b'9') => {
-                    if groups.is_none() {
-                        groups = Some(pattern.groups(text, whole.clone())?);
-                    }
-                    let span = groups.as_ref().and_then(|groups| groups.get(usize::from(digit - b'0')));
-                    (span.map_or("", |span| &text[span]), 2)
+                    let number = usize::from(digit - b'0');
+                    let span = match (&whole.marks, &groups) {
+                        (Some(marks), _) => marks.group(number),
+                        (None, Some(groups)) => Groups::get(groups, number),
+                        (None, None) => groups.insert(pattern.groups(text, &whole)?).get(number),
+                    };
+                    (&bytes[span.unwrap_or_default()], 2)
                 }
-                Some(b'\\') => ("\\", 2),
-                _ => ("\\", 1),
+                Some(b'\\') => (&b"\\"[..], 2),
+                _ => (&b"\\"[..], 1),
             };
             append(out, inserted)?;
             template = &template[backslash + length..];
         }
         append(out, template)?;
     }
-    append(out, &text[copied..])?;
+    append(out, &bytes[copied..])?;
     WRITTEN
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::prelude::*;
+
+    use super::*;
+
+    const LINKS: [&str; 30] = [
+        "a",
+        "b",
+        "ab",
+        "é",
+        ".",
+        "^",
+        "$",
+        r"\y",
+        "a*",
+        "a+",
+        "b?",
+        "[ab]*",
+        "[^a]+",
+        "[bé]{1,2}",
+        ".*",
+        "a{2}",
+        "(a*)",
+        "([^b]+)",
+        "(.*)",
+        "(b?a)",
+        "(?:ab)?",
+        "(ab)?",
+        "(?:aab)?",
+        "(a|ab)",
+        "(?:b|aa)",
+        "(ba|é)?",
+        "((a)b*)",
+        "()",
+        "(?:a|aba)",
+        "(.)",
+    ];
+
+    fn all_groups(pattern: &Pattern, text: &str) -> Vec<Vec<Option<Range<usize>>>> {
+        let groups = |found: Match| (0..11).map(|number| pattern.group(text, &found, number).unwrap()).collect();
+        pattern.matches(text, 0).map(|found| groups(found.unwrap())).collect()
+    }
+
+    #[test]
+    fn a_chain_finds_the_matches_and_groups_that_the_automata_and_the_rules_of_length_do() {
+        let rng = &mut StdRng::seed_from_u64(1);
+        let mut chains = 0;
+        for _ in 0..1500 {
+            let source: String = (0..rng.random_range(1..6)).map(|_| *LINKS.choose(rng).unwrap()).collect();
+            let mut pattern = Pattern::new(&source, "", &Rules::default()).unwrap();
+            chains += usize::from(pattern.chain.is_some());
+            let mut text =
+                || (0..rng.random_range(0..9)).map(|_| ['a', 'a', 'b', 'é', ' '][rng.random_range(..5usize)]).collect();
+            let texts: Vec<String> = (0..20).map(|_| text()).collect();
+            let found: Vec<_> = texts.iter().map(|text| all_groups(&pattern, text)).collect();
+            pattern.chain = None;
+            for (text, found) in texts.iter().zip(found) {
+                assert_eq!(found, all_groups(&pattern, text), "{source} in {text:?}");
+            }
+        }
+        assert!(chains > 1000, "only {chains} patterns were chains");
+    }
+
+    #[test]
+    fn a_chain_that_backtracks_too_much_gives_way_to_the_automata() {
+        let pattern = Pattern::new("(a*)a*a*a*a*a*b", "", &Rules::default()).unwrap();
+        let text = "a".repeat(500) + "cab";
+        assert!(pattern.chain.as_ref().unwrap().find(&text, 0).is_err());
+        assert_eq!(pattern.extract(&text).unwrap(), Some("a"));
+    }
 }

@@ -23,121 +23,122 @@ use crate::vector::Datum;
 use crate::vector::cell::{Builder, Cell, View, Written, append, check_size, text_of};
 use crate::vector::loops::array_of;
 
-pub const FUNCTIONS: &[Overload] = &[
-    writer("|| textcat", &[Text, Text], Text, |r, out| write_all([r.text(0), r.text(1)], out))
-        .kernel(concatenate_all)
-        .infallible()
-        .not_leakproof(),
-    writer("concat", &[ANY], Text, |r, out| join(r, 0, "", out))
+pub const FUNCTIONS: &[Overload] =
+    &[
+        writer("|| textcat", &[Text, Text], Text, |r, out| write_all([r.text(0), r.text(1)], out))
+            .kernel(concatenate_all)
+            .infallible()
+            .not_leakproof(),
+        writer("concat", &[ANY], Text, |r, out| join(r, 0, "", out))
+            .stable()
+            .variadic()
+            .sees_nulls()
+            .infallible()
+            .not_leakproof()
+            .means(Meaning::Concat),
+        writer("concat_ws", &[Text, ANY], Text, |r, out| {
+            if r.is_null(0) { Ok(Written::Null) } else { join(r, 1, r.text(0), out) }
+        })
         .stable()
         .variadic()
-        .sees_nulls()
-        .infallible()
-        .not_leakproof()
-        .means(Meaning::Concat),
-    writer(
-        "concat_ws",
-        &[Text, ANY],
-        Text,
-        |r, out| {
-            if r.is_null(0) { Ok(Written::Null) } else { join(r, 1, r.text(0), out) }
-        },
-    )
-    .stable()
-    .variadic()
-    .sees_nulls(),
-    function("length char_length character_length", &[Text], Int4, |r| ok(r.text(0).chars().count()))
-        .kernel(|_, args| ascii_lengths(&args[0]))
-        .infallible(),
-    function("octet_length", &[Text], Int4, |r| ok(subject(r).len())).kernel(byte_lengths).sees_padding().infallible(),
-    // No text has a NUL, and it sorts first. So `min` and `max` can carry padding along without being swayed by it.
-    function("(hide_padding)", &[Text], Text, |r| {
-        let unpadded = r.text(0).trim_end_matches(' ');
-        ok(unpadded.to_owned() + &"\0".repeat(r.text(0).len() - unpadded.len()))
-    })
-    .sees_padding()
-    .infallible(),
-    function("(show_padding)", &[Text], model::Type::Char(None), |r| ok(r.text(0).replace('\0', " "))).infallible(),
-    function("bit_length", &[Text], Int4, |r| ok(r.text(0).len() * 8)),
-    writer("lower", &[Text], Text, |r, out| write_changed(r.text(0), <[u8]>::make_ascii_lowercase, out))
-        .kernel(|_, args| map_bytes(&args[0], <[u8]>::to_ascii_lowercase))
-        .infallible()
-        .means(Meaning::ChangeOfCase(Case::Lower)),
-    writer("upper", &[Text], Text, |r, out| write_changed(r.text(0), <[u8]>::make_ascii_uppercase, out))
-        .kernel(|_, args| map_bytes(&args[0], <[u8]>::to_ascii_uppercase))
-        .infallible()
-        .means(Meaning::ChangeOfCase(Case::Upper)),
-    writer("initcap", &[Text], Text, |r, out| write_changed(r.text(0), capitalise, out))
-        .infallible()
-        .means(Meaning::ChangeOfCase(Case::Title)),
-    function("substring substr", &[Text, Int4, Int4], Text, |r| {
-        let (skip, take) = span(r.int(1), (r.count() > 2).then(|| r.int(2)))?;
-        ok(split(split(r.text(0), skip).1, take).0)
-    })
-    .optional(1)
-    .kernel(substring_all)
-    .infallible_if(|args, ty| args.len() == 2 || has_valid_span(args, ty))
-    .means(Meaning::Substring),
-    function("overlay", &[Text, Text, Int4, Int4], Text, overlay).optional(1),
-    function("left", &[Text, Int4], Text, |r| ok(left(r.text(0), r.int(1))))
-        .kernel(|call, args| counted_excerpts(call, args, left))
-        .infallible()
-        .means(Meaning::Left),
-    function("right", &[Text, Int4], Text, |r| ok(right(r.text(0), r.int(1))))
-        .kernel(|call, args| counted_excerpts(call, args, right))
-        .means(Meaning::Excerpt)
-        .infallible(),
-    function("position strpos", &[Text, Text], Int4, |r| {
-        ok(Needle::of(r)?.find(r.text(0)).map_or(0, |found| r.text(0)[..found.start].chars().count() + 1))
-    })
-    .infallible(),
-    function("starts_with ^@", &[Text, Text], Bool, |r| ok(r.text(0).starts_with(r.text(1))))
-        .infallible()
-        .means(Meaning::StartsWith),
-    function("btrim", &[Text, Text], Text, |r| ok(r.text(0).trim_matches(trimmed(r)?)))
-        .optional(1)
-        .kernel(|call, args| {
-            (args.len() == 1).then(|| excerpts(&call.views(args), args, |text| text.trim_matches(' ')))?
+        .sees_nulls(),
+        function("length char_length character_length", &[Text], Int4, |r| ok(r.text(0).chars().count()))
+            .kernel(|_, args| ascii_lengths(&args[0]))
+            .infallible(),
+        function("octet_length", &[Text], Int4, |r| ok(subject(r).len()))
+            .kernel(byte_lengths)
+            .sees_padding()
+            .infallible()
+            .means(Meaning::ByteLength),
+        // No text has a NUL, and it sorts first. So `min` and `max` can carry padding along without being swayed by it.
+        function("(hide_padding)", &[Text], Text, |r| {
+            let unpadded = r.text(0).trim_end_matches(' ');
+            ok(unpadded.to_owned() + &"\0".repeat(r.text(0).len() - unpadded.len()))
         })
-        .infallible()
-        .leakproof_if(has_short_set),
-    function("ltrim", &[Text, Text], Text, |r| ok(r.text(0).trim_start_matches(trimmed(r)?)))
+        .sees_padding()
+        .infallible(),
+        function("(show_padding)", &[Text], model::Type::Char(None), |r| ok(r.text(0).replace('\0', " "))).infallible(),
+        function("bit_length", &[Text], Int4, |r| ok(r.text(0).len() * 8)),
+        writer("lower", &[Text], Text, |r, out| write_changed(r.text(0), <[u8]>::make_ascii_lowercase, out))
+            .kernel(|_, args| map_bytes(&args[0], <[u8]>::to_ascii_lowercase))
+            .infallible()
+            .means(Meaning::ChangeOfCase(Case::Lower)),
+        writer("upper", &[Text], Text, |r, out| write_changed(r.text(0), <[u8]>::make_ascii_uppercase, out))
+            .kernel(|_, args| map_bytes(&args[0], <[u8]>::to_ascii_uppercase))
+            .infallible()
+            .means(Meaning::ChangeOfCase(Case::Upper)),
+        writer("initcap", &[Text], Text, |r, out| write_changed(r.text(0), capitalise, out))
+            .infallible()
+            .means(Meaning::ChangeOfCase(Case::Title)),
+        function("substring substr", &[Text, Int4, Int4], Text, |r| {
+            let (skip, take) = span(r.int(1), (r.count() > 2).then(|| r.int(2)))?;
+            ok(split(split(r.text(0), skip).1, take).0)
+        })
         .optional(1)
-        .infallible()
-        .leakproof_if(has_short_set),
-    function("rtrim", &[Text, Text], Text, |r| ok(r.text(0).trim_end_matches(trimmed(r)?)))
-        .optional(1)
-        .infallible()
-        .leakproof_if(has_short_set),
-    function("lpad", &[Text, Int4, Text], Text, |r| padding(r).and_then(|(text, fill)| ok(fill + text))).optional(1),
-    function("rpad", &[Text, Int4, Text], Text, |r| padding(r).and_then(|(text, fill)| ok([text, &fill].concat())))
-        .optional(1),
-    function("repeat", &[Text, Int4], Text, |r| {
-        let times = r.int(1).max(0) as usize;
-        check_size(r.text(0).len() * times)?;
-        ok(r.text(0).repeat(times))
-    }),
-    writer("replace", &[Text, Text, Text], Text, replace),
-    function("translate", &[Text, Text, Text], Text, translate),
-    writer("reverse", &[Text], Text, |r, out| match r.text(0) {
-        text if text.is_ascii() => write_changed(text, <[u8]>::reverse, out),
-        text => write_all(text.split_inclusive(|_| true).rev(), out),
-    })
-    .infallible(),
-    function("split_part", &[Text, Text, Int4], Text, split_part)
-        .kernel(split_part_all)
-        .means(Meaning::Excerpt)
-        .infallible_if(|args, _| matches!(args[2], Expr::Literal(Value::Int(..=-1 | 1..), _))),
-    function("ascii", &[Text], Int4, |r| ok(r.text(0).chars().next().map_or(0, u32::from))).infallible(),
-    function("chr", &[Int4], Text, |r| match r.int(0) {
-        ..0 => fail!(INVALID_PARAMETER_VALUE, "character number must be positive"),
-        0 => fail!(PROGRAM_LIMIT_EXCEEDED, "null character not permitted"),
-        code => match char::from_u32(code as u32) {
-            Some(c) => ok(c.to_string()),
-            None => fail!(PROGRAM_LIMIT_EXCEEDED, "requested character not valid for encoding: {code}"),
-        },
-    }),
-];
+        .kernel(substring_all)
+        .infallible_if(|args, ty| args.len() == 2 || has_valid_span(args, ty))
+        .means(Meaning::Substring),
+        function("overlay", &[Text, Text, Int4, Int4], Text, overlay).optional(1),
+        function("left", &[Text, Int4], Text, |r| ok(left(r.text(0), r.int(1))))
+            .kernel(|call, args| counted_excerpts(call, args, left))
+            .infallible()
+            .means(Meaning::Left),
+        function("right", &[Text, Int4], Text, |r| ok(right(r.text(0), r.int(1))))
+            .kernel(|call, args| counted_excerpts(call, args, right))
+            .means(Meaning::Excerpt)
+            .infallible(),
+        function("position strpos", &[Text, Text], Int4, |r| {
+            ok(Needle::of(r)?.find(r.text(0)).map_or(0, |found| r.text(0)[..found.start].chars().count() + 1))
+        })
+        .infallible(),
+        function("starts_with ^@", &[Text, Text], Bool, |r| ok(r.text(0).starts_with(r.text(1))))
+            .infallible()
+            .means(Meaning::StartsWith),
+        function("btrim", &[Text, Text], Text, |r| ok(r.text(0).trim_matches(trimmed(r)?)))
+            .optional(1)
+            .kernel(|call, args| {
+                (args.len() == 1).then(|| excerpts(&call.views(args), args, |text| text.trim_matches(' ')))?
+            })
+            .infallible()
+            .leakproof_if(has_short_set),
+        function("ltrim", &[Text, Text], Text, |r| ok(r.text(0).trim_start_matches(trimmed(r)?)))
+            .optional(1)
+            .infallible()
+            .leakproof_if(has_short_set),
+        function("rtrim", &[Text, Text], Text, |r| ok(r.text(0).trim_end_matches(trimmed(r)?)))
+            .optional(1)
+            .infallible()
+            .leakproof_if(has_short_set),
+        function("lpad", &[Text, Int4, Text], Text, |r| padding(r).and_then(|(text, fill)| ok(fill + text)))
+            .optional(1),
+        function("rpad", &[Text, Int4, Text], Text, |r| padding(r).and_then(|(text, fill)| ok([text, &fill].concat())))
+            .optional(1),
+        function("repeat", &[Text, Int4], Text, |r| {
+            let times = r.int(1).max(0) as usize;
+            check_size(r.text(0).len() * times)?;
+            ok(r.text(0).repeat(times))
+        }),
+        writer("replace", &[Text, Text, Text], Text, replace),
+        function("translate", &[Text, Text, Text], Text, translate),
+        writer("reverse", &[Text], Text, |r, out| match r.text(0) {
+            text if text.is_ascii() => write_changed(text, <[u8]>::reverse, out),
+            text => write_all(text.split_inclusive(|_| true).rev(), out),
+        })
+        .infallible(),
+        function("split_part", &[Text, Text, Int4], Text, split_part)
+            .kernel(split_part_all)
+            .means(Meaning::Excerpt)
+            .infallible_if(|args, _| matches!(args[2], Expr::Literal(Value::Int(..=-1 | 1..), _))),
+        function("ascii", &[Text], Int4, |r| ok(r.text(0).chars().next().map_or(0, u32::from))).infallible(),
+        function("chr", &[Int4], Text, |r| match r.int(0) {
+            ..0 => fail!(INVALID_PARAMETER_VALUE, "character number must be positive"),
+            0 => fail!(PROGRAM_LIMIT_EXCEEDED, "null character not permitted"),
+            code => match char::from_u32(code as u32) {
+                Some(c) => ok(c.to_string()),
+                None => fail!(PROGRAM_LIMIT_EXCEEDED, "requested character not valid for encoding: {code}"),
+            },
+        }),
+    ];
 
 /// An argument of any type as it would be sent to a client; `None` if it is NULL.
 pub fn spelled(r: Row<'_>, position: usize) -> Option<Cow<'_, str>> {

@@ -46,6 +46,72 @@ pub fn of_values(values: impl IntoIterator<Item = Option<Numeric>>) -> ArrayRef 
     build(values, Numeric::write)
 }
 
+/// A column of so many units of one decimal place. None may have over 38 digits.
+pub fn of_units<T: Copy + Into<i128>>(units: &[T], scale: u8, nulls: Option<&NullBuffer>) -> ArrayRef {
+    let bytes_of = |value: i128| 17 - ((value ^ value >> 127).leading_zeros() as i32 - 1) / 8;
+    let mut lengths: Vec<i32> = units.iter().map(|&value| bytes_of(value.into())).collect();
+    crate::masks::fill_nulls(&mut lengths, nulls, 0);
+    let offsets = crate::strings::offsets_of(&lengths).expect("no batch is so large");
+    let total = offsets[units.len()] as usize;
+    // Each entry is written at its full width, and the next overwrites what is too much.
+    let mut bytes = vec![0; total + 17];
+    for (&start, &value) in offsets.iter().zip(units) {
+        let entry = &mut bytes[start as usize..][..17];
+        entry[0] = scale;
+        entry[1..].copy_from_slice(&value.into().to_le_bytes());
+    }
+    bytes.truncate(total);
+    // SAFETY: the offsets end at the last byte, and `fill_nulls` has checked the number of rows.
+    of_entries(unsafe { BinaryArray::new_unchecked(offsets, bytes.into(), nulls.cloned()) })
+}
+
+/// The mantissas of a column.
+pub enum Units {
+    /// None has over 18 digits.
+    Narrow(Vec<i64>),
+    Wide(Vec<i128>),
+}
+
+/// The inverse of [`of_units`]. `None` unless the values are short and exact, and have one scale.
+pub fn units(array: &dyn Array) -> Option<(Units, u8)> {
+    let strings = strings(array)?;
+    let offsets = strings.value_offsets();
+    let scale = *strings.value_data().get(offsets[0] as usize).filter(|&&header| header <= super::SHORT_DIGITS)?;
+    let longest = offsets.iter().zip(&offsets[1..]).map(|(start, end)| end - start).max()?;
+    let units = match longest {
+        ..=8 => Units::Narrow(mantissas(strings, scale, |bytes, spare| {
+            i64::from_le_bytes(bytes).wrapping_shl(spare).wrapping_shr(spare)
+        })?),
+        9..=17 => Units::Wide(mantissas(strings, scale, |bytes, spare| {
+            i128::from_le_bytes(bytes).wrapping_shl(spare).wrapping_shr(spare)
+        })?),
+        _ => return None,
+    };
+    Some((units, scale))
+}
+
+/// `extend` is given the bytes from a mantissa's first on, and how many of their bits are not its own.
+#[inline]
+fn mantissas<T, const N: usize>(
+    strings: &BinaryArray,
+    header: u8,
+    extend: impl Fn([u8; N], u32) -> T,
+) -> Option<Vec<T>> {
+    let offsets = strings.value_offsets();
+    let bytes = strings.value_data();
+    let mut differs = false;
+    let mantissa = |(&start, &end): (&i32, &i32)| {
+        let rest = &bytes[start as usize..];
+        let near_the_end = || (rest.first().copied(), std::array::from_fn(|at| rest.get(at + 1).copied().unwrap_or(0)));
+        let (own_header, mantissa) =
+            rest.get(1..).and_then(<[u8]>::first_chunk).map_or_else(near_the_end, |chunk| (Some(rest[0]), *chunk));
+        differs |= (end > start) & (own_header != Some(header));
+        extend(mantissa, 8 * (N as i32 + 1 + start - end) as u32)
+    };
+    let mantissas = offsets.iter().zip(&offsets[1..]).map(mantissa).collect();
+    (!differs).then_some(mantissas)
+}
+
 /// A column that holds each value's [key](Numeric::write_key) in place of its entry.
 pub(crate) fn keys(array: &dyn Array) -> ArrayRef {
     build(values(array), Numeric::write_key)
