@@ -191,6 +191,67 @@ fn a_batch_gives_what_its_rows_give_alone() {
     }
 }
 
+/// Up to a random number of digits, and at one scale even as `Numeric`s, so that a batch may take narrower loops.
+fn exact_numbers(random: &mut StdRng) -> (Type, ArrayRef) {
+    let scale = *[0, 2, 6, 17, 18, 19, 30].choose(random).unwrap();
+    let precision = (*[9, 18, 19, 28, 38].choose(random).unwrap()).max(scale);
+    let ty = if random.random() { decimal(precision, scale) } else { Type::Numeric };
+    let limit = 10_i128.pow((*[1, 4, 9, 16, 17, 18, 19, 38].choose(random).unwrap()).min(precision).into()) - 1;
+    let value = |_| {
+        let half = 5 * 10_i128.pow(random.random_range(0..=limit.ilog10())) - random.random_range(0..2);
+        let units =
+            *[limit, half, 0, random.random_range(0..=limit), random.random_range(0..=limit)].choose(random).unwrap();
+        match (random.random_range(0..9), ty) {
+            (0, _) => Value::Null,
+            (sign, Type::Numeric) => Value::Numeric(Numeric::new(if sign < 4 { -units } else { units }, scale)),
+            (sign, _) => Value::Int(if sign < 4 { -units } else { units }),
+        }
+    };
+    (ty, Value::to_array(ty.layout(), &(0..23).map(value).collect::<Vec<_>>()).slice(3, 20))
+}
+
+#[test]
+fn exact_numbers_give_the_same_in_loops_of_any_width() {
+    let context = Context::default();
+    for seed in 0..4000 {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let [(a_type, a), (b_type, b)] = [(); 2].map(|()| exact_numbers(random));
+        let batch = Batch::new(vec![a, b], 20);
+        let a = Expr::from(Column { id: ColumnId(0), ty: a_type });
+        let b = if random.random_bool(0.8) {
+            Column { id: ColumnId(1), ty: b_type }.into()
+        } else {
+            number_literal("2.50").unwrap()
+        };
+        let operation = call(["+", "-", "*", "*", "/"].choose(random).unwrap(), vec![a.clone(), b]).unwrap();
+        let operand = if random.random_bool(0.3) { a } else { operation };
+        let places = *[0, 1, 2, 5, 16].choose(random).unwrap();
+        let expr = match random.random_range(0..3) {
+            0 => Ok(operand),
+            1 => call("round", vec![operand, number_literal(&places.to_string()).unwrap()]),
+            _ => {
+                let types = [
+                    Type::Int4,
+                    Type::Int8,
+                    Type::Numeric,
+                    decimal(17, places),
+                    decimal(20, places),
+                    decimal(38, places),
+                ];
+                coerce(operand, *types.choose(random).unwrap(), Coercion::Explicit)
+            }
+        };
+        let expr = expr.unwrap();
+        let alone: Vec<_> = (0..batch.rows()).map(|row| one_row(&expr, &batch.row(row), &context)).collect();
+        let evaluator = evaluator(&expr, &context);
+        assert_eq!(evaluator.evaluate(&batch).is_ok(), alone.iter().all(Result::is_ok), "seed {seed}: {expr:?}");
+        let array =
+            evaluator.evaluate(&batch.filter(&alone.iter().map(|row| Some(row.is_ok())).collect()).unwrap()).unwrap();
+        let actual: Vec<Value> = (0..array.len()).map(|row| Value::from_array(&array, row)).collect();
+        assert_eq!(actual, alone.into_iter().flatten().collect::<Vec<_>>(), "seed {seed}: {expr:?}");
+    }
+}
+
 #[test]
 fn a_period_is_the_same_whether_it_is_worked_out_looked_up_or_tested_as_a_range() {
     const HOUR: i128 = 3_600_000_000;

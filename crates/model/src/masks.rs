@@ -7,17 +7,23 @@ use std::hint::select_unpredictable;
 
 use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer};
 
-/// Tests every value. The tests are written as bytes and then gathered into bits, so that both steps are vectorised.
+/// Tests 64 rows. The tests are written as bytes and then gathered into bits, so that both steps are vectorised.
+#[inline(always)]
+pub fn word_of_tests(test: impl Fn(usize) -> bool) -> u64 {
+    let mut passed = [0; 64];
+    for (row, passed) in passed.iter_mut().enumerate() {
+        *passed = if test(row) { 0xff } else { 0 };
+    }
+    top_bits(&passed)
+}
+
+/// Tests every value.
 #[inline]
 pub fn mask_of<T: Copy>(values: &[T], test: impl Fn(T) -> bool) -> BooleanBuffer {
     let mut words = Vec::with_capacity(values.len().div_ceil(64));
     let (chunks, rest) = values.as_chunks::<64>();
     for chunk in chunks {
-        let mut passed = [0; 64];
-        for (passed, &value) in passed.iter_mut().zip(chunk) {
-            *passed = if test(value) { 0xff } else { 0 };
-        }
-        words.push(top_bits(&passed));
+        words.push(word_of_tests(|row| test(chunk[row])));
     }
     if !rest.is_empty() {
         words.push(rest.iter().rev().fold(0, |word, &value| word << 1 | u64::from(test(value))));

@@ -50,7 +50,7 @@ impl Scope<'_> {
         let number = || Integer.literal(dice);
         let partition = dice.clause(60, || format!("PARTITION BY {}", key()));
 
-        let body = match dice.below(57) {
+        let body = match dice.below(58) {
             0 => format!("{id}, {} FROM {from} LEFT JOIN {totals} ON k = {}{filter}", key(), key()),
             1 => {
                 let mean =
@@ -261,6 +261,12 @@ impl Scope<'_> {
                     other.sql,
                     key()
                 )
+            }
+            57 => {
+                let text = &outer.columns[3].sql;
+                let test = dice.pick(&["<> ''", "= ''", "IS NOT NULL", "LIKE '%1%'", "LIKE '%p%3'", "LIKE '%é%'"]);
+                let total = dice.pick(&["sum(octet_length(@))", "count(@)", "max(octet_length(@) + ascii(@))"]);
+                format!("{}, {}::int FROM {from} WHERE {text} {test} {and} GROUP BY 1", key(), total.replace('@', text))
             }
             39..=41 => self.nearest_row(&outer, &few),
             42..=44 => self.join_in_disguise(&outer, &few),

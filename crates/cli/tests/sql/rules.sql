@@ -677,6 +677,19 @@ SELECT count(*) FROM fact WHERE tag = 'tag 3';
 -- A filter that can fail must not see the entries that no remaining row has.
 -- does not fire: dictionary_filter
 SELECT count(*) FROM fact WHERE id % 10 = 3 AND 9 / right(tag, 1)::int = 3;
+-- fires: encoded_filter
+SELECT count(*), sum(id) FROM fact WHERE d IN (1, 5, 9, 20, 33, 47, 58, 71, 99) AND sparse IS NULL AND k < 20000 AND tag <> '';
+-- does not fire: encoded_filter
+SELECT count(*) FROM fact WHERE d % 7 = 3;
+-- fires: compressed_search
+SELECT count(*), sum(id) FROM notes WHERE body LIKE '%abc0%' AND body LIKE '%c0_1%';
+-- Its literal can be only at the start.
+-- does not fire: compressed_search
+SELECT count(*) FROM notes WHERE id < 9000 AND body LIKE 'abc%';
+-- fires: length_only_scan
+SELECT topic % 3, sum(octet_length(body)), count(body) FROM notes WHERE body <> '' GROUP BY 1;
+-- does not fire: length_only_scan
+SELECT sum(octet_length(body)), min(body) FROM notes WHERE id < 9000;
 -- fires: adaptive_filter_order
 SELECT max(fact.id + b) FROM fact JOIN tiny ON k = a WHERE d <> sparse;
 -- does not fire: adaptive_filter_order

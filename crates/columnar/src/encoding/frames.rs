@@ -40,6 +40,7 @@ const ZSTD_LEVEL: i32 = 1;
 pub(super) const MAX_ZSTD_BYTES: usize = 4 << 20;
 /// Neighbouring frames are decoded together up to this size, so that their rows are picked out of the first cache.
 const RUN_BYTES: usize = 16 << 10;
+const TRIAL_FRAMES: usize = 6;
 
 thread_local! {
     /// About 100 KB. Making one asks the processor for its features, which in a virtual machine costs more than a frame.
@@ -291,18 +292,31 @@ impl<'a> Frames<'a> {
 
     /// The rows that have a substring. The text passes only through the first cache, and is not checked for UTF-8.
     fn containing(&self, search: &mut Search) -> Option<Bitmap> {
-        let (finder, steps) =
-            search.prepare(if let Decoder::Tokens(tokens) = self.decoder { Some(tokens) } else { None });
+        match self.decoder {
+            Decoder::Tokens(tokens) => search.prepare_for_tokens(tokens),
+            Decoder::Fsst(symbols) => search.prepare_for_symbols(symbols),
+            Decoder::Plain | Decoder::Zstd => {}
+        }
+        let finder = search.finder();
+        let mut spared_frames = 0;
         let mut found = Bitmap::filled(false, self.offsets.len() - 1);
         let mut scratch = Vec::new();
         let mut end = 0;
         while end < self.stored.len() {
             let first = end;
             end += 1;
-            if steps.is_some_and(|steps| !steps.may_be_in(self.stored_bytes(first..end))) {
+            // Once most frames have had to be decoded after all, the others are decoded at once.
+            let searches_codes = first < 2 * spared_frames + TRIAL_FRAMES;
+            let is_spared = match self.decoder {
+                Decoder::Tokens(_) if searches_codes => !search.may_be_in_tokens(self.stored_bytes(first..end)),
+                Decoder::Fsst(_) if searches_codes => !search.may_be_in_symbols(self.stored_bytes(first..end)),
+                _ => false,
+            };
+            if is_spared {
+                spared_frames += 1;
                 continue;
             }
-            while steps.is_none() && self.continues_at(end) && self.plain_bytes(first..end) < RUN_BYTES {
+            while !searches_codes && self.continues_at(end) && self.plain_bytes(first..end) < RUN_BYTES {
                 end += 1;
             }
             let plain = self.plain(first..end, &mut scratch)?;

@@ -37,7 +37,7 @@ pub(crate) use frames::{Tables, TextTest, Zstd};
 pub(crate) use model::bits::SLACK;
 pub(crate) use open_block::{Holds, OpenBlock};
 pub(crate) use search::Search;
-pub(crate) use select::IntegerTest;
+pub(crate) use select::{IntegerTest, once_per_run};
 pub(crate) use symbols::SymbolTable;
 pub(crate) use text::{EncodingContext, TextEncoder};
 pub(crate) use tokens::TokenDecoder;

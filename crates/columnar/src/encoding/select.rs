@@ -8,7 +8,8 @@
 use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::ToByteSlice;
 use model::bits::{take_bytes, take_varint};
-use model::masks::{mask_of, test_bits};
+use model::copying::{look_up, positions_of};
+use model::masks::{mask_of, run_starts, test_bits};
 
 use super::bitmaps::Bitmap;
 use super::integers::{self, CONSTANT, MAX_LAYERS, PACKED, RUNS, Rows, SPLIT};
@@ -83,6 +84,17 @@ fn select_under(input: &mut &[u8], rows: Rows, test: IntegerTest, layers: u32) -
 /// Whether [`select`] would do better than to decode every row of a sequence that begins with this byte.
 pub(super) fn spares_decoding(kind: u8, test: IntegerTest) -> bool {
     matches!(kind, CONSTANT | RUNS | SPLIT) || kind == PACKED && !matches!(test, IntegerTest::Other(_))
+}
+
+/// Tests values that are decoded, but only the first of each run if the first rows show that runs are common.
+pub(crate) fn once_per_run<T: Copy + PartialEq>(values: &[T], test: impl Fn(&[T]) -> BooleanBuffer) -> BooleanBuffer {
+    const SAMPLE_ROWS: usize = 65;
+    if values.get(..SAMPLE_ROWS).is_none_or(|sample| 2 * run_starts(sample).count_set_bits() > SAMPLE_ROWS) {
+        return test(values);
+    }
+    let starts = run_starts(values);
+    let runs = test(&look_up(values, &positions_of(&starts), |value| value));
+    repeat(&Bitmap::of_mask(&runs), Bitmap::of_mask(&starts)).into_mask()
 }
 
 /// Takes bits off the front of a bitmap.

@@ -8,6 +8,7 @@
 
 mod format;
 mod large;
+mod table;
 mod trial;
 
 use arrow::array::{Array, ArrayRef, AsArray, Int64Array};
@@ -15,13 +16,15 @@ use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::datatypes::{Int16Type, Int32Type, ToByteSlice};
 use arrow::util::bit_iterator::BitIndexIterator;
 use model::copying::prefetch;
+use model::masks::word_of_tests;
 use model::{Layout, Result};
 
 pub use self::large::{KeptMembers, LargeFilterBuilder};
+pub(crate) use self::table::BloomTable;
 pub use self::trial::FilterTrial;
 use crate::bloom::string_members;
-use crate::encoding::IntegerTest;
-use crate::mask::{and_not_null, mask_of};
+use crate::encoding::{IntegerTest, once_per_run};
+use crate::mask::and_not_null;
 use crate::zone::{Verdict, Zone, bounds, order_keys, without_nulls};
 
 /// Up to this many keys are also kept as a list, which prunes blocks better than a Bloom filter can.
@@ -363,31 +366,48 @@ impl KeyFilter {
         Some(mask?.map(|mask| if matches!(self.members, Members::Except { .. }) { !&mask } else { mask }))
     }
 
-    fn select_members<T: Copy + Into<i64>>(&self, values: &[T]) -> BooleanBuffer {
+    fn select_members<T: Copy + PartialEq + Into<i64>>(&self, values: &[T]) -> BooleanBuffer {
         match &self.members {
             Members::Any => IntegerTest::Within(&[(self.min, self.max)]).of(values),
             _ if let Some(test) = self.members.as_bitmap() => test.of(values),
             Members::None | Members::Bitmap { .. } | Members::Except { .. } => BooleanBuffer::new_unset(values.len()),
-            Members::Bloom(words) => {
-                let mask = words.len() - 1;
-                let words = &words[..=mask];
-                let mut lacking = Vec::with_capacity(values.len());
-                // The first loop's cache misses overlap, and the last loop is vectorised.
-                let mut hashes = [0; 256];
-                for values in values.chunks(hashes.len()) {
-                    let hashes = &mut hashes[..values.len()];
-                    for (hash, &value) in hashes.iter_mut().zip(values) {
-                        *hash = bloom_hash(value.into());
-                        prefetch(words, word_of(*hash) & mask);
-                    }
-                    let done = lacking.len();
-                    lacking.extend(hashes.iter().map(move |&hash| words[word_of(hash) & mask]));
-                    lacking[done..].iter_mut().zip(hashes).for_each(|(word, hash)| *word = !*word & bits_of(*hash));
-                }
-                mask_of(&lacking, |bits| bits == 0)
-            }
+            Members::Bloom(words) => once_per_run(values, |values| select_by_bloom(words, values)),
         }
     }
+}
+
+fn select_by_bloom<T: Copy + Into<i64>>(words: &[u64], values: &[T]) -> BooleanBuffer {
+    const CACHED_WORDS: usize = 32 << 10;
+    let mask = words.len() - 1;
+    let words = &words[..=mask];
+    let mut passed = Vec::with_capacity(values.len().div_ceil(64) + 3);
+    let mut hashes = [0; 256];
+    let mut found = [0; 256];
+    for values in values.chunks(hashes.len()) {
+        let rows = hashes.iter_mut().zip(&mut found).zip(values);
+        if words.len() <= CACHED_WORDS {
+            for ((hash, found), &value) in rows {
+                *hash = bloom_hash(value.into());
+                *found = words[word_of(*hash) & mask];
+            }
+        } else {
+            // The first loop's cache misses overlap.
+            for ((hash, _), &value) in rows {
+                *hash = bloom_hash(value.into());
+                prefetch(words, word_of(*hash) & mask);
+            }
+            found
+                .iter_mut()
+                .zip(&hashes[..values.len()])
+                .for_each(|(found, &hash)| *found = words[word_of(hash) & mask]);
+        }
+        let chunks = hashes.as_chunks::<64>().0.iter().zip(found.as_chunks::<64>().0).take(values.len().div_ceil(64));
+        passed.extend(chunks.map(|(hashes, found)| word_of_tests(|row| !found[row] & bits_of(hashes[row]) == 0)));
+    }
+    if let Some(last) = passed.last_mut() {
+        *last &= u64::MAX >> (values.len().next_multiple_of(64) - values.len());
+    }
+    BooleanBuffer::new(passed.into(), 0, values.len())
 }
 
 impl Members {

@@ -142,10 +142,9 @@ impl<'a> CurrentBlock<'a> {
                 }
                 (Step::Filter(position), ..) => {
                     let state = &mut filters[position];
-                    let filter = &scan.filters[state.filter];
                     let before = selection.count();
                     self.apply(state, selection, columns)?;
-                    state.record(filter, before, selection.count());
+                    state.record(scan, self.rows(), before, selection.count());
                 }
                 (Step::TopN, _, Some(top_n)) => {
                     let before = selection.count();

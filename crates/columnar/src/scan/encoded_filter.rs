@@ -113,7 +113,7 @@ impl CurrentBlock<'_> {
         let filter = &self.scan.filters[state.filter];
         let [column] = filter.columns[..] else { return Ok(false) };
         let ColumnState { reader, whole: None, dictionary, .. } = &mut columns[column] else { return Ok(false) };
-        let is_dense = selection.positions().is_none() && state.prefers_whole_block(filter, selection.share());
+        let is_dense = state.prefers_encoded_block(selection.share());
         if !(filter.movable && (is_dense || filter.encoded.is_some()) && rules.is_enabled(Rule::EncodedFilter)) {
             return Ok(false);
         }
@@ -131,7 +131,7 @@ impl CurrentBlock<'_> {
             (_, Holds::Codes)
                 if is_dense && block.layout == Layout::Text && rules.is_enabled(Rule::DictionaryFilter) =>
             {
-                self.load_dictionary(&mut block, dictionary, column, self.rows() as usize)?;
+                self.load_dictionary(&mut block, dictionary, column, selection.count())?;
                 let (Some(Dictionary::InFooter(values)) | Some(Dictionary::Loaded(Entries::Text(values)))) =
                     block.dictionary
                 else {
@@ -197,7 +197,9 @@ fn select_values(filter: &Filter, block: &OpenBlock) -> Result<Option<BooleanBuf
     let select = |test: IntegerTest, for_null| block.spares_decoding(test).then(|| block.select(test, for_null));
     let passed = match (&filter.test, &filter.encoded) {
         (RowTest::Ranges(ranges), _) => select(IntegerTest::Within(&ranges.ranges), false),
-        (RowTest::Keys(keys), _) if matches!(filter.zone_test, ZoneTest::Keys { .. }) => {
+        _ if let Some(keys) = filter.keys()
+            && matches!(filter.zone_test, ZoneTest::Keys { .. }) =>
+        {
             keys.select_by(|test| select(test, false))
         }
         (_, Some(EncodedTest::InBitmap { first, words })) => {

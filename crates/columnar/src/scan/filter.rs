@@ -14,10 +14,12 @@ use model::dictionary::TextDictionary;
 use model::{Batch, Layout, Result, Rule, Rules, SqlError, Type};
 use parking_lot::Mutex;
 
+use super::Scan;
 use super::encoded_filter::{EncodedState, EncodedTest};
 use super::lookup::Lookup;
 use super::prune::{KeyRanges, ZoneTest};
 use crate::encoding::IntegerTest;
+use crate::key_filter::BloomTable;
 use crate::mask::{and_not_null, mask_of};
 use crate::zone::{Verdict, keys_are_values, order_keys};
 use crate::{FilterTrial, KeyFilter, composite_key};
@@ -42,7 +44,7 @@ pub(super) struct Filter {
 
 pub(super) enum RowTest {
     Ranges(KeyRanges),
-    Keys(Arc<KeyFilter>),
+    Keys(Arc<KeyFilter>, BloomTable),
     Expression(Evaluator),
 }
 
@@ -106,7 +108,7 @@ impl Filter {
                 zone_test,
                 columns: parts,
                 movable: true,
-                test: RowTest::Keys(filter),
+                test: RowTest::Keys(filter, BloomTable::default()),
                 encoded: None,
                 verdicts: Mutex::default(),
             });
@@ -128,13 +130,18 @@ impl Filter {
         if let RowTest::Ranges(ranges) = &self.test { Some(ranges) } else { None }
     }
 
+    pub fn keys(&self) -> Option<&KeyFilter> {
+        let RowTest::Keys(filter, table) = &self.test else { return None };
+        Some(table.filter().unwrap_or(filter))
+    }
+
     /// Roughly the nanoseconds that a row takes, decoding included.
     fn cost(&self) -> f32 {
         match &self.test {
             RowTest::Ranges(ranges) => 0.05 + 0.1 * ranges.ranges.len() as f32,
-            RowTest::Keys(_) if self.columns.len() > 1 => 2.5 + self.columns.len() as f32,
-            RowTest::Keys(filter) if filter.is_cheap() => 0.5,
-            RowTest::Keys(_) => 2.5,
+            RowTest::Keys(..) if self.columns.len() > 1 => 2.5 + self.columns.len() as f32,
+            RowTest::Keys(..) if self.keys().is_some_and(KeyFilter::is_cheap) => 0.5,
+            RowTest::Keys(..) => 2.0,
             RowTest::Expression(_) if let Some(encoded) = &self.encoded => encoded.cost(),
             RowTest::Expression(_) => 1.0 + 2.0 * self.columns.len() as f32,
         }
@@ -166,12 +173,15 @@ impl Filter {
     fn select(&self, input: &Batch) -> Result<BooleanBuffer> {
         Ok(match &self.test {
             RowTest::Expression(evaluator) => evaluator.select(input)?,
-            RowTest::Keys(filter) if self.columns.len() > 1 => filter.select(&composite_key(input.columns())),
-            RowTest::Keys(filter) if matches!(self.zone_test, ZoneTest::Dates { .. }) => {
-                let moments = input.column(0).as_primitive::<Int64Type>();
-                filter.select(&moments.unary::<_, Int64Type>(expr::timestamp_to_date))
+            RowTest::Keys(filter, table) => {
+                let filter = table.filter().unwrap_or(filter);
+                match input.columns() {
+                    [moments] if matches!(self.zone_test, ZoneTest::Dates { .. }) => filter
+                        .select(&moments.as_primitive::<Int64Type>().unary::<_, Int64Type>(expr::timestamp_to_date)),
+                    [keys] => filter.select(keys),
+                    parts => filter.select(&composite_key(parts)),
+                }
             }
-            RowTest::Keys(filter) => filter.select(input.column(0)),
             RowTest::Ranges(KeyRanges { ranges, .. }) => match Layout::of(input.column(0)) {
                 Layout::I16 => within::<Int16Type>(input.column(0), ranges, i16::MIN, i16::MAX),
                 Layout::I32 => within::<Int32Type>(input.column(0), ranges, i32::MIN, i32::MAX),
@@ -259,6 +269,11 @@ impl FilterState {
         filter.movable && (1.0 - share_left) * self.cost < 1.5 * share_left
     }
 
+    /// The same for a test of the block as it is stored, which also spares listing and decoding those rows.
+    pub fn prefers_encoded_block(&self, share_left: f32) -> bool {
+        self.cost < 3.0 * share_left + 0.05
+    }
+
     /// Whether to leave a run-time filter out for this block.
     pub fn rests(&mut self) -> bool {
         self.trial.rests()
@@ -268,17 +283,26 @@ impl FilterState {
         match input.columns() {
             [column] if filter.movable => match TextDictionary::of(column) {
                 Some(dictionary) if rules.try_fire(Rule::DictionaryFilter) => self.select_by_code(filter, dictionary),
-                _ => filter.select(input),
+                _ => {
+                    self.cost = filter.cost();
+                    filter.select(input)
+                }
             },
             _ => filter.select(input),
         }
     }
 
-    pub fn record(&mut self, filter: &Filter, tested: usize, passed: usize) {
+    /// So many of a block's rows were tested, and so many passed.
+    pub fn record(&mut self, scan: &Scan, block_rows: u32, tested: usize, passed: usize) {
         self.tested += tested as f32;
         self.passed += passed as f32;
-        if let RowTest::Keys(keys) = &filter.test {
-            self.trial.record(keys, tested, passed);
+        let filter = &scan.filters[self.filter];
+        if let RowTest::Keys(keys, table) = &filter.test {
+            self.trial.record(table.filter().unwrap_or(keys), tested, passed);
+            if !keys.is_cheap() && scan.rules.is_enabled(Rule::EncodedFilter) {
+                table.record(keys, tested, scan.rows_unread() / u64::from(block_rows) * tested as u64, &scan.memory);
+                self.cost = if table.filter().is_some() { filter.cost() } else { self.cost };
+            }
         }
         if self.tested < RECENT_ROWS {
             return;

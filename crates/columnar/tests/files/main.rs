@@ -1,6 +1,7 @@
 //! Column files from the outside: rows are written, and scans are compared with plain loops over the same rows.
 
 mod corruption;
+mod encoded;
 mod from_disk;
 mod generate;
 mod jumps;

@@ -56,6 +56,8 @@ struct Memo {
 enum State {
     Counting {
         rows: usize,
+        /// What a result has been seen to take.
+        result_bytes: usize,
     },
     Tabulated(Table),
     /// The table is too large; or a value makes the function fail, though perhaps no row has that value.
@@ -85,7 +87,7 @@ impl PerValue {
 
     pub fn evaluate(&self, input: &Input) -> Result<Datum> {
         let Some(text) = self.dictionary(input) else { return self.function.evaluate(input) };
-        let Some(table) = self.table(text.values(), input) else { return self.function.evaluate(input) };
+        let Some(table) = self.table(text.values(), input) else { return self.evaluate_and_measure(text, input) };
         input.rules.record(Rule::DictionaryEvaluation);
         let found = Datum::rows(table.look_up(text.keys())?);
         let Some(nulls) = text.nulls().filter(|nulls| nulls.null_count() > 0) else { return Ok(found) };
@@ -100,6 +102,19 @@ impl PerValue {
         }
     }
 
+    /// Notes how long the results are, so that no table is computed only to be found too large.
+    fn evaluate_and_measure(&self, text: &TextDictionary, input: &Input) -> Result<Datum> {
+        let results = self.function.evaluate(input)?;
+        if results.array().as_string_opt::<i32>().is_some() {
+            self.update(text.values(), |state| {
+                if let State::Counting { result_bytes, .. } = state {
+                    *result_bytes = flat_bytes(results.array()) / results.array().len();
+                }
+            });
+        }
+        Ok(results)
+    }
+
     fn apply(&self, values: &ArrayRef, input: &Input) -> Result<Datum> {
         let mut columns = input.columns.to_vec();
         columns[self.column] = values.clone();
@@ -110,14 +125,14 @@ impl PerValue {
 
     fn table(&self, values: &ArrayRef, input: &Input) -> Option<Table> {
         let state = self.update(values, |state| {
-            if let State::Counting { rows } = state {
+            if let State::Counting { rows, .. } = state {
                 *rows += input.rows;
             }
         });
         match state {
             State::Tabulated(table) => Some(table),
-            State::Counting { rows } if rows >= values.len() => {
-                let width = self.function.ty.layout().usual_width().unwrap_or(1);
+            State::Counting { rows, result_bytes } if rows >= values.len() => {
+                let width = self.function.ty.layout().usual_width().unwrap_or(result_bytes.max(1));
                 let is_small = values.len() * width <= MAX_TABLE_BYTES && flat_bytes(values) <= 16 * MAX_TABLE_BYTES;
                 let table = is_small
                     .then(|| self.apply(values, input).ok())
@@ -136,7 +151,7 @@ impl PerValue {
         let mut memo = match memos.iter().position(|memo| std::ptr::addr_eq(memo.values.as_ptr(), Arc::as_ptr(values)))
         {
             Some(position) => memos.remove(position),
-            None => Memo { values: Arc::downgrade(values), state: State::Counting { rows: 0 } },
+            None => Memo { values: Arc::downgrade(values), state: State::Counting { rows: 0, result_bytes: 0 } },
         };
         change(&mut memo.state);
         let state = memo.state.clone();

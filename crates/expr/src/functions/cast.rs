@@ -230,7 +230,7 @@ fn kernel(call: &Call, args: &[Datum]) -> Option<ArrayRef> {
         (Type::TimestampTz, _) | (_, Type::TimestampTz) if call.clock.zone.fixed_offset() != Some(0) => None,
         (Type::Date, Type::Timestamp | Type::TimestampTz) => midnights(arg),
         (Type::Timestamp | Type::TimestampTz, Type::Date) => {
-            map(arg, |micros: i64| (time::timestamp_to_date(micros) as i32, false))
+            map(arg, |micros: i64| (time::timestamp_to_date_in_lanes(micros), false))
         }
         (Type::Timestamp | Type::TimestampTz, Type::Time) => {
             map(arg, |micros: i64| (micros.rem_euclid(DAY), !time::is_finite(micros)))

@@ -30,9 +30,10 @@ pub struct Chain {
     is_anchored: bool,
 }
 
+#[repr(u8)]
 enum Link {
     /// It is not empty.
-    Literal(Vec<u8>),
+    Literal(Literal),
     Assertion(Look),
     Run {
         class: CharacterClass,
@@ -42,16 +43,45 @@ enum Link {
     },
     /// The longest come first. An empty one stands for leaving the choice out, and then its group gets nothing.
     Choice {
-        literals: Vec<Vec<u8>>,
+        literals: Vec<Literal>,
         group: Option<usize>,
     },
     /// The start or the end of a group, by its place in [`Marks`].
     Mark(usize),
 }
 
+struct Literal {
+    bytes: Vec<u8>,
+    /// Its bytes and a mask for them, if they fit in a word.
+    word: Option<[u64; 2]>,
+}
+
+impl Literal {
+    fn new(bytes: Vec<u8>) -> Self {
+        let word = || bytes.iter().rfold([0; 2], |[word, mask], &byte| [word << 8 | u64::from(byte), mask << 8 | 0xff]);
+        Self { word: (bytes.len() <= 8).then(word), bytes }
+    }
+
+    /// Its end, if it is here.
+    #[inline(always)]
+    fn past(&self, text: &str, at: usize) -> Option<usize> {
+        let rest = &text.as_bytes()[at..];
+        let is_here = match (self.word, rest.first_chunk()) {
+            (Some([word, mask]), Some(next)) => u64::from_le_bytes(*next) & mask == word,
+            _ => rest.len() >= self.bytes.len() && rest.iter().zip(&self.bytes).all(|(a, b)| a == b),
+        };
+        is_here.then_some(at + self.bytes.len())
+    }
+}
+
 /// The start and the end of a match, and then those of each group.
-#[derive(Clone, Copy)]
 pub struct Marks([u16; 2 * (MAX_GROUPS + 1)]);
+
+impl Default for Marks {
+    fn default() -> Self {
+        Self([UNSET; _])
+    }
+}
 
 impl Marks {
     /// Group 0 is the whole match.
@@ -80,8 +110,9 @@ impl Chain {
                 }
                 Link::Choice { .. } if !all_are_forced => return None,
                 Link::Choice { literals, .. } => {
-                    let is_prefix =
-                        |short: usize| literals[..short].iter().any(|long| long.starts_with(&literals[short]));
+                    let is_prefix = |short: usize| {
+                        literals[..short].iter().any(|long| long.bytes.starts_with(&literals[short].bytes))
+                    };
                     !(0..literals.len()).any(is_prefix)
                 }
                 Link::Literal(_) | Link::Assertion(_) | Link::Mark(_) => true,
@@ -91,33 +122,33 @@ impl Chain {
         Some(Chain { is_anchored: matches!(first, Some(Link::Assertion(Look::Start))), links })
     }
 
-    /// The first match that starts at a byte offset or later.
+    /// Whether a match starts at a byte offset or later. If so, it sets the marks of the first, and of all the chain's groups.
     #[inline]
-    pub fn find(&self, text: &str, from: usize) -> Result<Option<Marks>, OverBudget> {
+    pub fn find(&self, text: &str, from: usize, marks: &mut Marks) -> Result<bool, OverBudget> {
         if text.len() > MAX_TEXT_BYTES {
             return Err(OverBudget);
         }
         let budget = STEPS_PER_BYTE * (text.len().saturating_sub(from) + MAX_LINKS);
-        let mut search = Search { text, marks: Marks([UNSET; _]), steps: 0, budget };
+        let mut search = Search { text, marks, steps: 0, budget };
         let last_start = if self.is_anchored { 0 } else { text.len() };
         let mut start = from;
         while start <= last_start {
             if let Some(Link::Literal(literal)) = self.links.first() {
-                let Some(skipped) = memchr::memchr(literal[0], &text.as_bytes()[start..]) else { break };
+                let Some(skipped) = memchr::memchr(literal.bytes[0], &text.as_bytes()[start..]) else { break };
                 start += skipped;
             }
             if text.is_char_boundary(start)
                 && let Some(end) = search.follow(&self.links, start)
             {
-                search.marks.0[..2].copy_from_slice(&[start as u16, end as u16]);
-                return Ok(Some(search.marks));
+                search.marks.0.as_chunks_mut().0[0] = [start as u16, end as u16];
+                return Ok(true);
             }
             if search.is_over_budget() {
                 return Err(OverBudget);
             }
             start += 1;
         }
-        Ok(None)
+        Ok(false)
     }
 }
 
@@ -125,11 +156,12 @@ fn add_links(part: &Part, links: &mut Vec<Link>) -> Option<()> {
     let run = |class: &CharacterClass, (least, most)| Link::Run { class: class.clone(), least, most, is_forced: false };
     let choice = |mut literals: Vec<Vec<u8>>, group: Option<usize>| {
         literals.sort_by_key(|literal| std::cmp::Reverse(literal.len()));
+        let literals: Vec<Literal> = literals.into_iter().map(Literal::new).collect();
         (literals.len() <= MAX_LINKS && group <= Some(MAX_GROUPS)).then_some(Link::Choice { literals, group })
     };
     match &part.kind {
         Kind::Literal(bytes) if bytes.is_empty() => {}
-        Kind::Literal(bytes) => links.push(Link::Literal(bytes.clone())),
+        Kind::Literal(bytes) => links.push(Link::Literal(Literal::new(bytes.clone()))),
         Kind::Assertion(look) => links.push(Link::Assertion(*look)),
         Kind::Class(class) => links.push(run(class, (1, 1))),
         Kind::Sequence(parts, _) => parts.iter().try_for_each(|part| add_links(part, links))?,
@@ -166,8 +198,9 @@ fn literals_of(part: &Part) -> Option<Vec<Vec<u8>>> {
 impl Link {
     /// Whether it fails wherever the next character is one of a class.
     fn cannot_begin_with(&self, class: &CharacterClass) -> bool {
-        let begins_outside =
-            |literal: &Vec<u8>| !literal.is_empty() && class.past_one(&String::from_utf8_lossy(literal), 0).is_none();
+        let begins_outside = |Literal { bytes, .. }: &Literal| {
+            !bytes.is_empty() && class.past_one(&String::from_utf8_lossy(bytes), 0).is_none()
+        };
         match self {
             Link::Literal(literal) => begins_outside(literal),
             Link::Choice { literals, .. } => literals.iter().all(begins_outside),
@@ -180,7 +213,7 @@ impl Link {
 
 struct Search<'t> {
     text: &'t str,
-    marks: Marks,
+    marks: &'t mut Marks,
     steps: usize,
     budget: usize,
 }
@@ -200,7 +233,7 @@ impl Search<'_> {
         while let Some((link, rest)) = links.split_first() {
             links = rest;
             match link {
-                Link::Literal(literal) => at = past_literal(text, at, literal)?,
+                Link::Literal(literal) => at = literal.past(text, at)?,
                 Link::Mark(place) => self.marks.0[*place] = at as u16,
                 Link::Assertion(Look::Start) => (at == 0).then_some(())?,
                 Link::Assertion(Look::End) => (at == text.len()).then_some(())?,
@@ -217,9 +250,9 @@ impl Search<'_> {
                 Link::Choice { literals, group } => {
                     self.steps += literals.len();
                     return literals.iter().find_map(|literal| {
-                        let end = past_literal(text, at, literal)?;
+                        let end = literal.past(text, at)?;
                         if let Some(number) = group {
-                            let marks = if literal.is_empty() { [UNSET; 2] } else { [at as u16, end as u16] };
+                            let marks = if end == at { [UNSET; 2] } else { [at as u16, end as u16] };
                             self.marks.0.as_chunks_mut().0[*number] = marks;
                         }
                         self.follow(rest, end)
@@ -234,17 +267,10 @@ impl Search<'_> {
         let text = self.text;
         let mut starts = starts.rev();
         match links.iter().find(|link| !matches!(link, Link::Mark(_))) {
-            Some(Link::Literal(literal)) => {
-                starts.filter(|&at| text.as_bytes().get(at) == literal.first()).find_map(|at| self.follow(links, at))
-            }
+            Some(Link::Literal(literal)) => starts
+                .filter(|&at| text.as_bytes().get(at) == literal.bytes.first())
+                .find_map(|at| self.follow(links, at)),
             _ => starts.find_map(|at| text.is_char_boundary(at).then(|| self.follow(links, at))?),
         }
     }
-}
-
-/// Literals are short, and a call of `memcmp` would cost more than comparing one.
-#[inline]
-fn past_literal(text: &str, at: usize, literal: &[u8]) -> Option<usize> {
-    let end = at + literal.len();
-    text.as_bytes().get(at..end)?.iter().zip(literal).all(|(a, b)| a == b).then_some(end)
 }

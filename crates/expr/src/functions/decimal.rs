@@ -179,7 +179,35 @@ fn round_each(call: &Call, args: &[Datum], rounding: Rounding) -> Option<ArrayRe
     })
 }
 
+/// Divides batches whose values have at most 18 digits. Recent quotients are remembered, as in [`means`].
+fn divide_narrow(call: &Call, args: &[Datum]) -> Option<ArrayRef> {
+    let ([a, b], [a_scale, b_scale]) = narrowed(call, args)?;
+    let [a, b] = [&a, &b].map(|(datum, ty)| (ty.layout() == Layout::I64).then(|| values::<i64>(datum)));
+    let (a, b) = a.zip(b)?;
+    let nulls = either_null(&args[0], &args[1]);
+    let mut recent = [None; 64];
+    let mut has_declined = false;
+    let quotient = |row: usize| {
+        let pair = (a[row.min(a.len() - 1)], b[row.min(b.len() - 1)]);
+        match &mut recent[(pair.0 ^ pair.1) as usize % 64] {
+            Some((known, quotient)) if *known == pair => *quotient,
+            _ if has_declined || nulls.as_ref().is_some_and(|nulls| nulls.is_null(row)) => (0, 0),
+            slot => {
+                let quotient = numeric::divide_narrow((pair.0, a_scale), (pair.1, b_scale));
+                let quotient = quotient.and_then(|quotient| Some((quotient.short()?.0, quotient.header())));
+                has_declined = quotient.is_none();
+                slot.insert((pair, quotient.unwrap_or_default())).1
+            }
+        }
+    };
+    let quotients = model::numeric::column::of_short((0..a.len().max(b.len())).map(quotient), nulls.as_ref());
+    (!has_declined).then_some(quotients)
+}
+
 fn divide_all(call: &Call, args: &[Datum]) -> Option<ArrayRef> {
+    if let Some(quotients) = (call.ty == Numeric).then(|| divide_narrow(call, args)).flatten() {
+        return Some(quotients);
+    }
     let narrow = |value: &model::Numeric| {
         let (mantissa, scale) = value.short()?;
         Some((i64::try_from(mantissa).ok()?, scale))
@@ -192,6 +220,9 @@ fn divide_all(call: &Call, args: &[Datum]) -> Option<ArrayRef> {
 
 /// A window gives all the rows of a partition the same sum and count, so recent quotients are remembered.
 fn means(call: &Call, args: &[Datum]) -> Option<ArrayRef> {
+    if let Some(means) = (call.ty == Numeric).then(|| divide_narrow(call, args)).flatten() {
+        return Some(means);
+    }
     let mut recent: [Option<[model::Numeric; 3]>; 64] = [const { None }; 64];
     by_pairs(call, args, |sum, count| {
         let bits = |value: &model::Numeric| value.short().map_or(0, |(mantissa, _)| mantissa as usize);
@@ -334,6 +365,13 @@ fn multiply(call: &Call, args: &[Datum]) -> Option<ArrayRef> {
         _ => {
             let is_short = |(_, [a, b]): &(_, [u8; 2])| u32::from(a + b) <= MAX_DIGITS;
             let as_decimals = narrowed(call, args).filter(is_short).and_then(|(operands, [a, b])| {
+                let [(left, left_type), (right, right_type)] = &operands;
+                if [left_type.layout(), right_type.layout()] == [Layout::I64; 2]
+                    && let Some(units) = zip(left, right, i64::overflowing_mul)
+                {
+                    let units = Datum::rows(units);
+                    return Some(model::numeric::column::of_units(values::<i64>(&units), a + b, units.array().nulls()));
+                }
                 cast::convert_exact(&Datum::rows(multiply_wide(&operands)?), widest(a + b), Numeric)
             });
             as_decimals.or_else(|| by_pairs(call, args, numeric::multiply))

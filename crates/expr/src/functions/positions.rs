@@ -93,6 +93,8 @@ pub struct CharacterClass {
     by_byte: Box<[bool; 256]>,
     members: ClassUnicode,
     is_everything: bool,
+    /// If it has every character but one of ASCII.
+    only_other: Option<u8>,
 }
 
 impl CharacterClass {
@@ -103,7 +105,9 @@ impl CharacterClass {
         }
         let last = members.ranges().last();
         by_byte[128..].fill(last.is_some_and(|last| last.start() <= '\u{80}' && last.end() == char::MAX));
-        Self { is_everything: !by_byte.contains(&false), by_byte, members }
+        let others: Vec<u8> = (0..=u8::MAX).filter(|&byte| !by_byte[usize::from(byte)]).collect();
+        let only_other = if let [only] = others[..] { Some(only) } else { None };
+        Self { is_everything: others.is_empty(), only_other, by_byte, members }
     }
 
     pub fn is_disjoint(&self, other: &Self) -> bool {
@@ -113,17 +117,19 @@ impl CharacterClass {
     }
 
     /// The end of the character that starts here, if it is a member.
-    #[inline]
+    #[inline(always)]
     pub fn past_one(&self, text: &str, at: usize) -> Option<usize> {
         match usize::from(*text.as_bytes().get(at)?) {
             code @ ..128 => self.by_byte[code].then_some(at + 1),
-            _ => {
-                let next = text[at..].chars().next()?;
-                let ranges = self.members.ranges();
-                let range = ranges.get(ranges.partition_point(|range| range.end() < next))?;
-                (range.start() <= next).then_some(at + next.len_utf8())
-            }
+            _ => self.past_one_of_several_bytes(text, at),
         }
+    }
+
+    fn past_one_of_several_bytes(&self, text: &str, at: usize) -> Option<usize> {
+        let next = text[at..].chars().next()?;
+        let ranges = self.members.ranges();
+        let range = ranges.get(ranges.partition_point(|range| range.end() < next))?;
+        (range.start() <= next).then_some(at + next.len_utf8())
     }
 
     /// The first member from an offset on, with those that follow it, up to `most` in all.
@@ -133,11 +139,14 @@ impl CharacterClass {
     }
 
     /// The end of the members that start here, or of the first `most` of them.
-    #[inline]
+    #[inline(always)]
     pub fn past_many(&self, text: &str, mut at: usize, most: u32) -> usize {
         if most as usize >= text.len() {
             if self.is_everything {
                 return text.len();
+            }
+            if let Some(other) = self.only_other {
+                return memchr::memchr(other, &text.as_bytes()[at..]).map_or(text.len(), |passed| at + passed);
             }
             at += text.as_bytes()[at..].iter().take_while(|&&byte| self.by_byte[usize::from(byte)]).count();
         }

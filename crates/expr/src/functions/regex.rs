@@ -120,10 +120,62 @@ struct Pattern {
     source: (String, syntax::Config),
 }
 
-struct Match {
-    span: Range<usize>,
-    /// Its groups, if a chain found it.
-    marks: Option<Marks>,
+/// Successive matches in one text. An empty match is allowed right after another match.
+struct Matches<'a> {
+    pattern: &'a Pattern,
+    text: &'a str,
+    from: usize,
+    /// Until it has passed its budget.
+    chain: Option<&'a Chain>,
+    long_search: Option<Box<LongSearch<'a>>>,
+    last: Range<usize>,
+    /// The groups of the last match, if the chain found it.
+    marks: Marks,
+    /// Otherwise those are worked out when one is first asked for.
+    groups: Option<Box<Groups>>,
+}
+
+impl Iterator for Matches<'_> {
+    type Item = Result<Range<usize>>;
+
+    #[inline(always)]
+    fn next(&mut self) -> Option<Self::Item> {
+        memory::preemption_point();
+        let Matches { pattern, text, from, .. } = *self;
+        let found = match self.chain.map(|chain| chain.find(text, from, &mut self.marks)) {
+            Some(Ok(is_found)) => self.marks.group(0).filter(|_| is_found)?,
+            _ => {
+                (self.chain, self.groups) = (None, None);
+                match pattern.search(text, from, self.long_search.as_deref_mut())? {
+                    Ok(found) => found,
+                    Err(error) => return Some(Err(error)),
+                }
+            }
+        };
+        let next_char = || text[found.end..].chars().next().map_or(1, char::len_utf8);
+        self.from = found.end + if found.is_empty() { next_char() } else { 0 };
+        self.last = found.clone();
+        Some(Ok(found))
+    }
+}
+
+impl Matches<'_> {
+    /// What one group gets of the last match. Group 0 is all of it.
+    #[inline(always)]
+    fn group(&mut self, number: usize) -> Result<Option<Range<usize>>> {
+        if self.chain.is_some() {
+            return Ok(self.marks.group(number));
+        }
+        if number == 0 {
+            return Ok(Some(self.last.clone()));
+        }
+        if self.groups.is_none() {
+            let mut groups = Box::default();
+            Subject::new(self.text, self.last.end).assign(&self.pattern.parts, self.last.clone(), &mut groups)?;
+            self.groups = Some(groups);
+        }
+        Ok(self.groups.as_ref().and_then(|groups| groups.get(number)))
+    }
 }
 
 impl Pattern {
@@ -195,33 +247,20 @@ impl Pattern {
         self.long_search(text).map_or_else(|| self.first.is_match(text), |mut search| search.is_match())
     }
 
-    /// Successive matches from a byte offset. An empty match is allowed right after another match.
-    fn matches<'a>(&'a self, text: &'a str, mut from: usize) -> impl Iterator<Item = Result<Match>> + 'a {
-        let class_run = self.parts.as_class_run().filter(|_| self.scans_for_class);
-        let mut long_search = if class_run.is_none() { self.long_search(text) } else { None };
-        let mut chain = self.chain.as_ref();
-        std::iter::from_fn(move || {
-            memory::preemption_point();
-            if let Some((class, most)) = class_run {
-                let span = class.find(text, from, most).inspect(|found| from = found.end)?;
-                return Some(Ok(Match { span, marks: None }));
-            }
-            let found = match chain.map(|chain| chain.find(text, from)) {
-                Some(Ok(marks)) => Ok(Match { span: marks.as_ref()?.group(0)?, marks }),
-                _ => {
-                    chain = None;
-                    self.search(text, from, long_search.as_deref_mut())?.map(|span| Match { span, marks: None })
-                }
-            };
-            Some(found.inspect(|Match { span, .. }| {
-                let next_char = || text[span.end..].chars().next().map_or(1, char::len_utf8);
-                from = span.end + if span.is_empty() { next_char() } else { 0 };
-            }))
-        })
+    /// From a byte offset.
+    #[inline(always)]
+    fn matches<'a>(&'a self, text: &'a str, from: usize) -> Matches<'a> {
+        let is_long = !self.scans_for_class && text.len() > self.short_bytes;
+        let long_search = if is_long { self.long_search(text) } else { None };
+        let chain = self.chain.as_ref().filter(|_| !self.scans_for_class);
+        Matches { pattern: self, text, from, chain, long_search, last: 0..0, marks: Marks::default(), groups: None }
     }
 
-    /// Finds the first match from a byte offset by the automata.
+    /// Finds the first match from a byte offset, without the chain.
     fn search(&self, text: &str, from: usize, mut long: Option<&mut LongSearch>) -> Option<Result<Range<usize>>> {
+        if let Some((class, most)) = self.parts.as_class_run().filter(|_| self.scans_for_class) {
+            return class.find(text, from, most).map(Ok);
+        }
         let input = Input::new(text).range(Some(from).filter(|&from| from <= text.len())?..);
         let Range { start, end } = match &mut long {
             Some(search) => search.first(from)?,
@@ -236,26 +275,6 @@ impl Pattern {
         Some(end.map(|end| start..end))
     }
 
-    /// What each group gets of a match.
-    fn groups(&self, text: &str, found: &Match) -> Result<Groups> {
-        if let Some(marks) = &found.marks {
-            return Ok(Groups::of_marks(marks, self.first.captures_len() - 1));
-        }
-        let mut groups = Groups::default();
-        Subject::new(text, found.span.end).assign(&self.parts, found.span.clone(), &mut groups)?;
-        Ok(groups)
-    }
-
-    /// What one group gets of a match. Group 0 is all of it.
-    #[inline]
-    fn group(&self, text: &str, found: &Match, number: usize) -> Result<Option<Range<usize>>> {
-        Ok(match &found.marks {
-            Some(marks) => marks.group(number),
-            None if number == 0 => Some(found.span.clone()),
-            None => self.groups(text, found)?.get(number),
-        })
-    }
-
     /// The first group, or the whole match if there are no groups.
     fn first_group(&self) -> usize {
         usize::from(self.first.captures_len() > 1)
@@ -263,8 +282,9 @@ impl Pattern {
 
     /// The [`Self::first_group`] of the first match.
     fn extract<'t>(&self, text: &'t str) -> Result<Option<&'t str>> {
-        let Some(whole) = self.matches(text, 0).next().transpose()? else { return Ok(None) };
-        Ok(self.group(text, &whole, self.first_group())?.map(|span| &text[span]))
+        let mut matches = self.matches(text, 0);
+        let Some(_) = matches.next().transpose()? else { return Ok(None) };
+        Ok(matches.group(self.first_group())?.map(|span| &text[span]))
     }
 }
 
@@ -361,34 +381,37 @@ fn nth_span(r: Row, flags: usize) -> Result<Option<Range<usize>>> {
     let pattern = single(r, flags)?;
     let mut found = pattern.matches(text, start(r, 2)?);
     found.by_ref().take(nth - 1).try_for_each(|earlier| earlier.map(drop))?;
-    let Some(whole) = found.next().transpose()? else { return Ok(None) };
-    pattern.group(text, &whole, if group == 1 { pattern.first_group() } else { group })
+    let Some(_) = found.next().transpose()? else { return Ok(None) };
+    found.group(if group == 1 { pattern.first_group() } else { group })
 }
 
 /// What each group gets of the first match; or all of it, if there are no groups.
 fn groups(r: Row, out: &mut Vec<u8>) -> Result<Written> {
-    let text = r.text(0);
     let pattern = single(r, 2)?;
-    let Some(whole) = pattern.matches(text, 0).next().transpose()? else { return Ok(Written::Null) };
-    write_groups(&pattern, text, &whole, out)
+    let mut matches = pattern.matches(r.text(0), 0);
+    let Some(_) = matches.next().transpose()? else { return Ok(Written::Null) };
+    write_groups(&mut matches, out)
 }
 
 fn groups_of_each(r: Row, out: &mut Vec<u8>) -> Result<Written> {
     let pattern = pattern(r, 2)?;
     let mut groups = Vec::new();
-    for whole in pattern.matches(r.text(0), 0).take(if pattern.is_global { usize::MAX } else { 1 }) {
+    let mut matches = pattern.matches(r.text(0), 0);
+    while matches.next().transpose()?.is_some() {
         groups.clear();
-        write_groups(&pattern, r.text(0), &whole?, &mut groups)?;
+        write_groups(&mut matches, &mut groups)?;
         array::push(groups.as_slice().into(), Type::Bytea, out)?;
+        if !pattern.is_global {
+            break;
+        }
     }
     WRITTEN
 }
 
-fn write_groups(pattern: &Pattern, text: &str, whole: &Match, out: &mut Vec<u8>) -> Result<Written> {
-    let groups = pattern.groups(text, whole)?;
-    for number in pattern.first_group()..pattern.first.captures_len() {
-        let span = if number == 0 { Some(whole.span.clone()) } else { groups.get(number) };
-        array::push(span.map(|span| &text[span]).into(), Text, out)?;
+/// Those of the last match.
+fn write_groups(matches: &mut Matches, out: &mut Vec<u8>) -> Result<Written> {
+    for number in matches.pattern.first_group()..matches.pattern.first.captures_len() {
+        array::push(matches.group(number)?.map(|span| &matches.text[span]).into(), Text, out)?;
     }
     WRITTEN
 }
@@ -399,7 +422,7 @@ fn pieces(r: Row, out: &mut Vec<u8>) -> Result<Written> {
     let pattern = single(r, 2)?;
     let mut start = 0;
     for found in pattern.matches(text, 0) {
-        let found = found?.span;
+        let found = found?;
         if found.start < text.len() && found.end > start {
             array::push_text(&text[start..found.start], out)?;
             start = found.end;
@@ -426,6 +449,7 @@ fn replace_all(call: &Call, args: &[Datum]) -> Option<ArrayRef> {
     })
 }
 
+#[inline(always)]
 fn write_replaced(
     pattern: &Pattern,
     text: &str,
@@ -438,29 +462,21 @@ fn write_replaced(
     let append = |out: &mut Vec<u8>, bytes: &[u8]| if bytes.is_empty() { Ok(()) } else { append(out, bytes) };
     let bytes = text.as_bytes();
     let mut copied = 0;
-    for (count, whole) in (1..=if nth == 0 { usize::MAX } else { nth }).zip(pattern.matches(text, from)) {
-        let whole = whole?;
+    let mut matches = pattern.matches(text, from);
+    for count in 1..if nth == 0 { usize::MAX } else { nth + 1 } {
+        let Some(whole) = matches.next().transpose()? else { break };
         if count < nth {
             continue;
         }
-        append(out, &bytes[copied..whole.span.start])?;
-        copied = whole.span.end;
-        let mut groups = None;
+        append(out, &bytes[copied..whole.start])?;
+        copied = whole.end;
         let mut template = whole_template;
         while let Some(backslash) = template.iter().position(|&byte| byte == b'\\') {
             memory::checkpoint();
             append(out, &template[..backslash])?;
             let (inserted, length) = match template.get(backslash + 1) {
-                Some(b'&') => (&bytes[whole.span.clone()], 2),
-                Some(digit @ b'1'..=b'9') => {
-                    let number = usize::from(digit - b'0');
-                    let span = match (&whole.marks, &groups) {
-                        (Some(marks), _) => marks.group(number),
-                        (None, Some(groups)) => Groups::get(groups, number),
-                        (None, None) => groups.insert(pattern.groups(text, &whole)?).get(number),
-                    };
-                    (&bytes[span.unwrap_or_default()], 2)
-                }
+                Some(b'&') => (&bytes[whole.clone()], 2),
+                Some(digit @ b'1'..=b'9') => (&bytes[matches.group(usize::from(digit - b'0'))?.unwrap_or_default()], 2),
                 Some(b'\\') => (&b"\\"[..], 2),
                 _ => (&b"\\"[..], 1),
             };
@@ -513,8 +529,9 @@ mod tests {
     ];
 
     fn all_groups(pattern: &Pattern, text: &str) -> Vec<Vec<Option<Range<usize>>>> {
-        let groups = |found: Match| (0..11).map(|number| pattern.group(text, &found, number).unwrap()).collect();
-        pattern.matches(text, 0).map(|found| groups(found.unwrap())).collect()
+        let mut matches = pattern.matches(text, 0);
+        let next = || matches.next().map(|_| (0..11).map(|number| matches.group(number).unwrap()).collect());
+        std::iter::from_fn(next).collect()
     }
 
     #[test]
@@ -541,7 +558,7 @@ mod tests {
     fn a_chain_that_backtracks_too_much_gives_way_to_the_automata() {
         let pattern = Pattern::new("(a*)a*a*a*a*a*b", "", &Rules::default()).unwrap();
         let text = "a".repeat(500) + "cab";
-        assert!(pattern.chain.as_ref().unwrap().find(&text, 0).is_err());
+        assert!(pattern.chain.as_ref().unwrap().find(&text, 0, &mut Marks::default()).is_err());
         assert_eq!(pattern.extract(&text).unwrap(), Some("a"));
     }
 }

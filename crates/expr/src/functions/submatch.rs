@@ -15,7 +15,6 @@ use regex_syntax::ast::{self, Ast, RepetitionKind, RepetitionRange};
 use regex_syntax::hir::{Class, ClassUnicode, HirKind};
 use tinyvec::TinyVec;
 
-use super::chain::Marks;
 use super::positions::{CharacterClass, Positions, Run};
 
 /// This work can be quadratic, so it is limited: to about a second.
@@ -196,11 +195,6 @@ pub struct Groups(TinyVec<[Option<Range<usize>>; 3]>);
 impl Groups {
     pub fn get(&self, number: usize) -> Option<Range<usize>> {
         self.0.get(number - 1)?.clone()
-    }
-
-    /// The first `count` groups of a chain's match.
-    pub fn of_marks(marks: &Marks, count: usize) -> Self {
-        Self((1..=count).map(|number| marks.group(number)).collect())
     }
 
     fn set(&mut self, number: usize, span: Range<usize>) {

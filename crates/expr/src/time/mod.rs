@@ -83,3 +83,36 @@ pub fn timestamp_to_date(timestamp: i64) -> i64 {
         _ => timestamp.div_euclid(DAY),
     }
 }
+
+/// The same in a form that is vectorised, which a division of integers is not.
+///
+/// A day is 2^13 times an odd number. Without those 13 bits a timestamp is exact as a double. Half a unit more puts each
+/// quotient further from a whole number than two roundings can move it.
+#[inline(always)]
+pub(crate) fn timestamp_to_date_in_lanes(timestamp: i64) -> i32 {
+    /// From here to twice this, the bits of a double count in ones.
+    const ONES: f64 = (1_u64 << 52) as f64;
+    const SHIFT: u32 = DAY.trailing_zeros();
+    let biased = f64::from_bits(ONES.to_bits() | (timestamp ^ i64::MIN) as u64 >> SHIFT);
+    let units = biased - (ONES + (1_u64 << (63 - SHIFT)) as f64) + 0.5;
+    let days = (units * (1.0 / (DAY >> SHIFT) as f64)).floor();
+    let days = if timestamp == i64::MAX { DATE_INFINITY as f64 } else { days };
+    let days = if timestamp == i64::MIN { DATE_MINUS_INFINITY as f64 } else { days };
+    // SAFETY: it is whole, and 2^63 microseconds are fewer than 2^27 days.
+    unsafe { days.to_int_unchecked() }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn both_ways_to_a_date_agree_on_each_side_of_midnight() {
+        let last_day = i64::MAX / DAY;
+        let days = (-last_day..last_day).step_by(997).chain(-1000..1000).chain(last_day - 20_000..=last_day);
+        let around_midnights = days.flat_map(|day| [-1, 0, 1].map(|micros| day * DAY + micros));
+        for timestamp in around_midnights.chain([i64::MIN, i64::MIN + 1, i64::MAX - 1, i64::MAX]) {
+            assert_eq!(i64::from(timestamp_to_date_in_lanes(timestamp)), timestamp_to_date(timestamp), "{timestamp}");
+        }
+    }
+}

@@ -48,21 +48,43 @@ pub fn of_values(values: impl IntoIterator<Item = Option<Numeric>>) -> ArrayRef 
 
 /// A column of so many units of one decimal place. None may have over 38 digits.
 pub fn of_units<T: Copy + Into<i128>>(units: &[T], scale: u8, nulls: Option<&NullBuffer>) -> ArrayRef {
-    let bytes_of = |value: i128| 17 - ((value ^ value >> 127).leading_zeros() as i32 - 1) / 8;
-    let mut lengths: Vec<i32> = units.iter().map(|&value| bytes_of(value.into())).collect();
-    crate::masks::fill_nulls(&mut lengths, nulls, 0);
-    let offsets = crate::strings::offsets_of(&lengths).expect("no batch is so large");
-    let total = offsets[units.len()] as usize;
-    // Each entry is written at its full width, and the next overwrites what is too much.
-    let mut bytes = vec![0; total + 17];
-    for (&start, &value) in offsets.iter().zip(units) {
-        let entry = &mut bytes[start as usize..][..17];
-        entry[0] = scale;
-        entry[1..].copy_from_slice(&value.into().to_le_bytes());
+    of_short(units.iter().map(|&value| (value.into(), scale)), nulls)
+}
+
+/// A column of short values, each as its mantissa and its [header](Numeric::header).
+#[inline(always)]
+pub fn of_short(values: impl ExactSizeIterator<Item = (i128, u8)>, nulls: Option<&NullBuffer>) -> ArrayRef {
+    const FULL_BYTES: usize = 17;
+    let rows = values.len();
+    assert!(nulls.is_none_or(|nulls| nulls.len() == rows) && FULL_BYTES * rows <= i32::MAX as usize);
+    let mut offsets = vec![0; rows + 1];
+    let mut bytes = Vec::<u8>::with_capacity(FULL_BYTES * rows);
+    let target = bytes.as_mut_ptr();
+    let mut end = 0;
+    let mut written = 0;
+    for (offset, (mantissa, header)) in offsets[1..].iter_mut().zip(values) {
+        // SAFETY: there is room for every row at its full width. The next entry overwrites what is too much.
+        unsafe {
+            target.add(end).write(header);
+            target.add(end + 1).cast::<[u8; 16]>().write(mantissa.to_le_bytes());
+        }
+        if nulls.is_none_or(|nulls| nulls.is_valid(written)) {
+            end += FULL_BYTES - ((mantissa ^ mantissa >> 127).leading_zeros() as usize - 1) / 8;
+        }
+        *offset = end as i32;
+        written += 1;
     }
-    bytes.truncate(total);
-    // SAFETY: the offsets end at the last byte, and `fill_nulls` has checked the number of rows.
-    of_entries(unsafe { BinaryArray::new_unchecked(offsets, bytes.into(), nulls.cloned()) })
+    assert_eq!(written, rows, "there is a value for each row");
+    // SAFETY: so many bytes have been written, the offsets ascend to the last of them, and each row has a bit.
+    unsafe {
+        bytes.set_len(end);
+        bytes.shrink_to_fit();
+        of_entries(BinaryArray::new_unchecked(
+            OffsetBuffer::new_unchecked(offsets.into()),
+            bytes.into(),
+            nulls.cloned(),
+        ))
+    }
 }
 
 /// The mantissas of a column.
