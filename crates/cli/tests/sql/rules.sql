@@ -683,7 +683,7 @@ SELECT count(*), sum(id) FROM fact WHERE d IN (1, 5, 9, 20, 33, 47, 58, 71, 99) 
 SELECT count(*) FROM fact WHERE d % 7 = 3;
 -- fires: compressed_search
 SELECT count(*), sum(id) FROM notes WHERE body LIKE '%abc0%' AND body LIKE '%c0_1%';
--- Its literal can be only at the start.
+-- Its literal is short, and can be only at the start.
 -- does not fire: compressed_search
 SELECT count(*) FROM notes WHERE id < 9000 AND body LIKE 'abc%';
 -- fires: length_only_scan

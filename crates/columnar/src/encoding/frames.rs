@@ -40,6 +40,7 @@ const ZSTD_LEVEL: i32 = 1;
 pub(super) const MAX_ZSTD_BYTES: usize = 4 << 20;
 /// Neighbouring frames are decoded together up to this size, so that their rows are picked out of the first cache.
 const RUN_BYTES: usize = 16 << 10;
+/// A search of codes is tried on at least so many frames of a block.
 const TRIAL_FRAMES: usize = 6;
 
 thread_local! {
@@ -292,10 +293,8 @@ impl<'a> Frames<'a> {
 
     /// The rows that have a substring. The text passes only through the first cache, and is not checked for UTF-8.
     fn containing(&self, search: &mut Search) -> Option<Bitmap> {
-        match self.decoder {
-            Decoder::Tokens(tokens) => search.prepare_for_tokens(tokens),
-            Decoder::Fsst(symbols) => search.prepare_for_symbols(symbols),
-            Decoder::Plain | Decoder::Zstd => {}
+        if let Decoder::Tokens(tokens) = self.decoder {
+            search.prepare(tokens);
         }
         let finder = search.finder();
         let mut spared_frames = 0;
@@ -306,13 +305,8 @@ impl<'a> Frames<'a> {
             let first = end;
             end += 1;
             // Once most frames have had to be decoded after all, the others are decoded at once.
-            let searches_codes = first < 2 * spared_frames + TRIAL_FRAMES;
-            let is_spared = match self.decoder {
-                Decoder::Tokens(_) if searches_codes => !search.may_be_in_tokens(self.stored_bytes(first..end)),
-                Decoder::Fsst(_) if searches_codes => !search.may_be_in_symbols(self.stored_bytes(first..end)),
-                _ => false,
-            };
-            if is_spared {
+            let searches_codes = matches!(self.decoder, Decoder::Tokens(_)) && first < 2 * spared_frames + TRIAL_FRAMES;
+            if searches_codes && !search.may_be_in(self.stored_bytes(first..end)) {
                 spared_frames += 1;
                 continue;
             }

@@ -7,9 +7,6 @@ use fsst::{Compressor, Decompressor, Symbol};
 /// FSST writes whole symbols, and takes a slower path when it is near the end of its output.
 pub(super) const DECOMPRESSION_SLACK: usize = 64;
 
-/// The code that is followed by a byte that stands for itself.
-pub(super) const ESCAPE: u8 = 255;
-
 /// FSST's substrings, padded to the 255 that its decoder wants.
 #[derive(Clone)]
 pub(crate) struct SymbolTable {
@@ -25,14 +22,6 @@ impl SymbolTable {
         let entries = compressor.symbol_table().iter().zip(compressor.symbol_lengths()).take(compressor.n_symbols());
         let entries: Vec<_> = entries.map(|(symbol, &length)| (symbol.to_u64(), length)).collect();
         entries.try_into().expect("FSST's own table is well formed")
-    }
-
-    /// The bytes of each code but the escape, and how many of them count.
-    pub(super) fn symbols(&self) -> impl Iterator<Item = ([u8; 8], usize)> {
-        self.symbols
-            .iter()
-            .zip(self.lengths.iter())
-            .map(|(symbol, &length)| (symbol.to_u64().to_le_bytes(), length.into()))
     }
 
     pub(super) fn compressor(&self) -> Compressor {

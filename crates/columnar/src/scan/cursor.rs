@@ -18,7 +18,7 @@ use model::{Batch, Layout, Result, Rule, SqlError};
 use super::current_block::{ColumnState, CurrentBlock, Progress};
 use super::encoded_filter::EncodedTest;
 use super::fetch::{FetchAhead, blocks_of, file_of, row_id};
-use super::filter::FilterState;
+use super::filter::{Filter, FilterState};
 use super::output::Output;
 use super::ranges::KeyRange;
 use super::read_ahead::Taken;
@@ -285,7 +285,13 @@ impl ScanCursor {
         let strings = blocks().map(|block| morsel.string_bytes(0..self.columns.len(), block)).max().unwrap_or(0);
         // Slices bound the text that is decoded at once, but only a huge value makes a block larger than this.
         let strings = if strings > LARGE_BLOCK_BYTES { strings } else { strings.min(BATCH_BYTES) };
-        let filters = self.scan.filters.iter().flat_map(|filter| &filter.encoded).map(EncodedTest::held_bytes);
+        let may_be_searched = |filter: &&Filter| {
+            let index =
+                filter.columns.first().and_then(|&column| morsel.stored[column]).map(|at| morsel.footer.column(at));
+            index.is_some_and(|index| index.vocabulary.is_some())
+        };
+        let filters = self.scan.filters.iter().filter(may_be_searched).flat_map(|filter| &filter.encoded);
+        let filters = filters.map(EncodedTest::held_bytes);
         strings + filters.sum::<usize>() + morsel.stored.iter().zip(&self.scan.columns).map(column).sum::<usize>()
     }
 

@@ -6,7 +6,7 @@
 //! | Integers | Ranges, a long list, a run-time filter | The packed values |
 //! | Codes | Any that is movable | The packed codes, in a bitmap of the verdicts on the dictionary |
 //! | Text, or a dictionary's pages | Empty or not | The packed lengths |
-//! | The same | LIKE | The compressed frames, for the pattern's longest literal |
+//! | The same | LIKE, or equality | The compressed frames, for the longest literal |
 //!
 //! Invariant: only a movable filter comes here, since rows that were rejected or deleted are tested too.
 
@@ -26,8 +26,11 @@ const MAX_LIST_BITS: u64 = 1 << 18;
 /// With a smaller share of a block's rows left, decoding their frames is quicker than searching them all.
 const MIN_SEARCHED_SHARE: f32 = 1.0 / 16.0;
 /// A search that finds one row in so many spares no decoding, and rests for some blocks.
-const ROWS_PER_USELESS_FIND: usize = 4;
+const ROWS_PER_USELESS_FIND: usize = 16;
 const RESTING_BLOCKS: u32 = 64;
+const MAX_LITERAL_BYTES: usize = 1 << 10;
+/// A shorter literal that must be at an end of the text would be found too often in its middle.
+const MIN_ANCHORED_BYTES: usize = 6;
 
 /// What a condition that is otherwise left to the evaluator asks of the stored form.
 pub(super) enum EncodedTest {
@@ -59,19 +62,29 @@ impl EncodedTest {
     pub fn of(condition: &Expr, zone_test: &ZoneTest) -> Option<Self> {
         // The blanks that pad a `char` are not stored.
         let is_text = |expr: &Expr| bare_column(expr).is_some_and(|it| matches!(it.ty, Type::Text | Type::Varchar(_)));
-        let is_empty = |expr: &Expr| matches!(expr, Expr::Literal(Value::Text(text), _) if text.is_empty());
         let text = |condition| Some(EncodedTest::Text(condition, Recent::default()));
+        let anchored = |bytes: Vec<u8>| {
+            let substring = RequiredSubstring { bytes, is_sufficient: false };
+            (substring.bytes.len() >= MIN_ANCHORED_BYTES).then(|| text(TextCondition::Contains(substring)))?
+        };
         match (condition, zone_test) {
             (_, &ZoneTest::IsNull { negated, .. }) => Some(EncodedTest::IsNull { negated }),
             (Expr::InList(..), ZoneTest::Within(list)) if list.exact => Self::of_list(&list.ranges),
-            (Expr::Compare(op, a, b), _) if is_text(a) && is_empty(b) || is_empty(a) && is_text(b) => match op {
-                CompareOp::Eq => text(TextCondition::Length([(0, 0)])),
-                CompareOp::NotEq => text(TextCondition::Length([(1, i64::MAX)])),
-                _ => None,
-            },
+            (Expr::Compare(op, a, b), _) => {
+                let (subject, other) = if is_text(a) { (a, b) } else { (b, a) };
+                let Expr::Literal(Value::Text(literal), _) = &**other else { return None };
+                match (is_text(subject).then_some(op)?, literal.as_str()) {
+                    (CompareOp::Eq, "") => text(TextCondition::Length([(0, 0)])),
+                    (CompareOp::NotEq, "") => text(TextCondition::Length([(1, i64::MAX)])),
+                    (CompareOp::Eq, literal) if literal.len() <= MAX_LITERAL_BYTES => anchored(literal.into()),
+                    _ => None,
+                }
+            }
             _ => match condition.arguments_of(Meaning::Like)? {
                 [subject, Expr::Literal(Value::Text(pattern), _)] if is_text(subject) => {
-                    text(TextCondition::Contains(RequiredSubstring::of_pattern(pattern)?))
+                    let anywhere = RequiredSubstring::of_pattern(pattern).map(TextCondition::Contains);
+                    anywhere
+                        .map_or_else(|| anchored(RequiredSubstring::of_pattern(&format!("%{pattern}%"))?.bytes), text)
                 }
                 _ => None,
             },
@@ -96,6 +109,7 @@ impl EncodedTest {
         }
     }
 
+    /// What a cursor holds for it, if its column has a vocabulary.
     pub fn held_bytes(&self) -> usize {
         if matches!(self, EncodedTest::Text(TextCondition::Contains(_), _)) { Search::HELD_BYTES } else { 0 }
     }

@@ -43,7 +43,7 @@ fn text_of(row: &Row) -> Option<&str> {
 }
 
 fn check_searches(rng: &mut StdRng, rows: &[Row], files: &[VisibleFile]) {
-    for _ in 0..8 {
+    for _ in 0..5 {
         // Two neighbours are joined, so that some needles are stored only across the end of a row.
         let at = rng.random_range(1..rows.len());
         let joined: Vec<char> =
@@ -62,6 +62,14 @@ fn check_searches(rng: &mut StdRng, rows: &[Row], files: &[VisibleFile]) {
         };
         let expected = rows.iter().filter(passes).map(|row| &row[..query.output.len()]);
         assert!(query.rows(files).unwrap().iter().eq(expected), "{start}%{needle}%");
+
+        let Some(whole) = text_of(&rows[at]) else { continue };
+        let prefix: String = whole.chars().take(length).collect();
+        let equal = Query::of(&TYPES).filter(compare(column(1, Type::Text), CompareOp::Eq, rows[at][1].clone()));
+        assert!(equal.rows(files).unwrap().iter().eq(rows.iter().filter(|row| row[1] == rows[at][1])), "{whole}");
+        let begins = Query::of(&TYPES).filter(like(&format!("{}%", prefix.replace('_', "\\_"))));
+        let expected = rows.iter().filter(|row| text_of(row).is_some_and(|it| it.starts_with(&prefix)));
+        assert!(begins.rows(files).unwrap().iter().eq(expected), "{prefix}%");
     }
 }
 
