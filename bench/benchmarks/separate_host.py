@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Runs one machine's host of a cluster that separate.py has prepared, and records what the machine spends.
 
-Each second it appends a line of JSON to the record, with counters that only rise, and each process's peak of memory.
+Four times a second it appends a line of JSON to the record, with counters that only rise, and each process's peak of memory.
 SIGTERM stops the host. It needs nothing but Python.
 """
 
@@ -22,14 +22,19 @@ sys.path.append(str(Path(__file__).resolve().parents[1]))
 from harness.processes import peak_bytes, processor_seconds
 
 TICKS_A_SECOND = os.sysconf("SC_CLK_TCK")
+SAMPLE_SECONDS = 0.25
+SECTOR_BYTES = 512
 
 
 def machine_counters() -> dict[str, float]:
-    user, nice, system, idle, waiting, *interrupts = map(int, Path("/proc/stat").read_text().split()[1:9])
+    user, nice, system, idle, waiting, interrupts, soft_interrupts, stolen = map(int, Path("/proc/stat").read_text().split()[1:9])
     # A tunnel's bytes are also counted by the interface beneath it.
     sent = [int(path.read_text()) for path in Path("/sys/class/net").glob("*/statistics/tx_bytes") if path.parts[-3] != "lo"]
-    busy = user + nice + system + sum(interrupts)
-    return {"time": time.time(), "busy": busy / TICKS_A_SECOND, "idle": (idle + waiting) / TICKS_A_SECOND, "sent": max(sent, default=0)}
+    kernel = system + interrupts + soft_interrupts
+    ticks = {"busy": user + nice + kernel + stolen, "idle": idle + waiting, "kernel": kernel, "stolen": stolen, "on_disk": waiting}
+    disks = [path.read_text().split() for path in Path("/sys/block").glob("*/stat") if (path.parent / "device").exists()]
+    moved = {name: SECTOR_BYTES * sum(int(disk[field]) for disk in disks) for name, field in (("read", 2), ("written", 6))}
+    return {"time": time.time(), "sent": max(sent, default=0)} | moved | {name: count / TICKS_A_SECOND for name, count in ticks.items()}
 
 
 class Processes:
@@ -72,7 +77,7 @@ def main() -> None:
     with args.record.open("a") as record:
         while host.poll() is None:
             print(json.dumps(machine_counters() | processes.counters()), file=record, flush=True)
-            time.sleep(1)
+            time.sleep(SAMPLE_SECONDS)
     sys.exit(host.returncode)
 
 
