@@ -99,6 +99,13 @@ fn blocking_pids(live: &Live, args: Args) -> Result<Value> {
 }
 
 impl Watcher {
+    /// A session knows only that it has asked for a lock. The leader knows whether that request waits.
+    /// A request with no pid may be the session's too, as a VACUUM's is.
+    pub(super) async fn may_be_blocked(&self, pid: i32) -> bool {
+        let Ok(locks) = self.locks().await else { return true };
+        locks.iter().any(|(lock, of)| !lock.is_granted && of.is_none_or(|of| of == pid))
+    }
+
     async fn locks(&self) -> Result<&[SessionsLock]> {
         let list = async || {
             let locks = self.view.leader.list_locks().await?;

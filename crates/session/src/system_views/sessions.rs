@@ -144,6 +144,9 @@ impl Watcher {
             wanted(&activity).then(|| Backend { is_shown: self.may_watch(role), pid, role, activity, status: None })
         };
         let mut backends: Vec<_> = self.monitor.all_sessions().await.into_iter().filter_map(backend).collect();
+        for backend in backends.iter_mut().filter(|backend| backend.activity.waits_for_lock) {
+            backend.activity.waits_for_lock = self.may_be_blocked(backend.pid).await;
+        }
         let latest = |(position, backend): (usize, &Backend)| Some((backend.shown(|it| it.query)?.number(), position));
         let positions: BTreeMap<_, _> = backends.iter().enumerate().filter_map(latest).collect();
         let progress = Some(ListJobs { with_nodes: false });
