@@ -105,7 +105,6 @@ Once the kernel, for want of memory, has evicted bytes that a segment had read, 
 | What is read only once | A gap that was read through is dropped at once. A block that a fetch or a look-up read is dropped after about two seconds, or sooner if there are many, unless it had lately been dropped before. | `scan_eviction` |
 | Where a scan starts | One that feeds an aggregate, a sort, a window or a join's build side goes to where another is reading its columns from the disk, and wraps around. | `shared_scans` |
 | Which queries run together | When a long query starts, those that wait and read the same table, columns and dates start with it. Otherwise five long queries run at a time, not six, and those that want over a quarter of a segment's memory take turns. Short queries are not held up. | `shared_scans` |
-| Which copy is read | The primary, unless it does not answer. A mirror's copy would need the same cache again. | `shared_scans` |
 
 Each segment measures how much cache it has, so it follows a container's limit, other programs and spill files by itself.
 Files of less than 32 KiB, dictionaries and key indexes are left to the kernel.

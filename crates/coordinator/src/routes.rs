@@ -100,8 +100,8 @@ impl Leader {
         self.heartbeats.balancer.lock().choose_mirrors(segments, work)
     }
 
-    pub fn note_admission(&self) {
-        self.heartbeats.balancer.lock().note_admission();
+    pub fn note_admission(&self, work: Duration) {
+        self.heartbeats.balancer.lock().note_admission(work);
     }
 
     /// The hosts that are to get more or less than their share of the work after a redistribution.

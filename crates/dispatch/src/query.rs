@@ -171,17 +171,16 @@ impl Dispatch {
         let has_client_data = client_data.is_some();
         let mut outcome = self.run_with_retries(self.options, delivery, client_data).await;
         if let Err(error) = &outcome
-            && let may_be_of_total = planner::may_be_of_running_total(error, &self.query.root, &self.context.rules)
-            && (may_be_of_total || self.may_be_needless(error))
+            && let suspects = planner::suspects(error, &self.query.root, &self.context.rules)
+            && (!suspects.is_empty() || self.may_be_needless(error))
             && !has_client_data
             && !delivery.has_begun()
         {
             self.record.retry(error);
             let options = planner::Options { exact_subqueries: true, ..self.options };
             let mut exact = self.clone();
-            if may_be_of_total {
-                let running = [model::Rule::RunningAggregate].into_iter().collect();
-                exact.context.rules = model::Rules::without(self.context.rules.disabled().union(running));
+            if !suspects.is_empty() {
+                exact.context.rules = model::Rules::without(self.context.rules.disabled().union(suspects));
             }
             match exact.run_with_retries(options, delivery, None).await {
                 Err(second) if second.state == SqlState::STATEMENT_TOO_COMPLEX => {}
@@ -364,7 +363,7 @@ impl Dispatch {
             return self.run_planner(|| plan(rewritten.clone()));
         }
         let query = Box::pin(self.with_files(segments, options)).await?;
-        self.run_planner(|| plan(planner::rewritten(query.into_owned(), context, environment.options)?))
+        self.run_planner(|| plan(planner::rewritten_by_cost(query.into_owned(), &environment)?))
     }
 
     /// Returns what `work` makes, and the reservation that accounts for it.

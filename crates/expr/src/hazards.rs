@@ -70,6 +70,17 @@ impl Expr {
         })
     }
 
+    /// Whether each part of it that can fail is built in and makes a number, a time or a truth value. Such a part
+    /// fails with an error of data, and takes little time or memory before it does.
+    pub fn fails_only_in_arithmetic(&self) -> bool {
+        let is_arithmetic = |node: &Expr| {
+            matches!(node, Expr::Call { .. } | Expr::Cast { .. })
+                && (node.ty() == Type::Bool || node.ty().layout().usual_width().is_some())
+                && !node.uses_regex()
+        };
+        self.may_be_tried() && !self.any_node(|node| node.can_fail_itself() && !is_arithmetic(node))
+    }
+
     fn can_fail_itself(&self) -> bool {
         match self {
             Expr::Cast { input, to, .. } => {

@@ -396,12 +396,10 @@ async fn admit(
         demand.concurrency = server.log.read(|state| state.catalog().roles().concurrency_of(demand.tenant?));
     };
     let (ticket, grant) = server.admission.admit(demand, refresh).await?;
-    leader.note_admission();
+    leader.note_admission(demand.work);
     let prefers_mirror = match preference {
         ReadPreference::Primary => primaries,
         _ if let Some(mirrors) = mirrors => segments.iter().map(|it| mirrors.binary_search(it).is_ok()).collect(),
-        // A second copy would be read from its disk, and would crowd the first copies on its host out of the cache.
-        ReadPreference::LessBusy if demand.footprint.is_some() => primaries,
         ReadPreference::LessBusy => leader.choose_mirrors(segments, demand.work),
         ReadPreference::Mirror => vec![true; segments.len()],
     };

@@ -88,6 +88,10 @@ pub enum Rule {
     CteInlining,
     /// Copies a WITH query that only filters, projects and unites a few tables to each of its references.
     CteDuplication,
+    /// Copies any other repeatable WITH query to each of its references, if that plan costs less.
+    CteCopying,
+    /// Computes groupings of the same tables by the same keys in one pass, if that plan costs less.
+    GroupingMerging,
     /// Makes a full join a left join, or a left join an inner join, if no row that it extends with NULLs would be kept.
     OuterJoinSimplification,
     /// Drops the check for a scalar subquery's second row, if there cannot be one.
@@ -162,6 +166,8 @@ pub enum Rule {
     AveragePushdown,
     /// Aggregates below a join, or before the grouping keys are computed.
     EagerAggregation,
+    /// Aggregates below a join even if its arithmetic could fail, and runs the statement again without that if it does.
+    SpeculativeAggregation,
     /// Drops most duplicates from a subquery's rows before they move to a semi, anti or mark join.
     SemiJoinDeduplication,
     /// Sends all of one input of a hash join to every segment, so that the other need not move.
@@ -196,6 +202,8 @@ pub enum Rule {
     LargeKeyFilter,
     /// Applies a run-time filter before a motion, to rows or keys that no scan has.
     IntermediateKeyFilter,
+    /// Gives a join a run-time filter if its build side is thinned by another join's.
+    FilterCascade,
     /// Filters a join's build side by the keys of its probe side, which are read a second time for that.
     PredicateTransfer,
     /// Drops the rows that an anti join on a dense integer key would drop before they move, by a bitmap of the other side's keys.
@@ -414,6 +422,10 @@ impl RuleSet {
     pub fn contains(self, rule: Rule) -> bool {
         let (word, bit) = rule.position();
         self.0[word] & bit != 0
+    }
+
+    pub fn is_empty(self) -> bool {
+        self.iter().next().is_none()
     }
 
     pub fn insert(&mut self, rule: Rule) {

@@ -5,7 +5,7 @@
 //! 1. [`constant_errors`] fails on the likes of `1/0`. Then the first of the [`passes`] settle what the statement means:
 //!    [`recursion_limits`] ends a recursion when its readers have enough, [`volatile`] fixes the rows of each volatile call,
 //!    [`written_order`] gives the order of a subquery to whatever reads it, and [`decorrelate`] removes the dependence of subqueries on the rows around them.
-//! 2. The other passes [`rewrite`] the plan in ways that are always good, such as sinking predicates.
+//! 2. The other passes [`rewrite`] the plan in ways that are always good, such as sinking predicates. [`trials`] decide on the others.
 //!    [`as_of`] keeps a join that wants only the nearest row from making every pair, and [`array_join`] one on `= ANY`.
 //! 3. [`place`] finds, from the leaves up, the cheapest [`path`]s for each node, each with the [`locus`] of its
 //!    rows, and adds a motion wherever a locus does not serve. [`join`] does so for a whole tree of joins at once.
@@ -57,7 +57,9 @@ mod repetition;
 mod rewrite;
 mod runtime_filter;
 mod scalar;
+mod speculation;
 mod subquery_joins;
+mod trials;
 mod validate;
 mod volatile;
 mod written_order;
@@ -69,9 +71,10 @@ use plan::Columns;
 use plan::logical::{Logical, Query};
 
 use census::Census;
+use path::Path;
+use rewrite::Offers;
 
 pub use actuals::NodeActuals;
-pub use as_of::may_be_of_running_total;
 pub use checkpoints::MirroredStages;
 pub use decorrelate::may_fail_needlessly;
 pub use emptiness::{Probe, Prober};
@@ -83,6 +86,8 @@ pub use observed::{Findings, Sensitivity, findings};
 pub use outage::plan_around;
 pub use outline::{OutlineNode, outline};
 pub use planned::{Planned, Revision};
+pub use speculation::suspects;
+pub use trials::rewritten_by_cost;
 
 /// How many of the cluster's first segments have a copy of each replicated table that a plan reads.
 pub fn segments_with_every_copy(plan: &Logical, cluster_segments: u16) -> u16 {
@@ -112,28 +117,46 @@ impl Rewritten {
 }
 
 pub fn plan(query: Query, environment: &Environment) -> Result<Planned> {
-    plan_rewritten(rewritten(query, environment.context, environment.options)?, environment)
+    plan_rewritten(rewritten_by_cost(query, environment)?, environment)
 }
 
+/// Takes no rewrite that needs statistics.
 pub fn rewritten(query: Query, context: &Context, options: Options) -> Result<Rewritten> {
+    rewritten_with(query, context, options, &mut Offers::default())
+}
+
+fn rewritten_with(query: Query, context: &Context, options: Options, offers: &mut Offers) -> Result<Rewritten> {
     let Query { mut root, outputs, mut columns } = query;
     let outputs: Vec<_> = outputs.into_iter().map(|(_, column)| column).collect();
     let wanted = scalar::ids(&outputs);
     constant_errors::check(&root, &outputs)?;
-    passes::run(&mut root, passes::PassContext::new(&wanted, &mut columns, context, options))?;
+    passes::run(&mut root, passes::PassContext::new(&wanted, &mut columns, context, options, offers))?;
     Ok(Rewritten { root, outputs, columns })
 }
 
-pub fn plan_rewritten(query: Rewritten, environment: &Environment) -> Result<Planned> {
+/// A query after step 3.
+struct Placed {
+    path: Path,
+    outputs: Vec<Column>,
+    columns: Columns,
+    census: Census,
+}
+
+fn placed(query: Rewritten, environment: &Environment) -> Result<Placed> {
     let Rewritten { mut root, outputs, mut columns } = query;
-    let any_segment = environment.any_segment.0 % segments_with_every_copy(&root, environment.segments);
-    let environment = &Environment { any_segment: SegmentId(any_segment), ..*environment };
     let has_array_joins = array_join::rewrite_joins(&mut root, &mut columns, environment);
     if as_of::rewrite_joins(&mut root, &mut columns, environment) || has_array_joins {
         root = passes::rewrite(root, &scalar::ids(&outputs), &mut columns, environment.context)?;
     }
     let census = Census::of(&root);
     let path = place::place(root, &outputs, &mut columns, environment, join::plan)?;
+    Ok(Placed { path, outputs, columns, census })
+}
+
+pub fn plan_rewritten(query: Rewritten, environment: &Environment) -> Result<Planned> {
+    let any_segment = environment.any_segment.0 % segments_with_every_copy(&query.root, environment.segments);
+    let environment = &Environment { any_segment: SegmentId(any_segment), ..*environment };
+    let Placed { path, outputs, columns, census } = placed(query, environment)?;
     let (plan, trace, mirrored_stages) = finish::finish(&path, outputs, columns.has_hidden_rows, environment)?;
     validate::validate(&plan)?;
     census.check_placed(&plan.root)?;

@@ -9,7 +9,7 @@ use plan::logical::Logical;
 
 use crate::census::{AllowedChange, Census};
 use crate::decorrelate::{self, Turns};
-use crate::rewrite::{self, Pushdown};
+use crate::rewrite::{self, Offers, Pushdown};
 use crate::scalar::ColumnSet;
 use crate::{Options, recursion_limits, volatile, written_order};
 
@@ -21,13 +21,20 @@ pub struct PassContext<'a> {
     context: &'a Context,
     rules: &'a Rules,
     options: Options,
+    offers: &'a mut Offers,
     /// Filled by `assign_turns`, and taken by `decorrelate`.
     turns: Turns,
 }
 
 impl<'a> PassContext<'a> {
-    pub fn new(outputs: &'a ColumnSet, columns: &'a mut Columns, context: &'a Context, options: Options) -> Self {
-        PassContext { outputs, columns, context, rules: &context.rules, options, turns: Turns::default() }
+    pub fn new(
+        outputs: &'a ColumnSet,
+        columns: &'a mut Columns,
+        context: &'a Context,
+        options: Options,
+        offers: &'a mut Offers,
+    ) -> Self {
+        PassContext { outputs, columns, context, rules: &context.rules, options, offers, turns: Turns::default() }
     }
 }
 
@@ -71,9 +78,10 @@ const PASSES: &[Pass] = passes! { |root, cx|
     factor_sum_offsets, None => *root = rewrite::factor_sum_offsets(root.take(), cx.columns, cx.rules);
     shorten_arrays, None => *root = rewrite::shorten_arrays(root.take(), cx.columns, cx.rules);
     lower_aggregates, None => *root = rewrite::lower_aggregates(root.take(), cx.columns, cx.rules);
-    inline_ctes, None => *root = rewrite::inline_ctes(root.take(), cx.columns, cx.rules);
+    inline_ctes, None => *root = rewrite::inline_ctes(root.take(), cx.columns, cx.offers, cx.rules);
     split_scales, None => rewrite::split_scales(root, cx.outputs, cx.columns, cx.context);
     strengthen_joins, None => rewrite::strengthen_joins(root, Vec::new(), cx.rules);
+    merge_groupings, None => rewrite::merge_groupings(root, cx.columns, cx.offers, cx.rules);
     push_down, PushDown => *root = Pushdown { context: cx.context, has_subqueries: false }.normalise(root.take());
     remove_barriers, None => rewrite::remove_barriers(root, cx.rules);
     reveal_equalities, None => rewrite::reveal_equalities(root, cx.rules);
@@ -91,7 +99,11 @@ pub fn run(root: &mut Logical, cx: PassContext) -> Result<()> {
 /// Runs the passes that follow decorrelation, on a plan that placement has made.
 pub fn rewrite(mut root: Logical, outputs: &ColumnSet, columns: &mut Columns, context: &Context) -> Result<Logical> {
     let passes = PASSES.rsplit(|pass| pass.allowed_change == AllowedChange::Decorrelate).next().unwrap_or_default();
-    run_passes(passes, &mut root, PassContext::new(outputs, columns, context, Options::default()))?;
+    run_passes(
+        passes,
+        &mut root,
+        PassContext::new(outputs, columns, context, Options::default(), &mut Offers::default()),
+    )?;
     Ok(root)
 }
 

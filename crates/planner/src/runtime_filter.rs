@@ -12,7 +12,7 @@
 use std::collections::HashSet;
 
 use expr::{Column, ColumnId, Expr};
-use model::{Result, Rule, Rules, Type};
+use model::{MotionId, Result, Rule, Rules, Type};
 use plan::Grid;
 use plan::physical::{
     Enlargement, FilterBasis, Gang, JoinKey, JoinKind, Node, NodeId, Operator, RuntimeFilter, RuntimeFilterId,
@@ -25,6 +25,8 @@ use crate::scalar::{filtered_column, widened_column};
 
 /// Fewer rows than this are not worth an operator to filter them.
 const MIN_INTERMEDIATE_ROWS: f64 = 100_000.0;
+/// A filter that no estimate asked for must have this many rows to test for each that it is made of.
+const MIN_CASCADE_RATIO: f64 = 4.0;
 /// A filter may have this many bytes for each row that one site tests against it. Each byte is sent twice by each site.
 const FILTER_BYTES_PER_ROW: f64 = 6.0;
 
@@ -52,8 +54,14 @@ pub fn connect(
     });
     let from_whole_builds = HashSet::new();
     let phantom_policy = PhantomPolicy { has_hidden_rows };
-    Connector { motions, environment, phantom_policy, has_partial_copies, nodes, filters: 0, from_whole_builds }
-        .connect(root, Gang::Coordinator, false)
+    let mut connector =
+        Connector { motions, environment, phantom_policy, has_partial_copies, nodes, filters: 0, from_whole_builds };
+    connector.connect(root, Gang::Coordinator, false)?;
+    let rules = environment.rules();
+    if connector.filters > 0 && rules.is_enabled(Rule::FilterCascade) && rules.is_enabled(Rule::RuntimeKeyFilter) {
+        connector.cascade(root, Gang::Coordinator, &mut Vec::new())?;
+    }
+    Ok(())
 }
 
 struct Connector<'a> {
@@ -117,6 +125,34 @@ impl Connector<'_> {
             }
             _ => {}
         }
+        Ok(())
+    }
+
+    /// The search gives no filter to a join whose build side has all of its keys. But once a filter from `above` has
+    /// thinned that side it has few, so each filter can lead to another, down to the largest table.
+    fn cascade(&mut self, node: &mut Node, gang: Gang, above: &mut Vec<RuntimeFilterId>) -> Result<()> {
+        let inherited = above.len();
+        if let (Operator::Join(join), [probe, build]) = (&mut node.operator, &mut node.inputs[..]) {
+            if !join.kind.keeps_unmatched_probe_rows()
+                && join.runtime_filters.is_empty()
+                && let Some(key) = join.keys.iter().position(|key| !key.nulls_equal)
+                && MIN_CASCADE_RATIO * build.estimated_rows <= probe.estimated_rows
+                && is_thinned(build, above)
+            {
+                // Sites may thin their copies of the build side differently, so a filter that crosses a motion is exchanged.
+                let filter = RuntimeFilter::new(FilterBasis::Keys(vec![key]), Some(MotionId::default()));
+                let may_fail = self.phantom_policy.minds_keys(&join.keys, 0);
+                if let Some(filter) = self.land(filter, &join.keys, probe, gang, false, may_fail)? {
+                    self.environment.rules().record(Rule::FilterCascade);
+                    join.runtime_filters.push(filter);
+                }
+            }
+            above.extend(join.runtime_filters.iter().map(|filter| filter.id));
+        }
+        for (position, input) in node.inputs.iter_mut().enumerate() {
+            self.cascade(input, node.operator.input_gang(position, gang), above)?;
+        }
+        above.truncate(inherited);
         Ok(())
     }
 
@@ -254,6 +290,11 @@ impl Descent<'_> {
             self.apply_above(node, key.iter().map(|&part| part.into()).collect());
         }
     }
+}
+
+fn is_thinned(node: &Node, filters: &[RuntimeFilterId]) -> bool {
+    matches!(&node.operator, Operator::Scan(scan) if scan.runtime_filters.iter().any(|(id, _)| filters.contains(id)))
+        || node.inputs.iter().any(|input| is_thinned(input, filters))
 }
 
 /// The column that a filter of so many parts can test in the place of this value.

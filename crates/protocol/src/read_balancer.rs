@@ -26,9 +26,11 @@ const NEGLIGIBLE_LOAD: f64 = 2.0;
 const GAIN: f64 = 0.1;
 /// A share may fall this far below zero, so that only a lasting imbalance moves any read, and noise does not.
 const LOWEST_SHARE: f64 = -0.2;
-/// A share takes effect only through new queries. With fewer than this since the last adjustment, the next is smaller,
-/// or the shares would overshoot while long queries were still running where they began.
-const QUERIES_FOR_FULL_GAIN: u32 = 10;
+/// A share takes effect only through new queries. If they are to do less than this on each segment, the next adjustment is
+/// smaller, or the shares would overshoot while long queries were still running where they began.
+const WORK_FOR_FULL_GAIN: Duration = Duration::from_millis(500);
+/// Estimates miss a short query's fixed costs, so it counts for this much at least.
+const MIN_QUERY_WORK: Duration = Duration::from_millis(50);
 /// Rounding errors cancel only between queries of like size, so each class of sizes has its own.
 const CLASS_RATIO: u128 = 4;
 
@@ -44,10 +46,10 @@ pub struct ReadBalancer {
     shares: BTreeMap<SegmentId, Share>,
     /// For each class of queries and each host, how many more jobs the host has been given than the shares call for.
     excess_jobs: BTreeMap<(u32, HostId), f64>,
-    queries_since_adjustment: u32,
+    work_since_adjustment: Duration,
     weights: HostWeights,
     /// Weights also act through the queries that must stay on the primaries.
-    admissions_since_adjustment: u32,
+    admitted_since_adjustment: Duration,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -61,11 +63,10 @@ impl ReadBalancer {
     ///
     /// A host's load is the mean number of query tasks that are running or ready to run there.
     pub fn adjust(&mut self, loads: &BTreeMap<HostId, f64>, segments: impl Iterator<Item = (SegmentId, MemberHosts)>) {
-        let gain_after = |queries: &mut u32| {
-            GAIN * f64::from(std::mem::take(queries).min(QUERIES_FOR_FULL_GAIN)) / f64::from(QUERIES_FOR_FULL_GAIN)
-        };
-        self.weights.adjust(loads, gain_after(&mut self.admissions_since_adjustment));
-        let gain = gain_after(&mut self.queries_since_adjustment);
+        let gain_after =
+            |work: &mut Duration| GAIN * std::mem::take(work).div_duration_f64(WORK_FOR_FULL_GAIN).min(1.0);
+        self.weights.adjust(loads, gain_after(&mut self.admitted_since_adjustment));
+        let gain = gain_after(&mut self.work_since_adjustment);
         let load_of = |host| loads.get(&host).copied().unwrap_or_default();
         let adjusted = segments.map(|(segment, hosts)| {
             let imbalance = imbalance(load_of(hosts.primary), load_of(hosts.mirror));
@@ -79,8 +80,8 @@ impl ReadBalancer {
         }
     }
 
-    pub fn note_admission(&mut self) {
-        self.admissions_since_adjustment = self.admissions_since_adjustment.saturating_add(1);
+    pub fn note_admission(&mut self, work: Duration) {
+        self.admitted_since_adjustment = self.admitted_since_adjustment.saturating_add(work.max(MIN_QUERY_WORK));
     }
 
     /// The hosts whose weight is not [`crate::USUAL_WEIGHT`], in order.
@@ -91,7 +92,7 @@ impl ReadBalancer {
     /// Returns, for each of a query's segments, whether its mirror should answer. `work` is the query's estimated
     /// processor time on each.
     pub fn choose_mirrors(&mut self, segments: &[SegmentId], work: Duration) -> Vec<bool> {
-        self.queries_since_adjustment = self.queries_since_adjustment.saturating_add(1);
+        self.work_since_adjustment = self.work_since_adjustment.saturating_add(work.max(MIN_QUERY_WORK));
         let class = work.as_millis().max(1).ilog(CLASS_RATIO);
         let choose = |segment| {
             let Some(&Share { hosts, fraction }) = self.shares.get(segment).filter(|share| share.fraction > 0.0) else {
@@ -175,10 +176,22 @@ mod tests {
         let loads = BTreeMap::from([(HostId(0), 50.0), (HostId(1), 1.0)]);
         let mut balancer = ReadBalancer::default();
         for _ in 0..100 {
-            balancer.note_admission();
+            balancer.note_admission(Duration::ZERO);
             balancer.adjust(&loads, std::iter::empty());
         }
         assert!(matches!(balancer.weights()[..], [(_, ..100), (_, 101..)]), "{:?}", balancer.weights());
+    }
+
+    #[test]
+    fn a_few_long_queries_are_enough_to_relieve_a_host() {
+        let hosts = MemberHosts { primary: HostId(0), mirror: HostId(1) };
+        let loads = BTreeMap::from([(hosts.primary, 20.0), (hosts.mirror, 2.0)]);
+        let mut balancer = ReadBalancer::default();
+        let takes_mirror = |_: &usize| {
+            balancer.adjust(&loads, [(SegmentId(0), hosts)].into_iter());
+            balancer.choose_mirrors(&[SegmentId(0)], Duration::from_secs(5))[0]
+        };
+        assert!((0..10).find(takes_mirror).is_some());
     }
 
     #[test]

@@ -344,7 +344,7 @@ impl Scope<'_> {
         let key = |table: &Relation| dice.pick(&table.columns[..3]).sql;
         let filter = self.filter(None);
         let first_rows = || format!("LIMIT {} OFFSET {}", 1 + dice.below(20), dice.below(3));
-        match dice.below(9) {
+        match dice.below(13) {
             0 => {
                 let joined = format!("{from} LEFT JOIN {second} ON {} = {id}{filter}", key(other));
                 format!("{}, {id} FROM {joined} ORDER BY 1{}, 2 {}", key(facts), self.direction(), first_rows())
@@ -385,6 +385,29 @@ impl Scope<'_> {
                 format!("wanted, n FROM ({chosen}) chosen {join} {model} ON k = wanted")
             }
             6 | 7 => format!("{id}, {} FROM {from} LEFT JOIN {second} ON {} = {id}", key(facts), key(other)),
+            8 | 9 => {
+                let group = dice.clause(70, || format!("GROUP BY {}", key(facts)));
+                let joined = dice.clause(50, || format!("JOIN {small} ON {few_id} = {}", key(facts)));
+                let measure = || {
+                    let call = format!("{}({})", dice.pick(&["count", "min", "max"]), key(facts));
+                    format!("count(*), {call} FROM {from} {joined}{} {group}", self.filter(None))
+                };
+                dice.several(3, measure).join(" UNION ALL SELECT ")
+            }
+            10 => {
+                let shared =
+                    format!("SELECT {} AS k, {few_id} AS n FROM {from} JOIN {small} ON {few_id} = {id}", key(facts));
+                let readers =
+                    format!("x.k, y.n FROM shared x JOIN shared y ON x.n = y.k WHERE x.k < {}", dice.below(50));
+                format!("* FROM (WITH shared AS ({shared}{filter}) SELECT {readers}) readers")
+            }
+            11 => {
+                // The divisor is zero only where the join finds no match.
+                let link = key(facts);
+                let term = format!("{} / ({link} - 2)", key(facts));
+                let joined = format!("{from} JOIN {small} ON {few_id} = {link} + 0 AND {few_id} <> 2{filter}");
+                format!("{}, (sum({term}) % 1000)::int FROM {joined} GROUP BY 1", key(few))
+            }
             _ => {
                 let hash = format!("md5({}::text){}", key(facts), dice.pick(&["", "::uuid", "::uuid::text"]));
                 let groups = format!("SELECT {hash} AS hash, count(*) AS n FROM {from}{filter} GROUP BY 1");

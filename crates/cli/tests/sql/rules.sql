@@ -167,6 +167,22 @@ WITH w AS (SELECT b, count(*) FROM tiny GROUP BY b) SELECT * FROM w x, w y;
 WITH w AS (SELECT a FROM tiny WHERE b > 0) SELECT * FROM w x, w y;
 -- does not fire: cte_duplication
 WITH w AS (SELECT random() AS r FROM tiny) SELECT count(*) FROM w x JOIN w y USING (r);
+-- fires: cte_copying
+WITH w AS (SELECT x.owner, x.id % 7 AS n FROM lopsided x JOIN long y ON x.owner = y.id)
+SELECT a FROM tiny WHERE a IN (SELECT owner FROM w) AND a IN (SELECT owner FROM w WHERE n = 1);
+-- Both readers want all of it.
+-- does not fire: cte_copying
+WITH w AS (SELECT owner, count(*) AS n FROM lopsided GROUP BY 1) SELECT count(*) FROM w x JOIN w y USING (owner) WHERE x.n = y.n;
+SET ledgerline.exaggeration = 5;
+-- fires: grouping_merging
+SELECT owner, x.n, y.s FROM (SELECT owner, count(*) AS n FROM lopsided WHERE id > 4000 GROUP BY 1) x
+FULL JOIN (SELECT owner, sum(id) AS s FROM lopsided WHERE id < 490000 AND owner <> 11 GROUP BY 1) y USING (owner)
+FULL JOIN (SELECT owner, max(id) FROM lopsided GROUP BY 1) z USING (owner);
+SET ledgerline.exaggeration = 5;
+-- The division must not meet the other grouping's rows.
+-- does not fire: grouping_merging
+SELECT owner, x.n, y.s FROM (SELECT owner, count(*) AS n FROM lopsided GROUP BY 1) x
+JOIN (SELECT owner, sum(id / owner) AS s FROM lopsided WHERE owner > 0 GROUP BY 1) y USING (owner);
 -- fires: outer_join_simplification
 SELECT a, name FROM tiny FULL JOIN dim ON a = id WHERE grp > 1;
 -- does not fire: outer_join_simplification
@@ -322,6 +338,15 @@ SELECT name, sum(amount) FROM fact JOIN dim ON d = dim.id GROUP BY name;
 -- The argument could fail for a row that the join removes.
 -- does not fire: eager_aggregation
 SELECT name, sum(1000 / d) FROM fact JOIN dim ON d = dim.id + 1 GROUP BY name;
+-- fires: speculative_aggregation
+SELECT name, sum(1000 / (d + 1)) FROM fact JOIN dim ON d = dim.id GROUP BY name ORDER BY name;
+-- Rows could have been sent before the error, too late to run it again.
+-- does not fire: speculative_aggregation
+SELECT name, sum(1000 / (d + 1)) FROM fact JOIN dim ON d = dim.id GROUP BY name;
+-- fires: filter_cascade
+SELECT a, n FROM tiny JOIN (SELECT grp, max(k + high) AS n FROM fact JOIN dim ON d = dim.id GROUP BY grp) t ON grp = a WHERE b = 1;
+-- does not fire: filter_cascade
+SELECT a, n FROM tiny JOIN (SELECT grp, max(k + high) AS n FROM fact JOIN dim ON d = dim.id GROUP BY grp) t ON n = a WHERE b = 1;
 -- fires: semi_join_deduplication
 SELECT count(*) FROM long WHERE id % 1000 IN (SELECT d FROM fact);
 -- does not fire: semi_join_deduplication

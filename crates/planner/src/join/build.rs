@@ -81,7 +81,11 @@ fn path(planner: &mut Planner, search: &Search, candidate: &Candidate, may_trans
                     ..planner.completed_groups(input, keys, &aggregates, key, groups).at(candidate.locus)
                 },
             };
-            grouped.made_by(Rule::EagerAggregation)
+            let grouped = grouped.made_by(Rule::EagerAggregation);
+            match early_aggregation.is_speculative(search.graph, point) {
+                true => grouped.made_by(Rule::SpeculativeAggregation),
+                false => grouped,
+            }
         }
         Step::Join { inputs, placement, build } => {
             let split = split_of(search, inputs);

@@ -18,6 +18,7 @@ use crate::cost::{self, Volume};
 use crate::estimate::{ColumnProfile, combinations, expected_distinct};
 use crate::place::PendingAggregate;
 use crate::scalar::ColumnSet;
+use crate::speculation;
 
 /// Estimates of groups are rough, so a smaller gain than this is not trusted.
 const MIN_REDUCTION: f64 = 4.0;
@@ -27,6 +28,7 @@ pub struct EarlyAggregation {
     keys: Vec<FinalKey>,
     pub aggregates: Vec<(Column, Aggregate)>,
     sources: Set,
+    can_fail: bool,
     result_width: f64,
 }
 
@@ -66,9 +68,10 @@ impl FinalKey {
 }
 
 impl EarlyAggregation {
-    pub fn new(graph: &Graph, early_aggregation: PendingAggregate) -> Self {
+    pub fn new(graph: &Graph, early_aggregation: PendingAggregate, may_speculate: bool) -> Self {
         let mut aggregates = early_aggregation.aggregates.to_vec();
         let mut sources = 0;
+        let mut can_fail = false;
         for (_, aggregate) in &mut aggregates {
             for expr in aggregate.exprs_mut() {
                 *expr = graph.projections.expand(expr.clone());
@@ -76,7 +79,10 @@ impl EarlyAggregation {
             }
             // Below a join, it would be computed for rows that the join removes, and once for those that it repeats.
             if aggregate.risks_itself(Hazard::FAILURES) || !aggregate.exprs().all(Expr::is_speculable) {
-                sources = graph.all();
+                can_fail = true;
+                if !(may_speculate && speculation::suits(aggregate)) {
+                    sources = graph.all();
+                }
             }
         }
         let is_full = |relation: &Relation| relation.attachment.as_ref().is_some_and(|it| it.kind == JoinKind::Full);
@@ -92,7 +98,12 @@ impl EarlyAggregation {
         };
         let result_width =
             aggregates.iter().map(|(column, _)| column.ty.layout().usual_width().unwrap_or(16) as f64).sum();
-        Self { keys: early_aggregation.keys.iter().map(key).collect(), aggregates, sources, result_width }
+        Self { keys: early_aggregation.keys.iter().map(key).collect(), aggregates, sources, can_fail, result_width }
+    }
+
+    /// Whether grouping here could raise an error for a row that a later join drops.
+    pub fn is_speculative(&self, graph: &Graph, point: Point) -> bool {
+        self.can_fail && point.set != graph.all()
     }
 
     /// The points worth trying on top of a set. Above the last join, the final grouping itself computes the keys.

@@ -47,8 +47,9 @@ pub fn plan(
     flat.take_means_early(planner.columns, rules);
     alternatives::give_keys(&mut flat, planner.columns, rules);
     let graph = graph::Graph::new(planner, flat, wanted)?;
-    let early_aggregation =
-        early_aggregation.map(|early_aggregation| early_aggregation::EarlyAggregation::new(&graph, early_aggregation));
+    let early_aggregation = early_aggregation.map(|early_aggregation| {
+        early_aggregation::EarlyAggregation::new(&graph, early_aggregation, planner.may_speculate)
+    });
     let placer = placement::Placer::new(planner, &graph);
     let mut search = search::Search::new(&graph, placer, early_aggregation.as_ref(), planner.environment.feedback);
     search.repeat_fixed_joins();

@@ -314,10 +314,12 @@ impl Planner<'_> {
         input.then(operator, output.rows, cost).at(locus)
     }
 
-    /// What the aggregates' arguments and filters cost, if they read long texts. Other arguments are cheap beside grouping.
+    /// What the aggregates' arguments and filters cost. Arguments that read no long text are cheap beside grouping.
     fn argument_cost(&self, input: &Path, aggregates: &[(Column, Aggregate)]) -> f64 {
         let arguments = aggregates.iter().flat_map(|(_, aggregate)| aggregate.exprs());
-        self.rows_per_site(input) * arguments.map(|expr| self.long_text_cost(expr)).sum::<f64>()
+        let filters = aggregates.iter().filter_map(|(_, aggregate)| aggregate.filter.as_ref());
+        let per_row = arguments.map(|expr| self.long_text_cost(expr)).chain(filters.map(cost::expression));
+        self.rows_per_site(input) * per_row.sum::<f64>()
     }
 
     /// What a partial aggregate would make of each site's rows. `grouped` describes the complete groups.

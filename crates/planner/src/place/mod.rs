@@ -47,13 +47,14 @@ use crate::feedback::ResultId;
 use crate::locus::{Sites, Terms};
 use crate::path::{Choices, Path};
 use crate::scalar::{ColumnSet, ids, is_swayed_by_order};
-use crate::{Environment, cost, rewrite};
+use crate::{Environment, cost, rewrite, speculation};
 
 pub struct Planner<'a> {
     pub environment: &'a Environment<'a>,
     pub cluster: Cluster,
     pub columns: &'a mut Columns,
     pub terms: Terms,
+    pub may_speculate: bool,
     search_joins: JoinSearch,
     interesting_keys: interesting_keys::InterestingKeys,
     /// What the scans of each CTE will find.
@@ -132,6 +133,7 @@ fn place_once(
     let mut planner = Planner {
         environment,
         cluster: Cluster { segments: environment.segments.into(), grid: environment.grid(), worker },
+        may_speculate: speculation::is_allowed(&root, !outputs.is_empty(), columns, environment.rules()),
         columns,
         terms: Terms::default(),
         search_joins,

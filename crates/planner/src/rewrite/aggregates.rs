@@ -15,7 +15,7 @@ use plan::Columns;
 use plan::logical::{CteId, Logical};
 
 use super::sums::Grouping;
-use super::{contains, ctes, map_inputs, prune};
+use super::{Offers, contains, ctes, map_inputs, prune};
 use crate::scalar::{any, ids, only_if, rename};
 
 type Aggregates = Vec<(Column, Aggregate)>;
@@ -187,7 +187,7 @@ pub fn expand_postponed(
     let mut outputs = ids(&keys);
     outputs.extend(aggregates.iter().map(|(column, _)| column.id));
     let expanded = expand(input, keys, aggregates, dense, columns, rules);
-    let mut expanded = ctes::inline(expanded, columns, rules);
+    let mut expanded = ctes::inline(expanded, columns, &mut Offers::default(), rules);
     prune(&mut expanded, outputs, rules);
     expanded
 }

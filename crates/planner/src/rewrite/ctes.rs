@@ -1,25 +1,29 @@
 //! Puts a CTE's definition in the place of its scans, where that is cheaper than keeping its rows.
 //!
 //! It is when there is one scan; and when the definition only reads a few tables, since a column file is faster to
-//! read again than a spool, and each reader's filters can then prune it.
+//! read again than a spool, and each reader's filters can then prune it. Any other that gives the same rows each time
+//! is offered for copying, since its readers' filters and join keys could leave little of it.
 
 use std::collections::HashMap;
 
-use expr::{Column, ColumnId};
+use expr::{Column, ColumnId, Hazard};
 use model::{Rule, Rules};
 use plan::Columns;
-use plan::logical::{CteId, Logical};
+use plan::logical::{CteId, Logical, ScanColumn};
 
-use super::{map_inputs, writes};
+use super::offers::{Offer, Offers};
+use super::{contains, map_inputs, writes};
 use crate::scalar::size;
 
 /// The most expression nodes that a definition may have and still be copied.
 const COPIED_SIZE: usize = 200;
 /// Each table of a union counts as so many.
 const UNION_INPUT_SIZE: usize = 10;
+/// The most plan nodes that all the copies of an offered definition may have.
+const MAX_OFFERED_NODES: usize = 400;
 
-pub fn inline(node: Logical, columns: &mut Columns, rules: &Rules) -> Logical {
-    match map_inputs(node, |input| inline(input, columns, rules)) {
+pub fn inline(node: Logical, columns: &mut Columns, offers: &mut Offers, rules: &Rules) -> Logical {
+    match map_inputs(node, |input| inline(input, columns, offers, rules)) {
         Logical::With { cte, mut definition, mut body } if !writes(&definition) => {
             let mut scans = 0;
             body.visit(&mut |node| {
@@ -35,6 +39,15 @@ pub fn inline(node: Logical, columns: &mut Columns, rules: &Rules) -> Logical {
                 && rules.try_fire(Rule::CteDuplication)
             {
                 replace_scans(&mut body, cte, &mut || definition.duplicate(columns));
+            } else if scans > 1
+                && may_be_copied(&definition, scans)
+                && rules.is_enabled(Rule::CteCopying)
+                && offers.make(Offer::CopyCte(cte))
+            {
+                rules.record(Rule::CteCopying);
+                // As in PostgreSQL, a reader's expression that can fail sees only the rows that the definition keeps.
+                let guarded = Logical::Barrier { input: definition };
+                replace_scans(&mut body, cte, &mut || guarded.duplicate(columns));
             } else {
                 return Logical::With { cte, definition, body };
             }
@@ -42,6 +55,16 @@ pub fn inline(node: Logical, columns: &mut Columns, rules: &Rules) -> Logical {
         }
         other => other,
     }
+}
+
+fn may_be_copied(definition: &Logical, scans: usize) -> bool {
+    let mut nodes = 0;
+    definition.visit(&mut |_| nodes += 1);
+    let names_rows = |node: &Logical| matches!(node, Logical::Scan(scan) if scan.columns.iter().any(|(_, source)| *source == ScanColumn::RowId));
+    nodes * scans <= MAX_OFFERED_NODES
+        && !definition.is_fence()
+        && !definition.risks(&[Hazard::Variation, Hazard::EndlessLoop, Hazard::UnboundedRows])
+        && !contains(definition, &names_rows)
 }
 
 /// The size of a definition's expressions, if all it does is to filter, project and unite tables repeatably.

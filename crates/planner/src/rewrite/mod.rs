@@ -1,4 +1,4 @@
-//! Rewrites of the logical plan that are good whatever the data, and so need no estimates.
+//! Rewrites of the logical plan that need no estimates. They are good whatever the data, or else only [offered](offers).
 //!
 //! Invariant: each pass keeps the plan's rows and its output columns' ids, and every write that it holds. A
 //! predicate that a pass invents can neither fail nor be volatile.
@@ -11,11 +11,13 @@ mod early_limits;
 mod equalities;
 mod first_elements;
 mod implied;
+mod offers;
 mod outer_joins;
 mod prune;
 mod pushdown;
 mod scales;
 mod set_operations;
+mod shared_groupings;
 mod sum_offsets;
 mod sums;
 mod updates;
@@ -35,11 +37,13 @@ pub use dependent_keys::eliminate as eliminate_dependent_keys;
 pub use early_limits::add as add_early_limits;
 pub use equalities::reveal as reveal_equalities;
 pub use first_elements::shorten_arrays;
+pub use offers::{Offer, Offers};
 pub use outer_joins::{full_to_left, strengthen as strengthen_joins};
 pub use prune::{prune, prune_with_subqueries};
 pub use pushdown::Pushdown;
 pub use scales::split as split_scales;
 pub use set_operations::as_joins as set_operations_as_joins;
+pub use shared_groupings::merge as merge_groupings;
 pub use sum_offsets::factor as factor_sum_offsets;
 pub use sums::without_zeros as sums_without_zeros;
 pub use updates::carry_only_changes;

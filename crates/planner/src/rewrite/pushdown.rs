@@ -92,6 +92,9 @@ impl Pushdown<'_> {
             Logical::Project { input, exprs } => {
                 let mut below = Vec::new();
                 let mut above = Vec::new();
+                let has_effect = exprs.iter().any(|(_, it)| it.stays_in_its_list());
+                let passed_on = exprs.iter().filter(|(_, it)| it.children().is_empty() && !it.is_volatile());
+                let passed_on: ColumnSet = passed_on.map(|(column, _)| column.id).collect();
                 for predicate in predicates {
                     let substituted = substitute(predicate.clone(), &exprs);
                     let grows = size(&substituted) > size(&predicate) + GROWTH;
@@ -100,6 +103,11 @@ impl Pushdown<'_> {
                         exprs.iter().any(|(column, it)| read.contains(&column.id) && it.stays_in_its_list());
                     let stays = grows || copies_call || would_only_compute_twice(&predicate, &exprs, &input);
                     if stays || !self.rules().try_fire(Rule::PredicatePushdown) {
+                        // What a disjunction demands of the columns that are only passed on may still sink.
+                        if !has_effect {
+                            let implied = implied_by_disjunction(&predicate, &passed_on, self.rules());
+                            below.extend(implied.into_iter().flat_map(|it| self.simplified(substitute(it, &exprs))));
+                        }
                         above.push(predicate);
                     } else {
                         below.extend(self.simplified(substituted));
@@ -270,6 +278,11 @@ fn hand_down_if(
     let disjunctions = predicates.iter().filter(|predicate| matches!(predicate, Expr::Or(_)) && !is_own(predicate));
     let implied = disjunctions.filter_map(|predicate| restricted_to(predicate, side)).filter(&may_pass);
     handed.extend(implied.filter(|_| rules.try_fire(Rule::DisjunctionPushdown)).flat_map(Expr::into_conjuncts));
+}
+
+fn implied_by_disjunction(predicate: &Expr, columns: &ColumnSet, rules: &Rules) -> Vec<Expr> {
+    let implied = matches!(predicate, Expr::Or(_)).then(|| restricted_to(predicate, columns)).flatten();
+    implied.filter(|_| rules.try_fire(Rule::DisjunctionPushdown)).map_or_else(Vec::new, Expr::into_conjuncts)
 }
 
 /// Whether a predicate uses all that a projection computes, and could not sink any further than just below it.

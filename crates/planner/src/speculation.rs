@@ -1,0 +1,51 @@
+//! Lets a plan compute what could fail for rows that a join would have dropped first.
+//!
+//! Most arithmetic could fail, and hardly any does. So such a plan is tried, and if it raises an error of data the statement
+//! is planned again without speculation. Only the second plan's error is reported.
+//!
+//! Invariant: a statement speculates only if it can be run again unnoticed. It has no effect, sends no row before all its input
+//! has been read, and reads no hidden row, of which the time of a second run would tell.
+
+use expr::{Aggregate, Expr};
+use model::{Rule, RuleSet, Rules, SqlError};
+use plan::Columns;
+use plan::logical::Logical;
+
+use crate::as_of::may_be_of_running_total;
+use crate::rewrite::writes;
+
+pub fn is_allowed(root: &Logical, has_outputs: bool, columns: &Columns, rules: &Rules) -> bool {
+    rules.is_enabled(Rule::SpeculativeAggregation)
+        && !columns.has_hidden_rows
+        && (reads_all_input_first(root) || writes(root) && !has_outputs)
+        && !root.is_volatile()
+        && !root.has_effect()
+        && root.loads().is_empty()
+}
+
+fn reads_all_input_first(node: &Logical) -> bool {
+    match node {
+        Logical::Sort { keys, .. } => keys.iter().any(|key| !key.expr.columns().is_empty()),
+        Logical::Aggregate { keys, .. } => keys.is_empty(),
+        Logical::Project { input, .. }
+        | Logical::Filter { input, .. }
+        | Logical::Limit { input, .. }
+        | Logical::With { body: input, .. } => reads_all_input_first(input),
+        _ => false,
+    }
+}
+
+/// Whether a needless row could do no worse to it than raise an error of data.
+pub fn suits(aggregate: &Aggregate) -> bool {
+    aggregate.exprs().all(Expr::fails_only_in_arithmetic)
+}
+
+/// The rules that fired and could have raised this error needlessly.
+pub fn suspects(error: &SqlError, root: &Logical, rules: &Rules) -> RuleSet {
+    let is_of_early_groups = error.state.is_caused_by_data() && rules.fired().contains(Rule::SpeculativeAggregation);
+    let suspicions = [
+        (Rule::RunningAggregate, may_be_of_running_total(error, root, rules)),
+        (Rule::SpeculativeAggregation, is_of_early_groups),
+    ];
+    suspicions.into_iter().filter(|(_, is_suspect)| *is_suspect).map(|(rule, _)| rule).collect()
+}
