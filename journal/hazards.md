@@ -22,7 +22,7 @@ There were four of whether it gives the same rows again. Only the evaluator aske
 
 - **One flag, "can fail".** Speculation and a join's lookups survive an error but not a loop, so they would have had to give up every division. A function that sums a `numeric` under `WHEN OTHERS` would have been refused.
 - **A set of hazards stored in each node.** Passes change expressions in place, and each would have had to keep it true.
-- **Running the statement again without eager aggregation after an overflow**, as running totals do. The second run's time would still tell of a hidden row, and none is possible once rows have been sent.
+- **Running the statement again without eager aggregation after an overflow**, as running totals do. The second run's time would still tell of a hidden row, and none is possible once rows have been sent. It was [later built](reducing-before-joins.md) for statements of which neither is true.
 - **Only leakproof expressions on statistics.** That loses the skew of `id + 1`, which can overflow but takes the same time for any value.
 
 None of these was built or measured. No golden plan changed.

@@ -38,3 +38,14 @@ Six hosts of two segments had quotas of 0.8, 0.8, 0.4, 0.8, 0.5 and 0.8 cores. T
 So weights gave 9 to 19% where mirrors may not be read, and **nothing beside mirror reads**. They were not measured from disk. Most of the close's joins meet a stored table, and cannot be weighted.
 
 At first they did nothing at all. Weights moved only as queries asked for mirrors, which is just what queries from disk never do.
+
+## Long queries
+
+[At 20 billion events](where-the-time-goes.md) two hosts idled 6% while the median idled 32%, and nothing relieved them. The code gives two reasons; neither was confirmed on those machines.
+
+- A share moved by a hundredth of the imbalance for each query that started. At one query in four seconds it needed over five minutes to leave its dead band.
+  A step now follows the *work* that started, so one long query counts for ten short ones.
+- While the page cache was short, no query read a mirror, and a site's cache is always short. That had been reasoned and [never measured](reading-less.md). The exception is gone.
+  The load counts only tasks that are ready to run, so hosts that wait for their disks have little, and move nothing.
+
+A mirror is on another host than its segment's neighbours, so rows that are routed by host cross the network again to reach it. That price is unmeasured too.

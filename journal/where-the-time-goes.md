@@ -4,3 +4,75 @@
 
 One machine cannot say this: on 48 separate hosts with 20 billion events, is the close short of processor, held up by its slowest hosts, or waiting?
 Each answer calls for different work. The test is the smallest that holds the data: 48 VMs of 2 cores, and one more for the clients.
+
+## The run
+
+The release build of c1ecbd96e, which has no speed work since 0.4.0, ran `kestrel` on 192 primaries and 192 mirrors of 256 MiB, with TLS. It loaded by SQL, ran each query once
+alone, and then ran two decks from 40 clients beside the writer. This is one run. The VMs' speeds differ by up to twice, and their network is tunnels that use the same cores.
+
+**The close did 827 queries an hour**, or 435 s a deck. No query failed, the writer's median was 1.8 s, and the peak was 217 MiB. The analysts' answers were not checked.
+The clients' record was lost with the machines, so the only waits of single requests are those of queries alone: the short ones took 0.02 to 0.38 s.
+
+`separate_host.py` sampled every machine four times a second, and `time_table.py` made the table. A machine has finished when it has spent 95% of its processor time in the phase.
+The shares are of all 96 cores, up to the moment when 90% of the machines had finished. *Stolen* is time that a VM waited for its own host.
+
+| Phase | Seconds | Half; 90%; last | Computing % | Kernel % | Stolen % | On disk % | Waiting % | Idle %: median; least | GB sent; read; written |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| load shipment | 136.1 | 128.7; 129.3; 129.7 | 24 | 39 | 11 | 0 | 26 | 27; 7 | 112; 39; 91 |
+| load shipment_event | 240.0 | 145.3; 177.1; 227.9 | 49 | 25 | 9 | 0 | 16 | 36; 1 | 265; 465; 531 |
+| load invoice_line | 329.5 | 311.5; 312.9; 313.8 | 27 | 36 | 13 | 1 | 24 | 26; 5 | 167; 670; 81 |
+| load payment | 267.1 | 257.5; 258.4; 260.0 | 11 | 18 | 8 | 1 | 61 | 63; 39 | 66; 540; 42 |
+| customer_reach | 6.6 | 6.4; 6.5; 6.6 | 23 | 25 | 11 | 1 | 39 | 42; 10 | 5; 14; 0 |
+| dozen_joins | 6.7 | 6.4; 6.5; 6.7 | 28 | 27 | 11 | 1 | 33 | 35; 8 | 4; 27; 0 |
+| dwell_time | 17.7 | 11.8; 14.5; 16.8 | 48 | 30 | 4 | 1 | 17 | 30; 1 | 0; 56; 62 |
+| top_shipper_trend | 1.9 | 1.8; 1.9; 1.9 | 29 | 27 | 11 | 1 | 33 | 32; 11 | 1; 6; 0 |
+| revenue_rollup | 3.8 | 3.4; 3.6; 3.8 | 31 | 29 | 13 | 1 | 26 | 31; 10 | 3; 9; 0 |
+| contract_accrual | 14.1 | 12.1; 13.1; 13.5 | 34 | 28 | 12 | 0 | 26 | 30; 7 | 9; 56; 0 |
+| rebate_threshold | 33.0 | 30.4; 31.4; 32.1 | 32 | 26 | 9 | 1 | 32 | 35; 12 | 32; 78; 1 |
+| unbilled_deliveries | 8.7 | 7.8; 7.9; 8.2 | 30 | 25 | 9 | 1 | 36 | 40; 13 | 5; 46; 0 |
+| history_by_industry | 10.4 | 8.0; 9.5; 10.3 | 34 | 16 | 6 | 1 | 44 | 48; 18 | 1; 61; 0 |
+| receivables_aging | 14.8 | 11.8; 12.9; 14.3 | 37 | 22 | 7 | 1 | 33 | 37; 11 | 8; 36; 0 |
+| close | 871.0 | 830.0; 833.6; 834.7 | 34 | 26 | 9 | 1 | 30 | 32; 6 | 424; 2107; 549 |
+
+Sending is not a counter of its own. In a profile of one host during the close, the threads that send and receive took 11% of the cores and the tunnel 10%.
+Workers took 31% in our code and 13% in the kernel, and 29% was idle.
+
+## The limit
+
+This counts a deck's work from the plans' actual rows, at costs that are assumed and not measured on these VMs.
+
+| Work | A deck has | Each costs | Processor seconds |
+| --- | ---: | ---: | ---: |
+| Values that are decoded or tested | 440 billion | 0.5 ns | 220 |
+| Rows that pass a join, a grouping or a window; a sort counts five times | 230 billion | 2 ns | 460 |
+| Bytes between hosts, [at the least](the-least-to-move.md) | 71 GB | 2.5 ns | 180 |
+
+That is 860 processor seconds, or **9 s a deck** on 96 cores. The deck took 48 times as long, in three factors:
+
+| Factor | Times | Why |
+| --- | ---: | --- |
+| Idle | 1.4 | The median host idled 32%. |
+| Kernel and stolen time | 2.0 | Messages, spills, the scrub and the tunnels. |
+| Our own code | 17 | 14,200 processor seconds, or 60 ns for each of those rows. |
+
+The load took 998 s. It makes 310 billion values, and at an assumed 10 ns to generate and encode each, that is 32 s on 96 cores. Writing 750 GB at the 47 MB/s a host
+that the events' load reached would take 330 s, but no host waited for its disk, so that is not the disks' limit. The disks were not measured alone.
+
+## Why the last were last
+
+- **A query with a large motion has no tail, because all wait together.** Half and the last finish within a second or two, while a third of the cores idle.
+  For nearly every operator the slowest segment took twice the mean, with the same rows. So the wait is for slower machines, through the motions' credit.
+- **Without a motion the tail shows.** The events' load ended on half the hosts after 145 s, and on the last after 228 s. That host spent 341 processor seconds on what took the quickest 173.
+  `dwell_time` is the same, at 11.8 s against 16.8.
+- **In the close two hosts set the pace**, at 6% idle. One was slow, and the other had the leader, which takes 11% of its cores, mostly for heartbeats.
+  No read moved to a mirror to relieve them: see [uneven hosts](uneven-hosts.md#long-queries).
+- **The load of `payment` waits for something else.** Even its busiest host idled 39%.
+
+## What that calls for
+
+1. **Less work, first.** Our own code is the largest factor by far. Weighted by the deck, `rebate_threshold` is 66 s, `history_by_industry` 42, `dozen_joins` 40, `dwell_time` 35, `receivables_aging` 30,
+   `contract_accrual` 28, `customer_reach` 26 and `revenue_rollup` 23. The profile is flat: scattering rows into pages is the largest function, at 2%.
+2. **Fewer and cheaper moves.** A deck sent 210 GB, three times the least. Three queries redistribute their facts to meet 20 million shippers.
+3. **Fewer spills.** `dwell_time` spills 472 MB on each segment, though a shipment's events lie together. Its key ranges would have 2 million rows, and `MAX_RANGE_ROWS` allows 256,000.
+4. **The scrub** made about four fifths of the 2,107 GB that the close read.
+5. **Balance**, which can give 1.4 times at most.
