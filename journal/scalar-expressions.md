@@ -40,7 +40,8 @@ It kept those positions in vectors and trees, took one step for each character, 
   worked out at compile time, and all groups are assigned in one descent. This was chosen, because it serves every pattern and needs no second set of rules.
   `regex_swap` went from 3,445 to 677, and to 450 with a short way for a single position.
 
-What survives of the proof is `regex_shortcuts`: a greedy chain needs no second automaton to lengthen its match. The same rule finds runs of one class, such as
+The first plan was [built later](working-on-stored-data.md) for the patterns that its proof covers, and is six times as fast for them. That is `regex_shortcuts`, under which
+a greedy chain also needs no second automaton in a long text. The same rule finds runs of one class, such as
 `[^0-9]` or `\s+`, without an automaton, which took `regex_strip` from 1,066 to 343. 24,000 drawn patterns on six texts agreed with PostgreSQL; 150 of them stay in
 `submatches.sql`. The first version read `\m` and `\y` by Unicode's rules, which that script caught.
 

@@ -86,7 +86,7 @@ Under 40 clients, with every answer checked and `first_and_last_words` left out,
 - Decoding every column of every row is slower: `newest_events` went from 4,216 to 5,306 ms. Several vocabularies of 68 KB probably do not stay in the cache together.
 - Fetching a few whole rows reads larger blocks: once it fetched only its last rows, `newest_events` took 26 ms against 16, and `claims_export` 94 against 72.
 - zstd's decoder was first made anew for each block. That was as dear as using it, apparently for asking the processor about its features, which a virtual machine traps.
-- Nothing is tested on compressed text or packed integers without decoding them. In a deck of `scattered`, reading and checksums were 4% of the samples and unpacking 4 to 6%, and nothing here changed that.
+- Nothing was tested on compressed text or packed integers without decoding them, [until later](working-on-stored-data.md), when large dictionaries also got tokens. In a deck of `scattered`, reading and checksums were 4% of the samples and unpacking 4 to 6%, and nothing here changed that.
 
 ## Later: repeats within a block, and footers
 

@@ -277,7 +277,7 @@ impl TextEncoder {
         };
         offer(Choice::Fsst, Codec::Fsst(compressor), 1.0);
         if all.len() >= MIN_LONG_LENGTH * values {
-            if self.tokens.is_none() && self.may_learn_tokens(all.len(), context) {
+            if self.may_learn_tokens(all.len(), context) {
                 self.tokens = Some(Tokens::train(rest));
                 self.has_learned_tokens = true;
             }
@@ -295,6 +295,7 @@ impl TextEncoder {
     fn may_learn_tokens(&self, block_bytes: usize, context: &EncodingContext) -> bool {
         context.encodings.token_text
             && !self.has_learned_tokens
+            && self.tokens.is_none()
             && block_bytes >= MIN_TOKEN_TRAINING_BYTES
             && self.spelled_bytes >= 3 * block_bytes.min(tokens::TRAINING_BYTES) / 2
             && context.dictionary_room >= TokenEncoder::HELD_BYTES

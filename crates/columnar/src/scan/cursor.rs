@@ -167,11 +167,6 @@ impl ScanCursor {
             return Ok(false);
         };
         self.columns.iter_mut().for_each(|column| column.reader.forget());
-        let movable = self.scan.filters.iter().take_while(|filter| filter.movable).count();
-        let movable = &mut self.filters[..movable];
-        if !movable.is_sorted_by_key(FilterState::rank) && self.scan.rules.try_fire(Rule::AdaptiveFilterOrder) {
-            movable.sort_by(|a, b| a.rank().total_cmp(&b.rank()));
-        }
         let needed = self.bytes_needed(morsel);
         if needed > self.reservation.size() {
             self.reservation.require(needed)?;
@@ -295,11 +290,22 @@ impl ScanCursor {
         strings + filters.sum::<usize>() + morsel.stored.iter().zip(&self.scan.columns).map(column).sum::<usize>()
     }
 
+    fn order_filters(&mut self) {
+        let movable = self.scan.filters.iter().take_while(|filter| filter.movable).count();
+        let movable = &mut self.filters[..movable];
+        if !movable.is_sorted_by_key(FilterState::rank) && self.scan.rules.try_fire(Rule::AdaptiveFilterOrder) {
+            movable.sort_by(|a, b| a.rank().total_cmp(&b.rank()));
+        }
+    }
+
     /// The next slice of the rows that pass, or else those of the next block, if any do.
     fn scan_block(&mut self) -> Result<Option<Batch>> {
+        let is_new = !self.is_within_a_block();
+        if is_new && self.done.is_multiple_of(MORSEL_BLOCKS) {
+            self.order_filters();
+        }
         let scan = &*self.scan;
         let morsel = self.morsel.as_ref().expect("a morsel has begun");
-        let is_new = !self.is_within_a_block();
         self.done += usize::from(is_new);
         let block = morsel.blocks[self.done - 1];
         let ahead = Ahead { blocks: &morsel.blocks[self.done..], bytes: self.read_bytes() };
@@ -315,10 +321,12 @@ impl ScanCursor {
                 return Ok(None);
             }
             let mut selection = progress.selection;
-            selection.narrow();
-            if selection.count() > current.slice_rows(&scan.output) {
+            if scan.output.is_empty() {
+                piece = (selection.count() > 0).then(|| Batch::new(Vec::new(), selection.count()));
+            } else if selection.count() > current.slice_rows(&scan.output) {
                 self.slices = current.slices(&scan.output, selection.list()).rev().collect();
             } else if selection.count() > 0 {
+                selection.narrow();
                 piece = Some(current.output(&mut self.columns, selection.positions())?);
             }
         }

@@ -80,6 +80,11 @@ impl Dictionaries {
         self.cursors.fetch_add(1, Relaxed);
     }
 
+    /// How many the scan has made.
+    pub fn cursors(&self) -> usize {
+        self.cursors.load(Relaxed)
+    }
+
     /// Lets go of every dictionary that no cursor is using.
     pub fn release(&self) {
         self.entries.iter().for_each(Recent::release);
@@ -127,7 +132,7 @@ impl<T> Recent<T> {
                 Ok(())
             };
             let room_for = |dictionary| scan.dictionaries.room_for(bytes(dictionary), scan);
-            let ahead = later.iter().take(scan.dictionaries.cursors.load(Relaxed) / 2);
+            let ahead = later.iter().take(scan.dictionaries.cursors() / 2);
             for next in ahead.take_while(|_| slot.making.is_locked()) {
                 let next_slot = self.slot(demand, next);
                 if let Some(_making) = next_slot.making.try_lock().filter(|_| next_slot.made.get().is_none()) {
@@ -154,7 +159,7 @@ impl<T> Recent<T> {
         if let Some(slot) = slots.iter().find(|slot| slot.id == id) {
             return slot.clone();
         }
-        if slots.len() >= demand.scan.dictionaries.cursors.load(Relaxed) {
+        if slots.len() >= demand.scan.dictionaries.cursors() {
             slots.pop_front();
         }
         let slot = Arc::new(Slot { id, rows_fetched: 0.into(), making: Mutex::default(), made: OnceLock::new() });

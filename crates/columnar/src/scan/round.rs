@@ -10,7 +10,7 @@ use model::{Result, SqlError};
 use plan::ScanPosition;
 use xxhash_rust::xxh3::Xxh3;
 
-use super::{MORSEL_BLOCKS, Queue, Scan};
+use super::{MORSEL_BLOCKS, MORSEL_ROWS, Queue, Scan};
 
 /// A morsel is at most this fraction of what the rest of its round is expected to read, or else one block.
 const MIN_MORSELS_TO_COME: usize = 16;
@@ -84,9 +84,20 @@ impl Scan {
         Ok(())
     }
 
+    /// A cursor can filter a morsel faster than several can pass the queue's lock around. So morsels are larger while each
+    /// cursor has many to come, unless the scan chooses its order as it goes.
+    fn usual_morsel_blocks(&self, queue: &Queue) -> usize {
+        const MAX_GROWTH: u64 = 4;
+        const MORSELS_TO_COME: u64 = 6;
+        let growth = queue.rows / (MORSEL_ROWS * MORSELS_TO_COME * self.dictionaries.cursors().max(1) as u64);
+        let may_grow = growth > 1 && self.top_n.get().is_none() && !self.evicts();
+        MORSEL_BLOCKS * if may_grow { growth.min(MAX_GROWTH) as usize } else { 1 }
+    }
+
     /// Returns the most blocks that the next morsel may have, or `None` if the round is over.
     pub(super) fn next_morsel_blocks(&self, queue: &mut Queue) -> Option<usize> {
-        let Some(round) = &queue.round else { return Some(MORSEL_BLOCKS) };
+        let most = self.usual_morsel_blocks(queue);
+        let Some(round) = &queue.round else { return Some(most) };
         let now = Instant::now();
         if queue.files.is_empty() {
             round.rows_at_end.get_or_init(|| (0, now));
@@ -94,11 +105,11 @@ impl Scan {
         }
         assert!(self.top_n.get().is_none(), "a scan in rounds reads no file out of its turn");
         let (is_due, max_blocks) = match round.end {
-            RoundEnd::WithTheTable => (false, MORSEL_BLOCKS),
+            RoundEnd::WithTheTable => (false, most),
             RoundEnd::At(deadline) => {
                 // Morsels shrink towards the deadline, so that the workers finish together however costly a row is.
                 let blocks_to_come = queue.round_blocks as f64 * (deadline - now).div_duration_f64(now - round.began);
-                (now >= deadline, (blocks_to_come as usize / MIN_MORSELS_TO_COME).clamp(1, MORSEL_BLOCKS))
+                (now >= deadline, (blocks_to_come as usize / MIN_MORSELS_TO_COME).clamp(1, most))
             }
             RoundEnd::AfterPart { parts, unless_done_by } => {
                 let all = round.rows.get().copied().unwrap_or(0);
