@@ -64,24 +64,29 @@ impl Run {
         Ok(workers.into_iter().map(worker).collect())
     }
 
-    /// If a projection or an aggregate reads only the lengths of some text of the scan beneath it, tells that scan.
+    /// If a projection or an aggregate reads only the lengths of some text of the scan beneath it, and so do any projections
+    /// between them, tells that scan.
     pub fn tell_scan_of_lengths(&self, node: &Node) {
-        let (exprs, passed_on): (Vec<&Expr>, _) = match &node.operator {
+        let (mut exprs, passed_on): (Vec<&Expr>, _) = match &node.operator {
             Operator::Project(exprs) => (exprs.iter().map(|(_, expr)| expr).collect(), &node.columns),
             Operator::Aggregate { keys, aggregates, partial: true } => {
                 (aggregates.iter().flat_map(|(_, aggregate)| operands(aggregate)).collect(), keys)
             }
             _ => return,
         };
-        let scan =
-            self.opened_scan(&node.inputs[0]).filter(|_| self.local.context.rules.is_enabled(Rule::LengthOnlyScan));
+        let mut input = &node.inputs[0];
+        while let Operator::Project(added) = &input.operator {
+            exprs.extend(added.iter().map(|(_, expr)| expr));
+            input = &input.inputs[0];
+        }
+        let scan = self.opened_scan(input).filter(|_| self.local.context.rules.is_enabled(Rule::LengthOnlyScan));
         let Some(scan) = scan else { return };
         let needs_no_text = |column: &Column| {
             matches!(column.ty, Type::Text | Type::Varchar(_))
                 && passed_on.iter().all(|other| other.id != column.id)
                 && !exprs.iter().any(|expr| reads_text_of(expr, column.id))
         };
-        let columns = &node.inputs[0].columns;
+        let columns = &input.columns;
         let outputs: Vec<usize> = (0..columns.len()).filter(|&output| needs_no_text(&columns[output])).collect();
         if !outputs.is_empty() {
             scan.keep_only_lengths(&outputs);
