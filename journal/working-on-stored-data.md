@@ -52,6 +52,9 @@ Sharing the pages of one dictionary between workers was the alternative. It need
 **A decimal's loops follow its batch.** `cast::narrowed` gives 64-bit units if the values have 18 digits, also for `Numeric`s of one scale. Rounding multiplies by a reciprocal.
 The result still has its declared width, so a wide product is written out and read again by the rounding.
 
+**Morsels grow** from 8 blocks to 32 while each cursor has six or more to come. Once a block took a microsecond to filter, a third of a narrow scan went on passing the queue's lock around.
+The price is that costly rows which lie together are shared among fewer workers.
+
 **A scan turns a Bloom filter into a bitmap** if it has twice as many rows to test as that costs (`key_filter/table.rs`). Making the builder choose bitmaps more often would have cost
 every look-up the zeroing of up to 512 KiB. A Bloom filter also tests a run of equal keys once.
 
@@ -66,23 +69,33 @@ every look-up the zeroing of up to 512 KiB. A Bloom filter also tests a run of e
 | Lengths alone | ClickBench 27 | 159 | 82 | `length_only_scan` |
 | Tests of stored integers and codes | Star schema | 992 | 951 | `encoded_filter` |
 | The same, which here is the bitmap of a Bloom filter | TPC-H 17 | 129 | 103 | The same. The other 21 did not move. |
-| The rest of decoding and key filters | Star schema | 1,162 to 1,190 | About 1,090 | The whole gain less the row above but one |
+| The rest of decoding and key filters | Star schema | 1,100 to 1,190 | 992 | Builds, with `encoded_filter` off |
 | Loading ahead, with 6 workers a segment | `max(right(track, 6))` of 10 million rows, waited | 225 to 260 | 61 to 70 | Builds, on the same files |
 | Narrow decimals | `sum(round(grams * price, 2))`, 6 million rows, declared wide; and tight | 350; 77 | 123; 72 | Builds |
 | Narrow means | ClickBench 32 | 749 to 856 | 576 to 633 | Builds |
-@MORSELS@
+| Morsels of up to 32 blocks, and no list of rows for a count | A filter of 30 million values of 6 bits, with 6 workers a segment | 45 to 50 | 32 to 38 | Builds. The star schema and TPC-H did not move. |
 
-@TOTALS@
+All together, in three alternating runs. For ClickBench each is a single execution, and the new build read files that it had written. With ties broken, all 43 answers were the old build's.
+
+| | Before | After | DuckDB 2.0.1 | Half of DuckDB's |
+| --- | --- | --- | ---: | --- |
+| ClickBench | 20,023 to 20,969 | 8,438 to 8,872 | 11,351 | Missed, at 0.76 |
+| Star schema | 1,100 to 1,118 | 936 to 990 | 1,586 | Missed, at 0.60 |
+| TPC-H | 2,819 to 2,942 | 2,705 to 2,806 | 4,520 | Missed, at 0.61 |
+| 30 million narrow values | 47 to 56 | 32 to 38 | | The roofline is 7 |
+
+Seven of ClickBench's queries still take over twice DuckDB's time: two groupings by URL, and five that take under 61 ms.
 
 ## What it costs
 
-Loading four long text columns took 9.8 s instead of 8.2, since tokens are slower to write than zstd. The table was 2% smaller. A look-up in such a column builds its vocabulary's table, in about the time that
+Loading four long text columns took 9.2 s instead of 8.5, since tokens are slower to write than zstd. The table was 2% smaller. A look-up in such a column builds its vocabulary's table, in about the time that
 it used to spend on a page of zstd. A scan may keep one more dictionary for each of its cursors, if there is memory to borrow.
 
 ## What failed, and wrong guesses
 
 - **Kernels were expected to halve the star schema.** They went from 20% of its samples to about 14%. A third is the kernel's: copying from the page cache, and waking threads. The rest is flat, with no
   function over 3%: a block of 4,096 rows makes dozens of small allocations on its way. Only larger units of work, or not copying, will move that.
+- **So was the narrow filter.** Testing packed values took it only from 54 ms to 46, and is now a tenth of its samples. Its cost had been in handing out the work.
 - **`scattered` and `dashboards` did not move**: 5.6 to 6.4 s against 5.9 to 6.2, and 9.7 to 10.7 against 9.7 to 10.0, for two decks at 8 million rows. Zones settle most of their filters.
 - **Searching FSST's codes** was built (9d08c1980) and removed. A code stands for two or three bytes, and needs the code before it to tell whether it is escaped. That took 0.5 ns a code in any of four
   arrangements, against 0.3 without escapes, and the query 120 ms against 126. Such frames are now decoded into the first cache and searched there.
