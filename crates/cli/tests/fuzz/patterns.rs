@@ -50,7 +50,7 @@ impl Scope<'_> {
         let number = || Integer.literal(dice);
         let partition = dice.clause(60, || format!("PARTITION BY {}", key()));
 
-        let body = match dice.below(58) {
+        let body = match dice.below(60) {
             0 => format!("{id}, {} FROM {from} LEFT JOIN {totals} ON k = {}{filter}", key(), key()),
             1 => {
                 let mean =
@@ -262,6 +262,7 @@ impl Scope<'_> {
                     key()
                 )
             }
+            58 | 59 => format!("{id}, octet_length({}) FROM {from}{filter}", outer.columns[3].sql),
             57 => {
                 let text = &outer.columns[3].sql;
                 let test = dice.pick(&["<> ''", "= ''", "IS NOT NULL", "LIKE '%1%'", "LIKE '%p%3'", "LIKE '%é%'"]);
