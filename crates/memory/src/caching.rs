@@ -3,7 +3,7 @@
 //! A cache is not given back until its expression is dropped, so all of a query's caches together get only a part of
 //! the pool. What is refused is made again for each batch, which is an expression's way to spill.
 
-use crate::{Reservation, step, weighing};
+use crate::{Reservation, heap, step};
 
 /// Less than this is of the order of the expression itself, which is counted with the plan.
 const NEGLIGIBLE_BYTES: usize = 4 << 10;
@@ -25,9 +25,9 @@ pub fn room_to_cache(bytes: usize) -> Option<CacheRoom> {
 
 /// Returns what `make` does, and the bytes that it left allocated.
 pub fn measured<T>(make: impl FnOnce() -> T) -> (T, usize) {
-    let before = weighing::net_bytes();
+    let before = heap::net_bytes();
     let made = make();
-    (made, (weighing::net_bytes() - before).max(0) as usize)
+    (made, (heap::net_bytes() - before).max(0) as usize)
 }
 
 #[cfg(test)]

@@ -33,6 +33,7 @@ use nix::libc;
 use tikv_jemallocator::Jemalloc;
 
 use crate::code::Code;
+use crate::heap::Freed;
 use crate::owners::QueryAllocations;
 use crate::{heap, owners, refusal};
 
@@ -108,7 +109,7 @@ pub(crate) fn watch(cap_bytes: usize) {
     BEGUN.call_once(|| {
         let Ok(statm) = File::open("/proc/self/statm") else { return };
         let page_bytes = nix::unistd::sysconf(nix::unistd::SysconfVar::PAGE_SIZE).ok().flatten().unwrap_or(4096);
-        heap::take_charge();
+        heap::take_charge(cap_bytes);
         refusal::set_hooks();
         model::codec::set_room_check(has_room_to_decode);
         model::catalog::set_preemption_point(crate::preemption_point);
@@ -144,7 +145,7 @@ pub fn share_thread_caches(threads: usize) {
 /// Gives every freed page back to the kernel, for a process that knows that its busy time is over.
 pub fn give_back_freed_pages() {
     if let Some(limits) = LIMITS.get() {
-        limits.purge(&limits.take_turn());
+        limits.purge_all(&limits.take_turn());
     }
 }
 
@@ -171,7 +172,7 @@ pub(crate) fn excess_after(about_to_take: usize) -> usize {
 pub(crate) fn pool_in_use() -> usize {
     LIMITS.get().map_or(0, |limits| {
         let set_aside = limits.shed_above.saturating_sub(crate::lendable_bytes(limits.cap_bytes));
-        limits.footprint().saturating_sub(heap::freed_bytes() + set_aside)
+        limits.footprint().saturating_sub(Freed::now().bytes() + set_aside)
     })
 }
 
@@ -266,8 +267,8 @@ impl ResidentLimits {
         if over == 0 && !self.has_grown_much() {
             return 0;
         }
-        let freed = heap::freed_bytes();
-        if over > freed
+        let freed = Freed::now();
+        if over > freed.bytes()
             && self.code_bytes.load(Relaxed) > self.cap_bytes / CAP_PER_CODE
             && self.may_give_back_code.swap(false, Relaxed)
         {
@@ -275,14 +276,18 @@ impl ResidentLimits {
             self.has_given_back_code.store(true, Relaxed);
             over = measure();
         }
-        if freed >= WORTH_A_PURGE_BYTES || self.shed_above + over > self.wait_above || self.has_grown_much() {
-            self.purge(turn);
+        if self.has_grown_much() {
+            self.purge_all(turn);
+        } else if freed.bytes() >= WORTH_A_PURGE_BYTES || self.shed_above + over > self.wait_above {
+            // Each page beyond these would only have to be faulted in again.
+            freed.purge(over + WORTH_A_PURGE_BYTES);
+            self.heap_after_purge.store(heap::committed_bytes(), Relaxed);
         }
-        over.saturating_sub(freed)
+        over.saturating_sub(freed.bytes())
     }
 
-    fn purge(&self, _turn: &MutexGuard<()>) {
-        heap::purge();
+    fn purge_all(&self, _turn: &MutexGuard<()>) {
+        Freed::now().purge(usize::MAX);
         self.heap_after_purge.store(heap::committed_bytes(), Relaxed);
     }
 
@@ -297,8 +302,8 @@ impl ResidentLimits {
             let is_at_rest = quiet_looks >= LOOKS_BEFORE_REST;
             let kept_for_reuse = if is_at_rest { 0 } else { heap::committed_bytes() / 2 };
             let is_due = is_at_rest || look % LOOKS_BETWEEN_BUSY_PURGES == 0;
-            if is_due && heap::freed_bytes() > WORTH_A_PURGE_BYTES.max(kept_for_reuse) {
-                self.purge(&self.take_turn());
+            if is_due && Freed::now().bytes() > WORTH_A_PURGE_BYTES.max(kept_for_reuse) {
+                self.purge_all(&self.take_turn());
             }
         }
     }
@@ -337,29 +342,32 @@ fn taken(block: *mut u8, bytes: usize) -> *mut u8 {
     block
 }
 
-/// Whether a block has been made to reach so far without moving.
-///
-/// # Safety
-/// The block is jemalloc's, and has this alignment.
-unsafe fn grows_in_place(block: *mut u8, alignment: usize, bytes: usize) -> bool {
-    // SAFETY: the caller's promise.
-    unsafe { tikv_jemalloc_sys::xallocx(block.cast(), bytes, 0, tikv_jemalloc_sys::MALLOCX_ALIGN(alignment)) >= bytes }
-}
-
 struct Guarded;
 
-// SAFETY: every block is jemalloc's, with the layout that was asked for, and the counting neither allocates nor unwinds.
+// SAFETY: every block is the heap's, with the layout that was asked for, and the counting neither allocates nor unwinds.
 unsafe impl GlobalAlloc for Guarded {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        // SAFETY: the caller's promises are jemalloc's.
-        taken(if_admitted(layout, || unsafe { Jemalloc.alloc(layout) }), layout.size())
+        // SAFETY: the caller's promises are the heap's.
+        taken(if_admitted(layout, || unsafe { heap::allocate(layout) }), layout.size())
     }
 
     #[inline]
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
-        // SAFETY: as above.
-        taken(if_admitted(layout, || unsafe { Jemalloc.alloc_zeroed(layout) }), layout.size())
+        let mut is_zeroed = true;
+        let allocate = || {
+            // SAFETY: as above.
+            let (block, was_cold) =
+                heap::allocate_pooled(layout).unwrap_or_else(|| (unsafe { Jemalloc.alloc_zeroed(layout) }, true));
+            is_zeroed = was_cold;
+            block
+        };
+        let block = taken(if_admitted(layout, allocate), layout.size());
+        if !is_zeroed {
+            // SAFETY: the block has this size.
+            unsafe { block.write_bytes(0, layout.size()) };
+        }
+        block
     }
 
     #[inline]
@@ -368,19 +376,19 @@ unsafe impl GlobalAlloc for Guarded {
         let new_layout = unsafe { Layout::from_size_align_unchecked(new_size, layout.align()) };
         let resize = || {
             owners::freeing(block, layout.size());
-            // SAFETY: as above. A block that moves is copied to a new one that is at least as long, and then freed.
+            // SAFETY: as above. A block that moves is copied as far as both reach, and then freed.
             unsafe {
-                if new_size <= layout.size().max(STRIDE) {
+                if new_size.max(layout.size()) < heap::MIN_POOLED_BYTES {
                     return taken(Jemalloc.realloc(block, layout, new_size), new_size);
                 }
-                if grows_in_place(block, layout.align(), new_size) {
+                if heap::resizes_in_place(block, layout, new_size) {
                     return taken(block, new_size);
                 }
-                // jemalloc would copy it before the guard could look.
-                let moved = Jemalloc.alloc(new_layout);
+                // The guard looks before the new block is touched.
+                let moved = heap::allocate(new_layout);
                 if !taken(moved, new_size).is_null() {
-                    moved.copy_from_nonoverlapping(block, layout.size());
-                    Jemalloc.dealloc(block, layout);
+                    moved.copy_from_nonoverlapping(block, layout.size().min(new_size));
+                    heap::free(block, layout);
                 }
                 moved
             }
@@ -392,6 +400,6 @@ unsafe impl GlobalAlloc for Guarded {
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
         owners::freeing(block, layout.size());
         // SAFETY: as above.
-        unsafe { Jemalloc.dealloc(block, layout) }
+        unsafe { heap::free(block, layout) }
     }
 }

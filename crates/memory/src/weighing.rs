@@ -1,7 +1,7 @@
 //! Reserves memory for a syntax tree or a plan by measuring ("weighing") what is allocated while it is built.
 //!
 //! A plan is made of many small blocks, by code that copies subtrees freely, and a short statement can make a huge
-//! one. So nobody estimates: jemalloc counts what each thread takes and frees, and at each [`checkpoint`] the
+//! one. So nobody estimates: the heap counts what each thread takes and frees, and at each [`checkpoint`] the
 //! reservation catches up with the difference. If it is refused the work is unwound, much as PostgreSQL jumps out
 //! of `palloc`, which spares `Clone` and every rewrite an error path. Between checkpoints the work is
 //! [`refusable`], so one that is missing costs fairness and not the cap.
@@ -14,8 +14,9 @@ use std::sync::Arc;
 
 use model::{Result, SqlError};
 
+use crate::heap::net_bytes;
 use crate::owners::QueryAllocations;
-use crate::{Account, Reservation, heap, owners, preemption, refusable};
+use crate::{Account, Reservation, owners, preemption, refusable};
 
 /// The reservation is kept this far ahead, so that few checkpoints have anything to do.
 const STRIDE: i64 = 1 << 20;
@@ -28,19 +29,9 @@ struct Measurement {
 }
 
 thread_local! {
-    static COUNTERS: [*const u64; 2] = [c"thread.allocatedp", c"thread.deallocatedp"].map(|name| {
-        // SAFETY: both controls are pointers to a `uint64_t`.
-        unsafe { heap::read(name) }
-    });
     static MEASUREMENT: RefCell<Option<Measurement>> = const { RefCell::new(None) };
     /// The [`net_bytes`] at which to reserve more, while something is being weighed.
     static NEXT_LOOK: Cell<Option<i64>> = const { Cell::new(None) };
-}
-
-/// All that this thread has taken, less all that it has freed.
-pub(crate) fn net_bytes() -> i64 {
-    // SAFETY: the counters last as long as this thread, and only it writes them.
-    COUNTERS.with(|[taken, freed]| unsafe { taken.read_volatile().wrapping_sub(freed.read_volatile()) as i64 })
 }
 
 impl Reservation {

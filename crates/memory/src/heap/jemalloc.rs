@@ -1,18 +1,15 @@
 //! jemalloc, set up so that its size is known exactly and only we decide when it shrinks.
 //!
-//! The kernel counts a page when it is first touched, which may be long after a block was asked for. So we count at the
-//! source: jemalloc calls a hook before it uses fresh pages, and another when it gives pages back.
-//!
-//! Invariant: once [`take_charge`] has run, the heap's resident pages are at most [`committed_bytes`].
+//! It calls a hook before it uses fresh pages, and another when it gives pages back.
 
-use std::cell::Cell;
 use std::ffi::{CStr, CString, c_uint, c_void};
 use std::mem::MaybeUninit;
 use std::ptr::null_mut;
 use std::sync::OnceLock;
-use std::sync::atomic::{AtomicIsize, Ordering::Relaxed};
 
 use tikv_jemalloc_sys::{extent_hooks_t as Hooks, mallctl};
+
+use super::{count_fresh, count_purged};
 
 /// One arena, so that what one thread frees another can use; no huge pages, which round every block up to 2 MiB.
 #[unsafe(export_name = "malloc_conf")]
@@ -23,21 +20,32 @@ const BYTES_PER_CACHE_SLOT: usize = 256 << 10;
 /// jemalloc's own choice.
 const MAX_CACHE_SLOTS: usize = 20;
 
-static COMMITTED: AtomicIsize = AtomicIsize::new(0);
 static USUAL_HOOKS: OnceLock<Hooks> = OnceLock::new();
 
 thread_local! {
-    /// What this thread has added to [`committed_bytes`] since somebody last reset it.
-    pub(crate) static FRESH_BYTES: Cell<usize> = const { Cell::new(0) };
+    static COUNTERS: [*const u64; 2] = [c"thread.allocatedp", c"thread.deallocatedp"].map(|name| {
+        // SAFETY: both controls are pointers to a `uint64_t`.
+        unsafe { read(name) }
+    });
 }
 
-/// The pages that are in use, touched or not, and those that have been freed and not given back.
-pub(crate) fn committed_bytes() -> usize {
-    COMMITTED.load(Relaxed).max(0) as usize
+/// All that this thread has taken, less all that it has freed.
+pub(super) fn net_bytes() -> i64 {
+    // SAFETY: the counters last as long as this thread, and only it writes them.
+    COUNTERS.with(|[taken, freed]| unsafe { taken.read_volatile().wrapping_sub(freed.read_volatile()) as i64 })
+}
+
+/// Whether a block has been made to reach so far without moving.
+///
+/// # Safety
+/// The block is jemalloc's, and has this alignment.
+pub(super) unsafe fn grows_in_place(block: *mut u8, alignment: usize, bytes: usize) -> bool {
+    // SAFETY: the caller's promise.
+    unsafe { tikv_jemalloc_sys::xallocx(block.cast(), bytes, 0, tikv_jemalloc_sys::MALLOCX_ALIGN(alignment)) >= bytes }
 }
 
 /// What [`purge`] would give back. It takes some tens of microseconds.
-pub(crate) fn freed_bytes() -> usize {
+pub(super) fn freed_bytes() -> usize {
     // SAFETY: the epoch is a `uint64_t`, and the other two are `size_t`.
     unsafe {
         write(c"epoch", 0u64);
@@ -46,19 +54,18 @@ pub(crate) fn freed_bytes() -> usize {
 }
 
 /// Gives freed pages back to the kernel. While one thread does, this does nothing in any other, and nobody can reuse them.
-pub(crate) fn purge() {
+pub(super) fn purge() {
     // SAFETY: the name ends in NUL, and this control neither reads nor writes a value.
     unsafe { mallctl(c"arena.0.purge".as_ptr(), null_mut(), null_mut(), null_mut(), 0) };
 }
 
-/// Hands back the freed blocks that the calling thread keeps to itself. A thread that sleeps would keep them for ever.
-pub fn flush_thread_cache() {
+pub(super) fn flush_thread_cache() {
     // SAFETY: the name ends in NUL, and this control neither reads nor writes a value.
     unsafe { mallctl(c"thread.tcache.flush".as_ptr(), null_mut(), null_mut(), null_mut(), 0) };
 }
 
-/// Starts the count, and stops jemalloc from purging by itself. Call it once, while the process is small and quiet.
-pub(crate) fn take_charge() {
+/// Installs the hooks, and returns the bytes that were committed without them.
+pub(super) fn take_charge() -> usize {
     // SAFETY: the control gives a pointer to jemalloc's own hooks, which are static.
     let usual = USUAL_HOOKS.get_or_init(|| unsafe { *read::<*const Hooks>(c"arena.0.extent_hooks") });
     let ours = Hooks { alloc: Some(map), dalloc: None, commit: Some(commit), decommit: Some(decommit), ..*usual };
@@ -69,12 +76,11 @@ pub(crate) fn take_charge() {
     }
     // To jemalloc, all that it had mapped by now is committed for good, until it is used and freed.
     // SAFETY: both are `size_t`.
-    let mapped = freed_bytes() + unsafe { read::<usize>(c"stats.active") + read::<usize>(c"stats.retained") };
-    COMMITTED.store(mapped as isize, Relaxed);
+    freed_bytes() + unsafe { read::<usize>(c"stats.active") + read::<usize>(c"stats.retained") }
 }
 
 /// Has the calling thread keep no more than about so many bytes of freed blocks to itself. No purge reaches those.
-pub(crate) fn limit_thread_cache(bytes: usize) {
+pub(super) fn limit_thread_cache(bytes: usize) {
     let slots = (bytes / BYTES_PER_CACHE_SLOT).clamp(1, MAX_CACHE_SLOTS);
     let limits = CString::new(format!("1-1024:{}|1025-32768:{slots}", 10 * slots)).expect("there is no NUL in it");
     // SAFETY: the control takes a C string, and reads it only during the call.
@@ -83,7 +89,7 @@ pub(crate) fn limit_thread_cache(bytes: usize) {
 
 /// # Safety
 /// `T` is the control's type. jemalloc checks only its size.
-pub(crate) unsafe fn read<T: Copy>(name: &CStr) -> T {
+unsafe fn read<T: Copy>(name: &CStr) -> T {
     let mut value = MaybeUninit::<T>::zeroed();
     let mut length = size_of::<T>();
     // SAFETY: the name ends in NUL, and there is room for `length` bytes.
@@ -99,11 +105,6 @@ unsafe fn write<T: Copy>(name: &CStr, mut value: T) {
     // SAFETY: the name ends in NUL, and jemalloc reads no more than the length that it is given.
     let status = unsafe { mallctl(name.as_ptr(), null_mut(), null_mut(), (&raw mut value).cast(), size_of::<T>()) };
     assert!(status == 0, "jemalloc refused {name:?}");
-}
-
-fn count_fresh(bytes: usize) {
-    COMMITTED.fetch_add(bytes as isize, Relaxed);
-    FRESH_BYTES.set(FRESH_BYTES.get() + bytes);
 }
 
 /// Maps pages that can be used at once, but lets jemalloc believe that it has to [`commit`] them.
@@ -144,7 +145,7 @@ unsafe extern "C" fn decommit(
     // SAFETY: as in `map`. The pages will read as zeroes, as freshly committed ones must.
     let has_failed = unsafe { discard(hooks, extent, extent_bytes, offset, bytes, arena) };
     if !has_failed {
-        COMMITTED.fetch_sub(bytes as isize, Relaxed);
+        count_purged(bytes);
     }
     has_failed
 }
