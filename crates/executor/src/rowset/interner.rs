@@ -1,54 +1,24 @@
 //! Numbers distinct strings 1, 2, 3 ... in the order in which they appear. The number 0 stands for NULL.
 //!
-//! Each string has a 128-bit *tag*. Up to fifteen bytes, the tag is the string itself with its length, so the codes
-//! and flags that most text keys are cost one load and one comparison. So do most of sixteen bytes, such as uuids: those
-//! that end like neither a shorter string's tag nor a hash. Any other string's tag is its hash.
+//! Strings are found by their [tags](super::tags), so the codes, flags and uuids that most text keys are cost one load and
+//! one comparison.
 
 use std::hint::select_unpredictable;
-use std::ops::Range;
 
 use arrow::array::{Array, BinaryArray};
 use arrow::buffer::{Buffer, OffsetBuffer};
 use model::masks::fill_nulls;
 use model::strings::FlatStrings;
 
-use super::short_text::{TextHasher, are_equal};
+use super::short_text::are_equal;
+use super::tags::{LONG, tag_of};
 use super::{CACHED_ROWS, mix, prefetch};
 
 const KEPT_CODES: usize = 8192;
-const LONG: u128 = 0xff << 120;
-/// For each length, the bits of a tag that hold the string.
-const MASKS: [u128; 16] = {
-    let mut masks = [0; 16];
-    let mut length = 0;
-    while length < 16 {
-        masks[length] = (1 << (8 * length)) - 1;
-        length += 1;
-    }
-    masks
-};
 
 #[inline(always)]
 fn spread(tag: u128) -> usize {
     mix(tag as u64 ^ mix((tag >> 64) as u64)) as usize
-}
-
-/// Whether sixteen bytes differ from every other string's tag. That of a string of under fifteen bytes has a zero before its length.
-#[inline(always)]
-fn is_own_tag([.., before_last, last]: [u8; 16]) -> bool {
-    (u16::from_le_bytes([last, before_last]) > 15) & (last != 15) & (last != 0xff)
-}
-
-#[inline(always)]
-fn tag_of(data: &[u8], span: Range<usize>) -> u128 {
-    match (span.len(), data[span.start..].first_chunk::<16>()) {
-        (16, Some(&word)) if is_own_tag(word) => u128::from_le_bytes(word),
-        (16.., _) => u128::from(TextHasher::new(0).hash_one(data, span)) | LONG,
-        (length, Some(&word)) => u128::from_le_bytes(word) & MASKS[length] | (length as u128) << 120,
-        (length, None) => {
-            data[span].iter().rfold(0, |word, &byte| word << 8 | u128::from(byte)) | (length as u128) << 120
-        }
-    }
 }
 
 #[derive(Clone)]

@@ -22,17 +22,17 @@ use model::{Batch, Layout, Result, Rule};
 
 use super::Aggregation;
 use super::accumulator::{Accumulators, GroupIds, Membership};
-use super::key_rows::Comparable;
 use super::selection::GroupedValues;
 use super::table::{AggregateSpec, Call, MIN_TABLE_BYTES, Table};
 use crate::operator::Setup;
-use crate::rowset::key::{bits_for, fill_nulls, first_valid, hash_keys, key_words, nulls_of, range_of};
+use crate::rowset::key::{bits_for, fill_nulls, first_valid, key_words, nulls_of, range_of};
+use crate::rowset::tags::Tags;
 use crate::rowset::{may_hold, prefetch};
 
 /// More rows than this would make the last step too long for one call.
 const MAX_ROWS: usize = 512 << 10;
-/// A row's group, tag and slots in a set.
-const SCRATCH_BYTES: usize = 48;
+/// A row's group, its value's tag and its own, and its slots in a set.
+const SCRATCH_BYTES: usize = 64;
 /// The state and the result of one DISTINCT call for one group.
 const RESULT_BYTES: usize = 80;
 const LOOKAHEAD: usize = 16;
@@ -40,7 +40,6 @@ const LOOKAHEAD: usize = 16;
 const ROW_BITS: u32 = MAX_ROWS.ilog2() + 1;
 const TAG_BITS: u32 = u64::BITS - ROW_BITS;
 const VACANT: u64 = u64::MAX;
-const SEED: u64 = 1 << 33;
 
 pub struct DistinctTable {
     aggregation: Arc<Aggregation>,
@@ -185,11 +184,12 @@ fn first_in_their_groups(values: &ArrayRef, ids: &[u32]) -> BooleanBuffer {
     if let Some(tags) = exact_tags(values, ids) {
         return mask_of(&distances_to_first(&tags), |distance| distance == 0);
     }
-    let mut tags = hash_keys([values], SEED, ids.len());
+    let values = Tags::of(values);
+    let mut tags = Tags::hash(&values);
     for (tag, &id) in tags.iter_mut().zip(ids) {
         *tag = (*tag ^ u64::from(id).wrapping_mul(0x9e37_79b9_7f4a_7c15)) >> ROW_BITS;
     }
-    first_by_hashed_tags(values, ids, &tags)
+    first_by_hashed_tags(&values, ids, &tags)
 }
 
 /// Tags that are equal only if their rows' groups and values are, if the values are integers with a short range.
@@ -213,12 +213,12 @@ fn exact_tags(values: &ArrayRef, ids: &[u32]) -> Option<Vec<u64>> {
     Some(tags)
 }
 
-fn first_by_hashed_tags(values: &ArrayRef, ids: &[u32], tags: &[u64]) -> BooleanBuffer {
+fn first_by_hashed_tags(values: &[Tags], ids: &[u32], tags: &[u64]) -> BooleanBuffer {
     let mut distances = distances_to_first(tags);
-    let values = Comparable::new(values);
     for row in positions_of(&mask_of(&distances, |distance| distance > 0)) {
         let row = row as usize;
-        let is_same = |earlier: usize| (ids[earlier] == ids[row]) & values.equals(earlier, &values, row);
+        let is_same =
+            |earlier: usize| (ids[earlier] == ids[row]) & values.iter().all(|values| values.are_equal(earlier, row));
         let first = row - distances[row] as usize;
         // The search is needed only if two hashes collide, as they do in about one large bucket in a thousand.
         if !is_same(first) && !(first..row).any(|earlier| tags[earlier] == tags[row] && is_same(earlier)) {
@@ -265,7 +265,7 @@ mod tests {
     #[test]
     fn values_whose_tags_collide_are_still_told_apart() {
         let values: ArrayRef = Arc::new(StringArray::from(vec!["a", "b", "b", "a", "b", "c"]));
-        let firsts = first_by_hashed_tags(&values, &[0, 0, 0, 0, 1, 0], &[(1 << TAG_BITS) - 1; 6]);
+        let firsts = first_by_hashed_tags(&Tags::of(&values), &[0, 0, 0, 0, 1, 0], &[(1 << TAG_BITS) - 1; 6]);
         assert_eq!(firsts.set_indices().collect::<Vec<_>>(), [0, 1, 4, 5]);
     }
 
