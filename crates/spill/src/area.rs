@@ -14,6 +14,7 @@ use nix::sys::statvfs::{Statvfs, statvfs};
 
 use crate::extents::Descriptors;
 use crate::quota::SpillQuota;
+use crate::spares::Spares;
 
 const MIN_BYTES_FOR_A_TRIAL: u64 = 32 << 20;
 /// One statement may need this many files at once, on the copies of one host.
@@ -24,8 +25,9 @@ pub struct SpillArea {
     pub(crate) dir: PathBuf,
     pub(crate) quota: SpillQuota,
     pub(crate) descriptors: Descriptors,
+    pub(crate) spares: Arc<Spares>,
     /// Whether the disk has failed a spill since it was last tried.
-    is_suspect: AtomicBool,
+    pub(crate) is_suspect: AtomicBool,
 }
 
 impl SpillArea {
@@ -34,6 +36,7 @@ impl SpillArea {
             dir: dir.to_owned(),
             quota: SpillQuota::default(),
             descriptors: Descriptors::new(),
+            spares: Arc::default(),
             is_suspect: AtomicBool::new(false),
         })
     }

@@ -65,6 +65,12 @@ pub(crate) enum Backing {
 }
 
 impl Backing {
+    /// The same file again, if it has a descriptor of its own.
+    pub fn share(&self) -> Option<Backing> {
+        let Backing::Own { file, _place: place } = self else { return None };
+        Some(Backing::Own { file: file.clone(), _place: place.clone() })
+    }
+
     pub fn write_all_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
         match self {
             Backing::Own { file, .. } => file.write_all_at(bytes, offset),

@@ -1,7 +1,7 @@
 //! Temporary files of batches.
 //!
 //! A spill file has no name, so the kernel frees it when its last descriptor closes: after success, error,
-//! cancel and crash alike. It is a run of blocks, each a length, a checksum and a [`packing`] of one batch.
+//! cancel and crash alike, or a moment later if it is kept as a [spare](crate::spares). It is a run of blocks, each a length, a checksum and a [`packing`] of one batch.
 //! [`SpillBlocks`] is such a file whose blocks are read in any order. [`SpillPages`] is for the rare operator that has to change what it has written.
 //!
 //! Invariant: where a file ends is known from memory, and zeros are no block. So a file that is cut short or zeroed is an error.
@@ -24,6 +24,8 @@ const HEADER_BYTES: usize = 8;
 /// compressing them costs more than the copies that it saves. Not so while tables are read from a busy disk, since
 /// each byte that is spilled then takes the place of one that was cached.
 const CACHED_BYTES: u64 = 512 << 20;
+/// Most files of a [`SpillWriter`] stay small, so the larger spares are left for [`SpillBlocks`].
+const MAX_WRITER_SPARE_BYTES: u64 = 8 << 20;
 
 /// Opens temporary files, which count against an account.
 pub trait Spills {
@@ -39,11 +41,13 @@ impl Spills for Account {
     }
 
     fn spill_blocks(&self) -> Result<SpillBlocks> {
-        SpillBlocks::new(SpillOwner::of(self), self.meter().clone())
+        SpillBlocks::new(SpillOwner::of(self), self.meter().clone(), u64::MAX)
     }
 
     fn spill_queue(&self) -> Result<SpillQueue> {
-        Ok(SpillQueue { blocks: Arc::new(self.spill_blocks()?), unread: 0..0 })
+        // A queue may last as long as its client likes, so it takes no spare.
+        let blocks = SpillBlocks::new(SpillOwner::of(self), self.meter().clone(), 0)?;
+        Ok(SpillQueue { blocks: Arc::new(blocks), unread: 0..0 })
     }
 
     fn spill_pages(&self, pages: u64) -> Result<SpillPages> {
@@ -52,13 +56,13 @@ impl Spills for Account {
 }
 
 impl SpillArea {
-    /// Appends a batch to `out` as one block.
-    fn pack(&self, batch: &NarrowBatch, out: &mut Vec<u8>) -> Result<()> {
+    /// Appends a batch to `out` as one block of `file`.
+    fn pack(&self, batch: &NarrowBatch, file: &TemporaryFile, out: &mut Vec<u8>) -> Result<()> {
         let start = out.len();
         out.extend([0; HEADER_BYTES]);
         let may_reach_disk = self.used() > CACHED_BYTES || is_disk_congested();
         packing::pack(batch, if may_reach_disk { Compression::Tight } else { Compression::None }, out)?;
-        seal(&mut out[start..]);
+        seal(file, &mut out[start..]);
         Ok(())
     }
 }
@@ -73,18 +77,18 @@ struct Contents {
 }
 
 /// It covers the length too, because the CRC of an empty body alone is zero.
-fn checksum(body: &[u8]) -> [u8; 4] {
-    let mut hasher = crc32fast::Hasher::new();
+fn checksum(file: &TemporaryFile, body: &[u8]) -> [u8; 4] {
+    let mut hasher = crc32fast::Hasher::new_with_initial(file.checksum_seed());
     hasher.update(&(body.len() as u32).to_le_bytes());
     hasher.update(body);
     hasher.finalize().to_le_bytes()
 }
 
 /// Fills in the header at the start of a block.
-fn seal(block: &mut [u8]) {
+fn seal(file: &TemporaryFile, block: &mut [u8]) {
     let (header, body) = block.split_at_mut(HEADER_BYTES);
     header[..4].copy_from_slice(&(body.len() as u32).to_le_bytes());
-    header[4..].copy_from_slice(&checksum(body));
+    header[4..].copy_from_slice(&checksum(file, body));
 }
 
 fn body_length(header: &[u8]) -> usize {
@@ -92,9 +96,9 @@ fn body_length(header: &[u8]) -> usize {
 }
 
 /// Splits what follows a header into its block's body, checked, and the rest.
-fn unseal<'a>(header: &[u8], bytes: &'a [u8]) -> Result<(&'a [u8], &'a [u8])> {
+fn unseal<'a>(file: &TemporaryFile, header: &[u8], bytes: &'a [u8]) -> Result<(&'a [u8], &'a [u8])> {
     (bytes.split_at_checked(body_length(header)))
-        .filter(|(body, _)| checksum(body) == header[4..])
+        .filter(|(body, _)| checksum(file, body) == header[4..])
         .ok_or_else(|| SqlError::corrupted("a temporary file failed its checksum"))
 }
 
@@ -121,14 +125,13 @@ impl SpillWriter {
 
     /// Writes a batch as [`SpillWriter::write_coded`] does. It is read back widened.
     pub fn write_narrow(&mut self, batch: &NarrowBatch) -> Result<()> {
-        let mut block = Vec::new();
-        self.owner.area.pack(batch, &mut block)?;
-
         let contents = &mut self.contents;
         let file = match &mut contents.file {
             Some(file) => file,
-            none => none.insert(TemporaryFile::new(&self.owner)?),
+            none => none.insert(TemporaryFile::reusing(&self.owner, MAX_WRITER_SPARE_BYTES)?),
         };
+        let mut block = Vec::new();
+        self.owner.area.pack(batch, file, &mut block)?;
         file.grow_to(contents.bytes + block.len() as u64)?;
         file.write_at(&block, contents.bytes)?;
         contents.bytes += block.len() as u64;
@@ -193,7 +196,7 @@ impl SpillReader {
         memory::make_room(length)?;
         let mut block = vec![0; (length + HEADER_BYTES).min((self.contents.bytes - start) as usize)];
         file.read_on_from(&mut block, start)?;
-        let (body, next) = unseal(&header, &block)?;
+        let (body, next) = unseal(file, &header, &block)?;
         self.header = next.try_into().ok();
         self.offset = start + length as u64;
         let length = body.len();
@@ -221,14 +224,19 @@ pub struct SpillBlocks {
 }
 
 impl SpillBlocks {
-    pub(crate) fn new(owner: SpillOwner, meter: Arc<Meter>) -> Result<Self> {
-        Ok(Self { file: TemporaryFile::new(&owner)?, area: owner.area, length: Mutex::new(0), meter })
+    pub(crate) fn new(owner: SpillOwner, meter: Arc<Meter>, max_spare_bytes: u64) -> Result<Self> {
+        Ok(Self {
+            file: TemporaryFile::reusing(&owner, max_spare_bytes)?,
+            area: owner.area,
+            length: Mutex::new(0),
+            meter,
+        })
     }
 
     /// Appends a batch to `blocks` as one more block, and returns where it is among them.
     pub fn pack(&self, batch: &NarrowBatch, blocks: &mut Vec<u8>) -> Result<Range<u64>> {
         let start = blocks.len() as u64;
-        self.area.pack(batch, blocks).map(|()| start..blocks.len() as u64)
+        self.area.pack(batch, &self.file, blocks).map(|()| start..blocks.len() as u64)
     }
 
     /// Writes what [`Self::pack`] has made, and returns where that begins in the file.
@@ -255,7 +263,7 @@ impl SpillBlocks {
         let mut block = vec![0; length];
         self.file.read_on_from(&mut block, place.start)?;
         let (header, rest) = block.split_at(HEADER_BYTES);
-        let length = unseal(header, rest)?.0.len();
+        let length = unseal(&self.file, header, rest)?.0.len();
         packing::unpack(&Buffer::from_vec(block).slice_with_length(HEADER_BYTES, length))
     }
 }
@@ -277,7 +285,7 @@ impl SpillQueue {
     /// After a failure, the earlier pieces can still be read, but no more may be written.
     pub fn push(&mut self, piece: &[u8]) -> Result<()> {
         let mut block = [&[0; HEADER_BYTES], piece].concat();
-        seal(&mut block);
+        seal(&self.blocks.file, &mut block);
         self.unread.end = self.blocks.append(&block)? + block.len() as u64;
         Ok(())
     }
@@ -295,7 +303,7 @@ impl SpillQueue {
         let mut piece = vec![0; length];
         file.read_on_from(&mut piece, self.unread.start)?;
         self.unread.start += length as u64;
-        unseal(&header, &piece)?;
+        unseal(file, &header, &piece)?;
         Ok(Some(piece))
     }
 }
@@ -317,7 +325,7 @@ impl SpillPages {
         file.grow_to(length)?;
         meter.add_spilled(length);
         let mut empty = [0; Self::PAGE_BYTES];
-        seal(&mut empty[..HEADER_BYTES]);
+        seal(&file, &mut empty[..HEADER_BYTES]);
         let run = empty.repeat(Self::PAGES_PER_WRITE);
         for start in (0..length).step_by(run.len()) {
             file.write_at(&run[..run.len().min((length - start) as usize)], start)?;
@@ -329,13 +337,13 @@ impl SpillPages {
         let mut block = [0; Self::PAGE_BYTES];
         self.file.read_at(&mut block, page * Self::PAGE_BYTES as u64)?;
         let (header, rest) = block.split_at(HEADER_BYTES);
-        Ok(unseal(header, rest)?.0.to_vec())
+        Ok(unseal(&self.file, header, rest)?.0.to_vec())
     }
 
     pub fn write(&mut self, page: u64, contents: &[u8]) -> Result<()> {
         assert!(contents.len() <= Self::CAPACITY, "{} bytes do not fit in a page", contents.len());
         let mut block = [&[0; HEADER_BYTES], contents].concat();
-        seal(&mut block);
+        seal(&self.file, &mut block);
         self.file.write_at(&block, page * Self::PAGE_BYTES as u64)
     }
 }
@@ -407,6 +415,20 @@ mod tests {
         assert_eq!(queue.pop(), Ok(Some(Vec::new())));
         assert!(queue.pop().is_err());
         assert!(account.spill_pages(2).unwrap().read(2).is_err());
+    }
+
+    #[test]
+    fn a_block_from_an_earlier_use_of_a_file_is_an_error() {
+        let account = Account::standalone(0);
+        let earlier = spill(&account, 7..8);
+        let file = earlier.0.file.clone().unwrap();
+        let (bytes, area) = (earlier.0.bytes, SpillArea::of(account.broker()));
+        file.grow_to(1 << 20).unwrap();
+        area.spares.note_room(u64::MAX);
+        drop((earlier, file));
+        let later = account.spill_blocks().unwrap();
+        assert_eq!(later.file.checksum_seed(), 1);
+        assert_eq!(later.read(0..bytes).err().unwrap().state, SqlState::DATA_CORRUPTED);
     }
 
     #[test]

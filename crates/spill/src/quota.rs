@@ -19,6 +19,7 @@ use parking_lot::Mutex;
 
 use crate::area::SpillArea;
 use crate::extents::Backing;
+use crate::spares::History;
 
 /// The disk's free space is looked at each time that temporary files have grown by this much.
 const QUOTA_STRIDE: u64 = 256 << 10;
@@ -91,6 +92,7 @@ fn over_quota(detail: String) -> SqlError {
 pub(crate) struct TemporaryFile {
     owner: SpillOwner,
     backing: Backing,
+    history: History,
     /// What it adds to [`SpillQuota::used`].
     counted: AtomicU64,
     is_revoked: AtomicBool,
@@ -98,14 +100,27 @@ pub(crate) struct TemporaryFile {
 
 impl TemporaryFile {
     pub fn new(owner: &SpillOwner) -> Result<Arc<TemporaryFile>> {
+        Self::reusing(owner, 0)
+    }
+
+    /// It may be a [spare](crate::spares) of up to so many bytes, and then what has not been written reads as anything.
+    pub fn reusing(owner: &SpillOwner, max_spare_bytes: u64) -> Result<Arc<TemporaryFile>> {
         charge_to_process(|| {
             let area = &owner.area;
-            let backing = area.write(|| area.descriptors.open(&area.dir))?;
+            let (backing, history) = match area.spares.take(max_spare_bytes) {
+                Some(spare) => spare,
+                None => (area.write(|| area.descriptors.open(&area.dir))?, History::of_new_file()),
+            };
             let (counted, is_revoked) = Default::default();
-            let file = Arc::new(TemporaryFile { owner: owner.clone(), backing, counted, is_revoked });
+            let file = Arc::new(TemporaryFile { owner: owner.clone(), backing, history, counted, is_revoked });
             area.quota.files.lock().insert(Arc::as_ptr(&file).addr(), Arc::downgrade(&file));
             Ok(file)
         })
+    }
+
+    /// It differs from that of every earlier use of the same file.
+    pub fn checksum_seed(&self) -> u32 {
+        self.history.uses
     }
 
     /// Makes room for it to be `length` bytes long. Calls must not overlap.
@@ -130,6 +145,7 @@ impl TemporaryFile {
             let [free_bytes, total_bytes] =
                 [disk.blocks_available(), disk.blocks()].map(|it| it * disk.fragment_size());
             let room = DiskSpace { free_bytes, total_bytes, ..DiskSpace::default() }.room_for_spills();
+            area.spares.note_room(room);
             self.check()?;
             area.quota.enforce(*account, room.saturating_sub(more))
         });
@@ -142,7 +158,7 @@ impl TemporaryFile {
         self.check()
     }
 
-    /// What was never written reads as zeroes, if something beyond it was.
+    /// In a new file, what was never written reads as zeroes, if something beyond it was.
     pub fn read_at(&self, bytes: &mut [u8], offset: u64) -> Result<()> {
         let read = self.backing.read_exact_at(bytes, offset);
         self.check()?;
@@ -184,6 +200,9 @@ impl TemporaryFile {
 
 impl Drop for TemporaryFile {
     fn drop(&mut self) {
+        let area = &self.owner.area;
+        let is_sound = !self.is_revoked.load(SeqCst) && !area.is_suspect.load(Relaxed);
+        area.spares.give_back(self.backing.share().filter(|_| is_sound), self.history, self.counted.load(Relaxed));
         self.uncount(u64::MAX);
         self.owner.area.quota.files.lock().remove(&std::ptr::from_ref(self).addr());
     }
