@@ -9,6 +9,15 @@ use memory::Account;
 use model::{Batch, MotionId, Result};
 use packing::NarrowBatch;
 
+/// What an operator holds while it works on a part of its input.
+#[derive(Clone, Copy)]
+pub enum Footprint {
+    /// All of the part's rows.
+    Rows,
+    /// Something else, which took so many bytes for so many rows of earlier parts.
+    Summary { bytes: usize, rows: usize },
+}
+
 /// What any operator is made with, besides its plan node.
 #[derive(Clone)]
 pub struct Setup {
@@ -94,4 +103,6 @@ pub trait InParts: Reader {
 
     /// Ends the current part. The caller must read all of that part's results before it pushes the next part.
     fn end_part(&mut self) -> Result<()>;
+
+    fn footprint(&self) -> Footprint;
 }

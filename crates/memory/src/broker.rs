@@ -381,6 +381,11 @@ impl Account {
         self.meter.spilled.load(Relaxed)
     }
 
+    /// Whether it is lent nothing beyond its minimum, so that tests spill.
+    pub fn is_stingy(&self) -> bool {
+        self.holder.stingy
+    }
+
     /// About how much the query could hold now, in all. For sizing partitions and runs; not a promise.
     pub fn share(&self) -> usize {
         let (holding, ledger) = self.holder.position();

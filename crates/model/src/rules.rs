@@ -319,6 +319,8 @@ pub enum Rule {
     PercentileSelection,
     /// Sorts many groups one hash partition at a time, for aggregates that need their values in order.
     PartitionedSortAggregation,
+    /// Divides a grouping's or a window's large partitions again as it reads them, so that each is finished in the cache.
+    CacheSizedBuckets,
     /// Finds the values for DISTINCT counts and sums by hashing, in each partition that fits in memory.
     HashDistinctAggregation,
     /// Finds a group by the position of its keys in an array instead of by hash, when their ranges are small.

@@ -840,6 +840,10 @@ SELECT id / 100000, count(*), sum(g), min(g::text), count(*) FILTER (WHERE g = 1
 SELECT g, count(*) FROM long GROUP BY g;
 -- The planner cannot tell that each row has a group of its own.
 SET ledgerline.force_spill = on;
+-- fires: cache_sized_buckets
+SELECT sum(n) FROM (SELECT id::bigint * row_number() OVER (PARTITION BY id / 5 ORDER BY g, id) AS n FROM long) ranked;
+-- does not fire: cache_sized_buckets
+SELECT sum(n) FROM (SELECT rank() OVER (PARTITION BY g ORDER BY id) AS n FROM long WHERE id < 50000) ranked;
 -- fires: uncoded_group_keys
 SELECT count(*), min(name) FROM (SELECT DISTINCT 'name ' || id / 2 AS name, g FROM long) names;
 -- does not fire: uncoded_group_keys

@@ -5,21 +5,24 @@ use std::sync::Arc;
 
 use model::{Batch, Result};
 
-use crate::operator::{Breaker, InParts, Reader, Writer};
+use crate::operator::{Breaker, InParts, Reader, Setup, Writer};
 use crate::rowset::block::no_rows;
+use crate::rowset::bucket_queue::{BucketQueue, Claim};
 use crate::rowset::buckets::{BucketRows, Buckets};
 
 struct ByParts<F> {
     buckets: Arc<Buckets>,
+    setup: Setup,
     new_operator: F,
 }
 
 /// `new_operator` makes one worker's operator. Each of its groups or partitions must be within one of the buckets.
 pub fn by_parts(
     buckets: Arc<Buckets>,
+    setup: &Setup,
     new_operator: impl Fn() -> Result<Box<dyn InParts>> + Send + Sync + 'static,
 ) -> Arc<dyn Breaker> {
-    Arc::new(ByParts { buckets, new_operator })
+    Arc::new(ByParts { buckets, setup: setup.clone(), new_operator })
 }
 
 impl<F: Fn() -> Result<Box<dyn InParts>> + Send + Sync> Breaker for ByParts<F> {
@@ -28,12 +31,13 @@ impl<F: Fn() -> Result<Box<dyn InParts>> + Send + Sync> Breaker for ByParts<F> {
     }
 
     fn reader(self: Arc<Self>) -> Result<Box<dyn Reader>> {
-        Ok(Box::new(PartReader { buckets: self.buckets.clone(), operator: (self.new_operator)()?, part: None }))
+        let buckets = BucketQueue::new(Some(self.buckets.clone()), &self.setup);
+        Ok(Box::new(PartReader { buckets, operator: (self.new_operator)()?, part: None }))
     }
 }
 
 struct PartReader {
-    buckets: Arc<Buckets>,
+    buckets: BucketQueue,
     operator: Box<dyn InParts>,
     /// The bucket that is being pushed. While there is none, the last one's results are read.
     part: Option<BucketRows>,
@@ -45,8 +49,12 @@ impl Reader for PartReader {
             if let Some(results) = self.operator.next()? {
                 return Ok(Some(results));
             }
-            self.part = self.buckets.claim()?;
-            return Ok(self.part.is_some().then(no_rows));
+            match self.buckets.claim(self.operator.footprint())? {
+                Claim::Bucket(rows) => self.part = Some(rows),
+                Claim::Working => {}
+                Claim::Finished => return Ok(None),
+            }
+            return Ok(Some(no_rows()));
         };
         match part.next().transpose()? {
             Some(batch) => self.operator.push(batch)?,

@@ -6,7 +6,7 @@
 //!
 //! Invariant: rows with equal keys are in one bucket. If there is one worker, they are there in the order they came.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use memory::{Account, Reservation};
 use model::{Batch, Result};
@@ -14,11 +14,11 @@ use packing::NarrowBatch;
 use parking_lot::Mutex;
 
 use super::key::hash_keys;
-use super::partition_store::{PartitionBatches, PartitionStore, charge};
-use super::placement::{PARTITIONS, Placement};
+use super::partition_store::{PartitionBatches, PartitionRows, PartitionStore, charge};
+use super::placement::{PARTITIONS, Placement, partition_of};
 use super::scatter::Scatter;
 use super::spool::compact;
-use super::{block, may_hold, one_of};
+use super::{block, may_hold, mix, one_of};
 use crate::operator::Writer;
 
 /// A [`Distributor`] may buffer this many bytes even if the broker lends it no memory. With spare memory it buffers up
@@ -29,13 +29,15 @@ const MAX_GATHERED: usize = 1 << 20;
 const SEED: u64 = 1 << 32;
 
 pub struct Buckets {
-    division: Division,
+    division: Arc<Division>,
     level: u32,
     memory: Account,
     store: PartitionStore,
     /// What workers had gathered when they finished, if nothing had been distributed by then. It has one partition.
     undivided: PartitionStore,
     claiming: Mutex<()>,
+    /// Set when the first of the divided buckets is claimed.
+    median_rows: OnceLock<u64>,
 }
 
 enum Division {
@@ -50,27 +52,38 @@ pub type BucketRows = PartitionBatches;
 
 impl Buckets {
     pub fn new(keys: Vec<usize>, level: u32, memory: &Account) -> Arc<Self> {
-        Self::dividing(Division::Keys(keys), level, memory)
+        Self::dividing(Division::Keys(keys).into(), level, PARTITIONS, memory)
     }
 
     /// Makes buckets that can take the messages of a partitioned motion as they are.
     pub fn for_motion(placement: Placement, memory: &Account) -> Arc<Self> {
-        Self::dividing(Division::Placement(placement), 0, memory)
+        Self::dividing(Division::Placement(placement).into(), 0, PARTITIONS, memory)
     }
 
-    fn dividing(division: Division, level: u32, memory: &Account) -> Arc<Self> {
+    /// Makes so many buckets for the rows of one of these.
+    pub fn next_level(&self, count: usize) -> Arc<Self> {
+        Self::dividing(self.division.clone(), self.level + 1, count, &self.memory)
+    }
+
+    fn dividing(division: Arc<Division>, level: u32, count: usize, memory: &Account) -> Arc<Self> {
         Arc::new(Self {
             division,
             level,
             memory: memory.clone(),
-            store: PartitionStore::new(PARTITIONS, memory),
+            store: PartitionStore::new(count, memory),
             undivided: PartitionStore::new(1, memory),
             claiming: Mutex::new(()),
+            median_rows: OnceLock::new(),
         })
     }
 
     pub fn level(&self) -> u32 {
         self.level
+    }
+
+    /// The rows of the median bucket, once one has been claimed. It is 0 if the input stayed whole.
+    pub fn median_rows(&self) -> u64 {
+        self.median_rows.get().copied().unwrap_or(0)
     }
 
     pub fn distributor(self: &Arc<Self>) -> Distributor {
@@ -85,27 +98,33 @@ impl Buckets {
     }
 
     /// Takes a bucket that nobody has taken. Every [`Distributor`] must have finished.
-    pub fn claim(self: &Arc<Self>) -> Result<Option<BucketRows>> {
+    pub fn claim(self: &Arc<Self>) -> Result<Option<PartitionRows>> {
         let _alone = self.claiming.lock();
         if let Some(only) = self.undivided.first_waiting() {
-            let mut rows = self.undivided.take(only)?.batches();
+            let rows = self.undivided.take(only)?;
             if self.store.is_empty() {
                 return Ok(Some(rows));
             }
             let mut distributor = Distributor { whole: None, ..self.distributor() };
-            rows.try_for_each(|batch| distributor.push(&batch?))?;
+            rows.batches().try_for_each(|batch| distributor.push(&batch?))?;
             distributor.distribute()?;
         }
-        self.store.first_waiting().map(|bucket| Ok(self.store.take(bucket)?.batches())).transpose()
+        self.median_rows.get_or_init(|| self.store.median_rows());
+        self.store.first_waiting().map(|bucket| self.store.take(bucket)).transpose()
     }
 
     fn destinations(&self, batch: &Batch) -> Result<Vec<u16>> {
-        let keys = match &self.division {
+        let count = self.store.partitions();
+        let seed = SEED + u64::from(self.level);
+        let keys = match &*self.division {
             Division::Keys(keys) => keys,
-            Division::Placement(placement) => return placement.partitions(batch),
+            Division::Placement(placement) if self.level == 0 => return placement.partitions(batch, partition_of),
+            Division::Placement(placement) => {
+                return placement.partitions(batch, |hash| one_of(count, mix(hash ^ seed)));
+            }
         };
-        let hashes = hash_keys(keys.iter().map(|&key| batch.column(key)), SEED + u64::from(self.level), batch.rows());
-        Ok(hashes.into_iter().map(|hash| one_of(PARTITIONS, hash)).collect())
+        let hashes = hash_keys(keys.iter().map(|&key| batch.column(key)), seed, batch.rows());
+        Ok(hashes.into_iter().map(|hash| one_of(count, hash)).collect())
     }
 }
 
@@ -141,7 +160,7 @@ impl Distributor {
 
     /// Takes a message of a partitioned motion. The buckets must be [`Buckets::for_motion`].
     pub fn push_message(&mut self, message: NarrowBatch) -> Result<()> {
-        assert!(matches!(self.buckets.division, Division::Placement(_)), "the senders must sort by the same hash");
+        assert!(matches!(*self.buckets.division, Division::Placement(_)), "the senders must sort by the same hash");
         if message.partitions() != PARTITIONS {
             return message.into_batches().try_for_each(|batch| self.push(&batch?));
         }
@@ -173,7 +192,7 @@ impl Distributor {
         for batch in self.whole.take().unwrap_or_default() {
             self.scatter.push(&batch, self.buckets.destinations(&batch)?)?;
         }
-        let sorted = self.scatter.drain_sorted(PARTITIONS)?;
+        let sorted = self.scatter.drain_sorted(self.buckets.store.partitions())?;
         self.buckets.store.add(self.messages.drain(..).chain(sorted))?;
         self.batch_bytes = 0;
         self.reservation.require(0)

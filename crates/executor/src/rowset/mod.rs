@@ -1,6 +1,7 @@
 //! What the operators share: ways to compare rows, to size their batches, and to hold more of them than memory can.
 
 pub mod block;
+pub mod bucket_queue;
 pub mod buckets;
 pub mod coalesce;
 pub mod columns;

@@ -234,6 +234,12 @@ impl PartitionStore {
         Ok(rows)
     }
 
+    /// The rows of the median partition. None may have been taken yet.
+    pub fn median_rows(&self) -> u64 {
+        let mut rows: Vec<_> = self.state.lock().partitions.iter().map(|partition| partition.rows).collect();
+        *rows.select_nth_unstable(self.partitions() / 2).1
+    }
+
     /// The first partition that has rows and has not been taken.
     pub fn first_waiting(&self) -> Option<usize> {
         self.state.lock().waiting().next()

@@ -34,11 +34,12 @@ impl Placement {
         hash_rows(&self.0.iter().map(evaluate).collect::<Result<Vec<_>>>()?, batch.rows())
     }
 
-    pub fn partitions(&self, batch: &Batch) -> Result<Vec<u16>> {
+    /// What `choose` makes of each row's distribution hash.
+    pub fn partitions(&self, batch: &Batch, choose: impl Fn(u64) -> u16) -> Result<Vec<u16>> {
         let mut partitions = Vec::with_capacity(batch.rows());
         let mut pending = vec![batch.clone()];
         while let Some(hashes) = oversize::apply_to_next(&mut pending, |piece| self.hashes(piece))? {
-            partitions.extend(hashes.into_iter().map(partition_of));
+            partitions.extend(hashes.into_iter().map(&choose));
         }
         Ok(partitions)
     }

@@ -63,6 +63,11 @@ impl Accumulators {
         results
     }
 
+    /// Says about how many groups there will be.
+    pub fn expect(&mut self, groups: usize) {
+        self.records.expected = groups;
+    }
+
     /// Returns one aggregate's result for each of so many rows, as if each were a group. It changes no state.
     pub fn of_each_row(
         &self,

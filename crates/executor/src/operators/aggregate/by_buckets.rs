@@ -17,9 +17,10 @@ use super::distinct::{DistinctTable, rule_for};
 use super::hashed::MAX_LEVEL;
 use super::sorted::SortedAggregation;
 use super::{Aggregation, parts};
-use crate::operator::{Breaker, Reader, Setup, Writer};
+use crate::operator::{Breaker, Footprint, Reader, Setup, Writer};
 use crate::operators::sort::external::Sorter;
 use crate::rowset::block::no_rows;
+use crate::rowset::bucket_queue::{BucketQueue, Claim};
 use crate::rowset::buckets::{BucketRows, Buckets, Distributor};
 use crate::rowset::columns::positions;
 
@@ -63,15 +64,14 @@ impl Breaker for ByBuckets {
     }
 
     fn reader(self: Arc<Self>) -> Result<Box<dyn Reader>> {
-        let levels = vec![self.buckets.clone()];
-        Ok(Box::new(BucketReader { shared: self, levels, bucket: None, output: VecDeque::new(), drained: None }))
+        let buckets = BucketQueue::new(Some(self.buckets.clone()), &self.setup);
+        Ok(Box::new(BucketReader { shared: self, buckets, bucket: None, output: VecDeque::new(), drained: None }))
     }
 }
 
 struct BucketReader {
     shared: Arc<ByBuckets>,
-    /// The buckets that all readers share, and above them those that this reader has made of one, and so on.
-    levels: Vec<Arc<Buckets>>,
+    buckets: BucketQueue,
     bucket: Option<Bucket>,
     output: VecDeque<Batch>,
     /// The table that `output` came from. Its reservation pays for that, and its sizes will suit the next bucket.
@@ -102,27 +102,19 @@ impl Unread {
 }
 
 impl BucketReader {
-    fn claim(&mut self) -> Result<Option<Bucket>> {
+    fn start(&mut self, rest: BucketRows) -> Result<Bucket> {
         let ByBuckets { sorted, hashed, setup, .. } = &*self.shared;
-        let drained = self.drained.take();
-        while let Some(buckets) = self.levels.last() {
-            let Some(rest) = buckets.claim()? else {
-                self.levels.pop();
-                continue;
-            };
-            return Ok(Some(match (hashed, drained) {
-                (_, Some(table)) => Bucket::Hashing(rest, table),
-                (Some(hashed), None) => Bucket::Hashing(rest, Box::new(DistinctTable::new(hashed.clone(), setup)?)),
-                (None, None) => Bucket::Sorting(Unread { given_back: None, rest }, sorted.sorters(setup.workers)),
-            }));
-        }
-        Ok(None)
+        Ok(match (hashed, self.drained.take()) {
+            (_, Some(table)) => Bucket::Hashing(rest, table),
+            (Some(hashed), None) => Bucket::Hashing(rest, Box::new(DistinctTable::new(hashed.clone(), setup)?)),
+            (None, None) => Bucket::Sorting(Unread { given_back: None, rest }, sorted.sorters(setup.workers)),
+        })
     }
 
     /// Starts a bucket again, because its table has outgrown memory.
     fn start_again(&mut self, rest: BucketRows, table: DistinctTable) -> Result<Bucket> {
         let ByBuckets { sorted, keys, setup, .. } = &*self.shared;
-        let level = self.levels.last().expect("a bucket is being read").level();
+        let level = self.buckets.level();
         let is_divisible = table.groups() >= MIN_GROUPS_TO_DIVIDE && level < MAX_LEVEL;
         let (batches, reservation) = table.into_rows()?;
         let rows = Unread { given_back: Some((batches.into_iter(), reservation)), rest };
@@ -130,7 +122,7 @@ impl BucketReader {
             return Ok(Bucket::Sorting(rows, sorted.sorters(setup.workers)));
         }
         let buckets = Buckets::new(keys.clone(), level + 1, &setup.memory);
-        self.levels.push(buckets.clone());
+        self.buckets.push(buckets.clone());
         Ok(Bucket::Dividing(rows, Box::new(buckets.distributor())))
     }
 
@@ -166,10 +158,17 @@ impl BucketReader {
 impl Reader for BucketReader {
     fn next(&mut self) -> Result<Option<Batch>> {
         if self.output.is_empty() {
-            let Some(bucket) = self.bucket.take().map_or_else(|| self.claim(), |bucket| Ok(Some(bucket)))? else {
-                return Ok(None);
+            self.bucket = match self.bucket.take() {
+                Some(bucket) => self.advance(bucket)?,
+                None => match self.buckets.claim(Footprint::Rows)? {
+                    Claim::Bucket(rows) => Some(self.start(rows)?),
+                    Claim::Working => None,
+                    Claim::Finished => {
+                        self.drained = None;
+                        return Ok(None);
+                    }
+                },
             };
-            self.bucket = self.advance(bucket)?;
         }
         Ok(Some(self.output.pop_front().unwrap_or_else(no_rows)))
     }

@@ -14,8 +14,9 @@ use model::{Batch, Result};
 use super::Aggregation;
 use super::partial::{Destination, Partial};
 use super::table::Table;
-use crate::operator::{Breaker, InParts, Reader, Setup, Transform, Writer};
+use crate::operator::{Breaker, Footprint, InParts, Reader, Setup, Transform, Writer};
 use crate::rowset::block::no_rows;
+use crate::rowset::bucket_queue::{BucketQueue, Claim};
 use crate::rowset::buckets::{BucketRows, Buckets, Distributor};
 
 /// Groups that are still together after this many divisions have the same hash, and will never be parted.
@@ -55,7 +56,7 @@ impl Breaker for Hashed {
     }
 
     fn reader(self: Arc<Self>) -> Result<Box<dyn Reader>> {
-        Ok(Box::new(HashedReader::new(vec![self.buckets.clone()], self)))
+        Ok(Box::new(HashedReader::new(Some(self.buckets.clone()), self)))
     }
 }
 
@@ -89,8 +90,7 @@ impl Writer for HashedWriter {
 
 struct HashedReader {
     hashed: Arc<Hashed>,
-    /// The buckets that all readers share, and above them those that this reader has made of one, and so on.
-    levels: Vec<Arc<Buckets>>,
+    buckets: BucketQueue,
     combining: Option<(BucketRows, Combining)>,
     output: VecDeque<Batch>,
     /// The table that `output` came from. Its reservation pays for that, and its sizes will suit the next bucket.
@@ -124,32 +124,37 @@ impl Combining {
     }
 
     /// Empties the table. Returns the finished groups, or none if they overflowed: then there is one more level.
-    fn conclude(&mut self, levels: &mut Vec<Arc<Buckets>>) -> Result<VecDeque<Batch>> {
+    fn conclude(&mut self, queue: &mut BucketQueue) -> Result<VecDeque<Batch>> {
         let groups = self.table.drain()?;
         let Some((buckets, mut distributor)) = self.overflow.take() else { return Ok(groups) };
         groups.into_iter().try_for_each(|groups| distributor.push(&groups))?;
-        levels.push(buckets);
+        queue.push(buckets);
         distributor.finish()?;
         self.table.must_keep().map(|()| VecDeque::new())
     }
 }
 
 impl HashedReader {
-    fn new(levels: Vec<Arc<Buckets>>, hashed: Arc<Hashed>) -> Self {
-        Self { hashed, levels, combining: None, output: VecDeque::new(), drained: None }
+    fn new(shared: Option<Arc<Buckets>>, hashed: Arc<Hashed>) -> Self {
+        let buckets = BucketQueue::new(shared, &hashed.setup);
+        Self { hashed, buckets, combining: None, output: VecDeque::new(), drained: None }
     }
 
-    fn claim(&mut self) -> Result<Option<(BucketRows, Combining)>> {
-        while let Some(buckets) = self.levels.last() {
-            if let Some(rows) = buckets.claim()? {
+    /// Takes a step towards the next bucket, and returns whether there may be one.
+    fn claim(&mut self) -> Result<bool> {
+        match self.buckets.claim(self.drained.as_ref().map_or(Table::UNKNOWN_FOOTPRINT, Table::footprint))? {
+            Claim::Bucket(rows) => {
                 let new = || Table::new(&self.hashed.aggregation.spec.combining(), &self.hashed.setup);
                 let table = self.drained.take().map_or_else(new, Ok)?;
-                return Ok(Some((rows, Combining { level: buckets.level(), table, overflow: None })));
+                self.combining = Some((rows, Combining { level: self.buckets.level(), table, overflow: None }));
             }
-            self.levels.pop();
+            Claim::Working => {}
+            Claim::Finished => {
+                self.drained = None;
+                return Ok(false);
+            }
         }
-        self.drained = None;
-        Ok(None)
+        Ok(true)
     }
 }
 
@@ -159,18 +164,14 @@ impl Reader for HashedReader {
             return Ok(Some(groups.project(&self.hashed.aggregation.outputs)));
         }
 
-        let Some((mut rows, mut combining)) =
-            self.combining.take().map_or_else(|| self.claim(), |taken| Ok(Some(taken)))?
-        else {
-            return Ok(None);
-        };
+        let Some((mut rows, mut combining)) = self.combining.take() else { return Ok(self.claim()?.then(no_rows)) };
         match rows.next().transpose()? {
             Some(batch) => {
                 combining.add(&batch, &self.hashed)?;
                 self.combining = Some((rows, combining));
             }
             None => {
-                self.output = combining.conclude(&mut self.levels)?;
+                self.output = combining.conclude(&mut self.buckets)?;
                 self.drained = Some(combining.table);
             }
         }
@@ -188,7 +189,7 @@ impl HashedParts {
     pub fn new(hashed: Arc<Hashed>, floor: usize) -> Result<Self> {
         let table = Table::new(&hashed.aggregation.spec, &hashed.setup)?.sure_of(floor);
         let part = Combining { level: 0, table, overflow: None };
-        Ok(Self { part, reader: HashedReader::new(Vec::new(), hashed) })
+        Ok(Self { part, reader: HashedReader::new(None, hashed) })
     }
 }
 
@@ -200,8 +201,12 @@ impl InParts for HashedParts {
 
     fn end_part(&mut self) -> Result<()> {
         debug_assert!(self.reader.output.is_empty(), "the previous part's groups must all have been read");
-        self.reader.output = self.part.conclude(&mut self.reader.levels)?;
+        self.reader.output = self.part.conclude(&mut self.reader.buckets)?;
         Ok(())
+    }
+
+    fn footprint(&self) -> Footprint {
+        self.part.table.footprint()
     }
 }
 

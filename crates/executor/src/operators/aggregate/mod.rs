@@ -74,7 +74,7 @@ pub fn complete_with(node: &Node, setup: &Setup, buckets: Option<Arc<Buckets>>) 
     if are_folds(aggregates) {
         let hashed = Arc::new(Hashed::new(Aggregation::new(node, setup)?, setup)?);
         let Some(buckets) = buckets else { return Ok(hashed) };
-        Ok(by_parts(buckets, move || Ok(Box::new(HashedParts::new(hashed.clone(), MIN_TABLE_BYTES)?))))
+        Ok(by_parts(buckets, setup, move || Ok(Box::new(HashedParts::new(hashed.clone(), MIN_TABLE_BYTES)?))))
     } else if let Some(percentiles) = Percentiles::new(node, setup)?
         && rules.try_fire(Rule::PercentileSelection)
     {

@@ -23,6 +23,8 @@ pub struct Records {
     initial: Vec<Chunk>,
     memory: Vec<Chunk>,
     count: usize,
+    /// About how many records to make room for at once, so as not to copy them again and again.
+    pub expected: usize,
 }
 
 /// The position of a field among those of its [`Records`].
@@ -58,6 +60,9 @@ impl Records {
         }
         let stride = self.stride();
         let chunks = (count * stride).div_ceil(size_of::<Chunk>());
+        if self.memory.capacity() == 0 {
+            self.memory.reserve_exact((self.expected + self.expected / 8) * stride / size_of::<Chunk>());
+        }
         self.memory.reserve(chunks - self.memory.len());
         let bytes = (count - self.count) * stride;
         // SAFETY: a chunk may be uninitialised, and there is room for `count` records. Each copy reads only records

@@ -19,7 +19,7 @@ use super::fold::Signature;
 use super::groups::{Groups, are_alike};
 use super::key_rows::KeyRows;
 use super::selection::Percentile;
-use crate::operator::Setup;
+use crate::operator::{Footprint, Setup};
 use crate::rowset::{block, may_hold};
 
 /// What a table may hold even if it is lent nothing.
@@ -102,6 +102,9 @@ pub struct Table {
     ids: Vec<u32>,
     /// How many have been added since the last drain.
     rows: usize,
+    /// What it held for all the rows that it has been drained of, and their number.
+    drained_bytes: usize,
+    drained_rows: usize,
     memory: Account,
     reservation: Reservation,
     /// What it may hold even if it is lent nothing.
@@ -111,6 +114,8 @@ pub struct Table {
 }
 
 impl Table {
+    pub const UNKNOWN_FOOTPRINT: Footprint = Footprint::Summary { bytes: 0, rows: 0 };
+
     pub fn new(spec: &AggregateSpec, setup: &Setup) -> Result<Self> {
         let original_keys: Vec<_> = (0..spec.keys.len()).filter(|&key| !is_reversible(spec.keys[key])).collect();
         let original = |&key: &usize| Call {
@@ -134,6 +139,8 @@ impl Table {
             rules: setup.context.rules.clone(),
             ids: Vec::new(),
             rows: 0,
+            drained_bytes: 0,
+            drained_rows: 0,
             memory: setup.memory.clone(),
             reservation: setup.memory.reservation(),
             floor: MIN_TABLE_BYTES,
@@ -151,6 +158,10 @@ impl Table {
             Some(key_rows) => key_rows.count(),
             None => self.groups.count(),
         }
+    }
+
+    pub fn footprint(&self) -> Footprint {
+        Footprint::Summary { bytes: self.drained_bytes, rows: self.drained_rows }
     }
 
     /// How many have been added since the last drain.
@@ -248,7 +259,8 @@ impl Table {
     pub fn drain(&mut self) -> Result<VecDeque<Batch>> {
         let groups = self.groups();
         let has_many_small_groups = groups >= MIN_UNCODED_GROUPS && !self.has_large_groups();
-        self.rows = 0;
+        self.drained_bytes += self.held_bytes();
+        self.drained_rows += std::mem::take(&mut self.rows);
         let mut results = self.accumulators.finish(groups)?;
         self.given.fill(GroupsWithConstant::default());
         let originals = results.split_off(results.len() - self.original_keys.len());
@@ -265,6 +277,7 @@ impl Table {
         let leaves_keys_uncoded =
             has_distinct_strings && has_many_small_groups && self.rules.try_fire(Rule::UncodedGroupKeys);
         self.groups.expected = expected;
+        self.accumulators.expect(expected);
         self.key_rows = leaves_keys_uncoded.then(|| KeyRows::expecting(expected));
 
         let results = Batch::new(results, groups);

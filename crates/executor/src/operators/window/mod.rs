@@ -27,10 +27,11 @@ use plan::physical::{Node, Operator};
 use self::frame::{PeerTracker, Stretch};
 use self::function::{Call, Evaluation, Omitted};
 pub use self::pieces::piecewise_window;
-use crate::operator::{Breaker, InParts, Reader, Setup, Writer};
+use crate::operator::{Breaker, Footprint, InParts, Reader, Setup, Writer};
 use crate::operators::by_parts::by_parts;
 use crate::operators::sort::external::{MIN_MERGE_BYTES, Sorted, Sorter};
 use crate::rowset::block::no_rows;
+use crate::rowset::bucket_queue::{BucketQueue, Claim};
 use crate::rowset::buckets::{BucketRows, Buckets, Distributor};
 use crate::rowset::columns::ids;
 use crate::rowset::key::Order;
@@ -51,7 +52,7 @@ pub fn in_parts(node: &Node, setup: &Setup) -> Result<Box<dyn InParts>> {
 /// A window whose input goes straight into `buckets`, which divide it by some of the partition keys.
 pub fn of_buckets(node: &Node, setup: &Setup, buckets: Arc<Buckets>) -> Result<Arc<dyn Breaker>> {
     let window = prepare(node, spec_of(node)?, None, setup)?;
-    Ok(by_parts(buckets, move || {
+    Ok(by_parts(buckets, setup, move || {
         Ok(Box::new(WindowParts { sorter: window.sorter(), reader: WindowReader::new(window.clone()) }))
     }))
 }
@@ -186,6 +187,7 @@ impl Writer for WindowWriter {
 /// One worker's tapes, from the buckets that it takes.
 struct Tapes {
     window: Arc<Window>,
+    buckets: BucketQueue,
     bucket: Option<Bucket>,
     /// Sorted rows whose calls' arguments were too large to compute at once, with the next at the back.
     pending: Vec<Batch>,
@@ -198,7 +200,8 @@ enum Bucket {
 
 impl Tapes {
     fn new(window: Arc<Window>) -> Self {
-        Self { window, bucket: None, pending: Vec::new() }
+        let buckets = BucketQueue::new(Some(window.buckets.clone()), &window.setup);
+        Self { window, buckets, bucket: None, pending: Vec::new() }
     }
 
     /// Does a batch's worth of work, which may complete a tape. Returns `None` when there is none left to do.
@@ -206,10 +209,11 @@ impl Tapes {
         let window = &*self.window;
         let mut tape = None;
         self.bucket = match self.bucket.take() {
-            None => {
-                let Some(rows) = window.buckets.claim()? else { return Ok(None) };
-                Some(Bucket::Sorting(rows, window.sorter()))
-            }
+            None => match self.buckets.claim(Footprint::Rows)? {
+                Claim::Bucket(rows) => Some(Bucket::Sorting(rows, window.sorter())),
+                Claim::Working => None,
+                Claim::Finished => return Ok(None),
+            },
             Some(Bucket::Sorting(mut rows, mut sorter)) => match rows.next().transpose()? {
                 Some(batch) => sorter.push(&batch).map(|()| Some(Bucket::Sorting(rows, sorter)))?,
                 None => Some(window.split(sorter)?),
@@ -270,6 +274,10 @@ impl InParts for WindowParts {
         let window = &self.reader.tapes.window;
         self.reader.tapes.bucket = Some(window.split(std::mem::replace(&mut self.sorter, window.sorter()))?);
         Ok(())
+    }
+
+    fn footprint(&self) -> Footprint {
+        Footprint::Rows
     }
 }
 
