@@ -278,16 +278,17 @@ impl ResidentLimits {
         }
         if self.has_grown_much() {
             self.purge_all(turn);
-        } else if freed.bytes() >= WORTH_A_PURGE_BYTES || self.shed_above + over > self.wait_above {
+        } else {
+            let least = if self.shed_above + over > self.wait_above { 0 } else { WORTH_A_PURGE_BYTES };
             // Each page beyond these would only have to be faulted in again.
-            freed.purge(over + WORTH_A_PURGE_BYTES);
+            freed.purge(over + WORTH_A_PURGE_BYTES, least);
             self.heap_after_purge.store(heap::committed_bytes(), Relaxed);
         }
         over.saturating_sub(freed.bytes())
     }
 
     fn purge_all(&self, _turn: &MutexGuard<()>) {
-        Freed::now().purge(usize::MAX);
+        Freed::now().purge(usize::MAX, 0);
         self.heap_after_purge.store(heap::committed_bytes(), Relaxed);
     }
 

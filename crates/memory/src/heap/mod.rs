@@ -26,8 +26,8 @@ use self::pool::{PAGE_BYTES, Pages, Pool};
 pub(crate) const MIN_POOLED_BYTES: usize = (14 << 10) + 1;
 /// The pool has so many addresses for each byte of the cap, since its free pages lie between those in use.
 const ADDRESSES_PER_BYTE: usize = 2;
-/// More than a core's own cache holds would save only the pool's lock.
-const MAX_THREAD_CACHE_BYTES: usize = 1 << 20;
+/// An operator seldom frees more than this before it asks again.
+const MAX_THREAD_CACHE_BYTES: usize = 2 << 20;
 
 static COMMITTED: AtomicIsize = AtomicIsize::new(0);
 static POOL: OnceLock<Pool> = OnceLock::new();
@@ -73,13 +73,16 @@ impl Freed {
         self.in_jemalloc + self.in_pool
     }
 
-    /// Gives at least so many bytes of them back, or all. jemalloc can only give all of its own, so it is asked when they
-    /// are no fewer than the pool's, or when those are not enough.
-    pub fn purge(&self, bytes: usize) {
+    /// Gives at least so many bytes of them back, or all. A part of the heap that has under `least` is left alone.
+    pub fn purge(&self, bytes: usize, least: usize) {
         let mut rest = bytes;
-        if self.in_pool < bytes.max(self.in_jemalloc) {
+        // jemalloc can only give all of its own, by a call for each short run.
+        if self.in_jemalloc >= least && self.in_pool < bytes.max(self.in_jemalloc) {
             jemalloc::purge();
             rest = rest.saturating_sub(self.in_jemalloc);
+        }
+        if self.in_pool < least {
+            return;
         }
         count_purged(POOL.get().map_or(0, |pool| pool.purge(rest.div_ceil(PAGE_BYTES))) * PAGE_BYTES);
     }
@@ -124,7 +127,7 @@ pub(crate) fn allocate_pooled(layout: Layout) -> Option<(*mut u8, bool)> {
         let count = pool::pages_for(bytes);
         let (pages, cold) = thread_cache::take(count).map(|pages| (pages, 0)).or_else(|| pool.take(count))?;
         count_taken(&pages, cold);
-        Some((pool.block_in(&pages, bytes), cold == count))
+        Some((pool.block_in(&pages), cold == count))
     }
     if is_for_pool(layout) { allocate(layout.size()) } else { None }
 }

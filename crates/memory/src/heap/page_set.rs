@@ -1,7 +1,7 @@
 //! A set of pages in which the first run of a given length is found in logarithmic time.
 //!
 //! It is a bitmap under a binary tree, as in Go's page allocator. Each node knows the run at either end of its pages, and
-//! the longest within them.
+//! the longest within them. The tree catches up with the bitmap only when it is searched.
 
 use std::ops::Range;
 
@@ -41,6 +41,9 @@ pub(super) struct PageSet {
     words: Vec<u64>,
     /// Node 1 is the root, and the halves of node `n` are `2n` and `2n + 1`. The last nodes are the words'.
     tree: Vec<Summary>,
+    /// The words that have changed since then, each once.
+    stale: Vec<u32>,
+    is_stale: Vec<bool>,
     count: usize,
 }
 
@@ -59,7 +62,7 @@ impl PageSet {
     /// An empty set, for pages below `end`.
     pub fn new(end: usize) -> Self {
         let words = end.div_ceil(WORD_PAGES).next_power_of_two();
-        Self { words: vec![0; words], tree: vec![Summary::default(); 2 * words], count: 0 }
+        Self { words: vec![0; words], tree: vec![Summary::default(); 2 * words], stale: Vec::with_capacity(words), is_stale: vec![false; words], count: 0 }
     }
 
     pub fn count(&self) -> usize {
@@ -83,32 +86,41 @@ impl PageSet {
 
     /// Returns how many bits changed.
     fn set(&mut self, pages: &Range<usize>, bits: u64) -> usize {
-        let words = words_of(pages);
-        let leaves = self.words.len();
         let mut changed = 0;
-        for word in words.clone() {
+        for word in words_of(pages) {
             let flips = (self.words[word] ^ bits) & mask_of(pages, word);
             changed += flips.count_ones() as usize;
             self.words[word] ^= flips;
-            self.tree[leaves + word] = Summary::of(self.words[word]);
-        }
-        let mut nodes = leaves + words.start..leaves + words.end;
-        let mut half_pages = WORD_PAGES as u32;
-        let mut is_stale = true;
-        while is_stale && nodes.start > 1 {
-            nodes = nodes.start / 2..nodes.end.div_ceil(2);
-            is_stale = false;
-            for node in nodes.clone() {
-                let summary = Summary::of_halves(self.tree[2 * node], self.tree[2 * node + 1], half_pages);
-                is_stale |= std::mem::replace(&mut self.tree[node], summary) != summary;
+            if !self.is_stale[word] {
+                self.is_stale[word] = true;
+                self.stale.push(word as u32);
             }
-            half_pages *= 2;
         }
         changed
     }
 
+    fn update_tree(&mut self) {
+        while let Some(word) = self.stale.pop() {
+            let word = word as usize;
+            self.is_stale[word] = false;
+            let mut node = self.words.len() + word;
+            let mut summary = Summary::of(self.words[word]);
+            let mut pages = WORD_PAGES as u32;
+            while self.tree[node] != summary {
+                self.tree[node] = summary;
+                if node == 1 {
+                    break;
+                }
+                node /= 2;
+                summary = Summary::of_halves(self.tree[2 * node], self.tree[2 * node + 1], pages);
+                pages *= 2;
+            }
+        }
+    }
+
     /// The first so many consecutive pages, which must be one or more.
-    pub fn first_run(&self, pages: usize) -> Option<Range<usize>> {
+    pub fn first_run(&mut self, pages: usize) -> Option<Range<usize>> {
+        self.update_tree();
         if (self.tree[1].longest_run as usize) < pages {
             return None;
         }
@@ -134,10 +146,11 @@ impl PageSet {
     }
 
     /// The last run, or its last `max_pages` if it is longer.
-    pub fn last_run(&self, max_pages: usize) -> Option<Range<usize>> {
+    pub fn last_run(&mut self, max_pages: usize) -> Option<Range<usize>> {
         if self.count == 0 || max_pages == 0 {
             return None;
         }
+        self.update_tree();
         let mut node = 1;
         while node < self.words.len() {
             node = 2 * node + usize::from(self.tree[2 * node + 1].longest_run > 0);
@@ -183,6 +196,9 @@ mod tests {
                 pages[run].fill(is_inserted);
                 assert_eq!(set.count(), pages.iter().filter(|&&page| page).count());
 
+                if below(2) == 0 {
+                    continue;
+                }
                 let length = 1 + below(longest);
                 let first = pages.windows(length).position(|run| run.iter().all(|&page| page));
                 assert_eq!(set.first_run(length), first.map(|first| first..first + length));

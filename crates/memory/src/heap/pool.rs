@@ -19,6 +19,11 @@ pub(super) const PAGE_BYTES: usize = 4096;
 pub(super) const ALIGNMENT: usize = 128;
 /// Blocks start at so many places within a page, or the columns of a batch would all compete for the same sets of the cache.
 const OFFSETS: usize = 8;
+/// Up to this many pages, a block's length has only so many significant bits. A thread's cache then often has one that suits.
+const MAX_ROUNDED_PAGES: usize = 128;
+const LENGTH_BITS: u32 = 4;
+/// So many runs are purged by one call.
+const PURGED_RUNS: usize = 64;
 
 /// Pages, numbered from the start of the pool.
 pub(super) type Pages = Range<usize>;
@@ -40,9 +45,12 @@ unsafe impl Sync for Pool {}
 // SAFETY: as above.
 unsafe impl Send for Pool {}
 
-/// How many pages a block is first given.
+/// How many pages a block has.
+#[inline]
 pub(super) fn pages_for(bytes: usize) -> usize {
-    (bytes + OFFSETS * ALIGNMENT).div_ceil(PAGE_BYTES)
+    let pages = (bytes + OFFSETS * ALIGNMENT).div_ceil(PAGE_BYTES);
+    let dropped_bits = if pages > MAX_ROUNDED_PAGES { 0 } else { (pages.ilog2() + 1).saturating_sub(LENGTH_BITS) };
+    (((pages - 1) >> dropped_bits) + 1) << dropped_bits
 }
 
 impl State {
@@ -80,17 +88,16 @@ impl Pool {
         self.state.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    /// Where a block begins among the [`pages_for`] it. It has bytes in the first of them and in the last.
-    pub fn block_in(&self, pages: &Pages, bytes: usize) -> *mut u8 {
-        let last_offset = (pages.len() * PAGE_BYTES - bytes).min(PAGE_BYTES - 1) / ALIGNMENT;
-        self.start.wrapping_add(pages.start * PAGE_BYTES + (last_offset - pages.start % OFFSETS) * ALIGNMENT)
+    /// Where a block that has these pages begins, whatever its size.
+    pub fn block_in(&self, pages: &Pages) -> *mut u8 {
+        self.start.wrapping_add(pages.start * PAGE_BYTES + pages.start % OFFSETS * ALIGNMENT)
     }
 
-    /// The pages in which a block has bytes, if it begins in the pool.
+    /// The pages of a block of this size, if it begins in the pool.
     #[inline]
     pub fn pages_of(&self, block: *mut u8, bytes: usize) -> Option<Pages> {
-        let offset = block.addr().wrapping_sub(self.start.addr());
-        (offset / PAGE_BYTES < self.pages).then(|| offset / PAGE_BYTES..(offset + bytes).div_ceil(PAGE_BYTES))
+        let first = block.addr().wrapping_sub(self.start.addr()) / PAGE_BYTES;
+        (first < self.pages).then(|| first..first + pages_for(bytes))
     }
 
     /// Returns so many consecutive pages, and how many of them were cold.
@@ -119,24 +126,51 @@ impl Pool {
 
     /// Makes up to so many warm pages cold, and returns how many. Other threads can use the rest meanwhile.
     pub fn purge(&self, wanted: usize) -> usize {
-        let mut state = self.state();
         // Pages that others free meanwhile must not keep this thread here.
-        let wanted = wanted.min(state.warm.count());
+        let wanted = wanted.min(self.warm_pages());
         let mut purged = 0;
-        while let Some(pages) = state.warm.last_run(wanted - purged) {
-            state.take(&pages);
-            drop(state);
-            let start = self.start.wrapping_add(pages.start * PAGE_BYTES);
-            // SAFETY: the pages are in the pool, and this thread has taken them.
-            if unsafe { libc::madvise(start.cast(), pages.len() * PAGE_BYTES, libc::MADV_DONTNEED) } != 0 {
-                self.give_back(&pages);
-                break;
+        loop {
+            let mut runs = [const { 0..0 }; PURGED_RUNS];
+            let mut count = 0;
+            let mut taken = 0;
+            let mut state = self.state();
+            while count < PURGED_RUNS && let Some(pages) = state.warm.last_run(wanted - purged - taken) {
+                state.take(&pages);
+                taken += pages.len();
+                runs[count] = pages;
+                count += 1;
             }
-            purged += pages.len();
-            state = self.state();
-            state.free.insert(&pages);
+            drop(state);
+            let runs = &runs[..count];
+            if runs.is_empty() || !self.discard(runs) {
+                runs.iter().for_each(|pages| self.give_back(pages));
+                return purged;
+            }
+            purged += taken;
+            let mut state = self.state();
+            runs.iter().for_each(|pages| state.free.insert(pages));
         }
-        purged
+    }
+
+    /// Has the kernel drop pages that the caller has taken, and returns whether it did.
+    ///
+    /// Each call interrupts every core that runs this process, which costs more than dropping a short run does. From
+    /// Linux 6.15 one call takes many runs.
+    fn discard(&self, runs: &[Pages]) -> bool {
+        const THIS_THREAD: libc::c_int = -10_000;
+        let mut ranges = [libc::iovec { iov_base: null_mut(), iov_len: 0 }; PURGED_RUNS];
+        let ranges = &mut ranges[..runs.len()];
+        for (range, pages) in ranges.iter_mut().zip(runs) {
+            range.iov_base = self.start.wrapping_add(pages.start * PAGE_BYTES).cast();
+            range.iov_len = pages.len() * PAGE_BYTES;
+        }
+        let bytes: usize = ranges.iter().map(|range| range.iov_len).sum();
+        // SAFETY: the ranges are in the pool, and no block has them.
+        unsafe {
+            let advice = libc::MADV_DONTNEED;
+            let done = libc::syscall(libc::SYS_process_madvise, THIS_THREAD, ranges.as_ptr(), ranges.len(), advice, 0);
+            usize::try_from(done) == Ok(bytes) || ranges.iter().all(|range| libc::madvise(range.iov_base, range.iov_len, advice) == 0)
+        }
     }
 }
 
@@ -147,9 +181,10 @@ mod tests {
     #[test]
     fn a_block_is_aligned_and_gives_back_just_the_pages_that_it_took() {
         let pool = Pool::new(1 << 20).unwrap();
-        for (bytes, first) in (16_384..16_384 + 2 * PAGE_BYTES).zip((0..11).cycle()) {
+        for (bytes, first) in (14_000..600_000).step_by(61).zip((0..11).cycle()) {
             let pages = first..first + pages_for(bytes);
-            let block = pool.block_in(&pages, bytes);
+            let block = pool.block_in(&pages);
+            assert!(block.addr() % PAGE_BYTES + bytes <= pages.len() * PAGE_BYTES);
             assert_eq!((block.addr() % ALIGNMENT, pool.pages_of(block, bytes)), (0, Some(pages)));
         }
     }
@@ -159,8 +194,13 @@ mod tests {
         let pool = Pool::new(100 * PAGE_BYTES).unwrap();
         assert_eq!(pool.take(90), Some((0..90, 90)));
         assert_eq!(pool.take(11), None);
+        let block = pool.block_in(&(0..10));
+        // SAFETY: the pool's pages are mapped for ever, and this test alone uses them.
+        unsafe { block.write(7) };
         pool.give_back(&(0..10));
         assert_eq!(pool.purge(usize::MAX), 10);
+        // SAFETY: as above.
+        assert_eq!(unsafe { block.read_volatile() }, 0);
         pool.give_back(&(10..15));
         pool.give_back(&(50..60));
         assert_eq!(pool.purge(2), 2);

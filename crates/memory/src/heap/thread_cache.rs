@@ -7,9 +7,9 @@ use std::cell::RefCell;
 
 use super::pool::{Pages, Pool};
 
-const MAX_BLOCKS: usize = 32;
+const MAX_BLOCKS: usize = 64;
 /// No block is kept that would take over this part of the cache.
-const MIN_BLOCKS: usize = 4;
+const MIN_BLOCKS: usize = 3;
 
 struct ThreadCache {
     /// The first page and the length of each, the oldest first.

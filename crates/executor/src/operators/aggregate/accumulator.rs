@@ -83,6 +83,11 @@ impl Accumulators {
         self.records.stride() + self.each.iter().map(|each| each.bytes_per_group()).sum::<usize>()
     }
 
+    /// The room that has been made for records, which may be for more groups than there are yet.
+    pub fn record_bytes(&self) -> usize {
+        self.records.capacity_bytes()
+    }
+
     pub fn heap_bytes(&self) -> usize {
         self.each.iter().map(|each| each.heap_bytes()).sum()
     }

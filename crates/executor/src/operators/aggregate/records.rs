@@ -53,6 +53,10 @@ impl Records {
         self.end.next_multiple_of(self.alignment.max(1))
     }
 
+    pub fn capacity_bytes(&self) -> usize {
+        self.memory.capacity() * size_of::<Chunk>()
+    }
+
     /// Adds initial records until there are `count`.
     pub fn grow(&mut self, count: usize) {
         if count <= self.count {

@@ -315,7 +315,7 @@ impl Table {
     pub fn held_bytes(&self) -> usize {
         let states = self.accumulators.bytes_per_group() * self.groups() + self.accumulators.heap_bytes();
         let keys = self.key_rows.as_ref().map_or_else(|| self.groups.held_bytes(), KeyRows::held_bytes);
-        (keys + 2 * states).next_multiple_of(16 << 10)
+        (keys + (2 * states).max(self.accumulators.record_bytes())).next_multiple_of(16 << 10)
     }
 }
 
