@@ -62,7 +62,13 @@ impl PageSet {
     /// An empty set, for pages below `end`.
     pub fn new(end: usize) -> Self {
         let words = end.div_ceil(WORD_PAGES).next_power_of_two();
-        Self { words: vec![0; words], tree: vec![Summary::default(); 2 * words], stale: Vec::with_capacity(words), is_stale: vec![false; words], count: 0 }
+        Self {
+            words: vec![0; words],
+            tree: vec![Summary::default(); 2 * words],
+            stale: Vec::with_capacity(words),
+            is_stale: vec![false; words],
+            count: 0,
+        }
     }
 
     pub fn count(&self) -> usize {

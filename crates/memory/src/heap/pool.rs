@@ -134,7 +134,9 @@ impl Pool {
             let mut count = 0;
             let mut taken = 0;
             let mut state = self.state();
-            while count < PURGED_RUNS && let Some(pages) = state.warm.last_run(wanted - purged - taken) {
+            while count < PURGED_RUNS
+                && let Some(pages) = state.warm.last_run(wanted - purged - taken)
+            {
                 state.take(&pages);
                 taken += pages.len();
                 runs[count] = pages;
@@ -169,7 +171,8 @@ impl Pool {
         unsafe {
             let advice = libc::MADV_DONTNEED;
             let done = libc::syscall(libc::SYS_process_madvise, THIS_THREAD, ranges.as_ptr(), ranges.len(), advice, 0);
-            usize::try_from(done) == Ok(bytes) || ranges.iter().all(|range| libc::madvise(range.iov_base, range.iov_len, advice) == 0)
+            usize::try_from(done) == Ok(bytes)
+                || ranges.iter().all(|range| libc::madvise(range.iov_base, range.iov_len, advice) == 0)
         }
     }
 }
