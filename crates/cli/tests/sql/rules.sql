@@ -844,6 +844,11 @@ SET ledgerline.force_spill = on;
 SELECT sum(n) FROM (SELECT id::bigint * row_number() OVER (PARTITION BY id / 5 ORDER BY g, id) AS n FROM long) ranked;
 -- does not fire: cache_sized_buckets
 SELECT sum(n) FROM (SELECT rank() OVER (PARTITION BY g ORDER BY id) AS n FROM long WHERE id < 50000) ranked;
+-- fires: partition_wise_probe
+SELECT count(b.id), sum(a.n * b.g) FROM (SELECT id + 1 AS k, rank() OVER (PARTITION BY id + 1 ORDER BY g) AS n FROM long) a
+LEFT JOIN (SELECT * FROM long WHERE id < 200000) b ON a.k = b.id + 7;
+-- does not fire: partition_wise_probe
+SELECT count(b.id), sum(a.g * b.g) FROM long a LEFT JOIN (SELECT * FROM long WHERE id < 200000) b ON a.id + 1 = b.id + 7;
 -- fires: uncoded_group_keys
 SELECT count(*), min(name) FROM (SELECT DISTINCT 'name ' || id / 2 AS name, g FROM long) names;
 -- does not fire: uncoded_group_keys

@@ -28,6 +28,7 @@ use model::{Batch, Layout, Result};
 use plan::lookup::{self, Sides, Strictness};
 
 use super::keys::NONE;
+use super::narrow_limits::NarrowLimits;
 use super::scale::Scale;
 use super::search::partition_points;
 use crate::operators::rowwise::usual_batches;
@@ -36,6 +37,8 @@ use crate::rowset::{CACHED_ROWS, oversize, prefetch};
 
 /// A group of up to this many members is not searched: all are tested.
 const FEW: usize = 8;
+/// The limits of so few members are in the first cache as they are.
+const CACHED_MEMBERS: usize = 1024;
 /// If most spans have more members than this, all are [searched together](super::search).
 const LONG_SPAN: usize = 256;
 /// Wide values are not ranked if no group has more members than this.
@@ -90,6 +93,10 @@ pub struct Bounds {
     floors: Vec<i64>,
     /// Beside each member, the highest ceiling of its group's layer up to it.
     highest: Vec<i64>,
+    /// The same two for [`Self::look_up`], if the table is large and the intervals of no group overlap.
+    narrow: Option<NarrowLimits>,
+    /// Whether the table's rows have been put in the order of its members.
+    pub are_members_in_place: bool,
     /// The least by which a floor is above the ceilings before it in its layer.
     min_gap: i64,
     /// Beside each member, unless all are in the first.
@@ -157,7 +164,7 @@ impl Band {
     /// About what it takes to measure a payload of this size, and to arrange its rows in so many ways.
     pub fn bytes_for(&self, rows: usize, payload_bytes: usize, arrangements: usize) -> usize {
         let ranked = self.limits.iter().flatten().filter(|limit| limit.is_ranked).count();
-        (24 + 17 * arrangements) * rows + ranked * (payload_bytes + 48 * rows)
+        (24 + 25 * arrangements) * rows + ranked * (payload_bytes + 48 * rows)
     }
 
     /// `None` if an expression fails, perhaps on a row that the residual would never have been asked about.
@@ -217,7 +224,7 @@ impl Band {
 }
 
 /// Such a number may stand for a NULL, or for no limit.
-fn is_extreme(number: i64) -> bool {
+pub fn is_extreme(number: i64) -> bool {
     (number == i64::MIN) | (number == i64::MAX)
 }
 
@@ -313,6 +320,8 @@ impl Measures {
         let mut bounds = Bounds {
             floors: Vec::with_capacity(members.len()),
             highest: Vec::with_capacity(members.len()),
+            narrow: None,
+            are_members_in_place: false,
             min_gap: i64::MAX,
             layers: Vec::new(),
             used_layers: 1,
@@ -345,6 +354,9 @@ impl Measures {
                 layers.iter().for_each(|layer| bounds.used_layers |= 1 << layer);
             }
         }
+        if members.len() > CACHED_MEMBERS && bounds.min_gap > 0 && bounds.layers.is_empty() {
+            bounds.narrow = NarrowLimits::of([&bounds.floors, &bounds.highest]);
+        }
         bounds
     }
 }
@@ -368,7 +380,7 @@ fn into_layers(group: &mut [u32], ceilings: &[i64]) -> Vec<u8> {
 
 impl Bounds {
     pub fn bytes(&self) -> usize {
-        2 * size_of_val(self.floors.as_slice()) + self.layers.len()
+        2 * size_of_val(self.floors.as_slice()) + self.layers.len() + self.narrow.as_ref().map_or(0, NarrowLimits::bytes)
     }
 
     pub fn layers(&self) -> impl Iterator<Item = u8> + use<> {
@@ -398,11 +410,12 @@ impl Bounds {
             return;
         }
         for spans in spans.chunks_mut(CACHED_ROWS) {
-            spans.iter().for_each(|(_, span)| self.prefetch(span.start));
+            spans.iter().for_each(|(_, span)| prefetch_few([&self.floors, &self.highest], span.start));
             for (row, span) in spans {
                 let passed = passes[*row as usize];
                 let first = count_leading(&self.highest, span, |highest| highest < passed);
-                let end = self.count_reached(span, reaches[*row as usize]);
+                let reached = reaches[*row as usize];
+                let end = count_leading(&self.floors, span, |floor| floor <= reached);
                 *span = span.start + first..span.start + end.max(first);
             }
         }
@@ -415,51 +428,62 @@ impl Bounds {
     }
 
     /// Replaces each probe row's group by its one candidate, or [`NONE`]. They must be [disjoint](Self::are_disjoint_for).
-    pub fn look_up(
-        &self,
-        Positions([reaches, passes]): &Positions,
-        starts: &[u32],
-        members: &[u32],
-        groups: &mut [u32],
-    ) {
-        let mut spans = Vec::with_capacity(CACHED_ROWS);
-        for (groups, first) in groups.chunks_mut(CACHED_ROWS).zip((0..).step_by(CACHED_ROWS)) {
-            spans.clear();
-            spans.extend(groups.iter().map(|&group| match starts.get(group as usize..group as usize + 2) {
-                Some(ends) => ends[0] as usize..ends[1] as usize,
-                None => 0..0,
-            }));
-            spans.iter().for_each(|span| self.prefetch(span.start));
-            for ((place, span), &reached) in groups.iter_mut().zip(&spans).zip(&reaches[first..]) {
-                let count = self.count_reached(span, reached);
-                *place = select_unpredictable(count > 0, ((span.start + count) as u32).wrapping_sub(1), NONE);
+    pub fn look_up(&self, positions: &Positions, starts: &[u32], members: &[u32], groups: &mut [u32]) {
+        match &self.narrow {
+            Some(NarrowLimits::Short(narrowing, [floors, highest])) => {
+                find_places([floors, highest], |number| narrowing.code(number) as u16, positions, starts, groups);
             }
-            for (place, &passed) in groups.iter_mut().zip(&passes[first..]) {
-                let highest = *self.highest.get(*place as usize).unwrap_or(&i64::MIN);
-                *place = select_unpredictable(highest >= passed, *place, NONE);
+            Some(NarrowLimits::Medium(narrowing, [floors, highest])) => {
+                find_places([floors, highest], |number| narrowing.code(number), positions, starts, groups);
             }
+            None => find_places([&self.floors, &self.highest], |number| number, positions, starts, groups),
         }
-        groups.iter_mut().for_each(|place| *place = *members.get(*place as usize).unwrap_or(&NONE));
-    }
-
-    #[inline(always)]
-    fn count_reached(&self, span: &Range<usize>, reached: i64) -> usize {
-        count_leading(&self.floors, span, |floor| floor <= reached)
-    }
-
-    #[inline(always)]
-    fn prefetch(&self, start: usize) {
-        for place in [start, start + FEW - 1] {
-            prefetch(&self.floors, place);
-            prefetch(&self.highest, place);
+        if !self.are_members_in_place {
+            groups.iter_mut().for_each(|place| *place = *members.get(*place as usize).unwrap_or(&NONE));
         }
+    }
+}
+
+/// Replaces each probe row's group by the place of its one candidate among the members, or [`NONE`].
+fn find_places<T: Copy + Ord + Default>(
+    limits @ [floors, highest]: [&[T]; 2],
+    code: impl Fn(i64) -> T,
+    Positions([reaches, passes]): &Positions,
+    starts: &[u32],
+    groups: &mut [u32],
+) {
+    let mut spans = Vec::with_capacity(CACHED_ROWS);
+    for (groups, first) in groups.chunks_mut(CACHED_ROWS).zip((0..).step_by(CACHED_ROWS)) {
+        spans.clear();
+        spans.extend(groups.iter().map(|&group| match starts.get(group as usize..group as usize + 2) {
+            Some(ends) => ends[0] as usize..ends[1] as usize,
+            None => 0..0,
+        }));
+        spans.iter().for_each(|span| prefetch_few(limits, span.start));
+        for ((place, span), &reached) in groups.iter_mut().zip(&spans).zip(&reaches[first..]) {
+            let reached = code(reached);
+            let count = count_leading(floors, span, |floor| floor <= reached);
+            *place = select_unpredictable(count > 0, ((span.start + count) as u32).wrapping_sub(1), NONE);
+        }
+        for (place, &passed) in groups.iter_mut().zip(&passes[first..]) {
+            let highest = *highest.get(*place as usize).unwrap_or(&T::default());
+            *place = select_unpredictable(highest >= code(passed), *place, NONE);
+        }
+    }
+}
+
+#[inline(always)]
+fn prefetch_few<T>(limits: [&[T]; 2], start: usize) {
+    for limits in limits {
+        prefetch(limits, start);
+        prefetch(limits, start + FEW - 1);
     }
 }
 
 /// How many of a span of the numbers satisfy `is_before`, given that those come first. Testing a fixed few takes no
 /// branch, and so beats searching them.
 #[inline(always)]
-fn count_leading(numbers: &[i64], span: &Range<usize>, is_before: impl Fn(i64) -> bool) -> usize {
+fn count_leading<T: Copy>(numbers: &[T], span: &Range<usize>, is_before: impl Fn(T) -> bool) -> usize {
     match numbers[span.start..].first_chunk::<FEW>() {
         Some(few) if span.len() <= FEW => {
             let tests = (0..FEW).fold(0u32, |tests, at| tests | u32::from(is_before(few[at])) << at);

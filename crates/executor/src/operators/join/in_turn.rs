@@ -38,7 +38,7 @@ impl<'a> InTurn<'a> {
     pub fn new(spec: &'a JoinSpec, partitions: &'a PartitionedJoin, memory: &'a Account) -> Option<Self> {
         let is_possible = !spec.tracks_build_rows()
             && !spec.probe.placement.is_empty()
-            && spec.rules.is_enabled(Rule::PartitionedMotion);
+            && spec.rules.is_enabled(Rule::PartitionWiseProbe);
         is_possible.then_some(Self { spec, partitions, memory, current: None })
     }
 
@@ -86,6 +86,7 @@ impl<'a> InTurn<'a> {
             }
             output.still_working().await;
         }
+        self.spec.rules.record(Rule::PartitionWiseProbe);
         rows.into_table(self.spec, held).map(Some)
     }
 }

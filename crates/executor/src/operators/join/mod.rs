@@ -24,6 +24,7 @@ mod index;
 mod key_set;
 mod keys;
 mod lines;
+mod narrow_limits;
 mod one_sided;
 mod packed;
 mod pages;

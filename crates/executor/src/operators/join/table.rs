@@ -189,7 +189,7 @@ impl BuildRows {
         if let (Some(condition), Members::Many { starts, rows: members }) = (&spec.build_condition, &mut members) {
             condition.thin_groups(&Batch::new(payload.clone(), rows), starts, members);
         }
-        let mut bounds = None;
+        let mut bounds: Option<Bounds> = None;
         let mut arms: Option<ArmIndexes> = None;
         let mut residual_bytes = 0;
         if let Members::Many { starts, rows: members } = &mut members {
@@ -228,6 +228,7 @@ impl BuildRows {
             && let Some(order) = members.order_for_reading(&mut index, rows)
         {
             spec.rules.record(Rule::BuildSideReordering);
+            bounds.iter_mut().for_each(|bounds| bounds.are_members_in_place = true);
             columns = columns.into_iter().map(|column| column.reordered(&order)).collect::<Result<_>>()?;
         }
         let matched: Vec<_> = (0..if spec.tracks_build_rows() { rows } else { 0 }).map(|_| false.into()).collect();
