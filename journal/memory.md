@@ -113,7 +113,7 @@ Queries were well within their loans. In the first and last rows, 60 to 90 MiB a
 3. **Threads' caches,** which no purge reaches and no account covers: 30 to 45 MiB with 21 threads. That is 2 MiB for each, so one
    segment on a machine of 64 cores would have passed the cap by these alone.
 
-The remedies are in `heap.rs` and `guard.rs`.
+The remedies are in `heap/` and `guard.rs`. Large blocks have since left jemalloc for [a pool](reusing-pages.md), which is purged only as far as needed.
 
 - jemalloc's hooks count each page as it is handed out, touched or not. The guard looks after every 256 KiB of such growth, before the block is used.
   Reading jemalloc's own statistics instead takes locks on every size class, so we do that only once the threshold is passed (reasoned, not measured).

@@ -341,6 +341,8 @@ pub enum Rule {
     StringPrefixSort,
     /// Brings the rows of a window's partitions together by hashing their keys, instead of by sorting them.
     HashedWindowPartitions,
+    /// Has all of a segment's workers sort a window's partition that is far larger than the others.
+    SharedPartitionSort,
     /// Stores an UPDATE of many rows of a file as new versions of only the changed columns, beside the old file.
     ColumnPatches,
     /// Has other threads encode and write the blocks of a large INSERT or COPY, while its worker makes the next rows.

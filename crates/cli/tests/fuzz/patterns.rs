@@ -277,6 +277,7 @@ impl Scope<'_> {
                 )
             }
             51..=55 => scope.modelled(&outer, &other, &few),
+            _ if self.repeats == 1.0 && dice.chance(50) => self.many_partitions(),
             _ if dice.chance(50) => {
                 let copy = format!("{} ON {other_id} = {id} AND {} % 3 > 0", other.sql, other.columns[1].sql);
                 format!("{id}, {few_id} FROM {from} LEFT JOIN {copy} {join} {} ON {few_id} = {other_id}", few.sql)
@@ -460,6 +461,20 @@ impl Scope<'_> {
             ]),
         };
         format!("{b}, count({inner_id}) FROM {from} {} {inner} ON {on} GROUP BY 1", dice.pick(&["JOIN", "LEFT JOIN"]))
+    }
+
+    /// A window over enough rows to fill its buckets, one of them with a hot key, and a join on the same key.
+    fn many_partitions(&self) -> String {
+        let dice = self.dice;
+        let rows = 120_000 + dice.below(1000);
+        let key = format!("greatest(n / {}, {})", 2 + dice.below(4), dice.below(4000));
+        let keyed = format!("SELECT n, {key} AS k FROM generate_series(1, {rows}) s (n)");
+        let place = format!("row_number() OVER (PARTITION BY k ORDER BY n % 7{}, n)", self.direction());
+        format!(
+            "k % 2, (sum(place * (n % 5) + coalesce(m, 0) % 3) % 1000003)::int FROM (SELECT n, k, {place} AS place FROM ({keyed}) keyed) \
+             ranked {} generate_series(1, {rows}, 3) t (m) ON m = k GROUP BY 1",
+            dice.pick(&["JOIN", "LEFT JOIN"])
+        )
     }
 
     fn small_table(&self, max_rows: f64) -> Relation {

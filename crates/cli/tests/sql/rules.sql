@@ -849,6 +849,10 @@ SELECT count(b.id), sum(a.n * b.g) FROM (SELECT id + 1 AS k, rank() OVER (PARTIT
 LEFT JOIN (SELECT * FROM long WHERE id < 200000) b ON a.k = b.id + 7;
 -- does not fire: partition_wise_probe
 SELECT count(b.id), sum(a.g * b.g) FROM long a LEFT JOIN (SELECT * FROM long WHERE id < 200000) b ON a.id + 1 = b.id + 7;
+-- fires: shared_partition_sort
+SELECT sum(n % 7 * id) FROM (SELECT id, row_number() OVER (PARTITION BY least(id % 4000, 2000) ORDER BY g, id % 9, id) AS n FROM long) ranked;
+-- does not fire: shared_partition_sort
+SELECT sum(n) FROM (SELECT rank() OVER (PARTITION BY id / 2 ORDER BY g) AS n FROM long WHERE id < 5000) ranked;
 -- fires: uncoded_group_keys
 SELECT count(*), min(name) FROM (SELECT DISTINCT 'name ' || id / 2 AS name, g FROM long) names;
 -- does not fire: uncoded_group_keys

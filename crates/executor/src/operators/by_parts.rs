@@ -50,7 +50,7 @@ impl Reader for PartReader {
                 return Ok(Some(results));
             }
             match self.buckets.claim(self.operator.footprint())? {
-                Claim::Bucket(rows) => self.part = Some(rows),
+                Claim::Bucket(rows) | Claim::Hot(rows) => self.part = Some(rows),
                 Claim::Working => {}
                 Claim::Finished => return Ok(None),
             }

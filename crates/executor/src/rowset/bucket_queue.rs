@@ -21,8 +21,6 @@ const MAX_UNDIVIDED_BYTES: u64 = 3 << 20;
 const FORCED_UNDIVIDED_BYTES: u64 = 16 << 10;
 /// The parts are so many times smaller than that.
 const PARTS_PER_UNDIVIDED: u64 = 4;
-/// With more than so many times the rows of the median, a bucket is taken to have a hot key.
-const MAX_SKEW: u64 = 3;
 /// Each part of a bucket with fewer rows would have only a few.
 const MIN_DIVIDED_ROWS: u64 = 256;
 /// There can be 262,144 buckets at this level, and they are not divided again.
@@ -30,8 +28,19 @@ const LAST_LEVEL: u32 = 2;
 /// What a sort or a set needs for a row, besides the row.
 const SCRATCH_BYTES: u64 = 32;
 
+impl Footprint {
+    fn bytes(self, bucket: &PartitionRows) -> u64 {
+        match self {
+            Self::Rows => bucket.flat_bytes() + SCRATCH_BYTES * bucket.rows(),
+            Self::Summary { bytes, rows } => bucket.rows().saturating_mul(bytes as u64) / rows.max(1) as u64,
+        }
+    }
+}
+
 pub enum Claim {
     Bucket(BucketRows),
+    /// One that is too large for the cache, and that no division would part.
+    Hot(BucketRows),
     /// A bucket is being divided; call again.
     Working,
     Finished,
@@ -61,6 +70,11 @@ impl BucketQueue {
         self.levels.last().expect("a bucket has been claimed").level()
     }
 
+    /// Whether it holds buckets of its own making, whose memory is freed only when all have been read.
+    pub fn has_own(&self) -> bool {
+        self.levels.last().is_some_and(|buckets| buckets.level() > 0)
+    }
+
     /// Adds buckets into which the reader itself has divided its last. They are claimed next.
     pub fn push(&mut self, buckets: Arc<Buckets>) {
         self.levels.push(buckets);
@@ -80,7 +94,8 @@ impl BucketQueue {
             };
             let count = self.parts_for(&bucket, buckets, footprint);
             let Some(count) = count.filter(|_| self.rules.try_fire(Rule::CacheSizedBuckets)) else {
-                return Ok(Claim::Bucket(bucket.batches()));
+                let is_hot = buckets.is_hot(&bucket) && footprint.bytes(&bucket) > self.max_undivided_bytes;
+                return Ok(if is_hot { Claim::Hot(bucket.batches()) } else { Claim::Bucket(bucket.batches()) });
             };
             let parts = buckets.next_level(count);
             self.dividing = Some((bucket.batches(), Box::new(parts.distributor())));
@@ -92,12 +107,11 @@ impl BucketQueue {
 
     /// Into how many parts to divide one of `buckets`, if at all.
     fn parts_for(&self, bucket: &PartitionRows, buckets: &Buckets, footprint: Footprint) -> Option<usize> {
-        let bytes = match footprint {
-            Footprint::Rows => bucket.flat_bytes() + SCRATCH_BYTES * bucket.rows(),
-            Footprint::Summary { bytes, rows } => bucket.rows().saturating_mul(bytes as u64) / rows.max(1) as u64,
-        };
+        let bytes = footprint.bytes(bucket);
         let pays = bytes > self.max_undivided_bytes
-            && (MIN_DIVIDED_ROWS..=MAX_SKEW * buckets.median_rows()).contains(&bucket.rows())
+            && bucket.rows() >= MIN_DIVIDED_ROWS
+            && buckets.is_divided()
+            && !buckets.is_hot(bucket)
             && buckets.level() < LAST_LEVEL;
         pays.then(|| (bytes / (self.max_undivided_bytes / PARTS_PER_UNDIVIDED)).min(PARTITIONS as u64) as usize)
     }

@@ -25,6 +25,8 @@ use crate::operator::Writer;
 /// to `MAX_GATHERED`.
 pub const MIN_GATHERED: usize = 256 << 10;
 const MAX_GATHERED: usize = 1 << 20;
+/// With more than so many times the rows of the median, a bucket is taken to have a hot key.
+const MAX_SKEW: u64 = 3;
 /// It is far from the seeds of joins and of grouping tables, which may be given the rows of one bucket.
 const SEED: u64 = 1 << 32;
 
@@ -81,9 +83,14 @@ impl Buckets {
         self.level
     }
 
-    /// The rows of the median bucket, once one has been claimed. It is 0 if the input stayed whole.
-    pub fn median_rows(&self) -> u64 {
-        self.median_rows.get().copied().unwrap_or(0)
+    /// Whether the buckets that have been claimed are not the whole input.
+    pub fn is_divided(&self) -> bool {
+        self.median_rows.get().is_some()
+    }
+
+    /// Whether a bucket that was claimed owes its size to a few keys, which no division would part.
+    pub fn is_hot(&self, bucket: &PartitionRows) -> bool {
+        self.median_rows.get().is_some_and(|median| bucket.rows() > MAX_SKEW * median)
     }
 
     pub fn distributor(self: &Arc<Self>) -> Distributor {
@@ -97,7 +104,8 @@ impl Buckets {
         }
     }
 
-    /// Takes a bucket that nobody has taken. Every [`Distributor`] must have finished.
+    /// Takes a bucket that nobody has taken: a hot one first, lest its reader finish long after the others.
+    /// Every [`Distributor`] must have finished.
     pub fn claim(self: &Arc<Self>) -> Result<Option<PartitionRows>> {
         let _alone = self.claiming.lock();
         if let Some(only) = self.undivided.first_waiting() {
@@ -109,8 +117,9 @@ impl Buckets {
             rows.batches().try_for_each(|batch| distributor.push(&batch?))?;
             distributor.distribute()?;
         }
-        self.median_rows.get_or_init(|| self.store.median_rows());
-        self.store.first_waiting().map(|bucket| self.store.take(bucket)).transpose()
+        let median = self.median_rows.get_or_init(|| self.store.median_rows());
+        let next = self.store.largest_above(MAX_SKEW * median).or_else(|| self.store.first_waiting());
+        next.map(|bucket| self.store.take(bucket)).transpose()
     }
 
     fn destinations(&self, batch: &Batch) -> Result<Vec<u16>> {

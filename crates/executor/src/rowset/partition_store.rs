@@ -248,6 +248,13 @@ impl PartitionStore {
         *rows.select_nth_unstable(self.partitions() / 2).1
     }
 
+    /// The largest partition that has not been taken, if it has more than so many rows.
+    pub fn largest_above(&self, rows: u64) -> Option<usize> {
+        let state = self.state.lock();
+        let rows_of = |partition: &usize| state.partitions[*partition].rows;
+        state.waiting().max_by_key(rows_of).filter(|largest| rows_of(largest) > rows)
+    }
+
     /// The first partition that has rows and has not been taken.
     pub fn first_waiting(&self) -> Option<usize> {
         self.state.lock().waiting().next()

@@ -161,7 +161,7 @@ impl Reader for BucketReader {
             self.bucket = match self.bucket.take() {
                 Some(bucket) => self.advance(bucket)?,
                 None => match self.buckets.claim(Footprint::Rows)? {
-                    Claim::Bucket(rows) => Some(self.start(rows)?),
+                    Claim::Bucket(rows) | Claim::Hot(rows) => Some(self.start(rows)?),
                     Claim::Working => None,
                     Claim::Finished => {
                         self.drained = None;

@@ -143,7 +143,7 @@ impl HashedReader {
     /// Takes a step towards the next bucket, and returns whether there may be one.
     fn claim(&mut self) -> Result<bool> {
         match self.buckets.claim(self.drained.as_ref().map_or(Table::UNKNOWN_FOOTPRINT, Table::footprint))? {
-            Claim::Bucket(rows) => {
+            Claim::Bucket(rows) | Claim::Hot(rows) => {
                 let new = || Table::new(&self.hashed.aggregation.spec.combining(), &self.hashed.setup);
                 let table = self.drained.take().map_or_else(new, Ok)?;
                 self.combining = Some((rows, Combining { level: self.buckets.level(), table, overflow: None }));

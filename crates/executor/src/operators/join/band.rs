@@ -380,7 +380,9 @@ fn into_layers(group: &mut [u32], ceilings: &[i64]) -> Vec<u8> {
 
 impl Bounds {
     pub fn bytes(&self) -> usize {
-        2 * size_of_val(self.floors.as_slice()) + self.layers.len() + self.narrow.as_ref().map_or(0, NarrowLimits::bytes)
+        2 * size_of_val(self.floors.as_slice())
+            + self.layers.len()
+            + self.narrow.as_ref().map_or(0, NarrowLimits::bytes)
     }
 
     pub fn layers(&self) -> impl Iterator<Item = u8> + use<> {

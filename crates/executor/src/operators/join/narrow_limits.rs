@@ -70,7 +70,9 @@ mod tests {
             for least in [i64::MIN + 1, -7, i64::MAX - 1 - span] {
                 let limits = [i64::MIN, least, least + span, i64::MAX];
                 let (narrowing, codes, mask) = match NarrowLimits::of([&limits, &limits]) {
-                    Some(NarrowLimits::Short(it, [codes, _])) if width == 1 => (it, codes.into_iter().map(u32::from).collect(), 0xffff),
+                    Some(NarrowLimits::Short(it, [codes, _])) if width == 1 => {
+                        (it, codes.into_iter().map(u32::from).collect(), 0xffff)
+                    }
                     Some(NarrowLimits::Medium(it, [codes, _])) if width == 2 => (it, codes, u32::MAX),
                     None if width == 0 => continue,
                     _ => panic!("a span of {span} has the wrong width"),

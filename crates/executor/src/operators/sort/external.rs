@@ -116,6 +116,7 @@ impl Sorter {
         };
         let Self { order, limit, memory, rules, sharers, reservation, writer, mut runs, .. } = self;
         runs.extend(writer.finish());
+        runs.sort_by_key(|run| run.extent.sequence);
         let wanted = limit.unwrap_or(usize::MAX);
         Ok(Sorted {
             order,
@@ -167,9 +168,24 @@ impl Sorter {
         self.gathered.push(batch);
     }
 
+    /// Says where the rows that it gathers next are in an input that other sorters share.
+    pub(super) fn set_sequence(&mut self, sequence: u64) {
+        self.writer.sequence = sequence;
+    }
+
+    /// What its next run takes so far, with the scratch space for sorting it.
+    pub(super) fn gathered_bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// Whether that run may be so much longer, if the memory is lent.
+    pub(super) fn has_room_for(&self, more: usize) -> bool {
+        let bytes = self.bytes + more;
+        bytes <= MIN_RUN_BYTES || bytes <= MAX_RUN_BYTES.min(self.memory.share() / self.sharers)
+    }
+
     fn may_hold_gathered(&mut self) -> Result<bool> {
-        let fits = self.bytes <= MIN_RUN_BYTES || self.bytes <= MAX_RUN_BYTES.min(self.memory.share() / self.sharers);
-        Ok(fits && may_hold(&mut self.reservation, self.bytes, MIN_RUN_BYTES)?)
+        Ok(self.has_room_for(0) && may_hold(&mut self.reservation, self.bytes, MIN_RUN_BYTES)?)
     }
 
     fn sort_gathered(&mut self, grouping_keys: usize) -> Result<Option<MemoryRun>> {
@@ -194,7 +210,7 @@ impl Sorter {
         Ok(())
     }
 
-    fn write_run(&mut self) -> Result<()> {
+    pub(super) fn write_run(&mut self) -> Result<()> {
         if let Some(run) = self.sort_gathered(0)? {
             self.writer.write_run(run, &self.memory)?;
         }
@@ -202,7 +218,7 @@ impl Sorter {
     }
 }
 
-fn first_columns(batch: Batch, count: usize) -> Batch {
+pub(super) fn first_columns(batch: Batch, count: usize) -> Batch {
     let rows = batch.rows();
     let mut columns = batch.into_columns();
     columns.truncate(count);
@@ -240,6 +256,8 @@ struct Run {
 
 #[derive(Clone, Copy, Default)]
 struct Extent {
+    /// Of rows with equal keys, those of a run with a lower number come first, and then those of an earlier run.
+    sequence: u64,
     position: u64,
     blocks: usize,
     largest_block: usize,
@@ -250,6 +268,8 @@ struct Extent {
 struct RunWriter {
     file: Option<SpillWriter>,
     extents: Vec<Extent>,
+    /// For the next runs.
+    sequence: u64,
 }
 
 impl RunWriter {
@@ -258,8 +278,8 @@ impl RunWriter {
     }
 
     fn start_run(&mut self) {
-        self.extents
-            .push(Extent { position: self.file.as_ref().map_or(0, SpillWriter::position), ..Extent::default() });
+        let position = self.file.as_ref().map_or(0, SpillWriter::position);
+        self.extents.push(Extent { sequence: self.sequence, position, ..Extent::default() });
     }
 
     fn write(&mut self, block: &Batch, memory: &Account) -> Result<()> {
@@ -382,8 +402,9 @@ impl Sorted {
             self.longer.get_or_insert_default().start_run();
         }
         let block_bytes = if self.longer.is_some() { BLOCK_BYTES / 2 } else { BLOCK_BYTES };
-        self.source =
-            SortedRows::Merging(Merge::new(self.order.clone(), readers.len(), block_bytes, &self.rules), readers);
+        let columns = if self.longer.is_some() { usize::MAX } else { self.columns };
+        let merge = Merge::new(self.order.clone(), readers.len(), block_bytes, &self.rules).outputting(columns);
+        self.source = SortedRows::Merging(merge, readers);
         Ok(Some(no_rows()))
     }
 }

@@ -12,6 +12,7 @@ use expr::{Column, Context, SortKey};
 use model::batch::{BATCH_BYTES, BATCH_ROWS};
 use model::{Batch, Result, Rules};
 
+use super::external::first_columns;
 use super::permutation::sorted_positions;
 use crate::rowset::block;
 use crate::rowset::key::{Key, Order, compare_rows};
@@ -30,6 +31,8 @@ pub struct Merge {
     inputs: Vec<Input>,
     output: VecDeque<Batch>,
     output_bytes: usize,
+    /// How many of the first columns are output.
+    columns: usize,
     rules: Rules,
 }
 
@@ -60,8 +63,14 @@ impl Merge {
             inputs: (0..inputs).map(|_| Input::Hungry).collect(),
             output: VecDeque::new(),
             output_bytes,
+            columns: usize::MAX,
             rules: rules.clone(),
         }
+    }
+
+    /// Leaves out all but the first so many columns, so that long keys are not copied into order.
+    pub fn outputting(self, columns: usize) -> Self {
+        Self { columns, ..self }
     }
 
     pub fn feed(&mut self, input: usize, batch: Option<Batch>) -> Result<()> {
@@ -107,11 +116,12 @@ impl Merge {
         }
         let merged = match slices.len() {
             0 => return Ok(()),
-            1 => slices.remove(0),
+            1 => first_columns(slices.remove(0), self.columns),
             _ => {
                 let rows = block::concat(slices)?;
-                sorted_positions(&rows, &self.order, &self.rules)?
-                    .map_or(Ok(rows.clone()), |positions| rows.take(&positions))?
+                let positions = sorted_positions(&rows, &self.order, &self.rules)?;
+                let rows = first_columns(rows, self.columns);
+                positions.map_or(Ok(rows.clone()), |positions| rows.take(&positions))?
             }
         };
         self.output.extend(block::pieces(&merged, self.output_bytes));

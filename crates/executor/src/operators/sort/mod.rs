@@ -7,6 +7,7 @@ pub(crate) mod external;
 mod merge;
 mod permutation;
 mod radix;
+mod shared;
 mod strings;
 #[cfg(test)]
 mod tests;
@@ -21,6 +22,7 @@ use self::external::{MIN_MERGE_BYTES, MIN_RUN_BYTES};
 pub use self::external::{Sorted, Sorter};
 pub use self::merge::{MergeStep, Merger};
 pub(crate) use self::permutation::sorted_positions;
+pub use self::shared::SharedSort;
 use crate::operator::{Breaker, Reader, Setup, Writer};
 use crate::rowset::key::Order;
 use crate::rowset::projection::Projection;

@@ -17,18 +17,19 @@ mod values;
 
 use std::collections::BTreeSet;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use expr::Column;
 use model::batch::{BATCH_BYTES, BATCH_ROWS};
-use model::{Batch, Result, SqlError};
+use model::{Batch, Result, Rule, SqlError};
+use parking_lot::Mutex;
 use plan::physical::{Node, Operator};
 
 use self::frame::{PeerTracker, Stretch};
 use self::function::{Call, Evaluation, Omitted};
 pub use self::pieces::piecewise_window;
 use crate::operator::{Breaker, Footprint, InParts, Reader, Setup, Writer};
-use crate::operators::by_parts::by_parts;
+use crate::operators::sort::SharedSort;
 use crate::operators::sort::external::{MIN_MERGE_BYTES, Sorted, Sorter};
 use crate::rowset::block::no_rows;
 use crate::rowset::bucket_queue::{BucketQueue, Claim};
@@ -51,10 +52,8 @@ pub fn in_parts(node: &Node, setup: &Setup) -> Result<Box<dyn InParts>> {
 
 /// A window whose input goes straight into `buckets`, which divide it by some of the partition keys.
 pub fn of_buckets(node: &Node, setup: &Setup, buckets: Arc<Buckets>) -> Result<Arc<dyn Breaker>> {
-    let window = prepare(node, spec_of(node)?, None, setup)?;
-    Ok(by_parts(buckets, setup, move || {
-        Ok(Box::new(WindowParts { sorter: window.sorter(), reader: WindowReader::new(window.clone()) }))
-    }))
+    let window = Arc::into_inner(prepare(node, spec_of(node)?, None, setup)?).expect("it has just been made");
+    Ok(Arc::new(Window { buckets, stores_input: true, ..window }))
 }
 
 fn spec_of(node: &Node) -> Result<&plan::Window> {
@@ -101,6 +100,8 @@ fn prepare(node: &Node, spec: &plan::Window, first_on_tape: Option<Column>, setu
         calls,
         outputs,
         buckets: Buckets::new(partition, 0, &setup.memory),
+        stores_input: false,
+        hot_buckets: Mutex::default(),
         setup: setup.clone(),
     }))
 }
@@ -135,6 +136,10 @@ struct Window {
     calls: Vec<Call>,
     outputs: Vec<Output>,
     buckets: Arc<Buckets>,
+    /// Whether the buckets have the input as it came, and not what `to_sort` makes of it.
+    stores_input: bool,
+    /// The sorts that any reader may help with.
+    hot_buckets: Mutex<Vec<Weak<SharedSort>>>,
     setup: Setup,
 }
 
@@ -146,6 +151,29 @@ enum Output {
 impl Window {
     fn sorter(&self) -> Sorter {
         Sorter::new(self.order.clone(), None, &self.setup, self.setup.workers.max(2))
+    }
+
+    /// Adds a bucket's rows to a sorter.
+    fn push_stored(&self, sorter: &mut Sorter, batch: Batch) -> Result<()> {
+        if self.stores_input {
+            self.to_sort.apply_in_pieces(batch, |rows| sorter.push(&rows))
+        } else {
+            sorter.push(&batch)
+        }
+    }
+
+    /// Makes the caller a worker of a hot bucket's sort, if one has use for it.
+    fn help(&self, is_idle: bool) -> Option<Bucket> {
+        let sort = self.hot_buckets.lock().iter().filter_map(Weak::upgrade).find(|sort| sort.join(is_idle))?;
+        Some(Bucket::Sharing(sort, self.sorter()))
+    }
+
+    fn share(&self, rows: BucketRows) -> Bucket {
+        let sort = Arc::new(SharedSort::new(rows));
+        let mut hot_buckets = self.hot_buckets.lock();
+        hot_buckets.retain(|sort| sort.strong_count() > 0);
+        hot_buckets.push(Arc::downgrade(&sort));
+        Bucket::Sharing(sort, self.sorter())
     }
 
     fn cursors(&self) -> usize {
@@ -161,6 +189,9 @@ impl Window {
 
 impl Breaker for Window {
     fn writer(self: Arc<Self>) -> Result<Box<dyn Writer>> {
+        if self.stores_input {
+            return Ok(Box::new(self.buckets.distributor()));
+        }
         Ok(Box::new(WindowWriter { distributor: self.buckets.distributor(), window: self }))
     }
 
@@ -195,6 +226,7 @@ struct Tapes {
 
 enum Bucket {
     Sorting(BucketRows, Sorter),
+    Sharing(Arc<SharedSort>, Sorter),
     Splitting(Box<Sorted>, Splitter),
 }
 
@@ -209,13 +241,29 @@ impl Tapes {
         let window = &*self.window;
         let mut tape = None;
         self.bucket = match self.bucket.take() {
+            None if !self.buckets.has_own()
+                && let Some(helping) = window.help(false) =>
+            {
+                Some(helping)
+            }
             None => match self.buckets.claim(Footprint::Rows)? {
-                Claim::Bucket(rows) => Some(Bucket::Sorting(rows, window.sorter())),
+                Claim::Hot(rows) if window.setup.context.rules.try_fire(Rule::SharedPartitionSort) => {
+                    Some(window.share(rows))
+                }
+                Claim::Bucket(rows) | Claim::Hot(rows) => Some(Bucket::Sorting(rows, window.sorter())),
                 Claim::Working => None,
+                Claim::Finished if let Some(helping) = window.help(true) => Some(helping),
                 Claim::Finished => return Ok(None),
             },
+            Some(Bucket::Sharing(sort, mut sorter)) => {
+                if sort.sort_run(&mut sorter, |sorter, batch| window.push_stored(sorter, batch))? {
+                    Some(Bucket::Sharing(sort, sorter))
+                } else {
+                    sort.leave(sorter)?.map(|sorter| window.split(sorter)).transpose()?
+                }
+            }
             Some(Bucket::Sorting(mut rows, mut sorter)) => match rows.next().transpose()? {
-                Some(batch) => sorter.push(&batch).map(|()| Some(Bucket::Sorting(rows, sorter)))?,
+                Some(batch) => window.push_stored(&mut sorter, batch).map(|()| Some(Bucket::Sorting(rows, sorter)))?,
                 None => Some(window.split(sorter)?),
             },
             Some(Bucket::Splitting(mut sorted, mut splitter)) => {
