@@ -277,7 +277,7 @@ impl Scope<'_> {
                 )
             }
             51..=55 => scope.modelled(&outer, &other, &few),
-            _ if self.repeats == 1.0 && dice.chance(50) => self.many_partitions(),
+            _ if self.repeats == 1.0 && dice.chance(30) => self.many_partitions(&outer),
             _ if dice.chance(50) => {
                 let copy = format!("{} ON {other_id} = {id} AND {} % 3 > 0", other.sql, other.columns[1].sql);
                 format!("{id}, {few_id} FROM {from} LEFT JOIN {copy} {join} {} ON {few_id} = {other_id}", few.sql)
@@ -487,16 +487,21 @@ impl Scope<'_> {
     }
 
     /// A window over enough rows to fill its buckets, one of them with a hot key, and a join on the same key.
-    fn many_partitions(&self) -> String {
+    fn many_partitions(&self, stored: &Relation) -> String {
         let dice = self.dice;
-        let rows = 120_000 + dice.below(1000);
+        let ids =
+            format!("SELECT DISTINCT {0} AS i FROM {1} WHERE {0} BETWEEN 1 AND 4", stored.columns[0].sql, stored.sql);
+        let numbers = |step: usize| {
+            format!("(SELECT i + 4 * j AS n FROM ({ids}) ids, generate_series(1, 75000, {step}) s (j)) numbers")
+        };
         let key = format!("greatest(n / {}, {})", 2 + dice.below(4), dice.below(4000));
-        let keyed = format!("SELECT n, {key} AS k FROM generate_series(1, {rows}) s (n)");
+        let keyed = format!("SELECT n, {key} AS k FROM {}", numbers(1));
         let place = format!("row_number() OVER (PARTITION BY k ORDER BY n % 7{}, n)", self.direction());
         format!(
             "k % 2, (sum(place * (n % 5) + coalesce(m, 0) % 3) % 1000003)::int FROM (SELECT n, k, {place} AS place FROM ({keyed}) keyed) \
-             ranked {} generate_series(1, {rows}, 3) t (m) ON m = k GROUP BY 1",
-            dice.pick(&["JOIN", "LEFT JOIN"])
+             ranked {} (SELECT n - 1 AS m FROM {}) others ON m = k GROUP BY 1",
+            dice.pick(&["JOIN", "LEFT JOIN"]),
+            numbers(3)
         )
     }
 

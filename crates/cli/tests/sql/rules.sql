@@ -863,21 +863,27 @@ SELECT id::bigint * id * id, count(*) FROM long WHERE id < 3000 GROUP BY 1;
 SELECT id / 100000, count(*), sum(g), min(g::text), count(*) FILTER (WHERE g = 1) FROM long GROUP BY 1;
 -- does not fire: single_group_batches
 SELECT g, count(*) FROM long GROUP BY g;
--- The planner cannot tell that each row has a group of its own.
 SET ledgerline.force_spill = on;
 -- fires: cache_sized_buckets
 SELECT sum(n) FROM (SELECT id::bigint * row_number() OVER (PARTITION BY id / 5 ORDER BY g, id) AS n FROM long) ranked;
+SET ledgerline.force_spill = on;
 -- does not fire: cache_sized_buckets
 SELECT sum(n) FROM (SELECT rank() OVER (PARTITION BY g ORDER BY id) AS n FROM long WHERE id < 50000) ranked;
+SET ledgerline.force_spill = on;
 -- fires: partition_wise_probe
 SELECT count(b.id), sum(a.n * b.g) FROM (SELECT id + 1 AS k, rank() OVER (PARTITION BY id + 1 ORDER BY g) AS n FROM long) a
 LEFT JOIN (SELECT * FROM long WHERE id < 200000) b ON a.k = b.id + 7;
+SET ledgerline.force_spill = on;
 -- does not fire: partition_wise_probe
 SELECT count(b.id), sum(a.g * b.g) FROM long a LEFT JOIN (SELECT * FROM long WHERE id < 200000) b ON a.id + 1 = b.id + 7;
+SET ledgerline.force_spill = on;
 -- fires: shared_partition_sort
 SELECT sum(n % 7 * id) FROM (SELECT id, row_number() OVER (PARTITION BY least(id % 4000, 2000) ORDER BY g, id % 9, id) AS n FROM long) ranked;
+SET ledgerline.force_spill = on;
 -- does not fire: shared_partition_sort
 SELECT sum(n) FROM (SELECT rank() OVER (PARTITION BY id / 2 ORDER BY g) AS n FROM long WHERE id < 5000) ranked;
+-- The planner cannot tell that each row has a group of its own.
+SET ledgerline.force_spill = on;
 -- fires: uncoded_group_keys
 SELECT count(*), min(name) FROM (SELECT DISTINCT 'name ' || id / 2 AS name, g FROM long) names;
 -- does not fire: uncoded_group_keys
