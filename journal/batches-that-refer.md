@@ -215,7 +215,10 @@ Measure each step alone, by both methods above, since bytes repeat on a busy mac
 
 ## What is built, and what comes next
 
-Steps 1 and 2 are built, and set aside until they have met a cluster: `git revert bae089abc` brings them back. Nothing but the test mode makes a range yet, and only tests use `parts`, `downcast` and `Recycled`.
+**Views were left out.** A later profile, of whole decks with 16 clients, put the costs in page faults, purges and spills, which views do not touch, and steps 1 and 2 promise one point.
+[A pool of pages](reusing-pages.md) took the place of `Recycled<T>`, and [the work on buckets](a-row-spills-once.md) tried other ways to write a stored row less often. Views have still not been reviewed or measured.
+
+Steps 1 and 2 are built, and set aside: `git revert bae089abc` brings them back. Nothing but the test mode makes a range yet, and only tests use `parts`, `downcast` and `Recycled`.
 
 `cargo test -p ledgerline-model -p ledgerline-executor` passes: 67 tests of `model`, 58 of `executor`, and 41 that run plans on several executors. Among them:
 
@@ -237,4 +240,4 @@ Before they stay:
 3. Time short queries. A batch that enters a chain is turned into a view, each deferred column is a small allocation, and `Side::arrange_next` goes through a view and back for build rows.
 4. Time `dozen_joins` and the star schema, whose long chains should gain most. Deferring has no switch. If one is wanted, a rule in `Run::open_views` can take the path that the test mode takes.
 
-Then begin B1, C1 and A1 at once.
+Only lane B would then be worth its code.

@@ -363,8 +363,6 @@ pub enum Rule {
     PackedIdentifiers,
     /// Has a large redistribution sort its rows for the receiver's buckets or join partitions too, which then store them as they come.
     PartitionedMotion,
-    /// Joins a partitioned join's probe rows at once, and does not store them, while they come one partition at a time.
-    PartitionWiseProbe,
     /// Leaves a motion's reader asleep beside a sender's last few rows, until the other senders have ended too.
     DeferredMotionWakeups,
     /// Has the senders of a relayed motion that have few rows hand them to one of their number, which sends them all.

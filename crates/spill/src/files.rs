@@ -67,7 +67,7 @@ impl SpillArea {
     }
 }
 
-#[derive(Clone, Default)]
+#[derive(Default)]
 struct Contents {
     /// Made at the first write, because most partitions of a small spill stay empty.
     file: Option<Arc<TemporaryFile>>,
@@ -144,11 +144,6 @@ impl SpillWriter {
     /// Where the next batch will begin, for [`SpillFile::reader_at`].
     pub fn position(&self) -> u64 {
         self.contents.bytes
-    }
-
-    /// The batches that have been written so far.
-    pub fn so_far(&self) -> SpillFile {
-        SpillFile(Arc::new(self.contents.clone()))
     }
 
     pub fn finish(self) -> SpillFile {

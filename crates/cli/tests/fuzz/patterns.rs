@@ -277,7 +277,7 @@ impl Scope<'_> {
                 )
             }
             51..=55 => scope.modelled(&outer, &other, &few),
-            _ if self.repeats == 1.0 && dice.chance(30) => self.many_partitions(&outer),
+            _ if self.repeats == 1.0 && dice.chance(50) => self.many_partitions(&outer),
             _ if dice.chance(50) => {
                 let copy = format!("{} ON {other_id} = {id} AND {} % 3 > 0", other.sql, other.columns[1].sql);
                 format!("{id}, {few_id} FROM {from} LEFT JOIN {copy} {join} {} ON {few_id} = {other_id}", few.sql)
@@ -492,7 +492,7 @@ impl Scope<'_> {
         let ids =
             format!("SELECT DISTINCT {0} AS i FROM {1} WHERE {0} BETWEEN 1 AND 4", stored.columns[0].sql, stored.sql);
         let numbers = |step: usize| {
-            format!("(SELECT i + 4 * j AS n FROM ({ids}) ids, generate_series(1, 50000, {step}) s (j)) numbers")
+            format!("(SELECT i + 4 * j AS n FROM ({ids}) ids, generate_series(1, 30000, {step}) s (j)) numbers")
         };
         let key = format!("greatest(n / {}, {})", 2 + dice.below(4), dice.below(4000));
         let keyed = format!("SELECT n, {key} AS k FROM {}", numbers(1));

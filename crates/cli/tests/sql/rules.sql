@@ -870,13 +870,6 @@ SET ledgerline.force_spill = on;
 -- does not fire: cache_sized_buckets
 SELECT sum(n) FROM (SELECT rank() OVER (PARTITION BY g ORDER BY id) AS n FROM long WHERE id < 50000) ranked;
 SET ledgerline.force_spill = on;
--- fires: partition_wise_probe
-SELECT count(b.id), sum(a.n * b.g) FROM (SELECT id + 1 AS k, rank() OVER (PARTITION BY id + 1 ORDER BY g) AS n FROM long) a
-LEFT JOIN (SELECT * FROM long WHERE id < 200000) b ON a.k = b.id + 7;
-SET ledgerline.force_spill = on;
--- does not fire: partition_wise_probe
-SELECT count(b.id), sum(a.g * b.g) FROM long a LEFT JOIN (SELECT * FROM long WHERE id < 200000) b ON a.id + 1 = b.id + 7;
-SET ledgerline.force_spill = on;
 -- fires: shared_partition_sort
 SELECT sum(n % 7 * id) FROM (SELECT id, row_number() OVER (PARTITION BY least(id % 4000, 2000) ORDER BY g, id % 9, id) AS n FROM long) ranked;
 SET ledgerline.force_spill = on;

@@ -214,32 +214,24 @@ impl PartitionStore {
             self.spill(kept.batches.iter(), waiting.into_iter())?;
             self.state.lock().kept = Kept::nothing(&self.memory);
         }
-        let rows = self.peek(partition);
-        *self.own_files[partition].lock() = None;
         let state = &mut *self.state.lock();
-        state.partitions[partition] = Partition { is_taken: true, ..Partition::default() };
+        let taken = Partition { is_taken: true, ..Partition::default() };
+        let Partition { rows, blocks, is_taken } = std::mem::replace(&mut state.partitions[partition], taken);
+        assert!(!is_taken, "a partition is taken only once");
+        let rows = PartitionRows {
+            partition,
+            rows,
+            flat_bytes: (state.flat_bytes as f64 * rows as f64 / state.rows.max(1) as f64) as u64,
+            shared_file: state.shared_file.clone(),
+            blocks: blocks.into(),
+            own_file: self.own_files[partition].lock().take().map(SpillWriter::finish),
+            kept: state.kept.clone(),
+        };
         if state.waiting().next().is_none() {
             state.kept = Kept::nothing(&self.memory);
             state.shared_file = None;
         }
         Ok(rows)
-    }
-
-    /// The rows of a partition, which stays to be taken. No call of [`Self::add`] or [`Self::take`] may overlap this.
-    pub fn peek(&self, partition: usize) -> PartitionRows {
-        let own_file = self.own_files[partition].lock().as_ref().map(SpillWriter::so_far);
-        let state = self.state.lock();
-        let Partition { rows, ref blocks, is_taken } = state.partitions[partition];
-        assert!(!is_taken, "a partition is taken only once");
-        PartitionRows {
-            partition,
-            rows,
-            flat_bytes: (state.flat_bytes as f64 * rows as f64 / state.rows.max(1) as f64) as u64,
-            shared_file: state.shared_file.clone(),
-            blocks: blocks[..].into(),
-            own_file,
-            kept: state.kept.clone(),
-        }
     }
 
     /// The rows of the median partition. None may have been taken yet.

@@ -3,8 +3,7 @@
 //! The build side is collected (`build`) and becomes a `table`. There each row's key is reduced to one 64-bit code
 //! (`keys`), and an `index` maps codes to groups of rows with equal keys. Workers then `probe` the table with whole
 //! batches. If the build side does not fit in memory, or is far too large for the cache, both sides are split into
-//! `partitions`, and the workers join those afterwards, one at a time (`spill`), unless the probe rows come `in_turn`.
-//! In a large cluster, one segment may
+//! `partitions`, and the workers join those afterwards, one at a time (`spill`). In a large cluster, one segment may
 //! make a `packed` table for all.
 //!
 //! Invariant: a probe row and a build row with equal keys are always in the same partition, so each partition is
@@ -19,7 +18,6 @@ mod columns;
 mod disjunction;
 mod filters;
 mod gatherer;
-mod in_turn;
 mod index;
 mod key_set;
 mod keys;
@@ -51,7 +49,6 @@ pub use self::agreement::is_true_everywhere;
 use self::barrier::Ticket;
 pub use self::build::{Builder, MANY_PROBES};
 pub use self::filters::{FilterCollector, ReadyFilter};
-use self::in_turn::InTurn;
 pub use self::packed::{BuiltOnce, Header, PackedColumnCoding, PackedColumnFormat, build_once};
 use self::partitions::Splitter;
 pub use self::perfect_hash::PerfectHash;
@@ -168,19 +165,10 @@ async fn probe_resident(built: &Built, mut rows: Rows, output: &Output) -> Resul
         return Ok(());
     };
     let mut splitter = Splitter::new(spilled.partitions.probe.clone(), &built.memory)?;
-    let mut in_turn =
-        InTurn::new(&built.spec, &spilled.partitions, &built.memory).filter(|_| built.stores_probe_side());
     loop {
         let next = next_arranged(built, &mut rows, &mut pending).await?;
-        match (&next, &mut in_turn) {
-            (None, _) => {}
-            (Some(batch), None) => splitter.push(&built.spec.probe, batch, spilled.resident)?,
-            (Some(batch), Some(in_turn)) => {
-                let targets = splitter.targets(&built.spec.probe, batch)?;
-                for (rest, targets) in in_turn.join(batch.clone(), targets, output).await? {
-                    splitter.push_to(&rest, targets)?;
-                }
-            }
+        if let Some(batch) = &next {
+            splitter.push(&built.spec.probe, batch, spilled.resident)?;
         }
         if next.is_none() || splitter.is_full() {
             for batch in splitter.flush(spilled.resident)? {

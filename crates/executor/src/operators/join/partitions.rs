@@ -71,19 +71,7 @@ impl Splitter {
 
     /// The partitions below `together` are sure to stay in memory, and need not be told apart.
     pub fn push(&mut self, side: &Side, batch: &Batch, together: usize) -> Result<()> {
-        let mut targets = self.targets(side, batch)?;
-        targets.iter_mut().for_each(|target| *target = if usize::from(*target) < together { 0 } else { *target });
-        self.push_to(batch, targets)
-    }
-
-    /// Takes rows with their [`Self::targets`].
-    pub fn push_to(&mut self, batch: &Batch, targets: Vec<u16>) -> Result<()> {
-        self.buffer.push(batch, targets)
-    }
-
-    /// Each row's partition.
-    pub fn targets(&self, side: &Side, batch: &Batch) -> Result<Vec<u16>> {
-        Ok(if self.is_by_placement(side) {
+        let mut targets: Vec<u16> = if self.is_by_placement(side) {
             let keys: Vec<_> = side.placement.iter().map(|&(key, ty)| (batch.column(key).clone(), ty)).collect();
             hash_rows(&keys, batch.rows())?.into_iter().map(partition_of).collect()
         } else {
@@ -91,7 +79,9 @@ impl Splitter {
             let hashes = hash_comparable_keys(&side.keys_of(batch), !self.partitions.depth, batch.rows());
             let count = self.partitions.count();
             hashes.into_iter().map(|hash| one_of(count, hash)).collect()
-        })
+        };
+        targets.iter_mut().for_each(|target| *target = if usize::from(*target) < together { 0 } else { *target });
+        self.buffer.push(batch, targets)
     }
 
     /// Takes what [`Side::arrange_message`] returned. It is all stored, so no partition may be resident.

@@ -30,7 +30,6 @@ use super::sweep::{Extent, Locator, SortedSide};
 use super::table::{BuildRows, Table};
 use crate::rowset::key::hash_comparable_keys;
 use crate::rowset::partition_store::PartitionRows;
-use crate::rowset::placement::PARTITIONS;
 use crate::rowset::spool::compact;
 use crate::stream::Output;
 
@@ -45,8 +44,6 @@ pub struct PartitionedJoin {
     pub probe: Arc<Partitions>,
     /// The first partition that no worker has taken.
     next: Mutex<usize>,
-    /// One bit for each partition that has had its [turn](super::in_turn).
-    turns: AtomicU64,
     /// The size of the partition that was split into these.
     parent_bytes: u64,
     /// The build side's partitions, if they are kept for more than one probe side.
@@ -73,8 +70,8 @@ impl PartitionedJoin {
     /// The probe side is empty at first.
     pub fn new(build: Arc<Partitions>, memory: &Account) -> Self {
         let probe = Partitions::new(build.count(), build.depth, memory);
-        let (next, turns, kept, reload_nanos) = Default::default();
-        Self { build, probe, next, turns, parent_bytes: u64::MAX, kept, reload_nanos }
+        let (next, kept, reload_nanos) = Default::default();
+        Self { build, probe, next, parent_bytes: u64::MAX, kept, reload_nanos }
     }
 
     /// The same build side, with an empty probe side. No partition of this one may have been joined.
@@ -87,14 +84,6 @@ impl PartitionedJoin {
             }
         };
         Ok(Self { kept: self.kept.get_or_init(|| kept).clone().into(), ..Self::new(self.build.clone(), memory) })
-    }
-
-    /// The build rows of a partition, for the first caller, while the probe side is still being read. A build side that is
-    /// kept for many probe sides has its own way to read less.
-    pub fn take_turn(&self, partition: usize) -> Option<PartitionRows> {
-        const { assert!(PARTITIONS <= u64::BITS as usize) };
-        let is_first = self.turns.fetch_or(1 << partition, Relaxed) >> partition & 1 == 0;
-        (is_first && self.kept.get().is_none()).then(|| self.build.store.peek(partition))
     }
 
     fn claim(&self) -> Result<Option<Partition>> {
