@@ -333,6 +333,8 @@ pub enum Rule {
     PercentileSelection,
     /// Sorts many groups one hash partition at a time, for aggregates that need their values in order.
     PartitionedSortAggregation,
+    /// Divides a grouping's or a window's large partitions again as it reads them, so that each is finished in the cache.
+    CacheSizedBuckets,
     /// Finds the values for DISTINCT counts and sums by hashing, in each partition that fits in memory.
     HashDistinctAggregation,
     /// Finds a group by the position of its keys in an array instead of by hash, when their ranges are small.
@@ -353,6 +355,8 @@ pub enum Rule {
     StringPrefixSort,
     /// Brings the rows of a window's partitions together by hashing their keys, instead of by sorting them.
     HashedWindowPartitions,
+    /// Has all of a segment's workers sort a window's partition that is far larger than the others.
+    SharedPartitionSort,
     /// Stores an UPDATE of many rows of a file as new versions of only the changed columns, beside the old file.
     ColumnPatches,
     /// Has other threads encode and write the blocks of a large INSERT or COPY, while its worker makes the next rows.

@@ -63,6 +63,11 @@ impl Accumulators {
         results
     }
 
+    /// Says about how many groups there will be.
+    pub fn expect(&mut self, groups: usize) {
+        self.records.expected = groups;
+    }
+
     /// Returns one aggregate's result for each of so many rows, as if each were a group. It changes no state.
     pub fn of_each_row(
         &self,
@@ -76,6 +81,11 @@ impl Accumulators {
 
     pub fn bytes_per_group(&self) -> usize {
         self.records.stride() + self.each.iter().map(|each| each.bytes_per_group()).sum::<usize>()
+    }
+
+    /// The room that has been made for records, which may be for more groups than there are yet.
+    pub fn record_bytes(&self) -> usize {
+        self.records.capacity_bytes()
     }
 
     pub fn heap_bytes(&self) -> usize {

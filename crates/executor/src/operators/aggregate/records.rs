@@ -23,6 +23,8 @@ pub struct Records {
     initial: Vec<Chunk>,
     memory: Vec<Chunk>,
     count: usize,
+    /// About how many records to make room for at once, so as not to copy them again and again.
+    pub expected: usize,
 }
 
 /// The position of a field among those of its [`Records`].
@@ -51,6 +53,10 @@ impl Records {
         self.end.next_multiple_of(self.alignment.max(1))
     }
 
+    pub fn capacity_bytes(&self) -> usize {
+        self.memory.capacity() * size_of::<Chunk>()
+    }
+
     /// Adds initial records until there are `count`.
     pub fn grow(&mut self, count: usize) {
         if count <= self.count {
@@ -58,6 +64,9 @@ impl Records {
         }
         let stride = self.stride();
         let chunks = (count * stride).div_ceil(size_of::<Chunk>());
+        if self.memory.capacity() == 0 {
+            self.memory.reserve_exact((self.expected + self.expected / 8) * stride / size_of::<Chunk>());
+        }
         self.memory.reserve(chunks - self.memory.len());
         let bytes = (count - self.count) * stride;
         // SAFETY: a chunk may be uninitialised, and there is room for `count` records. Each copy reads only records
