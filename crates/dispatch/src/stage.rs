@@ -232,7 +232,15 @@ mod tests {
     }
 
     fn rows(node: u32, rows: u64) -> NodeMetrics {
-        NodeMetrics { node: NodeId(node), rows, busy_nanos: 0, peak_memory_bytes: 0, spilled_bytes: 0, rejected: 0 }
+        NodeMetrics {
+            node: NodeId(node),
+            rows,
+            busy_nanos: 0,
+            peak_memory_bytes: 0,
+            spilled_bytes: 0,
+            rejected: 0,
+            traffic: None,
+        }
     }
 
     #[test]

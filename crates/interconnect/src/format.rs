@@ -13,7 +13,14 @@ use crate::watchdog::{AtWork, Status};
 
 model::formats! {
     enum Notice {
-        0 => Rows { 0 => rows: u64, 1 => bytes: usize, 2 => granted: bool, 3 => total: Option<u64> },
+        0 => Rows {
+            0 => rows: u64,
+            1 => bytes: usize,
+            2 => granted: bool,
+            3 => total: Option<u64>,
+            #[since(V6)] 4 => refill: usize,
+            #[since(V6)] 5 => progress: u64,
+        },
         1 => Want { 0 => bytes: usize },
         2 => Hello,
         3 => End { 0 => rows: u64 },

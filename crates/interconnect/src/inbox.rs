@@ -5,8 +5,11 @@
 //! exceeds what is left of its allowance asks, and is *granted* room in turn. A query may choose larger allowances,
 //! which add to the budget.
 //!
+//! Asking costs two more frames and a round trip. So a stream that keeps asking is *lent* a larger allowance, out of memory that
+//! the driver can borrow. A loan is given by refilling more than was read, and is taken back by refilling less.
+//!
 //! Invariants:
-//! - Buffered and granted bytes stay within the budget, but for one batch for each sender that a merge is waiting
+//! - Buffered and granted bytes stay within the budget and the loans, but for one batch for each sender that a merge is waiting
 //!   on, and one batch that is larger than the pool. Without those two exceptions the reader would starve.
 //! - A stream ends only by a [`Notice`] with the count of rows that did arrive. Silence is never an end.
 
@@ -26,6 +29,10 @@ pub enum Notice {
         granted: bool,
         /// Present if these are the last, which saves an `End`: the count of all the stream's rows.
         total: Option<u64>,
+        /// Stands for an [`Answer::Refill`] to the stream that runs the other way, which saves a frame.
+        refill: usize,
+        /// How many rows the sender had queued for all of its receivers by then, or 0 if it does not say.
+        progress: u64,
     },
     Want {
         bytes: usize,
@@ -68,7 +75,7 @@ pub fn allowance(budget: usize, senders: usize) -> usize {
 }
 
 pub enum Taken<T> {
-    Rows(T),
+    Rows { from: Site, progress: u64, contents: T },
     NotYet,
     Ended,
 }
@@ -77,6 +84,7 @@ struct Envelope<T> {
     from: Site,
     bytes: usize,
     granted: bool,
+    progress: u64,
     contents: T,
 }
 
@@ -88,6 +96,11 @@ struct Stream {
     on_the_way: usize,
     /// Allowance that has been read and not yet refilled.
     to_refill: usize,
+    /// What has been added to its allowance.
+    loan: usize,
+    /// The bytes of its envelopes that came within that and the allowance.
+    buffered: usize,
+    has_asked: bool,
 }
 
 pub struct Inbox<T> {
@@ -100,6 +113,11 @@ pub struct Inbox<T> {
     pool_used: usize,
     /// The bytes of the envelopes that came within allowances.
     allowances_used: usize,
+    /// The streams that have asked again, each with the loan that would have spared it that.
+    applications: Vec<(Site, usize)>,
+    lent: usize,
+    /// Whether the driver wants the loans back.
+    pub is_recalling: bool,
     hung_up: bool,
     is_read_by_sender: bool,
     /// Whether the reader would sooner sleep until the last stream ends than be woken for a few rows.
@@ -114,6 +132,8 @@ pub struct Inbox<T> {
 struct Terms {
     pool: usize,
     allowance: usize,
+    /// For all streams together.
+    max_lent: usize,
 }
 
 impl<T> Default for Inbox<T> {
@@ -127,6 +147,9 @@ impl<T> Default for Inbox<T> {
             wants,
             pool_used: 0,
             allowances_used: 0,
+            applications: Vec::new(),
+            lent: 0,
+            is_recalling: false,
             hung_up,
             is_read_by_sender,
             is_unhurried: false,
@@ -137,8 +160,8 @@ impl<T> Default for Inbox<T> {
 }
 
 impl<T> Inbox<T> {
-    pub fn open(&mut self, senders: &[Site], budget: usize, allowance: usize) {
-        self.terms = Some(Terms { pool: budget / 2, allowance });
+    pub fn open(&mut self, senders: &[Site], budget: usize, allowance: usize, max_lent: usize) {
+        self.terms = Some(Terms { pool: budget / 2, allowance, max_lent });
         self.expect(senders);
         self.grant_in_turn();
     }
@@ -158,14 +181,20 @@ impl<T> Inbox<T> {
         match notice {
             Notice::Hello => {}
             _ if stream.ended => return Err(SqlError::internal(format!("{from} sent more after the end of its rows"))),
-            Notice::Rows { rows, bytes, granted, total } => {
+            Notice::Rows { rows, bytes, granted, total, progress, .. } => {
                 stream.rows += rows;
                 stream.on_the_way = stream.on_the_way.saturating_sub(if granted { bytes } else { 0 });
+                stream.buffered += if granted { 0 } else { bytes };
                 self.allowances_used += if granted { 0 } else { bytes };
-                self.envelopes.push_back(Envelope { from, bytes, granted, contents });
+                self.envelopes.push_back(Envelope { from, bytes, granted, progress, contents });
                 total.map_or(Ok(()), |total| self.end(from, total))?;
             }
-            Notice::Want { bytes } => self.wants.push_back((from, bytes)),
+            Notice::Want { bytes } => {
+                self.wants.push_back((from, bytes));
+                if std::mem::replace(&mut stream.has_asked, true) {
+                    self.apply_for_loan(from, bytes);
+                }
+            }
             Notice::End { rows } => self.end(from, rows)?,
             Notice::Bypassed { rows } => {
                 self.end(from, rows)?;
@@ -192,8 +221,43 @@ impl<T> Inbox<T> {
         self.ended_streams += 1;
         // A sender may have asked for room and then been stopped short, by a LIMIT above it.
         self.pool_used -= std::mem::take(&mut stream.on_the_way);
+        self.lent -= stream.loan.saturating_sub(stream.buffered);
+        stream.loan = stream.loan.min(stream.buffered);
         self.wants.retain(|(site, _)| *site != from);
         Ok(())
+    }
+
+    /// With room for over two messages, one can be refilled while the next is on its way. If that is not enough, as it is not
+    /// for a long round trip or a reader that pauses, the loan doubles.
+    fn apply_for_loan(&mut self, from: Site, bytes: usize) {
+        let Some(Terms { allowance, max_lent, .. }) = self.terms else { return };
+        let loan = self.streams[&from].loan;
+        let wanted = (bytes.saturating_mul(9) / 4).saturating_sub(allowance).max(2 * loan).max(bytes);
+        let wanted = wanted.min(max_lent / self.streams.len());
+        if wanted > loan && allowance + wanted >= bytes {
+            self.applications.push((from, wanted - loan));
+        }
+    }
+
+    /// Makes the loans that have been applied for. `borrow` is told what would then be lent in all, and may refuse.
+    pub fn lend(&mut self, mut borrow: impl FnMut(usize) -> bool) {
+        for (site, more) in self.applications.drain(..) {
+            let stream = self.streams.entry(site).or_default();
+            if !stream.ended && !self.is_recalling && borrow(self.lent + more) {
+                self.lent += more;
+                stream.loan += more;
+                self.answers.push((site, Answer::Refill { bytes: more + std::mem::take(&mut stream.to_refill) }));
+            }
+        }
+    }
+
+    pub fn lent_bytes(&self) -> usize {
+        self.lent
+    }
+
+    /// Returns what a sender's allowance is to be refilled by, for a driver that is sending it something anyway.
+    pub fn take_refill(&mut self, sender: Site) -> usize {
+        self.streams.get_mut(&sender).map_or(0, |stream| std::mem::take(&mut stream.to_refill))
     }
 
     /// Whether every sender that it knows of has ended. Once it is open, it knows of all but those that a
@@ -215,15 +279,18 @@ impl<T> Inbox<T> {
         }
     }
 
-    /// The oldest envelope from `sender`, or from anyone.
-    pub fn take(&mut self, sender: Option<Site>) -> Taken<T> {
-        self.is_read_by_sender |= sender.is_some();
-        let position = self.envelopes.iter().position(|envelope| sender.is_none_or(|site| site == envelope.from));
-        if let Some(envelope) = position.and_then(|position| self.envelopes.remove(position)) {
+    /// Takes the oldest envelope of the sender with the least `rank`, among those that have one. Without such an envelope,
+    /// it says whether the `awaited` sender has ended, or all have if none is awaited.
+    pub fn take(&mut self, awaited: Option<Site>, rank: impl Fn(Site) -> Option<u64>) -> Taken<T> {
+        self.is_read_by_sender |= awaited.is_some();
+        let mut ranked =
+            self.envelopes.iter().enumerate().filter_map(|(position, it)| Some((rank(it.from)?, position)));
+        let first = if awaited.is_some() { ranked.min() } else { ranked.next() };
+        if let Some(envelope) = first.and_then(|(_, position)| self.envelopes.remove(position)) {
             self.release(&envelope);
-            return Taken::Rows(envelope.contents);
+            return Taken::Rows { from: envelope.from, progress: envelope.progress, contents: envelope.contents };
         }
-        let Some(site) = sender else {
+        let Some(site) = awaited else {
             return if self.hung_up || self.is_complete() { Taken::Ended } else { Taken::NotYet };
         };
         let stream = self.streams.entry(site).or_default();
@@ -244,14 +311,15 @@ impl<T> Inbox<T> {
             let open = self.streams.iter().filter(|(_, stream)| !stream.ended);
             self.answers.extend(open.map(|(&site, _)| (site, Answer::HangUp)));
             self.envelopes.clear();
-            self.allowances_used = 0;
+            (self.allowances_used, self.lent) = (0, 0);
             self.wants.clear();
         }
     }
 
-    /// The bytes that are buffered, or granted and on their way. An oversize batch takes them past the budget.
+    /// The bytes that are buffered, or granted and on their way. It leaves out what the loans cover. An oversize batch
+    /// takes them past the budget.
     pub fn held_bytes(&self) -> usize {
-        self.pool_used + self.allowances_used
+        self.pool_used + self.allowances_used.saturating_sub(self.lent)
     }
 
     /// The senders whose end the reader has yet to see.
@@ -267,9 +335,13 @@ impl<T> Inbox<T> {
             return self.grant_in_turn();
         }
         self.allowances_used -= envelope.bytes;
-        stream.to_refill += envelope.bytes;
+        stream.buffered -= envelope.bytes;
+        let repaid = if stream.ended || self.is_recalling { stream.loan.min(envelope.bytes) } else { 0 };
+        stream.loan -= repaid;
+        self.lent -= repaid;
+        stream.to_refill += envelope.bytes - repaid;
         // Nobody ever waits for a refill, so it can be put off until it is worth a message.
-        if !stream.ended && self.terms.is_some_and(|terms| stream.to_refill * 2 >= terms.allowance) {
+        if !stream.ended && self.terms.is_some_and(|terms| stream.to_refill * 2 >= terms.allowance + stream.loan) {
             self.answers.push((envelope.from, Answer::Refill { bytes: std::mem::take(&mut stream.to_refill) }));
         }
     }
@@ -300,14 +372,22 @@ mod tests {
 
     fn inbox() -> Inbox<&'static str> {
         let mut inbox = Inbox::default();
-        inbox.open(&[A, B], 200, allowance(200, 2));
+        inbox.open(&[A, B], 200, allowance(200, 2), 0);
         inbox
+    }
+
+    fn rows(bytes: usize, granted: bool, total: Option<u64>) -> Notice {
+        Notice::Rows { rows: 1, bytes, granted, total, refill: 0, progress: 0 }
+    }
+
+    fn anyone(_: Site) -> Option<u64> {
+        Some(0)
     }
 
     fn fill_pool_from_a_and_queue_b(inbox: &mut Inbox<&'static str>) {
         inbox.receive(A, Notice::Want { bytes: 80 }, "").unwrap();
         inbox.receive(B, Notice::Want { bytes: 80 }, "").unwrap();
-        inbox.receive(A, Notice::Rows { rows: 1, bytes: 80, granted: true, total: None }, "a").unwrap();
+        inbox.receive(A, rows(80, true, None), "a").unwrap();
         assert_eq!(std::mem::take(&mut inbox.answers), [(A, Answer::Grant)]);
     }
 
@@ -315,22 +395,43 @@ mod tests {
     fn a_full_pool_holds_senders_back_until_it_is_read() {
         let mut inbox = inbox();
         fill_pool_from_a_and_queue_b(&mut inbox);
-        assert!(matches!(inbox.take(None), Taken::Rows("a")));
+        assert!(matches!(inbox.take(None, anyone), Taken::Rows { contents: "a", .. }));
         assert_eq!(inbox.answers, [(B, Answer::Grant)]);
+    }
+
+    #[test]
+    fn a_stream_that_keeps_asking_is_lent_room_until_that_is_recalled() {
+        let mut inbox = Inbox::default();
+        inbox.open(&[A, B], 200, 50, 1000);
+        for expected_loan in [0, 130] {
+            inbox.receive(A, Notice::Want { bytes: 80 }, "").unwrap();
+            inbox.lend(|_| true);
+            inbox.receive(A, rows(80, true, None), "").unwrap();
+            inbox.take(None, anyone);
+            assert_eq!(inbox.lent_bytes(), expected_loan);
+        }
+        let (grant, refill) = ((A, Answer::Grant), |bytes| (A, Answer::Refill { bytes }));
+        assert_eq!(std::mem::take(&mut inbox.answers), [grant, grant, refill(130)]);
+        inbox.is_recalling = true;
+        for _ in 0..2 {
+            inbox.receive(A, rows(80, false, None), "").unwrap();
+            inbox.take(None, anyone);
+        }
+        assert_eq!((inbox.lent_bytes(), inbox.answers), (0, vec![refill(30)]));
     }
 
     #[test]
     fn a_merge_gets_the_sender_it_waits_for_even_when_the_pool_is_full() {
         let mut inbox = inbox();
         fill_pool_from_a_and_queue_b(&mut inbox);
-        assert!(matches!(inbox.take(Some(B)), Taken::NotYet));
+        assert!(matches!(inbox.take(Some(B), |site| (site == B).then_some(0)), Taken::NotYet));
         assert_eq!(inbox.answers, [(B, Answer::Grant)]);
     }
 
     #[test]
     fn an_unhurried_reader_sleeps_only_beside_rows_that_no_sender_waits_on() {
         let mut inbox = inbox();
-        let rows = |granted, total| Notice::Rows { rows: 1, bytes: 9, granted, total };
+        let rows = |granted, total| rows(9, granted, total);
         assert!(inbox.is_worth_waking_for(&rows(false, Some(1))));
         inbox.is_unhurried = true;
         assert!(!inbox.is_worth_waking_for(&rows(false, Some(1))));
@@ -342,28 +443,28 @@ mod tests {
     fn the_motion_ends_only_when_every_sender_has() {
         let mut inbox = inbox();
         inbox.receive(A, Notice::End { rows: 0 }, "").unwrap();
-        assert!(matches!(inbox.take(None), Taken::NotYet));
+        assert!(matches!(inbox.take(None, anyone), Taken::NotYet));
         inbox.receive(B, Notice::End { rows: 0 }, "").unwrap();
-        assert!(matches!(inbox.take(None), Taken::Ended));
+        assert!(matches!(inbox.take(None, anyone), Taken::Ended));
     }
 
     #[test]
     fn the_motion_also_waits_for_a_sender_that_another_has_named() {
         let mut inbox = Inbox::default();
-        inbox.open(&[A], 200, allowance(200, 2));
+        inbox.open(&[A], 200, allowance(200, 2), 0);
         inbox.receive(A, Notice::Expect { senders: vec![B] }, "").unwrap();
         inbox.receive(A, Notice::End { rows: 0 }, "").unwrap();
-        assert!(matches!(inbox.take(None), Taken::NotYet));
+        assert!(matches!(inbox.take(None, anyone), Taken::NotYet));
         assert_eq!(inbox.awaited().collect::<Vec<_>>(), [B]);
         inbox.receive(B, Notice::End { rows: 0 }, "").unwrap();
-        assert!(matches!(inbox.take(None), Taken::Ended));
+        assert!(matches!(inbox.take(None, anyone), Taken::Ended));
     }
 
     #[test]
     fn an_end_that_counts_rows_which_never_came_is_an_error() {
         let mut inbox = inbox();
-        inbox.receive(A, Notice::Rows { rows: 5, bytes: 9, granted: false, total: None }, "a").unwrap();
+        inbox.receive(A, rows(9, false, None), "a").unwrap();
         assert!(inbox.receive(A, Notice::End { rows: 6 }, "").is_err());
-        assert!(inbox.receive(B, Notice::Rows { rows: 5, bytes: 9, granted: false, total: Some(6) }, "b").is_err());
+        assert!(inbox.receive(B, rows(9, false, Some(6)), "b").is_err());
     }
 }

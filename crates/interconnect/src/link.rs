@@ -171,7 +171,7 @@ pub struct Link {
     socket: OwnedWriteHalf,
     cipher: Option<Cipher>,
     /// What the socket had no room for, each frame with whoever waits for it to be written.
-    backlog: Mutex<VecDeque<(Frame, oneshot::Sender<()>)>>,
+    backlog: Mutex<VecDeque<(Frame, Option<oneshot::Sender<()>>)>>,
     has_backlog: Notify,
     closed: watch::Sender<bool>,
     last_data_arrival: Mutex<Option<Instant>>,
@@ -211,19 +211,21 @@ impl Link {
         Ok((link.clone(), FrameReader { source, arrivals, link }))
     }
 
-    /// Writes on the caller's thread if the socket has room, which saves waking another. If it has not, the frame
-    /// is queued, and the receiver that is returned resolves when it has left or the link has closed.
-    pub fn send(&self, mut frame: Frame) -> Option<oneshot::Receiver<()>> {
+    /// Writes on the caller's thread if the socket has room, which saves waking another. If it has not, the frame is queued.
+    pub fn send(&self, frame: Frame) {
+        self.send_watched(frame, None);
+    }
+
+    /// The same, and drops `written` once the frame has left or the link has closed.
+    pub fn send_watched(&self, mut frame: Frame, written: Option<oneshot::Sender<()>>) {
         // Queries share the link, so the memory guard must not unwind one in the middle of a frame.
         memory::charge_to_process(|| {
             let mut backlog = self.backlog.lock();
             if self.is_closed() || backlog.is_empty() && self.write_some(&mut frame) {
-                return None;
+                return;
             }
-            let (written, receiver) = oneshot::channel();
             backlog.push_back((frame, written));
             self.has_backlog.notify_one();
-            Some(receiver)
         })
     }
 

@@ -3,7 +3,7 @@
 //! Rows can arrive before the plan does, so whichever comes first makes the mailbox. Rows can also arrive after
 //! the query has ended here, so ended queries are remembered for a while, and their senders told to stop.
 
-use std::collections::{HashMap, HashSet, VecDeque};
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -17,6 +17,7 @@ use tokio::sync::{Notify, oneshot};
 use crate::Channel;
 use crate::inbox::{Answer, Inbox, Notice};
 use crate::link::{Header, Link, StreamId, frame};
+use crate::outflow::Outflow;
 
 /// Rows between two sites of one process are never packed.
 #[derive(Clone)]
@@ -37,25 +38,28 @@ pub enum Path {
     Remote(Arc<Link>),
 }
 
-/// The sending end of one stream.
-#[derive(Default)]
-pub struct Outflow {
-    pub allowance_used: usize,
-    pub rows: u64,
-    /// Woken by a grant, in the order in which they asked; dropped by a hang-up or a failure.
-    pub wants: VecDeque<oneshot::Sender<()>>,
-    pub hung_up: bool,
-    /// Whether the receiver has heard from this sender, and so has a way to answer.
-    pub has_begun: bool,
-    pub has_ended: bool,
+/// What goes with a notice.
+pub struct Parcel {
+    pub contents: Contents,
+    /// Is dropped once the kernel has the message, or it never will.
+    pub sent: oneshot::Sender<()>,
+    /// Whether the receiver understands a refill that comes with rows.
+    pub may_refill: bool,
+}
+
+/// The memory of an open inbox.
+pub struct InboxMemory {
+    pub budget: usize,
+    /// What it has come to need.
+    pub held: Reservation,
+    pub lent: Reservation,
 }
 
 #[derive(Default)]
 pub struct MailboxState {
     pub inboxes: HashMap<Channel, (Inbox<Contents>, Arc<Notify>)>,
-    /// For each open inbox, its budget, and the memory that it has come to need.
-    pub buffers: HashMap<Channel, (usize, Reservation)>,
-    pub outflows: HashMap<(Channel, Site), Outflow>,
+    pub buffers: HashMap<Channel, InboxMemory>,
+    pub outflows: HashMap<(Channel, Site), Outflow<Parcel>>,
     /// How rows go to each receiver. A query keeps to one connection, so a reconnection cannot reorder its rows.
     pub paths_out: HashMap<Site, Path>,
     /// How answers go to each sender: back along the connection that brought its rows.
@@ -82,10 +86,7 @@ impl Mailbox {
         let state = &mut *guard;
         let (inbox, changed) = state.inboxes.entry(channel).or_default();
         let outcome = step(inbox, changed);
-        // Admission counts on a motion of few rows taking little. One of many keeps its budget between messages.
-        if let Some((budget, buffer)) = state.buffers.get_mut(&channel)
-            && let Err(error) = buffer.require(inbox.held_bytes().max(buffer.size().min(*budget)))
-        {
+        if let Some(Err(error)) = state.buffers.get_mut(&channel).map(|memory| memory.cover(inbox)) {
             // The grant is never sent.
             inbox.answers.clear();
             drop(guard);
@@ -102,7 +103,7 @@ impl Mailbox {
             let stream = StreamId { query: self.query, channel, from, to: self.here };
             match path {
                 Path::Local => self.answer(stream, answer),
-                Path::Remote(link) => drop(link.send(frame(&Header::Answer(stream, answer), Bytes::new()))),
+                Path::Remote(link) => link.send(frame(&Header::Answer(stream, answer), Bytes::new())),
             }
         }
         outcome
@@ -110,6 +111,9 @@ impl Mailbox {
 
     pub fn deliver(&self, stream: StreamId, notice: Notice, contents: Contents, path: Path) {
         self.state.lock().paths_back.entry(stream.from).or_insert(path);
+        if let Notice::Rows { refill: bytes @ 1.., .. } = notice {
+            self.answer(StreamId { from: stream.to, to: stream.from, ..stream }, Answer::Refill { bytes });
+        }
         let received = self.with_inbox(stream.channel, |inbox, changed| {
             let is_worth_waking = inbox.is_worth_waking_for(&notice);
             let received = inbox.receive(stream.from, notice, contents);
@@ -127,36 +131,74 @@ impl Mailbox {
     }
 
     fn answer(&self, stream: StreamId, answer: Answer) {
+        let _failed = self.with_outflow(stream.channel, stream.to, |outflow| outflow.answer(answer));
+    }
+
+    /// Steps a stream's sending end, and sends what that makes ready. There must be a path for it.
+    pub fn with_outflow<R>(
+        &self,
+        channel: Channel,
+        to: Site,
+        step: impl FnOnce(&mut Outflow<Parcel>) -> R,
+    ) -> Result<R> {
         let mut state = self.state.lock();
-        let outflow = state.outflows.entry((stream.channel, stream.to)).or_default();
-        match answer {
-            Answer::Refill { bytes } => outflow.allowance_used = outflow.allowance_used.saturating_sub(bytes),
-            Answer::Grant => drop(outflow.wants.pop_front().map(|want| want.send(()))),
-            Answer::HangUp => {
-                outflow.hung_up = true;
-                outflow.wants.clear();
-            }
+        state.failure.clone().map_or(Ok(()), Err)?;
+        let outflow = state.outflows.entry((channel, to)).or_default();
+        let outcome = step(outflow);
+        if !outflow.begin_draining() {
+            return Ok(outcome);
         }
+        let path = if to == self.here { Path::Local } else { state.paths_out[&to].clone() };
+        let stream = StreamId { query: self.query, channel, from: self.here, to };
+        while let Some((mut notice, parcel)) = state.outflows.get_mut(&(channel, to)).and_then(Outflow::next_ready) {
+            if let (Notice::Rows { refill, .. }, Some(Parcel { may_refill: true, .. })) = (&mut notice, &parcel) {
+                *refill = state.inboxes.get_mut(&channel).map_or(0, |(inbox, _)| inbox.take_refill(to));
+            }
+            drop(state);
+            let (contents, sent) = parcel.map_or((Bytes::new().into(), None), |it| (it.contents, Some(it.sent)));
+            match (&path, contents) {
+                (Path::Remote(link), Contents::Packed(bytes)) => {
+                    link.send_watched(frame(&Header::Notice(stream, notice), bytes), sent);
+                }
+                (Path::Remote(_), Contents::Plain(_)) => unreachable!("rows for another site are packed"),
+                (Path::Local, contents) => self.deliver(stream, notice, contents, Path::Local),
+            }
+            state = self.state.lock();
+        }
+        Ok(outcome)
     }
 
     pub fn fail(&self, error: SqlError) {
         let mut state = self.state.lock();
         state.failure.get_or_insert(error);
         state.inboxes.values().for_each(|(_, changed)| changed.notify_waiters());
-        state.outflows.values_mut().for_each(|outflow| outflow.wants.clear());
+        state.outflows.values_mut().for_each(Outflow::give_up);
     }
 
     /// The other sites that this one is waiting on, for rows or for room.
     pub fn awaited(&self) -> HashMap<Site, Address> {
         let state = self.state.lock();
         let senders = state.inboxes.values().flat_map(|(inbox, _)| inbox.awaited());
-        let receivers = state.outflows.iter().filter(|(_, outflow)| !outflow.wants.is_empty()).map(|(key, _)| key.1);
+        let receivers = state.outflows.iter().filter(|(_, outflow)| outflow.is_waiting()).map(|(key, _)| key.1);
         let others = senders.chain(receivers).filter(|&site| site != self.here);
         others.filter_map(|site| Some((site, state.routes.get(&site)?.clone()))).collect()
     }
 
     pub fn is_open(&self) -> bool {
         !self.state.lock().routes.is_empty()
+    }
+}
+
+impl InboxMemory {
+    fn cover(&mut self, inbox: &mut Inbox<Contents>) -> Result<()> {
+        inbox.is_recalling = inbox.lent_bytes() > 0 && self.lent.should_yield();
+        inbox.lend(|bytes| self.lent.try_resize(bytes));
+        if inbox.lent_bytes() < self.lent.size() {
+            let _shrinks = self.lent.try_resize(inbox.lent_bytes());
+        }
+        // Admission counts on a motion of few rows taking little. One of many keeps its budget between messages.
+        let needed = inbox.held_bytes().max(self.held.size().min(self.budget));
+        if needed == self.held.size() { Ok(()) } else { self.held.require(needed) }
     }
 }
 

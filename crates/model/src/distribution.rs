@@ -77,9 +77,26 @@ pub fn segment_of(hash: u64, segments: u16) -> SegmentId {
 /// [`segment_of`] for many hashes, several times as fast: the first step has no branch, and is usually the last.
 pub fn segments_of(hashes: &[u64], segments: u16) -> Vec<u16> {
     let mut homes: Vec<u16> = hashes.iter().map(|&hash| last_jump(hash, octaves(hash, segments)).1 as u16).collect();
-    if !segments.is_power_of_two() {
-        for (home, &hash) in homes.iter_mut().zip(hashes).filter(|(home, _)| **home >= segments) {
-            *home = segment_of(hash, segments).0;
+    if segments.is_power_of_two() {
+        return homes;
+    }
+    // The others have jumped too far in the highest octave. They draw again together, since a branch for each would be a guess.
+    let floor = u32::from(segments).next_power_of_two() / 2;
+    let mut pending = vec![(0, 0); hashes.len()];
+    let mut count = 0;
+    for (row, (&home, &hash)) in homes.iter().zip(hashes).enumerate() {
+        pending[count] = (row, hash);
+        count += usize::from(home >= segments);
+    }
+    while count > 0 {
+        for position in 0..std::mem::take(&mut count) {
+            let (row, bits) = pending[position];
+            let bits = xxh3_64_with_seed(&bits.to_le_bytes(), 0);
+            let jump = bits as u32 & (2 * floor - 1);
+            let lower = last_jump(hashes[row], octaves(hashes[row], segments) ^ floor).1;
+            homes[row] = std::hint::select_unpredictable(jump >= floor, jump, lower) as u16;
+            pending[count] = (row, bits);
+            count += usize::from(jump >= segments.into());
         }
     }
     homes

@@ -357,6 +357,14 @@ pub enum Rule {
     MotionCollectors,
     /// Sends a broadcast, a large redistribution, a filter, a table or a plan to one segment of each host, which passes it on.
     HostRouting,
+    /// Chooses that way for any motion with enough bytes, a load's too, so that its rows cross the network once.
+    RoutingBySize,
+    /// Has a receiver lend spare memory to senders that keep asking for room, and return their credit with its own rows.
+    StandingCredit,
+    /// Lets a sender go on while spare memory holds its messages for a receiver that is behind.
+    SendBacklog,
+    /// Lets a long load send larger messages, and lets its senders drift apart, by a small part of its rows.
+    LargeLoadMessages,
     /// Redistributes fewer keys to the segments of a busy host, where the rows are to meet no stored ones.
     WeightedRedistribution,
     /// Lets senders send three times as much without asking for room, in a large cluster or a plan that moves many rows.

@@ -10,9 +10,10 @@ use model::{ColumnNumber, HostId, MotionId, ObjectId, SegmentId, Since, SqlError
 use crate::copy::{Compression, CopyFormat, Encoding, Export, FileVersion, RejectLimit, RejectLog};
 use crate::logical::{Check, CopyIn, CteId, LoadedPartitions, ScanColumn, Series, SystemScan};
 use crate::physical::{
-    Coarsen, Enlargement, Fetch, FilterBasis, Gang, HotKeys, Join, JoinKey, JoinKind, Motion, Node, NodeId,
-    NodeMetrics, NodeObservation, Operator, PartitionTopN, PiecewiseWindow, Plan, Prefilter, RangePartition, Ranges,
-    Replaces, Routing, RuntimeFilter, RuntimeFilterId, Scan, ScanSample, TableBroadcast, TableFallback, TableRef,
+    Coarsen, Enlargement, Fetch, FilterBasis, Gang, HotKeys, Join, JoinKey, JoinKind, LegTraffic, Motion,
+    MotionTraffic, Node, NodeId, NodeMetrics, NodeObservation, Operator, PartitionTopN, PiecewiseWindow, Plan,
+    Prefilter, RangePartition, Ranges, Replaces, Routing, RuntimeFilter, RuntimeFilterId, Scan, ScanSample,
+    TableBroadcast, TableFallback, TableRef,
 };
 use crate::window::{Frame, FrameBound, FrameExclusion, FrameUnits, OfValues, WindowCall, WindowFunction};
 use crate::{
@@ -83,6 +84,7 @@ model::formats! {
         2 => head: SegmentId,
         #[since(V4)] 3 => host_size: u16,
         #[since(V4)] 4 => is_by_host: bool,
+        #[since(V6)] 5 => routes_by_size: bool,
     }
     newtype CteId(u32)
 
@@ -339,7 +341,10 @@ model::formats! {
         3 => peak_memory_bytes: u64,
         4 => spilled_bytes: u64,
         #[advisory(V2)] 5 => rejected: u64,
+        #[advisory(V6)] 9 => traffic: Option<MotionTraffic>,
     }
+    struct MotionTraffic { 0 => first_leg: LegTraffic, 1 => second_leg: LegTraffic }
+    struct LegTraffic { 0 => bytes: u64, 1 => messages: u64, 2 => asked: u64 }
 
     struct Window {
         0 => partition_by: Vec<Expr>,

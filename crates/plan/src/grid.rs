@@ -41,6 +41,8 @@ pub struct Grid {
     pub(crate) host_size: u16,
     /// Whether segments are numbered down the columns, and not along the rows.
     pub(crate) is_by_host: bool,
+    /// Whether a motion's bytes alone decide whether it goes by host. Otherwise its rows do, and no load's goes so.
+    pub(crate) routes_by_size: bool,
 }
 
 /// One site's part in a motion.
@@ -66,7 +68,7 @@ impl Grid {
         let has_hosts = (2..segments).contains(&host_size) && segments.is_multiple_of(host_size);
         let width = width.unwrap_or_else(|| best_width(segments, if has_hosts { host_size } else { 1 }));
         let host_size = if has_hosts { host_size } else { 0 };
-        Grid { segments, width: width.clamp(1, segments), head, host_size, is_by_host: false }
+        Grid { segments, width: width.clamp(1, segments), head, host_size, is_by_host: false, routes_by_size: false }
     }
 
     /// Whether a cluster of so many segments relays its motions and plans.
@@ -82,6 +84,15 @@ impl Grid {
 
     pub fn is_by_host(self) -> bool {
         self.is_by_host
+    }
+
+    #[must_use]
+    pub fn routing_by_size(self) -> Grid {
+        Grid { routes_by_size: self.host_size > 0, ..self }
+    }
+
+    pub fn routes_by_size(self) -> bool {
+        self.routes_by_size
     }
 
     pub fn segments(self) -> u16 {

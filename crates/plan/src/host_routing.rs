@@ -19,17 +19,31 @@ const MAX_HOSTS_FOR_BROADCAST: u16 = 128;
 const MAX_HOSTS_FOR_REDISTRIBUTION: u16 = 64;
 /// A redistribution is large if each segment sends each host so many rows.
 const LARGE_ROWS_PER_HOST: f64 = 8192.0;
+/// Or so many bytes, as they would be in memory.
+const LARGE_BYTES_PER_HOST: f64 = 128e3;
+/// A guess at a text value.
+const TEXT_BYTES: usize = 24;
 
 impl Plan {
     pub fn motions_by_host(&self) -> BTreeSet<MotionId> {
         let mut motions = BTreeSet::new();
-        // A load reads its senders in step, and sizes its buffers for the square grid.
         let mut loads = false;
         self.root.visit(&mut |node| loads |= matches!(node.operator, Operator::Insert { .. }));
-        if !loads && (self.grid.has_relays() || self.grid.segments() >= MIN_SEGMENTS) {
+        if (!loads || self.grid.routes_by_size) && (self.grid.has_relays() || self.grid.segments() >= MIN_SEGMENTS) {
             collect(&self.root, Gang::Coordinator, self.grid, &mut motions);
         }
         motions
+    }
+}
+
+impl Grid {
+    /// Whether so many rows of so many bytes would be redistributed by host.
+    pub fn is_redistributed_by_host(self, rows: f64, width: f64) -> bool {
+        let Some(hosts) = self.by_host().map(Grid::width) else { return false };
+        let rows_per_host = rows / f64::from(self.segments()) / f64::from(hosts);
+        let is_large = rows_per_host >= LARGE_ROWS_PER_HOST
+            || self.routes_by_size && rows_per_host * width >= LARGE_BYTES_PER_HOST;
+        self.has_relays() && hosts <= MAX_HOSTS_FOR_REDISTRIBUTION && is_large
     }
 }
 
@@ -42,13 +56,14 @@ fn collect(node: &Node, gang: Gang, grid: Grid, motions: &mut BTreeSet<MotionId>
         && gang == Gang::All
         && *senders != Gang::Hubs
     {
-        let rows_per_host = node.inputs[0].estimated_rows / f64::from(grid.segments()) / f64::from(hosts);
+        let width =
+            node.columns.iter().map(|column| column.ty.layout().usual_width().unwrap_or(TEXT_BYTES)).sum::<usize>();
+        let is_large = grid.is_redistributed_by_host(node.inputs[0].estimated_rows, width as f64);
         let gains = match routing {
             Routing::Broadcast | Routing::CappedBroadcast { .. } => hosts <= MAX_HOSTS_FOR_BROADCAST,
-            Routing::Redistribute { .. } | Routing::Standby { .. } => {
-                grid.has_relays() && hosts <= MAX_HOSTS_FOR_REDISTRIBUTION && rows_per_host >= LARGE_ROWS_PER_HOST
-            }
-            _ => false,
+            Routing::Redistribute { .. } | Routing::Standby { .. } => is_large,
+            Routing::Explicit(_) | Routing::Narrow { .. } => is_large && grid.routes_by_size,
+            Routing::Gather { .. } | Routing::RoundRobin => false,
         };
         motions.extend(gains.then_some(*id));
     }

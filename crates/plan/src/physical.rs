@@ -629,6 +629,32 @@ pub struct NodeMetrics {
     pub spilled_bytes: u64,
     /// The rows of a file that it could not read, and left out.
     pub rejected: u64,
+    pub traffic: Option<MotionTraffic>,
+}
+
+/// What a motion has sent between processes.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct MotionTraffic {
+    pub first_leg: LegTraffic,
+    pub second_leg: LegTraffic,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct LegTraffic {
+    pub bytes: u64,
+    pub messages: u64,
+    /// The messages that had to ask their receiver for room.
+    pub asked: u64,
+}
+
+impl MotionTraffic {
+    pub fn add(&mut self, more: MotionTraffic) {
+        for (total, more) in [(&mut self.first_leg, more.first_leg), (&mut self.second_leg, more.second_leg)] {
+            total.bytes += more.bytes;
+            total.messages += more.messages;
+            total.asked += more.asked;
+        }
+    }
 }
 
 /// What one site has seen of one node so far, for comparing with the planner's estimates.

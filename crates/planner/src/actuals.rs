@@ -1,7 +1,7 @@
 //! What a plan's nodes really did, as EXPLAIN ANALYZE and the live views show it.
 
 use model::Site;
-use plan::physical::NodeMetrics;
+use plan::physical::{MotionTraffic, NodeMetrics};
 
 /// One node's metrics, summed over the sites that have reported them.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -15,6 +15,7 @@ pub struct NodeActuals {
     pub peak_memory_bytes: u64,
     pub spilled_bytes: u64,
     pub max_spilled_bytes: u64,
+    pub traffic: Option<MotionTraffic>,
 }
 
 impl NodeActuals {
@@ -26,5 +27,6 @@ impl NodeActuals {
         self.peak_memory_bytes = self.peak_memory_bytes.max(metrics.peak_memory_bytes);
         self.spilled_bytes += metrics.spilled_bytes;
         self.max_spilled_bytes = self.max_spilled_bytes.max(metrics.spilled_bytes);
+        metrics.traffic.into_iter().for_each(|more| self.traffic.get_or_insert_default().add(more));
     }
 }

@@ -11,7 +11,8 @@ use itertools::Itertools;
 use model::Rule;
 use plan::lookup::Sides;
 use plan::physical::{
-    FilterBasis, Gang, HotKeys, Join, JoinKind, Motion, Node, NodeId, Operator, Ranges, Routing, Scan,
+    FilterBasis, Gang, HotKeys, Join, JoinKind, LegTraffic, Motion, MotionTraffic, Node, NodeId, Operator, Ranges,
+    Routing, Scan,
 };
 use plan::{Grid, Window, WindowFunction};
 
@@ -130,7 +131,10 @@ impl Writer<'_> {
         if node.is_standby() && !has_run {
             return self.node(&node.inputs[0], gang, depth);
         }
-        let mut heading = heading(&node.operator, gang, self.planned.plan.grid);
+        let plan = &self.planned.plan;
+        let is_by_host = || matches!(&node.operator, Operator::Motion(it) if plan.motions_by_host().contains(&it.id));
+        let mut heading =
+            heading(&node.operator, gang, plan.grid.by_host().filter(|_| is_by_host()).unwrap_or(plan.grid));
         let mut details = if self.shown.expressions { self.details(&node.operator) } else { Vec::new() };
         details
             .extend(self.pairs_tried(node).filter(|_| self.shown.expressions).map(|text| ("Pairs", text.to_owned())));
@@ -142,6 +146,7 @@ impl Writer<'_> {
                 Some(actual) => {
                     heading += &format!("  (actual rows={})", actual.rows);
                     details.push(("Actual", summarise(actual, gang, self.sites(gang))));
+                    details.extend(actual.traffic.map(|traffic| ("Sent", sent(traffic))));
                 }
                 None => heading += "  (never executed)",
             }
@@ -417,7 +422,11 @@ pub(crate) fn heading(operator: &Operator, gang: Gang, grid: Grid) -> String {
                 Routing::Explicit(_) => "Explicit Redistribute",
             };
             let [senders, receivers] = [motion.senders, gang].map(|gang| grid.size(gang));
-            let relayed = if grid.is_relayed(motion.senders, gang) { ", relayed" } else { "" };
+            let relayed = match grid.is_relayed(motion.senders, gang) {
+                true if grid.is_by_host() => ", relayed by host",
+                true => ", relayed",
+                false => "",
+            };
             format!("{name} Motion {senders}:{receivers}  (stage {} on {}{relayed})", motion.id, place(motion.senders))
         }
         Operator::OnlyOn(segment) => format!("Only on segment {segment}"),
@@ -477,6 +486,18 @@ fn summarise(actual: &NodeActuals, gang: Gang, count: u16) -> String {
         ));
     }
     parts.join("; ")
+}
+
+/// Says nothing of a motion that has sent less than a megabyte.
+fn sent(MotionTraffic { first_leg, second_leg }: MotionTraffic) -> String {
+    let leg = |LegTraffic { bytes, messages, asked }| {
+        format!("{:.1} MB in {messages} messages, {asked} of which waited for room", bytes as f64 / 1e6)
+    };
+    match (first_leg.bytes + second_leg.bytes, second_leg.messages) {
+        (..1_000_000, _) => String::new(),
+        (_, 0) => leg(first_leg),
+        _ => format!("{}; relayed {}", leg(first_leg), leg(second_leg)),
+    }
 }
 
 fn milliseconds(nanos: f64) -> String {

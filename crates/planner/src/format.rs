@@ -1,7 +1,7 @@
 //! The formats in which one coordinator shows another the nodes of its queries.
 
 use model::Site;
-use plan::physical::NodeId;
+use plan::physical::{MotionTraffic, NodeId};
 
 use crate::actuals::NodeActuals;
 use crate::outline::OutlineNode;
@@ -26,5 +26,6 @@ model::formats! {
         4 => peak_memory_bytes: u64,
         5 => spilled_bytes: u64,
         6 => max_spilled_bytes: u64,
+        #[advisory(V6)] 9 => traffic: Option<MotionTraffic>,
     }
 }

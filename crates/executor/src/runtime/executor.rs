@@ -152,6 +152,10 @@ impl Executor {
         if has_large_allowances(&plan) && rules.try_fire(Rule::LargeMotionAllowances) {
             allowance *= LARGE_ALLOWANCE_FACTOR;
         }
+        let mut streams = self.network.streams(query, here, routes.to_vec(), buffer_bytes, allowance, memory.clone());
+        if here != Site::Coordinator && rules.try_fire(Rule::StandingCredit) {
+            streams = streams.with_standing_credit();
+        }
         if Grid::is_large(plan.grid.segments()) {
             self.network.keep_query_connections_warm();
         }
@@ -180,7 +184,7 @@ impl Executor {
             weighted_motions,
             motions_by_host: plan.motions_by_host(),
             seen_keys: Mutex::default(),
-            streams: self.network.streams(query, here, routes.to_vec(), buffer_bytes, allowance, memory.clone()),
+            streams,
             tasks: self.scheduler.admit(memory.clone()).while_wanted(interest.wanted()),
             memory,
             tables,

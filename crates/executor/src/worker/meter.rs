@@ -12,9 +12,11 @@ use std::time::{Duration, Instant};
 
 use expr::Sleep;
 use futures::{FutureExt, StreamExt};
+use interconnect::{Leg, Traffic};
 use memory::{Account, QuerySpeed};
 use model::Result;
-use plan::physical::{NodeId, NodeMetrics};
+use parking_lot::Mutex;
+use plan::physical::{LegTraffic, MotionTraffic, NodeId, NodeMetrics};
 
 use crate::rowset::oversize;
 use crate::stream::{Messages, Rows};
@@ -45,6 +47,7 @@ pub struct Meter {
     pub has_passed_cap: AtomicBool,
     /// The rows of files that it has left out.
     pub rejected: AtomicU64,
+    traffic: Mutex<Option<MotionTraffic>>,
     sleep: Arc<Sleep>,
     streams_opened: AtomicU64,
     streams_ended: AtomicU64,
@@ -59,6 +62,7 @@ impl Meter {
             keys: KeySample::default(),
             has_passed_cap: AtomicBool::new(false),
             rejected: AtomicU64::new(0),
+            traffic: Mutex::default(),
             sleep,
             streams_opened: AtomicU64::new(0),
             streams_ended: AtomicU64::new(0),
@@ -112,6 +116,13 @@ impl Meter {
     /// Counts rows that this node has output in some other form than batches.
     pub fn count_rows(&self, rows: usize) {
         self.rows.fetch_add(rows as u64, Relaxed);
+    }
+
+    pub fn count_traffic(&self, leg: Leg, Traffic { bytes, messages, asked }: Traffic) {
+        let mut more = MotionTraffic::default();
+        *if leg == Leg::First { &mut more.first_leg } else { &mut more.second_leg } =
+            LegTraffic { bytes, messages, asked };
+        self.traffic.lock().get_or_insert_default().add(more);
     }
 
     /// Does for the messages of a partitioned motion what [`Self::watch`] does for batches. Their senders have bounded them.
@@ -184,6 +195,7 @@ impl Meter {
             peak_memory_bytes: self.memory.peak_bytes() as u64,
             spilled_bytes: self.memory.spilled_bytes(),
             rejected: self.rejected.load(Relaxed),
+            traffic: *self.traffic.lock(),
         }
     }
 }

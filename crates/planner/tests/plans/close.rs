@@ -168,3 +168,13 @@ fn a_policy_costs_the_close_no_more_than_the_same_where() {
     }
     assert_eq!(dearer, Vec::<String>::new());
 }
+
+#[test]
+fn on_48_hosts_with_20_billion_events_the_close_has_these_plans() {
+    let freight = grown_freight(KESTREL, 200.0).naming_shippers(611e3).with(|it| {
+        it.segments = 192;
+        it.options.host_size = Some(4);
+    });
+    let plans = queries().into_iter().map(|(name, sql)| format!("-- {name}\n{}", freight.explain(&sql))).join("\n\n");
+    insta::assert_snapshot!(plans);
+}

@@ -60,6 +60,16 @@ impl Freight {
         self
     }
 
+    /// Has the facts name only so many of the shippers.
+    pub fn naming_shippers(mut self, distinct: f64) -> Self {
+        for table in self.catalog.catalog.tables().filter(|table| rows(&table.name.name) >= 8e6) {
+            let Some(column) = table.columns.iter().find(|column| column.name == "shipper_id") else { continue };
+            let statistics = Arc::make_mut(self.statistics.get_mut(&table.id).unwrap());
+            statistics.columns.get_mut(&column.number).unwrap().distinct = distinct;
+        }
+        self
+    }
+
     pub fn without(mut self, rules: impl IntoIterator<Item = Rule>) -> Self {
         self.catalog.context.rules = Rules::without(rules.into_iter().collect());
         self

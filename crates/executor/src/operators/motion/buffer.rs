@@ -3,7 +3,7 @@
 //! A message costs system calls and wake-ups at both ends, whatever its size. So there is one buffer, and not one for each
 //! worker, and it grows with spare memory. The worker that fills it takes it away to send, while the others begin the next.
 //!
-//! Invariant: each worker sends one buffer at a time, and a buffer passes its assured size only by borrowing. So the memory
+//! Invariant: each worker sorts one buffer at a time, and a buffer passes its assured size only by borrowing. So the memory
 //! that cannot be refused is that size for each worker.
 
 use std::sync::Arc;
@@ -13,16 +13,8 @@ use memory::{Account, Reservation};
 use model::Result;
 use parking_lot::Mutex;
 
+use super::sizing::BufferLimits;
 use crate::rowset::scatter::{AddressedRows, Scatter};
-
-#[derive(Clone, Copy)]
-pub struct BufferLimits {
-    /// A buffer may take this much even if the broker has nothing to lend.
-    pub assured_bytes: usize,
-    /// It borrows while it has fewer bytes than this, and fewer rows than that.
-    pub max_bytes: usize,
-    pub enough_rows: usize,
-}
 
 pub struct RowBuffer {
     limits: BufferLimits,
@@ -36,6 +28,8 @@ struct Filling {
     /// How many may still add rows.
     workers: usize,
     rows: Scatter,
+    /// All that have ever been added.
+    added_rows: usize,
     borrowed: Reservation,
     /// Covers whatever is not borrowed, of these rows and of the full buffers.
     held: Reservation,
@@ -51,15 +45,21 @@ pub struct FullBuffer {
 
 impl RowBuffer {
     pub fn new(limits: BufferLimits, workers: usize, memory: &Account) -> Self {
-        let filling =
-            Filling { workers, rows: Scatter::default(), borrowed: memory.reservation(), held: memory.reservation() };
+        let filling = Filling {
+            workers,
+            rows: Scatter::default(),
+            added_rows: 0,
+            borrowed: memory.reservation(),
+            held: memory.reservation(),
+        };
         Self { limits, memory: memory.clone(), filling: Mutex::new(filling), under_way: Arc::default() }
     }
 
     /// Returns all the rows if they must now be sent.
     pub fn add(&self, rows: AddressedRows) -> Result<Option<FullBuffer>> {
-        let BufferLimits { assured_bytes, max_bytes, enough_rows } = self.limits;
+        let BufferLimits { assured_bytes, max_bytes, .. } = self.limits;
         let filling = &mut *self.filling.lock();
+        let enough_rows = self.limits.enough_rows(filling.added_rows);
         filling.rows.hold(rows);
         let Filling { rows, borrowed, held, .. } = filling;
         let may_grow = rows.bytes() < max_bytes && rows.rows() < enough_rows;
@@ -92,6 +92,7 @@ impl RowBuffer {
 
     fn empty(&self, filling: &mut Filling) -> FullBuffer {
         let rows = std::mem::take(&mut filling.rows);
+        filling.added_rows += rows.rows();
         let borrowed = std::mem::replace(&mut filling.borrowed, self.memory.reservation());
         let unborrowed_bytes = rows.bytes().saturating_sub(borrowed.size());
         self.under_way.fetch_add(unborrowed_bytes, Relaxed);

@@ -2,7 +2,8 @@
 //!
 //! Scans skip blocks by their ranges, which are narrow only if rows are stored in about the order in which they
 //! were made. Left alone, a fast sender runs months ahead of a slow one, and every block holds rows of both. So
-//! the receiver reads next from the sender that has sent fewest messages, and the others soon run out of credit.
+//! the receiver does not read from a sender that is far ahead of the last, and that one soon runs out of credit.
+//! "Far" is a small part of the whole load. Within it a sender may pause, and hold up nobody.
 //!
 //! Invariant: this is only a preference. No sender is waited for longer than a short while when another has rows, so
 //! two receivers that each wait for a sender that the other holds up are never stuck. If that keeps happening,
@@ -10,9 +11,9 @@
 
 use std::time::{Duration, Instant};
 
-use futures::FutureExt;
 use interconnect::MotionReceiver;
-use model::{Batch, Result};
+use model::Result;
+use packing::NarrowBatch;
 
 const TIMEOUT: Duration = Duration::from_millis(100);
 /// Behind a relay is a whole row of senders, and the slowest of them all sets the pace.
@@ -20,11 +21,14 @@ const RELAYED_TIMEOUT: Duration = Duration::from_millis(1000);
 /// The receiver gives up on order once its timed-out waits add up to more than this many timeouts plus a quarter of the
 /// load's elapsed time.
 const SPARE_WAITS: u32 = 5;
+/// A sender may lead by this part of its rows.
+const ROWS_PER_LEAD: u64 = 64;
 
 pub struct InStep {
     receiver: MotionReceiver,
-    /// The senders whose streams have not ended.
     senders: Vec<Sender>,
+    /// How many rows each sender is expected to have, if it may lead at all.
+    expected_rows: Option<u64>,
     timeout: Duration,
     began: Instant,
     wasted: Duration,
@@ -32,20 +36,21 @@ pub struct InStep {
     has_given_up: bool,
 }
 
+#[derive(Clone, Default)]
 struct Sender {
-    position: usize,
-    messages: usize,
-    /// Whether this sender has sent nothing since a wait last timed out. The receiver waits for a silent sender only
-    /// when all senders are silent.
+    /// How many rows it had sent to all receivers, as of the last message that was read. If it does not say, this counts messages.
+    progress: u64,
+    /// Whether this sender has sent nothing since a wait last timed out. It may then be read however far ahead it is.
     is_silent: bool,
+    has_ended: bool,
 }
 
 impl InStep {
-    pub fn new(receiver: MotionReceiver, senders: usize, is_relayed: bool) -> Self {
-        let senders = (0..senders).map(|position| Sender { position, messages: 0, is_silent: false }).collect();
+    pub fn new(receiver: MotionReceiver, senders: usize, is_relayed: bool, expected_rows: Option<u64>) -> Self {
         Self {
             receiver,
-            senders,
+            senders: vec![Sender::default(); senders],
+            expected_rows,
             timeout: if is_relayed { RELAYED_TIMEOUT } else { TIMEOUT },
             began: Instant::now(),
             wasted: Duration::ZERO,
@@ -54,42 +59,49 @@ impl InStep {
         }
     }
 
-    pub async fn next(&mut self) -> Result<Option<Batch>> {
-        while !self.senders.is_empty() && !self.has_given_up {
-            let Some((sender, message)) = self.listen().await else { continue };
-            let Some(batch) = message? else {
-                self.senders.remove(sender);
+    pub async fn next(&mut self) -> Result<Option<NarrowBatch>> {
+        while let Some(last) = self.last_sender().filter(|_| !self.has_given_up) {
+            let limit = self.limit(&self.senders[last]);
+            let rank = |position: usize| {
+                Some(&self.senders[position]).filter(|it| it.may_be_read(limit)).map(|it| it.progress)
+            };
+            let Ok(next) = tokio::time::timeout(self.timeout, self.receiver.next_by_rank(last, rank)).await else {
+                self.senders.iter_mut().for_each(|sender| sender.is_silent = true);
+                self.has_waited_in_vain = true;
                 continue;
             };
-            self.senders[sender].messages += 1;
-            self.senders[sender].is_silent = false;
+            let Some(message) = next? else {
+                self.senders[last].has_ended = true;
+                continue;
+            };
+            let sender = &mut self.senders[message.sender];
+            sender.progress = message.progress.max(sender.progress + 1);
+            sender.is_silent = false;
             // However long all the senders pause together, as for a slow client, it counts as one wait.
             if std::mem::take(&mut self.has_waited_in_vain) {
                 self.wasted += self.timeout;
                 self.has_given_up = self.wasted > self.timeout * SPARE_WAITS + self.began.elapsed() / 4;
             }
-            return Ok(Some(batch));
+            return Ok(Some(message.rows));
         }
-        self.receiver.next().await
+        self.receiver.next_narrow().await
     }
 
-    /// What a silent sender has sent meanwhile, or else the next message of the one that is furthest behind.
-    async fn listen(&mut self) -> Option<(usize, Result<Option<Batch>>)> {
-        if let Some(found) = self.look_at_silent() {
-            return Some(found);
-        }
-        let (i, last) =
-            self.senders.iter().enumerate().min_by_key(|(_, sender)| (sender.is_silent, sender.messages))?;
-        if let Ok(message) = tokio::time::timeout(self.timeout, self.receiver.next_from(last.position)).await {
-            return Some((i, message));
-        }
-        self.senders.iter_mut().for_each(|sender| sender.is_silent = true);
-        self.has_waited_in_vain = true;
-        None
+    /// The sender that is furthest behind. A silent one is that only if all are silent.
+    fn last_sender(&self) -> Option<usize> {
+        let awaited = self.senders.iter().enumerate().filter(|(_, sender)| !sender.has_ended);
+        awaited.min_by_key(|(_, sender)| (sender.is_silent, sender.progress)).map(|(position, _)| position)
     }
 
-    fn look_at_silent(&self) -> Option<(usize, Result<Option<Batch>>)> {
-        let mut silent = self.senders.iter().enumerate().filter(|(_, sender)| sender.is_silent);
-        silent.find_map(|(i, sender)| Some((i, self.receiver.next_from(sender.position).now_or_never()?)))
+    /// How far a sender may have got, and still be read.
+    fn limit(&self, last: &Sender) -> u64 {
+        let lead = self.expected_rows.map_or(0, |expected| expected.max(2 * last.progress) / ROWS_PER_LEAD);
+        last.progress + lead
+    }
+}
+
+impl Sender {
+    fn may_be_read(&self, limit: u64) -> bool {
+        self.is_silent || self.progress <= limit
     }
 }

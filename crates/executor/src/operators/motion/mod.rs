@@ -7,6 +7,7 @@
 //! receivers there are. They borrow a few times that, while it is spare.
 
 mod all_gather;
+mod backlog;
 mod buffer;
 mod collector;
 mod in_step;
@@ -14,6 +15,7 @@ mod read_ahead;
 mod receive;
 mod route;
 mod send;
+mod sizing;
 
 pub use all_gather::{all_gather, receive_rows, send_rows, unite_hot_keys};
 pub use receive::{receive, receive_messages};

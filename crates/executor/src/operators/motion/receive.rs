@@ -11,7 +11,9 @@ use plan::physical::{Gang, Motion, Node, Routing};
 use super::collector::Collectors;
 use super::in_step::InStep;
 use super::read_ahead::read_ahead;
-use crate::operators::rowwise::{self, usual_batches};
+use super::route::is_by_row;
+use super::sizing::{is_long_load, rows_of_a_sender};
+use crate::operators::rowwise;
 use crate::operators::sort::{MergeStep, Merger};
 use crate::rowset::coalesce::coalesce;
 use crate::rowset::columns::positions;
@@ -82,15 +84,7 @@ pub fn listen(
         })]);
     }
     if senders.len() > 1 && local.loading.contains(&node.id) {
-        let mut in_step = InStep::new(receiver, senders.len(), local.grid.has_relays());
-        let rows = stream::generate(|output| async move {
-            while let Some(message) = in_step.next().await? {
-                for batch in usual_batches(message) {
-                    output.emit(batch).await;
-                }
-            }
-            Ok(())
-        });
+        let rows = widen(in_step(local, node, motion, receiver, senders.len()));
         let is_elastic = local.around_parsers.contains(&node.id)
             && (leg == Leg::Second || !local.grid.has_relays())
             && local.context.rules.is_enabled(Rule::ElasticMotionBuffers);
@@ -106,11 +100,23 @@ pub fn listen(
 
 /// The first leg's rows as they were sent, for a relay that only sorts them anew.
 pub fn listen_narrow(local: &SiteContext, node: &Node, motion: &Motion, senders: &[Site]) -> Result<Messages> {
+    if is_long_load(local, node) && senders.len() > 1 {
+        return Ok(in_step(local, node, motion, open(local, node, motion, Leg::First, senders), senders.len()));
+    }
     if local.loading.contains(&node.id) {
         let rows = listen(local, node, motion, Leg::First, senders, 1)?.remove(0);
         return Ok(coalesce(rows).map_ok(NarrowBatch::from).boxed());
     }
     Ok(messages_of(Arc::new(open(local, node, motion, Leg::First, senders))))
+}
+
+fn in_step(local: &SiteContext, node: &Node, motion: &Motion, receiver: MotionReceiver, senders: usize) -> Messages {
+    let may_lead = is_by_row(&motion.routing) && local.context.rules.is_enabled(Rule::LargeLoadMessages);
+    let counts_rows = local.context.rules.is_enabled(Rule::StandingCredit);
+    let expected_rows = (may_lead && counts_rows).then(|| rows_of_a_sender(local, node) as u64);
+    let in_step = InStep::new(receiver, senders, local.grid.has_relays(), expected_rows);
+    let next = async |mut in_step: InStep| Ok(in_step.next().await?.map(|rows| (rows, in_step)));
+    futures::stream::try_unfold(in_step, next).boxed()
 }
 
 fn open(local: &SiteContext, node: &Node, motion: &Motion, leg: Leg, senders: &[Site]) -> MotionReceiver {

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
-use std::task::Poll;
 use std::time::Duration;
 
 use futures::future::try_join_all;
@@ -10,15 +9,18 @@ use futures::stream::{self, BoxStream, FuturesUnordered};
 use futures::{StreamExt, TryStreamExt};
 use interconnect::{Leg, MotionSender, without_large_dictionaries};
 use model::batch::{BATCH_BYTES, BATCH_ROWS};
-use model::{Batch, Result, Rule, Site};
+use model::{Batch, Result, Rule, Rules, Site, SqlError};
+use packing::NarrowBatch;
 use plan::MotionPeers;
 use plan::physical::{Gang, Motion, Node, Routing};
 use tokio::time::{Instant, sleep_until};
 
-use super::buffer::{BufferLimits, FullBuffer, RowBuffer, grow};
+use super::backlog::Backlog;
+use super::buffer::{FullBuffer, RowBuffer, grow};
 use super::collector::{Collectors, Handover};
 use super::receive::{is_merged, listen, listen_narrow, widen};
 use super::route::{Destination, Router, is_by_row, take_stops};
+use super::sizing::{BufferLimits, has_few_parsers, is_long_load, is_wide};
 use crate::operators::rowwise;
 use crate::rowset::coalesce::coalesce;
 use crate::rowset::columns::positions;
@@ -36,14 +38,6 @@ const MESSAGE_ROWS: usize = 8 * BATCH_ROWS;
 const MIN_PARTITIONED_ROWS: usize = 1024;
 /// The workers share the sending of the last rows only if each then makes messages of this size.
 const MIN_SHARED_MESSAGE_BYTES: usize = 32 << 10;
-/// In a cluster of more segments than this, a buffer is cut into so many messages that it is worth making it larger ...
-const FEW_SEGMENTS: u16 = 8;
-/// ... by up to this factor, with memory that nobody else wants.
-const STRETCH: usize = 4;
-/// A message has a cost for each column, so a load of wide rows borrows memory until its messages have so many rows.
-const LOAD_MESSAGE_ROWS: usize = 256;
-/// The same, where only one row of the grid parses. Its buffers then mix as many rows as small ones on every segment would.
-const FEW_PARSERS_MESSAGE_ROWS: usize = 2048;
 /// A large message waits a round trip for credit. Round robin does not stop for that, since the next is for someone
 /// else.
 const ROUND_ROBIN_IN_FLIGHT: usize = 4;
@@ -86,6 +80,9 @@ struct Outlet {
     may_stop: bool,
     /// The workers that have yet to send their last rows.
     at_work: AtomicUsize,
+    /// How much each worker may leave in its [`Backlog`].
+    backlog_bytes: usize,
+    rules: Rules,
     meter: Arc<Meter>,
 }
 
@@ -110,6 +107,9 @@ pub async fn send(
     let grid = local.grid_of(motion);
     if grid.is_by_host() {
         local.context.rules.record(Rule::HostRouting);
+        if grid.routes_by_size() && is_by_row(&motion.routing) {
+            local.context.rules.record(Rule::RoutingBySize);
+        }
     }
     let available = node.inputs[0].column_ids();
     let sent = if is_merged(motion) { (0..available.len()).collect() } else { positions(&node.columns, &available)? };
@@ -153,44 +153,26 @@ async fn send_leg(
     (leg, stops): (Leg, &[Site]),
     workers: Vec<Payload>,
 ) -> Result<()> {
-    // A buffer's rows are mixed with those of other senders, so a load keeps its order better with a small one.
-    // Each leg mixes them anew.
     let is_loading = local.loading.contains(&node.id);
     let grid = local.grid_of(motion);
-    let legs = if grid.has_relays() { 2 } else { 1 };
     let is_last_leg = leg == Leg::Second || !grid.has_relays();
-    let parts = if is_loading { 4 * legs } else { workers.len() };
-    let buffer_bytes = local.tuning.motion_buffer_bytes / parts;
-    let uses_large_buffers = (local.grid.segments() > FEW_SEGMENTS || local.grid.has_relays())
-        && !is_loading
-        && local.context.rules.try_fire(Rule::ElasticMotionBuffers);
+    let limits = BufferLimits::of(local, node, motion, stops.len(), workers.len());
+    let uses_large_buffers = is_wide(local) && !is_loading && local.context.rules.try_fire(Rule::ElasticMotionBuffers);
     let sender = Arc::new(local.streams_of(motion, leg).sender((motion.id, leg), stops));
     let collectors = Collectors::of(local, node, motion, leg);
     let mut collected = collectors.and_then(|collectors| collectors.collect(local, motion, stops, sender.clone()));
-    let is_elastic_load = is_loading && local.context.rules.is_enabled(Rule::ElasticMotionBuffers);
-    // If every segment of a large cluster parsed, each would cut its few rows into crumbs. So the relays of the pieces do.
-    let has_few_parsers = is_elastic_load && local.grid.has_relays() && local.around_parsers.contains(&node.id);
-    let message_rows = if has_few_parsers { FEW_PARSERS_MESSAGE_ROWS } else { LOAD_MESSAGE_ROWS };
     let is_unhurried =
         local.unhurried_motions.contains(&node.id) && local.context.rules.is_enabled(Rule::DeferredMotionWakeups);
     let is_gather = matches!(motion.routing, Routing::Gather { .. });
     let is_bulk_gather = is_gather && is_unhurried && uses_large_buffers && !is_merged(motion);
     let is_by_row = is_by_row(&motion.routing);
-    let whole_buffer = local.tuning.motion_buffer_bytes;
-    let is_elastic = local.context.rules.is_enabled(Rule::ElasticMotionBuffers);
-    let limits = BufferLimits {
-        assured_bytes: buffer_bytes,
-        max_bytes: match (is_elastic, uses_large_buffers || is_loading) {
-            (true, true) => STRETCH * whole_buffer,
-            (true, false) => whole_buffer + whole_buffer / 2,
-            (false, _) => buffer_bytes,
-        },
-        enough_rows: if is_loading { message_rows * stops.len() } else { usize::MAX },
-    };
     let mut narrower = Narrower::default();
-    narrower.keeps_widths = !(is_by_row && !is_loading && local.context.rules.try_fire(Rule::NarrowMotionBuffers));
+    // A short load keeps its order better if its buffer holds fewer rows.
+    let may_narrow = is_by_row && (!is_loading || is_long_load(local, node));
+    narrower.keeps_widths = !(may_narrow && local.context.rules.try_fire(Rule::NarrowMotionBuffers));
     narrower.rules = Some(local.context.rules.clone());
-    let keeps_batches = has_few_parsers && leg == Leg::Second && matches!(motion.routing, Routing::RoundRobin);
+    let keeps_batches =
+        has_few_parsers(local, node) && leg == Leg::Second && matches!(motion.routing, Routing::RoundRobin);
     let home = stops.iter().position(|stop| *stop == local.here).unwrap_or(0);
     let is_in_turns = matches!(motion.routing, Routing::RoundRobin) && !keeps_batches;
     let shift = if is_in_turns { super::route::first_turn(local, node, leg == Leg::Second) } else { 0 };
@@ -216,7 +198,13 @@ async fn send_leg(
         } else {
             1
         },
-        buffer_bytes,
+        buffer_bytes: limits.assured_bytes,
+        backlog_bytes: if local.context.rules.is_enabled(Rule::SendBacklog) {
+            limits.max_bytes / workers.len()
+        } else {
+            0
+        },
+        rules: local.context.rules.clone(),
         joins_batches: uses_large_buffers && (matches!(motion.routing, Routing::Broadcast) || is_bulk_gather),
         may_stop: !node.writes_when_read(),
         at_work: AtomicUsize::new(workers.len()),
@@ -231,29 +219,34 @@ async fn send_leg(
         // The first worker goes on to the rows that were handed over. No other can end a stream while it is at work.
         let collected = collected.take().unwrap_or_else(|| stream::empty().boxed());
         local.tasks.spawn(async move {
+            let mut backlog = outlet.backlog();
             match payload {
                 Payload::Rows(router, rows) => {
-                    outlet.route(&router, rows).await?;
-                    outlet.forward(collected).await?;
-                    outlet.send_share().await?;
+                    outlet.route(&router, rows, &mut backlog).await?;
+                    outlet.forward(collected, &mut backlog).await?;
+                    outlet.send_share(&mut backlog).await?;
                 }
-                Payload::Forwarded(messages) => outlet.forward(messages.chain(collected).boxed()).await?,
+                Payload::Forwarded(messages) => outlet.forward(messages.chain(collected).boxed(), &mut backlog).await?,
                 Payload::Batches(rows) => outlet.send_by_batch(rows.chain(widen(collected)).boxed()).await?,
             }
             outlet.at_work.fetch_sub(1, SeqCst);
-            Ok(())
+            Ok(backlog)
         })
     };
     let tasks: Vec<_> = workers.into_iter().map(start).collect();
     let send_all = async {
-        try_join_all(tasks).await?;
-        if is_by_row { outlet.send_last_rows().await } else { Ok(()) }
+        let backlogs = try_join_all(tasks).await?;
+        if is_by_row {
+            outlet.send_last_rows().await?;
+        }
+        try_join_all(backlogs.into_iter().map(Backlog::finish)).await.map(drop)
     };
     tokio::select! {
         biased;
         sent = send_all => sent?,
         unwanted = outlet.until_unwanted(&local.tasks, is_unhurried && (stops.len() > 1 || grid.has_relays())), if outlet.may_stop => unwanted?,
     }
+    outlet.meter.count_traffic(leg, outlet.sender.traffic());
     match &outlet.handover {
         Some(handover) => handover.finish(&outlet.sender).await,
         None => outlet.sender.finish().await,
@@ -297,38 +290,42 @@ impl Outlet {
         self.at_work.load(SeqCst) == 1
     }
 
+    fn backlog(&self) -> Backlog {
+        Backlog::new(self.backlog_bytes, &self.meter.memory)
+    }
+
     /// Adds all of `rows` to the buffer, and sends it whenever it is full.
-    async fn route(&self, router: &Router, rows: Rows) -> Result<()> {
+    async fn route(&self, router: &Router, rows: Rows, backlog: &mut Backlog) -> Result<()> {
         let mut rows = coalesce(rows);
         while let Some(batch) = self.next(&mut rows).await? {
             let route = move || router.route(&batch).and_then(|(batch, stops)| self.narrower.narrow(&batch, stops));
-            self.add(self.meter.time(route)?).await?;
+            self.add(self.meter.time(route)?, backlog).await?;
         }
         Ok(())
     }
 
     /// Adds other sites' rows to the buffer in the same way.
-    async fn forward(&self, mut messages: Messages) -> Result<()> {
+    async fn forward(&self, mut messages: Messages, backlog: &mut Backlog) -> Result<()> {
         while let Some(mut rows) = self.next(&mut messages).await? {
             let route = move || {
                 let stops = take_stops(&mut rows, self.receivers, self.shape.partitions as u16)?;
                 self.narrower.pass(&rows, stops)
             };
-            self.add(self.meter.time(route)?).await?;
+            self.add(self.meter.time(route)?, backlog).await?;
         }
         Ok(())
     }
 
-    async fn add(&self, rows: AddressedRows) -> Result<()> {
+    async fn add(&self, rows: AddressedRows, backlog: &mut Backlog) -> Result<()> {
         let Some(mut full) = self.buffer.add(rows)? else { return Ok(()) };
-        self.flush(&mut full.rows, false).await
+        self.flush(&mut full.rows, false, backlog).await
     }
 
-    async fn send_share(&self) -> Result<()> {
+    async fn send_share(&self, backlog: &mut Backlog) -> Result<()> {
         let Some(mut share) = self.buffer.take_share(MIN_SHARED_MESSAGE_BYTES * usize::from(self.receivers)) else {
             return Ok(());
         };
-        self.flush(&mut share.rows, false).await
+        self.flush(&mut share.rows, false, backlog).await
     }
 
     /// Sends or hands over what is left in the buffer. Every worker must have finished.
@@ -339,34 +336,38 @@ impl Outlet {
                 let Some(rows) = self.meter.time(|| rows.drain_with_targets())? else { return Ok(()) };
                 handover.send(rows, true).await
             }
-            _ => self.flush(rows, true).await,
+            _ => {
+                let mut backlog = self.backlog();
+                self.flush(rows, true, &mut backlog).await?;
+                backlog.finish().await
+            }
         }
     }
 
-    async fn flush(&self, buffer: &mut Scatter, is_final: bool) -> Result<()> {
+    async fn flush(&self, buffer: &mut Scatter, is_final: bool, backlog: &mut Backlog) -> Result<()> {
         let home = usize::from(self.home);
         let everyone = usize::from(self.receivers);
         let mut pages = self.meter.time(|| buffer.drain_messages(everyone + 1, self.shape))?;
         // What is for everyone goes first, while no stream has ended.
-        let order = [everyone].into_iter().chain(home..everyone).chain(0..home);
-        let messages_of = |stop: usize| std::mem::take(&mut pages[stop]).into_iter().map(move |batch| (stop, batch));
-        let mut messages = order.flat_map(messages_of).collect::<Vec<_>>().into_iter().peekable();
-        // Sends that wait for credit do so together, so a flush takes one round trip and not one for each receiver.
-        let mut waiting = Vec::new();
-        while let Some((stop, batch)) = messages.next() {
-            let has_more = messages.peek().is_some_and(|(following, _)| *following == stop);
-            let to = (stop != everyone).then_some(stop);
-            let mut send = Box::pin(self.direct().send_narrow(to, batch, is_final && !has_more && to.is_some()));
-            match futures::poll!(&mut send) {
-                Poll::Ready(sent) => sent?,
-                Poll::Pending => waiting.push(send),
-            }
-            // A receiver's messages must arrive in order.
-            if has_more || to.is_none() {
-                try_join_all(waiting.drain(..)).await?;
-            }
+        for message in pages.pop().expect("the last page is for everyone") {
+            backlog.add(self.direct().queue(None, message, false).await?);
         }
-        try_join_all(waiting).await.map(drop)
+        let queue = async |(stop, messages): (usize, Vec<NarrowBatch>)| {
+            let mut deliveries = Vec::new();
+            let count = messages.len();
+            for (number, message) in messages.into_iter().enumerate() {
+                deliveries.extend(self.direct().queue(Some(stop), message, is_final && number + 1 == count).await?);
+            }
+            Ok::<_, SqlError>(deliveries)
+        };
+        let mut pages: Vec<_> = pages.into_iter().enumerate().collect();
+        pages.rotate_left(home);
+        // Only a dial is waited for, and all are made at once.
+        try_join_all(pages.into_iter().map(queue)).await?.into_iter().for_each(|deliveries| backlog.add(deliveries));
+        if backlog.make_room().await? {
+            self.rules.record(Rule::SendBacklog);
+        }
+        Ok(())
     }
 
     /// Keeps the order of rows, unless it sends them round robin.
