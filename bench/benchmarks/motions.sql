@@ -1,12 +1,27 @@
 -- Statements whose cost is mostly in their motions, over the tables of `kestrel`.
 
 -- name: load
-DROP TABLE IF EXISTS moved_lines;
-CREATE TABLE moved_lines AS
-SELECT invoice_id, shipment_id, shipper_id, charge_code_id, invoice_date, currency, amount FROM invoice_line
-DISTRIBUTED BY (shipment_id);
+
+CREATE TEMPORARY TABLE moved_events ON COMMIT DROP AS
+SELECT event_id, shipment_id, shipper_id, event_type_id, event_date, weight_kg FROM shipment_event DISTRIBUTED BY (event_id);
 -- name: narrow_rows
 SELECT count(*), sum(e.weight_kg) FROM shipment_event e JOIN shipment s ON s.shipment_id = e.event_id / 10 + 1
 WHERE s.lane_id = 7 OR e.weight_kg < s.weight_kg;
 -- name: groups
 SELECT count(*), sum(scans) FROM (SELECT event_id + carrier_id, count(*) AS scans FROM shipment_event GROUP BY 1) g;
+-- name: setup
+-- The shippers and contracts of a cluster that is far larger, and facts that name 3% of those shippers.
+CREATE TABLE IF NOT EXISTS account AS
+SELECT CAST(i AS integer) AS id, 'tier ' || CAST(i AS bigint) * 1583458089 % 2147483647 % 7 AS tier
+FROM generate_series(1, 10000000) g(i) DISTRIBUTED BY (id);
+CREATE TABLE IF NOT EXISTS rate AS
+SELECT id AS account_id, DATE '2025-01-01' + q * 190 AS valid_from, DATE '2025-01-01' + q * 190 + 189 AS valid_to, (id + q) % 900 AS cents
+FROM account, generate_series(0, 3) g(q) DISTRIBUTED RANDOMLY;
+CREATE TABLE IF NOT EXISTS posting AS
+SELECT CAST(1 + u * u / 500000 * u / 500000 * 20 AS integer) AS account_id, event_date AS day, event_type_id AS kind
+FROM (SELECT *, event_id * 742938285 % 2147483647 % 500000 AS u FROM shipment_event) e DISTRIBUTED RANDOMLY;
+-- name: large_dimension
+SELECT a.tier, sum(p.kind) FROM posting p JOIN account a ON a.id = p.account_id GROUP BY 1 ORDER BY 1;
+-- name: large_band
+SELECT count(*), sum(p.kind * r.cents) FROM posting p
+JOIN rate r ON r.account_id = p.account_id AND p.day BETWEEN r.valid_from AND r.valid_to;

@@ -198,6 +198,8 @@ pub enum Rule {
     IntermediateKeyFilter,
     /// Filters a join's build side by the keys of its probe side, which are read a second time for that.
     PredicateTransfer,
+    /// Moves only the rows of a large cluster's dimension that the facts name, by a bitmap of their keys, and plans for so few.
+    NamedKeys,
     /// Drops the rows that an anti join on a dense integer key would drop before they move, by a bitmap of the other side's keys.
     AntiJoinPrefilter,
     /// Filters a scan by the least or greatest value that a join's build side turns out to have.

@@ -10,7 +10,7 @@ use model::{ColumnNumber, HostId, MotionId, ObjectId, SegmentId, Since, SqlError
 use crate::copy::{Compression, CopyFormat, Encoding, Export, FileVersion, RejectLimit, RejectLog};
 use crate::logical::{Check, CopyIn, CteId, LoadedPartitions, ScanColumn, Series, SystemScan};
 use crate::physical::{
-    Coarsen, Enlargement, Fetch, FilterBasis, Gang, HotKeys, Join, JoinKey, JoinKind, LegTraffic, Motion,
+    Coarsen, Enlargement, Fetch, FilterBasis, Gang, HotKeys, Join, JoinKey, JoinKind, KeySpan, LegTraffic, Motion,
     MotionTraffic, Node, NodeId, NodeMetrics, NodeObservation, Operator, PartitionTopN, PiecewiseWindow, Plan,
     Prefilter, RangePartition, Ranges, Replaces, Routing, RuntimeFilter, RuntimeFilterId, Scan, ScanSample,
     TableBroadcast, TableFallback, TableRef,
@@ -262,7 +262,8 @@ model::formats! {
     }
 
     struct Enlargement { 0 => max_bytes: u64, 1 => exchanges: Option<(MotionId, MotionId)> }
-    struct Prefilter { 0 => keys: Vec<JoinKey>, 1 => filter: RuntimeFilter }
+    struct Prefilter { 0 => keys: Vec<JoinKey>, 1 => filter: RuntimeFilter, #[since(V6)] 2 => span: Option<KeySpan> }
+    struct KeySpan { 0 => first_word: i64, 1 => words: u32 }
 
     enum FilterBasis {
         0 => Keys(0 => positions: Vec<usize>),

@@ -312,6 +312,21 @@ pub struct Prefilter {
     pub keys: Vec<JoinKey>,
     /// It is made of all of the keys, and always exchanged.
     pub filter: RuntimeFilter,
+    /// If there is one, the key is one integer column, and the filter is exact within this span and rejects nothing outside it.
+    pub span: Option<KeySpan>,
+}
+
+/// The integers from 64 times `first_word`, for which a bitmap takes so many `words`.
+#[derive(Clone, Copy, Debug)]
+pub struct KeySpan {
+    pub first_word: i64,
+    pub words: u32,
+}
+
+impl KeySpan {
+    pub fn bytes(self) -> usize {
+        self.words as usize * size_of::<u64>()
+    }
 }
 
 /// What a run-time filter is made from. A scanned column has the type of the value that it is tested against, or is a

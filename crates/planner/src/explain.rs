@@ -181,7 +181,11 @@ impl Writer<'_> {
             }
             Operator::Prefilter(prefilter) => {
                 let values = as_row(prefilter.keys.iter().map(|key| self.sql(&key.build)));
-                let which = if prefilter.filter.is_negated { "all but " } else { "" };
+                let which = match (prefilter.filter.is_negated, prefilter.span) {
+                    (true, _) => "all but ",
+                    (false, Some(_)) => "a bitmap of ",
+                    (false, None) => "",
+                };
                 vec![("Builds", format!("rf{} from {which}{values} (exchanged)", prefilter.filter.id.0))]
             }
             Operator::ApplyFilter { id, key } => {

@@ -228,6 +228,13 @@ impl KeyFilter {
         Some(KeyFilter { members, min: i64::MIN, max: i64::MAX, listed: None, ..self })
     }
 
+    /// A filter that rejects just the integers whose bits are set, and so spares their rows a motion.
+    pub fn all_except(first_word: i64, words: Vec<u64>) -> KeyFilter {
+        let empty = KeyFilterBuilder::new(Layout::I64, 0).filter;
+        let rejected = KeyFilter { members: Members::Bitmap { first_word, words }, spares_motion: true, ..empty };
+        rejected.complement().expect("it is a bitmap")
+    }
+
     /// The length of a bitmap of the keys' range. There must be a key.
     fn bitmap_words(&self) -> usize {
         ((self.max >> 6) - (self.min >> 6)) as usize + 1

@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 
 use model::MotionId;
-use plan::physical::{Gang, Motion, Node, Operator, Plan, Routing};
+use plan::physical::{Gang, Motion, Node, Operator, Plan, Prefilter, Routing};
 use plan::{BreakerKind, Flow, Grid};
 
 use crate::Tuning;
@@ -62,7 +62,8 @@ pub fn memory_need(plan: &Plan, plan_bytes: usize, tuning: &Tuning) -> MemoryNee
     for phase in phases::of_plan(&plan.root) {
         let filled = match phase.sink {
             Sink::Build(node) | Sink::Breaker(node, _) | Sink::Spool(node) => sizer.held(node, phase.gang),
-            Sink::Prefilter(_) | Sink::Results => MemoryNeed::default(),
+            Sink::Prefilter(node) => named_keys(node),
+            Sink::Results => MemoryNeed::default(),
         };
         let mut drained = MemoryNeed::default();
         let flowing = sizer.flowing(phase.input, phase.gang, &mut drained);
@@ -92,6 +93,12 @@ pub fn packed_table_bytes(plan: &Plan) -> usize {
     plan.root.visit(&mut |node| bytes += node.table_broadcast().map_or(0, |table| table.expected_bytes as usize));
     // An index is made beside the bitmap.
     bytes + bytes / 4
+}
+
+/// The bitmap of the prefilter `node`, if its size is fixed. Any other filter makes do with what it can borrow.
+fn named_keys(node: &Node) -> MemoryNeed {
+    let Operator::Prefilter(Prefilter { span: Some(span), .. }) = &node.operator else { return MemoryNeed::default() };
+    MemoryNeed::exactly(span.bytes())
 }
 
 fn for_columns(columns: usize, each: usize, widest: usize) -> usize {
@@ -215,6 +222,7 @@ impl Sizer {
             | Operator::RangePartition(_)
             | Operator::Coarsen(_)
             | Operator::With { .. } => *drained = drained.with(self.held(node, gang), usize::saturating_add),
+            Operator::Prefilter(_) => *drained = drained.with(named_keys(node), usize::saturating_add),
             // The batches in flight cover these, or they take what they need from the broker's slack.
             Operator::SystemScan { .. }
             | Operator::Checkpoint(_)
@@ -224,7 +232,6 @@ impl Sizer {
             | Operator::ParseCopy(_)
             | Operator::Series { .. }
             | Operator::Filter(_)
-            | Operator::Prefilter(_)
             | Operator::ApplyFilter { .. }
             | Operator::Project(_)
             | Operator::Limit { .. }

@@ -322,6 +322,13 @@ impl Run {
             (Sink::Prefilter(node), input) => {
                 let Operator::Prefilter(plan) = &node.operator else { unreachable!("only a prefilter has this sink") };
                 let memory = &self.local.meter(node).memory;
+                if let Some(span) = plan.span {
+                    let named = join::NamedKeys::new(node, plan, span, memory)?;
+                    self.write_all(node, input, || Ok(Box::new(named.clone()))).await?;
+                    let ready = named.complete(&self.local, plan).await?;
+                    self.filters.lock().extend([ready]);
+                    return Ok(());
+                }
                 let sites = self.local.grid.size(phase.gang).into();
                 let filter = join::FilterCollector::new(
                     &plan.filter,

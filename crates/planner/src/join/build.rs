@@ -9,6 +9,8 @@ use plan::logical::JoinKind;
 use plan::physical::{self, FilterBasis, HotKeys, Join, JoinKey, Operator, RuntimeFilter, TableBroadcast};
 
 use super::graph::{Condition, Operand};
+use super::named_keys::NamedKeys;
+use super::packing::Kept;
 use super::placement::{FilterSite, LARGE_MOTION_ROWS, Placement, build_sides};
 use super::relation_set::{is_within, members};
 use super::search::{Candidate, CandidateId, Search, Step};
@@ -85,11 +87,16 @@ fn path(planner: &mut Planner, search: &Search, candidate: &Candidate, may_trans
         }
         Step::Join { inputs, placement, build } => {
             let split = split_of(search, inputs);
-            let swaps =
-                placement.packed_side().is_none() && should_build_on_probe_side(planner, search, &split, inputs, build);
+            let swaps = placement.packed_side().is_none()
+                && !placement.is_thinned
+                && should_build_on_probe_side(planner, search, &split, inputs, build);
             let searched_build = build;
             let build = if swaps { 1 - build } else { build };
             let placed = transfer::PlacedJoin { split: &split, placement: &placement, inputs, build };
+            let input_rows = split.sets.map(|set| search.entry(set).rows);
+            let name_keys = || NamedKeys::of(&search.placer, search.graph, &split, build, input_rows[build]);
+            let mut named = placement.is_thinned.then(name_keys).flatten();
+            let kept = named.as_ref().map_or(Kept::ALL, NamedKeys::kept);
             let mut sides = Vec::new();
             for side in [build, 1 - build] {
                 let mut input = path(planner, search, search.candidate(inputs[side]), may_transfer)?;
@@ -98,7 +105,10 @@ fn path(planner: &mut Planner, search: &Search, candidate: &Candidate, may_trans
                     false if side == LEFT => transfer::for_anti_join(search, &placed),
                     _ => None,
                 };
-                if let Some(transfer) = transfer.filter(|_| may_transfer) {
+                // The build side comes first.
+                if let Some(named) = named.take() {
+                    input = named.apply(input);
+                } else if let Some(transfer) = transfer.filter(|_| may_transfer) {
                     let source = path(planner, search, transfer.source, false)?;
                     input = transfer.apply(&split, side, input, source);
                 }
@@ -114,7 +124,6 @@ fn path(planner: &mut Planner, search: &Search, candidate: &Candidate, may_trans
             let is_shared_out = sides[0].locus.sites == Sites::Spread;
             sides.reverse();
 
-            let input_rows = split.sets.map(|set| search.entry(set).rows);
             let is_before_motion = placement.moves[1 - build] == Move::Redistribute
                 && (input_rows[1 - build] >= LARGE_MOTION_ROWS || search.placer.forces_filters())
                 && search.placer.is_enabled(Rule::IntermediateKeyFilter);
@@ -139,7 +148,7 @@ fn path(planner: &mut Planner, search: &Search, candidate: &Candidate, may_trans
                 .map(|basis| RuntimeFilter::new(basis, is_shared_out.then(MotionId::default)));
             let packed = placement
                 .packed_side()
-                .and_then(|side| search.placer.packed_size(search.graph, &split, side, input_rows[side]));
+                .and_then(|side| search.placer.packed_size(search.graph, &split, side, input_rows[side], kept));
             let table_broadcast = packed.map(|size| TableBroadcast {
                 motion: MotionId::default(),
                 expected_bytes: size.bytes(sides[1].rows) as u64,

@@ -14,6 +14,7 @@ mod flatten;
 mod graph;
 mod limits;
 mod magic_sets;
+mod named_keys;
 mod outer_chains;
 mod packing;
 mod placement;

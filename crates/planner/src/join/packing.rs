@@ -31,6 +31,18 @@ pub struct PackedSize {
     row_bytes: f64,
 }
 
+/// The fraction of a build side's rows that reach its table.
+#[derive(Clone, Copy)]
+pub struct Kept {
+    pub expected: f64,
+    /// If no filter on the other side removes a key.
+    pub at_most: f64,
+}
+
+impl Kept {
+    pub const ALL: Kept = Kept { expected: 1.0, at_most: 1.0 };
+}
+
 impl PackedSize {
     pub fn bytes(self, rows: f64) -> f64 {
         self.key_bytes + rows * self.row_bytes
@@ -52,13 +64,13 @@ pub fn is_sound(split: &Split, build: usize, may_hash: bool) -> bool {
 }
 
 /// Returns `None` unless that side, which has so many rows, is expected to suit. The join must be sound for it.
-pub fn size(graph: &Graph, split: &Split, build: usize, rows: f64, may_hash: bool) -> Option<PackedSize> {
+pub fn size(graph: &Graph, split: &Split, build: usize, rows: f64, kept: Kept, may_hash: bool) -> Option<PackedSize> {
     let keys = || split.keys().iter().map(|key| key.operands[build]);
     if keys().map(|key| key.profile.distinct).product::<f64>() < NEARLY_UNIQUE * rows {
         return None;
     }
     let span = keys().exactly_one().ok().and_then(|key| key.profile.span(key.expr.ty()));
-    let mut size = match span.filter(|span| *span <= MAX_VALUES_PER_ROW * rows) {
+    let mut size = match span.filter(|span| *span <= MAX_VALUES_PER_ROW * rows * kept.expected) {
         Some(span) => PackedSize { key_bytes: span / 8.0, row_bytes: 0.0 },
         None if may_hash => {
             PackedSize { key_bytes: 0.0, row_bytes: 1.0 + keys().map(hashed_key_bytes).sum::<Option<f64>>()? }
@@ -82,7 +94,7 @@ pub fn size(graph: &Graph, split: &Split, build: usize, rows: f64, may_hash: boo
         }
     }
     let stored_rows = keys().map(|key| key.profile.origin.stored_rows).fold(rows, f64::max);
-    (size.bytes(stored_rows) <= MAX_BYTES).then_some(size)
+    (size.bytes(stored_rows * kept.at_most) <= MAX_BYTES).then_some(size)
 }
 
 fn hashed_key_bytes(Operand { expr, profile, .. }: &Operand) -> Option<f64> {

@@ -11,7 +11,8 @@ use plan::physical::FilterBasis;
 use tinyvec::ArrayVec;
 
 use super::graph::{Condition, Graph, Operand};
-use super::packing::{self, PackedSize};
+use super::named_keys::Thinning;
+use super::packing::{self, Kept, PackedSize};
 use super::relation_set::{is_within, members};
 use super::split::{Key, LEFT, RIGHT, Split};
 use crate::Options;
@@ -59,6 +60,8 @@ pub struct Placement {
     pub keys: ArrayVec<[usize; MAX_KEYS]>,
     /// The side whose rows with hot keys stay where they are.
     pub hot: Option<usize>,
+    /// Whether the build side is left only the [keys that the other names](super::named_keys).
+    pub is_thinned: bool,
 }
 
 impl FilterSite {
@@ -69,7 +72,7 @@ impl FilterSite {
 
 impl Placement {
     fn new(moves: [Move; 2], sites: Sites) -> Self {
-        Self { moves, sites, keys: ArrayVec::new(), hot: None }
+        Self { moves, sites, keys: ArrayVec::new(), hot: None, is_thinned: false }
     }
 
     /// The side whose table is broadcast, if any. It must be the build side.
@@ -132,6 +135,14 @@ pub struct Work {
     pub filtering: [Filtering; 2],
     /// For each side, if its table may be built once and broadcast.
     pub packed: [Option<PackedSize>; 2],
+    /// For each side, as the build side.
+    pub thinning: [Option<Thinning>; 2],
+}
+
+impl Work {
+    fn may_pack(&self, side: usize) -> bool {
+        self.packed[side].or(self.thinning[side].and_then(|thinning| thinning.packed)).is_some()
+    }
 }
 
 /// What a build side's run-time filters do to the probe side.
@@ -192,18 +203,34 @@ impl Placer {
         self.options.exaggeration % 8 == 5
     }
 
+    /// Whether it has asked for every build side to be thinned by named keys that may be.
+    pub fn forces_named_keys(&self) -> bool {
+        matches!(self.options.exaggeration % 16, 7 | 13)
+    }
+
+    fn is_large(&self) -> bool {
+        self.cluster.segments >= MIN_SEGMENTS_FOR_TABLE_BROADCAST || self.cluster.grid.has_relays()
+    }
+
+    pub fn may_name_keys(&self) -> bool {
+        let rules = [Rule::NamedKeys, Rule::PredicateTransfer, Rule::RuntimeKeyFilter, Rule::IntermediateKeyFilter];
+        (self.is_large() || self.forces_named_keys())
+            && self.may_move
+            && !self.stays_replicated
+            && rules.into_iter().all(|rule| self.is_enabled(rule))
+    }
+
     /// Returns the size of the table of `build`, which has so many rows, if it may be built once and broadcast.
-    pub fn packed_size(&self, graph: &Graph, split: &Split, build: usize, rows: f64) -> Option<PackedSize> {
-        let is_large = self.cluster.segments >= MIN_SEGMENTS_FOR_TABLE_BROADCAST || self.cluster.grid.has_relays();
+    pub fn packed_size(&self, graph: &Graph, split: &Split, build: usize, rows: f64, kept: Kept) -> Option<PackedSize> {
         let is_forced = self.forces_table_broadcasts();
         let may_hash = self.is_enabled(Rule::HashedTableBroadcast);
-        if !((is_large || is_forced)
+        if !((self.is_large() || is_forced)
             && self.is_enabled(Rule::TableBroadcast)
             && packing::is_sound(split, build, may_hash))
         {
             return None;
         }
-        packing::size(graph, split, build, rows, may_hash).or(is_forced.then(PackedSize::default))
+        packing::size(graph, split, build, rows, kept, may_hash).or(is_forced.then(PackedSize::default))
     }
 
     /// The rule that offered a placement, if the join could have done without it.
@@ -257,7 +284,7 @@ impl Placer {
                 let sites = if sites[other] == Sites::Spread { Sites::Spread } else { Sites::Replicated };
                 found.push(Placement::new(moving(Move::Broadcast), sites));
             }
-            if may_broadcast && sites == [Sites::Spread; 2] && work.packed[side].is_some() {
+            if may_broadcast && sites == [Sites::Spread; 2] && work.may_pack(side) {
                 found.push(Placement::new(moving(Move::BroadcastTable), Sites::Spread));
             }
         }
@@ -427,8 +454,30 @@ impl Placer {
         filtering
     }
 
-    /// The cost of the motions and the join.
-    pub fn cost(&self, split: &Split, placement: &Placement, mut inputs: [Input; 2], build: usize, work: &Work) -> f64 {
+    /// Decides whether to thin the build side. Returns the placement with that choice, and the cost of the motions and the join.
+    pub fn settle(
+        &self,
+        split: &Split,
+        placement: Placement,
+        inputs: [Input; 2],
+        build: usize,
+        work: &Work,
+    ) -> Option<(Placement, f64)> {
+        let is_possible = |packed: Option<PackedSize>| placement.packed_side().is_none() || packed.is_some();
+        let whole =
+            is_possible(work.packed[build]).then(|| (placement, self.cost(split, &placement, inputs, build, work)));
+        let may_thin = inputs[build].locus.sites == Sites::Spread && placement.moves != [Move::Stay; 2];
+        let Some(thinning) = work.thinning[build].filter(|it| may_thin && is_possible(it.packed)) else { return whole };
+        let (mut inputs, mut work) = (inputs, *work);
+        inputs[build].volume.rows *= thinning.kept.expected;
+        inputs[build].cautious_rows *= thinning.kept.expected;
+        work.packed[build] = thinning.packed;
+        let cost = thinning.cost + self.cost(split, &placement, inputs, build, &work);
+        let whole = whole.filter(|(_, whole)| *whole <= cost && !self.forces_named_keys());
+        whole.or(Some((Placement { is_thinned: true, ..placement }, cost)))
+    }
+
+    fn cost(&self, split: &Split, placement: &Placement, mut inputs: [Input; 2], build: usize, work: &Work) -> f64 {
         let probe = 1 - build;
         let mut total = 0.0;
         inputs[build].volume.rows = inputs[build].volume.rows.max(inputs[build].cautious_rows);

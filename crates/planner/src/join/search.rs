@@ -9,6 +9,8 @@ use plan::logical::JoinKind;
 
 use super::early_aggregation::{EarlyAggregation, Point, local_reduction};
 use super::graph::Graph;
+use super::named_keys::NamedKeys;
+use super::packing::Kept;
 use super::placement::{Filtering, Input, Placement, Placer, Work, build_sides};
 use super::relation_set::{Set, is_within};
 use super::split::{LEFT, RIGHT, Split};
@@ -209,8 +211,13 @@ impl<'a> Search<'a> {
             Some(JoinChoice { has_key_filters: false, .. }) => Filtering::NONE,
             _ => self.placer.filtering(&split, build, input_rows[build]),
         });
-        let packed = [LEFT, RIGHT].map(|build| self.placer.packed_size(self.graph, &split, build, input_rows[build]));
-        let work = Work { pairs, fraction_tried, rows, filtering, packed };
+        let packed =
+            [LEFT, RIGHT].map(|build| self.placer.packed_size(self.graph, &split, build, input_rows[build], Kept::ALL));
+        let thinning = [LEFT, RIGHT].map(|build| {
+            let named = NamedKeys::of(&self.placer, self.graph, &split, build, input_rows[build])?;
+            Some(named.thinning(&self.placer, self.graph, &split, build, input_rows[build]))
+        });
+        let work = Work { pairs, fraction_tried, rows, filtering, packed, thinning };
 
         let Some(mut entry) = self.entries.remove(&(a | b)) else { return };
         let mut placements = std::mem::take(&mut self.placements);
@@ -315,6 +322,7 @@ impl Memo<'_> {
         });
         // The columns of partial groups are not those by which the size was judged.
         work.packed = [LEFT, RIGHT].map(|side| work.packed[side].filter(|_| !candidates[side].is_aggregated));
+        work.thinning = [LEFT, RIGHT].map(|side| work.thinning[side].filter(|_| !candidates[side].is_aggregated));
         let kept_side = self.placer.kept_side(graph, split);
         let for_matching = [LEFT, RIGHT].map(|side| graph.locus_for_matching(split, side, loci[side]));
         self.placer.placements(split, for_matching.each_ref(), &work, placements);
@@ -329,9 +337,9 @@ impl Memo<'_> {
             let costs = build_sides(split)
                 .iter()
                 .filter(is_allowed)
-                .map(|build| (*build, self.placer.cost(split, placement, inputs, *build, &work)));
-            let Some((build, cost)) = costs.min_by(|a, b| a.1.total_cmp(&b.1)) else { continue };
-            let step = Step::Join { inputs: ids, placement: *placement, build };
+                .filter_map(|build| Some((*build, self.placer.settle(split, *placement, inputs, *build, &work)?)));
+            let Some((build, (placement, cost))) = costs.min_by(|(_, a), (_, b)| a.1.total_cmp(&b.1)) else { continue };
+            let step = Step::Join { inputs: ids, placement, build };
             let locus = placement.sites.into();
             let mut candidate =
                 Candidate { set, step, locus, rows: work.rows.max(1.0), cost: input_cost + cost, is_aggregated };

@@ -151,14 +151,19 @@ impl Transfer<'_> {
         };
         let filter = RuntimeFilter::new(FilterBasis::Keys((0..self.keys.len()).collect()), Some(MotionId::default()));
         let filter = RuntimeFilter { is_negated: self.is_negated, ..filter };
-        let prefilter = Prefilter { keys: self.keys.iter().map(key).collect(), filter };
-        let locus = input.locus;
+        let prefilter = Prefilter { keys: self.keys.iter().map(key).collect(), filter, span: None };
         let rows = input.rows;
-        // None of the source's rows are output, so its row ids say nothing about where these lie.
-        let resident_row_ids = input.resident_row_ids.clone();
-        let inputs = vec![Rc::new(input), Rc::new(source)];
-        Path { resident_row_ids, ..Path::new(Operator::Prefilter(prefilter), inputs, locus, rows, 0.0) }
+        prefiltered(prefilter, input, source, rows)
     }
+}
+
+/// So many `rows` of `input` are left.
+pub fn prefiltered(prefilter: Prefilter, input: Path, source: Path, rows: f64) -> Path {
+    let locus = input.locus;
+    // None of the source's rows are output, so its row ids say nothing about where these lie.
+    let resident_row_ids = input.resident_row_ids.clone();
+    let inputs = vec![Rc::new(input), Rc::new(source)];
+    Path { resident_row_ids, ..Path::new(Operator::Prefilter(prefilter), inputs, locus, rows, 0.0) }
 }
 
 /// Whether a path gives the same rows each time, and cannot fail on rows that the first run would not have reached.

@@ -148,7 +148,7 @@ impl FilterCollector {
         filter.spares_motion = plan.exchange.is_some();
         let Some(filter) = (if plan.is_negated { filter.complement() } else { Some(filter) }) else { return Ok(None) };
         held.require(filter.held_bytes())?;
-        Ok(Some((plan.id, ReadyFilter { filter: Arc::new(filter), is_spent: false, _held: held })))
+        Ok(Some((plan.id, ReadyFilter::new(filter, held))))
     }
 }
 
@@ -176,6 +176,10 @@ impl FilterWriter {
 }
 
 impl ReadyFilter {
+    pub(super) fn new(filter: KeyFilter, held: Reservation) -> Self {
+        Self { filter: Arc::new(filter), is_spent: false, _held: held }
+    }
+
     pub fn filter(&self) -> Arc<KeyFilter> {
         self.filter.clone()
     }
@@ -247,7 +251,7 @@ async fn unite_small(local: &SiteContext, motion: MotionId, mut filter: KeyFilte
 /// Leaves every site with the bitwise OR of all their words. No site holds more than a piece besides its own.
 ///
 /// One segment of many has set few of the bits, so it sends their positions instead.
-async fn unite_words(local: &SiteContext, motion: MotionId, words: &mut [u64]) -> Result<()> {
+pub(super) async fn unite_words(local: &SiteContext, motion: MotionId, words: &mut [u64]) -> Result<()> {
     fn encode(words: &[u64]) -> Messages<'_> {
         Box::new(words.chunks(PIECE_WORDS).enumerate().map(|(number, piece)| {
             let number = Int64Array::from(vec![number as i64]);

@@ -61,7 +61,7 @@ impl BufferLimits {
 
     /// A load that has sent more rows than were expected is taken to be half done.
     pub fn enough_rows(&self, sent_rows: usize) -> usize {
-        (self.expected_rows.max(2 * sent_rows) / ROWS_PER_BUFFERED_ROW).clamp(self.min_rows, self.max_rows)
+        (self.expected_rows.max(2 * sent_rows) / ROWS_PER_BUFFERED_ROW).min(self.max_rows).max(self.min_rows)
     }
 }
 
