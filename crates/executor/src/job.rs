@@ -83,6 +83,16 @@ impl Tuning {
         let is_halved = plan.grid.has_relays() || !loading(&plan.root).is_empty();
         Self { motion_buffer_bytes: self.motion_buffer_bytes.div_ceil(if is_halved { 2 } else { 1 }), ..self }
     }
+
+    /// The buffers of the first leg of a [bulk motion](Plan::bulk_motions) are sure of this much between them.
+    pub fn bulk_buffers(&self) -> usize {
+        6 * self.motion_buffer_bytes
+    }
+
+    /// What all the senders of one leg of such a motion may send to a receiver without asking: over two messages each.
+    pub fn bulk_allowances(&self, is_first_leg: bool) -> usize {
+        self.motion_buffer_bytes * if is_first_leg { 4 } else { 2 }
+    }
 }
 
 #[derive(Clone, Debug, Default)]

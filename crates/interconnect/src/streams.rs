@@ -71,11 +71,14 @@ impl Network {
 }
 
 impl Streams {
-    /// The same streams, with allowances that add up to as much for `senders` as these do for `usual_senders`. Both ends of a
-    /// channel must agree on them.
+    pub fn allowance(&self) -> usize {
+        self.allowance
+    }
+
+    /// The same streams with another allowance. Both ends of a channel must agree on it.
     #[must_use]
-    pub fn among(&self, senders: usize, usual_senders: usize) -> Self {
-        Self { allowance: self.allowance * usual_senders / senders, ..self.clone() }
+    pub fn with_allowance(&self, allowance: usize) -> Self {
+        Self { allowance, ..self.clone() }
     }
 
     /// The same streams, whose receivers lend larger allowances and whose rows carry refills and their senders' progress. That needs cluster version 6.

@@ -21,6 +21,8 @@ const MAX_HOSTS_FOR_REDISTRIBUTION: u16 = 64;
 const LARGE_ROWS_PER_HOST: f64 = 8192.0;
 /// Or so many bytes, as they would be in memory.
 const LARGE_BYTES_PER_HOST: f64 = 128e3;
+/// A plan with more bulk motions than this has none, since it might not be admitted with their memory.
+const MAX_BULK_MOTIONS: usize = 4;
 /// A guess at a text value.
 const TEXT_BYTES: usize = 24;
 
@@ -33,6 +35,20 @@ impl Plan {
             collect(&self.root, Gang::Coordinator, self.grid, &mut motions);
         }
         motions
+    }
+
+    /// The redistributions by host that are sure of memory for large messages, even while the query can borrow none.
+    pub fn bulk_motions(&self) -> BTreeSet<MotionId> {
+        let mut motions = if self.grid.routes_by_size { self.motions_by_host() } else { BTreeSet::new() };
+        self.root.visit(&mut |node| {
+            if let Operator::Motion(Motion {
+                id, routing: Routing::Broadcast | Routing::CappedBroadcast { .. }, ..
+            }) = &node.operator
+            {
+                motions.remove(id);
+            }
+        });
+        if motions.len() <= MAX_BULK_MOTIONS { motions } else { BTreeSet::new() }
     }
 }
 

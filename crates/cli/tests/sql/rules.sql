@@ -777,6 +777,34 @@ SET ledgerline.grid_width = 2;
 SET ledgerline.grid_host_size = 2;
 -- fires: host_routing
 SELECT count(*), sum(n) FROM (SELECT row_number() OVER (PARTITION BY id % 70001 ORDER BY id) * g AS n FROM long) numbered;
+CREATE TABLE moved_long (id bigint) DISTRIBUTED BY (id);
+SET ledgerline.grid_width = 2;
+SET ledgerline.grid_host_size = 2;
+-- fires: routing_by_size
+WITH moved AS (INSERT INTO moved_long SELECT id % 70001 FROM long RETURNING id) SELECT count(*), sum(id) FROM moved;
+SET ledgerline.grid_width = 2;
+SET ledgerline.grid_host_size = 2;
+-- does not fire: routing_by_size
+SELECT count(DISTINCT k) FROM fact;
+SET ledgerline.force_spill = on;
+-- fires: large_load_messages
+WITH moved AS (INSERT INTO moved_long SELECT k + 1 FROM fact RETURNING id) SELECT count(*), sum(id) FROM moved;
+-- does not fire: large_load_messages
+WITH moved AS (INSERT INTO moved_long SELECT k + 1 FROM fact RETURNING id) SELECT count(*), sum(id) FROM moved;
+SET ledgerline.motion_buffer_bytes = 4096;
+-- fires: standing_credit
+SELECT count(DISTINCT id % 70001 * 1000003) FROM long;
+-- does not fire: standing_credit
+SELECT 1;
+-- fires: send_backlog
+SELECT count(DISTINCT id % 70001 * 1000003) FROM long;
+-- does not fire: send_backlog
+SELECT count(*) FROM long;
+SET ledgerline.exaggeration = 7;
+-- fires: named_keys
+SELECT count(*), max(k + low) FROM fact JOIN dim ON d = dim.id;
+-- does not fire: named_keys
+SELECT count(*), max(k + low) FROM fact JOIN dim ON d = dim.id;
 -- In so small a cluster a second leg is not worth its cost.
 SET ledgerline.grid_host_size = 2;
 -- does not fire: host_routing

@@ -183,6 +183,7 @@ impl Executor {
             partitioned_motions,
             weighted_motions,
             motions_by_host: plan.motions_by_host(),
+            bulk_motions: plan.bulk_motions(),
             seen_keys: Mutex::default(),
             streams,
             tasks: self.scheduler.admit(memory.clone()).while_wanted(interest.wanted()),

@@ -55,6 +55,12 @@ pub fn memory_need(plan: &Plan, plan_bytes: usize, tuning: &Tuning) -> MemoryNee
     let sizer = Sizer {
         grid: plan.grid,
         motions_by_host: plan.motions_by_host(),
+        bulk_motions: plan.bulk_motions(),
+        // Two pools, and the second leg's buffer.
+        bulk_bytes: tuning.bulk_buffers()
+            + tuning.bulk_allowances(true)
+            + tuning.bulk_allowances(false)
+            + 2 * tuning.motion_buffer_bytes,
         leg_bytes: tuning.motion_buffer_bytes * 3 / 2 + allowances,
     };
     let mut waiting = MemoryNeed::default();
@@ -123,7 +129,10 @@ impl MemoryNeed {
 struct Sizer {
     grid: Grid,
     motions_by_host: BTreeSet<MotionId>,
-    /// What one leg of a motion holds: a sender's buffer, and a receiver's pool and allowances.
+    bulk_motions: BTreeSet<MotionId>,
+    /// What both legs of such a motion hold.
+    bulk_bytes: usize,
+    /// What one leg of any other motion holds: a sender's buffer, and a receiver's pool and allowances.
     leg_bytes: usize,
 }
 
@@ -186,7 +195,11 @@ impl Sizer {
                 let grid =
                     self.grid.by_host().filter(|_| self.motions_by_host.contains(&motion.id)).unwrap_or(self.grid);
                 let legs = if grid.is_relayed(motion.senders, gang) { 2 } else { 1 };
-                own = at_most(legs * self.leg_bytes);
+                own = at_most(if self.bulk_motions.contains(&motion.id) {
+                    self.bulk_bytes
+                } else {
+                    legs * self.leg_bytes
+                });
                 if legs == 2 && motion.senders == Gang::All && gang == Gang::All {
                     // Any segment may be a collector, and hold the rows of its whole row of the grid.
                     let collected = self.bytes(&node.inputs[0], gang, 0).saturating_mul(grid.width().into());

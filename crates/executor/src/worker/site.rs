@@ -42,6 +42,8 @@ pub struct SiteContext {
     pub weighted_motions: Option<(Arc<Weights>, HashSet<NodeId>)>,
     /// See [`plan::physical::Plan::motions_by_host`].
     pub motions_by_host: BTreeSet<MotionId>,
+    /// See [`plan::physical::Plan::bulk_motions`].
+    pub bulk_motions: BTreeSet<MotionId>,
     /// The hot keys that joins have seen, by the motion that exchanges them.
     pub seen_keys: Mutex<BTreeMap<MotionId, Arc<SeenKeys>>>,
     pub streams: Streams,
@@ -91,8 +93,13 @@ impl SiteContext {
         if !grid.is_by_host() {
             return self.streams.clone();
         }
-        let senders = if matches!(leg, Leg::First | Leg::FirstHandover) { grid.width() } else { grid.height() };
-        self.streams.among(senders.into(), self.grid.max_senders())
+        let is_first = matches!(leg, Leg::First | Leg::FirstHandover);
+        let senders = usize::from(if is_first { grid.width() } else { grid.height() });
+        let allowances = match self.bulk_motions.contains(&motion.id) {
+            true => self.tuning.bulk_allowances(is_first),
+            false => self.streams.allowance() * self.grid.max_senders(),
+        };
+        self.streams.with_allowance(allowances / senders)
     }
 
     pub fn seen_keys(&self, exchange: MotionId) -> Arc<SeenKeys> {

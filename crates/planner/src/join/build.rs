@@ -14,7 +14,7 @@ use super::packing::Kept;
 use super::placement::{FilterSite, LARGE_MOTION_ROWS, Placement, build_sides};
 use super::relation_set::{is_within, members};
 use super::search::{Candidate, CandidateId, Search, Step};
-use super::split::{DROPPED_NULLS, LEFT, RIGHT, Split, needs_a_match};
+use super::split::{LEFT, RIGHT, Split, needs_a_match};
 use super::transfer;
 use crate::estimate::Profile;
 use crate::feedback::JoinChoice;
@@ -283,8 +283,8 @@ fn moved(
         && planner.rules().is_enabled(Rule::NullKeyFilter)
     {
         for key in split.keys().iter().filter(|key| !key.nulls_equal) {
-            let Operand { expr, profile, .. } = key.operands[side];
-            if profile.null_fraction >= DROPPED_NULLS {
+            let Operand { expr, profile, has_many_nulls, .. } = key.operands[side];
+            if *has_many_nulls {
                 let is_not_null = Expr::Not(Box::new(Expr::IsNull(Box::new(expr.clone()))));
                 path = planner.filter(path, &is_not_null, 1.0 - profile.null_fraction).made_by(Rule::NullKeyFilter);
             }

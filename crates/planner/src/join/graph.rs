@@ -28,6 +28,7 @@ use crate::scalar::{ColumnSet, columns_of, widened_column};
 
 /// A class of n members has n² equalities. Those that would make it larger stay on their own.
 const MAX_CLASS: usize = 8;
+const MANY_NULLS: f64 = 0.1;
 const MIN_TRUSTED_SELECTIVITY: f64 = 1e-4;
 /// A semi join's keys are worth a motion of their own if each is on so many segments.
 const MIN_COPIES_WORTH_MEETING: f64 = 3.0;
@@ -103,6 +104,8 @@ pub struct Operand {
     /// How many of its values are hot, and the fraction of the rows that they hold.
     pub hot: (f64, f64),
     pub largest_share: f64,
+    /// Whether so many of its values are NULL that those rows should not move, if they can match nothing.
+    pub has_many_nulls: bool,
     /// What an earlier attempt found hot among the keys of redistributions whose first key this was.
     pub hot_values: Vec<HotValues>,
 }
@@ -399,6 +402,9 @@ impl Graph {
             rows: members(relations).map(|member| self.relations[member].rows).fold(1.0, f64::max),
             hot: hot.fold((0.0, 0.0), |(count, total), (_, share)| (count + 1.0, total + share)),
             largest_share: profile.largest_share(),
+            // Left in place as a hot key, they would have the other side move though it lay well.
+            has_many_nulls: profile.null_fraction >= MANY_NULLS
+                || planner.cluster.grid.has_relays() && profile.null_fraction > planner.cluster.hot_fraction(),
             hot_values: hot_values.filter(|hot| hot.keys.first() == Some(expr)).cloned().collect(),
             profile,
         }

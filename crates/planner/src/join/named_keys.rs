@@ -25,6 +25,10 @@ use crate::path::Path;
 const MAX_BITMAP_BYTES: f64 = 8e6;
 /// With more of the rows left than this, the gain is within the error of the estimates.
 const MAX_KEPT: f64 = 0.4;
+/// Filters that keep so many of the source's rows cost more to apply than the keys of the others do ...
+const WEAK_FILTER: f64 = 0.4;
+/// ... unless those have this many times the keys.
+const MORE_KEYS: f64 = 1.25;
 
 /// What naming its keys would do to one side of a join.
 #[derive(Clone, Copy)]
@@ -67,10 +71,18 @@ impl NamedKeys {
             return None;
         }
         let leaf = graph.relations.get(probing.relations.trailing_zeros() as usize)?.paths.first()?;
-        let (source, source_key) = source_of(leaf, column)?;
+        let (mut source, source_key) = source_of(leaf, column)?;
         let is_whole_relation = matches!(leaf.operator, Operator::Scan(_));
         let expected =
             if is_whole_relation { at_most.min(probing.profile.distinct / built.profile.domain) } else { at_most };
+        let stored_rows = probing.profile.origin.stored_rows;
+        if let Operator::Scan(scan) = &mut source.operator
+            && source.rows >= WEAK_FILTER * stored_rows
+            && at_most <= MORE_KEYS * expected
+        {
+            scan.filters.clear();
+            source.rows = source.rows.max(stored_rows);
+        }
         let first_word = least as i64 >> 6;
         let span = KeySpan { first_word, words: ((greatest as i64 >> 6) - first_word + 1) as u32 };
         let key = JoinKey { probe: built.expr.clone(), build: source_key.into(), nulls_equal: false };

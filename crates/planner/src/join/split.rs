@@ -11,9 +11,6 @@ use crate::feedback::HotValues;
 /// Distinct counts are too rough to show that an anti join keeps less than this.
 const MIN_UNMATCHED: f64 = 0.05;
 
-/// Rows with a NULL key are dropped before they move, if they can match nothing and are at least this fraction.
-pub const DROPPED_NULLS: f64 = 0.1;
-
 pub const LEFT: usize = 0;
 pub const RIGHT: usize = 1;
 
@@ -142,7 +139,7 @@ impl<'a> Split<'a> {
         }
         let operand = |key: &usize| self.keys()[*key].operands[side];
         if let [key] = keys
-            && let nulls @ DROPPED_NULLS..1.0 = self.dropped_nulls(&self.keys()[*key], side)
+            && let nulls @ f64::MIN_POSITIVE..1.0 = self.dropped_nulls(&self.keys()[*key], side)
         {
             let Operand { hot: (hot_values, hot_share), profile, .. } = operand(key);
             let largest_share = profile.frequent.iter().map(|(_, share)| *share).fold(0.0, f64::max) / (1.0 - nulls);
@@ -162,8 +159,8 @@ impl<'a> Split<'a> {
     }
 
     fn dropped_nulls(&self, key: &Key, side: usize) -> f64 {
-        let nulls = key.operands[side].profile.null_fraction;
-        if needs_a_match(self, side) && !key.nulls_equal && nulls >= DROPPED_NULLS { nulls } else { 0.0 }
+        let Operand { profile, has_many_nulls, .. } = key.operands[side];
+        if needs_a_match(self, side) && !key.nulls_equal && *has_many_nulls { profile.null_fraction } else { 0.0 }
     }
 
     /// For sides with so many rows.

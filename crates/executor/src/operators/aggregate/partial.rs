@@ -23,6 +23,8 @@ const MIN_JUDGED_GROUPS: usize = 2 << 10;
 /// A frequent key is among the first so many groups. Those may burden a segment if they have one row in so many.
 const FREQUENT_GROUPS: usize = 64;
 const FREQUENT_SHARE: usize = 16;
+/// On their way to a motion they are never left unreduced if they have the rows of so many segments.
+const BURDENSOME_SEGMENTS: usize = 6;
 /// A table grows no further for more groups than this, nor for groups with fewer rows each than that.
 const MAX_GROUPS: usize = 512 << 10;
 const MIN_ROWS_PER_GROUP: usize = 3;
@@ -59,6 +61,7 @@ pub struct Partial {
     table: Table,
     destination: Destination,
     sharers: usize,
+    sites: usize,
     rules: Rules,
     /// Rows whose arguments have not been computed yet, the last first; and rows whose arguments have.
     unprojected: Vec<Batch>,
@@ -80,6 +83,7 @@ impl Partial {
             table,
             destination,
             sharers,
+            sites: setup.sites,
             rules: setup.context.rules.clone(),
             unprojected: Vec::new(),
             input,
@@ -115,7 +119,13 @@ impl Partial {
             let has_frequent_groups = self.table.rows_in(0..FREQUENT_GROUPS) * FREQUENT_SHARE >= batch.rows();
             let is_cheap = is_stale && (!has_strings || has_frequent_groups);
             let min_saving = if is_cheap && self.destination == Destination::Downstream { 4 } else { 2 };
-            if self.table.groups() > rows - rows / min_saving && self.rules.try_fire(Rule::PartialAggregationBypass) {
+            let would_burden = self.destination == Destination::Downstream
+                && self.table.rows_in(0..FREQUENT_GROUPS) * self.sites >= BURDENSOME_SEGMENTS * batch.rows()
+                && is_stale;
+            if self.table.groups() > rows - rows / min_saving
+                && !would_burden
+                && self.rules.try_fire(Rule::PartialAggregationBypass)
+            {
                 self.rows_to_bypass = self.bypass_factor * rows;
                 self.bypass_factor = (2 * self.bypass_factor).min(MAX_BYPASS_FACTOR);
             } else {

@@ -28,15 +28,15 @@ impl Backlog {
         self.deliveries.extend(deliveries);
     }
 
-    /// Waits until the worker may go on. Returns whether it leaves any message behind.
-    pub async fn make_room(&mut self) -> Result<bool> {
+    /// Waits until the worker may go on.
+    pub async fn make_room(&mut self) -> Result<()> {
         loop {
             while let Some(delivered) = self.deliveries.next().now_or_never().flatten() {
                 self.bytes -= delivered?;
             }
             let may_stay = self.bytes == 0 || self.bytes <= self.max_bytes && !self.borrowed.should_yield();
             if may_stay && self.borrowed.try_resize(self.bytes) {
-                return Ok(!self.deliveries.is_empty());
+                return Ok(());
             }
             self.bytes -= self.deliveries.try_next().await?.expect("only messages take bytes");
         }

@@ -57,13 +57,13 @@ impl RowBuffer {
 
     /// Returns all the rows if they must now be sent.
     pub fn add(&self, rows: AddressedRows) -> Result<Option<FullBuffer>> {
-        let BufferLimits { assured_bytes, max_bytes, .. } = self.limits;
+        let BufferLimits { min_bytes, assured_bytes, max_bytes, .. } = self.limits;
         let filling = &mut *self.filling.lock();
         let enough_rows = self.limits.enough_rows(filling.added_rows);
         filling.rows.hold(rows);
         let Filling { rows, borrowed, held, .. } = filling;
         let may_grow = rows.bytes() < max_bytes && rows.rows() < enough_rows;
-        let has_room = rows.bytes() < assured_bytes
+        let has_room = rows.bytes() < min_bytes
             || may_grow && rows.bytes() < assured_bytes + borrowed.size()
             || may_grow && !borrowed.should_yield() && borrowed.try_resize(rows.bytes());
         grow(held, self.under_way.load(Relaxed) + rows.bytes().saturating_sub(borrowed.size()))?;

@@ -9,7 +9,7 @@ use futures::stream::{self, BoxStream, FuturesUnordered};
 use futures::{StreamExt, TryStreamExt};
 use interconnect::{Leg, MotionSender, without_large_dictionaries};
 use model::batch::{BATCH_BYTES, BATCH_ROWS};
-use model::{Batch, Result, Rule, Rules, Site, SqlError};
+use model::{Batch, Result, Rule, Site, SqlError};
 use packing::NarrowBatch;
 use plan::MotionPeers;
 use plan::physical::{Gang, Motion, Node, Routing};
@@ -82,7 +82,6 @@ struct Outlet {
     at_work: AtomicUsize,
     /// How much each worker may leave in its [`Backlog`].
     backlog_bytes: usize,
-    rules: Rules,
     meter: Arc<Meter>,
 }
 
@@ -156,7 +155,7 @@ async fn send_leg(
     let is_loading = local.loading.contains(&node.id);
     let grid = local.grid_of(motion);
     let is_last_leg = leg == Leg::Second || !grid.has_relays();
-    let limits = BufferLimits::of(local, node, motion, stops.len(), workers.len());
+    let limits = BufferLimits::of(local, node, motion, leg, stops.len(), workers.len());
     let uses_large_buffers = is_wide(local) && !is_loading && local.context.rules.try_fire(Rule::ElasticMotionBuffers);
     let sender = Arc::new(local.streams_of(motion, leg).sender((motion.id, leg), stops));
     let collectors = Collectors::of(local, node, motion, leg);
@@ -198,13 +197,12 @@ async fn send_leg(
         } else {
             1
         },
-        buffer_bytes: limits.assured_bytes,
-        backlog_bytes: if local.context.rules.is_enabled(Rule::SendBacklog) {
+        buffer_bytes: limits.min_bytes,
+        backlog_bytes: if is_by_row && local.context.rules.try_fire(Rule::SendBacklog) {
             limits.max_bytes / workers.len()
         } else {
             0
         },
-        rules: local.context.rules.clone(),
         joins_batches: uses_large_buffers && (matches!(motion.routing, Routing::Broadcast) || is_bulk_gather),
         may_stop: !node.writes_when_read(),
         at_work: AtomicUsize::new(workers.len()),
@@ -364,10 +362,7 @@ impl Outlet {
         pages.rotate_left(home);
         // Only a dial is waited for, and all are made at once.
         try_join_all(pages.into_iter().map(queue)).await?.into_iter().for_each(|deliveries| backlog.add(deliveries));
-        if backlog.make_room().await? {
-            self.rules.record(Rule::SendBacklog);
-        }
-        Ok(())
+        backlog.make_room().await
     }
 
     /// Keeps the order of rows, unless it sends them round robin.

@@ -4,6 +4,7 @@
 //! with those of other senders a buffer at a time, and scans skip more of a table that kept its order. So a load's buffer holds
 //! only a small part of all its rows.
 
+use interconnect::Leg;
 use model::Rule;
 use model::batch::BATCH_ROWS;
 use plan::physical::{Motion, Node};
@@ -28,9 +29,11 @@ const MAX_LOAD_MESSAGE_ROWS: usize = 2 * BATCH_ROWS;
 
 #[derive(Clone, Copy)]
 pub struct BufferLimits {
-    /// A buffer may take this much even if the broker has nothing to lend.
+    /// A buffer is never full with less than this.
+    pub min_bytes: usize,
+    /// It may take this much even if the broker has nothing to lend.
     pub assured_bytes: usize,
-    /// It borrows while it has fewer bytes than this, and fewer than [`Self::enough_rows`].
+    /// It grows while it has fewer bytes than this, and fewer than [`Self::enough_rows`].
     pub max_bytes: usize,
     min_rows: usize,
     max_rows: usize,
@@ -39,24 +42,29 @@ pub struct BufferLimits {
 
 impl BufferLimits {
     /// For a leg with so many `stops` and `workers`.
-    pub fn of(local: &SiteContext, node: &Node, motion: &Motion, stops: usize, workers: usize) -> Self {
+    pub fn of(local: &SiteContext, node: &Node, motion: &Motion, leg: Leg, stops: usize, workers: usize) -> Self {
         let rules = &local.context.rules;
         let whole = local.tuning.motion_buffer_bytes;
         let is_loading = local.loading.contains(&node.id);
         // Each leg mixes a load's rows anew.
         let legs = if local.grid_of(motion).has_relays() { 2 } else { 1 };
-        let assured_bytes = whole / if is_loading { 4 * legs } else { workers };
+        let min_bytes = whole / if is_loading { 4 * legs } else { workers };
+        let assured_bytes = match (local.bulk_motions.contains(&motion.id), leg) {
+            (true, Leg::First) => local.tuning.bulk_buffers() / workers.max(2),
+            (true, _) => whole,
+            (false, _) => min_bytes,
+        };
         let for_stops =
             (whole * stops / STOPS_PER_BUFFER).min(MAX_STRETCH * whole).min(local.memory.share() / SHARE_PER_BUFFER);
         let max_bytes = match (rules.is_enabled(Rule::ElasticMotionBuffers), is_loading || is_wide(local)) {
             (true, true) => for_stops.max(STRETCH * whole),
             (true, false) => whole + whole / 2,
-            (false, _) => assured_bytes,
+            (false, _) => min_bytes,
         };
         let message_rows = if has_few_parsers(local, node) { FEW_PARSERS_MESSAGE_ROWS } else { LOAD_MESSAGE_ROWS };
         let min_rows = if is_loading { message_rows * stops } else { usize::MAX };
         let max_rows = if rules.is_enabled(Rule::LargeLoadMessages) { MAX_LOAD_MESSAGE_ROWS * stops } else { min_rows };
-        Self { assured_bytes, max_bytes, min_rows, max_rows, expected_rows: rows_of_a_sender(local, node) }
+        Self { min_bytes, assured_bytes, max_bytes, min_rows, max_rows, expected_rows: rows_of_a_sender(local, node) }
     }
 
     /// A load that has sent more rows than were expected is taken to be half done.

@@ -1,7 +1,8 @@
 //! A uniform sample of one segment's keys, of bounded size, taken without knowing how many rows will come.
 //!
 //! One row is picked from each run of `stride` rows. When the sample is full, one of each two is dropped and the stride
-//! doubles. The choices are pseudo-random, so that data with a period cannot hide from them.
+//! doubles. The choices are pseudo-random, so that data with a period cannot hide from them. They are seeded by the first keys.
+//! Otherwise segments whose rows lie in the same order would all pick the same places, and their samples be worth no more than one.
 
 use std::sync::Arc;
 
@@ -9,6 +10,7 @@ use arrow::array::*;
 use model::{Batch, Layout, Numeric, Result, numeric};
 
 use crate::rowset::block::Widths;
+use crate::rowset::key::hash_keys;
 use crate::rowset::mix;
 
 /// Strings are cut to this length. A splitter need not be the key of any row, so that costs only evenness.
@@ -20,6 +22,7 @@ pub struct Sample {
     /// It holds between this many rows and twice as many, once it has been offered enough.
     min_rows: usize,
     stride: usize,
+    seed: u64,
     offered_rows: usize,
     offered_bytes: usize,
     widest_row: usize,
@@ -29,7 +32,16 @@ pub struct Sample {
 
 impl Sample {
     pub fn new(min_rows: usize) -> Self {
-        Self { min_rows, stride: 1, offered_rows: 0, offered_bytes: 0, widest_row: 0, keys: Vec::new(), rows: 0 }
+        Self {
+            min_rows,
+            stride: 1,
+            seed: 0,
+            offered_rows: 0,
+            offered_bytes: 0,
+            widest_row: 0,
+            keys: Vec::new(),
+            rows: 0,
+        }
     }
 
     /// Counts a batch, and returns the rows whose keys are to be [added](Self::add).
@@ -39,13 +51,18 @@ impl Sample {
         self.offered_bytes += batch.flat_bytes();
         self.widest_row = self.widest_row.max(Widths::of(batch.columns()).widest(batch.rows()));
         let runs = offered.start / self.stride..offered.end.div_ceil(self.stride);
-        let picked = runs.map(|run| run * self.stride + mix(run as u64) as usize % self.stride);
+        let picked = runs.map(|run| run * self.stride + mix(self.seed ^ run as u64) as usize % self.stride);
         picked.filter(|row| offered.contains(row)).map(|row| (row - offered.start) as u32).collect()
     }
 
     pub fn add(&mut self, keys: &Batch) -> Result<()> {
+        let keys = Batch::new(keys.flatten()?.columns().iter().map(shortened).collect(), keys.rows());
+        if self.keys.is_empty() {
+            self.seed =
+                hash_keys(keys.columns().iter(), 0, keys.rows()).into_iter().fold(0, |seed, hash| mix(seed ^ hash));
+        }
         self.rows += keys.rows();
-        self.keys.push(Batch::new(keys.flatten()?.columns().iter().map(shortened).collect(), keys.rows()));
+        self.keys.push(keys);
         Ok(())
     }
 
@@ -54,7 +71,8 @@ impl Sample {
         while self.rows > 2 * self.min_rows {
             self.rows /= 2;
             self.stride *= 2;
-            let kept = (0..self.rows as u32).map(|pair| 2 * pair + (mix(pair.into()) & 1) as u32).collect();
+            let kept =
+                (0..self.rows as u32).map(|pair| 2 * pair + (mix(self.seed ^ u64::from(pair)) & 1) as u32).collect();
             self.keys = vec![Batch::concat(&self.keys)?.take(&kept)?];
         }
         Ok(())
