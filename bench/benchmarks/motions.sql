@@ -25,3 +25,9 @@ SELECT a.tier, sum(p.kind) FROM posting p JOIN account a ON a.id = p.account_id 
 -- name: large_band
 SELECT count(*), sum(p.kind * r.cents) FROM posting p
 JOIN rate r ON r.account_id = p.account_id AND p.day BETWEEN r.valid_from AND r.valid_to;
+-- name: series_load
+-- These two need no tables, and are large enough to go by host among 192 segments.
+CREATE TEMPORARY TABLE numbers ON COMMIT DROP AS
+SELECT i, i / 100000 AS day FROM generate_series(1, CAST(100000000 AS bigint)) g(i) DISTRIBUTED BY (i);
+-- name: series_groups
+SELECT count(*), sum(n), sum(i) FROM (SELECT i, count(*) AS n FROM generate_series(1, CAST(100000000 AS bigint)) g(i) GROUP BY i) s;

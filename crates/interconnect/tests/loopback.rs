@@ -38,9 +38,10 @@ fn numbers(range: std::ops::Range<i128>) -> Batch {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn every_row_arrives_once_whatever_the_budget() {
-    for budget in [1, 3000, 1 << 20] {
+    for (budget, is_lent) in [(1, false), (3000, false), (1 << 20, false), (1, true), (3000, true)] {
         let (sites, streams) = query(4, budget).await;
         let site = |streams: Streams| {
+            let streams = if is_lent { streams.with_standing_credit() } else { streams };
             let (sender, receiver) = (streams.sender(MOTION, &sites), streams.receiver(MOTION, &sites));
             tokio::spawn(async move {
                 let worker = async |worker: i128| {
@@ -66,6 +67,28 @@ async fn every_row_arrives_once_whatever_the_budget() {
             assert_eq!(rows.unwrap(), 4 * (0..200).sum::<usize>());
         }
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rows_wait_in_order_for_a_receiver_that_is_behind_and_hold_up_no_other() {
+    let (sites, streams) = query(3, 1000).await;
+    let sender = streams[0].sender(MOTION, &sites[1..]);
+    let [late, prompt] = [1, 2].map(|site| streams[site].receiver(MOTION, &sites[..1]));
+    // Long messages, which must ask for room, alternate with ones that fit the allowance.
+    let message = |number: i128| numbers(0..1 + number % 2 * 500 + number);
+    let mut deliveries = Vec::new();
+    for number in 0..20 {
+        deliveries.extend(sender.queue(Some(0), message(number).into(), number == 19).await.unwrap());
+        let rows = message(number);
+        let (sent, received) = tokio::join!(sender.send(1, &rows, number == 19), prompt.next());
+        assert_eq!((sent.unwrap(), received.unwrap().unwrap().rows()), ((), rows.rows()));
+    }
+    assert!(prompt.next().await.unwrap().is_none());
+    for number in 0..20 {
+        assert_eq!(late.next().await.unwrap().unwrap().rows(), message(number).rows());
+    }
+    assert!(late.next().await.unwrap().is_none());
+    assert!(join_all(deliveries).await.iter().all(Result::is_ok));
 }
 
 #[tokio::test]

@@ -200,7 +200,7 @@ pub fn transfer(keys: f64, tested: f64) -> f64 {
 
 /// Putting so many keys into a bitmap of so many bytes, uniting the sites' bitmaps, and testing so many rows against that.
 pub fn named_keys(keys: f64, bytes: f64, tested: f64) -> f64 {
-    2.0 * MOTION_START + 2.0 * keys + 4.0 * CROSSING_PER_BYTE * bytes + 3.0 * tested
+    2.0 * MOTION_START + 2.0 * keys + 2.0 * CROSSING_PER_BYTE * bytes + 3.0 * tested
 }
 
 pub fn aggregate(input: Volume, groups: Volume) -> f64 {

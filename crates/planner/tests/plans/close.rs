@@ -7,7 +7,7 @@ use ledgerline_planner::Options;
 use model::Rule;
 use plan::physical::{Motion, Operator, Routing};
 
-use crate::freight::{KESTREL, SCATTERED, freight, grown_freight};
+use crate::freight::{Freight, KESTREL, SCATTERED, freight, grown_freight};
 
 fn kestrel() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../../bench/workloads/kestrel")
@@ -169,12 +169,37 @@ fn a_policy_costs_the_close_no_more_than_the_same_where() {
     assert_eq!(dearer, Vec::<String>::new());
 }
 
+/// Kestrel's own size, whose facts name so many of the 20 million shippers.
+fn on_48_hosts(named_shippers: f64) -> Freight {
+    grown_freight(KESTREL, 200.0)
+        .naming_shippers(named_shippers)
+        .with(|it| (it.segments, it.options.host_size) = (192, Some(4)))
+}
+
 #[test]
-fn on_48_hosts_with_20_billion_events_the_close_has_these_plans() {
-    let freight = grown_freight(KESTREL, 200.0).naming_shippers(611e3).with(|it| {
-        it.segments = 192;
-        it.options.host_size = Some(4);
-    });
-    let plans = queries().into_iter().map(|(name, sql)| format!("-- {name}\n{}", freight.explain(&sql))).join("\n\n");
-    insta::assert_snapshot!(plans);
+fn a_dimension_is_thinned_by_named_keys_only_if_the_facts_name_few_of_its_rows() {
+    let [few, all] = [611e3, 20e6].map(on_48_hosts);
+    let names = ["contract_accrual", "customer_reach", "dozen_joins", "receivables_aging", "revenue_rollup"];
+    for (name, sql) in queries().into_iter().filter(|(name, _)| names.contains(&name.as_str())) {
+        let plan = few.explain(&sql);
+        assert!(plan.contains("from a bitmap of"), "{name}: {plan}");
+        assert_eq!(plan.contains("Hot Keys"), name == "contract_accrual", "{name} moves its facts by shipper: {plan}");
+        assert!(!all.explain(&sql).contains("from a bitmap of"), "{name}");
+    }
+}
+
+#[test]
+fn on_48_hosts_every_motion_of_over_100_million_rows_crosses_the_network_once() {
+    let freight = on_48_hosts(611e3);
+    let load = "INSERT INTO payment SELECT shipment_id, invoice_id, invoice_date, amount FROM invoice_line".to_owned();
+    for sql in queries().into_iter().map(|(_, sql)| sql).chain([load]) {
+        let plan = freight.plan(&sql).unwrap().plan;
+        plan.root.visit(&mut |node| {
+            if let Operator::Motion(motion) = &node.operator
+                && node.inputs[0].estimated_rows > 100e6
+            {
+                assert!(plan.bulk_motions().contains(&motion.id), "stage {}: {}", motion.id, freight.explain(&sql));
+            }
+        });
+    }
 }

@@ -38,12 +38,10 @@ fn on_thousands_of_segments_a_large_dimension_is_not_broadcast() {
             Hash Cond: s.consignee_id = n.consignee_id
             ->  Redistribute Motion 4000:4000  (stage 2 on all segments, relayed)
                   Hash Key: s.consignee_id
-                  Hot Keys: 1 left in place
-                  ->  Scan on shipment s
-            ->  Redistribute Motion 4000:4000  (stage 3 on all segments, relayed)
-                  Hash Key: n.consignee_id
-                  Hot Keys: 1 broadcast
-                  ->  Scan on consignee n
+                  ->  Filter
+                        Condition: s.consignee_id IS NOT NULL
+                        ->  Scan on shipment s
+            ->  Scan on consignee n
     ");
 }
 

@@ -21,6 +21,7 @@ use model::{Batch, MotionId, Result, Rule, Site, SqlError, codec};
 use parking_lot::Mutex;
 use plan::physical::{Enlargement, RuntimeFilter, RuntimeFilterId};
 
+use super::sparse_bits;
 use crate::job::Tuning;
 use crate::operator::Writer;
 use crate::rowset::may_hold;
@@ -250,24 +251,24 @@ async fn unite_small(local: &SiteContext, motion: MotionId, mut filter: KeyFilte
 
 /// Leaves every site with the bitwise OR of all their words. No site holds more than a piece besides its own.
 ///
-/// One segment of many has set few of the bits, so it sends their positions instead.
+/// One segment of many has set few of the bits, so it sends the [gaps](sparse_bits) between them, or else their positions.
 pub(super) async fn unite_words(local: &SiteContext, motion: MotionId, words: &mut [u64]) -> Result<()> {
-    fn encode(words: &[u64]) -> Messages<'_> {
-        Box::new(words.chunks(PIECE_WORDS).enumerate().map(|(number, piece)| {
+    fn encode(words: &[u64], may_use_gaps: bool) -> Messages<'_> {
+        Box::new(words.chunks(PIECE_WORDS).enumerate().map(move |(number, piece)| {
             let number = Int64Array::from(vec![number as i64]);
             let ones: usize = piece.iter().map(|word| word.count_ones() as usize).sum();
-            let (words, positions) = match ones * size_of::<u32>() < size_of_val(piece) / 2 {
+            let (words, positions) = match !may_use_gaps && ones * size_of::<u32>() < size_of_val(piece) / 2 {
                 true => (&[][..], BitIndexU32Iterator::new(piece.to_byte_slice(), 0, 64 * piece.len()).collect()),
                 false => (piece, Vec::new()),
             };
-            let [words, positions] =
-                [words.to_byte_slice(), positions.to_byte_slice()].map(|bytes| BinaryArray::from_iter_values([bytes]));
+            let [words, positions] = [&sparse_bits::encode(words, may_use_gaps)[..], positions.to_byte_slice()]
+                .map(|bytes| BinaryArray::from_iter_values([bytes]));
             Ok(Batch::new(vec![Arc::new(number), Arc::new(words), Arc::new(positions)], 1))
         }))
     }
     let absorb = |words: &mut [u64], _: Leg, batch: &Batch| {
         let number = batch.column(0).as_primitive::<Int64Type>().value(0) as usize;
-        let (theirs, _) = batch.column(1).as_binary::<i32>().value(0).as_chunks::<8>();
+        let theirs = sparse_bits::decode(batch.column(1).as_binary::<i32>().value(0))?;
         let (positions, _) = batch.column(2).as_binary::<i32>().value(0).as_chunks::<4>();
         let disagreement = || SqlError::internal("the sites disagree on the size of a run-time filter");
         let piece = words.chunks_mut(PIECE_WORDS).nth(number);
@@ -275,10 +276,11 @@ pub(super) async fn unite_words(local: &SiteContext, motion: MotionId, words: &m
         for position in positions.iter().map(|&position| u32::from_le_bytes(position)) {
             *piece.get_mut(position as usize / 64).ok_or_else(disagreement)? |= 1 << (position % 64);
         }
-        piece.iter_mut().zip(theirs).for_each(|(word, theirs)| *word |= u64::from_le_bytes(*theirs));
+        piece.iter_mut().zip(theirs).for_each(|(word, theirs)| *word |= theirs);
         Ok(())
     };
-    all_reduce(local, motion, words, encode, absorb).await
+    let may_use_gaps = local.context.rules.is_enabled(Rule::NamedKeys);
+    all_reduce(local, motion, words, |words| encode(words, may_use_gaps), absorb).await
 }
 
 type Messages<'a> = Box<dyn ExactSizeIterator<Item = Result<Batch>> + Send + 'a>;

@@ -33,6 +33,7 @@ mod prefilter;
 mod probe;
 mod scale;
 mod search;
+mod sparse_bits;
 mod spec;
 mod spill;
 mod sweep;

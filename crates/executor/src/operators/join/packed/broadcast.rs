@@ -22,7 +22,7 @@ use super::{Header, Packed, bytes_of, garbled, one_value};
 use crate::operator::Writer;
 use crate::operators::join::build::{BuildWriter, Builder};
 use crate::operators::join::spec::JoinSpec;
-use crate::operators::join::{Built, FilterCollector};
+use crate::operators::join::{Built, FilterCollector, sparse_bits};
 use crate::rowset::coalesce::coalesce;
 use crate::rowset::spool::Spool;
 use crate::stream::{self, Rows};
@@ -187,7 +187,7 @@ impl Recipient<'_> {
         while let Some(message) = next {
             let [_, piece @ ..] = message.columns() else { return Err(garbled()) };
             let first_word = words;
-            words += bytes_of(piece.first().ok_or_else(garbled)?)?.len() / size_of::<u64>();
+            words += sparse_bits::words_in(bytes_of(piece.first().ok_or_else(garbled)?)?);
             children.send(&message, words >= header.words()).await?;
             if let Some(whole) = &mut whole {
                 meter.time(|| whole.append(piece, &header, spec))?;

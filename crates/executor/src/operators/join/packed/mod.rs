@@ -33,13 +33,14 @@ use arrow::datatypes::{BinaryType, ToByteSlice, Utf8Type};
 use memory::Reservation;
 use model::batch::{BATCH_BYTES, BATCH_ROWS};
 use model::dictionary::DictionaryValues;
-use model::{Batch, Layout, Result, SqlError, strings};
+use model::{Batch, Layout, Result, Rule, SqlError, strings};
 
 pub use self::broadcast::{BuiltOnce, build_once};
 use super::columns::{BuildColumn, Codes, Meaning};
 use super::index::Index;
 use super::keys::{Coding, Extent};
 use super::perfect_hash::PerfectHash;
+use super::sparse_bits;
 use super::spec::JoinSpec;
 use super::table::{Members, Table};
 
@@ -317,9 +318,8 @@ impl Packed {
     /// A piece as it is sent: one row, whose columns are its parts as bytes.
     fn piece(&self, cut: &Cut, header: &Header, spec: &JoinSpec) -> Vec<ArrayRef> {
         let Cut { words, repeats, rows } = cut;
-        let keys =
-            [&self.keys.bits[words.clone()], &self.keys.repeats[repeats.clone()]].map(ToByteSlice::to_byte_slice);
-        let mut parts: Vec<_> = keys.into_iter().map(one_value).collect();
+        let bits = sparse_bits::encode(&self.keys.bits[words.clone()], spec.rules.is_enabled(Rule::NamedKeys));
+        let mut parts = vec![one_value(&bits), one_value(self.keys.repeats[repeats.clone()].to_byte_slice())];
         for ((packed_column, format), (value, validity)) in
             self.packed_columns.iter().zip(&header.packed_columns).zip(header.widths(spec))
         {
@@ -335,11 +335,11 @@ impl Packed {
     /// Adds the piece that follows those that it has.
     fn append(&mut self, piece: &[ArrayRef], header: &Header, spec: &JoinSpec) -> Result<()> {
         let [bits, repeats, parts @ ..] = piece else { return Err(garbled()) };
-        let words =
-            |part| Ok::<_, SqlError>(bytes_of(part)?.as_chunks().0.iter().map(|&word| u64::from_le_bytes(word)));
-        let rows = words(bits)?.map(|word| word.count_ones() as usize).sum::<usize>() + words(repeats)?.len();
-        self.keys.bits.extend(words(bits)?);
-        self.keys.repeats.extend(words(repeats)?);
+        let bits = sparse_bits::decode(bytes_of(bits)?)?;
+        let repeats = bytes_of(repeats)?.as_chunks().0.iter().map(|&word| u64::from_le_bytes(word));
+        let rows = bits.iter().map(|word| word.count_ones() as usize).sum::<usize>() + repeats.len();
+        self.keys.bits.extend(bits);
+        self.keys.repeats.extend(repeats);
         self.packed_columns.resize_with(header.packed_columns.len(), PackedColumn::default);
         let packed_columns = self.packed_columns.iter_mut().zip(&header.packed_columns).zip(header.widths(spec));
         for (((packed_column, format), (value, validity)), parts) in packed_columns.zip(parts.as_chunks::<2>().0) {
