@@ -3,7 +3,8 @@
 -- name: load
 
 CREATE TEMPORARY TABLE moved_events ON COMMIT DROP AS
-SELECT event_id, shipment_id, shipper_id, event_type_id, event_date, weight_kg FROM shipment_event DISTRIBUTED BY (event_id);
+SELECT event_id, shipment_id, shipper_id, event_type_id, event_date, weight_kg FROM shipment_event WHERE event_type_id <= 5
+DISTRIBUTED BY (event_id);
 -- name: narrow_rows
 SELECT count(*), sum(e.weight_kg) FROM shipment_event e JOIN shipment s ON s.shipment_id = e.event_id / 10 + 1
 WHERE s.lane_id = 7 OR e.weight_kg < s.weight_kg;
@@ -30,4 +31,4 @@ JOIN rate r ON r.account_id = p.account_id AND p.day BETWEEN r.valid_from AND r.
 CREATE TEMPORARY TABLE numbers ON COMMIT DROP AS
 SELECT i, i / 100000 AS day FROM generate_series(1, CAST(100000000 AS bigint)) g(i) DISTRIBUTED BY (i);
 -- name: series_groups
-SELECT count(*), sum(n), sum(i) FROM (SELECT i, count(*) AS n FROM generate_series(1, CAST(100000000 AS bigint)) g(i) GROUP BY i) s;
+SELECT count(*), sum(n), sum(i) FROM (SELECT i * 7 % 90000011 AS i, count(*) AS n FROM generate_series(1, CAST(100000000 AS bigint)) g(i) GROUP BY 1) s;

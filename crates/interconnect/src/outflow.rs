@@ -1,6 +1,7 @@
 //! The sending end of one stream: its credit, and the messages that wait for more. A pure state machine.
 //!
-//! A message that the credit does not cover waits here, and goes when its grant arrives. So whoever sent it need not wait.
+//! A message that the credit does not cover waits here, so whoever sent it need not. The first asks for room. Those behind it
+//! use the credit that has been refilled by the time that it is granted, or a receiver that is behind would get two more frames for each.
 //!
 //! Invariants:
 //! - Messages leave in the order in which they were pushed, and wants are granted in that order too.
@@ -23,8 +24,12 @@ pub struct Outflow<T> {
     /// The bytes sent without a grant, less those that were refilled. A receiver lends by refilling more than was sent.
     allowance_used: isize,
     rows: u64,
-    /// Each has asked for room.
+    has_been_lent: bool,
+    /// As of the latest message.
+    allowance: usize,
     waiting: VecDeque<Message<T>>,
+    /// So many of the first of those have asked for room.
+    asked: usize,
     /// The end, while it waits behind those.
     end: Option<(Notice, Option<T>)>,
     /// What the driver must now send, in order.
@@ -39,8 +44,20 @@ pub struct Outflow<T> {
 
 impl<T> Default for Outflow<T> {
     fn default() -> Self {
-        let (waiting, ready, is_being_drained, hung_up, has_begun, has_ended) = Default::default();
-        Self { allowance_used: 0, rows: 0, waiting, end: None, ready, is_being_drained, hung_up, has_begun, has_ended }
+        Self {
+            allowance_used: 0,
+            rows: 0,
+            has_been_lent: false,
+            allowance: 0,
+            waiting: VecDeque::new(),
+            asked: 0,
+            end: None,
+            ready: VecDeque::new(),
+            is_being_drained: false,
+            hung_up: false,
+            has_begun: false,
+            has_ended: false,
+        }
     }
 }
 
@@ -52,16 +69,29 @@ impl<T> Outflow<T> {
         }
         self.rows += message.rows;
         (self.has_begun, self.has_ended) = (true, message.is_last);
-        let used = self.allowance_used.saturating_add_unsigned(message.bytes);
-        if self.waiting.is_empty() && used <= allowance as isize {
-            self.allowance_used = used;
-            return self.release(message, false);
-        }
-        self.ready.push_back((Notice::Want { bytes: message.bytes }, None));
+        self.allowance = allowance;
         self.waiting.push_back(message);
+        self.send_or_ask();
     }
 
-    fn release(&mut self, Message { rows, bytes, is_last, progress, contents }: Message<T>, granted: bool) {
+    fn send_or_ask(&mut self) {
+        while let Some(&Message { bytes, .. }) = self.waiting.get(self.asked) {
+            let used = self.allowance_used.saturating_add_unsigned(bytes);
+            let can_never_fit = bytes > self.allowance && !self.has_been_lent;
+            if self.asked == 0 && used <= self.allowance as isize {
+                self.allowance_used = used;
+                self.release_first(false);
+            } else if self.asked == 0 || can_never_fit {
+                self.asked += 1;
+                self.ready.push_back((Notice::Want { bytes }, None));
+            } else {
+                break;
+            }
+        }
+    }
+
+    fn release_first(&mut self, granted: bool) {
+        let Message { rows, bytes, is_last, progress, contents } = self.waiting.pop_front().expect("a message waits");
         let total = is_last.then_some(self.rows);
         self.ready.push_back((Notice::Rows { rows, bytes, granted, total, refill: 0, progress }, Some(contents)));
         self.ready.extend(self.end.take_if(|_| self.waiting.is_empty()));
@@ -82,8 +112,16 @@ impl<T> Outflow<T> {
 
     pub fn answer(&mut self, answer: Answer) {
         match answer {
-            Answer::Refill { bytes } => self.allowance_used = self.allowance_used.saturating_sub_unsigned(bytes),
-            Answer::Grant => self.waiting.pop_front().into_iter().for_each(|message| self.release(message, true)),
+            Answer::Refill { bytes } => {
+                self.allowance_used = self.allowance_used.saturating_sub_unsigned(bytes);
+                self.has_been_lent |= self.allowance_used < 0;
+            }
+            Answer::Grant if self.asked == 0 => {}
+            Answer::Grant => {
+                self.asked -= 1;
+                self.release_first(true);
+                self.send_or_ask();
+            }
             Answer::HangUp => {
                 self.hung_up = true;
                 self.give_up();
@@ -94,6 +132,7 @@ impl<T> Outflow<T> {
     /// Drops whatever has yet to be sent.
     pub fn give_up(&mut self) {
         self.waiting.clear();
+        self.asked = 0;
         self.ready.clear();
         self.end = None;
     }
@@ -148,11 +187,17 @@ mod tests {
         push(&mut outflow, 'a', 60);
         push(&mut outflow, 'b', 60);
         push(&mut outflow, 'c', 1);
-        assert_eq!(drained(&mut outflow), "a??");
-        outflow.answer(Answer::Grant);
+        assert_eq!(drained(&mut outflow), "a?");
         outflow.answer(Answer::Grant);
         push(&mut outflow, 'd', 1);
         assert_eq!(drained(&mut outflow), "bcd");
+    }
+
+    #[test]
+    fn messages_that_only_a_grant_can_let_go_all_ask_at_once() {
+        let mut outflow = Outflow::default();
+        "abc".chars().for_each(|contents| push(&mut outflow, contents, 150));
+        assert_eq!(drained(&mut outflow), "???");
     }
 
     #[test]

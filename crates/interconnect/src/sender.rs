@@ -44,7 +44,7 @@ pub struct MotionSender {
 pub struct Traffic {
     pub bytes: u64,
     pub messages: u64,
-    /// The messages that had to ask for room.
+    /// The messages that had to wait for room.
     pub asked: u64,
 }
 

@@ -791,13 +791,12 @@ SET ledgerline.force_spill = on;
 WITH moved AS (INSERT INTO moved_long SELECT k + 1 FROM fact RETURNING id) SELECT count(*), sum(id) FROM moved;
 -- does not fire: large_load_messages
 WITH moved AS (INSERT INTO moved_long SELECT k + 1 FROM fact RETURNING id) SELECT count(*), sum(id) FROM moved;
-SET ledgerline.motion_buffer_bytes = 4096;
 -- fires: standing_credit
-SELECT count(DISTINCT id % 70001 * 1000003) FROM long;
+SELECT count(DISTINCT k) FROM fact;
 -- does not fire: standing_credit
-SELECT 1;
+SELECT count(*) FROM generate_series(1, 3);
 -- fires: send_backlog
-SELECT count(DISTINCT id % 70001 * 1000003) FROM long;
+SELECT count(DISTINCT k) FROM fact;
 -- does not fire: send_backlog
 SELECT count(*) FROM long;
 SET ledgerline.exaggeration = 7;

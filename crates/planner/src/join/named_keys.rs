@@ -64,7 +64,7 @@ impl NamedKeys {
         let column = probing.expr.as_column().filter(|column| column.ty.is_integer() && !key.nulls_equal)?;
         built.expr.as_column().filter(|column| column.ty.is_integer())?;
         let at_most = (probing.profile.domain / built.profile.domain).min(1.0);
-        let (least, greatest) = built.profile.range?;
+        let (least, greatest) = built.profile.range.filter(|(least, greatest)| least <= greatest)?;
         if (greatest - least) / 8.0 > MAX_BITMAP_BYTES
             || probing.profile.distinct / built.profile.domain > MAX_KEPT && !is_forced
         {

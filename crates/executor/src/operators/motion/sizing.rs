@@ -23,9 +23,8 @@ const SHARE_PER_BUFFER: usize = 6;
 const LOAD_MESSAGE_ROWS: usize = 256;
 /// The same, where only one row of the grid parses. Its buffers then mix as many rows as small ones on every segment would.
 const FEW_PARSERS_MESSAGE_ROWS: usize = 2048;
-/// A long load's buffer may hold this part of a sender's rows, until its messages have so many.
-const ROWS_PER_BUFFERED_ROW: usize = 128;
-const MAX_LOAD_MESSAGE_ROWS: usize = 2 * BATCH_ROWS;
+/// A load's buffer may hold this part of a sender's rows until its messages have so many, and that part until they have that many.
+const LOAD_BUFFERS: [(usize, usize); 2] = [(32, 2048), (128, 8192)];
 
 #[derive(Clone, Copy)]
 pub struct BufferLimits {
@@ -36,7 +35,8 @@ pub struct BufferLimits {
     /// It grows while it has fewer bytes than this, and fewer than [`Self::enough_rows`].
     pub max_bytes: usize,
     min_rows: usize,
-    max_rows: usize,
+    /// The stops that a load's buffer may grow for.
+    stops: usize,
     expected_rows: usize,
 }
 
@@ -63,13 +63,15 @@ impl BufferLimits {
         };
         let message_rows = if has_few_parsers(local, node) { FEW_PARSERS_MESSAGE_ROWS } else { LOAD_MESSAGE_ROWS };
         let min_rows = if is_loading { message_rows * stops } else { usize::MAX };
-        let max_rows = if rules.is_enabled(Rule::LargeLoadMessages) { MAX_LOAD_MESSAGE_ROWS * stops } else { min_rows };
-        Self { min_bytes, assured_bytes, max_bytes, min_rows, max_rows, expected_rows: rows_of_a_sender(local, node) }
+        let stops = if rules.is_enabled(Rule::LargeLoadMessages) { stops } else { 0 };
+        Self { min_bytes, assured_bytes, max_bytes, min_rows, stops, expected_rows: rows_of_a_sender(local, node) }
     }
 
     /// A load that has sent more rows than were expected is taken to be half done.
     pub fn enough_rows(&self, sent_rows: usize) -> usize {
-        (self.expected_rows.max(2 * sent_rows) / ROWS_PER_BUFFERED_ROW).min(self.max_rows).max(self.min_rows)
+        let all_rows = self.expected_rows.max(2 * sent_rows);
+        let allowed = LOAD_BUFFERS.map(|(parts, message_rows)| (all_rows / parts).min(message_rows * self.stops));
+        allowed.into_iter().fold(self.min_rows, usize::max)
     }
 }
 
@@ -94,6 +96,6 @@ pub fn rows_of_a_sender(local: &SiteContext, node: &Node) -> usize {
 /// Whether the motion `node` is of a load that is expected to buffer a batch of rows or more.
 pub fn is_long_load(local: &SiteContext, node: &Node) -> bool {
     local.loading.contains(&node.id)
-        && (rows_of_a_sender(local, node) >= ROWS_PER_BUFFERED_ROW * BATCH_ROWS || local.tuning.force_spill)
+        && (rows_of_a_sender(local, node) >= LOAD_BUFFERS[0].0 * BATCH_ROWS || local.tuning.force_spill)
         && local.context.rules.try_fire(Rule::LargeLoadMessages)
 }
