@@ -27,8 +27,9 @@ SELECT a.tier, sum(p.kind) FROM posting p JOIN account a ON a.id = p.account_id 
 SELECT count(*), sum(p.kind * r.cents) FROM posting p
 JOIN rate r ON r.account_id = p.account_id AND p.day BETWEEN r.valid_from AND r.valid_to;
 -- name: series_load
--- These two need no tables, and are large enough to go by host among 192 segments.
+-- These two need no large table, and are large enough to go by host among 192 segments.
 CREATE TEMPORARY TABLE numbers ON COMMIT DROP AS
 SELECT i, i / 100000 AS day FROM generate_series(1, CAST(100000000 AS bigint)) g(i) DISTRIBUTED BY (i);
 -- name: series_groups
-SELECT count(*), sum(n), sum(i) FROM (SELECT i * 7 % 90000011 AS i, count(*) AS n FROM generate_series(1, CAST(100000000 AS bigint)) g(i) GROUP BY 1) s;
+SELECT count(*), sum(n), sum(i)
+FROM (SELECT CAST(lane_id AS bigint) * 4999 + j AS i, count(*) AS n FROM lane, generate_series(1, 5000) g(j) GROUP BY 1) s;
