@@ -54,7 +54,7 @@ impl Plan {
 
 impl Grid {
     /// Whether so many rows of so many bytes would be redistributed by host.
-    pub fn is_redistributed_by_host(self, rows: f64, width: f64) -> bool {
+    fn is_redistributed_by_host(self, rows: f64, width: f64) -> bool {
         let Some(hosts) = self.by_host().map(Grid::width) else { return false };
         let rows_per_host = rows / f64::from(self.segments()) / f64::from(hosts);
         let is_large = rows_per_host >= LARGE_ROWS_PER_HOST

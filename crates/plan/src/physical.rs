@@ -658,7 +658,7 @@ pub struct MotionTraffic {
 pub struct LegTraffic {
     pub bytes: u64,
     pub messages: u64,
-    /// The messages that had to ask their receiver for room.
+    /// The messages that had to wait for room at their receiver.
     pub asked: u64,
 }
 
