@@ -24,7 +24,7 @@ on its own connection.
 Asking before every message would add a round trip to each short query. A standing window for each stream would be a
 few kilobytes at 192 segments, too small for a batch. So each receiver splits its budget: half is standing allowances,
 which carry small results at once, and half is a pool from which a sender asks for room. A sender never waits for its
-allowance to be refilled, so refills can be lazy.
+allowance to be refilled, so refills can be lazy. A stream that keeps asking is [lent a larger one](the-least-to-move.md#credit-and-backlogs).
 
 The budget is 1 MiB. On the close, 512 KiB gave 148,900 queries an hour and 2 MiB gave 163,000, in single runs whose
 noise is about as large ([admission.md](admission.md)).
@@ -35,7 +35,7 @@ noise is about as large ([admission.md](admission.md)).
   now grants one batch past the pool to the sender that is waited for.
 - **Two workers' requests could pass each other.** Grants are matched to requests by order. At first this looked
   harmless, since both are granted in the end; but the pool is released by size, so it leaked, and a later large
-  request would have waited for ever. Found by reading, before it was seen. Requests now leave under a lock.
+  request would have waited for ever. Found by reading, before it was seen. Requests now leave from one queue for each stream.
 - **A sender that had found no rows could not be told to stop**, because answers go back along the connection that
   brought rows. It now says hello first.
 - **An end can be lost after its sender has finished.** Acknowledging every end would double a wide motion's messages.

@@ -1,25 +1,25 @@
 # The least to move, and how to move it
 
-With 20 billion events on 48 hosts of 4 segments, a deck of `kestrel` took 331 s, and its queries alone add up to 348 s. An INSERT took 348 s to redistribute
-4.9 billion rows, while the one host that was sampled idled 58%. This is a plan: nothing in it has been built.
+## The problem
 
-**[M]** is measured, on those hosts or on a local cluster of 0.4.0 with 8 segments and 2 million events. **[C]** is computed from that, the code and the
-generator. **[G]** is a guess. Paths are under `crates/`, and `motion/` is in `executor/src/operators`.
+With 20 billion events on 48 hosts of 4 segments, [a deck sent 210 GB and the load took 998 s](where-the-time-goes.md). The threads for sockets and the tunnels took 21% of the cores in the close,
+and 29% was idle. In the load of `invoice_line` they took more than the workers did: about 350 µs for each message of 4 KB.
+
+**Nothing below has been run at that size.** Figures are from `bench/benchmarks/motions.py`, on one machine: 12 hosts of 4 segments in network namespaces, with TLS and 60 million events.
+The build was the tests', with the engine's crates optimised. The runs had 12 cores to themselves, while the other 20 were overloaded, and equal runs differ by a tenth.
+A *quarter buffer* is `motion_buffer_bytes` of 512 KiB, which gives 12 hosts the messages of 48.
 
 ## What the close moves
 
-Rows are those of the local EXPLAIN ANALYZE [M] times 10,000, with `day` at 200 (565 for receivables) and the mode `road`. Distinct counts are from the generator's
-formulas. Bytes are those that cross between hosts, with each column cut to the bit [C].
+These are computed from the plans and the generator. Bytes are those that cross between hosts, with each column cut to the bit. "Least" is the best plan that I found, and no proven bound.
+The large run then showed that `revenue_rollup`, `dozen_joins` and `customer_reach` also redistributed their facts by shipper, which this table leaves out.
 
-**No plan was made for 192 segments.** Motions that were seen in the large run are marked [M]. The others are inferred from smaller plans and the planner's limits.
-"Least" is the best plan that I found for these tables, and no proven bound.
-
-| Query (times in a deck, seconds alone [M]) | Today | GB | Least | GB | Mechanism |
+| Query (times in a deck, seconds alone) | Before | GB | Least | GB | Mechanism |
 | --- | --- | ---: | --- | ---: | --- |
 | `dozen_joins` (6, 7) | 581 million events and 200 million consignees | 8.5 | 70 million keys out, 3 bits back for each | 0.4 | Look-up join |
-| `contract_accrual` (2, 15) | 1.96 billion events [M], of which 30% should stay; 80 million contracts | 10 | 2.4 million contracts to each host | 0.9 | Named keys |
-| `rebate_threshold` (2, 33) | 2.48 billion lines, 743 million of them by the square grid; packed shippers [M] | 28 | Each line once | 21 | One crossing |
-| `customer_reach` (4) | 249 million shipments, twice [M] | 3 to 5 | 237 million pairs of tier and consignee | 1.0 | One motion for a grouping |
+| `contract_accrual` (2, 15) | 1.96 billion events, of which 30% should stay; 80 million contracts | 10 | 2.4 million contracts to each host | 0.9 | Named keys |
+| `rebate_threshold` (2, 33) | 2.48 billion lines, 743 million of them by the square grid; packed shippers | 28 | Each line once | 21 | One crossing |
+| `customer_reach` (4) | 249 million shipments, twice | 3 to 5 | 237 million pairs of tier and consignee | 1.0 | One motion for a grouping |
 | `unbilled_deliveries` (2) | 1.03 billion ids | 5 | The same, as gaps of 17 bits | 2.2 | Deltas on the wire |
 | `receivables_aging` (2, 21) | 1.19 billion payments; packed shippers | 8.6 | The payments | 7.1 | None |
 | `revenue_rollup` (6) | 20 million packed shippers to each host | 0.9 | 611,000 of them | 0.07 | Named keys |
@@ -28,113 +28,97 @@ formulas. Bytes are those that cross between hosts, with each column cut to the 
 | `on_time_by_route` (6), `dwell_time` (2, 16) | Lanes, and final groups | 0 | | 0 | None |
 | **A deck**, over all four modes | | **163** | | **71** | |
 
-- **The link is not the limit** [C]. 163 GB in 331 s is 10 MB/s a host. Four fifths of the least belongs to
+- **The link is not the limit**. 163 GB in 331 s is 10 MB/s a host. Four fifths of the least belongs to
   `rebate_threshold` and `receivables_aging`, so better plans alone will not triple the close.
-- **The facts name only 611,186 of the 20 million shippers** [C], because the generator cubes a draw of a million values. The gain of named keys rests on that.
+- **The facts name only 611,186 of the 20 million shippers**, because the generator cubes a draw of a million values. The gain of named keys rests on that.
   With smooth ids a host would name 7.7 million, and a segment 2.6 million. Decide by the keys that are counted, and test both kinds.
-- **Grouping `contract_accrual` by shipper and day hardly helps** [C]. There are 219 million such groups, but a segment sees 28,000 pick-ups a day, mostly of different
+- **Grouping `contract_accrual` by shipper and day hardly helps**. There are 219 million such groups, but a segment sees 28,000 pick-ups a day, mostly of different
   shippers. The partial groups are 1.24 billion, against 1.37 billion rows outside the hot key.
 
-### The mechanisms
+## Moving it
 
-**Look-up join.** The probe rows stay. A worker holds a buffer of them, sends its distinct keys to their owners, and gets the columns back in the same order.
-The consignees cannot be packed, since 225 MB is over `MAX_BYTES` in `planner/src/join/packing.rs`. Add a `Move` to `Placer::placements` for a unique key on which the
-build side already lies. The result keeps the probe's locus. Requests and replies need separate credit, and an owner must
-answer while its own probe waits, or two segments deadlock.
+### The roofline
 
-**Named keys.** `join/transfer.rs` already thins a build side by the probe's keys, but cannot help here. `build.rs` asks `transfer::best` only after the search has placed
-the join, so thinning never turns a redistribution into a broadcast. And `runtime_filter::max_exchanged_bytes` allows the shippers a filter of 52 KB, where a bitmap takes 2.5 MB.
-Offer the thinned side as a candidate in `Search`, and size its filter by the motion that it saves. The contracts then need a packed table with several rows for a key
-(about 20 MB), which `packing::size` refuses by `NEARLY_UNIQUE`. For the shippers alone, a second scan of the facts may cost more than the 17 MB a host that it saves.
+A message cost about 300 µs on those VMs whatever its size, and a byte perhaps 8 ns, so they cost alike at 40 KB. A message that exceeded its allowance took three frames.
+So the aim was one frame for each message, of 40 KB or more, that crosses once.
 
-**One motion for a grouping.** No hash serves two different DISTINCTs, so tagging rows for one shared motion saves nothing. Redistribute by the argument with the most
-values, and reduce the rest where they lie: shippers as bitmaps, and the median by `Coarsen`. Both exist, in `place/{aggregate,percentiles}.rs`.
-I could not tell which two of the three branches move every row.
-
-**Grouping by the rows seen.** `early_aggregation::local_reduction` wants an estimated fourfold gain from groups that all fit in 12 MB at once. It ignores hot keys and
-clustering, which `aggregate/partial.rs` already sees as it runs. Relaxing it gains little here.
-
-**Cost.** `Cluster::motion_cost` charges two crossings for every redistribution, even one that goes by host, and none for any motion on 32 segments or fewer.
-It charges a broadcast's crossing to each segment, though it enters a host once. It should ask the function that routes the motion, and use packed widths.
-
-## Why every large motion was `relayed`
-
-Above 32 segments, `best_width` in `plan/src/grid.rs` makes a grid, here 16 by 12. `Grid::is_relayed` is then true for any motion between all segments, whatever its size,
-and `planner/src/explain.rs` prints that. **The word hides two different routes**, which `Plan::motions_by_host` in `plan/src/host_routing.rs` chooses between:
-
-| Route | Taken by | Crossings of a row [C] |
-| --- | --- | ---: |
-| By host | Broadcasts, and redistributions estimated at 75 million rows or more | 0.98 |
-| Square | Smaller ones; every `Explicit` motion, as for shipper 1's window; **every motion of a plan with an `Insert`** | 1.67 |
-
-Both routes have a second leg, in which one worker (`send::relay`) unpacks, scatters and packs each row again.
-By host, that leg is a socket within the machine, and is encrypted too.
-
-## What limits messages and bytes in flight
-
-These follow [C] from `motion_buffer_bytes` of 2 MiB, which `Tuning::for_plan` halves. None depends on the round trip or on the memory cap.
-
-| | A query, first leg by host | A load, either leg | Where |
+| At 192 segments | A query, before | A load, before | Both, now |
 | --- | --- | --- | --- |
-| Send buffer | 1 MiB among the workers, borrowing up to 4 | 128 KiB, borrowing only up to 256 rows a stop | `send_leg` in `motion/send.rs` |
-| Stops | 48 | 16, and then 12 | `Grid::peers` |
-| A message | 11 to 87 KB | **About 300 rows, or 4 KB** | `Outlet::flush` |
-| Sent without asking | 32 KiB a stream | 32 KiB a stream | `inbox::allowance`, `has_large_allowances`, `SiteContext::streams_of` |
-| The receiver's pool | 512 KiB for all senders | The same | `Inbox::open` |
+| Crossings of a row | 0.98; 1.67 if its motion was `Explicit` | 1.67 | 0.98 |
+| The buffer that is sure, and the most | 0.5 MiB; 4 | 256 rows for each stop | 3 MiB; 8. A load's holds 1/32 to 1/128 of its rows. |
+| A message | 11 to 87 KB | 4 KB | 35 to 100 KB |
+| Sent without asking | 32 KiB | 32 KiB | 85 KiB, and up to 170 more if lent |
 
-- A full message of a query is larger than its allowance. So `MotionSender::send_one` sends `Want` and waits for `Grant`: three frames and a round trip for each.
-- `Outlet::flush` returns only when every stop has taken its message. One slow receiver stops that worker, and a load has one worker.
-- `Cipher::write` hands the kernel 64 KiB at a time. `Cipher::read` gives rustls the bare socket, which it reads 4 KiB at first and never over one record.
-  By `strace`, a segment read 880 KB of a query in 88 calls, of at most 16,406 bytes, and wrote as much in 22. Of a load's 228 reads, 130 were of 4,096 bytes [M].
+A motion goes by host if its rows or its bytes are many. Up to four such *bulk* motions of a plan are admitted with 14 MiB each instead of 6, since a borrowed buffer is refused just when a join has filled the query's share.
 
-## Why the INSERT idles
+### Credit and backlogs
 
-The primaries' processor time for it locally, with TLS and 495,000 rows, as medians of seven alternating runs on a loaded machine [M]:
+- **A loan needs no new message.** The receiver refills more than was read, and takes it back by refilling less. Refills ride on the rows that go the other way.
+- **A message without credit waits in its stream,** and the thread that reads the grant sends it. The worker goes on while borrowed memory covers its backlog.
+- **A load's receiver reads any sender within 1/64 of the last.** Each message says how many rows its sender has sent in all. Counting messages, as before, throttles a sender whose buffer is small.
+  Counting the stream's own rows would stall whenever a tenth of the rows stay at home, so that was not built.
+- **TLS is read from memory.** rustls took the socket 4 KiB at a time. A frame is now two reads, and up to 256 KiB is one write. This has no switch, and was within the noise here, where a system call is cheap.
 
-| | ns a row | One segment's writes over 1 KB |
-| --- | ---: | ---: |
-| No motion | 405 | |
-| Direct, `motion_buffer_bytes` of 4 MiB | 567 | |
-| Direct, 2 MiB | 638 | 57 |
-| Direct, 1 MiB | 753 | 99 |
-| Relayed, `grid_width` of 4 | 730 | 65 |
+A load of 30 million rows, with a quarter buffer. Each is one run after a first.
 
-The slope is about 170 µs a message, with the small batches that follow it [C]. Two legs of 300 rows then cost 1.1 µs a row, or twice all the other work.
-The large run spent 2.9 µs a row, if the sampled host was typical [C].
+| | Seconds | Processor seconds | Packets between hosts | Seconds, if a host is always paused |
+| --- | ---: | ---: | ---: | ---: |
+| The build before | 7.1 | 36.9 | 323,000 | |
+| All four rules off | 3.1 | 33.2 | 294,000 | |
+| **All on** | **1.3** | **14.5** | **58,000** | **2.1** |
+| Without `large_load_messages` | 2.0 | 20.8 | 143,000 | |
+| Without `send_backlog` | 1.5 | 16.1 | 55,000 | 2.8 |
+| Without `standing_credit` | 1.5 | 15.5 | 57,000 | 2.5 |
+| Without `routing_by_size` | 1.2 | 13.6 | 55,000 | |
 
-**My best explanation [G]: small messages saturate the slowest host, and all 192 segments keep step with it.**
+`routing_by_size` gains nothing here, where a crossing costs what loopback does. It cut the bytes between hosts from 643 MB to 516, the mirrors' files included.
+A grouping of 60 million rows amid the same pauses took 0.6 s, 0.8 without standing credit and 1.2 without backlogs. With a round trip of 10 ms and no pauses, the three rules together gave 0.94 s against 1.05.
 
-1. `InStep::listen` in `motion/in_step.rs` reads only from the sender that is furthest behind, and waits up to 1 s for it while other rows are ready. Relays and writers both do so.
-2. The senders that are ahead fill the pool, and stop in `flush`. So when the last one pauses, every writer soon does too.
-3. Each sender needs credit from 16 relays, and each relay from 12 writers. A writer stops reading while it sorts a window or waits for its last file
-   (`Appender::end_file`), and only COPY has `read_ahead`. With the pool full, its senders have 32 KiB each, or half a second.
+On 48 such hosts, a grouping of 100 million rows sent 9,024 messages of 48 KB, and none waited for room. It took 12.1 processor seconds against 14.9. A load of as many rows took 42 against 43:
+with half a million rows a segment, keeping their order still means messages of 340 rows. Six such statements at once peaked at 114 MiB.
 
-The load therefore runs at the pace of whichever host is slowest at each moment. Lasting differences between hosts explain about 27 points, the close's median idle share.
-I put the rest down to pauses at different times. Flushes of 1 to 3 s were seen in that run [M].
+## Named keys
 
-It is not the round trip, since a sender flushed only every 60 ms, nor bandwidth, at 6 MB/s a host [C]. **The idling was not reproduced:** the local load was too short.
-To test this, sample every host, and count `InStep`'s waits. If all hosts idle at once, blame its timeouts, which may take a quarter of the time before it gives up.
+The facts' key column is scanned first, into a bitmap over the dimension's range. The segments unite those, and the dimension's scan drops every other row.
+The search weighs that for each placement, so a thinned dimension may be packed where the whole would have been redistributed. It needs 16 segments, a million rows, and at most 64 million values in the range.
 
-## The steps
+`predicate_transfer` could not serve. It is chosen after the placement, it spools each key of a wide range, and one segment's want of memory makes it useless everywhere.
+This bitmap's size is in the plan and in admission, and it rejects nothing outside its range, so stale statistics cost only time. A sparse bitmap travels as its gaps, in a packed table too.
 
-All gains are [G], and are seconds of the deck's 348 or of the INSERT's 348. Measure each alone, with delay between namespaces and one slow host.
+| 60 million facts that name 3% of 10 million keys | Seconds | Processor seconds | MB between hosts |
+| --- | ---: | ---: | ---: |
+| A dimension, without the rule | 0.45 | 2.65 | 113 |
+| With it, as words | 0.31 | 2.89 | 47 |
+| With it, as gaps | 0.26 | 2.55 | 15 |
+| Four rates for each key, without the rule | 0.86 | 9.18 | 320 |
+| With it | 0.64 | 7.05 | 277 |
 
-| | Step | Gain |
-| --- | --- | --- |
-| 1 | Snapshot the close's plans for `grown_freight(KESTREL, 200.0)` on 192 segments, in `planner/tests/plans/close.rs`, with `host_size` 4 and 611,000 shippers in the facts. Have EXPLAIN ANALYZE show each motion's route, bytes, messages and waits. | Checks the first table |
-| 2 | Route by size alone, loads and `Explicit` too. Let a load's buffer grow to 4 MiB with the rows that it has sent, so that small loads keep their order. At this size that mixes about 3 days of 730. | INSERT to 170 s; deck 8 s |
-| 3 | Let `InStep` read any sender within that distance of the last, counted in rows. Give every load `read_ahead`. | INSERT to 120 s |
-| 4 | Give each stop a queue, so that `flush` waits only for memory. Grant a large motion standing credit for two messages a stream, about 8 MiB, borrowed and given back under pressure. | Deck 15 s, and less idling |
-| 5 | Read TLS through a pooled buffer of 256 KiB, and write as much at once. | Deck 8 s |
-| 6 | The look-up join, with the corrected cost. | Deck 22 s |
-| 7 | Named keys within the search, and packed tables with several rows for a key. | Deck 12 s |
-| 8 | One motion for a grouping, and deltas for ascending columns in `packing`. | Deck 10 s |
-| 9 | Have the first leg sort by final segment, and the relay forward those pieces unopened. It was [reckoned before](scaling-further.md#tried-and-not-kept). | Deck 8 s |
+In the plans for 192 segments, seven queries use it. None but `contract_accrual` still moves its facts to meet a dimension by shipper, and that one's build side falls from 114 million rows to 3.5.
+**It is a doubtful gain for `history_by_industry`,** which scans 100 million more keys on each segment to spare one segment's packing and the look-ups' cache misses. Compare it there with the rule off.
 
-Together that is about a quarter of the deck's work, or 1.3 times the rate, and up to 1.6 times if the idle share also falls below 10%. The rest must come from operators and spills.
-A moved batch stays a `NarrowBatch` sorted by partition. Steps other than 3 and 5 change what both ends must agree on, so they need the cluster's version.
+## Three skews that only a wide cluster shows
+
+These were read from the large run's plans, and were not measured again.
+
+- **All segments sampled the same places.** Their rows lie in the same order and their choices had the same seed, so one segment got twice the mean of shipper 1's window. The first keys now seed a sample.
+- **5% of NULLs is ten segments' share.** `customer_reach` sent them all to one, since its partial grouping had given up. It no longer does so while its first groups have six segments' rows.
+- **The same NULLs were a hot key,** so `dozen_joins` redistributed 200 million consignees that lay well. Among relays, NULLs that are hot are now dropped.
+
+## Reckoned, and not built
+
+| Design | Why not |
+| --- | --- |
+| A relay that forwards pieces unopened | Its sort is about 2% of the close. The sender would sort for 12,288 targets, into runs of 28 rows, and give half of that back. |
+| Sending straight to all 192 | Messages of 40 KB need a buffer of 16 MiB. It should win where a segment has gigabytes. |
+| A look-up join, with each segment's own keys | It would spare `dozen_joins` its last motion, perhaps 4% of a deck. But the planner cannot see that 179 million rows name only 27 million consignees. |
+| A packed table of the named contracts | Three million rows and their bands take about 85 MB on every segment. |
+| Runs and deltas on the wire | They would save a quarter of the bytes, or 1 to 2% of a deck. |
+| One motion for several DISTINCTs | Once the shippers are packed, only the consignees' branch of `customer_reach` moves every row. |
+| Costs by route | The model charges 133 ns for a row of 16 bytes, and the large run's plans suggest 100 to 200. |
 
 ## Wrong guesses
 
-- That `relayed` meant two crossings. For the largest redistributions of queries it means one.
+- That `relayed` meant two crossings. For the largest redistributions of queries it meant one. EXPLAIN now says `by host`.
 - That grouping first would mend `contract_accrual`. Each segment's own groups are what move.
+- That a backlog is free. At first each waiting message asked for room, so a receiver that was behind got two more frames for each: 155,000 packets, against 111,000 without backlogs. Now only the first asks.
+- That 1/128 of a load would do for its buffer. That is 128 messages a stream at any size, which for 30 million rows still cost 22.5 processor seconds.

@@ -821,7 +821,7 @@ SELECT count(DISTINCT k) FROM fact;
 -- does not fire: standing_credit
 SELECT count(*) FROM generate_series(1, 3);
 -- fires: send_backlog
-SELECT count(DISTINCT k) FROM fact;
+SELECT max(r) FROM (SELECT row_number() OVER (PARTITION BY k + d) AS r FROM fact) s;
 -- does not fire: send_backlog
 SELECT count(*) FROM long;
 SET ledgerline.exaggeration = 7;
