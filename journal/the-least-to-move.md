@@ -74,6 +74,16 @@ A load of 30 million rows, with a quarter buffer. Each is one run after a first.
 `routing_by_size` gains nothing here, where a crossing costs what loopback does. It cut the bytes between hosts from 643 MB to 516, the mirrors' files included.
 A grouping of 60 million rows amid the same pauses took 0.6 s, 0.8 without standing credit and 1.2 without backlogs. With a round trip of 10 ms and no pauses, the three rules together gave 0.94 s against 1.05.
 
+With the usual buffer, these are three alternating runs of the two builds, in processor seconds.
+
+| | Before | Now |
+| --- | --- | --- |
+| That load | 20.5; 20.1; 24.8 | 13.9; 14.2; 14.6 |
+| A join that moves 60 million narrow rows | 6.8; 6.7; 6.7 | 6.1; 6.2; 6.2 |
+| That grouping | 4.7; 4.9; 5.0 | 4.3; 4.1; 4.4 |
+
+Those include a quicker `segments_of`. Among 48 or 192 segments a quarter of the hashes draw again, and that took 2.5% of a profile. They now do so together, without a branch.
+
 On 48 such hosts, a grouping of 100 million rows sent 9,024 messages of 48 KB, and none waited for room. It took 12.1 processor seconds against 14.9. A load of as many rows took 42 against 43:
 with half a million rows a segment, keeping their order still means messages of 340 rows. Six such statements at once peaked at 114 MiB.
 
