@@ -312,6 +312,21 @@ pub struct Prefilter {
     pub keys: Vec<JoinKey>,
     /// It is made of all of the keys, and always exchanged.
     pub filter: RuntimeFilter,
+    /// If there is one, the key is one integer column, and the filter is exact within this span and rejects nothing outside it.
+    pub span: Option<KeySpan>,
+}
+
+/// The integers from 64 times `first_word`, for which a bitmap takes so many `words`.
+#[derive(Clone, Copy, Debug)]
+pub struct KeySpan {
+    pub first_word: i64,
+    pub words: u32,
+}
+
+impl KeySpan {
+    pub fn bytes(self) -> usize {
+        self.words as usize * size_of::<u64>()
+    }
 }
 
 /// What a run-time filter is made from. A scanned column has the type of the value that it is tested against, or is a
@@ -629,6 +644,32 @@ pub struct NodeMetrics {
     pub spilled_bytes: u64,
     /// The rows of a file that it could not read, and left out.
     pub rejected: u64,
+    pub traffic: Option<MotionTraffic>,
+}
+
+/// What a motion has sent between processes.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct MotionTraffic {
+    pub first_leg: LegTraffic,
+    pub second_leg: LegTraffic,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct LegTraffic {
+    pub bytes: u64,
+    pub messages: u64,
+    /// The messages that had to wait for room at their receiver.
+    pub asked: u64,
+}
+
+impl MotionTraffic {
+    pub fn add(&mut self, more: MotionTraffic) {
+        for (total, more) in [(&mut self.first_leg, more.first_leg), (&mut self.second_leg, more.second_leg)] {
+            total.bytes += more.bytes;
+            total.messages += more.messages;
+            total.asked += more.asked;
+        }
+    }
 }
 
 /// What one site has seen of one node so far, for comparing with the planner's estimates.

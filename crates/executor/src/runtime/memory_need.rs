@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 
 use model::MotionId;
-use plan::physical::{Gang, Motion, Node, Operator, Plan, Routing};
+use plan::physical::{Gang, Motion, Node, Operator, Plan, Prefilter, Routing};
 use plan::{BreakerKind, Flow, Grid};
 
 use crate::Tuning;
@@ -55,6 +55,12 @@ pub fn memory_need(plan: &Plan, plan_bytes: usize, tuning: &Tuning) -> MemoryNee
     let sizer = Sizer {
         grid: plan.grid,
         motions_by_host: plan.motions_by_host(),
+        bulk_motions: plan.bulk_motions(),
+        // Two pools, and the second leg's buffer.
+        bulk_bytes: tuning.bulk_buffers()
+            + tuning.bulk_allowances(true)
+            + tuning.bulk_allowances(false)
+            + 2 * tuning.motion_buffer_bytes,
         leg_bytes: tuning.motion_buffer_bytes * 3 / 2 + allowances,
     };
     let mut waiting = MemoryNeed::default();
@@ -62,7 +68,8 @@ pub fn memory_need(plan: &Plan, plan_bytes: usize, tuning: &Tuning) -> MemoryNee
     for phase in phases::of_plan(&plan.root) {
         let filled = match phase.sink {
             Sink::Build(node) | Sink::Breaker(node, _) | Sink::Spool(node) => sizer.held(node, phase.gang),
-            Sink::Prefilter(_) | Sink::Results => MemoryNeed::default(),
+            Sink::Prefilter(node) => named_keys(node),
+            Sink::Results => MemoryNeed::default(),
         };
         let mut drained = MemoryNeed::default();
         let flowing = sizer.flowing(phase.input, phase.gang, &mut drained);
@@ -94,6 +101,12 @@ pub fn packed_table_bytes(plan: &Plan) -> usize {
     bytes + bytes / 4
 }
 
+/// The bitmap of the prefilter `node`, if its size is fixed. Any other filter makes do with what it can borrow.
+fn named_keys(node: &Node) -> MemoryNeed {
+    let Operator::Prefilter(Prefilter { span: Some(span), .. }) = &node.operator else { return MemoryNeed::default() };
+    MemoryNeed::exactly(span.bytes())
+}
+
 fn for_columns(columns: usize, each: usize, widest: usize) -> usize {
     (columns * each).min(widest + columns * BOOKKEEPING_BYTES)
 }
@@ -116,7 +129,10 @@ impl MemoryNeed {
 struct Sizer {
     grid: Grid,
     motions_by_host: BTreeSet<MotionId>,
-    /// What one leg of a motion holds: a sender's buffer, and a receiver's pool and allowances.
+    bulk_motions: BTreeSet<MotionId>,
+    /// What both legs of such a motion hold.
+    bulk_bytes: usize,
+    /// What one leg of any other motion holds: a sender's buffer, and a receiver's pool and allowances.
     leg_bytes: usize,
 }
 
@@ -179,7 +195,11 @@ impl Sizer {
                 let grid =
                     self.grid.by_host().filter(|_| self.motions_by_host.contains(&motion.id)).unwrap_or(self.grid);
                 let legs = if grid.is_relayed(motion.senders, gang) { 2 } else { 1 };
-                own = at_most(legs * self.leg_bytes);
+                own = at_most(if self.bulk_motions.contains(&motion.id) {
+                    self.bulk_bytes
+                } else {
+                    legs * self.leg_bytes
+                });
                 if legs == 2 && motion.senders == Gang::All && gang == Gang::All {
                     // Any segment may be a collector, and hold the rows of its whole row of the grid.
                     let collected = self.bytes(&node.inputs[0], gang, 0).saturating_mul(grid.width().into());
@@ -215,6 +235,7 @@ impl Sizer {
             | Operator::RangePartition(_)
             | Operator::Coarsen(_)
             | Operator::With { .. } => *drained = drained.with(self.held(node, gang), usize::saturating_add),
+            Operator::Prefilter(_) => *drained = drained.with(named_keys(node), usize::saturating_add),
             // The batches in flight cover these, or they take what they need from the broker's slack.
             Operator::SystemScan { .. }
             | Operator::Checkpoint(_)
@@ -224,7 +245,6 @@ impl Sizer {
             | Operator::ParseCopy(_)
             | Operator::Series { .. }
             | Operator::Filter(_)
-            | Operator::Prefilter(_)
             | Operator::ApplyFilter { .. }
             | Operator::Project(_)
             | Operator::Limit { .. }

@@ -9,10 +9,12 @@ use plan::logical::JoinKind;
 use plan::physical::{self, FilterBasis, HotKeys, Join, JoinKey, Operator, RuntimeFilter, TableBroadcast};
 
 use super::graph::{Condition, Operand};
+use super::named_keys::NamedKeys;
+use super::packing::Kept;
 use super::placement::{FilterSite, LARGE_MOTION_ROWS, Placement, build_sides};
 use super::relation_set::{is_within, members};
 use super::search::{Candidate, CandidateId, Search, Step};
-use super::split::{DROPPED_NULLS, LEFT, RIGHT, Split, needs_a_match};
+use super::split::{LEFT, RIGHT, Split, needs_a_match};
 use super::transfer;
 use crate::estimate::Profile;
 use crate::feedback::JoinChoice;
@@ -89,11 +91,16 @@ fn path(planner: &mut Planner, search: &Search, candidate: &Candidate, may_trans
         }
         Step::Join { inputs, placement, build } => {
             let split = split_of(search, inputs);
-            let swaps =
-                placement.packed_side().is_none() && should_build_on_probe_side(planner, search, &split, inputs, build);
+            let swaps = placement.packed_side().is_none()
+                && !placement.is_thinned
+                && should_build_on_probe_side(planner, search, &split, inputs, build);
             let searched_build = build;
             let build = if swaps { 1 - build } else { build };
             let placed = transfer::PlacedJoin { split: &split, placement: &placement, inputs, build };
+            let input_rows = split.sets.map(|set| search.entry(set).rows);
+            let name_keys = || NamedKeys::of(&search.placer, search.graph, &split, build, input_rows[build]);
+            let mut named = placement.is_thinned.then(name_keys).flatten();
+            let kept = named.as_ref().map_or(Kept::ALL, NamedKeys::kept);
             let mut sides = Vec::new();
             for side in [build, 1 - build] {
                 let mut input = path(planner, search, search.candidate(inputs[side]), may_transfer)?;
@@ -102,7 +109,10 @@ fn path(planner: &mut Planner, search: &Search, candidate: &Candidate, may_trans
                     false if side == LEFT => transfer::for_anti_join(search, &placed),
                     _ => None,
                 };
-                if let Some(transfer) = transfer.filter(|_| may_transfer) {
+                // The build side comes first.
+                if let Some(named) = named.take() {
+                    input = named.apply(input);
+                } else if let Some(transfer) = transfer.filter(|_| may_transfer) {
                     let source = path(planner, search, transfer.source, false)?;
                     input = transfer.apply(&split, side, input, source);
                 }
@@ -118,7 +128,6 @@ fn path(planner: &mut Planner, search: &Search, candidate: &Candidate, may_trans
             let is_shared_out = sides[0].locus.sites == Sites::Spread;
             sides.reverse();
 
-            let input_rows = split.sets.map(|set| search.entry(set).rows);
             let is_before_motion = placement.moves[1 - build] == Move::Redistribute
                 && (input_rows[1 - build] >= LARGE_MOTION_ROWS || search.placer.forces_filters())
                 && search.placer.is_enabled(Rule::IntermediateKeyFilter);
@@ -143,7 +152,7 @@ fn path(planner: &mut Planner, search: &Search, candidate: &Candidate, may_trans
                 .map(|basis| RuntimeFilter::new(basis, is_shared_out.then(MotionId::default)));
             let packed = placement
                 .packed_side()
-                .and_then(|side| search.placer.packed_size(search.graph, &split, side, input_rows[side]));
+                .and_then(|side| search.placer.packed_size(search.graph, &split, side, input_rows[side], kept));
             let table_broadcast = packed.map(|size| TableBroadcast {
                 motion: MotionId::default(),
                 expected_bytes: size.bytes(sides[1].rows) as u64,
@@ -278,8 +287,8 @@ fn moved(
         && planner.rules().is_enabled(Rule::NullKeyFilter)
     {
         for key in split.keys().iter().filter(|key| !key.nulls_equal) {
-            let Operand { expr, profile, .. } = key.operands[side];
-            if profile.null_fraction >= DROPPED_NULLS {
+            let Operand { expr, profile, has_many_nulls, .. } = key.operands[side];
+            if *has_many_nulls {
                 let is_not_null = Expr::Not(Box::new(Expr::IsNull(Box::new(expr.clone()))));
                 path = planner.filter(path, &is_not_null, 1.0 - profile.null_fraction).made_by(Rule::NullKeyFilter);
             }
