@@ -58,7 +58,12 @@ pub struct FileSummary {
     pub base_bytes: u64,
     /// Whether it was written at cluster version 4 or later, and so has its columns in long chunks. A patch has its base's.
     pub is_chunked: bool,
+    /// Whether each column has its own part of the [footer](crate::footer).
+    pub is_by_column: bool,
+    /// The whole footer, or else the parts that lie in this file and not in its base.
     pub(crate) footer: Extent,
+    /// Where the sketch is, if the footer is by column. A whole footer says that itself.
+    pub(crate) sketch: Option<Extent>,
     pub(crate) columns: Pageable<Vec<ColumnSummary>>,
 }
 
@@ -69,9 +74,16 @@ pub(crate) struct ColumnSummary {
     pub zone: Zone,
     /// Whether it has a key index, so that an index in the catalog would add nothing to this file.
     pub is_indexed: bool,
+    /// Its part of the footer, if that is by column.
+    pub part: Option<Extent>,
 }
 
 impl FileSummary {
+    /// The length of the footer. A patch's does not count the parts that it shares with its base.
+    pub fn footer_bytes(&self) -> u64 {
+        self.footer.length.into()
+    }
+
     /// The file's columns, in the order in which they were written. May read the disk.
     pub fn columns(&self) -> Result<Vec<(ColumnNumber, Type)>> {
         Ok(self.columns.get()?.iter().map(|column| (column.number, column.ty)).collect())

@@ -1,50 +1,58 @@
-//! A file's index of blocks, and the process's cache of those that were used lately.
+//! A file's index of blocks, as it is stored.
 //!
-//! A wide table's footer is large, and most scans want a few of its columns. So the cache keeps only the columns of a
-//! large footer that have been asked for, and reads the footer again when another is.
+//! A short footer is stored *whole*. From cluster version 6 a longer one is stored *by column*: each column has a
+//! *part*, which is the footer that a file of that column alone would have. The file's summary has the extent of each
+//! part, so nothing else in the file is read to find or to decode one. `journal/metadata-by-column.md` has the reasons.
+//!
+//! ```text
+//!  summary, in the manifest                 file
+//! ┌───────────────────────────────┐        ┌────────┬────────┬───────────┬───────────┬─────┐
+//! │ a: zone, extent of its part   │───────▶│ chunks │ sketch │ part of a │ part of b │ ... │
+//! │ b: zone, extent of its part   │        └────────┴────────┴───────────┴───────────┴─────┘
+//! └───────────────────────────────┘
+//! ```
+//!
+//! Invariant: a part says nothing of any other column, so a [patch](crate::patch) can share its base's parts.
 
-use std::sync::{Arc, Weak};
+use std::io::Write;
 
-use arrow::array::Array;
-use foldhash::HashMap;
-use memory::Global;
 use model::dictionary::DictionaryValues;
 use model::version::{self, FormatVersion};
 use model::{Result, SqlError, codec};
-use parking_lot::Mutex;
 
 use crate::bloom::BloomStripe;
+use crate::chunks::Output;
 use crate::encoding::{PagedDictionary, SymbolTable, ill_formed};
-use crate::file::{Extent, FileBytes};
+use crate::file::{ColumnSummary, Extent, FileBytes};
 use crate::fingerprints::FingerprintStripe;
 use crate::zone::Zone;
 use crate::{FileSummary, VisibleFile, packed_blocks};
 
-/// At 40 bytes for each column of a block, enough for 1.6 billion values.
-const CACHE_BYTES: usize = 16 << 20;
-/// A footer up to this size is cached whole.
-const SMALL_FOOTER_BYTES: u32 = 16 << 10;
+/// A footer up to this size is stored and cached whole, since it costs about as much to read as one part would.
+pub(crate) const SMALL_FOOTER_BYTES: u32 = 16 << 10;
 /// Fewer entries take no less room when they are packed.
 const MIN_PACKED_BLOCKS: usize = 4;
 const SAMPLED_BLOCKS: usize = 8;
 
+#[derive(Default)]
 pub(crate) struct Footer {
     /// The first row of each block, and then the number of rows.
     pub block_starts: Vec<u32>,
     /// The block index of each column, in the same order as the columns of the file's summary.
     pub columns: Vec<ColumnIndex>,
     /// Where the file's sketch is. A file of one block has no sketch, since reading its rows is nearly as cheap.
+    /// A stored part leaves this to the summary.
     pub sketch: Option<Extent>,
+    /// Takes the place of `block_starts` in a stored part.
+    pub packed_starts: Vec<u8>,
 }
 
-/// A footer as it is cached, which may lack the columns that nobody asked for.
-pub(crate) struct PartialFooter {
-    pub block_starts: Vec<u32>,
-    /// In the order of their positions among the file's columns.
-    columns: Vec<(usize, ColumnIndex)>,
-    pub sketch: Option<Extent>,
-    /// Lasts as long as the manifest, a transaction or a scan has the file.
-    summary: Weak<FileSummary>,
+/// What a file's summary says of its footer.
+pub(crate) struct StoredFooter {
+    /// The whole footer, or else all the parts that were written.
+    pub extent: Extent,
+    pub is_by_column: bool,
+    pub columns: Vec<ColumnSummary>,
 }
 
 pub(crate) struct ColumnIndex {
@@ -116,25 +124,91 @@ impl Footer {
         self.block_starts.len() - 1
     }
 
-    /// A footer begins with a format version, which covers the whole file.
-    pub fn encode(mut self) -> Result<Vec<u8>> {
-        if self.blocks() >= MIN_PACKED_BLOCKS {
-            for column in &mut self.columns {
-                column.packed_blocks = packed_blocks::pack(&std::mem::take(&mut column.blocks));
+    /// Ends a file. A column that comes without an index keeps the part that its summary names.
+    pub fn store(
+        block_starts: Vec<u32>,
+        columns: Vec<(ColumnSummary, Option<ColumnIndex>)>,
+        sketch: Option<Extent>,
+        is_forced: bool,
+        out: &mut Output<impl Write>,
+    ) -> Result<StoredFooter> {
+        let (mut summaries, indexes): (Vec<_>, Vec<_>) = columns.into_iter().unzip();
+        let mut written: Vec<_> =
+            summaries.iter_mut().zip(&indexes).filter_map(|(summary, index)| index.as_ref().map(|_| summary)).collect();
+        let shares_parts = written.len() < indexes.len();
+        let columns = indexes.into_iter().flatten().collect();
+        let mut footer = Footer { block_starts, columns, sketch, packed_starts: Vec::new() };
+        if !shares_parts {
+            let whole = footer.encode()?;
+            let is_long = whole.len() > SMALL_FOOTER_BYTES as usize || is_forced;
+            if !(is_long && !written.is_empty() && version::allows(FormatVersion::V6)) {
+                written.iter_mut().for_each(|summary| summary.part = None);
+                return Ok(StoredFooter { extent: out.append(&whole)?, is_by_column: false, columns: summaries });
             }
+        }
+        let mut parts = Vec::new();
+        for (summary, column) in written.into_iter().zip(footer.columns) {
+            let part = Footer::encode_part(&footer.block_starts, column, None)?;
+            summary.part = Some(Extent::of(out.written + parts.len(), &part)?);
+            parts.extend(part);
+        }
+        Ok(StoredFooter { extent: out.append(&parts)?, is_by_column: true, columns: summaries })
+    }
+
+    /// A whole footer and a part both begin with a format version, which covers all that they point to.
+    pub fn encode(&mut self) -> Result<Vec<u8>> {
+        for column in self.columns.iter_mut().filter(|column| column.blocks.len() >= MIN_PACKED_BLOCKS) {
+            column.packed_blocks = packed_blocks::pack(&std::mem::take(&mut column.blocks));
         }
         let failed = |error: codec::CodecError| SqlError::internal(error.to_string());
         let mut bytes = codec::to_bytes(&version::active()).map_err(failed)?;
-        codec::append(&self, &mut bytes).map_err(failed)?;
+        codec::append(&*self, &mut bytes).map_err(failed)?;
         Ok(bytes)
     }
 
-    pub fn read(file: &VisibleFile) -> Result<Footer> {
-        let footer = Footer::decode(file)?;
-        if !footer.fits(&file.summary, file.summary.columns.get()?.len()) {
-            return Err(SqlError::corrupted("the footer of a table's file does not fit the file"));
+    pub fn encode_part(block_starts: &[u32], column: ColumnIndex, sketch: Option<Extent>) -> Result<Vec<u8>> {
+        let packed_starts = packed_blocks::pack_starts(block_starts);
+        Footer { block_starts: Vec::new(), columns: vec![column], sketch, packed_starts }.encode()
+    }
+
+    /// What [`Self::read`] reads.
+    pub fn extents(file: &VisibleFile, columns: &[ColumnSummary], wanted: &[usize]) -> Result<Vec<Extent>> {
+        if !file.summary.is_by_column {
+            return Ok(vec![file.summary.footer]);
         }
-        Ok(footer)
+        Ok(parts_for(columns, wanted)?.into_iter().map(|(_, part)| part).collect())
+    }
+
+    /// Reads the columns at some positions, and any others that come with them. Returns the positions of all those.
+    /// `columns` are those of the file's summary.
+    pub fn read(file: &VisibleFile, columns: &[ColumnSummary], wanted: &[usize]) -> Result<(Footer, Vec<usize>)> {
+        let summary = &*file.summary;
+        if !summary.is_by_column {
+            let columns = columns.len();
+            let footer = Footer::decode(&summary.footer.read(&*file.bytes)?, summary.rows)?;
+            return if footer.fits(summary, columns) { Ok((footer, (0..columns).collect())) } else { Err(misfit()) };
+        }
+        let parts = parts_for(columns, wanted)?;
+        let mut footer = Footer { sketch: summary.sketch, ..Footer::default() };
+        // A patch and its base are two files on the disk.
+        let are_adjacent = |a: Extent, b: Extent| a.end() == b.offset && u64::from(b.offset) != summary.base_bytes;
+        for run in parts.chunk_by(|(_, a), (_, b)| are_adjacent(*a, *b)) {
+            let start = run[0].1.offset;
+            let mut bytes = vec![0; (run[run.len() - 1].1.end() - start) as usize];
+            // What could not be read fails its checksum, and is then fetched from the other copy.
+            let _ = file.bytes.read_at(start.into(), &mut bytes);
+            for (_, extent) in run {
+                let bytes = &mut bytes[(extent.offset - start) as usize..][..extent.length as usize];
+                extent.check_or_replace(&*file.bytes, bytes)?;
+                let part = Footer { sketch: summary.sketch, ..Footer::decode(bytes, summary.rows)? };
+                if !part.fits(summary, 1) || !(footer.columns.is_empty() || part.block_starts == footer.block_starts) {
+                    return Err(misfit());
+                }
+                footer.block_starts = part.block_starts;
+                footer.columns.extend(part.columns);
+            }
+        }
+        Ok((footer, parts.into_iter().map(|(position, _)| position).collect()))
     }
 
     /// Whether it has an entry for each block of each column, and points only inside the file. Readers rely on that.
@@ -159,12 +233,18 @@ impl Footer {
             && self.sketch.map_or(self.blocks() <= 1, is_inside)
     }
 
-    fn decode(file: &VisibleFile) -> Result<Footer> {
+    /// Decodes a whole footer or a part, of a file of so many rows.
+    pub fn decode(bytes: &[u8], rows: u32) -> Result<Footer> {
         let invalid = |error: codec::CodecError| error.into_sql_error("invalid footer in a table's file");
-        let bytes = file.summary.footer.read(&*file.bytes)?;
-        let (version, body) = codec::from_prefix::<FormatVersion>(&bytes).map_err(invalid)?;
+        let (version, body) = codec::from_prefix::<FormatVersion>(bytes).map_err(invalid)?;
         version::check("a table's file", version).map_err(|error| SqlError::corrupted(error.message.clone()))?;
         let mut footer: Footer = codec::from_bytes(body).map_err(invalid)?;
+        if !footer.packed_starts.is_empty() {
+            // Each block has a row in the file, and a checksum in the part.
+            let most_blocks = (rows as usize).min(bytes.len() / 4);
+            footer.block_starts =
+                packed_blocks::unpack_starts(&footer.packed_starts, most_blocks).ok_or_else(ill_formed)?;
+        }
         let blocks = footer.block_starts.len().saturating_sub(1);
         for column in footer.columns.iter_mut().filter(|column| !column.packed_blocks.is_empty()) {
             let packed = std::mem::take(&mut column.packed_blocks);
@@ -174,116 +254,16 @@ impl Footer {
     }
 }
 
-impl PartialFooter {
-    /// `wanted` are positions among the file's columns.
-    pub fn cached(file: &VisibleFile, wanted: &[Option<usize>]) -> Option<Arc<PartialFooter>> {
-        memory::charge_to_process(|| CACHE.lock().get(cache_key(file))).filter(|footer| footer.has_all(wanted))
-    }
-
-    pub fn load(file: &VisibleFile, wanted: &[Option<usize>]) -> Result<Arc<PartialFooter>> {
-        memory::charge_to_process(|| {
-            let cached = CACHE.lock().get(cache_key(file));
-            if let Some(footer) = cached.as_ref().filter(|footer| footer.has_all(wanted)) {
-                return Ok(footer.clone());
-            }
-            let Footer { block_starts, columns, sketch } = Footer::read(file)?;
-            let mut is_kept = vec![file.summary.footer.length <= SMALL_FOOTER_BYTES; columns.len()];
-            let known = cached.iter().flat_map(|footer| &footer.columns).map(|(position, _)| position);
-            known.chain(wanted.iter().flatten()).for_each(|&position| is_kept[position] = true);
-            let mut columns: Vec<_> =
-                columns.into_iter().enumerate().filter(|(position, _)| is_kept[*position]).collect();
-            columns.shrink_to_fit();
-            let footer =
-                Arc::new(PartialFooter { block_starts, columns, sketch, summary: Arc::downgrade(&file.summary) });
-            CACHE.lock().insert(cache_key(file), footer.clone());
-            Ok(footer)
-        })
-    }
-
-    pub fn blocks(&self) -> usize {
-        self.block_starts.len() - 1
-    }
-
-    pub fn block_rows(&self, block: usize) -> u32 {
-        self.block_starts[block + 1] - self.block_starts[block]
-    }
-
-    pub fn column(&self, position: usize) -> &ColumnIndex {
-        self.find(position).expect("a column was asked for when its footer was loaded")
-    }
-
-    fn find(&self, position: usize) -> Option<&ColumnIndex> {
-        let at = match self.columns.get(position) {
-            Some((found, _)) if *found == position => position,
-            _ => self.columns.binary_search_by_key(&position, |(position, _)| *position).ok()?,
-        };
-        Some(&self.columns[at].1)
-    }
-
-    fn has_all(&self, wanted: &[Option<usize>]) -> bool {
-        wanted.iter().flatten().all(|&position| self.find(position).is_some())
-    }
-
-    fn held_bytes(&self) -> usize {
-        let column = |(_, column): &(usize, ColumnIndex)| {
-            size_of::<ColumnIndex>()
-                + column.blocks.capacity() * size_of::<BlockEntry>()
-                + column.dictionary.as_ref().map_or(0, |values| values.array().get_array_memory_size())
-                + column.symbols.as_ref().map_or(0, |_| SymbolTable::HELD_BYTES)
-                + size_of_val(&*column.string_bytes)
-                + column.pages().count() * size_of::<Extent>()
-                + size_of_val(&*column.paged_dictionaries)
-                + column.bloom_stripes.iter().map(|stripe| size_of_val(stripe) + 2 * stripe.words.len()).sum::<usize>()
-                + column.fingerprint_stripes.iter().map(|it| size_of_val(it) + size_of_val(&*it.blocks)).sum::<usize>()
-        };
-        2 * size_of::<Footer>() + size_of_val(&*self.block_starts) + self.columns.iter().map(column).sum::<usize>()
-    }
+/// The parts of the columns at some positions. If none is wanted, the shortest serves to say where the blocks begin.
+fn parts_for(columns: &[ColumnSummary], wanted: &[usize]) -> Result<Vec<(usize, Extent)>> {
+    let part = |position: usize| Some((position, columns[position].part?));
+    let parts: Option<Vec<_>> = match wanted {
+        [] => (0..columns.len()).filter_map(part).min_by_key(|(_, part)| part.length).map(|part| vec![part]),
+        _ => wanted.iter().copied().map(part).collect(),
+    };
+    parts.ok_or_else(misfit)
 }
 
-/// With the checksum in it, not even a file's key that was reused by mistake can bring back another file's footer.
-type CacheKey = (u64, Extent);
-
-fn cache_key(file: &VisibleFile) -> CacheKey {
-    (file.bytes.cache_key(), file.summary.footer)
-}
-
-static CACHE: Global<Mutex<Cache>> = Global::new(Mutex::default);
-
-/// Drops the cached footers of files that are gone. They would otherwise fill the cache, however small the tables.
-pub fn forget_footers_of_removed_files() {
-    let is_wanted = |_: &CacheKey, footer: &mut Arc<PartialFooter>| footer.summary.strong_count() > 0;
-    let cache = &mut *CACHE.lock();
-    cache.old.retain(is_wanted);
-    let removed = cache.young.extract_if(|key, footer| !is_wanted(key, footer));
-    cache.young_bytes -= removed.map(|(_, footer)| footer.held_bytes()).sum::<usize>();
-}
-
-/// Two generations, each of half the budget. When the young one fills, whatever was not used during its time is dropped.
-#[derive(Default)]
-struct Cache {
-    young: HashMap<CacheKey, Arc<PartialFooter>>,
-    young_bytes: usize,
-    old: HashMap<CacheKey, Arc<PartialFooter>>,
-}
-
-impl Cache {
-    fn get(&mut self, key: CacheKey) -> Option<Arc<PartialFooter>> {
-        if let Some(footer) = self.young.get(&key) {
-            return Some(footer.clone());
-        }
-        let footer = self.old.remove(&key)?;
-        self.insert(key, footer.clone());
-        Some(footer)
-    }
-
-    fn insert(&mut self, key: CacheKey, footer: Arc<PartialFooter>) {
-        let bytes = footer.held_bytes();
-        if self.young_bytes + bytes > CACHE_BYTES / 2 {
-            self.old = std::mem::take(&mut self.young);
-            self.young_bytes = 0;
-        }
-        self.young_bytes += bytes;
-        let replaced = self.young.insert(key, footer);
-        self.young_bytes -= replaced.map_or(0, |replaced| replaced.held_bytes());
-    }
+pub(crate) fn misfit() -> SqlError {
+    SqlError::corrupted("the footer of a table's file does not fit the file")
 }

@@ -26,6 +26,8 @@ model::formats! {
         #[since(V2)] 5 => sorted_by: Vec<ColumnNumber>,
         #[since(V2)] 6 => base_bytes: u64,
         #[since(V4)] 7 => is_chunked: bool,
+        #[since(V6)] 8 => is_by_column: bool,
+        #[since(V6)] 9 => sketch: Option<Extent>,
     }
 
     struct ColumnSummary {
@@ -33,6 +35,7 @@ model::formats! {
         1 => ty: Type,
         2 => zone: Zone,
         #[since(V2)] 3 => is_indexed: bool,
+        #[since(V6)] 4 => part: Option<Extent>,
     }
 
     struct Extent { 0 => offset: u32, 1 => length: u32, 2 => checksum: u32 }
@@ -41,6 +44,7 @@ model::formats! {
         0 => block_starts: Vec<u32>,
         1 => columns: Vec<ColumnIndex>,
         2 => sketch: Option<Extent>,
+        #[since(V6)] 3 => packed_starts: Vec<u8>,
     }
 
     struct ColumnIndex {

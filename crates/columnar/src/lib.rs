@@ -13,10 +13,11 @@
 //! A column lies in a few long [`chunks`], with its large dictionaries and its vocabulary. Between the chunks lie the
 //! pages of each [`key_index`]. A reader goes by the footer's extents alone, and assumes no order among them.
 //!
-//! Invariant: no byte is used before it is checked. The [`FileSummary`] in the log holds the footer's checksum, and
-//! the footer holds all the others. `journal/file-format.md` says why this is not Parquet.
+//! Invariant: no byte is used before it is checked. The [`FileSummary`] in the log holds the checksum of the [`footer`],
+//! or of each column's part of it, and those hold the checksums of the blocks and pages.
+//! `journal/file-format.md` says why this is not Parquet.
 //!
-//! The modules are layers: `scan` and `writer` use `file` and `footer`, those use `encoding`, and that uses `zone`.
+//! The modules are layers: `scan` and `writer` use `file`, `footer` and `footer_cache`, those use `encoding`, and that uses `zone`.
 
 #[cfg(target_endian = "big")]
 compile_error!("column files are little-endian, and their bitmaps are used in place");
@@ -30,6 +31,7 @@ mod encoding;
 mod file;
 mod fingerprints;
 mod footer;
+mod footer_cache;
 mod format;
 #[doc(hidden)]
 pub mod fuzzing;
@@ -54,7 +56,7 @@ pub use block_maker::{BlockMaker, PreparedBlock, RawBlock};
 pub use deleted::{Deleted, RowSet, SettledDeletes};
 pub use encoding::Encodings;
 pub use file::{BlockChecksum, FileBytes, FileSummary, VisibleFile};
-pub use footer::forget_footers_of_removed_files;
+pub use footer_cache::forget_footers_of_removed_files;
 pub use key_filter::{FilterTrial, KeptMembers, KeyFilter, KeyFilterBuilder, LargeFilterBuilder, composite_key};
 pub use patch::{Changes, PatchPlan, Patcher};
 pub use scan::{

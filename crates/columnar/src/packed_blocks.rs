@@ -40,3 +40,27 @@ pub(crate) fn unpack(packed: &[u8], blocks: usize) -> Option<Vec<BlockEntry>> {
     };
     Some(checksums.as_chunks().0.iter().enumerate().map(entry).collect())
 }
+
+/// The number of blocks, and then the rows of each. Those are mostly equal, and then take next to nothing.
+pub(crate) fn pack_starts(block_starts: &[u32]) -> Vec<u8> {
+    let rows: Vec<i64> = block_starts.windows(2).map(|ends| i64::from(ends[1] - ends[0])).collect();
+    let mut bytes = (rows.len() as u32).to_le_bytes().to_vec();
+    if !rows.is_empty() {
+        encode_integers(&rows, &mut bytes);
+    }
+    bytes
+}
+
+/// `None` if the bytes are ill-formed, or tell of too many blocks.
+pub(crate) fn unpack_starts(packed: &[u8], most_blocks: usize) -> Option<Vec<u32>> {
+    let (blocks, rest) = packed.split_first_chunk()?;
+    let blocks = Some(u32::from_le_bytes(*blocks) as usize).filter(|&blocks| blocks <= most_blocks)?;
+    let mut starts = vec![0u32];
+    if blocks > 0 {
+        let rest = [rest, &[0; SLACK]].concat();
+        for (block, &rows) in decode_integers(&mut &*rest, blocks)?.iter().enumerate() {
+            starts.push(starts[block].checked_add(rows.try_into().ok()?)?);
+        }
+    }
+    Some(starts)
+}

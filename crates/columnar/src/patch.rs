@@ -1,7 +1,8 @@
 //! Makes a new version of a file in which a few columns differ, without reading or writing the others.
 //!
-//! A *patch* holds the changed columns, for all the rows and in the same blocks, and a whole new footer. Its offsets
-//! begin where those of its *base* end, so the two end to end are an ordinary file, and no reader knows the difference.
+//! A *patch* holds the changed columns, for all the rows and in the same blocks, and their parts of the footer. Its
+//! offsets begin where those of its *base* end, so the two end to end are an ordinary file, and no reader knows the
+//! difference. If the base's footer is whole, the patch holds the footer of the other columns too.
 //! A patch of a patched file takes over the earlier patch's columns, and so has the same base.
 //!
 //! ```text
@@ -20,9 +21,11 @@ use memory::{Account, Reservation};
 use model::batch::{BATCH_BYTES, BATCH_ROWS, concat, flatten};
 use model::catalog::TableColumn;
 use model::copying::take;
+use model::version::{self, FormatVersion};
 use model::{Batch, ColumnNumber, Result, SqlError, Type, Value};
 
 use crate::encoding::LARGE_BLOCK_BYTES;
+use crate::file::ColumnSummary;
 use crate::footer::{ColumnIndex, Footer};
 use crate::scan::cursor_over;
 use crate::writer::Contents;
@@ -50,7 +53,9 @@ pub struct Changes {
 /// A patch that is worth making.
 pub struct PatchPlan {
     file: VisibleFile,
+    /// Has only the columns at `positions`. The others keep their parts in the base.
     footer: Footer,
+    positions: Vec<usize>,
     /// The changed columns, and then the others of any earlier patch, with what each reads as if the file lacks it.
     columns: Vec<(ColumnNumber, Type, Value)>,
     held: Reservation,
@@ -71,13 +76,25 @@ impl PatchPlan {
         if !is_forced && (summary.bytes < MIN_FILE_BYTES || max_bytes < summary.footer.length.into()) {
             return Ok(None);
         }
-        let footer = Footer::read(file)?;
+        // The news of a raised version may not have reached this process yet.
+        if summary.is_by_column && !version::allows(FormatVersion::V6) {
+            return Ok(None);
+        }
+        let stored = summary.columns.get()?;
+        let is_changed = |number| changed.iter().any(|column| column.number == number);
+        let needs_new_part = |&position: &usize| {
+            let ColumnSummary { number, part, .. } = stored[position];
+            is_changed(number) || part.is_none_or(|part| u64::from(part.offset) >= base_bytes(summary))
+        };
+        let (footer, positions) =
+            Footer::read(file, &stored, &Vec::from_iter((0..stored.len()).filter(needs_new_part)))?;
         let mut columns: Vec<_> =
             changed.iter().map(|column| (column.number, column.ty, column.missing.clone())).collect();
         let mut stored_bytes = 0;
         let mut block_bytes = changes.bytes.min(changes.longest_row_bytes * BATCH_ROWS);
-        for ((number, ty), index) in summary.columns()?.into_iter().zip(&footer.columns) {
-            let is_changed = changed.iter().any(|column| column.number == number);
+        for (&position, index) in positions.iter().zip(&footer.columns) {
+            let ColumnSummary { number, ty, .. } = stored[position];
+            let is_changed = is_changed(number);
             let is_in_patch = index.blocks.iter().any(|block| u64::from(block.extent.offset) >= base_bytes(summary));
             if is_in_patch && !is_changed {
                 columns.push((number, ty, Value::Null));
@@ -87,8 +104,11 @@ impl PatchPlan {
                 block_bytes += largest_block_bytes(index, ty, &footer);
             }
         }
+        // Shared parts are counted too, for the sketch and the summary, which are written anew for all the columns.
+        let part_bytes: u32 = stored.iter().filter_map(|column| column.part).map(|part| part.length).sum();
+        let metadata_bytes = part_bytes.max(summary.footer.length);
         // Even a value that takes no room takes time.
-        let cost = stored_bytes + u64::from(summary.footer.length) + u64::from(summary.rows) * columns.len() as u64;
+        let cost = stored_bytes + u64::from(metadata_bytes) + u64::from(summary.rows) * columns.len() as u64;
         let is_worthwhile = cost <= max_bytes && stored_bytes + changes.bytes as u64 / 4 <= base_bytes(summary) / 2;
         // A column that the file lacks may have a long default.
         let missing = changed.iter().map(|column| column.missing.repeat(column.ty.layout(), 1));
@@ -97,13 +117,13 @@ impl PatchPlan {
             return Ok(None);
         }
         let mut held = memory.reservation();
-        let needed = BLOCK_COPIES * block_bytes + summary.footer.length as usize;
+        let needed = BLOCK_COPIES * block_bytes + metadata_bytes as usize;
         if needed <= UNBORROWED_BYTES {
             held.require(needed)?;
         } else if !held.try_resize(needed) {
             return Ok(None);
         }
-        Ok(Some(PatchPlan { file: file.clone(), footer, columns, held }))
+        Ok(Some(PatchPlan { file: file.clone(), footer, positions, columns, held }))
     }
 }
 
@@ -202,10 +222,11 @@ impl<W: Write> Patcher<W> {
 
     pub fn finish(self) -> Result<(W, FileSummary)> {
         assert_eq!(self.block_end(), None, "every block has been written");
-        let PatchPlan { file, footer, columns: patched, held: _held } = self.plan;
+        let PatchPlan { file, footer, positions, columns: patched, held: _held } = self.plan;
         let old = &file.summary;
         let sketch = if footer.sketch.is_some() { Sketch::of_file(&file)? } else { Sketch::default() };
-        let columns = old.columns.get()?.iter().cloned().zip(footer.columns).collect();
+        let mut columns: Vec<_> = old.columns.get()?.iter().map(|column| (column.clone(), None)).collect();
+        positions.into_iter().zip(footer.columns).for_each(|(position, index)| columns[position].1 = Some(index));
         let (out, summary) = self.writer.finish_with(Contents { columns, sketch })?;
         let keeps_order = patched.iter().all(|(number, ..)| !old.sorted_by.contains(number));
         let sorted_by = if keeps_order { old.sorted_by.clone() } else { Vec::new() };

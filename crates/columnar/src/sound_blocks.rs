@@ -10,12 +10,17 @@ use crate::footer::Footer;
 impl VisibleFile {
     /// Where each block is, in order, and its checksum. A patch's base is left out, and does not count in the offsets.
     pub fn checksummed_blocks(&self) -> Result<Vec<(Range<u64>, BlockChecksum)>> {
-        let footer = Footer::read(self)?;
-        let mut extents = Vec::from_iter(footer.sketch.into_iter().chain([self.summary.footer]));
+        let base = self.summary.base_bytes;
+        let columns = self.summary.columns.get()?;
+        // A part that lies in the base points only into the base.
+        let is_own = |&position: &usize| columns[position].part.is_none_or(|part| u64::from(part.offset) >= base);
+        let own = Vec::from_iter((0..columns.len()).filter(is_own));
+        let (footer, _) = Footer::read(self, &columns, &own)?;
+        let mut extents = Footer::extents(self, &columns, &own)?;
+        extents.extend(footer.sketch);
         for column in &footer.columns {
             extents.extend(column.blocks.iter().map(|block| block.extent).chain(column.pages().copied()));
         }
-        let base = self.summary.base_bytes;
         extents.retain(|extent| extent.length > 0 && u64::from(extent.offset) >= base);
         extents.sort_unstable_by_key(|extent| extent.offset);
         extents.dedup();

@@ -99,7 +99,8 @@ pub struct FileWriter<W> {
 /// What a footer and a summary say of some columns that are written already.
 #[derive(Default)]
 pub(crate) struct Contents {
-    pub columns: Vec<(ColumnSummary, ColumnIndex)>,
+    /// A column has no index here if its part of the footer is written already too.
+    pub columns: Vec<(ColumnSummary, Option<ColumnIndex>)>,
     pub sketch: Sketch,
 }
 
@@ -135,7 +136,7 @@ impl<W: Write> FileWriter<W> {
         let row_width: usize = columns.iter().map(|(_, ty)| ty.layout().usual_width().unwrap_or(4)).sum();
         let string_columns = columns.iter().filter(|(_, ty)| is_string(ty.layout())).count();
         let column = |&(number, ty): &(ColumnNumber, Type)| ColumnWriter {
-            summary: ColumnSummary { number, ty, zone: Zone::EMPTY, is_indexed: false },
+            summary: ColumnSummary { number, ty, zone: Zone::EMPTY, is_indexed: false, part: None },
             text: TextEncoder::new(TEXT_BYTES / string_columns.max(1), ty.layout(), encodings),
             blocks: Vec::new(),
             string_bytes: (needs_sizes && is_string(ty.layout())).then(Vec::new),
@@ -270,10 +271,10 @@ impl<W: Write> FileWriter<W> {
         let sketch = if self.blocks() > 1 { Some(self.out.append(&others.sketch.encode()?)?) } else { None };
         let written: Vec<_> = self.columns.drain(..).map(|column| column.finish(self.context.encodings)).collect();
         others.columns.retain(|(other, _)| written.iter().all(|(own, _)| own.number != other.number));
-        let (summaries, columns): (Vec<_>, Vec<_>) = others.columns.into_iter().chain(written).unzip();
+        others.columns.extend(written.into_iter().map(|(summary, index)| (summary, Some(index))));
         let rows = self.block_starts[self.blocks()];
-        let footer = Footer { block_starts: std::mem::take(&mut self.block_starts), columns, sketch };
-        let footer = self.out.append(&footer.encode()?)?;
+        let is_forced = self.context.encodings.is_forced;
+        let footer = Footer::store(self.block_starts, others.columns, sketch, is_forced, &mut self.out)?;
         let summary = FileSummary {
             rows,
             bytes: self.out.written as u64,
@@ -281,8 +282,10 @@ impl<W: Write> FileWriter<W> {
             sorted_by: Vec::new(),
             base_bytes: 0,
             is_chunked: true,
-            footer,
-            columns: Pageable::new(summaries),
+            is_by_column: footer.is_by_column,
+            footer: footer.extent,
+            sketch: sketch.filter(|_| footer.is_by_column),
+            columns: Pageable::new(footer.columns),
         };
         Ok((self.out.file, summary))
     }

@@ -36,7 +36,16 @@ const MAINTENANCE_POLL: Duration = Duration::from_millis(20);
 
 /// What a process with this cap has to lend, once code, stacks, caches and the guard's margin are set aside.
 pub fn lendable_bytes(cap_bytes: usize) -> usize {
-    cap_bytes.saturating_sub(guard::margin(cap_bytes) + (56 << 20)).max(cap_bytes / 8)
+    cap_bytes.saturating_sub(guard::margin(cap_bytes) + (40 << 20) + metadata_share(cap_bytes)).max(cap_bytes / 8)
+}
+
+/// What this process sets aside for its cache of files' metadata.
+pub fn metadata_cache_bytes() -> usize {
+    metadata_share(guard::cap_bytes().unwrap_or(0))
+}
+
+fn metadata_share(cap_bytes: usize) -> usize {
+    (cap_bytes / 16).max(16 << 20)
 }
 
 /// Lends memory to the queries and clients of a process. Each process has one broker.

@@ -97,6 +97,11 @@ thread_local! {
     static MUST_ASK: Cell<bool> = const { Cell::new(false) };
 }
 
+/// `None` in a process that has no cap.
+pub(crate) fn cap_bytes() -> Option<usize> {
+    LIMITS.get().map(|limits| limits.cap_bytes)
+}
+
 /// The room between the point at which the process starts to shed memory, and its cap.
 pub(crate) fn margin(cap_bytes: usize) -> usize {
     cap_bytes / 5

@@ -51,7 +51,7 @@ mod step;
 mod turns;
 mod weighing;
 
-pub use broker::{Account, Broker, Meter, QuerySpeed, Reservation, lendable_bytes};
+pub use broker::{Account, Broker, Meter, QuerySpeed, Reservation, lendable_bytes, metadata_cache_bytes};
 pub use caching::{CacheRoom, measured, room_to_cache};
 pub use disk_use::{DiskUse, PendingBatch};
 pub use fair_queue::{FairQueue, Flow, ServiceClass};

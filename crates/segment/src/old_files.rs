@@ -1,4 +1,4 @@
-//! Paces the rewriting of files from before cluster version 4, whose columns lie in pieces too short for a disk.
+//! Paces the rewriting of files in an [old](storage::is_old) form, which cost a disk more than they need to.
 //!
 //! It is compaction's last choice. After each step the segment reports no such work until the step's bytes, at its rate,
 //! have taken their time. So other compaction never waits for more than one step.

@@ -12,6 +12,7 @@
 use std::ops::Range;
 
 use columnar::{FILE_ROWS, FileSummary, MAX_FILE_BYTES, VisibleFile};
+use model::version::{self, FormatVersion};
 use model::{Claim, ColumnNumber, DiskSpace, Result, TxnId};
 
 use crate::FileId;
@@ -28,6 +29,8 @@ const LARGE_ROWS: u64 = FILE_ROWS as u64 / 8;
 const LARGE_AND_WIDE_BYTES: u64 = MAX_FILE_BYTES as u64 / 4;
 /// An old file of this size was written as one piece for each column.
 const OLD_CHUNKS_BYTES: u64 = 1 << 20;
+/// A shorter footer costs little more than the request for it, so it is not worth rewriting its file.
+const OLD_FOOTER_BYTES: u64 = 64 << 10;
 pub(crate) const MIN_FREE_BYTES_TO_REWRITE: u64 = 1 << 30;
 /// A file this small costs more to open than to rewrite.
 pub(crate) const TINY_BYTES: u64 = 64 << 10;
@@ -62,9 +65,12 @@ pub struct Goal<'a> {
     pub disk: Option<DiskSpace>,
 }
 
-/// Whether a file's columns lie in short pieces, as they did before cluster version 4.
+/// Whether a file's columns lie in short pieces, as they did before cluster version 4, or it has a long footer that
+/// would now be stored by column.
 pub fn is_old(file: &FileSummary) -> bool {
-    !file.is_chunked && file.bytes > OLD_CHUNKS_BYTES
+    let has_short_pieces = !file.is_chunked && file.bytes > OLD_CHUNKS_BYTES;
+    let has_long_footer = !file.is_by_column && file.footer_bytes() > OLD_FOOTER_BYTES;
+    has_short_pieces || has_long_footer && version::allows(FormatVersion::V6)
 }
 
 impl Goal<'_> {

@@ -26,7 +26,7 @@ use super::sharing::Visit;
 use super::stripe::Stripe;
 use super::{MORSEL_BLOCKS, Morsel, Scan};
 use crate::encoding::{LARGE_BLOCK_BYTES, TokenDecoder};
-use crate::footer::PartialFooter;
+use crate::footer_cache::PartialFooter;
 
 /// What the read buffers of all columns may hold together, unless single blocks are larger.
 const READ_BYTES: usize = 192 << 10;
@@ -154,6 +154,7 @@ impl ScanCursor {
                 self.awaited = Some(reads);
                 return Ok(true);
             }
+            Taken::Nothing => return Ok(true),
             Taken::End => {}
         }
         let Some(morsel) = &self.morsel else {

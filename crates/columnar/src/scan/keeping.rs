@@ -17,7 +17,8 @@ use super::requests::request_cost;
 use super::sharing::visit_around;
 use super::{ColumnOrigin, Scan};
 use crate::VisibleFile;
-use crate::footer::{ColumnIndex, PartialFooter};
+use crate::footer::ColumnIndex;
+use crate::footer_cache::PartialFooter;
 use crate::retention::{Cacheable, Fate, RETENTION, Read, Stripe};
 use crate::scramble::scramble;
 

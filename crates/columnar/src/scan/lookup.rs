@@ -7,7 +7,8 @@ use super::prune::{KeyRanges, bare_column};
 use super::requests::Parts;
 use crate::VisibleFile;
 use crate::bloom::member;
-use crate::footer::{ColumnIndex, PartialFooter};
+use crate::footer::ColumnIndex;
+use crate::footer_cache::PartialFooter;
 
 /// With more values than this, too many blocks would pass by chance.
 const MAX_VALUES: usize = 64;

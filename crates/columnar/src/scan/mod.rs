@@ -1,9 +1,10 @@
 //! Reads the rows of a table's files that pass a plan's filters, touching as little as it can.
 //!
-//! Zones rule out whole files and then blocks ([`prune`]), and Bloom filters rule out more ([`lookup`]). The blocks
-//! that are left are handed to the workers' cursors a few at a time. For each, a [`cursor`] decodes
-//! the columns that its [`filter`]s need, and the other columns only at the rows that pass. Or else each cursor reads
-//! one of the [`ranges`] of a column. What is not cached is requested by [`read_ahead`], and a cursor yields until it comes.
+//! Zones rule out whole files and then blocks ([`prune`]), and key indexes rule out more ([`lookup`]) as each file is
+//! opened ([`opening`]). The blocks that are left are handed to the workers' cursors a few at a time.
+//! For each, a [`cursor`] decodes the columns that its [`filter`]s need, and the other columns only at the rows that pass.
+//! Or else each cursor reads one of the [`ranges`] of a column.
+//! What is not cached is requested by [`read_ahead`], and a cursor yields until it comes.
 //!
 //! A scan reads still less if it is told that only its first rows are wanted ([`top_n`]), or only its [`totals`].
 //! A long one may be cut into [`round`]s, and may change its [`order`] for the sake of [`sharing`] the reads of another.
@@ -15,6 +16,7 @@ mod fetch;
 mod filter;
 mod keeping;
 mod lookup;
+mod opening;
 mod order;
 mod output;
 mod prune;
@@ -49,6 +51,7 @@ pub use cursor::ScanCursor;
 use dictionaries::Dictionaries;
 use filter::Filter;
 use lookup::Lookup;
+use opening::OpenFile;
 pub use ranges::KeyRanges;
 use read_ahead::ReadAhead;
 pub(crate) use reader::BlockReader;
@@ -59,7 +62,7 @@ pub use top_n::TopN;
 pub use totals::Total;
 
 use crate::file::ColumnSummary;
-use crate::footer::PartialFooter;
+use crate::footer_cache::PartialFooter;
 use crate::zone::{Verdict, Zone};
 use crate::{KeyFilter, VisibleFile, deleted};
 
@@ -151,6 +154,16 @@ struct QueuedFile {
     rows: u64,
     /// Under a [`top_n`], how early its best row may come.
     best_rank: i64,
+}
+
+/// What the queue gives a cursor.
+enum Next {
+    Morsel(Morsel),
+    /// Nothing was left of the first file, and it has been dropped.
+    Skipped,
+    /// The first file must be opened.
+    Unopened,
+    End,
 }
 
 /// Some blocks of one file.
@@ -260,7 +273,9 @@ impl Scan {
         let stored = self.positions_among(&columns)?;
         let verdict = self.judge(&stored, file.summary.rows, |column| columns[column].zone);
         // Knowing early that a look-up needs one block saves starting workers for it.
-        if let Some(footer) = (verdict == Verdict::Unknown).then(|| PartialFooter::cached(file, &stored)).flatten() {
+        if verdict == Verdict::Unknown
+            && let Some(footer) = PartialFooter::cached(file, &self.first_columns(file, &stored))
+        {
             self.choose_blocks(&mut queued, &footer, &stored);
         }
         Ok((verdict != Verdict::NoRow).then_some(queued))
@@ -286,26 +301,27 @@ impl Scan {
         ScanCursor::new(self.clone(), None)
     }
 
-    /// Reads at most one footer. The morsel is empty if zones ruled out all of that file.
-    fn take_morsel(&self) -> Result<Option<Morsel>> {
-        // Whoever waits for this lock while a footer is read would have had to read the same one.
+    /// Takes blocks of the queue's first file, provided that it is the one that is `open`.
+    fn take_morsel(&self, open: Option<&OpenFile>) -> Result<Next> {
         let queue = &mut *self.queue.lock();
         if queue.files.front().is_some_and(|queued| self.is_past_bound(queued)) {
             queue.files.clear();
             self.give_up(queue, queue.rows);
         }
-        let Some(max_blocks) = self.next_morsel_blocks(queue) else { return Ok(None) };
-        let Some(queued) = queue.files.front_mut() else { return Ok(None) };
-        let file = &self.files[queued.position];
-        let stored = self.stored_positions(file)?;
-        let footer = PartialFooter::load(file, &stored)?;
-        let before_pruning = queued.rows;
-        self.choose_blocks(queued, &footer, &stored);
-        if !std::mem::replace(&mut queued.is_probed, true) && self.lookup.is_some() {
-            let blocks = self.probe(file, &footer, &stored, queued.blocks.iter().flatten().copied().collect())?;
-            queued.rows = rows_of(&footer, &blocks);
-            queued.blocks = Some(blocks.into());
+        let first = queue.files.front().map(|queued| queued.position);
+        let open = open.filter(|open| Some(open.position) == first);
+        if first.is_some() && open.is_none() {
+            return Ok(if queue.has_stopped() { Next::End } else { Next::Unopened });
         }
+        let Some(max_blocks) = self.next_morsel_blocks(queue) else { return Ok(Next::End) };
+        let Some((queued, open)) = queue.files.front_mut().zip(open) else { return Ok(Next::End) };
+        let file = &self.files[queued.position];
+        let footer = open.footer.clone();
+        let before_pruning = queued.rows;
+        if !std::mem::replace(&mut queued.is_probed, true) || open.is_ruled_out() {
+            self.keep_candidates(queued, open);
+        }
+        self.choose_blocks(queued, &footer, &open.stored);
         queue.rows -= before_pruning;
         self.rows_unread.fetch_sub(before_pruning - queued.rows, Relaxed);
         let left = queued.blocks.get_or_insert_default();
@@ -315,6 +331,7 @@ impl Scan {
         queued.rows -= rows_of(&footer, &blocks);
         queue.rows += queued.rows;
         let deleted = if blocks.is_empty() { None } else { self.deleted_in(queued.position)? };
+        let stored = open.stored.clone();
         let mut morsel = Morsel { file: queued.position, footer, stored, deleted, blocks, visit: None };
         if queued.rows == 0 {
             debug_assert!(
@@ -324,7 +341,19 @@ impl Scan {
             queue.files.pop_front();
         }
         self.add_to_visit(queue, &mut morsel);
-        Ok(Some(morsel))
+        Ok(if morsel.blocks.is_empty() { Next::Skipped } else { Next::Morsel(morsel) })
+    }
+
+    /// Drops the blocks that the key index ruled out, if it was asked.
+    fn keep_candidates(&self, queued: &mut QueuedFile, open: &OpenFile) {
+        let Some(candidates) = &open.candidates else { return };
+        let blocks = queued.blocks.get_or_insert_with(|| {
+            let mut blocks = candidates.clone();
+            self.order_by_promise(&mut blocks, &open.footer, &open.stored);
+            blocks.into()
+        });
+        blocks.retain(|block| candidates.binary_search(block).is_ok());
+        queued.rows = rows_of(&open.footer, blocks.make_contiguous());
     }
 
     /// Notes that so many of the queue's rows will not be read after all.

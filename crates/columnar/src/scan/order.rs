@@ -11,7 +11,7 @@ use model::Result;
 use plan::{BlockAddress, MAX_STRETCHES, Stretch};
 
 use super::{Queue, QueuedFile, Scan, rows_of};
-use crate::footer::PartialFooter;
+use crate::footer_cache::PartialFooter;
 
 impl QueuedFile {
     pub(super) fn next_block(&self) -> BlockAddress {

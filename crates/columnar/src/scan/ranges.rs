@@ -21,7 +21,7 @@ use plan::BlockAddress;
 
 use super::sharing::visit_around;
 use super::{MORSEL_BLOCKS, Morsel, Scan, ScanCursor};
-use crate::footer::PartialFooter;
+use crate::footer_cache::PartialFooter;
 use crate::zone::{Zone, order_keys};
 
 /// A range has about this many rows, so that they are grouped or sorted in the second cache.

@@ -7,7 +7,7 @@ use model::{Layout, Result};
 use crate::VisibleFile;
 use crate::encoding::{Dictionary, EncodedBlock, SLACK, Tables, TokenDecoder, ill_formed};
 use crate::file::Extent;
-use crate::footer::PartialFooter;
+use crate::footer_cache::PartialFooter;
 
 /// It serves one column of one file, until it is told to [forget](Self::forget).
 #[derive(Default)]

@@ -3,13 +3,14 @@
 use std::ops::Range;
 
 use disk::{FileRange, REQUEST_BYTES, USUAL_REQUEST_COST_BYTES, request_cost_bytes};
-use model::{Rule, Rules};
+use model::{Result, Rule, Rules};
 
 use super::Scan;
 use crate::VisibleFile;
 use crate::encoding::PagedDictionary;
-use crate::file::Extent;
+use crate::file::{ColumnSummary, Extent};
 use crate::footer::ColumnIndex;
+use crate::footer_cache::PartialFooter;
 
 /// The cache holds whole pages, so parts that are nearer than this are asked about together.
 const PAGE_BYTES: u32 = 4 << 10;
@@ -39,6 +40,12 @@ impl<'a> Parts<'a> {
             }
             _ => self.ranges.push(extent.offset..extent.end()),
         }
+    }
+
+    /// Adds what is not cached of the footer, for some of the file's columns.
+    pub fn add_footer(&mut self, summaries: &[ColumnSummary], wanted: &[Option<usize>]) -> Result<()> {
+        PartialFooter::missing_extents(self.file, summaries, wanted)?.into_iter().for_each(|extent| self.add(extent));
+        Ok(())
     }
 
     pub fn add_blocks(&mut self, column: &ColumnIndex, blocks: &[u32]) {

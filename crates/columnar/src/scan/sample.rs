@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use model::Result;
 
 use super::{Queue, QueuedFile, Scan, rows_of};
-use crate::footer::PartialFooter;
+use crate::footer_cache::PartialFooter;
 
 impl Scan {
     /// Keeps up to `blocks` evenly spaced blocks, of which the first is `offset` of the way through its share of the rows.

@@ -25,7 +25,7 @@ use plan::BlockAddress;
 use super::keeping::{SMALL_BYTES, StoredColumn, is_sparse};
 use super::{ColumnOrigin, MORSEL_BLOCKS, Morsel, Queue, QueuedFile, Scan};
 use crate::VisibleFile;
-use crate::footer::PartialFooter;
+use crate::footer_cache::PartialFooter;
 use crate::retention::RETENTION;
 use crate::scramble::scramble;
 
@@ -402,6 +402,8 @@ mod tests {
     use super::*;
     use crate::FileWriter;
     use crate::fuzzing::InMemory;
+    use crate::scan::Next;
+    use crate::scan::opening::Opening;
 
     const BUDGET: u64 = 1 << 20;
 
@@ -430,7 +432,13 @@ mod tests {
 
     /// Takes morsels up to the first of a visit, and tells the others as it would if the cache were short.
     fn reach(scan: &Scan, block: u32) -> Arc<Visit> {
-        let mut morsels = std::iter::from_fn(|| scan.take_morsel().unwrap());
+        let mut opening = Opening::new(0, false, None);
+        opening.advance(scan).unwrap();
+        let open = opening.open(scan).unwrap();
+        let mut morsels = std::iter::from_fn(|| match scan.take_morsel(Some(&open)).unwrap() {
+            Next::Morsel(morsel) => Some(morsel),
+            _ => None,
+        });
         let visit = morsels.find(|morsel| morsel.blocks[0] == block).unwrap().visit.unwrap();
         scan.publish(&scan.queue.lock().files, &visit, BUDGET);
         visit

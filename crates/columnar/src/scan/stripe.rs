@@ -15,7 +15,8 @@ use parking_lot::Mutex;
 use super::Scan;
 use super::requests::{Parts, is_dense};
 use super::sharing::visit_around;
-use crate::footer::{ColumnIndex, PartialFooter};
+use crate::footer::ColumnIndex;
+use crate::footer_cache::PartialFooter;
 
 const MIN_BLOCKS: u64 = 64;
 const MAX_BLOCKS: u64 = 512;

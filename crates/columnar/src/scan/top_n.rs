@@ -17,7 +17,7 @@ use model::{Result, Rule};
 use parking_lot::Mutex;
 
 use super::{MORSEL_BLOCKS, QueuedFile, Scan};
-use crate::footer::PartialFooter;
+use crate::footer_cache::PartialFooter;
 use crate::zone::{Zone, order_keys};
 
 /// The most rows for which keys are remembered.

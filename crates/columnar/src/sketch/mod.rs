@@ -18,7 +18,7 @@ use distinct::DistinctCounter;
 
 use crate::VisibleFile;
 use crate::encoding::PlainBlock;
-use crate::footer::PartialFooter;
+use crate::footer_cache::PartialFooter;
 use crate::scan::BlockReader;
 use crate::zone::{order_key, value_of_key};
 
@@ -95,7 +95,9 @@ impl Sketch {
     }
 
     pub(crate) fn of_file(file: &VisibleFile) -> Result<Sketch> {
-        if let Some(extent) = PartialFooter::load(file, &[])?.sketch {
+        let stored =
+            if file.summary.is_by_column { file.summary.sketch } else { PartialFooter::load(file, &[])?.sketch };
+        if let Some(extent) = stored {
             return model::codec::from_bytes(&extent.read(&*file.bytes)?)
                 .map_err(|error| error.into_sql_error("invalid statistics in a table's file"));
         }

@@ -154,6 +154,20 @@ fn a_look_up_requests_its_page_of_the_key_index_ahead() {
 }
 
 #[test]
+fn a_look_up_requests_the_parts_of_footers_ahead_for_any_number_of_cursors() {
+    let Some(table) = Table::cold_with(20, Encodings { is_forced: true, ..Encodings::default() }) else { return };
+    assert!(table.files[0].summary.is_by_column);
+    let key = &table.rows[123_456][1];
+    let scan = all_columns().filter(compare(column(1, Type::Int8), CompareOp::Eq, key.clone())).scan(&table.files);
+    let rows = std::thread::scope(|scope| {
+        let workers = [(); 4].map(|()| scope.spawn(|| rows_of(&drain(scan.cursor()).unwrap())));
+        workers.map(|worker| worker.join().unwrap()).concat()
+    });
+    assert_eq!(rows, table.rows_where(|row| row[1] == *key));
+    assert_eq!(table.misses(), 0);
+}
+
+#[test]
 fn cursors_give_each_row_once_though_the_cache_is_emptied_under_them() {
     let Some(table) = Table::cold(2) else { return };
     let mut query =

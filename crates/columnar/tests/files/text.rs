@@ -122,9 +122,11 @@ fn a_few_columns_of_many_wide_files_are_scanned_again_without_reading_their_foot
     let narrow = Query::of(&types[..1]);
     narrow.rows(&files).unwrap();
     let first = bytes_read();
-    assert!(first > 16 << 20, "whole footers would fit in the cache: {first}");
+    let footers: u64 = files.iter().map(|file| file.summary.footer_bytes()).sum();
+    assert!(footers > 16 << 20, "whole footers would fit in the cache: {footers}");
+    assert!(first < footers / 100);
     narrow.rows(&files).unwrap();
-    assert!(bytes_read() - first < first / 4);
+    assert!(bytes_read() - first < first);
     assert!(Query::of(&types).rows(&files[..1]).unwrap() == rows);
 }
 
