@@ -215,7 +215,7 @@ impl Cache {
     /// Returns the generation that had to make room, if one did.
     fn insert(&mut self, key: CacheKey, entry: Arc<Entry>) -> Option<Generation> {
         let mut evicted = None;
-        if self.young_bytes + entry.held_bytes > memory::metadata_cache_bytes() / 2 {
+        if self.young_bytes + entry.held_bytes > memory::Sizes::of_process().footer_cache_bytes / 2 {
             evicted = Some(std::mem::replace(&mut self.old, std::mem::take(&mut self.young)));
             self.young_bytes = 0;
         }

@@ -17,6 +17,7 @@ use model::catalog::ServiceTerms;
 use model::{Result, Retry, SqlError, SqlState};
 use parking_lot::Mutex;
 
+use crate::Sizes;
 use crate::disk_use::DiskUse;
 use crate::guard;
 use crate::ledger::{Holding, Ledger, Purpose, Standing};
@@ -34,18 +35,14 @@ const POOL_PER_CACHES: usize = 8;
 const MAINTENANCE_TIMEOUT: Duration = Duration::from_secs(60);
 const MAINTENANCE_POLL: Duration = Duration::from_millis(20);
 
-/// What a process with this cap has to lend, once code, stacks, caches and the guard's margin are set aside.
+/// What a segment with this cap has to lend, once code, stacks, caches and the guard's margin are set aside.
 pub fn lendable_bytes(cap_bytes: usize) -> usize {
-    cap_bytes.saturating_sub(guard::margin(cap_bytes) + (40 << 20) + metadata_share(cap_bytes)).max(cap_bytes / 8)
+    lendable_beside(Sizes::for_cap(cap_bytes), cap_bytes)
 }
 
-/// What this process sets aside for its cache of files' metadata.
-pub fn metadata_cache_bytes() -> usize {
-    metadata_share(guard::cap_bytes().unwrap_or(0))
-}
-
-fn metadata_share(cap_bytes: usize) -> usize {
-    (cap_bytes / 16).max(16 << 20)
+/// The same for any process whose caches have these sizes.
+pub(crate) fn lendable_beside(sizes: Sizes, cap_bytes: usize) -> usize {
+    cap_bytes.saturating_sub(guard::margin(cap_bytes) + (38 << 20) + sizes.cache_bytes()).max(cap_bytes / 8)
 }
 
 /// Lends memory to the queries and clients of a process. Each process has one broker.
@@ -138,7 +135,7 @@ impl Broker {
     pub fn new(cap_bytes: usize, spill_dir: PathBuf) -> Result<Arc<Broker>> {
         std::fs::create_dir_all(&spill_dir)?;
         guard::watch(cap_bytes);
-        Ok(Self::with_pool(lendable_bytes(cap_bytes), guard::margin(cap_bytes) / 3, spill_dir))
+        Ok(Self::with_pool(lendable_beside(Sizes::of_process(), cap_bytes), guard::margin(cap_bytes) / 3, spill_dir))
     }
 
     /// Lends up to `pool` bytes, and pays no heed to what the process really holds: for tests and tools.

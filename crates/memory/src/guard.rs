@@ -97,11 +97,6 @@ thread_local! {
     static MUST_ASK: Cell<bool> = const { Cell::new(false) };
 }
 
-/// `None` in a process that has no cap.
-pub(crate) fn cap_bytes() -> Option<usize> {
-    LIMITS.get().map(|limits| limits.cap_bytes)
-}
-
 /// The room between the point at which the process starts to shed memory, and its cap.
 pub(crate) fn margin(cap_bytes: usize) -> usize {
     cap_bytes / 5
@@ -175,7 +170,8 @@ pub(crate) fn excess_after(about_to_take: usize) -> usize {
 /// The bytes of the pool that the process really uses, whoever holds them. It is slow to find out.
 pub(crate) fn pool_in_use() -> usize {
     LIMITS.get().map_or(0, |limits| {
-        let set_aside = limits.shed_above.saturating_sub(crate::lendable_bytes(limits.cap_bytes));
+        let pool = crate::broker::lendable_beside(crate::Sizes::of_process(), limits.cap_bytes);
+        let set_aside = limits.shed_above.saturating_sub(pool);
         limits.footprint().saturating_sub(heap::freed_bytes() + set_aside)
     })
 }

@@ -46,12 +46,13 @@ mod priority;
 mod refusal;
 mod service;
 mod shares;
+mod sizes;
 mod stack;
 mod step;
 mod turns;
 mod weighing;
 
-pub use broker::{Account, Broker, Meter, QuerySpeed, Reservation, lendable_bytes, metadata_cache_bytes};
+pub use broker::{Account, Broker, Meter, QuerySpeed, Reservation, lendable_bytes};
 pub use caching::{CacheRoom, measured, room_to_cache};
 pub use disk_use::{DiskUse, PendingBatch};
 pub use fair_queue::{FairQueue, Flow, ServiceClass};
@@ -66,6 +67,7 @@ pub use preemption::{
 pub use priority::lower_thread_priority;
 pub use refusal::{refusable, sharing_state};
 pub use service::Service;
+pub use sizes::Sizes;
 pub use stack::trim_stack;
 pub use step::{HUGE_BYTES, OVERSIZE_BYTES, current_account, make_room};
 pub use turns::allow_turns;

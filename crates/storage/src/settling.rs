@@ -17,9 +17,6 @@ use model::{CommitNumber, Result, StorageId};
 use crate::FileId;
 use crate::manifest::{Entry, Manifest, Settled};
 
-/// What a copy's zones and deletes may take in memory: enough for 150 GB of a table of twenty columns.
-pub(crate) const BUDGET_BYTES: usize = 2 << 20;
-
 /// The entries that need attention, as they were at one moment.
 pub(crate) struct Unsettled {
     horizon: CommitNumber,

@@ -27,7 +27,6 @@ use crate::manifest::Entry;
 use crate::pressure::Pressure;
 use crate::recovery::{Checkpoint, Found};
 use crate::scrub_state::ScrubState;
-use crate::settling;
 use crate::transaction::Transaction;
 use crate::{Condition, Disk, FileRecord, Files, Identity, OtherCopy, Recovered, Settings, permutation, quarantine};
 
@@ -102,7 +101,7 @@ impl Store {
     ) -> Result<(Arc<Store>, LogTask)> {
         crate::set_aside::set_aside_remains(folder, &Disk::new(settings.medium.clone()))?;
         let log_path = folder.join("log");
-        let pages = PageFile::new(folder.to_owned(), settling::BUDGET_BYTES);
+        let pages = PageFile::new(folder.to_owned(), memory::Sizes::of_process().unpaged_bytes);
         let found = Recovered::read(&log_path, identity, &pages, &|_, _| {})?;
         let files = Files::open(folder, Disk::new(settings.medium.clone()), other_copy)?;
         let (logged, extent) = match found {

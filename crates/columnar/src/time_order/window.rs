@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef};
 use arrow::compute::interleave;
-use memory::{Account, Reservation};
+use memory::{Account, Reservation, Sizes};
 use model::batch::{BATCH_BYTES, BATCH_ROWS};
 use model::{Batch, ColumnNumber, Layout, Result, Type};
 
@@ -23,7 +23,6 @@ use crate::waiting::Waiting;
 use crate::write_options::WriteOptions;
 use crate::zone::{Coverage, Zone, bounds, order_keys};
 
-const WINDOW_BYTES: usize = 32 << 20;
 /// A window of five blocks of wide rows spares a scan more than the writer could save with that memory, so up to this
 /// size it leaves no headroom.
 const SMALL_WINDOW_BYTES: usize = 16 << 20;
@@ -56,6 +55,7 @@ pub(crate) struct TimeSorter {
     /// `None` if rows pass through as they come.
     time: Option<usize>,
     is_forced: bool,
+    window_bytes: usize,
     waiting: Waiting,
     /// What the last trial chose, and for how many more windows.
     tie_breaker: Option<usize>,
@@ -103,6 +103,7 @@ impl TimeSorter {
         Self {
             time: time_column(columns).filter(|_| options.may_reorder && options.encodings.time_order),
             is_forced: options.encodings.is_forced,
+            window_bytes: Sizes::of_process().load_window_bytes,
             waiting: Waiting::default(),
             tie_breaker: None,
             windows_until_trial: 0,
@@ -115,7 +116,7 @@ impl TimeSorter {
 
     /// Whether a batch may be pushed. A window may begin while the last one is still being popped.
     pub fn has_room(&self) -> bool {
-        let may_overlap = || self.held_bytes() < SMALL_WINDOW_BYTES && is_plentiful(&self.memory, WINDOW_BYTES);
+        let may_overlap = || self.held_bytes() < SMALL_WINDOW_BYTES && is_plentiful(&self.memory, self.window_bytes);
         match self.ready.front().zip(self.ready.back()) {
             Some((SortedRows::Of(first, _), SortedRows::Of(last, _))) => Arc::ptr_eq(first, last) && may_overlap(),
             Some(_) => false,
@@ -146,7 +147,7 @@ impl TimeSorter {
             true => !self.reservation.should_yield() && self.reservation.try_resize(held),
             false => borrow_spare(&self.memory, &mut self.reservation, held),
         };
-        let is_full = held >= WINDOW_BYTES || self.waiting.rows + BATCH_ROWS > 1 << ROW_BITS;
+        let is_full = held >= self.window_bytes || self.waiting.rows + BATCH_ROWS > 1 << ROW_BITS;
         if is_full || !is_lent {
             self.flush();
         }

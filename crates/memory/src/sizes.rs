@@ -1,0 +1,51 @@
+//! The sizes of a segment's caches and buffers, which follow its cap.
+//!
+//! A process that stores no tables keeps those of the default cap, and hardly uses them.
+
+use std::sync::OnceLock;
+
+/// Nothing is smaller than it is at this cap.
+const DEFAULT_CAP_BYTES: usize = 256 << 20;
+
+static OF_PROCESS: OnceLock<Sizes> = OnceLock::new();
+
+#[derive(Clone, Copy, Debug)]
+pub struct Sizes {
+    /// Decoded footers.
+    pub footer_cache_bytes: usize,
+    /// Single columns of the summaries that are paged out.
+    pub summary_cache_bytes: usize,
+    /// The summaries and deletes that are not paged out.
+    pub unpaged_bytes: usize,
+    /// The rows that a load sorts in memory, if it can borrow so much.
+    pub load_window_bytes: usize,
+    /// The rows that a load sorts through temporary files.
+    pub load_sort_bytes: u64,
+}
+
+impl Sizes {
+    pub fn for_cap(cap_bytes: usize) -> Sizes {
+        let cap_bytes = cap_bytes.max(DEFAULT_CAP_BYTES);
+        Sizes {
+            footer_cache_bytes: cap_bytes / 256 * 14,
+            summary_cache_bytes: cap_bytes / 256 * 2,
+            unpaged_bytes: cap_bytes / 256 * 2,
+            load_window_bytes: cap_bytes / 8,
+            load_sort_bytes: cap_bytes as u64 * 8,
+        }
+    }
+
+    /// Says that this process is a segment with this cap. It must come before the [`crate::Broker`] is made.
+    pub fn follow_cap(cap_bytes: usize) {
+        OF_PROCESS.get_or_init(|| Sizes::for_cap(cap_bytes));
+    }
+
+    pub fn of_process() -> Sizes {
+        OF_PROCESS.get().copied().unwrap_or_else(|| Sizes::for_cap(DEFAULT_CAP_BYTES))
+    }
+
+    /// What the process holds for good, and so cannot lend.
+    pub(crate) fn cache_bytes(self) -> usize {
+        self.footer_cache_bytes + self.summary_cache_bytes + self.unpaged_bytes
+    }
+}
