@@ -44,6 +44,7 @@ mod remains;
 mod restoring;
 mod row_names;
 mod salvage;
+mod scrub_pace;
 mod server;
 mod statements;
 mod stripes;
@@ -90,6 +91,7 @@ pub struct Settings {
 pub async fn run(settings: Settings) -> Result<Infallible> {
     let Settings { directory, credentials, segment, host, slot, dir } = settings;
     let config = directory.current();
+    memory::Sizes::follow_cap(config.segment_memory.bytes());
     let broker = Broker::new(config.segment_memory.0 as usize, dir.join("spill"))?;
     disk::use_device_of(&dir.join("spill"));
     let network = Network::new(credentials);

@@ -61,6 +61,7 @@ pub struct Server {
     has_separate_disk: bool,
     /// Bytes a second.
     pub scrub_rate: ByteSize,
+    pub scrub_period: Duration,
     /// How often a member tries a disk that seems well.
     pub trial_interval: Duration,
     /// Whether so many files have been verified, without a fault, that the rest need not be waited for.
@@ -122,6 +123,7 @@ impl Server {
             backfill_rate: config.backfill_rate,
             has_separate_disk: dir.is_symlink(),
             scrub_rate: config.scrub_rate(place.host),
+            scrub_period: config.scrub_period(),
             trial_interval: trial_interval(config.segments_on_machine_of(place.host)),
             sample_is_sound,
             defers_backfill: AtomicBool::new(false),

@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use memory::Broker;
-use model::{ByteSize, Claim, Epoch, Result, SqlState, StorageId};
+use model::{Claim, Epoch, Result, SqlState, StorageId};
 use rand::seq::SliceRandom;
 use storage::{Condition, FileRecord};
 use tokio::time::{Instant, sleep, sleep_until};
@@ -20,12 +20,9 @@ use crate::blocking;
 use crate::fetch::Urgency;
 use crate::mirroring::{MANIFEST_TIMEOUT, send_owed_work};
 use crate::salvage::{LostFiles, salvage};
+use crate::scrub_pace::ScrubPace;
 use crate::server::Server;
 
-/// A pass of the scrub begins this often, or as soon as the last has ended if that took longer.
-const SCRUB_EVERY: Duration = Duration::from_secs(30);
-/// The scrub sleeps once it is this far ahead of its rate.
-const MIN_SLEEP: Duration = Duration::from_millis(20);
 const SAMPLE_BYTES: u64 = 1 << 30;
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// While writers wait for it, the store is tidied so many times as often.
@@ -226,10 +223,11 @@ async fn verify_after_start(server: &Server) -> Infallible {
 /// Fails if something is damaged that only a restart can rebuild.
 async fn scrub(server: &Server) -> Result<Infallible> {
     loop {
-        let next_pass = Instant::now() + SCRUB_EVERY;
         let store = server.store.clone();
-        let mut pace = pace_at(server.scrub_rate);
-        blocking(move || store.scrub(&mut pace)).await?;
+        let mut pace =
+            ScrubPace::new(store.stored_bytes(), server.scrub_period, server.scrub_rate.0, Instant::now().into());
+        let next_pass = pace.next_pass().into();
+        blocking(move || store.scrub(&mut |bytes| pace.pause_after(bytes))).await?;
         let base = {
             let replica = server.replica.borrow();
             replica.is_member().then_some(replica.membership().base)
@@ -241,19 +239,6 @@ async fn scrub(server: &Server) -> Result<Infallible> {
             tracing::warn!(%error, "could not release the files that were set aside");
         }
         sleep_until(next_pass).await;
-    }
-}
-
-/// Returns a function that is told of each read, and sleeps so as to keep to `rate` bytes a second.
-fn pace_at(rate: ByteSize) -> impl FnMut(u64) {
-    let mut due = Instant::now();
-    move |bytes| {
-        // Time that was lost to a slow disk is not made up in a burst.
-        let now = Instant::now();
-        due = now.max(due + Duration::from_secs_f64(bytes as f64 / rate.0 as f64));
-        if due - now >= MIN_SLEEP {
-            std::thread::sleep(due - now);
-        }
     }
 }
 

@@ -63,6 +63,9 @@ pub struct ClusterConfig {
     /// See [`ClusterConfig::scrub_rate`].
     #[serde(default)]
     pub scrub_rate: Option<ByteSize>,
+    /// See [`ClusterConfig::scrub_period`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub scrub_days: Option<u16>,
     /// The folder that COPY may read from, if every host sees the same files there.
     #[serde(default)]
     pub load_folder: Option<PathBuf>,
@@ -145,6 +148,7 @@ impl ClusterConfig {
             threads_per_segment: None,
             backfill_rate: default_backfill_rate(),
             scrub_rate: None,
+            scrub_days: None,
             load_folder: None,
             buckets: Vec::new(),
             archive: None,

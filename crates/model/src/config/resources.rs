@@ -1,5 +1,7 @@
 //! How a machine's cores, disk and memory are shared out among its processes.
 
+use std::time::Duration;
+
 use super::ClusterConfig;
 use crate::{ByteSize, HostId};
 
@@ -16,7 +18,12 @@ impl ClusterConfig {
         self.hosts_on_machine_of(host) * usize::from(self.segments_per_host)
     }
 
-    /// How much the scrub of each copy on `host` reads in a second. The default covers 417 GB in 22 hours. It is less
+    /// The longest that a copy takes to read back all that it stores.
+    pub fn scrub_period(&self) -> Duration {
+        Duration::from_hours(24 * u64::from(self.scrub_days.unwrap_or(7)))
+    }
+
+    /// The most that the scrub of each copy on `host` reads in a second. The default covers 3 TB in a week. It is less
     /// if so many hosts share a machine that their scrubs would together take much of its disk.
     pub fn scrub_rate(&self, host: HostId) -> ByteSize {
         const FOR_A_COPY: usize = 5 << 20;
