@@ -34,10 +34,10 @@ pub struct Ticket {
 }
 
 impl Admission {
-    /// `pool` is the memory that one segment can lend to queries, in bytes.
-    pub fn new(pool: usize) -> Arc<Self> {
+    /// `pool` is the memory that one segment can lend to queries, in bytes, and `workers` are its threads.
+    pub fn new(pool: usize, workers: usize) -> Arc<Self> {
         Arc::new(Self {
-            queue: Mutex::new(Queue::new(pool)),
+            queue: Mutex::new(Queue::new(pool, workers)),
             memory_retry: Arc::default(),
             recalls: watch::Sender::new(()),
             rechecked_at: Mutex::new(Instant::now()),
@@ -161,7 +161,7 @@ impl Ticket {
 
     /// For a query that no longer holds anything on the segments.
     pub fn give_back(&self) {
-        let was_running = self.admission.queue.lock().leave(self.place);
+        let was_running = self.admission.queue.lock().end(self.place, Instant::now());
         if was_running { self.admission.start_due() } else { self.admission.start_due_soon() }
     }
 }

@@ -126,7 +126,7 @@ impl<T> Queue<T> {
             }
             Demand { is_write: true, .. } => Some(Reason::Write),
             Demand { shape: None, .. } => None,
-            Demand { work, .. } if *work < self.workload.short_work() => Some(Reason::Short),
+            Demand { work, .. } if *work < self.workload.short_work() && !demand.is_unknown() => Some(Reason::Short),
             // Queries that have not ended have not been measured, but their ages say enough.
             Demand { work, shape: Some(shape), .. }
                 if tally.stays.held_by_far_longer_than(*work) > tally.long / 2

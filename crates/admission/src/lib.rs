@@ -14,8 +14,8 @@
 //! - **Loads** run at the pace of their sources, so together they may hold only half of the remainder. A load may also
 //!   be five rows in a transaction that holds locks, so loads start before long queries, and room for another load of
 //!   the last one's size is kept free.
-//! - **Long** queries share a few *places*: enough to keep the processors busy, and few enough to spill little. They take
-//!   them in order of arrival, except that the cheapest wait less, in proportion to their estimated work. They are also
+//! - **Long** queries share a few [`places`]: enough to keep the processors busy, and few enough to spill little. Each waits
+//!   for one in proportion to its work, so the cheaper go first and none starves. They are also
 //!   sorted into classes by that work, each class four times the last, and every class is sure of a place. So a query
 //!   never waits for much larger ones to end.
 //!
@@ -37,6 +37,7 @@
 mod driver;
 mod early;
 mod format;
+mod places;
 mod recall;
 mod sharing;
 mod tenants;
@@ -53,6 +54,7 @@ use model::catalog::Tenant;
 
 pub use driver::{Admission, MemoryRetryPermit, Ticket};
 use early::Reason;
+use places::Places;
 use recall::Stays;
 pub use recall::{EARLIEST_RECALL, Recall, proves_misjudged};
 pub use sharing::Footprint;
@@ -69,7 +71,9 @@ const WRITERS_SLACK: u32 = 32;
 /// The same for one that is estimated as tiny. A look-up that goes to the disk takes many times its estimate.
 const LOOK_UPS_SLACK: u32 = 8;
 const CLASS_RATIO: u64 = 4;
-/// While fewer long queries than this are running, any may start.
+/// A long query waits at most so many times longer than one that is only just long.
+const LONGEST_WAIT_RATIO: u32 = 8;
+/// While fewer long queries than this are running, any may start. There are [more](places) while workers idle.
 const PLACES: usize = 6;
 /// So many roles are each sure of a place in every class, however many others are taken.
 const ROLES_WITH_PLACES: usize = 2 * PLACES;
@@ -125,6 +129,11 @@ impl Demand {
     fn is_measured(&self) -> bool {
         self.replaced_estimate.is_some()
     }
+
+    /// Whether its work says nothing beside that of measured queries, since estimates know nothing of the disk.
+    fn is_unknown(&self) -> bool {
+        self.footprint.is_some() && !self.is_measured()
+    }
 }
 
 /// What admission tells a query as it starts.
@@ -172,6 +181,9 @@ struct Queue<T> {
     forced_for: Option<u64>,
     /// The long query that last started in its turn, until its companions have started too.
     just_started: Option<Demand>,
+    /// The long query whose turn has come, and which waits for memory. It may no longer be waiting.
+    next_long: Option<u64>,
+    places: Places,
     /// How many queries each lane has started in their turns.
     starts: [u64; 3],
     recent_starts: RecentStarts,
@@ -226,7 +238,7 @@ fn has_own_place(demand: &Demand, tally: &Tally) -> bool {
 }
 
 impl<T> Queue<T> {
-    fn new(pool: usize) -> Self {
+    fn new(pool: usize, workers: usize) -> Self {
         Self {
             pool,
             running: BTreeMap::new(),
@@ -236,6 +248,8 @@ impl<T> Queue<T> {
             is_rarests_turn: None,
             forced_for: None,
             just_started: None,
+            next_long: None,
+            places: Places::new(workers),
             starts: [0; 3],
             recent_starts: RecentStarts::default(),
             sessions: Sessions::default(),
@@ -249,7 +263,7 @@ impl<T> Queue<T> {
         } else if let Some(shape) = demand.shape {
             demand.is_new = !self.workload.has_seen(shape);
             let estimate = demand.work;
-            demand.work = self.workload.expect(shape, estimate);
+            demand.work = self.workload.expect(shape, estimate, demand.footprint.is_some());
             demand.replaced_estimate = self.workload.has_measured(shape).then_some(estimate);
         }
         self.arrivals += 1;
@@ -263,14 +277,24 @@ impl<T> Queue<T> {
         self.running.remove(&place).inspect(|running| self.sessions.add(&running.demand, -1)).is_some()
     }
 
+    /// The same, for a query that has had its chance to do its work.
+    fn end(&mut self, place: u64, now: Instant) -> bool {
+        if self.running.get(&place).is_some_and(|running| running.lane == Lane::Long && running.early.is_none()) {
+            let is_crowded = self.waiting.values().take(LONG_QUEUE).any(|(demand, _)| self.lane(demand) == Lane::Long);
+            self.places.note_end(is_crowded, now);
+        }
+        self.leave(place)
+    }
+
     /// Returns whether any query of that shape is waiting.
     fn learn(&mut self, shape: u64, estimate: Duration, work: Duration) -> bool {
+        self.places.add_work(work);
         let expected = self.workload.learn(shape, estimate, work);
         let waiting = self.waiting.values_mut().take(LONG_QUEUE).map(|(demand, _)| demand);
         let mut is_news = false;
         for demand in waiting.filter(|demand| demand.shape == Some(shape)) {
             demand.replaced_estimate.get_or_insert(estimate);
-            demand.work = expected;
+            demand.work = expected.if_from_disk(demand.footprint.is_some());
             demand.is_new = false;
             is_news = true;
         }
@@ -313,6 +337,9 @@ impl<T> Queue<T> {
         }
         self.just_started = None;
         let long_or_load = load.or_else(|| self.first_in(Lane::Long, tally));
+        if load.is_none() {
+            self.next_long = long_or_load;
+        }
         let short = self.first_in(Lane::Short, tally);
         self.is_rarests_turn = short.and(self.is_rarests_turn);
         let can_start = |place: &u64| self.can_start(&self.waiting[place].0, tally);
@@ -413,8 +440,12 @@ impl<T> Queue<T> {
         }
         let best_rank = due.iter().map(|(_, demand)| self.rank(demand, tally)).min()?;
         due.retain(|(_, demand)| self.rank(demand, tally) == best_rank);
-        let &(oldest, oldest_demand) = due.first()?;
+        let &(oldest, _) = due.first()?;
         let due = due.iter().copied();
+        // The memory that is being freed for it would otherwise go to each cheaper one that came.
+        if let Some((place, _)) = due.clone().find(|(place, _)| Some(*place) == self.next_long) {
+            return Some(place);
+        }
         if lane == Lane::Short && self.is_rarests_turn == Some(true) {
             return recall::rarest(due);
         }
@@ -422,19 +453,13 @@ impl<T> Queue<T> {
         let (min_work, max_work) = match lane {
             Lane::Load => return Some(oldest),
             Lane::Short => (self.short_lane_work() / SHORT_LANE_RATIO, self.short_lane_work() * SLACK),
-            Lane::Long => (self.short_lane_work(), self.short_lane_work() * SHORT_LANE_RATIO),
+            Lane::Long => (self.short_lane_work(), self.workload.short_work().saturating_mul(LONGEST_WAIT_RATIO)),
         };
         // Waits are counted in arrivals, so that they need no clock and suit any size of cluster.
         let urgency = |&(place, demand): &(u64, &Demand)| {
             (self.arrivals + 1 - place) as f64 / demand.work.clamp(min_work, max_work).as_secs_f64()
         };
-        // Only a long query that leaves memory for the oldest may pass it.
-        let may_start = |&(place, demand): &(u64, &Demand)| {
-            place == oldest
-                || lane == Lane::Short
-                || self.has_memory(lane, oldest_demand.memory.minimum + demand.memory.minimum, tally)
-        };
-        due.filter(may_start).min_by(|a, b| urgency(b).total_cmp(&urgency(a))).map(|(place, _)| place)
+        due.min_by(|a, b| urgency(b).total_cmp(&urgency(a))).map(|(place, _)| place)
     }
 
     /// The oldest load or long query that may start while `first` waits for far longer ones to end.
@@ -477,6 +502,7 @@ impl<T> Queue<T> {
 
     fn lane(&self, demand: &Demand) -> Lane {
         let limit = match demand.looks_tiny() {
+            _ if demand.is_unknown() => MIN_SHORT_WORK,
             true => self.workload.short_work().saturating_mul(LOOK_UPS_SLACK),
             false => self.short_lane_work(),
         };

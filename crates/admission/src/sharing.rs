@@ -122,7 +122,7 @@ impl<T> Queue<T> {
     /// Whether one of the places that all classes share is free for a long query.
     pub(crate) fn has_common_place(&self, demand: &Demand, tally: &Tally) -> bool {
         let places = if demand.footprint.is_some() { PLACES_FROM_DISK } else { PLACES };
-        tally.places < places && (tally.memory_bound == 0 || !self.is_memory_bound(demand))
+        tally.places < places + self.places.extra() && (tally.memory_bound == 0 || !self.is_memory_bound(demand))
     }
 
     /// The oldest waiting query that may start as a companion of the one that has just started.
@@ -216,6 +216,22 @@ mod tests {
         assert!(started(&mut queue, now).is_empty());
         queue.leave(3);
         assert_eq!(started(&mut queue, now), ["other"]);
+    }
+
+    #[test]
+    fn from_disk_a_query_starts_early_only_if_even_its_dearest_run_was_short() {
+        let second = std::time::Duration::from_secs(1);
+        let large = |shape| Demand { memory: MemoryNeed { minimum: 5, wanted: 70 }, shape, ..reading(1, 1, 0, 5) };
+        let mut queue = queue_of(&[]);
+        for (shape, works) in [(0, [60, 60, 60]), (1, [2, 1, 2]), (2, [1, 60, 1])] {
+            works.into_iter().for_each(|work| _ = queue.learn(shape, second, work * second));
+        }
+        queue.join(large(Some(0)), "heavy");
+        let now = Instant::now();
+        assert_eq!(started(&mut queue, now), ["heavy"]);
+        queue.join(large(Some(2)), "has shared a pass");
+        queue.join(large(Some(1)), "short");
+        assert_eq!(started(&mut queue, now), ["short"]);
     }
 
     #[test]

@@ -98,9 +98,9 @@ impl<T> Queue<T> {
         }
     }
 
-    /// Whether the role's long queries hold no more than is free.
+    /// Whether the role's long queries hold no more than is free, or twice that while workers would otherwise idle.
     pub(crate) fn leaves_much_memory(&self, demand: &Demand, tally: &Tally) -> bool {
-        self.holds_at_most(1, tally.role(demand), 0, tally)
+        self.holds_at_most(if self.places.extra() > 0 { 2 } else { 1 }, tally.role(demand), 0, tally)
     }
 
     pub(crate) fn leaves_some_memory(&self, demand: &Demand, tally: &Tally) -> bool {

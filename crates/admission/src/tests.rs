@@ -9,7 +9,7 @@ pub fn demand(minimum: usize, work_ms: u64) -> Demand {
 }
 
 pub fn queue_of(demands: &[(Demand, &'static str)]) -> Queue<&'static str> {
-    let mut queue = Queue::new(100);
+    let mut queue = Queue::new(100, 1);
     demands.iter().for_each(|&(demand, name)| _ = queue.join(demand, name));
     queue
 }
@@ -73,12 +73,43 @@ fn a_large_query_starts_within_two_rounds_of_the_places_however_many_cheaper_one
 }
 
 #[test]
-fn a_cheap_query_passes_the_oldest_only_if_both_then_fit() {
-    for (minimum, expected) in [(25, &["cheap", "oldest"][..]), (26, &["oldest"])] {
-        let mut queue = queue_of(&[(demand(50, 1000), "oldest"), (demand(minimum, 30), "cheap")]);
-        queue.arrivals += 10;
-        assert_eq!(started(&mut queue, Instant::now()), expected);
+fn a_cheap_query_passes_the_oldest_until_that_ones_turn_has_come() {
+    let mut queue = queue_of(&[(demand(50, 1000), "oldest"), (demand(26, 30), "cheap")]);
+    queue.arrivals += 10;
+    let now = Instant::now();
+    assert_eq!(started(&mut queue, now), ["cheap"]);
+    queue.join(demand(26, 30), "later");
+    queue.arrivals += 10;
+    assert!(started(&mut queue, now).is_empty());
+    queue.leave(2);
+    assert_eq!(started(&mut queue, now), ["oldest"]);
+}
+
+/// Forty clients send queries of 7, 15 and 33 seconds, of which the memory holds three.
+#[test]
+fn long_queries_wait_in_proportion_to_their_work_though_memory_is_short() {
+    const NAMES: [&str; 3] = ["7", "15", "33"];
+    let seconds = |name: &str| name.parse::<u64>().unwrap();
+    let mut queue = queue_of(&[]);
+    // This sets the scale of the workload.
+    (100..300).for_each(|shape| _ = queue.learn(shape, Duration::from_secs(1), Duration::from_secs(8)));
+    let mut joined_at = BTreeMap::new();
+    let mut waits = BTreeMap::<_, Vec<usize>>::new();
+    let now = Instant::now();
+    for turn in 0..1000 {
+        let name = NAMES[turn % 3];
+        joined_at.insert(queue.join(demand(24, 1000 * seconds(name)), name), (name, turn));
+        if turn >= 40 {
+            started(&mut queue, now);
+            let oldest = *queue.running.keys().next().unwrap();
+            queue.leave(oldest);
+            let (name, since) = joined_at[&oldest];
+            waits.entry(name).or_default().push(turn - since);
+        }
     }
+    let [cheap, medium, dear] = NAMES.map(|name| waits[name].iter().sum::<usize>() / waits[name].len());
+    assert!(3 * cheap < dear && cheap < medium && medium < dear, "{cheap} {medium} {dear}");
+    assert!(waits["33"].len() > 290);
 }
 
 #[test]
@@ -188,7 +219,7 @@ fn a_probe_starts_last_and_takes_no_place_in_a_class() {
 /// It took the product of the two counts, which here would be hours.
 #[test]
 fn a_decision_among_thousands_looks_at_each_query_once() {
-    let mut queue = Queue::new(1 << 30);
+    let mut queue = Queue::new(1 << 30, 1);
     let now = Instant::now();
     for _ in 0..200_000 {
         let place = queue.join(demand(1, 1000), "waiting");
@@ -201,7 +232,7 @@ fn a_decision_among_thousands_looks_at_each_query_once() {
 /// Each arrival and departure looked through the whole queue, which here would take hours.
 #[tokio::test]
 async fn the_cursors_of_one_session_join_and_leave_a_long_queue_cheaply() {
-    let admission = Admission::new(100);
+    let admission = Admission::new(100, 1);
     let _running = admission.admit(demand(75, 1), |_| ()).await.unwrap();
     let mut cursors = Vec::from_iter((0..200_000).map(|_| Box::pin(admission.admit(demand(75, 1), |_| ()))));
     let mut context = std::task::Context::from_waker(std::task::Waker::noop());

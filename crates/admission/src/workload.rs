@@ -47,6 +47,27 @@ pub fn shape(query: &Logical, role: RoleId, estimate: Duration) -> u64 {
     hasher.finish()
 }
 
+/// What a shape's last runs say of its next.
+#[derive(Clone, Copy)]
+pub(crate) struct Expected {
+    median: Duration,
+    dearest: Duration,
+}
+
+impl Expected {
+    fn of(runs: &VecDeque<Duration>) -> Option<Expected> {
+        let mut sorted = Vec::from(runs.clone());
+        sorted.sort_unstable();
+        // Of an even number, the median is the lower.
+        Some(Expected { dearest: *sorted.last()?, median: sorted[(sorted.len() - 1) / 2] })
+    }
+
+    /// A run that shared another's reads seems cheap. If that let the next start early, it would have to make its own.
+    pub fn if_from_disk(self, is_from_disk: bool) -> Duration {
+        if is_from_disk { self.dearest } else { self.median }
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Workload {
     /// The work of each shape's last runs, the latest last.
@@ -75,8 +96,8 @@ impl Workload {
     }
 
     /// Notes that a query has come, and returns the work that it is expected to do.
-    pub fn expect(&mut self, shape: u64, estimate: Duration) -> Duration {
-        match median(self.runs_of(shape)) {
+    pub fn expect(&mut self, shape: u64, estimate: Duration, is_from_disk: bool) -> Duration {
+        match Expected::of(self.runs_of(shape)).map(|expected| expected.if_from_disk(is_from_disk)) {
             Some(work) => {
                 self.add_recent(work);
                 work
@@ -87,16 +108,16 @@ impl Workload {
     }
 
     /// Notes that a query has ended, and returns the work that others of its shape are now expected to do.
-    pub fn learn(&mut self, shape: u64, estimate: Duration, work: Duration) -> Duration {
+    pub fn learn(&mut self, shape: u64, estimate: Duration, work: Duration) -> Expected {
         let runs = self.runs_of(shape);
         let is_first = runs.is_empty();
         // A first run may have met cold caches, so it takes a second to prove a shape longer than its estimate.
-        runs.extend(is_first.then_some(estimate));
+        runs.extend(is_first.then_some(estimate.min(work)));
         runs.push_back(work);
         if runs.len() > RUNS_PER_SHAPE {
             runs.pop_front();
         }
-        let expected = median(runs).unwrap_or(work);
+        let expected = Expected::of(runs).expect("it has a run");
         if is_first {
             self.add_recent(work);
         }
@@ -136,13 +157,6 @@ impl Workload {
     }
 }
 
-/// Of an even number, it is the lower.
-fn median(runs: &VecDeque<Duration>) -> Option<Duration> {
-    let mut sorted = Vec::from(runs.clone());
-    sorted.sort_unstable();
-    sorted.get(sorted.len().checked_sub(1)? / 2).copied()
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -169,7 +183,7 @@ mod tests {
     #[test]
     fn one_run_proves_a_shape_short_and_two_prove_it_long_and_an_outlier_proves_nothing() {
         let mut workload = Workload::default();
-        let mut after = |shape, work| workload.learn(shape, 10 * SECOND, work * SECOND).as_secs();
+        let mut after = |shape, work| workload.learn(shape, 10 * SECOND, work * SECOND).median.as_secs();
         assert_eq!([after(1, 1), after(1, 1), after(1, 500)], [1, 1, 1]);
         assert_eq!([after(2, 500), after(2, 500)], [10, 500]);
     }
@@ -178,16 +192,16 @@ mod tests {
     fn a_new_shape_is_expected_to_overrun_its_estimate_as_the_others_do() {
         let mut workload = Workload::default();
         (0..100).for_each(|shape| _ = workload.learn(shape, SECOND, 5 * SECOND));
-        assert_eq!(workload.expect(1000, 2 * SECOND), 10 * SECOND);
+        assert_eq!(workload.expect(1000, 2 * SECOND, false), 10 * SECOND);
     }
 
     #[test]
     fn shapes_are_forgotten_unless_they_are_in_use() {
         let mut workload = Workload::default();
         for shape in 1..5 * MAX_SHAPES as u64 {
-            workload.expect(shape, SECOND);
+            workload.expect(shape, SECOND, false);
             assert!(shape == 1 || workload.has_seen(0));
-            workload.expect(0, SECOND);
+            workload.expect(0, SECOND, false);
         }
         assert!(!workload.has_seen(1));
     }

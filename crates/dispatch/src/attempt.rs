@@ -256,9 +256,7 @@ impl Attempt<'_> {
         let may_share =
             self.dispatcher.cache_watch.is_cache_short() && self.context.rules.is_enabled(Rule::SharedScans);
         let footprint = may_share.then(|| Footprint::of(&planned.plan)).flatten();
-        // One that shares a pass seems cheap, and would next start early and make its own. That cost the close from disk a
-        // tenth of its rate, so such queries go by their estimates: see journal/fair-shares.md.
-        let shape = self.shape(work, segments.len()).filter(|_| footprint.is_none());
+        let shape = self.shape(work, segments.len());
         let demand = Demand {
             memory,
             work,

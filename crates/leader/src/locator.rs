@@ -59,12 +59,15 @@ pub struct Locator {
 impl Locator {
     /// The standbys' requests arrive by `network`, and are answered on the caller's runtime.
     pub fn start(coordinator: Arc<Coordinator>, network: Arc<Network>, config: &ClusterConfig) -> Arc<Locator> {
+        // Hosts are taken to be like this one.
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let workers = config.host_ids().map(|host| config.worker_threads(host, cores)).next().unwrap_or(1);
         let locator = Arc::new(Locator {
             coordinator,
             exports: Exports::serve(&network),
             past: Default::default(),
             network,
-            admission: Admission::new(memory::lendable_bytes(config.segment_memory.bytes())),
+            admission: Admission::new(memory::lendable_bytes(config.segment_memory.bytes()), workers),
             leases: Arc::default(),
             link: watch::Sender::default(),
             server: watch::Sender::default(),
