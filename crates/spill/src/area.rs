@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use disk::{DiskWork, lacks_descriptors, note_failure, watched};
 use memory::Broker;
-use model::{Result, SqlError};
+use model::{DiskSpace, Result, SqlError};
 use nix::errno::Errno;
 use nix::sys::statvfs::{Statvfs, statvfs};
 
@@ -41,6 +41,13 @@ impl SpillArea {
     /// The bytes that its files take on disk.
     pub fn used(&self) -> u64 {
         self.quota.used()
+    }
+
+    /// What the disk has left for temporary files.
+    pub(crate) fn free_bytes(&self) -> Result<u64> {
+        let disk = self.read(|| statvfs(&self.dir).map_err(io::Error::from))?;
+        let [free_bytes, total_bytes] = [disk.blocks_available(), disk.blocks()].map(|it| it * disk.fragment_size());
+        Ok(DiskSpace { free_bytes, total_bytes, ..DiskSpace::default() }.room_for_spills())
     }
 
     pub(crate) fn read<T>(&self, call: impl FnOnce() -> io::Result<T>) -> Result<T> {

@@ -24,6 +24,8 @@ const HEADER_BYTES: usize = 8;
 /// compressing them costs more than the copies that it saves. Not so while tables are read from a busy disk, since
 /// each byte that is spilled then takes the place of one that was cached.
 const CACHED_BYTES: u64 = 512 << 20;
+/// How much of a reader's next blocks is requested at a miss.
+const BYTES_AHEAD: u64 = 1 << 20;
 
 /// Opens temporary files, which count against an account.
 pub trait Spills {
@@ -31,6 +33,8 @@ pub trait Spills {
     fn spill_blocks(&self) -> Result<SpillBlocks>;
     fn spill_queue(&self) -> Result<SpillQueue>;
     fn spill_pages(&self, pages: u64) -> Result<SpillPages>;
+    /// How many more bytes its temporary files could take, if nothing else used the disk.
+    fn room_to_spill(&self) -> Result<u64>;
 }
 
 impl Spills for Account {
@@ -48,6 +52,11 @@ impl Spills for Account {
 
     fn spill_pages(&self, pages: u64) -> Result<SpillPages> {
         SpillPages::new(SpillOwner::of(self), self.meter(), pages)
+    }
+
+    fn room_to_spill(&self) -> Result<u64> {
+        let on_disk = SpillArea::of(self.broker()).free_bytes()?;
+        Ok(on_disk.min(self.service().terms().temp_file_limit.unwrap_or(u64::MAX)))
     }
 }
 
@@ -250,10 +259,28 @@ impl SpillBlocks {
 
     /// Reads the one block that lies at these bytes of the file.
     pub fn read(&self, place: Range<u64>) -> Result<NarrowBatch> {
+        self.read_first(&[place])
+    }
+
+    /// Reads the first of some blocks that will be read in turn. If it is not cached, the next few are requested with it.
+    ///
+    /// What lies between them is other readers', and would seldom stay cached until those came. So each request takes only
+    /// as much of that as one more request would cost.
+    pub fn read_first(&self, places: &[Range<u64>]) -> Result<NarrowBatch> {
+        let request_cost = u64::from(disk::request_cost_bytes());
+        let mut room = BYTES_AHEAD;
+        let windows = places.iter().map(|place| place.start..place.end.max(place.start + request_cost));
+        let has_room = |window: &Range<u64>| {
+            let had_room = room > 0;
+            room = room.saturating_sub(window.end - window.start);
+            had_room
+        };
+        let place = places[0].clone();
+        self.file.request_if_missing(place.clone(), windows.take_while(has_room))?;
         let length = (place.end - place.start) as usize;
         memory::make_room(length)?;
         let mut block = vec![0; length];
-        self.file.read_on_from(&mut block, place.start)?;
+        self.file.read_at(&mut block, place.start)?;
         let (header, rest) = block.split_at(HEADER_BYTES);
         let length = unseal(header, rest)?.0.len();
         packing::unpack(&Buffer::from_vec(block).slice_with_length(HEADER_BYTES, length))

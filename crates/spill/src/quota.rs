@@ -7,14 +7,14 @@
 //! Invariant: nothing that was read from a revoked file is returned, since a hole would pass for an empty page.
 
 use std::collections::HashMap;
-use std::io;
+use std::ops::Range;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Weak};
 
 use disk::{FileRange, REQUEST_BYTES};
 use memory::{Account, Service, charge_to_process};
-use model::{DiskSpace, Result, SqlError, SqlState};
+use model::{Result, SqlError, SqlState};
 use parking_lot::Mutex;
 
 use crate::area::SpillArea;
@@ -126,10 +126,7 @@ impl TemporaryFile {
         }
         let outcome = charge_to_process(|| {
             let _turn = area.quota.turn.lock();
-            let disk = area.read(|| nix::sys::statvfs::statvfs(&area.dir).map_err(io::Error::from))?;
-            let [free_bytes, total_bytes] =
-                [disk.blocks_available(), disk.blocks()].map(|it| it * disk.fragment_size());
-            let room = DiskSpace { free_bytes, total_bytes, ..DiskSpace::default() }.room_for_spills();
+            let room = area.free_bytes()?;
             self.check()?;
             area.quota.enforce(*account, room.saturating_sub(more))
         });
@@ -151,15 +148,25 @@ impl TemporaryFile {
 
     /// Like [`Self::read_at`], for bytes after which the next will soon be read. A miss fetches a whole request's worth.
     pub fn read_on_from(&self, bytes: &mut [u8], offset: u64) -> Result<()> {
-        if let Some(account) = disk::has_missed_lately().then(memory::current_account).flatten() {
-            let end = offset + bytes.len() as u64;
-            let on_disk = |end| self.owner.area.observe(self.backing.on_disk(offset..end));
-            if !on_disk(end)?.iter().all(FileRange::is_cached) {
-                let window_end = (offset - offset % DISK_BLOCK_BYTES + REQUEST_BYTES).min(self.counted.load(Relaxed));
-                disk::read_ahead(&account, &on_disk(end.max(window_end))?).wait()?;
-            }
-        }
+        let end = offset + bytes.len() as u64;
+        let window = offset..end.max(offset - offset % DISK_BLOCK_BYTES + REQUEST_BYTES);
+        self.request_if_missing(offset..end, std::iter::once(window))?;
         self.read_at(bytes, offset)
+    }
+
+    /// If the `needed` bytes are not cached, waits until all of some windows have come from the disk.
+    pub fn request_if_missing(&self, needed: Range<u64>, windows: impl Iterator<Item = Range<u64>>) -> Result<()> {
+        let Some(account) = disk::has_missed_lately().then(memory::current_account).flatten() else { return Ok(()) };
+        let on_disk = |bytes| self.owner.area.observe(self.backing.on_disk(bytes));
+        if on_disk(needed)?.iter().all(FileRange::is_cached) {
+            return Ok(());
+        }
+        let length = self.counted.load(Relaxed);
+        let mut requests = Vec::new();
+        for window in windows {
+            requests.extend(on_disk(window.start.min(length)..window.end.min(length))?);
+        }
+        disk::read_ahead(&account, &requests).wait()
     }
 
     fn check(&self) -> Result<()> {

@@ -314,7 +314,7 @@ impl PartitionRows {
         let blocks = self.blocks.clone();
         let shared = self.shared_file.clone().into_iter().flat_map(move |file| {
             let blocks = blocks.clone();
-            (0..blocks.len()).map(move |block| file.read(blocks[block].clone())?.widen())
+            (0..blocks.len()).map(move |block| file.read_first(&blocks[block..])?.widen())
         });
         let own = self.own_file.clone().into_iter().flat_map(|file| file.reader());
         let kept = KeptReader { kept: self.kept.clone(), partition: self.partition, batch: 0, row: 0 };
