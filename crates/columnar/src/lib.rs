@@ -64,5 +64,6 @@ pub use scan::{
     live_rows_as_written, whole_scan,
 };
 pub use sketch::Sketch;
+pub use time_order::TimeOverlap;
 pub use write_options::WriteOptions;
 pub use writer::{FILE_ROWS, FileWriter, MAX_FILE_BYTES};

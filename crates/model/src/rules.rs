@@ -343,6 +343,8 @@ pub enum Rule {
     ColumnPatches,
     /// Has other threads encode and write the blocks of a large INSERT or COPY, while its worker makes the next rows.
     LoadAssistants,
+    /// Sorts a load of wide rows by their time through temporary files, if they keep coming back to the same weeks.
+    SortedLoads,
     /// Lets a load, a large cluster's motion or one with many workers borrow memory for larger messages, and has fewer segments parse a COPY.
     ElasticMotionBuffers,
     /// Buffers a redistribution's integers in as few bytes as they need, so that each message holds more rows.

@@ -577,6 +577,12 @@ CREATE TABLE loaded (id int, g int) DISTRIBUTED BY (id);
 INSERT INTO loaded SELECT * FROM long WHERE id <= 100000;
 -- does not fire: load_assistants
 INSERT INTO loaded SELECT * FROM long WHERE id <= 1000;
+CREATE TABLE dated (id int, day date, note text) DISTRIBUTED BY (id);
+SET ledgerline.force_encodings = on;
+-- fires: sorted_loads
+INSERT INTO dated SELECT id, DATE '2026-01-01' + id * 37 % 180, 'note ' || id FROM long WHERE id <= 10000;
+-- does not fire: sorted_loads
+INSERT INTO dated SELECT id, DATE '2026-01-01' + id * 37 % 180, 'note ' || id FROM long WHERE id <= 10000;
 -- fires: dependent_key_elimination
 SELECT tag, upper(tag), d, d + length(tag), count(*) FROM fact GROUP BY 1, 2, 3, 4;
 -- does not fire: dependent_key_elimination

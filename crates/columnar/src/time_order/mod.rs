@@ -6,14 +6,17 @@
 //! - [`window`] sorts some megabytes of rows at a time, which narrows the blocks' zones.
 //! - [`blocks`] sorts a file's blocks by their zones, which makes a range of time one stretch of each column.
 //!
-//! Neither is done if the rows are in the order of another column, which it would spoil.
+//! Where those cannot be enough, [`overlap`] tells the statement to sort its rows first.
+//! None of this is done if the rows are in the order of another column, which it would spoil.
 
 mod blocks;
+mod overlap;
 mod window;
 
 use model::{ColumnNumber, Type};
 
 pub(crate) use blocks::{BlockOrder, ColumnPart};
+pub use overlap::TimeOverlap;
 pub(crate) use window::{SortedRows, TimeSorter};
 
 /// The position of the column that holds the rows' time.

@@ -40,6 +40,10 @@ pub(super) trait Change: Send + 'static {
     fn has_room(&self) -> bool {
         true
     }
+    /// Makes tasks of any rows that it has held back, while there are still assistants.
+    fn end_input(&mut self) -> Result<()> {
+        Ok(())
+    }
     /// Does a bounded part of what is left once the input has ended, and returns whether that was all.
     fn finish(&mut self) -> Result<bool>;
 }
@@ -80,7 +84,7 @@ pub(super) struct AssistantSpawner {
 
 impl AssistantSpawner {
     fn is_due(&self, rows_seen: usize) -> bool {
-        (self.is_forced || rows_seen > ROWS_BEFORE_ASSISTANTS) && self.rules.try_fire(Rule::LoadAssistants)
+        rows_seen > if self.is_forced { 0 } else { ROWS_BEFORE_ASSISTANTS } && self.rules.try_fire(Rule::LoadAssistants)
     }
 }
 
@@ -102,8 +106,12 @@ pub(super) fn run_change<C: Change>(
             let signals = Arc::new(Signals::default());
             let mut assistants = Vec::new();
             let mut rows_seen = 0;
-            while let Some(batch) = rows.try_next().await? {
-                rows_seen += batch.rows();
+            loop {
+                let batch = rows.try_next().await?;
+                match &batch {
+                    Some(batch) => rows_seen += batch.rows(),
+                    None => turns.take(&signals, Change::end_input).await?,
+                }
                 if let Some(AssistantSpawner { spawner, .. }) = assistance.as_ref().filter(|it| it.is_due(rows_seen)) {
                     assistants.resize_with(MAX_ASSISTANTS, || spawner.spawn(assist(turns.clone(), signals.clone())));
                 }
@@ -113,6 +121,7 @@ pub(super) fn run_change<C: Change>(
                     memory::refusable(task);
                     output.still_working().await;
                 }
+                let Some(batch) = batch else { break };
                 let changed = turns.take(&signals, |change| change.apply(batch)).await?;
                 output.emit(changed.project(&outputs)).await;
             }

@@ -18,6 +18,7 @@ pub(crate) mod seen;
 pub(crate) mod series;
 pub mod sort;
 pub(crate) mod table_writer;
+mod time_sort;
 mod update;
 mod waiting;
 pub mod window;

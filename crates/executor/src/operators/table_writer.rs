@@ -11,6 +11,7 @@ use std::sync::Arc;
 
 use arrow::array::{AsArray, Int64Array, UInt32Array};
 use arrow::datatypes::Int64Type;
+use columnar::TimeOverlap;
 use expr::Context;
 use memory::Account;
 use model::batch::BATCH_ROWS;
@@ -23,6 +24,7 @@ use crate::operator::Setup;
 use crate::operators::appender::{Appender, Priority, Task};
 use crate::operators::change::Change;
 use crate::operators::sort::{Sorted, Sorter};
+use crate::operators::time_sort::TimeSort;
 use crate::operators::write::Target;
 
 pub const MAX_OPEN_FILES: usize = 4;
@@ -46,6 +48,8 @@ pub(super) struct TableWriter {
     /// The rows that wait, each with its sort key as one more column.
     waiting: Option<Sorter>,
     sorted: Option<Sorted>,
+    /// Only a table without partitions has one.
+    by_time: Option<TimeSort>,
 }
 
 struct OpenFile {
@@ -65,7 +69,10 @@ impl TableWriter {
         let position = |key: &ColumnNumber| columns.iter().position(|(number, _)| number == key);
         let key = table.partitioning.key_columns().iter().map(position).collect::<Option<_>>();
         target.options.indexed.clone_from(&table.indexed);
+        let overlap =
+            TimeOverlap::new(&columns, &target.options).filter(|_| table.partitioning.key_columns().is_empty());
         Ok(Self {
+            by_time: overlap.map(|overlap| TimeSort::new(overlap, &setup.memory, &setup.context.rules)),
             target,
             table: table.clone(),
             index: PartitionIndex::new(&table.partitioning)?,
@@ -94,7 +101,8 @@ impl TableWriter {
         }
         self.rows_seen += batch.rows() as u64;
         if self.key.is_empty() {
-            return self.appender(0)?.expect("the only partition has a place").push(batch);
+            let is_taken = self.by_time.as_mut().map_or(Ok(false), |by_time| by_time.offer(batch))?;
+            return if is_taken { Ok(()) } else { self.only_appender()?.push(batch) };
         }
         let partitions = self.route(batch)?;
         let mut rows: Vec<u32> = (0..batch.rows() as u32).collect();
@@ -108,6 +116,22 @@ impl TableWriter {
             }
         }
         if unplaced.is_empty() { Ok(()) } else { self.put_off(batch, unplaced, &partitions) }
+    }
+
+    fn only_appender(&mut self) -> Result<&mut Appender> {
+        Ok(self.appender(0)?.expect("the only partition has a place"))
+    }
+
+    fn has_rows_in_time_order(&self) -> bool {
+        self.by_time.as_ref().is_some_and(TimeSort::is_giving)
+    }
+
+    /// Passes on the next of the rows that have been sorted by time, and returns whether there may be more.
+    fn pass_on_in_time_order(&mut self) -> Result<bool> {
+        match self.by_time.as_mut().map(TimeSort::next).transpose()?.flatten() {
+            Some(batch) if batch.rows() > 0 => self.only_appender()?.push(&batch).map(|()| true),
+            still_working => Ok(still_working.is_some()),
+        }
     }
 
     /// The position of each row's partition.
@@ -194,7 +218,7 @@ impl Change for TableWriter {
     }
 
     fn has_room(&self) -> bool {
-        self.open.iter().all(|file| file.appender.has_room())
+        !self.has_rows_in_time_order() && self.open.iter().all(|file| file.appender.has_room())
     }
 
     fn has_backlog(&self) -> bool {
@@ -202,10 +226,20 @@ impl Change for TableWriter {
     }
 
     fn next_task(&mut self, priority: Priority) -> Result<Option<Task>> {
-        self.open.iter_mut().find_map(|file| file.appender.next_task(priority).transpose()).transpose()
+        let task = self.open.iter_mut().find_map(|file| file.appender.next_task(priority).transpose()).transpose()?;
+        // Merging needs the turn, so its task is only a pause.
+        Ok(if task.is_none() && self.pass_on_in_time_order()? { Some(Box::new(|| ())) } else { task })
+    }
+
+    fn end_input(&mut self) -> Result<()> {
+        self.by_time.as_mut().map_or(Ok(()), TimeSort::flush)
     }
 
     fn finish(&mut self) -> Result<bool> {
+        self.end_input()?;
+        if self.pass_on_in_time_order()? {
+            return Ok(false);
+        }
         if let Some(waiting) = self.waiting.take() {
             self.close_files()?;
             self.sorted = Some(waiting.finish()?);

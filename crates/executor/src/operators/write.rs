@@ -119,6 +119,10 @@ impl Change for Insertion {
         self.sink.next_task(priority)
     }
 
+    fn end_input(&mut self) -> Result<()> {
+        self.sink.end_input()
+    }
+
     fn finish(&mut self) -> Result<bool> {
         self.sink.finish()
     }
