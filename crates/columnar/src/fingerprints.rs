@@ -20,6 +20,8 @@ use crate::scramble::scramble;
 
 /// How many fingerprints a page has on average.
 const PAGE_ENTRIES: usize = 4096;
+/// One value in so many that a stripe lacks meets its fingerprint there.
+pub(crate) const VALUES_PER_CHANCE_MATCH: usize = (1 << 16) / PAGE_ENTRIES;
 const FORCED_PAGE_ENTRIES: usize = 32;
 /// With more, the page would tell something of the fingerprint.
 const MAX_PAGES: usize = 1 << 12;
@@ -108,15 +110,15 @@ impl FingerprintStripe {
     /// The pages that [`Self::rule_out`] will read for some members, if these ascending blocks are the candidates.
     pub fn pages_for<'a>(&'a self, members: &'a [i64], blocks: &[u32]) -> impl Iterator<Item = Extent> + 'a {
         let has_candidate = self.blocks.iter().any(|block| blocks.binary_search(block).is_ok());
-        members.iter().filter(move |_| has_candidate).map(|&member| self.page_of(member))
+        let mut is_wanted = vec![false; self.pages.len()];
+        for &member in members.iter().filter(|_| has_candidate) {
+            is_wanted[self.hash_of(member).page(self.pages.len())] = true;
+        }
+        self.pages.iter().zip(is_wanted).filter_map(|(page, is_wanted)| is_wanted.then_some(*page))
     }
 
     fn hash_of(&self, member: i64) -> Hash {
         if self.has_neighbours_together { Hash::of(member) } else { Hash::alone(member) }
-    }
-
-    fn page_of(&self, member: i64) -> Extent {
-        self.pages[self.hash_of(member).page(self.pages.len())]
     }
 
     /// Clears the flags of the stripe's blocks that hold none of some members. There is a flag for each block of the file.
@@ -124,14 +126,13 @@ impl FingerprintStripe {
         if !self.blocks.iter().any(|&block| is_candidate[block as usize]) {
             return Ok(());
         }
-        let mut members = members.to_vec();
-        members.sort_unstable_by_key(|&member| self.page_of(member).offset);
+        let mut hashes: Vec<Hash> = members.iter().map(|&member| self.hash_of(member)).collect();
+        hashes.sort_unstable_by_key(|hash| hash.0);
+        let pages = self.pages.len();
         let mut may_hold = vec![false; self.blocks.len()];
-        for in_page in members.chunk_by(|&a, &b| self.page_of(a) == self.page_of(b)) {
-            let page = self.page_of(in_page[0]).read(file)?;
-            for &member in in_page {
-                find(&page, self.hash_of(member), &mut may_hold).ok_or_else(ill_formed)?;
-            }
+        for in_page in hashes.chunk_by(|a, b| a.page(pages) == b.page(pages)) {
+            let page = self.pages[in_page[0].page(pages)].read(file)?;
+            find(&page, in_page, &mut may_hold).ok_or_else(ill_formed)?;
         }
         self.blocks.iter().zip(may_hold).for_each(|(&block, may_hold)| is_candidate[block as usize] &= may_hold);
         Ok(())
@@ -142,11 +143,16 @@ fn page_bytes(entries: usize, blocks: usize) -> usize {
     (17 * entries + blocks).div_ceil(8)
 }
 
-/// Sets the flag of each block for which a page lists a fingerprint. `None` if the page is ill-formed.
-fn find(page: &[u8], hash: Hash, may_hold: &mut [bool]) -> Option<()> {
+/// Sets the flag of each block for which a page lists one of some fingerprints. `None` if the page is ill-formed.
+fn find(page: &[u8], hashes: &[Hash], may_hold: &mut [bool]) -> Option<()> {
+    let mut is_sought = [0u8; 1 << 13];
+    let bit_of =
+        |fingerprint: [u8; 2]| (usize::from(u16::from_le_bytes(fingerprint) >> 3), 1u8 << (fingerprint[0] & 7));
+    hashes.iter().map(|hash| bit_of(hash.fingerprint())).for_each(|(byte, bit)| is_sought[byte] |= bit);
+    let is_match = |(byte, bit): (usize, u8)| is_sought[byte] & bit != 0;
     let entries = (8 * page.len()).checked_sub(may_hold.len())? / 17;
     let (fingerprints, ends) = page.split_at_checked(2 * entries)?;
-    let matches = fingerprints.as_chunks().0.iter().enumerate().filter(|(_, listed)| **listed == hash.fingerprint());
+    let matches = fingerprints.as_chunks().0.iter().enumerate().filter(|(_, listed)| is_match(bit_of(**listed)));
     let mut zeros = (0..8 * ends.len()).filter(|bit| ends[bit / 8] >> (bit % 8) & 1 == 0).enumerate();
     for (entry, _) in matches {
         let (_, bit) = zeros.find(|(number, _)| *number == entry)?;

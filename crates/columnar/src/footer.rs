@@ -25,6 +25,7 @@ use crate::chunks::Output;
 use crate::encoding::{PagedDictionary, SymbolTable, ill_formed};
 use crate::file::{ColumnSummary, Extent, FileBytes};
 use crate::fingerprints::FingerprintStripe;
+use crate::summaries::Summaries;
 use crate::zone::Zone;
 use crate::{FileSummary, VisibleFile, packed_blocks};
 
@@ -172,7 +173,7 @@ impl Footer {
     }
 
     /// What [`Self::read`] reads.
-    pub fn extents(file: &VisibleFile, columns: &[ColumnSummary], wanted: &[usize]) -> Result<Vec<Extent>> {
+    pub fn extents(file: &VisibleFile, columns: &Summaries, wanted: &[usize]) -> Result<Vec<Extent>> {
         if !file.summary.is_by_column {
             return Ok(vec![file.summary.footer]);
         }
@@ -181,10 +182,10 @@ impl Footer {
 
     /// Reads the columns at some positions, and any others that come with them. Returns the positions of all those.
     /// `columns` are those of the file's summary.
-    pub fn read(file: &VisibleFile, columns: &[ColumnSummary], wanted: &[usize]) -> Result<(Footer, Vec<usize>)> {
+    pub fn read(file: &VisibleFile, columns: &Summaries, wanted: &[usize]) -> Result<(Footer, Vec<usize>)> {
         let summary = &*file.summary;
         if !summary.is_by_column {
-            let columns = columns.len();
+            let columns = all_of(columns).len();
             let footer = Footer::decode(&summary.footer.read(&*file.bytes)?, summary.rows)?;
             return if footer.fits(summary, columns) { Ok((footer, (0..columns).collect())) } else { Err(misfit()) };
         }
@@ -255,13 +256,17 @@ impl Footer {
 }
 
 /// The parts of the columns at some positions. If none is wanted, the shortest serves to say where the blocks begin.
-fn parts_for(columns: &[ColumnSummary], wanted: &[usize]) -> Result<Vec<(usize, Extent)>> {
+fn parts_for(columns: &Summaries, wanted: &[usize]) -> Result<Vec<(usize, Extent)>> {
     let part = |position: usize| Some((position, columns[position].part?));
     let parts: Option<Vec<_>> = match wanted {
-        [] => (0..columns.len()).filter_map(part).min_by_key(|(_, part)| part.length).map(|part| vec![part]),
+        [] => (0..all_of(columns).len()).filter_map(part).min_by_key(|(_, part)| part.length).map(|part| vec![part]),
         _ => wanted.iter().copied().map(part).collect(),
     };
     parts.ok_or_else(misfit)
+}
+
+fn all_of(columns: &Summaries) -> &[ColumnSummary] {
+    columns.if_all().expect("a few columns of a summary serve only to read their own parts")
 }
 
 pub(crate) fn misfit() -> SqlError {

@@ -6,14 +6,15 @@
 use std::sync::{Arc, Weak};
 
 use arrow::array::Array;
-use foldhash::HashMap;
-use memory::Global;
+use memory::{Global, Sizes};
 use model::Result;
 use parking_lot::Mutex;
 
 use crate::encoding::SymbolTable;
-use crate::file::{ColumnSummary, Extent};
+use crate::file::Extent;
 use crate::footer::{BlockEntry, ColumnIndex, Footer, SMALL_FOOTER_BYTES, misfit};
+use crate::generations::{Generations, Weighed};
+use crate::summaries::Summaries;
 use crate::{FileSummary, VisibleFile};
 
 /// What a footer says of the columns that one reader asked for.
@@ -63,7 +64,7 @@ impl Search {
     }
 
     /// Reads what is missing, and caches it. It holds no lock while it reads or decodes.
-    fn complete(&mut self, file: &VisibleFile, summaries: &[ColumnSummary]) -> Result<()> {
+    fn complete(&mut self, file: &VisibleFile, summaries: &Summaries) -> Result<()> {
         let (Footer { block_starts, columns, sketch, .. }, positions) =
             Footer::read(file, summaries, &self.missing_columns())?;
         let block_starts: Arc<[u32]> = block_starts.into();
@@ -111,23 +112,19 @@ impl PartialFooter {
     }
 
     /// What [`Self::load`] would have to read.
-    pub fn missing_extents(
-        file: &VisibleFile,
-        summaries: &[ColumnSummary],
-        wanted: &[Option<usize>],
-    ) -> Result<Vec<Extent>> {
+    pub fn missing_extents(file: &VisibleFile, summaries: &Summaries, wanted: &[Option<usize>]) -> Result<Vec<Extent>> {
         let search = memory::charge_to_process(|| Search::in_cache(file, wanted));
         if search.is_complete() { Ok(Vec::new()) } else { Footer::extents(file, summaries, &search.missing_columns()) }
     }
 
     pub fn load(file: &VisibleFile, wanted: &[Option<usize>]) -> Result<Arc<PartialFooter>> {
-        Self::cached(file, wanted).map_or_else(|| Self::load_with(file, &file.summary.columns.get()?, wanted), Ok)
+        Self::cached(file, wanted).map_or_else(|| Self::load_with(file, &Summaries::all(file)?, wanted), Ok)
     }
 
     /// For a caller that has the summaries already. Those of a wide file take longer to page in than a part to decode.
     pub fn load_with(
         file: &VisibleFile,
-        summaries: &[ColumnSummary],
+        summaries: &Summaries,
         wanted: &[Option<usize>],
     ) -> Result<Arc<PartialFooter>> {
         memory::charge_to_process(|| {
@@ -181,47 +178,16 @@ fn cache_key(file: &VisibleFile, position: usize) -> CacheKey {
     (file.bytes.cache_key(), file.summary.footer, position)
 }
 
-static CACHE: Global<Mutex<Cache>> = Global::new(Mutex::default);
+static CACHE: Global<Mutex<Generations<CacheKey, Arc<Entry>>>> =
+    Global::new(|| Mutex::new(Generations::new(Sizes::of_process().footer_cache_bytes)));
+
+impl Weighed for Arc<Entry> {
+    fn held_bytes(&self) -> usize {
+        self.held_bytes
+    }
+}
 
 /// Drops the cached footers of files that are gone. They would otherwise fill the cache, however small the tables.
 pub fn forget_footers_of_removed_files() {
-    let is_wanted = |_: &CacheKey, entry: &mut Arc<Entry>| entry.summary.strong_count() > 0;
-    let cache = &mut *CACHE.lock();
-    cache.old.retain(is_wanted);
-    let removed = cache.young.extract_if(|key, entry| !is_wanted(key, entry));
-    cache.young_bytes -= removed.map(|(_, entry)| entry.held_bytes).sum::<usize>();
-}
-
-type Generation = HashMap<CacheKey, Arc<Entry>>;
-
-/// Two generations, each of half the budget. When the young one fills, whatever was not used during its time is dropped.
-#[derive(Default)]
-struct Cache {
-    young: Generation,
-    young_bytes: usize,
-    old: Generation,
-}
-
-impl Cache {
-    fn get(&mut self, key: CacheKey) -> Option<Arc<Entry>> {
-        if let Some(entry) = self.young.get(&key) {
-            return Some(entry.clone());
-        }
-        let entry = self.old.remove(&key)?;
-        self.insert(key, entry.clone());
-        Some(entry)
-    }
-
-    /// Returns the generation that had to make room, if one did.
-    fn insert(&mut self, key: CacheKey, entry: Arc<Entry>) -> Option<Generation> {
-        let mut evicted = None;
-        if self.young_bytes + entry.held_bytes > memory::Sizes::of_process().footer_cache_bytes / 2 {
-            evicted = Some(std::mem::replace(&mut self.old, std::mem::take(&mut self.young)));
-            self.young_bytes = 0;
-        }
-        self.young_bytes += entry.held_bytes;
-        let replaced = self.young.insert(key, entry);
-        self.young_bytes -= replaced.map_or(0, |replaced| replaced.held_bytes);
-        evicted
-    }
+    CACHE.lock().retain(|entry| entry.summary.strong_count() > 0);
 }

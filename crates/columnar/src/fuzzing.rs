@@ -12,6 +12,7 @@ use model::{ColumnNumber, Result, SqlError, Type};
 
 use crate::file::{ColumnSummary, Extent};
 use crate::footer::{ColumnIndex, Footer};
+use crate::summaries::Summaries;
 use crate::zone::Zone;
 use crate::{Deleted, FileBytes, FileSummary, VisibleFile};
 
@@ -71,7 +72,7 @@ pub fn file_from(input: &[u8], ty: Type) -> Result<VisibleFile> {
 }
 
 fn footer_of(file: &VisibleFile) -> Result<Footer> {
-    Ok(Footer::read(file, &file.summary.columns.get()?, &[0])?.0)
+    Ok(Footer::read(file, &Summaries::all(file)?, &[0])?.0)
 }
 
 fn extents_of(column: &mut ColumnIndex) -> impl Iterator<Item = &mut Extent> {

@@ -35,6 +35,8 @@ mod footer_cache;
 mod format;
 #[doc(hidden)]
 pub mod fuzzing;
+mod generations;
+mod grouped_list;
 mod key_filter;
 mod key_index;
 mod mask;
@@ -46,6 +48,7 @@ mod scramble;
 mod sketch;
 mod sound_blocks;
 mod strings;
+mod summaries;
 mod time_order;
 mod waiting;
 mod write_options;
@@ -57,6 +60,7 @@ pub use deleted::{Deleted, RowSet, SettledDeletes};
 pub use encoding::Encodings;
 pub use file::{BlockChecksum, FileBytes, FileSummary, VisibleFile};
 pub use footer_cache::forget_footers_of_removed_files;
+pub use grouped_list::{GROUP_LENGTH, Group, GroupedList};
 pub use key_filter::{FilterTrial, KeptMembers, KeyFilter, KeyFilterBuilder, LargeFilterBuilder, composite_key};
 pub use patch::{Changes, PatchPlan, Patcher};
 pub use scan::{
@@ -64,6 +68,7 @@ pub use scan::{
     live_rows_as_written, whole_scan,
 };
 pub use sketch::Sketch;
+pub use summaries::{FileGroup, FileList, ZoneUnions};
 pub use time_order::TimeOverlap;
 pub use write_options::WriteOptions;
 pub use writer::{FILE_ROWS, FileWriter, MAX_FILE_BYTES};

@@ -28,6 +28,7 @@ use crate::encoding::LARGE_BLOCK_BYTES;
 use crate::file::ColumnSummary;
 use crate::footer::{ColumnIndex, Footer};
 use crate::scan::cursor_over;
+use crate::summaries::Summaries;
 use crate::writer::Contents;
 use crate::{FileSummary, FileWriter, ScanCursor, Sketch, VisibleFile, WriteOptions};
 
@@ -86,8 +87,11 @@ impl PatchPlan {
             let ColumnSummary { number, part, .. } = stored[position];
             is_changed(number) || part.is_none_or(|part| u64::from(part.offset) >= base_bytes(summary))
         };
-        let (footer, positions) =
-            Footer::read(file, &stored, &Vec::from_iter((0..stored.len()).filter(needs_new_part)))?;
+        let (footer, positions) = Footer::read(
+            file,
+            &Summaries::All(stored.clone()),
+            &Vec::from_iter((0..stored.len()).filter(needs_new_part)),
+        )?;
         let mut columns: Vec<_> =
             changed.iter().map(|column| (column.number, column.ty, column.missing.clone())).collect();
         let mut stored_bytes = 0;

@@ -6,6 +6,7 @@ use model::Result;
 
 use crate::file::{BlockChecksum, Extent, VisibleFile};
 use crate::footer::Footer;
+use crate::summaries::Summaries;
 
 impl VisibleFile {
     /// Where each block is, in order, and its checksum. A patch's base is left out, and does not count in the offsets.
@@ -15,6 +16,7 @@ impl VisibleFile {
         // A part that lies in the base points only into the base.
         let is_own = |&position: &usize| columns[position].part.is_none_or(|part| u64::from(part.offset) >= base);
         let own = Vec::from_iter((0..columns.len()).filter(is_own));
+        let columns = Summaries::All(columns);
         let (footer, _) = Footer::read(self, &columns, &own)?;
         let mut extents = Footer::extents(self, &columns, &own)?;
         extents.extend(footer.sketch);

@@ -163,6 +163,13 @@ impl<T> Pageable<T> {
     pub fn is_placed(&self) -> bool {
         !matches!(*self.0.read(), Residence::Unplaced(_))
     }
+
+    pub fn if_in_memory(&self) -> Option<Arc<T>> {
+        match &*self.0.read() {
+            Residence::Unplaced(value) | Residence::Kept { value, .. } => Some(value.clone()),
+            Residence::Paged(_) => None,
+        }
+    }
 }
 
 impl<T: Format> Pageable<T> {

@@ -1,9 +1,8 @@
 //! What the executor asks of a segment's storage.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
-use columnar::{FileSummary, VisibleFile};
+use columnar::{FileList, FileSummary};
 use model::{ObjectId, Result, SegmentId, Since, StorageId};
 use plan::logical::ScanColumn;
 use plan::physical::{Scan, TableRef};
@@ -13,9 +12,9 @@ use roaring::RoaringBitmap;
 pub trait Tables: Send + Sync {
     /// Lists the visible files of `storage`, oldest first. The list omits this statement's own writes, so every call
     /// returns the same list.
-    fn files(&self, storage: StorageId) -> Result<Arc<[VisibleFile]>>;
+    fn files(&self, storage: StorageId) -> Result<FileList>;
     /// Lists only those that are new since some point.
-    fn files_since(&self, storage: StorageId, since: Since) -> Result<Arc<[VisibleFile]>>;
+    fn files_since(&self, storage: StorageId, since: Since) -> Result<FileList>;
     fn create_file(&self, storage: StorageId) -> Result<Box<dyn NewFile>>;
     /// Deletes rows, by their file's position in [`Tables::files`].
     fn delete(&self, storage: StorageId, rows: BTreeMap<u32, RoaringBitmap>) -> Result<()>;
@@ -33,30 +32,24 @@ pub trait Tables: Send + Sync {
     }
 
     /// The files that a scan or a fetch reads on this segment. It reads none of a replicated table's partial copy.
-    fn files_to_read(&self, table: &TableRef, here: SegmentId) -> Result<Arc<[VisibleFile]>> {
+    fn files_to_read(&self, table: &TableRef, here: SegmentId) -> Result<FileList> {
         if table.is_replicated && here.0 >= table.segments {
-            return Ok(Arc::default());
+            return Ok(FileList::default());
         }
         let storages: Vec<_> = table.partitioning.storages().collect();
         let Some(since) = table.since else { return self.files_of_all(&storages) };
-        let mut files = Vec::new();
-        for storage in storages {
-            files.extend_from_slice(&self.files_since(storage, since)?);
-        }
-        Ok(files.into())
+        let lists = storages.into_iter().map(|storage| self.files_since(storage, since));
+        Ok(FileList::concat(&lists.collect::<Result<Vec<_>>>()?))
     }
 
     /// The files of a table's partitions, one partition after another. A row id is a position in this list in its high
     /// 32 bits, and a row of that file in its low 32.
-    fn files_of_all(&self, storages: &[StorageId]) -> Result<Arc<[VisibleFile]>> {
+    fn files_of_all(&self, storages: &[StorageId]) -> Result<FileList> {
         if let [only] = storages {
             return self.files(*only);
         }
-        let mut files = Vec::new();
-        for storage in storages {
-            files.extend_from_slice(&self.files(*storage)?);
-        }
-        Ok(files.into())
+        let lists = storages.iter().map(|storage| self.files(*storage));
+        Ok(FileList::concat(&lists.collect::<Result<Vec<_>>>()?))
     }
 
     /// For a scan that reads `tableoid`: each partition's id, with the position in that list at which its files end.

@@ -7,7 +7,7 @@ use std::io::{self, Write};
 use std::sync::Arc;
 use std::time::Duration;
 
-use columnar::{FileSummary, Sketch, VisibleFile};
+use columnar::{FileList, FileSummary, Sketch, VisibleFile};
 use executor::{Executor, Job, JobReport, NewFile, Role, RunJob, Tables};
 use futures::{StreamExt, TryStreamExt};
 use memory::{Broker, charge_to_process};
@@ -89,7 +89,7 @@ pub async fn describe(server: Arc<Server>, call: Describe) -> Result<Description
     let own = async {
         let tables = SegmentTables::at(&server, stamp).await?;
         let storages = storages.clone();
-        blocking(move || Sketch::of_files(&tables.files_of_all(&storages)?)).await
+        blocking(move || Sketch::of_files(tables.files_of_all(&storages)?.iter())).await
     };
     let network = server.peers.network();
     let ask = |(address, stamp): (Address, _)| async move {
@@ -154,11 +154,11 @@ impl SegmentTables {
 
 /// The store outlives the query, so the memory guard must not unwind a change to it.
 impl Tables for SegmentTables {
-    fn files(&self, storage: StorageId) -> Result<Arc<[VisibleFile]>> {
+    fn files(&self, storage: StorageId) -> Result<FileList> {
         charge_to_process(|| self.statement.files(storage))
     }
 
-    fn files_since(&self, storage: StorageId, since: Since) -> Result<Arc<[VisibleFile]>> {
+    fn files_since(&self, storage: StorageId, since: Since) -> Result<FileList> {
         charge_to_process(|| self.statement.files_since(storage, since))
     }
 

@@ -10,8 +10,9 @@ use roaring::RoaringBitmap;
 
 use crate::footprint::Footprint;
 use crate::footprint_shares::{Admitted, Writer};
+use crate::listing::Listing;
 use crate::log::Record;
-use crate::manifest::{Listing, Manifest};
+use crate::manifest::Manifest;
 use crate::shelf::{BACKLOG_BYTES, Shelved};
 use crate::store::{State, Store};
 use crate::transaction::{Change, Transaction, WorkUpdate, work_lost};

@@ -17,7 +17,8 @@ use model::{Claim, ColumnNumber, DiskSpace, Result, TxnId};
 
 use crate::FileId;
 use crate::clustering::{self, Candidate};
-use crate::manifest::{Entry, Listing};
+use crate::listing::Listing;
+use crate::manifest::Entry;
 
 /// A file this large is left alone until many of its rows are deleted.
 const LARGE_BYTES: u64 = 4 << 20;

@@ -33,6 +33,7 @@ mod footprint_shares;
 mod format;
 mod hashed_encoding;
 mod history;
+mod listing;
 mod log;
 mod log_damage;
 mod log_writer;

@@ -11,12 +11,16 @@
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
-use columnar::{Deleted, RowSet, SettledDeletes, VisibleFile};
+use columnar::{Deleted, RowSet, SettledDeletes};
 use model::{CommitNumber, StorageId, TxnId};
 
+use crate::listing::{Listing, Listings};
 use crate::moves::Move;
 use crate::write_set::{Successor, TableWrites};
 use crate::{FileId, FileRecord, Files, WriteSet};
+
+/// A table's first entries are searched one by one, since most partitions have no more.
+const UNINDEXED: usize = 8;
 
 #[derive(Clone, Debug)]
 pub(crate) struct Entry {
@@ -86,26 +90,23 @@ impl Entry {
         self.settled.as_ref().map(|settled| settled.through)
     }
 
+    pub fn last_change(&self) -> CommitNumber {
+        let last_delete = self.deletes.last().map(|(commit, _)| *commit);
+        [self.removed, last_delete, self.settled_through()].into_iter().flatten().fold(self.added, Ord::max)
+    }
+
     pub fn is_visible_at(&self, snapshot: CommitNumber) -> bool {
         self.added <= snapshot && self.removed.is_none_or(|removed| removed > snapshot)
     }
 }
 
-/// A table's files as one statement sees them, oldest first.
-#[derive(Clone, Default)]
-pub(crate) struct Listing {
-    pub ids: Arc<[FileId]>,
-    pub files: Arc<[VisibleFile]>,
-}
-
 #[derive(Default)]
 struct Table {
     entries: Vec<Entry>,
-    /// The index of each file in `entries`, so that the cost of a small commit does not grow with the table.
+    /// The index of each file in `entries` from [`UNINDEXED`] on, so that the cost of a small commit does not grow with the table.
     positions: HashMap<FileId, u32>,
     last_change: CommitNumber,
-    /// What every snapshot since `last_change` sees.
-    latest: Option<Listing>,
+    listings: Listings,
 }
 
 #[derive(Default)]
@@ -145,26 +146,14 @@ impl Manifest {
     }
 
     pub fn listing(&mut self, storage: StorageId, snapshot: CommitNumber, files: &Arc<Files>) -> Listing {
-        let Some(Table { entries, last_change, latest, .. }) = self.tables.get_mut(&storage) else {
-            return Listing::default();
-        };
-        let list = || {
-            let visible = || entries.iter().filter(|entry| entry.is_visible_at(snapshot));
-            let view = |entry: &Entry| VisibleFile {
-                summary: entry.file.summary.clone(),
-                bytes: files.reader(&entry.file),
-                deleted: entry.deleted_at(snapshot),
-            };
-            Listing { ids: visible().map(|entry| entry.file.id).collect(), files: visible().map(view).collect() }
-        };
-        if snapshot >= *last_change { latest.get_or_insert_with(list).clone() } else { list() }
+        let Some(table) = self.tables.get_mut(&storage) else { return Listing::default() };
+        table.listings.at(&table.entries, snapshot, snapshot >= table.last_change, files)
     }
 
     /// Adds an entry of a checkpoint.
     pub fn restore(&mut self, storage: StorageId, entry: Entry) {
         let table = self.tables.entry(storage).or_default();
-        let last_delete = entry.deletes.last().map(|(commit, _)| *commit).or(entry.settled_through());
-        table.last_change = table.last_change.max(entry.removed.or(last_delete).unwrap_or(entry.added));
+        table.last_change = table.last_change.max(entry.last_change());
         table.push(entry);
     }
 
@@ -180,11 +169,13 @@ impl Manifest {
     /// Puts merged deletes in place of their parts, unless the file has gone or has been settled further meanwhile.
     pub fn settle(&mut self, storage: StorageId, file: FileId, settled: Settled) {
         let Some(table) = self.tables.get_mut(&storage) else { return };
-        let Some(entry) = table.position(file).map(|position| &mut table.entries[position]) else { return };
+        let Some(position) = table.position(file) else { return };
+        let entry = &mut table.entries[position];
         if entry.settled_through() < Some(settled.through) {
             entry.deletes.retain(|(commit, _)| *commit > settled.through);
             entry.deletes.shrink_to_fit();
-            (entry.settled, table.latest) = (Some(Box::new(settled)), None);
+            entry.settled = Some(Box::new(settled));
+            table.listings.note_change_at(position);
         }
     }
 
@@ -213,22 +204,35 @@ impl Manifest {
 
 impl Table {
     fn position(&self, file: FileId) -> Option<usize> {
-        let position = *self.positions.get(&file)? as usize;
+        let among_first = self.entries.iter().take(UNINDEXED).position(|entry| entry.file.id == file);
+        let position = among_first.or_else(|| self.positions.get(&file).map(|position| *position as usize))?;
         assert_eq!(self.entries[position].file.id, file, "the index of a table's files is out of date");
         Some(position)
     }
 
     fn push(&mut self, entry: Entry) {
-        self.positions.insert(entry.file.id, self.entries.len() as u32);
+        if self.entries.len() < UNINDEXED {
+            self.entries.reserve_exact(1);
+        } else {
+            self.positions.insert(entry.file.id, self.entries.len() as u32);
+        }
         self.entries.push(entry);
+        self.listings.note_new_entries();
     }
 
     fn renumber_from(&mut self, first: usize) {
-        self.positions.extend(self.entries[first..].iter().map(|entry| entry.file.id).zip(first as u32..));
+        for (position, entry) in self.entries.iter().enumerate().skip(first) {
+            if position < UNINDEXED {
+                self.positions.remove(&entry.file.id);
+            } else {
+                self.positions.insert(entry.file.id, position as u32);
+            }
+        }
+        self.listings.note_moves_from(first);
     }
 
     fn apply(&mut self, commit: CommitNumber, writes: &TableWrites) {
-        (self.last_change, self.latest) = (commit, None);
+        self.last_change = commit;
         let end = self.entries.len();
         for file in writes.added.iter().cloned() {
             let (removed, moved, successor, settled, deletes) = Default::default();
@@ -245,10 +249,13 @@ impl Table {
                 let entry = &mut self.entries[position];
                 (entry.removed, entry.moved) = (Some(commit), Some(Box::new(moved.clone())));
                 first_replaced = first_replaced.min(position);
+                self.listings.note_change_at(position);
             }
         }
         for (file, rows) in &writes.deleted {
-            let Some(entry) = self.position(*file).map(|position| &mut self.entries[position]) else { continue };
+            let Some(position) = self.position(*file) else { continue };
+            self.listings.note_change_at(position);
+            let entry = &mut self.entries[position];
             entry.deletes.push((commit, rows.clone()));
             if entry.live_rows() == 0 {
                 entry.removed = Some(commit);

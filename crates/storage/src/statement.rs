@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use columnar::{Deleted, FileSummary, RowSet, VisibleFile};
+use columnar::{Deleted, FileGroup, FileList, FileSummary, Group, GroupedList, RowSet, VisibleFile};
 use model::{Claim, OwnWrites, Result, RoleId, SegmentStamp, Since, SqlError, StatementNumber, StorageId};
 use parking_lot::Mutex;
 use roaring::RoaringBitmap;
@@ -21,7 +21,8 @@ use crate::contested::add_changed_rows;
 use crate::fate::{self, LATEST, all_rows};
 use crate::footprint::Footprint;
 use crate::footprint_shares::{Admitted, Writer};
-use crate::manifest::{Listing, Manifest};
+use crate::listing::Listing;
+use crate::manifest::Manifest;
 use crate::moves::{Move, concurrent_update};
 use crate::past::PastFile;
 use crate::permutation::PermutationBuilder;
@@ -100,7 +101,7 @@ impl Statement {
     }
 
     /// Returns the files of `storage` that this statement sees, oldest first. Every call returns the same list.
-    pub fn files(&self, storage: StorageId) -> Result<Arc<[VisibleFile]>> {
+    pub fn files(&self, storage: StorageId) -> Result<FileList> {
         Ok(self.listing(storage)?.files)
     }
 
@@ -111,7 +112,7 @@ impl Statement {
 
     /// Returns those of [`Statement::files`] that are new since some point. Their other rows show as deleted, where
     /// those are known.
-    pub fn files_since(&self, storage: StorageId, since: Since) -> Result<Arc<[VisibleFile]>> {
+    pub fn files_since(&self, storage: StorageId, since: Since) -> Result<FileList> {
         let Listing { ids, files } = self.listing(storage)?;
         let listed = ids.iter().zip(files.iter());
         let first = match since {
@@ -147,12 +148,12 @@ impl Statement {
     }
 
     /// The same files, in which all rows show as deleted but those at some positions among the live ones.
-    fn files_at(&self, files: &[VisibleFile], positions: Range<u64>) -> Result<Arc<[VisibleFile]>> {
+    fn files_at(&self, files: &FileList, positions: Range<u64>) -> Result<FileList> {
         let mut narrowed = Vec::with_capacity(files.len());
         let mut rows_before = 0;
         // Most files are hidden whole, and those of one size can share a bitmap.
         let mut whole_files = HashMap::new();
-        for file in files {
+        for file in files.iter() {
             let rows = file.summary.rows;
             let rank_of = |position: u64| position.saturating_sub(rows_before).min(file.live_rows());
             let ranks = rank_of(positions.start)..rank_of(positions.end);
@@ -171,7 +172,7 @@ impl Statement {
     }
 
     /// The files that hold rows which others have deleted or updated since the snapshot. Their other rows show as deleted.
-    fn superseded_files(&self, storage: StorageId) -> Result<Arc<[VisibleFile]>> {
+    fn superseded_files(&self, storage: StorageId) -> Result<FileList> {
         let Listing { ids, files } = self.listing(storage)?;
         let txn = self.own()?.txn;
         let lookup = |file| self.store.entry(storage, file);
@@ -189,7 +190,7 @@ impl Statement {
     }
 
     /// The same for the rows that other open transactions have deleted or updated.
-    fn contested_files(&self, storage: StorageId) -> Result<Arc<[VisibleFile]>> {
+    fn contested_files(&self, storage: StorageId) -> Result<FileList> {
         let Listing { ids, files } = self.listing(storage)?;
         let lookup = |file| self.store.entry(storage, file);
         let own = self.stamp.own.as_ref().map(|own| own.txn);
@@ -203,7 +204,7 @@ impl Statement {
     }
 
     /// All the files, in which only the rows that were stored by the statements from `first` on show.
-    fn written_files(&self, storage: StorageId, first: StatementNumber) -> Result<Arc<[VisibleFile]>> {
+    fn written_files(&self, storage: StorageId, first: StatementNumber) -> Result<FileList> {
         let Listing { ids, files } = self.listing(storage)?;
         let own = self.own()?;
         let mut later = own.earlier.clone();
@@ -334,7 +335,7 @@ impl Statement {
 
     /// Makes this statement a compaction, if the table needs one. The caller must then write the live rows of the files
     /// returned as the statement's only writes: in the order of the goal's key if there is one, and otherwise as they are.
-    pub fn begin_compaction(&self, storage: StorageId, goal: &Goal) -> Result<Option<Arc<[VisibleFile]>>> {
+    pub fn begin_compaction(&self, storage: StorageId, goal: &Goal) -> Result<Option<FileList>> {
         let listing = self.listing(storage)?;
         let first_writer = |id| self.record(storage, id).map(|file| file.base.as_ref().map_or(id, |base| base.id).txn);
         let Some(chosen) = goal.choose(&listing, first_writer)? else { return Ok(None) };
@@ -355,7 +356,7 @@ impl Statement {
 
     /// Has this statement bundle the tiny files of earlier ones, if they have piled up. The caller must then write the
     /// rows of the files returned, in order, as the statement's only writes. The files all have the same columns.
-    pub fn begin_bundling(&self) -> Result<Option<(StorageId, Arc<[VisibleFile]>)>> {
+    pub fn begin_bundling(&self) -> Result<Option<(StorageId, FileList)>> {
         let Some(crowd) = self.with_transaction(|transaction, _| Ok(transaction.crowd()))? else { return Ok(None) };
         let files = (crowd.storage, crowd.files.iter().map(|(_, file)| self.view(file)).collect());
         *self.purpose.lock() = Purpose::Bundling(crowd);
@@ -512,19 +513,24 @@ impl Statement {
     }
 
     fn overlay(&self, committed: &Listing, mut own: TableWrites) -> Result<Listing> {
-        let ids: Arc<[_]> = committed.ids.iter().copied().chain(own.added.iter().map(|file| file.id)).collect();
-        let mut files: Vec<_> =
-            committed.files.iter().cloned().chain(own.added.iter().map(|file| self.view(file))).collect();
-        for (file, id) in files.iter_mut().zip(ids.iter()) {
-            let Some(rows) = own.deleted.remove(id) else { continue };
-            file.deleted.recent.push(rows);
-        }
+        let ids = GroupedList::concat(&[committed.ids.clone(), own.added.iter().map(|file| file.id).collect()]);
+        let files =
+            FileList::concat(&[committed.files.clone(), own.added.iter().map(|file| self.view(file)).collect()]);
+        let with_own_deletes = |((_, ids), (_, files)): ((_, &Arc<Group<FileId>>), (_, &Arc<FileGroup>))| {
+            if own.deleted.is_empty() || !ids.items.iter().any(|id| own.deleted.contains_key(id)) {
+                return files.clone();
+            }
+            let mut files = files.items.to_vec();
+            files.iter_mut().zip(&ids.items).for_each(|(file, id)| file.deleted.recent.extend(own.deleted.remove(id)));
+            Group::new(files)
+        };
+        let files = FileList::of_groups(ids.groups().zip(files.groups()).map(with_own_deletes));
         // The transaction deleted rows from a file that this snapshot no longer lists. If the file was compacted, those
         // rows would reappear in its replacement.
         if !own.deleted.is_empty() {
             return Err(concurrent_update());
         }
-        Ok(Listing { ids, files: files.into() })
+        Ok(Listing { ids, files })
     }
 }
 

@@ -6,7 +6,7 @@ mod folder;
 
 use std::sync::Arc;
 
-use columnar::{FileWriter, VisibleFile};
+use columnar::{FileList, FileWriter};
 use folder::{Folder, TABLE};
 use ledgerline_storage::{Condition, Goal, Statement};
 use memory::Account;
@@ -22,7 +22,7 @@ fn insert(statement: &Arc<Statement>, columns: &[ColumnNumber], rows: &[Vec<Valu
     file.finish(summary).unwrap();
 }
 
-fn rows_of(files: Arc<[VisibleFile]>) -> Vec<Vec<Value>> {
+fn rows_of(files: FileList) -> Vec<Vec<Value>> {
     let mut cursor = columnar::live_rows_as_written(files, &Account::standalone(64 << 20)).unwrap();
     let mut rows = Vec::new();
     while let Some(batch) = cursor.next().unwrap() {

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use expr::{Column, ColumnId, CompareOp, Context, Expr};
-use ledgerline_columnar::{FileBytes, FileWriter, Scan, ScanRequest, VisibleFile};
+use ledgerline_columnar::{FileBytes, FileList, FileWriter, Scan, ScanRequest, VisibleFile};
 use memory::Account;
 use model::catalog::TableColumn;
 use model::{Batch, ColumnNumber, Result, SegmentId, SqlError, StorageId, Value};
@@ -21,7 +21,7 @@ static NEXT_KEY: AtomicU64 = AtomicU64::new(0);
 
 #[derive(Default)]
 pub struct ColumnFiles {
-    files: Arc<[VisibleFile]>,
+    files: FileList,
 }
 
 struct OnDisk {

@@ -14,6 +14,7 @@ use super::Scan;
 use super::requests::{Parts, is_dense};
 use super::stripe::{stripe_around, stripe_length};
 use crate::footer_cache::PartialFooter;
+use crate::summaries::Summaries;
 
 const MAX_FILES_AHEAD: usize = 32;
 /// Requests count by their cost. In a longer batch, the first pages could be evicted before the last had come.
@@ -149,7 +150,7 @@ fn by_file<'a>(scan: &'a Scan, mut ids: &'a [i64]) -> impl Iterator<Item = &'a [
 /// What must be read next for the first of these ids.
 fn first_block<'a>(scan: &'a Scan, ids: &[i64]) -> Result<Parts<'a>> {
     let file = &scan.files[file_of(ids[0])];
-    let summaries = file.summary.columns.get()?;
+    let summaries = Summaries::all(file)?;
     let stored = scan.positions_among(&summaries)?;
     let mut parts = Parts::of(scan, file);
     match PartialFooter::cached(file, &stored) {

@@ -1,6 +1,6 @@
 //! Reads the rows of a table's files that pass a plan's filters, touching as little as it can.
 //!
-//! Zones rule out whole files and then blocks ([`prune`]), and key indexes rule out more ([`lookup`]) as each file is
+//! Zones rule out whole files ([`skipping`]) and then blocks ([`prune`]), and key indexes rule out more ([`lookup`]) as each file is
 //! opened ([`opening`]). The blocks that are left are handed to the workers' cursors a few at a time.
 //! For each, a [`cursor`] decodes the columns that its [`filter`]s need, and the other columns only at the rows that pass.
 //! Or else each cursor reads one of the [`ranges`] of a column.
@@ -28,6 +28,7 @@ mod round;
 mod sample;
 mod selection;
 mod sharing;
+mod skipping;
 mod stripe;
 mod tids;
 mod top_n;
@@ -61,17 +62,17 @@ use sharing::{Membership, Visit, Visits, visit_around};
 pub use top_n::TopN;
 pub use totals::Total;
 
-use crate::file::ColumnSummary;
 use crate::footer_cache::PartialFooter;
+use crate::summaries::Summaries;
 use crate::zone::{Verdict, Zone};
-use crate::{KeyFilter, VisibleFile, deleted};
+use crate::{FileList, KeyFilter, VisibleFile, deleted};
 
 const MORSEL_BLOCKS: usize = 8;
 const MORSEL_ROWS: u64 = (MORSEL_BLOCKS * model::batch::BATCH_ROWS) as u64;
 
 /// What a scan reads, and what it outputs.
 pub struct ScanRequest<'a> {
-    pub files: Arc<[VisibleFile]>,
+    pub files: FileList,
     /// Each partition's id, with the position in `files` at which its own end. Only a scan of `tableoid` needs them.
     pub partitions: Vec<(usize, ObjectId)>,
     pub plan: &'a plan::physical::Scan,
@@ -86,11 +87,13 @@ pub struct ScanRequest<'a> {
 
 /// Shared by the workers of a pipeline.
 pub struct Scan {
-    files: Arc<[VisibleFile]>,
+    files: FileList,
     columns: Vec<(Type, ColumnOrigin)>,
     /// Positions in `columns`.
     output: Vec<usize>,
     filters: Vec<Filter>,
+    /// The stored columns that the filters read, ascending.
+    filtered: Vec<ColumnNumber>,
     lookup: Option<Lookup>,
     dictionaries: Dictionaries,
     read_ahead: ReadAhead,
@@ -119,6 +122,12 @@ enum ColumnOrigin {
     RowId,
     Tid(SegmentId),
     PartitionId(Vec<(usize, ObjectId)>),
+}
+
+impl ColumnOrigin {
+    fn number(&self) -> Option<ColumnNumber> {
+        if let ColumnOrigin::Stored(number, _) = self { Some(*number) } else { None }
+    }
 }
 
 /// Where one of the scan's columns comes from, in one file.
@@ -197,6 +206,7 @@ impl Scan {
             columns: request.plan.columns.iter().map(source).collect(),
             output: request.output.iter().map(|id| filter::position(&columns, *id)).collect::<Result<_>>()?,
             filters,
+            filtered: Vec::new(),
             lookup: lookup.filter(|_| request.context.rules.is_enabled(Rule::BloomFilterPruning)),
             dictionaries: Dictionaries::new(columns.len()),
             read_ahead: ReadAhead::new(columns.len()),
@@ -213,7 +223,7 @@ impl Scan {
     }
 
     fn unfiltered(
-        files: Arc<[VisibleFile]>,
+        files: FileList,
         columns: Vec<(Type, ColumnOrigin)>,
         rules: Rules,
         memory: &Account,
@@ -228,6 +238,7 @@ impl Scan {
             columns,
             output,
             filters,
+            filtered: Vec::new(),
             lookup,
             dictionaries,
             read_ahead,
@@ -244,41 +255,11 @@ impl Scan {
     }
 
     fn start(mut self) -> Result<Arc<Scan>> {
-        let mut queue = Queue::default();
-        for (position, file) in self.files.iter().enumerate().filter(|(_, file)| file.live_rows() > 0) {
-            if let Some(queued) = self.prune(position, file)?.filter(|queued| queued.rows > 0) {
-                queue.rows += queued.rows;
-                queue.files.push_back(queued);
-            }
-        }
+        self.filtered = self.numbers_of(self.filters.iter().flat_map(|filter| &filter.columns).copied());
+        self.lookup = self.lookup.take().map(|lookup| lookup.for_files(&self)).transpose()?.flatten();
+        let queue = self.first_queue()?;
         (self.rows_unread, self.queue) = (queue.rows.into(), Mutex::new(queue));
         Ok(Arc::new(self))
-    }
-
-    fn prune(&self, position: usize, file: &VisibleFile) -> Result<Option<QueuedFile>> {
-        let mut queued = QueuedFile {
-            position,
-            blocks: None,
-            is_probed: false,
-            rows: file.summary.rows.into(),
-            best_rank: i64::MIN,
-        };
-        if self.filters.is_empty() {
-            return Ok(Some(queued));
-        }
-        if self.has_no_wanted_tid(file) {
-            return Ok(None);
-        }
-        let columns = file.summary.columns.get()?;
-        let stored = self.positions_among(&columns)?;
-        let verdict = self.judge(&stored, file.summary.rows, |column| columns[column].zone);
-        // Knowing early that a look-up needs one block saves starting workers for it.
-        if verdict == Verdict::Unknown
-            && let Some(footer) = PartialFooter::cached(file, &self.first_columns(file, &stored))
-        {
-            self.choose_blocks(&mut queued, &footer, &stored);
-        }
-        Ok((verdict != Verdict::NoRow).then_some(queued))
     }
 
     /// About how many rows, before filters, no cursor has taken yet.
@@ -399,35 +380,15 @@ impl Scan {
         (0..footer.blocks()).filter(possible).map(|block| block as u32).collect()
     }
 
-    /// Keeps those of some blocks that Bloom filters do not rule out. It may read the disk.
-    fn probe(
-        &self,
-        file: &VisibleFile,
-        footer: &PartialFooter,
-        stored: &[Option<usize>],
-        mut blocks: Vec<u32>,
-    ) -> Result<Vec<u32>> {
-        let Some(lookup) = &self.lookup else { return Ok(blocks) };
-        let mut is_candidate = vec![false; footer.blocks()];
-        blocks.iter().for_each(|&block| is_candidate[block as usize] = true);
-        lookup.rule_out(file, footer, stored, &mut is_candidate)?;
-        let before = blocks.len();
-        blocks.retain(|&block| is_candidate[block as usize]);
-        if blocks.len() < before {
-            self.rules.record(Rule::BloomFilterPruning);
-        }
-        Ok(blocks)
-    }
-
     fn stored_positions(&self, file: &VisibleFile) -> Result<Vec<Option<usize>>> {
-        self.positions_among(&file.summary.columns.get()?)
+        self.positions_among(&Summaries::all(file)?)
     }
 
-    /// Where each of the scan's columns is among a file's, unless it was added to the table later.
-    fn positions_among(&self, stored: &[ColumnSummary]) -> Result<Vec<Option<usize>>> {
+    /// Where each of the scan's columns is among a file's, unless it was added to the table later or `stored` leaves it out.
+    fn positions_among(&self, stored: &Summaries) -> Result<Vec<Option<usize>>> {
         let position = |(ty, source): &(Type, ColumnOrigin)| {
             let ColumnOrigin::Stored(number, _) = source else { return Ok(None) };
-            let position = stored.iter().position(|column| column.number == *number);
+            let position = stored.find(*number).map(|(position, _)| position);
             if position.is_some_and(|position| stored[position].ty.layout() != ty.layout()) {
                 return Err(SqlError::internal(format!("a file does not hold column {number} as {ty}")));
             }
@@ -479,17 +440,12 @@ fn rows_of(footer: &PartialFooter, blocks: &[u32]) -> u64 {
 
 /// Reads the live rows of some files in order, as batches of `columns`, for a [`crate::FileWriter`] to write anew.
 /// The cursor can instead [fetch](ScanCursor::fetch) rows by their ids.
-pub fn live_rows(files: Arc<[VisibleFile]>, columns: &[TableColumn], memory: &Account) -> Result<ScanCursor> {
+pub fn live_rows(files: FileList, columns: &[TableColumn], memory: &Account) -> Result<ScanCursor> {
     Ok(whole_scan(files, columns, Rules::default(), memory)?.cursor())
 }
 
 /// The scan behind [`live_rows`], for a query that has rules of its own.
-pub fn whole_scan(
-    files: Arc<[VisibleFile]>,
-    columns: &[TableColumn],
-    rules: Rules,
-    memory: &Account,
-) -> Result<Arc<Scan>> {
+pub fn whole_scan(files: FileList, columns: &[TableColumn], rules: Rules, memory: &Account) -> Result<Arc<Scan>> {
     let columns = columns.iter().map(|column| (column.ty, ColumnOrigin::Stored(column.number, column.missing.clone())));
     Scan::unfiltered(files, columns.collect(), rules, memory)
 }
@@ -506,7 +462,7 @@ pub(crate) fn cursor_over(
 
 /// Like [`live_rows`], for a caller without the catalog: the batches have the [`crate::FileSummary::columns`] of the
 /// files, which must all have the same.
-pub fn live_rows_as_written(files: Arc<[VisibleFile]>, memory: &Account) -> Result<ScanCursor> {
+pub fn live_rows_as_written(files: FileList, memory: &Account) -> Result<ScanCursor> {
     let columns = files.first().map(|file| file.summary.columns()).transpose()?.unwrap_or_default();
     for file in files.iter() {
         if file.summary.columns()? != columns {

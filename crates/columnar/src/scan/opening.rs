@@ -2,6 +2,7 @@
 //!
 //! The zones in the file's summary have been asked already. A look-up then reads only the footer's parts for the
 //! filters' columns, and a page of the key index. The other columns' parts are read only if a block is left after that.
+//! If those are many, the key's own blocks come before them, since one file in sixteen passes its index by chance.
 //!
 //! Invariant: a file is opened under its own lock alone. Other cursors go on taking morsels, or open the next files.
 
@@ -11,18 +12,22 @@ use disk::PendingReads;
 use model::Result;
 
 use super::Scan;
+use super::lookup::Evidence;
 use super::requests::Parts;
 use crate::VisibleFile;
-use crate::file::ColumnSummary;
 use crate::footer_cache::PartialFooter;
+use crate::summaries::Summaries;
+
+/// A look-up that has so many columns for each candidate block reads the key's values before the others' parts.
+const COLUMNS_WORTH_A_BLOCK: usize = 16;
 
 /// How far a scan has come with opening one file.
 pub(super) struct Opening {
     pub position: usize,
     next: Step,
-    /// The columns of the file's summary, which are paged in once, by the first step.
-    summaries: Arc<Vec<ColumnSummary>>,
-    /// For each of the scan's columns, its position among the file's if it is there.
+    /// A look-up has only the filters' columns, until it knows that a block is left.
+    summaries: Summaries,
+    /// For each of the scan's columns, its position among the file's if it is in `summaries`.
     stored: Vec<Option<usize>>,
     asks_key_index: bool,
     /// The blocks that nothing has ruled out, in ascending order. It is `None` until anything has been asked.
@@ -36,6 +41,7 @@ enum Step {
     RequestFirstParts,
     RequestIndexPages,
     AskKeyIndex,
+    ReadKeys,
     Done,
 }
 
@@ -58,11 +64,12 @@ impl OpenFile {
 impl Opening {
     /// `possible` are all the file's blocks that zones did not rule out and no cursor has taken, if those are known.
     pub fn new(position: usize, asks_key_index: bool, possible: Option<Vec<u32>>) -> Opening {
-        let candidates = possible.filter(|_| asks_key_index);
+        let mut candidates = possible.filter(|_| asks_key_index);
+        candidates.iter_mut().for_each(|blocks| blocks.sort_unstable());
         Opening {
             position,
             next: Step::RequestFirstParts,
-            summaries: Arc::default(),
+            summaries: Summaries::Some(Vec::new()),
             stored: Vec::new(),
             asks_key_index,
             candidates,
@@ -111,33 +118,52 @@ impl Opening {
     /// Returns the step after this one, and adds what that will read to `parts`.
     fn take_step(&mut self, scan: &Scan, parts: &mut Parts<'_>) -> Result<Step> {
         let file = &scan.files[self.position];
-        if self.next == Step::RequestFirstParts {
-            self.summaries = file.summary.columns.get()?;
-            self.stored = scan.positions_among(&self.summaries)?;
-        }
-        let stored = &self.stored;
         if !self.asks_key_index {
-            parts.add_footer(&self.summaries, stored)?;
-            return Ok(Step::Done);
+            return self.request_all_parts(scan, parts);
         }
-        let first_columns = scan.first_columns(file, stored);
         if self.next == Step::RequestFirstParts {
-            parts.add_footer(&self.summaries, &first_columns)?;
+            self.summaries = Summaries::of_columns(file, &scan.filtered)?;
+            self.stored = scan.positions_among(&self.summaries)?;
+            // A whole footer needs the whole summary, and so does a file that has none of the filters' columns.
+            if !file.summary.is_by_column || self.stored.iter().all(Option::is_none) {
+                self.complete_summaries(scan)?;
+            }
+            parts.add_footer(&self.summaries, &scan.first_columns(file, &self.stored))?;
             return Ok(Step::RequestIndexPages);
         }
-        let footer = PartialFooter::load_with(file, &self.summaries, &first_columns)?;
+        let stored = &self.stored;
+        let footer = PartialFooter::load_with(file, &self.summaries, &scan.first_columns(file, stored))?;
         let candidates = self.candidates.get_or_insert_with(|| scan.possible_blocks(&footer, stored));
-        if self.next == Step::RequestIndexPages
-            && let Some(lookup) = scan.lookup.as_ref().filter(|_| scan.has_missed() || scan.evicts())
-        {
-            lookup.add_pages(&footer, stored, candidates, parts);
+        if self.next == Step::RequestIndexPages && (scan.has_missed() || scan.evicts()) {
+            scan.add_evidence(&footer, stored, candidates, Evidence::Index, parts);
             return Ok(Step::AskKeyIndex);
         }
-        *candidates = scan.probe(file, &footer, stored, candidates.clone())?;
-        if !candidates.is_empty() {
-            parts.add_footer(&self.summaries, stored)?;
+        let evidence = if self.next == Step::ReadKeys { Evidence::Values } else { Evidence::Index };
+        *candidates = scan.probe(file, &footer, stored, candidates.clone(), evidence)?;
+        if candidates.is_empty() {
+            return Ok(Step::Done);
         }
-        Ok(Step::Done)
+        let has_many_parts =
+            file.summary.is_by_column && scan.columns.len() >= COLUMNS_WORTH_A_BLOCK * candidates.len();
+        let are_parts_cached = || self.summaries.if_all().is_some() && PartialFooter::cached(file, stored).is_some();
+        if evidence == Evidence::Index && has_many_parts && !are_parts_cached() {
+            scan.add_evidence(&footer, stored, candidates, Evidence::Values, parts);
+            return Ok(Step::ReadKeys);
+        }
+        self.request_all_parts(scan, parts)
+    }
+
+    fn request_all_parts(&mut self, scan: &Scan, parts: &mut Parts<'_>) -> Result<Step> {
+        self.complete_summaries(scan)?;
+        parts.add_footer(&self.summaries, &self.stored).map(|()| Step::Done)
+    }
+
+    fn complete_summaries(&mut self, scan: &Scan) -> Result<()> {
+        if self.summaries.if_all().is_none() {
+            self.summaries = Summaries::all(&scan.files[self.position])?;
+            self.stored = scan.positions_among(&self.summaries)?;
+        }
+        Ok(())
     }
 
     /// Decodes whatever the cache lacks. The opening must [be ready](Self::is_ready).

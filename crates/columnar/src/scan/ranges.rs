@@ -19,6 +19,7 @@ use model::Result;
 use parking_lot::Mutex;
 use plan::BlockAddress;
 
+use super::lookup::Evidence;
 use super::sharing::visit_around;
 use super::{MORSEL_BLOCKS, Morsel, Scan, ScanCursor};
 use crate::footer_cache::PartialFooter;
@@ -97,7 +98,7 @@ fn blocks(scan: &Scan, column: usize) -> Result<Vec<Block>> {
         let file = &scan.files[position];
         let stored = scan.stored_positions(file)?;
         let footer = PartialFooter::load(file, &stored)?;
-        let possible = scan.probe(file, &footer, &stored, scan.possible_blocks(&footer, &stored))?;
+        let possible = scan.probe(file, &footer, &stored, scan.possible_blocks(&footer, &stored), Evidence::Index)?;
         blocks.extend(possible.into_iter().map(|block| {
             let rows = footer.block_rows(block as usize);
             let zone = |position: usize| footer.column(position).blocks[block as usize].zone;

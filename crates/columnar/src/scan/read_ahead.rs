@@ -24,6 +24,7 @@ use super::ranges::KeyRange;
 use super::requests::Parts;
 use super::stripe::{ColumnHistory, Stripe, stripe_around, stripe_length};
 use super::{MORSEL_BLOCKS, Morsel, Next, QueuedFile, Scan};
+use crate::summaries::Summaries;
 use crate::zone::Verdict;
 
 const MAX_FILES_AHEAD: usize = 16;
@@ -336,7 +337,7 @@ impl Scan {
         let mut requests = Vec::new();
         for file in positions.map(|position| &self.files[position]) {
             let mut parts = Parts::of(self, file);
-            let summaries = file.summary.columns.get()?;
+            let summaries = Summaries::all(file)?;
             parts.add_footer(&summaries, &self.positions_among(&summaries)?)?;
             requests.extend(parts.into_requests());
         }

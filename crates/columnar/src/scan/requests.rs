@@ -8,9 +8,10 @@ use model::{Result, Rule, Rules};
 use super::Scan;
 use crate::VisibleFile;
 use crate::encoding::PagedDictionary;
-use crate::file::{ColumnSummary, Extent};
+use crate::file::Extent;
 use crate::footer::ColumnIndex;
 use crate::footer_cache::PartialFooter;
+use crate::summaries::Summaries;
 
 /// The cache holds whole pages, so parts that are nearer than this are asked about together.
 const PAGE_BYTES: u32 = 4 << 10;
@@ -43,7 +44,7 @@ impl<'a> Parts<'a> {
     }
 
     /// Adds what is not cached of the footer, for some of the file's columns.
-    pub fn add_footer(&mut self, summaries: &[ColumnSummary], wanted: &[Option<usize>]) -> Result<()> {
+    pub fn add_footer(&mut self, summaries: &Summaries, wanted: &[Option<usize>]) -> Result<()> {
         PartialFooter::missing_extents(self.file, summaries, wanted)?.into_iter().for_each(|extent| self.add(extent));
         Ok(())
     }

@@ -23,7 +23,7 @@ use parking_lot::Mutex;
 use plan::BlockAddress;
 
 use super::keeping::{SMALL_BYTES, StoredColumn, is_sparse};
-use super::{ColumnOrigin, MORSEL_BLOCKS, Morsel, Queue, QueuedFile, Scan};
+use super::{MORSEL_BLOCKS, Morsel, Queue, QueuedFile, Scan};
 use crate::VisibleFile;
 use crate::footer_cache::PartialFooter;
 use crate::retention::RETENTION;
@@ -163,10 +163,7 @@ impl Scan {
     }
 
     fn stored_columns(&self) -> impl Iterator<Item = (usize, ColumnNumber)> {
-        self.columns.iter().enumerate().filter_map(|(column, (_, origin))| match origin {
-            ColumnOrigin::Stored(number, _) => Some((column, *number)),
-            _ => None,
-        })
+        self.columns.iter().enumerate().filter_map(|(column, (_, origin))| Some((column, origin.number()?)))
     }
 
     fn place_of(&self, address: BlockAddress) -> Blocks {
@@ -402,8 +399,8 @@ mod tests {
     use super::*;
     use crate::FileWriter;
     use crate::fuzzing::InMemory;
-    use crate::scan::Next;
     use crate::scan::opening::Opening;
+    use crate::scan::{ColumnOrigin, Next};
 
     const BUDGET: u64 = 1 << 20;
 

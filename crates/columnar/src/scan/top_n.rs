@@ -18,6 +18,7 @@ use parking_lot::Mutex;
 
 use super::{MORSEL_BLOCKS, QueuedFile, Scan};
 use crate::footer_cache::PartialFooter;
+use crate::summaries::Summaries;
 use crate::zone::{Zone, order_keys};
 
 /// The most rows for which keys are remembered.
@@ -67,10 +68,11 @@ impl Scan {
                 _held: held,
             })
         });
+        let numbers = self.numbers_of([top_n.column].into_iter());
         let files = &mut self.queue.lock().files;
         for queued in files.iter_mut() {
             let file = &self.files[queued.position];
-            let columns = file.summary.columns.get()?;
+            let columns = Summaries::of_columns(file, &numbers)?;
             let stored = self.positions_among(&columns)?;
             let zone = self.zone(&stored, top_n.column, file.summary.rows, |column| columns[column].zone);
             queued.best_rank = top_n.best_rank(zone);

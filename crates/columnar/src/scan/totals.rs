@@ -9,6 +9,7 @@ use model::{Layout, Result, Rule, Value};
 use parking_lot::Mutex;
 
 use super::Scan;
+use crate::summaries::Summaries;
 use crate::zone::{Verdict, Zone, value_of_key};
 
 /// An aggregate of a scan's output. Its argument is a position among the output columns.
@@ -35,9 +36,10 @@ impl Scan {
         if queue.round.is_some() {
             return Ok(());
         }
+        let numbers = self.numbers_of(0..self.columns.len());
         for queued in std::mem::take(&mut queue.files) {
             let file = &self.files[queued.position];
-            let columns = file.summary.columns.get()?;
+            let columns = Summaries::of_columns(file, &numbers)?;
             let stored = self.positions_among(&columns)?;
             if self.add_to_totals(&stored, file.summary.rows, file.live_rows(), |column| columns[column].zone) {
                 self.give_up(queue, queued.rows);

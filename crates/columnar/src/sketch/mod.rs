@@ -55,8 +55,8 @@ struct ColumnSketch {
 
 impl Sketch {
     /// Reads what each file stores about itself; of very many files, a sample.
-    pub fn of_files(files: &[VisibleFile]) -> Result<Sketch> {
-        let files: Vec<&VisibleFile> = files.iter().filter(|file| file.live_rows() > 0).collect();
+    pub fn of_files<'a>(files: impl IntoIterator<Item = &'a VisibleFile>) -> Result<Sketch> {
+        let files: Vec<&VisibleFile> = files.into_iter().filter(|file| file.live_rows() > 0).collect();
         let sample = sample_by_rows(&files);
         let mut halves = [Sketch::default(), Sketch::default()];
         for (place, &(file, weight)) in sample.iter().enumerate() {

@@ -7,12 +7,11 @@
 //! Invariant: each changed row is stored exactly once, by one way or the other.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use arrow::array::AsArray;
 use arrow::datatypes::Int64Type;
-use columnar::{Changes, PatchPlan, Patcher, ScanCursor, VisibleFile};
+use columnar::{Changes, FileList, PatchPlan, Patcher, ScanCursor};
 use memory::{Account, Reservation};
 use model::catalog::TableColumn;
 use model::{Batch, ColumnNumber, Result, Rule, Rules, SqlError, StorageId};
@@ -37,7 +36,7 @@ const RECORD_COLUMN_BYTES: usize = 96;
 pub(super) struct Update {
     target: Target,
     storages: Vec<StorageId>,
-    files: Arc<[VisibleFile]>,
+    files: FileList,
     changed: Vec<TableColumn>,
     kept: Vec<TableColumn>,
     memory: Account,

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use columnar::{FileBytes, FileSummary, VisibleFile};
+use columnar::{FileBytes, FileList, FileSummary, VisibleFile};
 use futures::future::try_join_all;
 use interconnect::{Credentials, Network};
 use ledgerline_executor::{Checkpoints, Executor, Job, JobReport, NewFile, Role, Tables, Tuning};
@@ -147,11 +147,11 @@ struct File {
 }
 
 impl Tables for MemoryTables {
-    fn files(&self, storage: StorageId) -> Result<Arc<[VisibleFile]>> {
+    fn files(&self, storage: StorageId) -> Result<FileList> {
         Ok(self.storage(storage).lock().as_slice().into())
     }
 
-    fn files_since(&self, _: StorageId, _: model::Since) -> Result<Arc<[VisibleFile]>> {
+    fn files_since(&self, _: StorageId, _: model::Since) -> Result<FileList> {
         unreachable!("recent rows are tested with a real store")
     }
 

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use columnar::{Changes, FileWriter, PatchPlan, Patcher, VisibleFile, WriteOptions};
+use columnar::{Changes, FileList, FileWriter, PatchPlan, Patcher, VisibleFile, WriteOptions};
 use ledgerline_storage::{Goal, Identity, OtherCopy, Statement, Store};
 use memory::Account;
 use model::catalog::TableColumn;
@@ -125,7 +125,7 @@ impl Folder {
         self.store.tidy().unwrap();
     }
 
-    pub fn files_at(&self, snapshot: CommitNumber) -> Result<Arc<[VisibleFile]>> {
+    pub fn files_at(&self, snapshot: CommitNumber) -> Result<FileList> {
         self.statement(snapshot, None)?.files(TABLE)
     }
 
@@ -142,7 +142,7 @@ impl Folder {
     }
 }
 
-pub fn rows_of(files: Arc<[VisibleFile]>) -> Result<Vec<i64>> {
+pub fn rows_of(files: FileList) -> Result<Vec<i64>> {
     let mut rows = Vec::new();
     if files.is_empty() {
         return Ok(rows);
