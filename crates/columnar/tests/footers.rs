@@ -166,6 +166,13 @@ fn a_look_up_reads_only_the_keys_part_and_a_page_of_a_file_that_lacks_its_key() 
 }
 
 #[test]
+fn a_key_that_passes_the_index_by_chance_costs_its_own_block_and_no_other_part() {
+    let reads = (1..100).map(|row| old_and_new()[1].reads_of(&look_up(&all_columns(), ROWS + row), &[]));
+    let counts: Vec<_> = reads.map(|(of_footer, others)| (of_footer.len(), others.len())).collect();
+    assert!(counts.contains(&(1, 2)) && counts.iter().all(|(parts, _)| *parts == 1), "{counts:?}");
+}
+
+#[test]
 fn a_look_up_that_finds_its_key_reads_each_of_its_parts_once() {
     let [old, new] = footer_bytes_read("key and one", &look_up(&[KEY, 9], 50_000), &rows(&[KEY, 9], [50_000]));
     assert!(new * 50 < old);

@@ -45,6 +45,8 @@ pub(super) struct Stripe {
 pub(super) struct ColumnHistory {
     /// Whether so many of its blocks were needed that it should be fetched whole, before any filter has run.
     is_dense: AtomicBool,
+    /// How many rows of a block were decoded, on average. Only many are worth a whole dictionary.
+    rows_per_block: AtomicUsize,
     /// The last paged dictionary that was requested: one more than its file's position, and its end block.
     dictionary: AtomicU64,
 }
@@ -209,8 +211,9 @@ impl Stripe {
     pub fn request_needed(&self, scan: &Scan, columns: &[usize], blocks: &[u32], rows: usize) -> Arc<PendingReads> {
         for &column in columns {
             self.history[column].is_dense.store(self.is_dense(column, blocks.len()), Relaxed);
+            self.history[column].rows_per_block.store(rows.div_ceil(blocks.len()), Relaxed);
         }
-        self.request(scan, columns, blocks, rows).0
+        self.request(scan, columns, blocks).0
     }
 
     /// Requests all the blocks of the columns that have been dense so far. Returns how many bytes those have.
@@ -221,10 +224,10 @@ impl Stripe {
             return 0;
         }
         columns.iter().for_each(|&column| self.chunks[column].is_speculative.store(true, Relaxed));
-        self.request(scan, &columns, &self.blocks, usize::MAX).1
+        self.request(scan, &columns, &self.blocks).1
     }
 
-    fn request(&self, scan: &Scan, columns: &[usize], blocks: &[u32], rows: usize) -> (Arc<PendingReads>, u64) {
+    fn request(&self, scan: &Scan, columns: &[usize], blocks: &[u32]) -> (Arc<PendingReads>, u64) {
         let mut parts = Parts::of(scan, &scan.files[self.file]);
         let length = stripe_length(&self.footer, &self.stored);
         let goes_on = self.stored.len() <= MAX_COLUMNS_WITH_SEQUELS
@@ -238,6 +241,7 @@ impl Stripe {
                 parts.add_sequel(index, blocks);
             }
             index.vocabulary.into_iter().for_each(|extent| parts.add(extent));
+            let rows = self.history[column].rows_per_block.load(Relaxed) * blocks.len();
             // A dictionary that has been loaded is not read again.
             let dictionaries = blocks.iter().filter_map(|&block| index.paged_dictionary(block));
             for dictionary in dictionaries.filter(|dictionary| scan.is_worth_requesting(dictionary, rows)) {

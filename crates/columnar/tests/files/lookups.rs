@@ -124,3 +124,22 @@ fn a_narrow_range_reads_little_of_an_unordered_key() {
     ));
     assert!(share_read(&query, &written, &keys(ty, [123_456])) < 0.3);
 }
+
+#[test]
+fn the_bytes_for_a_list_rise_smoothly_to_those_of_a_scan() {
+    let ty = Type::Text;
+    let files: Vec<_> = (0..8).map(|file| write(&[ty], &keys(ty, file * 50_000..(file + 1) * 50_000))).collect();
+    let listed: Vec<_> = files.iter().map(|(file, _)| file.clone()).collect();
+    let bytes_for = |count: i64| {
+        let rows: Vec<i64> = (0..count).map(|value| value * 7 + 100_000).collect();
+        let items = rows.iter().map(|&row| Expr::Literal(key(ty, row), ty)).collect();
+        let query = Query::of(&[ty]).filter(Expr::InList(Box::new(column(0, ty)), items));
+        assert!(query.rows(&listed).unwrap() == keys(ty, rows));
+        files.iter().map(|(_, copies)| copies.bytes_read.swap(0, Relaxed)).sum::<u64>()
+    };
+    let bytes = [1, 1, 30, 64, 65, 1000, 10_000].map(bytes_for);
+    println!("{bytes:?}");
+    let [_, _, _, at_64, at_65, .., scan] = bytes;
+    assert!(at_65 < at_64 * 11 / 10 && at_65 < scan * 3 / 4, "{bytes:?}");
+    assert!(bytes.iter().all(|read| *read <= scan * 11 / 10), "{bytes:?}");
+}

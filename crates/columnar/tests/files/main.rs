@@ -7,6 +7,7 @@ mod jumps;
 mod key_filters;
 mod layout;
 mod lookups;
+mod many_files;
 mod scans;
 mod statistics;
 mod table;

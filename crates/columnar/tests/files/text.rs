@@ -126,7 +126,7 @@ fn a_few_columns_of_many_wide_files_are_scanned_again_without_reading_their_foot
     assert!(footers > 16 << 20, "whole footers would fit in the cache: {footers}");
     assert!(first < footers / 100);
     narrow.rows(&files).unwrap();
-    assert!(bytes_read() - first < first);
+    assert!(bytes_read() - first < first / 4);
     assert!(Query::of(&types).rows(&files[..1]).unwrap() == rows);
 }
 

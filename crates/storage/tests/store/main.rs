@@ -2,6 +2,7 @@
 
 mod damage;
 mod folder;
+mod listings;
 mod measurements;
 mod paging;
 mod parts;

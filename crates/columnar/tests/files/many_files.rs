@@ -1,0 +1,53 @@
+//! Scans of tables whose files are judged in groups, and whose summaries are paged out.
+
+use disk::PageFile;
+use expr::{CompareOp, Expr};
+use ledgerline_columnar::{Encodings, VisibleFile};
+use model::{Type, Value};
+
+use crate::table::*;
+
+const TYPES: [Type; 3] = [Type::Int8; 3];
+const FILES: i64 = 200;
+const DEFAULT: i128 = -5;
+
+/// The first column ascends, and the second is NULL in one row. One file is from before the third column was added.
+fn table() -> (Vec<VisibleFile>, Vec<Row>) {
+    let pages = PageFile::new(std::env::temp_dir(), 0);
+    let mut all = Vec::new();
+    let file = |number: i64| {
+        let row =
+            |id: i128| vec![Value::Int(id), if id == 777 { Value::Null } else { Value::Int(id % 7) }, Value::Int(id)];
+        let width = if number == 150 { 2 } else { 3 };
+        let ids = i128::from(number) * 10..i128::from(number + 1) * 10;
+        let rows: Vec<Row> = ids.map(|id| row(id)[..width].to_vec()).collect();
+        all.extend(rows.iter().map(|row| row.iter().cloned().chain([Value::Int(DEFAULT)]).take(3).collect()));
+        let encodings = Encodings { is_forced: number % 2 == 0, ..Encodings::default() };
+        let (file, _) = write_with(&TYPES[..width], &rows, encodings);
+        file.summary.place(&pages);
+        file
+    };
+    ((0..FILES).map(file).collect(), all)
+}
+
+#[test]
+fn groups_and_cached_columns_skip_only_files_without_a_wanted_row() {
+    let (files, rows) = table();
+    let equals = |position, value| compare(column(position, Type::Int8), CompareOp::Eq, Value::Int(value));
+    let is_null = Expr::IsNull(Box::new(column(1, Type::Int8)));
+    let cases = [
+        (equals(0, 1234), 0, Value::Int(1234)),
+        (equals(0, 5000), 0, Value::Int(5000)),
+        (equals(1, 3), 1, Value::Int(3)),
+        (is_null, 1, Value::Null),
+        (equals(2, DEFAULT), 2, Value::Int(DEFAULT)),
+        (equals(2, 1999), 2, Value::Int(1999)),
+    ];
+    // The second time, the summaries' columns are cached.
+    for (condition, position, value) in cases.iter().chain(&cases) {
+        let mut query = Query::of(&TYPES).filter(condition.clone());
+        query.columns[2] = stored(2, Type::Int8, Value::Int(DEFAULT));
+        let expected: Vec<Row> = rows.iter().filter(|row| row[*position] == *value).cloned().collect();
+        assert_eq!(query.rows(&files).unwrap(), expected, "{condition:?}");
+    }
+}
