@@ -440,12 +440,8 @@ impl<T> Queue<T> {
         }
         let best_rank = due.iter().map(|(_, demand)| self.rank(demand, tally)).min()?;
         due.retain(|(_, demand)| self.rank(demand, tally) == best_rank);
-        let &(oldest, _) = due.first()?;
+        let &(oldest, oldest_demand) = due.first()?;
         let due = due.iter().copied();
-        // The memory that is being freed for it would otherwise go to each cheaper one that came.
-        if let Some((place, _)) = due.clone().find(|(place, _)| Some(*place) == self.next_long) {
-            return Some(place);
-        }
         if lane == Lane::Short && self.is_rarests_turn == Some(true) {
             return recall::rarest(due);
         }
@@ -459,7 +455,15 @@ impl<T> Queue<T> {
         let urgency = |&(place, demand): &(u64, &Demand)| {
             (self.arrivals + 1 - place) as f64 / demand.work.clamp(min_work, max_work).as_secs_f64()
         };
-        due.min_by(|a, b| urgency(b).total_cmp(&urgency(a))).map(|(place, _)| place)
+        // Memory is being freed for the one whose turn has come. The oldest takes long to get its own if that is most of the pool.
+        let mostly_alone = (oldest_demand.memory.minimum > self.main_pool() / 2).then_some((oldest, oldest_demand));
+        let protected = mostly_alone.or_else(|| due.clone().find(|(place, _)| Some(*place) == self.next_long));
+        let may_start = |&(place, demand): &(u64, &Demand)| {
+            protected.filter(|_| lane == Lane::Long).is_none_or(|(other, its)| {
+                place <= other || self.has_memory(lane, its.memory.minimum + demand.memory.minimum, tally)
+            })
+        };
+        due.filter(may_start).min_by(|a, b| urgency(b).total_cmp(&urgency(a))).map(|(place, _)| place)
     }
 
     /// The oldest load or long query that may start while `first` waits for far longer ones to end.

@@ -73,16 +73,25 @@ fn a_large_query_starts_within_two_rounds_of_the_places_however_many_cheaper_one
 }
 
 #[test]
-fn a_cheap_query_passes_the_oldest_until_that_ones_turn_has_come() {
-    let mut queue = queue_of(&[(demand(50, 1000), "oldest"), (demand(26, 30), "cheap")]);
+fn a_cheap_query_passes_an_oldest_that_needs_most_of_the_pool_only_if_both_then_fit() {
+    for (minimum, expected) in [(25, &["cheap", "oldest"][..]), (26, &["oldest"])] {
+        let mut queue = queue_of(&[(demand(50, 1000), "oldest"), (demand(minimum, 30), "cheap")]);
+        queue.arrivals += 10;
+        assert_eq!(started(&mut queue, Instant::now()), expected);
+    }
+}
+
+#[test]
+fn a_cheap_query_passes_a_smaller_oldest_until_that_ones_turn_has_come() {
+    let mut queue = queue_of(&[(demand(30, 1000), "oldest"), (demand(50, 30), "cheap")]);
     queue.arrivals += 10;
     let now = Instant::now();
     assert_eq!(started(&mut queue, now), ["cheap"]);
-    queue.join(demand(26, 30), "later");
+    queue.join(demand(20, 30), "later");
     queue.arrivals += 10;
     assert!(started(&mut queue, now).is_empty());
     queue.leave(2);
-    assert_eq!(started(&mut queue, now), ["oldest"]);
+    assert_eq!(started(&mut queue, now), ["later", "oldest"]);
 }
 
 /// Forty clients send queries of 7, 15 and 33 seconds, of which the memory holds three.
@@ -108,6 +117,7 @@ fn long_queries_wait_in_proportion_to_their_work_though_memory_is_short() {
         }
     }
     let [cheap, medium, dear] = NAMES.map(|name| waits[name].iter().sum::<usize>() / waits[name].len());
+    println!("{cheap} {medium} {dear}");
     assert!(3 * cheap < dear && cheap < medium && medium < dear, "{cheap} {medium} {dear}");
     assert!(waits["33"].len() > 290);
 }
