@@ -37,6 +37,7 @@ mod format;
 pub mod fuzzing;
 mod generations;
 mod grouped_list;
+mod key_directory;
 mod key_filter;
 mod key_index;
 mod mask;

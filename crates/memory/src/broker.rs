@@ -453,7 +453,7 @@ impl Account {
         if reservation.resize(bytes, Purpose::Keep) { Ok(reservation) } else { Err(reservation.refusal(bytes)) }
     }
 
-    pub fn broker(&self) -> &Broker {
+    pub fn broker(&self) -> &Arc<Broker> {
         &self.holder.broker
     }
 

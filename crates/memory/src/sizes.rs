@@ -6,6 +6,8 @@ use std::sync::OnceLock;
 
 /// Nothing is smaller than it is at this cap.
 const DEFAULT_CAP_BYTES: usize = 256 << 20;
+/// What a segment remembers of a file that a key directory covers.
+const COVERED_FILE_BYTES: usize = 64;
 
 static OF_PROCESS: OnceLock<Sizes> = OnceLock::new();
 
@@ -17,6 +19,8 @@ pub struct Sizes {
     pub summary_cache_bytes: usize,
     /// The summaries and deletes that are not paged out.
     pub unpaged_bytes: usize,
+    /// How many files key directories may cover, counted once for each column.
+    pub files_in_key_directories: usize,
     /// The rows that a load sorts in memory, if it can borrow so much.
     pub load_window_bytes: usize,
     /// The rows that a load sorts through temporary files.
@@ -27,9 +31,10 @@ impl Sizes {
     pub fn for_cap(cap_bytes: usize) -> Sizes {
         let cap_bytes = cap_bytes.max(DEFAULT_CAP_BYTES);
         Sizes {
-            footer_cache_bytes: cap_bytes / 256 * 14,
+            footer_cache_bytes: cap_bytes / 256 * 13,
             summary_cache_bytes: cap_bytes / 256 * 2,
             unpaged_bytes: cap_bytes / 256 * 2,
+            files_in_key_directories: cap_bytes / 256 / COVERED_FILE_BYTES,
             load_window_bytes: cap_bytes / 8,
             load_sort_bytes: cap_bytes as u64 * 8,
         }
@@ -46,6 +51,9 @@ impl Sizes {
 
     /// What the process holds for good, and so cannot lend.
     pub(crate) fn cache_bytes(self) -> usize {
-        self.footer_cache_bytes + self.summary_cache_bytes + self.unpaged_bytes
+        self.footer_cache_bytes
+            + self.summary_cache_bytes
+            + self.unpaged_bytes
+            + self.files_in_key_directories * COVERED_FILE_BYTES
     }
 }

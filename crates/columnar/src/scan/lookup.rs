@@ -5,13 +5,13 @@ use model::{Result, Rule, Value};
 
 use super::prune::{KeyRanges, bare_column};
 use super::requests::Parts;
-use super::{BlockReader, Scan};
-use crate::VisibleFile;
+use super::{BlockReader, Queue, Scan};
 use crate::bloom::member;
 use crate::fingerprints::VALUES_PER_CHANCE_MATCH;
 use crate::footer::ColumnIndex;
 use crate::footer_cache::PartialFooter;
 use crate::summaries::Summaries;
+use crate::{VisibleFile, key_directory};
 
 /// An index is always asked for so few values. For more, that depends on [what it would save](is_worth_asking).
 const FEW_VALUES: usize = 64;
@@ -139,6 +139,46 @@ fn is_worth_asking(index: &ColumnIndex, values: usize, blocks: usize, files: usi
 }
 
 impl Scan {
+    /// Keeps those of the files at some positions that no key directory rules out. It may read the disk.
+    pub(super) fn ask_directories(&self, files: &mut Vec<(usize, &VisibleFile)>) -> Result<()> {
+        let Some(lookup) = self.lookup.as_ref().filter(|_| files.len() >= key_directory::MIN_FILES) else {
+            return Ok(());
+        };
+        let ask = |column: usize, members: &[i64], is_candidate: &mut [bool]| {
+            if let Some(number) = self.columns[column].1.number() {
+                key_directory::rule_out(files.iter().map(|(_, file)| *file), number, members, is_candidate);
+            }
+            Ok(())
+        };
+        let mut is_candidate = vec![true; files.len()];
+        lookup.rule_out(&mut is_candidate, &ask)?;
+        if is_candidate.contains(&false) {
+            self.rules.record(Rule::BloomFilterPruning);
+            let mut flags = is_candidate.into_iter();
+            files.retain(|_| flags.next() == Some(true));
+        }
+        Ok(())
+    }
+
+    /// Tells the key directories if many files are left whose own indexes must be asked.
+    pub(super) fn note_files_to_ask(&self, queue: &Queue) -> Result<()> {
+        let Some(lookup) = self.lookup.as_ref().filter(|_| queue.files.len() >= key_directory::MIN_FILES) else {
+            return Ok(());
+        };
+        let mut columns = Vec::new();
+        lookup.for_each_list(&mut |column, members| columns.extend((members.len() <= FEW_VALUES).then_some(column)));
+        columns.dedup();
+        let files = || queue.files.iter().map(|queued| self.files[queued.position].clone()).collect();
+        let typical = &self.files[queue.files[queue.files.len() / 2].position];
+        for (ty, origin) in columns.into_iter().map(|column| &self.columns[column]) {
+            let Some(number) = origin.number() else { continue };
+            if Summaries::of_columns(typical, &[number])?.find(number).is_some_and(|(_, column)| column.is_indexed) {
+                key_directory::note_look_up((number, *ty), files, &self.memory);
+            }
+        }
+        Ok(())
+    }
+
     /// Adds what [`Self::probe`] may read, if these ascending blocks are the candidates.
     pub(super) fn add_evidence(
         &self,

@@ -1,6 +1,7 @@
 //! Makes a scan's queue, of the files that their summaries do not rule out.
 //!
-//! A group of files is judged first, by the union of their zones. Only the filters' columns of a summary are looked at.
+//! A group of files is judged first, by the union of their zones, and a look-up then asks the [key directories](crate::key_directory).
+//! Only the filters' columns of a summary are looked at.
 
 use model::{ColumnNumber, Result};
 
@@ -17,18 +18,21 @@ const MAX_FILES_COUNTED: usize = 16;
 
 impl Scan {
     pub(super) fn first_queue(&self) -> Result<Queue> {
-        let mut queue = Queue::default();
+        let mut files = Vec::new();
         for (start, group) in self.files.groups() {
-            if self.rules_out_group(group)? {
-                continue;
-            }
-            for (position, file) in (start..).zip(&group.items).filter(|(_, file)| file.live_rows() > 0) {
-                if let Some(queued) = self.prune(position, file, queue.files.len())?.filter(|queued| queued.rows > 0) {
-                    queue.rows += queued.rows;
-                    queue.files.push_back(queued);
-                }
+            if !self.rules_out_group(group)? {
+                files.extend((start..).zip(&group.items));
             }
         }
+        self.ask_directories(&mut files)?;
+        let mut queue = Queue::default();
+        for (position, file) in files.into_iter().filter(|(_, file)| file.live_rows() > 0) {
+            if let Some(queued) = self.prune(position, file, queue.files.len())?.filter(|queued| queued.rows > 0) {
+                queue.rows += queued.rows;
+                queue.files.push_back(queued);
+            }
+        }
+        self.note_files_to_ask(&queue)?;
         Ok(queue)
     }
 
