@@ -53,7 +53,7 @@ The second version is `28210bc4`, which also has other changes to storage and lo
 | The same, with `ledgerline.measured_work = off` | 40,440 | 6.0 | 2.3 | 14 |
 | Second version, straight after its load | 29,681 | 8.1 | 2.2 | 41 |
 
-The likely cause is that a query which shared a pass seems cheap, and next starts early and makes its own. So a query with a footprint goes by its estimate.
+The likely cause is that a query which shared a pass seems cheap, and next starts early and makes its own. So a query with a footprint went by its estimate, [until later](long-queries-from-disk.md#admission).
 A better measure would charge it for what it would have read alone. The last row may show compaction's third of the disk, which was not timed by itself.
 In the one trace, the writer's longest wait in admission was 1 s. Its UPDATE needed about two seconds of the whole disk, so no order can give it a p95 of 2 s there.
 

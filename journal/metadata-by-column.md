@@ -1,6 +1,6 @@
 # Metadata by column
 
-The footer by column is built, and set aside until it has met a cluster: `git revert 0324ed920` brings it back. Its last merge, with renamed limits, was not compiled. The rest is a design. [The last section](#where-it-stands) says what was seen to pass, and what comes next.
+Footers by column, listings in groups and key directories are built. [The last section](#where-it-stands) says what is not.
 
 ## The problem
 
@@ -74,7 +74,7 @@ All of a query's parts are requested at once, and they lie together, so read-ahe
 - **A footer of up to 16 KiB stays whole,** as does every footer below cluster version 6. So a small commit writes what it did. `force_encodings` makes every footer by column.
 - **A scan of no column** reads the shortest part, to learn where the blocks begin.
 - **A patch** reads and writes only the parts of its own columns, and its summary points into the base for the others. A patch of an older file writes all the parts.
-- **The cache** has an entry for each column of each file. It takes a sixteenth of the cap, and at least 16 MiB. The broker lends that much less.
+- **The cache** has an entry for each column of each file. It takes a twentieth of a segment's cap, and the broker lends that much less. `memory::Sizes` has all such sizes.
 - **Older files** with a footer of over 64 KiB count as old in `compaction::is_old`, so they are rewritten at the scrub's rate once the version is raised.
 - **The scrub, the archive and clones** treat a file as bytes and a summary, and needed no change. Repair lists the parts among the file's blocks.
 
@@ -85,7 +85,8 @@ All of a query's parts are requested at once, and they lie together, so read-ahe
 1. The zones in the summary, as before.
 2. For a look-up, the parts of the filters' columns, and their blocks' zones.
 3. A page of the key index.
-4. The other columns' parts, if a block is left.
+4. If the other columns are many, the key's own blocks. One file in 16 passes the index by chance, which for `SELECT *` would be 412 whole footers at 6,600 files.
+5. The other columns' parts, if a block is left.
 
 The key's own part comes before its index, because it has the pages' extents and checksums. Each file has its own lock, and the scan's locks are not held meanwhile.
 A cursor that finds the first file busy opens a later one. Morsels are still handed out in the same order. A jump into the middle of a file still loads its footer under the queue's lock.
@@ -121,40 +122,32 @@ Times are the thread's processor time, in single runs of a test build (`opt-leve
 - **A patch was expected to become tiny.** Its footer did, but it still writes the sketch of all 200 columns, which is nearly all of its 886 KB. `PatchPlan` therefore still counts every part as a cost.
 - **6,600 parts of one key do not fit in 16 MiB.** A part of 2 KB takes about 7 KB when decoded, so the second look-up read as much as the first. That needs a cap of about 1.5 GiB, or step 3 below.
 
-## The rest: design and order
-
-Nothing in this section is built, and its numbers are arithmetic. The steps are in the order of their gain for the work. Only step 3 needs an earlier one, step 2.
+## Many files
 
 ### 1. No cliff at 64 values
 
-Replace `MAX_VALUES` in `scan/lookup.rs` by a comparison of costs for each file, once the key's part is at hand.
-With *v* values, asking reads min(*v*, pages) pages, and lets about *v*/16 needless blocks through. Not asking reads the candidate blocks of the key's column.
-Ask when that is cheaper, counting requests by `request_cost`. The whole index has 2.1 bytes a key, against the column's 3 to 8, and of 123 blocks most pass only from about 2,000 values.
-So the cost rises smoothly to that of a scan. `fingerprints::find` must then pass over a page once for all its values, and not once for each.
-Run-time filters list at most 512 members (`MAX_LISTED`), which would be the next cliff. Test: bytes read at 1, 60, 100, 1,000 and 10,000 values, of which none may be much over the scan's.
+A list may have 8,192 values. Beyond 64, a file's index is asked if that takes no more pages than there are candidate blocks, and fewer matches are expected than the file has blocks.
+One pass over a page serves all its values. Eight files of 50,000 texts each, in a test:
 
-The same step should read the key's candidate blocks before the other parts. One file in 16 passes the index by chance.
-For `SELECT *` that is 412 footers of 450 KB at 6,600 files, or 185 MB, which is more than all the rest.
+| Values | 1 | 30 | 64 | 65 | 1,000 | 10,000 |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: |
+| KB read | 91 | 1,193 | 1,701 | 1,701 | 2,506 | 2,506 |
+
+At 65 it was the whole scan's 2,506. Run-time filters still list at most 512 members.
 
 ### 2. A listing in groups
 
 | Option | A commit to a table of 6,600 files | Verdict |
 | --- | --- | --- |
-| Today: a flat list, made again | 6,600 new readers, under the store's lock | |
+| A flat list, made again | 6,600 new readers, under the store's lock | What we had. |
 | Copy the flat list, and change what differs | 6,600 clones of an entry | Still linear. |
 | A persistent vector | About 3 nodes | It has no place for zones. |
-| **Shared groups of up to 64 files** | 64 entries and 104 pointers | One structure serves commits and pruning. |
+| **Shared groups of 64 files** | 64 to 128 entries, and 104 pointers | Built. One structure serves commits and pruning. |
 
-`Listing` becomes a list of `Arc<FileGroup>` with the first position of each. `Table::apply` and `Manifest::settle` drop only the groups that they touch.
-A group records its last change, so an older snapshot shares every group that has not changed since. `Statement::overlay` likewise copies only the groups in which the transaction deleted.
-Positions stay as they are, so row ids and `BlockAddress` do not change. `ScanRequest::files` gets a type of its own with `len`, `get` and `iter`; do that first, as a commit that changes no behaviour.
+A group records its last change, so older snapshots and a transaction's own view share it too. It remembers the union of its files' zones, for up to eight columns.
+The first design also gave each group its summaries by column. Every UPDATE would have lost 64 files' worth, and a partition of two files would have gained nothing. So single columns of paged summaries have a cache of their own.
 
-Each group then gets its summaries *by column*: for one column, the union of the zones, and each file's position, zone and part. That is 3 KB, made at first use and paged like a summary.
-A scan tests 104 unions, and pages in one list for each of its columns and each group that is left. No scan decodes a summary of 200 columns any more, which removes the 85% above.
-`ScanRound`'s digest of the listing is kept for each group too, but must not depend on where groups end, since copies may differ in that.
-
-`Store::tidy` also passes over all files under the store's lock each second (`Unsettled::of`, `Footprint::of`, `count_inline_bytes`), and `forget_removed` does whenever the horizon moves. Commits wait for those, so keep counts by group.
-Test: count the calls of `Files::reader` for a commit and a look-up at 60 and at 6,600 files.
+`Store::tidy` still passes over all files each second, and statistics still page in every summary.
 
 ### 3. A key directory across files
 
@@ -163,58 +156,36 @@ Test: count the calls of `Files::reader` for a commit and a look-up at 60 and at
 | A filter for each file, in memory | 1.3 GB at 10 bits a key | Over the cap, and it still visits each file. |
 | A tree that each commit updates | A random write for each row | It breaks the rule that files never change, and slows loads. |
 | Sort the table by the key | No more bytes | It serves one key, and spoils the order of time. `CLUSTER` does it already. |
-| **Immutable directories, merged in tiers** | 3.1 GB for each key | Chosen. |
+| Sorted lists of hashes, merged in tiers | 3.1 GB, written six times; 9 pages a look-up | Not built. It needs an external sort and merges. |
+| **Bit-sliced Bloom filters, each of 16 million rows** | 2 GB, written once; 60 pages a look-up | Built. It needs 32 MiB of memory, and no sort. |
 
-A *directory* covers one column of a set of files. It lists 40 bits of each key's hash with the number of its file, sorted by hash, in pages of 4 KB that each carry their own checksum.
-Pages divide the hashes evenly and leave some slack, so a page is found by arithmetic, with nothing in memory. Stored as gaps, an entry takes about 25 bits whatever the number of files.
-An absent key passes by chance in one look-up of a thousand. Neighbouring keys should share a page, as they do in the key index.
+A directory has 64 slots, each of a run of rows. A word has one bit of every slot's filter, and a key's six words lie in one page, so their AND names the slots that may hold it.
+A file is skipped only if a directory was made from all its rows, deleted ones too. A file's id never names other bytes, so that holds for every snapshot.
 
-Four uncovered files make a directory, and four directories of one tier make one of the next. 60 files then have 6 directories, and 6,600 have 9; the worst case below 16,384 files is 18, and 3 uncovered files.
-An entry is written six times, which is 19 bytes a key. That is 2% of a wide row, but as much again as a narrow one. So only a column that has an index in the catalog, or has been looked up across many files, should get directories.
-They must be made from the column itself: a key index keeps only about 22 bits of a hash.
+Directories are temporary files, which a thread makes after 16 look-ups have each had to ask 32 files or more. So a column that nobody looks up costs nothing.
+**The price** is that a restart or a failover starts without them. The 60 pages are also read one after another.
 
-A directory is derived data. It is not in the log or the archive, each copy makes its own so that a failover finds it warm, and losing one costs only time.
-The rule for right answers is that **a file is skipped only if a directory names it as covered and does not list the key for it.** A file's id never names other bytes, so that holds for every snapshot.
-A patch is covered by its base's entries if its summary still points into the base for that column. Entries of removed files go at the next merge.
-Each group of step 2 remembers which directories cover it, so that a look-up does not ask that for each file. A small UPDATE and a key's check find their rows by the same scan, and gain alike.
+### Measured
 
-### 4. Loads in order across their files
+Tables of 100 columns on one segment, with files of 2,048 rows, so their summaries are real and their footers short. The segments' processor time for a statement, in ms, from one run of each build with everything cached.
 
-First confirm the cause: print the zones of time of the files and blocks of `wide`. If files are narrow and blocks wide, the fault is in the window and not here.
+| | 60 files, before | 6,600, before | 60, now | 6,600, now |
+| --- | ---: | ---: | ---: | ---: |
+| A look-up of a key that is in order (groups) | 2.1 | 60 | 2.9 | 2.7 |
+| An UPDATE of one such row (groups) | 11.0 | 74 | 11.1 | 10.9 |
+| A look-up of an indexed key in no order (directories) | 3.7 | 864 | 2.7 | 4.0 |
 
-| Option | Cost | Verdict |
-| --- | --- | --- |
-| A writer for each range of time | 32 MiB each | The ranges are not known in advance, and memory allows a few. |
-| A window that follows the cap | None | Do it, but it narrows zones only in proportion. |
-| Spill the sorted windows, and merge them before writing | One more write and read; a pass merges 4 GiB with 32 MiB of buffers | For a load whose first windows overlap. |
-| Let `clustering::choose` take the time column as the key of a table that declares none | [1.14 rewrites of a row if loads are nearly in order, and 5.7 if in none](declared-order.md#which-files-to-sort) | For what is left, between loads. |
-
-The window's trial already measures zones, so it can tell when successive windows cover the same times. A load that arrives in order then pays nothing.
-Both must respect `may_reorder`, since a written ORDER BY is kept. Nothing records that in a summary yet, which the last option needs.
-
-### 5. Smaller things
-
-- Store the sketch by column too. A patch would then write kilobytes, and the planner would read only its columns.
-- Convert an older file by a patch of no column. That writes about 1 MB where a rewrite writes up to 192, and 80 TB would not be archived again.
-- If a part is bad on both copies, repair reports the whole file as lost, as it does for a whole footer. The other columns are still readable, and their blocks should still be mended.
+The first such look-up after a start took 1.3 s before, and 1.6 s now. The peak was 114 MiB in both.
 
 ## Where it stands
 
-**Built:** all of [the layout](#the-layout), with the opening of files.
+Loads are now [sorted across their files](sorted-loads.md). These are not built.
 
-**Seen to pass:** `cargo test -p ledgerline-columnar -p ledgerline-storage`. The new tests are `columnar/tests/footers.rs`, `storage/tests/old_footers.rs` and one in `from_disk.rs`.
-They cover the counts above, both forms in one scan, a cursor that goes on while another waits for a footer, damage to a part, patches of both forms, the blocks that repair uses, changed bytes in a part,
-the old form at version 5, and a rewrite after the raise, with a restart, a scrub, a repair and a clone.
-The random tests of scans, patches and rewrites use parts whenever they force encodings.
+- **100 tables of ten years' daily partitions.** A partition with one file is counted at 1,200 bytes, and 365,000 of them would have to take 245 each. A file's record, summary, entry and condition come to about 500 however they are packed.
+  So whole manifests of idle partitions must be paged out, which touches commits, checkpoints and garbage collection. By that count, a cap of 1.2 GiB holds them today.
+- Directories that outlast a restart, and that a mirror makes too.
+- The sketch by column. A patch would then write kilobytes, and the planner would read only its columns.
+- Converting an older file by a patch of no column. That writes about 1 MB where a rewrite writes up to 192, and 80 TB would not be archived again.
+- If a part is bad on both copies, repair reports the whole file as lost, as it does for a whole footer. The other columns are still readable, and their blocks should still be mended.
 
-One test changed. That of scanning many wide files twice required the first scan to read over 16 MiB, which is now untrue. It requires the footers to be that large instead, and a new test makes its old claim for older files.
-
-**Not run:** no other crate's tests, no lint, and no cluster. So SQL, the archive, a mixed cluster, the fault rig and libFuzzer have not met a part, and nothing was timed on a disk.
-
-**Next:**
-
-1. Run the lint and the whole suite, `fuzz/`, and `mixed_builds.py` against 0.4.0. Add a table with a long footer to the tests of the archive and the fault rig, and to `fill.sql` of the release folders.
-2. Give a coordinator its memory back. It caches no footers, but `lendable_bytes` now sets 64 MiB of its 1 GiB aside for them, where it set 16.
-3. Time the cached close, since a scan now makes a look-up in the cache for each column of a file, where it made one. Run the look-ups of `wide` cold, and give `depth.py` files of real width.
-4. Say in the changelog that raising the version rewrites most full files, or first convert them by patches.
-5. Steps 1 to 4 above.
+The test of scanning many wide files twice once required the first scan to read over 16 MiB. It requires the footers to be that large instead, and is otherwise as it was. Another test makes the old claim for older files.

@@ -1,0 +1,47 @@
+# Long queries from disk
+
+## The problem
+
+With a fifth of the data cached, long tool-written queries ran at half of DuckDB's rate. The disk delivered 132 to 202 MB for each, of which 65 were asked for, and short queries waited up to a minute.
+At 20 billion events, a query of 7 s waited four minutes, five ran at a time, and the scrub made most of the reads.
+
+**Nothing here has been measured with a limited cache or disk.** `cold.py` found no cgroups where this was built. What follows says what each change rests on, and `cold.py` on `marts`, `wide` and `scattered` should judge them.
+
+## Where the bytes go
+
+Each query of `marts` was run alone after its files' pages were dropped, at 8 million rows on two segments. The deck's mean was 66 MB from the disk, and no query read much more than it asked for.
+So scans do not request needless bytes there, and the excess must come of pages that are evicted before their use. `customer_mart` also spills 776 MB, and `margin_explore` 48.
+
+| Suspect | Evidence | Change |
+| --- | --- | --- |
+| Spilled partitions | By the code. The first 96 MiB of a store share a file, in blocks of about 47 KB. A miss read 512 KiB there, ten partitions' worth, and waited for each in turn. | A miss requests the partition's own next megabyte at once. Each request takes only as much of its neighbours as a request costs. |
+| Whole dictionaries for a few rows | [Measured](sorted-loads.md#measured) on `wide`: 97 MB for 8 that were asked for | They are requested by the rows that the last stripe needed. |
+| Stripes that are lost and requested again, up to four times | None. [Shorter stripes lost](weighing-reads.md#steps) on `wide`. | None |
+
+Where requests are dear, a spill's request is still up to 512 KiB, so the first change can help only the disk that is short of bandwidth much.
+
+## Admission
+
+**Work is learned from disk too.** That [lost twice](fair-shares.md#from-disk-measurement-lost) before, and each cause now has its answer.
+
+| Then | Now |
+| --- | --- |
+| A query that had shared a pass seemed cheap, started early, and made its own. | From disk, a shape counts as the dearest of its last five runs. |
+| Estimates know nothing of the disk, so beside measured queries nearly all others seemed short. | From disk, a query that has not been measured is short only if it is estimated as tiny. |
+
+**Cheaper long queries go first.** Two things had made the order one of arrival. All work above the limit of a short query counted alike, and none could pass the oldest unless both fitted in memory, which they never do when memory is what is short.
+Work now counts up to eight times that limit. A query is protected from being passed only once its turn has come, or if it is the oldest and needs most of the pool.
+In a test of 40 clients with queries of 7, 15 and 33 s, of which memory holds three, they wait for 17, 32 and 71 others. In order of arrival each would wait for 40.
+A first form had no exception for the largest, and let the chosen query pass older ones too. Three tests of starvation failed, and were right.
+
+**The number of places follows the workers.** After each round, the work that segments have reported is compared with what their workers could have done. Below three quarters, with queries waiting, there is one more place, up to twelve.
+A role may then also hold two thirds of the memory, and not half. The disk's time counts as work, so a full disk adds no place.
+Only a model has tested this. Its gain at full size is bounded by the busiest host, which idled 2 to 6% where the median idled 27%.
+
+**Queries are still run again for want of memory:** three of 200 on `wide`, in memory, with 16 workers a segment. Two failed within 17 ms.
+The likely cause is that every cursor of a wide scan requires its own buffers of 2 MiB or more, and admission counts one. Further cursors should borrow theirs, or not start.
+
+## The scrub
+
+It read 5 MiB/s for each copy without end. A pass is now spread over a week, at twice the rate that this needs, and pauses while scans read the disk, for as long as it is ahead.
+A copy of 417 GB reads 0.7 MB/s on average. No copy's mean is under 0.5 MiB/s, so a small one is still read often. **The price** is that damage which no query reads can stay unknown for a week, and not 22 hours.
