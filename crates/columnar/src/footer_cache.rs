@@ -187,8 +187,7 @@ impl Weighed for Arc<Entry> {
     }
 }
 
-/// Drops the cached footers and the key directories of files that are gone. They would otherwise fill the cache, however small the tables.
+/// Drops the cached footers of files that are gone. They would otherwise fill the cache, however small the tables.
 pub fn forget_footers_of_removed_files() {
     CACHE.lock().retain(|entry| entry.summary.strong_count() > 0);
-    crate::key_directory::forget_useless();
 }

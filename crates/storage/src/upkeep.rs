@@ -176,6 +176,7 @@ impl Store {
         self.remove_garbage();
         self.files.close_idle();
         columnar::forget_footers_of_removed_files();
+        columnar::forget_useless_key_directories();
         self.save_scrub_state();
         let unsettled = Unsettled::of(&self.state.lock().logged.manifest);
         unsettled

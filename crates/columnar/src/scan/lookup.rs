@@ -5,13 +5,13 @@ use model::{Result, Rule, Value};
 
 use super::prune::{KeyRanges, bare_column};
 use super::requests::Parts;
-use super::{BlockReader, Queue, Scan};
+use super::{BlockReader, Queue, Scan, key_directory};
+use crate::VisibleFile;
 use crate::bloom::member;
 use crate::fingerprints::VALUES_PER_CHANCE_MATCH;
 use crate::footer::ColumnIndex;
 use crate::footer_cache::PartialFooter;
 use crate::summaries::Summaries;
-use crate::{VisibleFile, key_directory};
 
 /// An index is always asked for so few values. For more, that depends on [what it would save](is_worth_asking).
 const FEW_VALUES: usize = 64;

@@ -1,6 +1,6 @@
 //! Makes a scan's queue, of the files that their summaries do not rule out.
 //!
-//! A group of files is judged first, by the union of their zones, and a look-up then asks the [key directories](crate::key_directory).
+//! A group of files is judged first, by the union of their zones, and a look-up then asks the [key directories](super::key_directory).
 //! Only the filters' columns of a summary are looked at.
 
 use model::{ColumnNumber, Result};

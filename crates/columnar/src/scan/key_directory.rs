@@ -21,15 +21,15 @@ use parking_lot::Mutex;
 use spill::{SpillBlocks, Spills};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::cursor_over;
 use crate::bloom::string_members;
-use crate::scan::cursor_over;
 use crate::scramble::scramble;
 use crate::summaries::Summaries;
 use crate::zone::order_keys;
 use crate::{Deleted, FileSummary, VisibleFile};
 
 /// A look-up in fewer files than this asks their own indexes.
-pub(crate) const MIN_FILES: usize = 32;
+pub(super) const MIN_FILES: usize = 32;
 /// A directory is full at either limit. A key that is found costs a visit to each file of its slot.
 const MAX_FILES: usize = 256;
 const MAX_ROWS: u64 = 16 << 20;
@@ -98,7 +98,7 @@ fn checksum(page_bytes: &[u8], page: usize) -> u64 {
 }
 
 /// Clears the flag of each file that a directory shows to hold none of some members. May read the disk.
-pub(crate) fn rule_out<'a>(
+pub(super) fn rule_out<'a>(
     files: impl Iterator<Item = &'a VisibleFile>,
     column: ColumnNumber,
     members: &[i64],
@@ -124,7 +124,7 @@ pub(crate) fn rule_out<'a>(
 }
 
 /// Notes that a look-up must ask the indexes of many files, and starts to make directories for those if that has been frequent.
-pub(crate) fn note_look_up(column: (ColumnNumber, Type), files: impl FnOnce() -> Vec<VisibleFile>, asker: &Account) {
+pub(super) fn note_look_up(column: (ColumnNumber, Type), files: impl FnOnce() -> Vec<VisibleFile>, asker: &Account) {
     let count = &LOOK_UPS[usize::from(column.0.0) % LOOK_UPS.len()];
     if count.fetch_add(1, Relaxed) + 1 < LOOK_UPS_BEFORE_MAKING || IS_MAKING.swap(true, Relaxed) {
         return;
@@ -237,7 +237,7 @@ fn make_directory(files: &[VisibleFile], (number, ty): (ColumnNumber, Type), mem
 }
 
 /// Drops the directories that could not be read, or of whose files most are gone.
-pub(crate) fn forget_useless() {
+pub fn forget_useless_key_directories() {
     let mut covers = COVERS.lock();
     let mut dropped: Vec<_> = covers.extract_if(|_, cover| cover.summary.strong_count() == 0).collect();
     // Those that have just been taken out still count, so a directory goes at the next call.
