@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io::Write;
 use std::sync::{Arc, OnceLock};
 
-use columnar::{FileSummary, FileWriter, VisibleFile};
+use columnar::{FileList, FileSummary, FileWriter, VisibleFile};
 use ledgerline_storage::{FileBuilder, Statement};
 use memory::Account;
 use model::{Batch, ColumnNumber, Result, StorageId, Type, Value, codec};
@@ -51,9 +51,9 @@ fn live_rows(file: &VisibleFile) -> Result<impl Iterator<Item = (u32, Row)>> {
     Ok((0..).zip(all_rows(file)?).filter(move |(position, _)| !deleted.contains(*position)))
 }
 
-pub fn read(files: &[VisibleFile]) -> Result<Vec<Row>> {
+pub fn read(files: &FileList) -> Result<Vec<Row>> {
     let mut rows = Vec::new();
-    for file in files {
+    for file in files.iter() {
         rows.extend(live_rows(file)?.map(|(_, row)| row));
     }
     Ok(rows)
