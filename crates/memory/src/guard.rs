@@ -171,7 +171,8 @@ pub(crate) fn excess_after(about_to_take: usize) -> usize {
 /// The bytes of the pool that the process really uses, whoever holds them. It is slow to find out.
 pub(crate) fn pool_in_use() -> usize {
     LIMITS.get().map_or(0, |limits| {
-        let set_aside = limits.shed_above.saturating_sub(crate::lendable_bytes(limits.cap_bytes));
+        let pool = crate::broker::lendable_beside(crate::Sizes::of_process(), limits.cap_bytes);
+        let set_aside = limits.shed_above.saturating_sub(pool);
         limits.footprint().saturating_sub(Freed::now().bytes() + set_aside)
     })
 }

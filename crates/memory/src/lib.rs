@@ -46,6 +46,7 @@ mod priority;
 mod refusal;
 mod service;
 mod shares;
+mod sizes;
 mod stack;
 mod step;
 mod turns;
@@ -66,6 +67,7 @@ pub use preemption::{
 pub use priority::lower_thread_priority;
 pub use refusal::{refusable, sharing_state};
 pub use service::Service;
+pub use sizes::Sizes;
 pub use stack::trim_stack;
 pub use step::{HUGE_BYTES, OVERSIZE_BYTES, current_account, make_room};
 pub use turns::allow_turns;

@@ -1,9 +1,10 @@
 //! Reads the rows of a table's files that pass a plan's filters, touching as little as it can.
 //!
-//! Zones rule out whole files and then blocks ([`prune`]), and Bloom filters rule out more ([`lookup`]). The blocks
-//! that are left are handed to the workers' cursors a few at a time. For each, a [`cursor`] decodes
-//! the columns that its [`filter`]s need, and the other columns only at the rows that pass. Or else each cursor reads
-//! one of the [`ranges`] of a column. What is not cached is requested by [`read_ahead`], and a cursor yields until it comes.
+//! Zones rule out whole files ([`skipping`]) and then blocks ([`prune`]), and key indexes rule out more ([`lookup`]) as each file is
+//! opened ([`opening`]). The blocks that are left are handed to the workers' cursors a few at a time.
+//! For each, a [`cursor`] decodes the columns that its [`filter`]s need, and the other columns only at the rows that pass.
+//! Or else each cursor reads one of the [`ranges`] of a column.
+//! What is not cached is requested by [`read_ahead`], and a cursor yields until it comes.
 //!
 //! A scan reads still less if it is told that only its first rows are wanted ([`top_n`]), or only its [`totals`].
 //! A long one may be cut into [`round`]s, and may change its [`order`] for the sake of [`sharing`] the reads of another.
@@ -15,8 +16,10 @@ mod encoded_filter;
 mod fetch;
 mod filter;
 mod keeping;
+mod key_directory;
 mod lengths;
 mod lookup;
+mod opening;
 mod order;
 mod output;
 mod prune;
@@ -28,6 +31,7 @@ mod round;
 mod sample;
 mod selection;
 mod sharing;
+mod skipping;
 mod stripe;
 mod tids;
 mod top_n;
@@ -50,7 +54,9 @@ use roaring::RoaringBitmap;
 pub use cursor::ScanCursor;
 use dictionaries::Dictionaries;
 use filter::Filter;
+pub use key_directory::forget_useless_key_directories;
 use lookup::Lookup;
+use opening::OpenFile;
 pub use ranges::KeyRanges;
 use read_ahead::ReadAhead;
 pub(crate) use reader::BlockReader;
@@ -60,17 +66,17 @@ use sharing::{Membership, Visit, Visits, visit_around};
 pub use top_n::TopN;
 pub use totals::Total;
 
-use crate::file::ColumnSummary;
-use crate::footer::PartialFooter;
+use crate::footer_cache::PartialFooter;
+use crate::summaries::Summaries;
 use crate::zone::{Verdict, Zone};
-use crate::{KeyFilter, VisibleFile, deleted};
+use crate::{FileList, KeyFilter, VisibleFile, deleted};
 
 const MORSEL_BLOCKS: usize = 8;
 const MORSEL_ROWS: u64 = (MORSEL_BLOCKS * model::batch::BATCH_ROWS) as u64;
 
 /// What a scan reads, and what it outputs.
 pub struct ScanRequest<'a> {
-    pub files: Arc<[VisibleFile]>,
+    pub files: FileList,
     /// Each partition's id, with the position in `files` at which its own end. Only a scan of `tableoid` needs them.
     pub partitions: Vec<(usize, ObjectId)>,
     pub plan: &'a plan::physical::Scan,
@@ -85,11 +91,13 @@ pub struct ScanRequest<'a> {
 
 /// Shared by the workers of a pipeline.
 pub struct Scan {
-    files: Arc<[VisibleFile]>,
+    files: FileList,
     columns: Vec<(Type, ColumnOrigin)>,
     /// Positions in `columns`.
     output: Vec<usize>,
     filters: Vec<Filter>,
+    /// The stored columns that the filters read, ascending.
+    filtered: Vec<ColumnNumber>,
     lookup: Option<Lookup>,
     dictionaries: Dictionaries,
     read_ahead: ReadAhead,
@@ -119,6 +127,12 @@ enum ColumnOrigin {
     RowId,
     Tid(SegmentId),
     PartitionId(Vec<(usize, ObjectId)>),
+}
+
+impl ColumnOrigin {
+    fn number(&self) -> Option<ColumnNumber> {
+        if let ColumnOrigin::Stored(number, _) = self { Some(*number) } else { None }
+    }
 }
 
 /// Where one of the scan's columns comes from, in one file.
@@ -156,6 +170,16 @@ struct QueuedFile {
     best_rank: i64,
 }
 
+/// What the queue gives a cursor.
+enum Next {
+    Morsel(Morsel),
+    /// Nothing was left of the first file, and it has been dropped.
+    Skipped,
+    /// The first file must be opened.
+    Unopened,
+    End,
+}
+
 /// Some blocks of one file.
 struct Morsel {
     file: usize,
@@ -187,6 +211,7 @@ impl Scan {
             columns: request.plan.columns.iter().map(source).collect(),
             output: request.output.iter().map(|id| filter::position(&columns, *id)).collect::<Result<_>>()?,
             filters,
+            filtered: Vec::new(),
             lookup: lookup.filter(|_| request.context.rules.is_enabled(Rule::BloomFilterPruning)),
             dictionaries: Dictionaries::new(columns.len()),
             read_ahead: ReadAhead::new(columns.len()),
@@ -204,7 +229,7 @@ impl Scan {
     }
 
     fn unfiltered(
-        files: Arc<[VisibleFile]>,
+        files: FileList,
         columns: Vec<(Type, ColumnOrigin)>,
         rules: Rules,
         memory: &Account,
@@ -219,6 +244,7 @@ impl Scan {
             columns,
             output,
             filters,
+            filtered: Vec::new(),
             lookup,
             dictionaries,
             read_ahead,
@@ -236,39 +262,11 @@ impl Scan {
     }
 
     fn start(mut self) -> Result<Arc<Scan>> {
-        let mut queue = Queue::default();
-        for (position, file) in self.files.iter().enumerate().filter(|(_, file)| file.live_rows() > 0) {
-            if let Some(queued) = self.prune(position, file)?.filter(|queued| queued.rows > 0) {
-                queue.rows += queued.rows;
-                queue.files.push_back(queued);
-            }
-        }
+        self.filtered = self.numbers_of(self.filters.iter().flat_map(|filter| &filter.columns).copied());
+        self.lookup = self.lookup.take().map(|lookup| lookup.for_files(&self)).transpose()?.flatten();
+        let queue = self.first_queue()?;
         (self.rows_unread, self.queue) = (queue.rows.into(), Mutex::new(queue));
         Ok(Arc::new(self))
-    }
-
-    fn prune(&self, position: usize, file: &VisibleFile) -> Result<Option<QueuedFile>> {
-        let mut queued = QueuedFile {
-            position,
-            blocks: None,
-            is_probed: false,
-            rows: file.summary.rows.into(),
-            best_rank: i64::MIN,
-        };
-        if self.filters.is_empty() {
-            return Ok(Some(queued));
-        }
-        if self.has_no_wanted_tid(file) {
-            return Ok(None);
-        }
-        let columns = file.summary.columns.get()?;
-        let stored = self.positions_among(&columns)?;
-        let verdict = self.judge(&stored, file.summary.rows, |column| columns[column].zone);
-        // Knowing early that a look-up needs one block saves starting workers for it.
-        if let Some(footer) = (verdict == Verdict::Unknown).then(|| PartialFooter::cached(file, &stored)).flatten() {
-            self.choose_blocks(&mut queued, &footer, &stored);
-        }
-        Ok((verdict != Verdict::NoRow).then_some(queued))
     }
 
     /// About how many rows, before filters, no cursor has taken yet.
@@ -291,26 +289,27 @@ impl Scan {
         ScanCursor::new(self.clone(), None)
     }
 
-    /// Reads at most one footer. The morsel is empty if zones ruled out all of that file.
-    fn take_morsel(&self) -> Result<Option<Morsel>> {
-        // Whoever waits for this lock while a footer is read would have had to read the same one.
+    /// Takes blocks of the queue's first file, provided that it is the one that is `open`.
+    fn take_morsel(&self, open: Option<&OpenFile>) -> Result<Next> {
         let queue = &mut *self.queue.lock();
         if queue.files.front().is_some_and(|queued| self.is_past_bound(queued)) {
             queue.files.clear();
             self.give_up(queue, queue.rows);
         }
-        let Some(max_blocks) = self.next_morsel_blocks(queue) else { return Ok(None) };
-        let Some(queued) = queue.files.front_mut() else { return Ok(None) };
-        let file = &self.files[queued.position];
-        let stored = self.stored_positions(file)?;
-        let footer = PartialFooter::load(file, &stored)?;
-        let before_pruning = queued.rows;
-        self.choose_blocks(queued, &footer, &stored);
-        if !std::mem::replace(&mut queued.is_probed, true) && self.lookup.is_some() {
-            let blocks = self.probe(file, &footer, &stored, queued.blocks.iter().flatten().copied().collect())?;
-            queued.rows = rows_of(&footer, &blocks);
-            queued.blocks = Some(blocks.into());
+        let first = queue.files.front().map(|queued| queued.position);
+        let open = open.filter(|open| Some(open.position) == first);
+        if first.is_some() && open.is_none() {
+            return Ok(if queue.has_stopped() { Next::End } else { Next::Unopened });
         }
+        let Some(max_blocks) = self.next_morsel_blocks(queue) else { return Ok(Next::End) };
+        let Some((queued, open)) = queue.files.front_mut().zip(open) else { return Ok(Next::End) };
+        let file = &self.files[queued.position];
+        let footer = open.footer.clone();
+        let before_pruning = queued.rows;
+        if !std::mem::replace(&mut queued.is_probed, true) || open.is_ruled_out() {
+            self.keep_candidates(queued, open);
+        }
+        self.choose_blocks(queued, &footer, &open.stored);
         queue.rows -= before_pruning;
         self.rows_unread.fetch_sub(before_pruning - queued.rows, Relaxed);
         let left = queued.blocks.get_or_insert_default();
@@ -320,6 +319,7 @@ impl Scan {
         queued.rows -= rows_of(&footer, &blocks);
         queue.rows += queued.rows;
         let deleted = if blocks.is_empty() { None } else { self.deleted_in(queued.position)? };
+        let stored = open.stored.clone();
         let mut morsel = Morsel { file: queued.position, footer, stored, deleted, blocks, visit: None };
         if queued.rows == 0 {
             debug_assert!(
@@ -329,7 +329,19 @@ impl Scan {
             queue.files.pop_front();
         }
         self.add_to_visit(queue, &mut morsel);
-        Ok(Some(morsel))
+        Ok(if morsel.blocks.is_empty() { Next::Skipped } else { Next::Morsel(morsel) })
+    }
+
+    /// Drops the blocks that the key index ruled out, if it was asked.
+    fn keep_candidates(&self, queued: &mut QueuedFile, open: &OpenFile) {
+        let Some(candidates) = &open.candidates else { return };
+        let blocks = queued.blocks.get_or_insert_with(|| {
+            let mut blocks = candidates.clone();
+            self.order_by_promise(&mut blocks, &open.footer, &open.stored);
+            blocks.into()
+        });
+        blocks.retain(|block| candidates.binary_search(block).is_ok());
+        queued.rows = rows_of(&open.footer, blocks.make_contiguous());
     }
 
     /// Notes that so many of the queue's rows will not be read after all.
@@ -375,35 +387,15 @@ impl Scan {
         (0..footer.blocks()).filter(possible).map(|block| block as u32).collect()
     }
 
-    /// Keeps those of some blocks that Bloom filters do not rule out. It may read the disk.
-    fn probe(
-        &self,
-        file: &VisibleFile,
-        footer: &PartialFooter,
-        stored: &[Option<usize>],
-        mut blocks: Vec<u32>,
-    ) -> Result<Vec<u32>> {
-        let Some(lookup) = &self.lookup else { return Ok(blocks) };
-        let mut is_candidate = vec![false; footer.blocks()];
-        blocks.iter().for_each(|&block| is_candidate[block as usize] = true);
-        lookup.rule_out(file, footer, stored, &mut is_candidate)?;
-        let before = blocks.len();
-        blocks.retain(|&block| is_candidate[block as usize]);
-        if blocks.len() < before {
-            self.rules.record(Rule::BloomFilterPruning);
-        }
-        Ok(blocks)
-    }
-
     fn stored_positions(&self, file: &VisibleFile) -> Result<Vec<Option<usize>>> {
-        self.positions_among(&file.summary.columns.get()?)
+        self.positions_among(&Summaries::all(file)?)
     }
 
-    /// Where each of the scan's columns is among a file's, unless it was added to the table later.
-    fn positions_among(&self, stored: &[ColumnSummary]) -> Result<Vec<Option<usize>>> {
+    /// Where each of the scan's columns is among a file's, unless it was added to the table later or `stored` leaves it out.
+    fn positions_among(&self, stored: &Summaries) -> Result<Vec<Option<usize>>> {
         let position = |(ty, source): &(Type, ColumnOrigin)| {
             let ColumnOrigin::Stored(number, _) = source else { return Ok(None) };
-            let position = stored.iter().position(|column| column.number == *number);
+            let position = stored.find(*number).map(|(position, _)| position);
             if position.is_some_and(|position| stored[position].ty.layout() != ty.layout()) {
                 return Err(SqlError::internal(format!("a file does not hold column {number} as {ty}")));
             }
@@ -455,17 +447,12 @@ fn rows_of(footer: &PartialFooter, blocks: &[u32]) -> u64 {
 
 /// Reads the live rows of some files in order, as batches of `columns`, for a [`crate::FileWriter`] to write anew.
 /// The cursor can instead [fetch](ScanCursor::fetch) rows by their ids.
-pub fn live_rows(files: Arc<[VisibleFile]>, columns: &[TableColumn], memory: &Account) -> Result<ScanCursor> {
+pub fn live_rows(files: FileList, columns: &[TableColumn], memory: &Account) -> Result<ScanCursor> {
     Ok(whole_scan(files, columns, Rules::default(), memory)?.cursor())
 }
 
 /// The scan behind [`live_rows`], for a query that has rules of its own.
-pub fn whole_scan(
-    files: Arc<[VisibleFile]>,
-    columns: &[TableColumn],
-    rules: Rules,
-    memory: &Account,
-) -> Result<Arc<Scan>> {
+pub fn whole_scan(files: FileList, columns: &[TableColumn], rules: Rules, memory: &Account) -> Result<Arc<Scan>> {
     let columns = columns.iter().map(|column| (column.ty, ColumnOrigin::Stored(column.number, column.missing.clone())));
     Scan::unfiltered(files, columns.collect(), rules, memory)
 }
@@ -482,7 +469,7 @@ pub(crate) fn cursor_over(
 
 /// Like [`live_rows`], for a caller without the catalog: the batches have the [`crate::FileSummary::columns`] of the
 /// files, which must all have the same.
-pub fn live_rows_as_written(files: Arc<[VisibleFile]>, memory: &Account) -> Result<ScanCursor> {
+pub fn live_rows_as_written(files: FileList, memory: &Account) -> Result<ScanCursor> {
     let columns = files.first().map(|file| file.summary.columns()).transpose()?.unwrap_or_default();
     for file in files.iter() {
         if file.summary.columns()? != columns {

@@ -18,7 +18,7 @@ use distinct::DistinctCounter;
 
 use crate::VisibleFile;
 use crate::encoding::PlainBlock;
-use crate::footer::PartialFooter;
+use crate::footer_cache::PartialFooter;
 use crate::scan::BlockReader;
 use crate::zone::{order_key, value_of_key};
 
@@ -55,8 +55,8 @@ struct ColumnSketch {
 
 impl Sketch {
     /// Reads what each file stores about itself; of very many files, a sample.
-    pub fn of_files(files: &[VisibleFile]) -> Result<Sketch> {
-        let files: Vec<&VisibleFile> = files.iter().filter(|file| file.live_rows() > 0).collect();
+    pub fn of_files<'a>(files: impl IntoIterator<Item = &'a VisibleFile>) -> Result<Sketch> {
+        let files: Vec<&VisibleFile> = files.into_iter().filter(|file| file.live_rows() > 0).collect();
         let sample = sample_by_rows(&files);
         let mut halves = [Sketch::default(), Sketch::default()];
         for (place, &(file, weight)) in sample.iter().enumerate() {
@@ -95,7 +95,9 @@ impl Sketch {
     }
 
     pub(crate) fn of_file(file: &VisibleFile) -> Result<Sketch> {
-        if let Some(extent) = PartialFooter::load(file, &[])?.sketch {
+        let stored =
+            if file.summary.is_by_column { file.summary.sketch } else { PartialFooter::load(file, &[])?.sketch };
+        if let Some(extent) = stored {
             return model::codec::from_bytes(&extent.read(&*file.bytes)?)
                 .map_err(|error| error.into_sql_error("invalid statistics in a table's file"));
         }
