@@ -106,6 +106,8 @@ pub struct Finished {
     pub reports: Reports,
     /// The rows, if they were to be kept.
     pub spool: Spool,
+    /// The planner's cost of the groups that its plan was given as values.
+    pub(crate) cost_of_groups: f64,
 }
 
 impl Finished {
@@ -202,7 +204,7 @@ impl Attempt<'_> {
             let grace = MAX_GRACE.min(began.elapsed() / GRACE_DIVISOR);
             tokio::spawn(tokio::time::timeout(grace, calls.count()));
         }
-        Ok(Finished { planned, statement, reports, spool })
+        Ok(Finished { planned, statement, reports, spool, cost_of_groups: 0.0 })
     }
 
     fn copy_plan(&self, planned: &Planned, copy: fn(&Plan) -> Plan) -> Result<(Arc<Plan>, Reservation)> {
@@ -269,7 +271,7 @@ impl Attempt<'_> {
             shape,
             tenant: Some(self.terms.tenant),
             session: self.record.pid(),
-            is_write: executor::is_write(&planned.plan),
+            is_write: self.is_write(&planned.plan),
             is_patient: self.earlier_attempts.refusals == MAX_REFUSALS,
             ..Demand::default()
         };
@@ -280,6 +282,12 @@ impl Attempt<'_> {
         let reporter = shape.filter(|_| !is_load).map(|shape| admitted.work_reporter(shape, work));
         let meter = reporter.map(|reporter| WorkMeter::new(segments.len(), reporter));
         Ok(MemoryGrant { need: memory, admitted: Some(admitted), meter, _permit: None })
+    }
+
+    /// Once a transaction has changed a lasting table, it holds locks and its changes wait, whatever it goes on to run.
+    fn is_write(&self, plan: &Plan) -> bool {
+        let mut changed = self.view.work.changed_rows.keys().flatten();
+        executor::is_write(plan) || changed.any(|storage| !storage.is_temporary() && !storage.is_scratch())
     }
 
     /// A look-up on one segment is not worth a report. An attempt that follows another is not typical of its query.
@@ -397,7 +405,7 @@ impl Attempt<'_> {
             query,
             sent_at: Some(model::clock::now_micros()),
             tuning: self.tuning.for_plan(&plan),
-            terms: Some(ServiceTerms { short_work, is_write: executor::is_write(&plan), ..self.terms }),
+            terms: Some(ServiceTerms { short_work, is_write: self.is_write(&plan), ..self.terms }),
             absent: Vec::new(),
             stage_mirroring: self.stage_mirroring(query, &plan, participants),
             weights: self.weights(query, &plan, &participants.routes),

@@ -12,6 +12,7 @@ use crate::cache_watch::CacheWatch;
 use crate::head::Heads;
 use crate::kept_stages::StageRegistry;
 use crate::registry::QueryRegistry;
+use crate::reuse::Kept;
 use crate::sequences::SequenceServer;
 use crate::statistics::Statistics;
 
@@ -31,6 +32,7 @@ pub struct Dispatcher {
     pub(crate) cache_watch: Arc<CacheWatch>,
     pub(crate) stages: Arc<StageRegistry>,
     pub(crate) heads: Heads,
+    pub(crate) kept: Kept,
     /// Lets one probe of a slow query run at a time.
     pub(crate) probe_turns: tokio::sync::Semaphore,
 }
@@ -39,6 +41,7 @@ impl Dispatcher {
     pub fn new(network: Arc<Network>, broker: Arc<Broker>, config: Arc<ClusterConfig>, address: Address) -> Dispatcher {
         let threads = std::thread::available_parallelism().map_or(2, usize::from).min(MAX_WORKER_THREADS);
         Dispatcher {
+            kept: Kept::new(config.coordinator_memory.bytes() as usize),
             executor: Executor::new(threads, broker, network.clone()),
             statistics: Statistics::new(network.clone()),
             queries: QueryRegistry::default(),

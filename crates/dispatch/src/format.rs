@@ -25,6 +25,7 @@ model::formats! {
         7 => segments: usize,
         8 => file_bytes: u64,
         9 => counters: Counters,
+        #[advisory(V6)] 20 => reused: Option<String>,
         10 => elapsed: Duration,
         11 => queued: Duration;
         since

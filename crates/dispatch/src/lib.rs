@@ -13,6 +13,7 @@
 //! | `replay`, `kept_pieces` | keeps a client's COPY data, so that a round of the load can be run again |
 //! | `rows`, `outlet` | hold the result, and carry it to the client |
 //! | `resume` | lets a result go on when its query is run again after some rows have been sent |
+//! | `reuse` | spares a query the work that earlier ones have done |
 //! | `stage` | keeps the sites, attempt, state and report of each stage |
 //! | `status`, `registry` | record how far each query has come, and list the open and recent ones |
 //! | `statistics`, `copy_files`, `preemption` | fetch what the planner needs, and give it a thread |
@@ -48,6 +49,7 @@ mod registry;
 mod replanning;
 mod replay;
 mod resume;
+mod reuse;
 mod row_by_row;
 mod rows;
 mod sequences;
@@ -68,6 +70,7 @@ pub use query::{Dispatch, fields};
 pub use read_view::{ReadView, Work};
 pub use registry::{DURATIONS, QueryRegistry, Total};
 pub use replay::ClientStream;
+pub use reuse::Reuse;
 pub use rows::{Basis, Delivery, Field, Fields, Reading, Rows, Spool};
 pub use sequences::{CurrentValues, OwnSequences, SequenceUser};
 pub use stage::{Stage, StageId, StageReport, StageState, Stages};

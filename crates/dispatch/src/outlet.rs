@@ -13,6 +13,7 @@ use memory::Account;
 use model::batch::BATCH_BYTES;
 use model::{Batch, Result, Retry, SqlError, SqlState};
 use tokio::sync::{Mutex, mpsc};
+use tokio_util::sync::CancellationToken;
 
 use crate::resume::{self, SentRows};
 use crate::rows::{Piece, Spool};
@@ -25,7 +26,7 @@ const STALLED_BYTES: usize = 3 * BATCH_BYTES;
 const FORCED_INTERRUPTIONS: u8 = 2;
 
 /// Whether a result goes on after a failure, once its client has seen some of it.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Resumption {
     Off,
     On,
@@ -39,7 +40,8 @@ pub struct Outlet {
     width: usize,
     memory: Account,
     backlog: Mutex<Backlog>,
-    is_used: AtomicBool,
+    /// It is cancelled when the first rows go to the client.
+    used: CancellationToken,
     can_resume: AtomicBool,
     rows_accepted: AtomicU64,
     /// Whether the query stands still until its client reads on.
@@ -62,7 +64,7 @@ impl Outlet {
             width,
             memory: memory.clone(),
             backlog: Mutex::new(Backlog { spool: Spool::new(memory.clone()), sent: None, is_rehearsing: false }),
-            is_used: false.into(),
+            used: CancellationToken::new(),
             can_resume: false.into(),
             rows_accepted: 0.into(),
             is_stalled: false.into(),
@@ -72,7 +74,23 @@ impl Outlet {
 
     /// Whether the client may have seen a row.
     pub(crate) fn is_used(&self) -> bool {
-        self.is_used.load(Relaxed)
+        self.used.is_cancelled()
+    }
+
+    /// Resolves once the result has proved too large to be held back.
+    pub(crate) async fn first_use(&self) {
+        self.used.cancelled().await;
+    }
+
+    /// All the rows of a query that has ended, if they were few enough to be held back.
+    pub(crate) async fn whole_result(&self) -> Option<Vec<Batch>> {
+        self.backlog.lock().await.spool.batches_in_memory().filter(|_| !self.is_used())
+    }
+
+    /// Takes a whole result that comes from no attempt.
+    pub(crate) async fn hold(&self, rows: &[Batch]) -> Result<()> {
+        let spool = &mut self.backlog.lock().await.spool;
+        rows.iter().try_for_each(|batch| spool.push(batch.clone()))
     }
 
     pub(crate) fn can_resume(&self) -> bool {
@@ -125,7 +143,7 @@ impl Outlet {
             tokio::select! {
                 biased;
                 Ok(slot) = self.pieces.reserve(), if may_send => {
-                    self.is_used.store(true, Relaxed);
+                    self.used.cancel();
                     slot.send(backlog.spool.pop().expect("the spool is not empty"));
                 }
                 batch = batches.try_next(), if !is_stalled => match batch {

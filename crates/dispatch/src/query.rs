@@ -45,6 +45,7 @@ use crate::read_view::ReadView;
 use crate::replanning::{History, Running};
 use crate::replay::{ClientStream, Replay};
 use crate::resume;
+use crate::reuse::Reuse;
 use crate::rows::{Delivery, Field, Fields, Rows};
 use crate::sequences::SequenceUser;
 use crate::status::QueryRecord;
@@ -79,6 +80,9 @@ pub struct Dispatch {
     /// For tests: whether to read every mirror that may answer, and to give the segments unequal weights.
     pub force_mirrors: bool,
     pub resumption: Resumption,
+    pub reuse: Reuse,
+    /// It fails, instead of running a plan that is expected to cost more.
+    pub max_cost: Option<f64>,
     /// Whether its reader may stop before its last row.
     pub is_read_on_demand: bool,
     pub sequence_user: SequenceUser,
@@ -143,7 +147,7 @@ impl Dispatch {
             if self.resumption == Resumption::Forced {
                 outlet.force_interruptions();
             }
-            self.run(&Delivery::Stream(&outlet), None).await?;
+            self.answer(&outlet).await?;
             // Release the snapshot before waiting for the client.
             drop(self);
             outlet.drain().await;
@@ -153,11 +157,20 @@ impl Dispatch {
 
     /// Runs the query to its end, with retries. A `Dispatch` may be run only once.
     pub async fn run(&self, delivery: &Delivery<'_>, client_data: Option<ClientStream>) -> Result<Finished> {
+        self.run_in_open_record(async {
+            match client_data {
+                None if self.may_be_run_row_by_row() => self.run_both_ways(delivery).await,
+                None if !matches!(delivery, Delivery::Discard) => self.run_with_kept_groups(delivery).await,
+                client_data => self.run_as_written(delivery, client_data).await,
+            }
+        })
+        .await
+    }
+
+    /// Lists the query as open until `run` has ended.
+    pub(crate) async fn run_in_open_record<T>(&self, run: impl Future<Output = Result<T>>) -> Result<T> {
         let mut open = self.dispatcher.queries.open(&self.record);
-        let outcome = match client_data {
-            None if self.may_be_run_row_by_row() => self.run_both_ways(delivery).await,
-            client_data => self.run_as_written(delivery, client_data).await,
-        };
+        let outcome = run.await;
         open.outcome = Some(outcome.as_ref().map(drop).map_err(|error| error.state));
         outcome
     }
@@ -307,6 +320,9 @@ impl Dispatch {
             self.context.rules.record(Rule::Replanning);
         }
         let (mut planned, memory) = self.plan_in(&self.context, options, rewritten, &history.feedback).await?;
+        if self.max_cost.is_some_and(|max_cost| planned.plan.cost > max_cost) {
+            return Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, "the plan would cost too much"));
+        }
         planned.revisions.clone_from(&history.revisions);
         let may_resume =
             matches!(delivery, Delivery::Stream(_)) && self.resumption != Resumption::Off && self.may_keep_work();

@@ -83,6 +83,12 @@ impl QueryRegistry {
         Some(OpenQuery { queries: self, record, is_counted: true, outcome: None })
     }
 
+    /// Whether its session has no other open query.
+    pub(crate) fn is_alone_in_session(&self, record: &Arc<QueryRecord>) -> bool {
+        let pid = record.pid();
+        self.0.lock().open.values().all(|other| Arc::ptr_eq(other, record) || other.pid() != pid)
+    }
+
     pub(crate) fn open_count(&self) -> usize {
         self.0.lock().open.len()
     }
@@ -108,7 +114,7 @@ impl Drop for OpenQuery<'_> {
         let entries = &mut *self.queries.0.lock();
         entries.open.remove(&status.id.number());
         // Looking at the catalog, or at the monitoring views, is not worth remembering.
-        if is_notable || status.segments > 0 {
+        if is_notable || status.segments > 0 || status.reused.is_some() {
             let kept = if is_notable { &mut entries.notable } else { &mut entries.quick };
             kept.truncate(KEPT - 1);
             kept.push_front(self.record.clone());

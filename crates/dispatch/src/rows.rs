@@ -99,6 +99,11 @@ impl Spool {
         Some(Piece::Memory(batch, held))
     }
 
+    /// All of its rows, unless some are on disk.
+    pub(crate) fn batches_in_memory(&self) -> Option<Vec<Batch>> {
+        self.disk.is_none().then(|| self.memory.iter().map(|(batch, _)| batch.clone()).collect())
+    }
+
     pub(crate) fn is_empty(&self) -> bool {
         self.memory.is_empty() && self.disk.is_none()
     }

@@ -67,7 +67,7 @@ pub struct QueryRecord {
     /// A few of the segments that run its latest attempt.
     sampled_segments: Mutex<Vec<Address>>,
     /// It may read rows that its session's role may not, so that role is not shown its counts.
-    has_owners_rights: bool,
+    pub(crate) has_owners_rights: bool,
     /// Its text without what may be a secret.
     pub(crate) logged_text: Arc<str>,
 }
@@ -89,6 +89,8 @@ pub struct QueryStatus {
     /// The total size of a COPY's files.
     pub file_bytes: u64,
     pub counters: Counters,
+    /// What it took from other queries, in words.
+    pub reused: Option<String>,
     /// When the query entered its current state. `elapsed` and `queued` count the time before that.
     pub(crate) since: Since,
     pub(crate) elapsed: Duration,
@@ -201,6 +203,7 @@ impl QueryRecord {
             segments: 0,
             file_bytes: 0,
             counters: Counters::default(),
+            reused: None,
             since: Since::default(),
             elapsed: Duration::ZERO,
             queued: Duration::ZERO,
@@ -252,6 +255,18 @@ impl QueryRecord {
         status.segments = segments;
         status.file_bytes = file_bytes;
         status.enter(QueryState::Queued);
+    }
+
+    pub(crate) fn note_reuse(&self, reused: String) {
+        self.status.lock().reused = Some(reused);
+    }
+
+    /// Shows the query as queued while it waits for another, before it has been planned.
+    pub(crate) async fn queued_during<T>(&self, wait: impl Future<Output = T>) -> T {
+        self.status.lock().enter(QueryState::Queued);
+        let outcome = wait.await;
+        self.status.lock().enter(QueryState::Planning);
+        outcome
     }
 
     /// The query has been admitted. Returns the id under which the sites are to run this attempt.

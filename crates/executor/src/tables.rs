@@ -4,10 +4,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use columnar::{FileSummary, VisibleFile};
-use model::{ObjectId, Result, SegmentId, Since, StorageId};
+use model::{ObjectId, Result, SegmentId, Since, SqlError, SqlState, StorageId};
 use plan::logical::ScanColumn;
 use plan::physical::{Scan, TableRef};
 use roaring::RoaringBitmap;
+
+/// A scan of a table's changes is refused if they are more than this and a quarter of its rows. It is better read whole.
+const FEW_CHANGES: u64 = 10_000;
 
 /// One segment's tables, as one statement sees them. Its methods may use the disk but never the network.
 pub trait Tables: Send + Sync {
@@ -40,8 +43,14 @@ pub trait Tables: Send + Sync {
         let storages: Vec<_> = table.partitioning.storages().collect();
         let Some(since) = table.since else { return self.files_of_all(&storages) };
         let mut files = Vec::new();
-        for storage in storages {
+        for &storage in &storages {
             files.extend_from_slice(&self.files_since(storage, since)?);
+        }
+        if let Since::Added(_) | Since::Removed(_) = since {
+            let rows = |files: &[VisibleFile]| files.iter().map(VisibleFile::live_rows).sum::<u64>();
+            if rows(&files) > FEW_CHANGES.max(rows(&self.files_of_all(&storages)?) / 4) {
+                return Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, "too many rows have changed"));
+            }
         }
         Ok(files.into())
     }

@@ -26,6 +26,7 @@ macro_rules! fail {
 mod aggregate;
 mod array;
 mod byte_search;
+mod clock_reads;
 mod collation;
 mod context;
 mod effects;

@@ -118,6 +118,9 @@ crate::formats! {
         #[since(V3)] 2 => Superseded,
         #[since(V4)] 3 => OnlyStatement(0 => statement: StatementNumber),
         #[since(V4)] 8 => Positions { 0 => start: u64, 1 => count: u64 },
+        #[since(V6)] 20 => Added(0 => commit: CommitNumber),
+        #[since(V6)] 21 => Removed(0 => commit: CommitNumber),
+        #[since(V6)] 22 => Before(0 => commit: CommitNumber),
         #[since(V5)] 9 => Contested,
         #[since(V5)] 10 => Written(0 => statement: StatementNumber),
     }

@@ -72,6 +72,12 @@ pub enum Since {
     OnlyStatement(StatementNumber),
     /// The rows that others have committed after this.
     Commit(CommitNumber),
+    /// The rows that the snapshot has and this commit's lacked. One that has only moved is among them.
+    Added(CommitNumber),
+    /// Not new rows, but those that this commit's snapshot had and the statement's lacks. One that has only moved is among them.
+    Removed(CommitNumber),
+    /// Not new rows, but all that this commit's snapshot had.
+    Before(CommitNumber),
     /// Not new rows, but those of the snapshot that others have deleted or updated since it was taken.
     Superseded,
     /// Not new rows, but those at some positions among each partition's live rows. They keep their row ids.

@@ -459,7 +459,8 @@ model::formats! {
         #[since(V4)] 71 => promotion: Option<Arc<Promotion>>,
         #[since(V4)] 72 => fenced_by: Option<ClusterId>,
         #[since(V4)] 48 => timeline: Option<Timeline>,
-        #[since(V5)] 49 => reserved_tid_aliases: u32,
+        #[since(V5)] 49 => reserved_tid_aliases: u32;
+        versions
     }
 }
 

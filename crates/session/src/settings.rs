@@ -34,6 +34,8 @@ pub(crate) enum Kind {
     Isolation,
     Encoding,
     IntervalStyle,
+    /// A truth value, or `check`.
+    Reuse,
     /// A list of the names of rules.
     Rules,
 }
@@ -150,6 +152,7 @@ const DEFINITIONS: &[Definition] = &[
     setting("ledgerline.grid_host_size", "0", Kind::Integer(0, u16::MAX as i64)),
     setting("ledgerline.grid_width", "0", Kind::Integer(0, u16::MAX as i64)),
     setting("ledgerline.hot_keys", "on", Kind::Bool),
+    setting("ledgerline.kept_groups", "on", Kind::Bool),
     setting("ledgerline.large_blocks", "on", Kind::Bool),
     setting("ledgerline.load_round_bytes", "134217728", Kind::Integer(1, i32::MAX as i64)),
     setting("ledgerline.measured_work", "on", Kind::Bool),
@@ -158,6 +161,7 @@ const DEFINITIONS: &[Definition] = &[
     setting("ledgerline.paged_dictionaries", "on", Kind::Bool),
     setting("ledgerline.reencode", "0", Kind::Integer(0, u32::MAX as i64)),
     setting("ledgerline.resume_results", "on", Kind::Bool),
+    setting(REUSE, "on", Kind::Reuse),
     setting("ledgerline.round_milliseconds", "2000", Kind::Integer(1, u32::MAX as i64)),
     setting("ledgerline.runtime_filters", "on", Kind::Bool),
     setting("ledgerline.sized_frames", "on", Kind::Bool),
@@ -200,6 +204,21 @@ const MAX_BYTES: usize = 64 << 10;
 
 pub(crate) const AS_OF: &str = "ledgerline.as_of";
 
+const REUSE: &str = "ledgerline.reuse";
+
+/// Gives `ledgerline.*` settings other defaults on one coordinator, as in `reuse=off kept_groups=off`.
+const DEFAULTS_VARIABLE: &str = "LEDGERLINE_DEFAULTS";
+
+fn defaults_from_environment() -> Result<Vec<(String, String)>> {
+    let parse = |item: &str| {
+        let (name, value) = item.split_once('=').unwrap_or((item, ""));
+        let name = format!("ledgerline.{name}");
+        let value = canonical(&name, value).map_err(|error| error.detail(format!("It is in {DEFAULTS_VARIABLE}.")))?;
+        Ok((name, value))
+    };
+    std::env::var(DEFAULTS_VARIABLE).unwrap_or_default().split_whitespace().map(parse).collect()
+}
+
 /// What one value of [`AS_OF`] meant when it was first read. Clones share it, so it outlasts a rollback.
 type PinnedMoment = Arc<OnceLock<Moment>>;
 
@@ -238,7 +257,8 @@ impl Settings {
     pub(crate) fn at_startup(role: &Role, catalog: &Catalog, given: &[(String, String)]) -> Result<Self> {
         let roles = catalog.roles();
         let of_database = catalog.database(catalog.current_database()).into_iter().flat_map(|it| &it.settings);
-        let mut startup: BTreeMap<_, _> = of_database.chain(&role.settings).cloned().collect();
+        let mut startup: BTreeMap<_, _> = defaults_from_environment()?.into_iter().collect();
+        startup.extend(of_database.chain(&role.settings).cloned());
         for (name, value) in given {
             let name = name.to_lowercase();
             check_allowed(&name, role.is_superuser)?;
@@ -519,6 +539,12 @@ impl Settings {
         }
     }
 
+    pub(crate) fn reuse(&self) -> dispatch::Reuse {
+        let answers = self.text(REUSE) != "off";
+        let groups = answers && self.is_on("ledgerline.kept_groups");
+        dispatch::Reuse { answers, groups, is_checked: self.text(REUSE) == "check" }
+    }
+
     pub(crate) fn tuning(&self) -> executor::Tuning {
         let encodings = executor::Encodings {
             bloom_filters: self.is_on("ledgerline.bloom_filters"),
@@ -549,8 +575,9 @@ pub(crate) fn is_for_superusers(name: &str) -> bool {
     // It chooses what the names in another role's SECURITY DEFINER function mean.
     name.eq_ignore_ascii_case("plpgsql.variable_conflict")
         || name.eq_ignore_ascii_case("temp_file_limit")
-        || definition(name)
-            .is_some_and(|definition| definition.name.starts_with("ledgerline.") && definition.name != AS_OF)
+        || definition(name).is_some_and(|definition| {
+            definition.name.starts_with("ledgerline.") && ![AS_OF, REUSE].contains(&definition.name)
+        })
 }
 
 pub(crate) fn check_allowed(name: &str, is_superuser: bool) -> Result<()> {
@@ -582,7 +609,8 @@ pub(crate) fn canonical(name: &str, value: &str) -> Result<String> {
             Err(SqlError::new(SqlState::CANT_CHANGE_RUNTIME_PARAM, format!("parameter \"{name}\" cannot be changed")))
         }
         Kind::Text => Ok(value.to_owned()),
-        Kind::Bool => match letters.as_str() {
+        Kind::Reuse if letters == "check" => Ok(letters),
+        Kind::Bool | Kind::Reuse => match letters.as_str() {
             "on" | "true" | "t" | "yes" | "y" | "1" => Ok("on".to_owned()),
             "off" | "false" | "f" | "no" | "n" | "0" => Ok("off".to_owned()),
             _ => Err(invalid()),

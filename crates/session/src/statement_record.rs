@@ -139,7 +139,7 @@ fn plan_text(status: &QueryStatus) -> String {
     let is_whole = status.counters.segments.len() as usize == status.segments;
     let actuals = status.stages.as_ref().filter(|_| is_whole).map(|stages| stages.actuals()).unwrap_or_default();
     let mut indents = HashMap::new();
-    let mut text = String::new();
+    let mut text = status.reused.as_ref().map(|reused| format!("Reused: {reused}\n")).unwrap_or_default();
     for node in status.outline.iter() {
         let indent = node.parent.and_then(|parent| indents.get(&parent)).map_or(0, |outer| outer + 2);
         indents.insert(node.id, indent);

@@ -377,6 +377,13 @@ impl Transaction {
                     .iter()
                     .for_each(|&segment| _ = work.statements.entry(segment).or_default().insert(statement.0));
             }
+            // A write that its commit did not list would leave kept answers stale, so the segments' word counts too.
+            let listed: BTreeSet<_> = storages.iter().collect();
+            let others: Storages =
+                written.storages.iter().filter(|it| !listed.contains(it) && !it.is_scratch()).copied().collect();
+            if !others.is_empty() {
+                work.note_changed_rows(others, 0);
+            }
             work.note_changed_rows(storages, rows);
         }
     }

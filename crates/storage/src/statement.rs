@@ -11,10 +11,13 @@ use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use columnar::{Deleted, FileSummary, RowSet, VisibleFile};
-use model::{Claim, OwnWrites, Result, RoleId, SegmentStamp, Since, SqlError, StatementNumber, StorageId};
+use model::{
+    Claim, CommitNumber, OwnWrites, Result, RoleId, SegmentStamp, Since, SqlError, StatementNumber, StorageId,
+};
 use parking_lot::Mutex;
 use roaring::RoaringBitmap;
 
+use crate::changes::rows_only_in;
 use crate::compaction::Goal;
 use crate::conflicts;
 use crate::contested::add_changed_rows;
@@ -116,6 +119,13 @@ impl Statement {
         let listed = ids.iter().zip(files.iter());
         let first = match since {
             Since::Statement(first) | Since::OnlyStatement(first) => first,
+            Since::Before(commit) => return Ok(self.listing_at(storage, commit)?.files),
+            Since::Added(commit) => {
+                return rows_only_in(&self.listing(storage)?, &self.listing_at(storage, commit)?, self.store.pages());
+            }
+            Since::Removed(commit) => {
+                return rows_only_in(&self.listing_at(storage, commit)?, &self.listing(storage)?, self.store.pages());
+            }
             Since::Superseded => return self.superseded_files(storage),
             Since::Contested => return self.contested_files(storage),
             Since::Written(first) => return self.written_files(storage, first),
@@ -483,18 +493,25 @@ impl Statement {
         }
     }
 
+    fn listing_of(&self, past: &[PastFile]) -> Listing {
+        let view = |file: &PastFile| VisibleFile { deleted: file.deleted.clone(), ..self.view(&file.record) };
+        Listing { ids: past.iter().map(|file| file.record.id).collect(), files: past.iter().map(view).collect() }
+    }
+
+    fn listing_at(&self, storage: StorageId, commit: CommitNumber) -> Result<Listing> {
+        if commit > self.stamp.snapshot {
+            return Err(SqlError::internal("a statement names a commit that its snapshot does not have"));
+        }
+        Ok(self.listing_of(&self.store.files_at(storage, commit)?))
+    }
+
     fn listing(&self, storage: StorageId) -> Result<Listing> {
         let mut listings = self.listings.lock();
         if let Some(listing) = listings.get(&storage) {
             return Ok(listing.clone());
         }
         if let Some(past) = self.past_files(storage)? {
-            let view = |file: &PastFile| VisibleFile { deleted: file.deleted.clone(), ..self.view(&file.record) };
-            let ids = past.iter().map(|file| file.record.id).collect();
-            return Ok(listings
-                .entry(storage)
-                .or_insert(Listing { ids, files: past.iter().map(view).collect() })
-                .clone());
+            return Ok(listings.entry(storage).or_insert(self.listing_of(&past)).clone());
         }
         let mut listing = self.store.listing(storage, self.stamp.snapshot)?;
         if let Some(own) = &self.stamp.own

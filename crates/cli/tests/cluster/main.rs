@@ -36,6 +36,7 @@ mod random_writes;
 mod releases;
 mod restart;
 mod resumption;
+mod reuse;
 mod rewrites;
 mod sessions;
 mod shared_state;

@@ -40,6 +40,9 @@ const STATEMENTS_PER_MIRRORING: usize = 30;
 const STATEMENTS_PER_RESUMING: usize = 40;
 /// Likewise for checkpoints, which only a long query has.
 const STATEMENTS_PER_CHECKPOINTING: usize = 20;
+/// Once in so many statements, the latest few aggregates are run again, from groups that were kept before the last writes.
+const STATEMENTS_PER_REPEAT: usize = 50;
+const REPEATED_QUERIES: usize = 4;
 /// A statement that PostgreSQL answers within `REFERENCE_OPTIONS`' timeout, and Ledgerline not within this, has hung.
 pub const HANG: Duration = Duration::from_secs(120);
 /// A statement that is about to time out is asked twice, this far apart, how many rows it has made.
@@ -76,6 +79,9 @@ pub struct Round {
     is_ordered: bool,
     /// The queries that have made the round trip as views.
     viewed: Vec<String>,
+    /// The seeds of the queries with aggregates that have agreed, and of those that were last repeated.
+    aggregates: Vec<u64>,
+    repeated: Vec<u64>,
     /// What SET ROLE has been given.
     role: String,
 }
@@ -162,6 +168,8 @@ impl Round {
             disabled: RuleSet::default(),
             is_ordered: false,
             viewed: Vec::new(),
+            aggregates: Vec::new(),
+            repeated: Vec::new(),
             role: NO_ROLE.to_owned(),
         };
         round.load().await;
@@ -173,6 +181,9 @@ impl Round {
         for number in 0..unordered + ordered {
             if number == unordered {
                 round.load_for_ordered().await;
+            }
+            if number % STATEMENTS_PER_REPEAT == 0 && number < unordered {
+                round.repeat_aggregates(&mut tally).await;
             }
             if number % STATEMENTS_PER_SETTINGS == 0 {
                 round.disabled = disabled_rules(&dice);
@@ -293,6 +304,25 @@ impl Round {
         self.on_both(&format!("RESET ROLE; SET statement_timeout = 0; DROP OWNED BY {role}; DROP ROLE {role}")).await;
     }
 
+    /// Each query is repeated twice: to keep its groups, and after more writes to bring them up to date.
+    async fn repeat_aggregates(&mut self, tally: &mut Tally) {
+        let switches = "RESET ALL; SET ledgerline.reuse = check; SET ledgerline.kept_groups = on";
+        self.on_both(switches).await;
+        self.disabled = RuleSet::default();
+        let count = crate::variable("FUZZ_REPEATED", REPEATED_QUERIES) / 2;
+        let fresh: Vec<_> = self.aggregates.drain(..).rev().take(count).collect();
+        for seed in [std::mem::replace(&mut self.repeated, fresh.clone()), fresh].concat() {
+            let statement = self.statement(seed, &[]);
+            match self.compare(&statement, false).await {
+                Outcome::Differed(how) | Outcome::TimedOut(how) => {
+                    tally.findings.push(self.report(seed, switches, &statement.sql, &how));
+                }
+                _ => tally.count("aggregates that were repeated with kept groups"),
+            }
+        }
+        self.on_both("RESET ALL").await;
+    }
+
     async fn on_both(&mut self, sql: &str) {
         must(&mut self.ours, sql).await;
         must(&mut self.reference, sql).await;
@@ -360,6 +390,12 @@ impl Round {
                     tally.count("answers with at least one row");
                 }
                 let is_query = statement.check.is_none() && matches!(statement.purpose, Purpose::Answer);
+                if is_query
+                    && has_rows
+                    && ["count(", "sum(", "max(", "min("].iter().any(|it| statement.sql.contains(it))
+                {
+                    self.aggregates.push(seed);
+                }
                 // The round trip renames tables, which only their owner may.
                 if is_query
                     && self.role == NO_ROLE

@@ -28,6 +28,7 @@ mod probes;
 mod protocol;
 mod reclamation;
 mod replanning;
+mod reuse;
 mod rights;
 mod row_locks;
 mod row_security;

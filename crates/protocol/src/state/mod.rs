@@ -15,6 +15,7 @@ mod rack_tests;
 mod restoring;
 pub(crate) mod setbacks;
 pub(crate) mod timeline;
+mod versions;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -153,6 +154,7 @@ pub struct ClusterState {
     /// The follower whose fence the cluster has found in its archive.
     pub(crate) fenced_by: Option<model::ClusterId>,
     pub(crate) timeline: Option<Timeline>,
+    pub(crate) versions: versions::Versions,
     pub(crate) reserved_tid_aliases: u32,
 }
 
@@ -391,11 +393,13 @@ impl ClusterState {
         let segments = || record.segments.iter().map(|segment| SegmentId(segment as u16));
         require(segments().all(|segment| self.membership(segment).epoch <= record.prepared_in))?;
         let (mut catalog, mut dropped) = self.catalog_after(record).map_err(Rejection::Failed)?;
+        let is_restoring = self.restore.is_some();
         if let Some(replacement) = self.take_restore_step(record).map_err(Rejection::Failed)? {
             dropped = Vec::from_iter(&storages_of(&self.catalog) - &storages_of(&replacement));
             catalog = replacement;
         }
 
+        self.note_writes(record, is_restoring);
         let commit = self.commit.next();
         self.commit = commit;
         self.catalog = catalog;
@@ -624,6 +628,28 @@ mod tests {
 
         assert!(commit(&mut state, &[], vec![CatalogChange::Drop(ObjectId(20_000))]));
         assert_eq!(dropped(&state), [2, 1, 3]);
+    }
+
+    #[test]
+    fn a_version_is_never_earlier_than_the_last_write() {
+        let mut state = ClusterState::new(ClusterLayout::regular(3, 1, 3));
+        let versions = |state: &ClusterState| [1, 2].map(|storage| state.version_of(StorageId(storage)).0);
+        let create = CatalogChange::Create(table(3, &[1, 2]), Access::new(ObjectClass::Relation, RoleId::BOOTSTRAP));
+        assert!(commit(&mut state, &[1, 2], vec![create]) && commit(&mut state, &[2], Vec::new()));
+        assert!(commit(&mut state, &[], Vec::new()));
+        assert_eq!(versions(&state), [1, 2]);
+
+        let mut decoded = ClusterState { versions: Default::default(), ..state.clone() };
+        assert_eq!(versions(&decoded), [3, 3]);
+        assert!(commit(&mut decoded, &[2], Vec::new()));
+        assert_eq!(versions(&decoded), [3, 4]);
+
+        let (storages, catalog, digests) = Default::default();
+        let txn = TxnId { term: Term(1), sequence: 9 };
+        let unlisted =
+            CommitRecord { txn, prepared_in: state.epoch(), segments: [0].into(), storages, catalog, digests };
+        state.apply(Term(1), &Command::Commit(unlisted)).unwrap();
+        assert_eq!(versions(&state), [4, 4]);
     }
 
     #[test]

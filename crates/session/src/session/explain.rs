@@ -44,7 +44,11 @@ impl Session {
             disabled.insert(Rule::CommonKeyGroupSplit);
         }
         let setting = ("ledgerline.disabled_rules".to_owned(), disabled.to_string());
-        let overridden = self.settings_to_change().override_with(&[setting], None);
+        // A write must show its own plan too.
+        let whole = analyze.then(|| ("ledgerline.kept_groups".to_owned(), "off".to_owned()));
+        let whole = whole.filter(|_| matches!(statement, Statement::Write(_)));
+        let settings: Vec<_> = [setting].into_iter().chain(whole).collect();
+        let overridden = self.settings_to_change().override_with(&settings, None);
         let outcome = self.plan_or_run(statement, analyze, style, view).await;
         self.settings.restore(overridden);
         outcome
@@ -87,14 +91,16 @@ impl Session {
         view: ReadView,
     ) -> Result<Outcome> {
         let started = Instant::now();
+        let mut reusable = None;
         let finished = match statement {
             Statement::Query(query) | Statement::Write(Write { query, .. }) if !analyze => {
                 let dispatch = self.dispatch(query, view);
                 let (planned, _memory) = dispatch.plan(dispatch.options).await?;
-                return Ok(explanation(&planned, planned.fired, None, style));
+                return Ok(explanation(&planned, planned.fired, None, None, style));
             }
             Statement::Query(query) => {
                 let dispatch = self.dispatch(query, view);
+                reusable = dispatch.reusable();
                 self.run_query(dispatch, &Delivery::Discard).await?
             }
             Statement::Write(write) => self.write(write, view).await?.1,
@@ -104,17 +110,26 @@ impl Session {
         // Which rules the operators used depends on the rows that they saw.
         let reports = finished.reports.iter().filter(|_| !finished.planned.columns.has_hidden_rows);
         let fired = reports.fold(finished.planned.fired, |all, (_, report)| all.union(report.fired));
-        Ok(explanation(&finished.planned, fired, Some((&finished.actuals(), elapsed)), style))
+        Ok(explanation(&finished.planned, fired, Some((&finished.actuals(), elapsed)), reusable, style))
     }
 }
 
-fn explanation(planned: &Planned, fired: RuleSet, run: Option<(&Actuals, Duration)>, style: ExplainStyle) -> Outcome {
+fn explanation(
+    planned: &Planned,
+    fired: RuleSet,
+    run: Option<(&Actuals, Duration)>,
+    reusable: Option<String>,
+    style: ExplainStyle,
+) -> Outcome {
     let (actuals, milliseconds) = run.map(|(actuals, elapsed)| (actuals, elapsed.as_micros() as f64 / 1e3)).unzip();
     let shown = ExplainOptions { costs: style.costs, expressions: style.expressions };
     let lines = if style.is_json {
         let mut query = json!({ "Plan": planner::explain_as_json(planned, shown, actuals) });
         if style.rules {
             query["Rules"] = json!(fired.to_string());
+        }
+        if let Some(reusable) = reusable {
+            query["Reusable"] = json!(reusable);
         }
         if let Some(milliseconds) = milliseconds {
             query["Execution Time"] = json!(milliseconds);
@@ -123,6 +138,7 @@ fn explanation(planned: &Planned, fired: RuleSet, run: Option<(&Actuals, Duratio
     } else {
         let mut lines = planner::explain(planned, shown, actuals);
         lines.extend(style.rules.then(|| format!("Rules: {fired}")));
+        lines.extend(reusable.map(|reusable| format!("Reusable: {reusable}")));
         lines.extend(milliseconds.map(|milliseconds| format!("Execution Time: {milliseconds:.3} ms")));
         lines
     };

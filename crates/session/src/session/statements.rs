@@ -91,6 +91,8 @@ impl Session {
             slot_timeout: self.slot_timeout(),
             is_measured: self.settings.is_on("ledgerline.measured_work"),
             resumption: self.settings.resumption(),
+            reuse: self.settings.reuse(),
+            max_cost: None,
             sequence_user: SequenceUser {
                 role: self.current_role(),
                 is_read_only: self.is_read_only(),

@@ -158,6 +158,8 @@ impl<'a> Step<'a> {
             force_mirrors: false,
             is_read_on_demand: false,
             resumption: Resumption::Off,
+            reuse: dispatch::Reuse::default(),
+            max_cost: None,
             sequence_user: SequenceUser {
                 role: RoleId::BOOTSTRAP,
                 is_read_only: true,

@@ -1,0 +1,97 @@
+//! Spares a query the work that earlier ones on this coordinator have done.
+//!
+//! | Module | Does |
+//! |---|---|
+//! | `key` | says when two pieces of work are the same, and for which snapshots a result holds |
+//! | `store` | keeps results within a number of bytes |
+//! | `answers` | gives a query the answer of its twin, which has ended or is still running |
+//! | `kept_groups` | keeps an aggregate's groups, and brings them up to date instead of computing them again |
+//! | `part` | finds such an aggregate in a query |
+//! | `difference` | makes the plans that compute what has changed in its input |
+//! | `groups` | applies those changes |
+//!
+//! Every query is bound first, so its rights have been checked, and today's views, functions and policies are in its tree.
+//! Nothing is ever invalidated. A result says for which commits it holds, and each reader compares that with its own snapshot.
+//!
+//! Invariant: a query gets the answer that it could have got by running alone. Losing what is kept costs only time.
+
+mod answers;
+mod difference;
+mod groups;
+mod kept_groups;
+mod key;
+mod part;
+mod store;
+
+use arrow::array::UInt32Array;
+use model::{Batch, Result, SqlError};
+
+use crate::query::Dispatch;
+use crate::resume::fingerprint::{self, Digest};
+
+/// What a query may take from earlier ones, and leave for later ones.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Reuse {
+    pub answers: bool,
+    pub groups: bool,
+    /// Whether whatever could be reused is computed afresh too, and compared. Groups are then kept however cheap they are.
+    pub is_checked: bool,
+}
+
+/// All that one coordinator keeps.
+pub(crate) struct Kept {
+    answers: answers::Answers,
+    groups: kept_groups::KeptGroups,
+}
+
+impl Kept {
+    /// It takes at most a sixteenth of the process's cap.
+    pub fn new(cap_bytes: usize) -> Kept {
+        Kept { answers: answers::Answers::new(cap_bytes / 32), groups: kept_groups::KeptGroups::new(cap_bytes / 32) }
+    }
+}
+
+impl Dispatch {
+    /// Says what the query would reuse if it were run now, unless that could tell of rows that are hidden from it.
+    pub fn reusable(&self) -> Option<String> {
+        if self.reuse.is_checked || self.query.columns.has_hidden_rows {
+            return None;
+        }
+        self.has_kept_answer().then(|| answers::KEPT_ANSWER.to_owned()).or_else(|| self.describe_kept_groups())
+    }
+
+    /// Fails unless the two are the same multiset of rows.
+    fn check_reused(&self, what: &str, reused: &[Batch], computed: &[Batch]) -> Result<()> {
+        let seed = rand::random();
+        let digest = |batches: &[Batch]| {
+            let mut digest = Digest::default();
+            batches.iter().try_for_each(|batch| fingerprint::of_rows(batch, seed).map(|rows| digest.add(&rows)))?;
+            Ok::<_, SqlError>(digest)
+        };
+        let reused = digest(reused)?;
+        let computed = digest(computed)?;
+        if reused == computed {
+            self.record.note_reuse(format!("checked {what}"));
+            return Ok(());
+        }
+        tracing::error!(
+            query_id = self.record.id().number(),
+            query = &*self.record.logged_text,
+            what,
+            "reuse is wrong"
+        );
+        Err(SqlError::internal(format!("computing afresh gave other rows than {what}"))
+            .detail(format!("It gave {} rows, and {} were kept.", computed.rows, reused.rows))
+            .hint("Set ledgerline.reuse to off, and report this."))
+    }
+}
+
+/// A copy that belongs to the process, and shares no larger buffer with the query that made it.
+fn copy_to_keep(batch: &Batch) -> Result<Batch> {
+    memory::charge_to_process(|| batch.take(&UInt32Array::from_iter_values(0..batch.rows() as u32))?.flatten())
+}
+
+fn kept_bytes(batch: &Batch) -> usize {
+    const ARRAY_BYTES: usize = 256;
+    batch.held_bytes() + batch.columns().len() * ARRAY_BYTES
+}
