@@ -9,4 +9,10 @@
 | `machines` | A cluster of `ledgerline host` on machines that are network namespaces |
 | `postgres` | A PostgreSQL 15 to compare with or to subscribe to |
 | `processes` | Signals, waits and peaks of memory |
+
+Its servers reuse nothing unless `LEDGERLINE_DEFAULTS` says otherwise, so a query that is repeated is measured each time.
 """
+
+import os
+
+os.environ.setdefault("LEDGERLINE_DEFAULTS", "reuse=off")

@@ -157,22 +157,14 @@ impl Dispatch {
 
     /// Runs the query to its end, with retries. A `Dispatch` may be run only once.
     pub async fn run(&self, delivery: &Delivery<'_>, client_data: Option<ClientStream>) -> Result<Finished> {
-        self.run_in_open_record(async {
+        let run = async {
             match client_data {
                 None if self.may_be_run_row_by_row() => self.run_both_ways(delivery).await,
                 None if !matches!(delivery, Delivery::Discard) => self.run_with_kept_groups(delivery).await,
                 client_data => self.run_as_written(delivery, client_data).await,
             }
-        })
-        .await
-    }
-
-    /// Lists the query as open until `run` has ended.
-    pub(crate) async fn run_in_open_record<T>(&self, run: impl Future<Output = Result<T>>) -> Result<T> {
-        let mut open = self.dispatcher.queries.open(&self.record);
-        let outcome = run.await;
-        open.outcome = Some(outcome.as_ref().map(drop).map_err(|error| error.state));
-        outcome
+        };
+        self.dispatcher.queries.open_during(&self.record, Box::pin(run)).await
     }
 
     pub(crate) async fn run_as_written(

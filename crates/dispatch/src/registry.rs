@@ -47,6 +47,18 @@ pub(crate) struct OpenQuery<'a> {
 }
 
 impl QueryRegistry {
+    /// Lists a query as open until `run` has ended.
+    pub(crate) async fn open_during<T>(
+        &self,
+        record: &Arc<QueryRecord>,
+        run: impl Future<Output = model::Result<T>>,
+    ) -> model::Result<T> {
+        let mut open = self.open(record);
+        let outcome = run.await;
+        open.outcome = Some(outcome.as_ref().map(|_| ()).map_err(|error| error.state));
+        outcome
+    }
+
     pub(crate) fn open<'a>(&'a self, record: &'a Arc<QueryRecord>) -> OpenQuery<'a> {
         let number = record.id().number();
         let earlier = self.0.lock().open.insert(number, record.clone());

@@ -10,7 +10,7 @@ const TOTALS: &str = "SELECT n % 3, count(*), sum(n) FROM t GROUP BY 1 ORDER BY 
 async fn assert_is_right(session: &Session) -> Vec<String> {
     let mut answers = Vec::new();
     for mode in ["on", "check", "off"] {
-        session.run(&format!("SET ledgerline.kept_groups = on; SET ledgerline.reuse = {mode}")).await;
+        session.run(&format!("SET ledgerline.kept_groups = on; SET ledgerline.reuse = '{mode}'")).await;
         answers.push(session.rows(TOTALS).await);
     }
     assert!(answers.iter().all(|answer| *answer == answers[2]), "{answers:?}");

@@ -306,7 +306,7 @@ impl Round {
 
     /// Each query is repeated twice: to keep its groups, and after more writes to bring them up to date.
     async fn repeat_aggregates(&mut self, tally: &mut Tally) {
-        let switches = "RESET ALL; SET ledgerline.reuse = check; SET ledgerline.kept_groups = on";
+        let switches = "RESET ALL; SET ledgerline.reuse = 'check'; SET ledgerline.kept_groups = on";
         self.on_both(switches).await;
         self.disabled = RuleSet::default();
         let count = crate::variable("FUZZ_REPEATED", REPEATED_QUERIES) / 2;

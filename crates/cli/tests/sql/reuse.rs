@@ -10,7 +10,7 @@ const TABLES: &str = "
         nullif(n % 11, 3) - 4, 'n' || n % 13 FROM generate_series(1, 600) n;
     CREATE TABLE shop (id int, region text, size int) DISTRIBUTED RANDOMLY;
     INSERT INTO shop SELECT n, 'r' || n % 3, n FROM generate_series(1, 5) n;
-    CREATE TABLE refund (sale int, amount int) DISTRIBUTED BY (amount);
+    CREATE TABLE refund (sale int, amount int) DISTRIBUTED RANDOMLY;
     INSERT INTO refund SELECT n * 5, n % 9 FROM generate_series(1, 90) n;
     CREATE TABLE region (name text, zone int) DISTRIBUTED REPLICATED;
     INSERT INTO region VALUES ('r0', 0), ('r1', 1), ('r2', 1)";
@@ -39,7 +39,7 @@ async fn afresh(session: &Session, sql: &str) -> Vec<String> {
     let mode = session.value("SHOW ledgerline.reuse").await;
     session.run("SET ledgerline.reuse = off").await;
     let rows = sorted(session, sql).await;
-    session.run(&format!("SET ledgerline.reuse = {mode}")).await;
+    session.run(&format!("SET ledgerline.reuse = '{mode}'")).await;
     rows
 }
 
@@ -66,7 +66,7 @@ async fn a_kept_answer_is_not_given_once_anything_that_it_depends_on_has_changed
              CREATE VIEW large AS SELECT * FROM sale WHERE amount > 2;
              CREATE TABLE part (k int, n int) PARTITION BY RANGE (k) (START (0) END (3) EVERY (1));
              INSERT INTO part SELECT n % 3, n FROM generate_series(1, 30) n;
-             CREATE MATERIALIZED VIEW total AS SELECT sum(size) FROM shop",
+             CREATE MATERIALIZED VIEW total AS SELECT sum(amount) FROM sale",
         )
         .await;
     session.run("SELECT ledgerline.keep_snapshot('first')").await;
@@ -74,12 +74,12 @@ async fn a_kept_answer_is_not_given_once_anything_that_it_depends_on_has_changed
         (TOTAL, "INSERT INTO sale VALUES (0, 1)"),
         (TOTAL, "UPDATE sale SET amount = 50 WHERE id = 1"),
         (TOTAL, "UPDATE sale SET amount = amount + 1"),
-        (TOTAL, "DELETE FROM sale WHERE id = 2; VACUUM sale"),
+        (TOTAL, "DELETE FROM sale WHERE id = 2 THEN RUN VACUUM sale"),
         (TOTAL, "MERGE INTO sale USING shop ON sale.id = shop.id WHEN MATCHED THEN DELETE"),
-        (TOTAL, "ALTER TABLE sale ALTER amount TYPE numeric(12, 3)"),
+        ("SELECT sum(amount) FROM refund", "ALTER TABLE refund ALTER amount TYPE numeric(12, 3)"),
         (TOTAL, "SET ledgerline.as_of = 'first'"),
         ("SELECT max(size) FROM shop", "ALTER TABLE shop DROP size; ALTER TABLE shop ADD size int DEFAULT 77"),
-        ("SELECT * FROM total", "REFRESH MATERIALIZED VIEW total"),
+        ("TABLE total", "REFRESH MATERIALIZED VIEW total"),
         ("SELECT count(*) FROM large", "CREATE OR REPLACE VIEW large AS SELECT * FROM sale WHERE amount > 4"),
         (
             "SELECT sum(taxed(amount)) FROM sale",
@@ -104,8 +104,8 @@ async fn a_kept_answer_is_not_given_once_anything_that_it_depends_on_has_changed
         })
         .await;
         let before = session.rows(query).await;
-        for statement in change.split("; VACUUM ").enumerate() {
-            session.run(&format!("{}{}", if statement.0 > 0 { "VACUUM " } else { "" }, statement.1)).await;
+        for statement in change.split(" THEN RUN ") {
+            session.run(statement).await;
         }
         let after = session.rows(query).await;
         assert_ne!(before, after, "{query} after {change}");
@@ -119,6 +119,7 @@ async fn a_kept_answer_is_not_given_once_anything_that_it_depends_on_has_changed
         "SELECT max(age(at)) FROM sale",
         "SELECT max((CASE WHEN id > 0 THEN 'now' END)::timestamptz) FROM sale",
         "SELECT count(*) FROM sale, pg_class",
+        "SELECT gp_segment_id FROM region",
     ] {
         session.run(query).await;
         assert!(!is_kept(&session, query).await, "{query}");
@@ -190,7 +191,7 @@ const WRITES: &[&str] = &[
 #[tokio::test]
 async fn groups_that_are_brought_up_to_date_are_those_that_are_computed_afresh() {
     let (cluster, session) = start().await;
-    session.run("SET ledgerline.reuse = check").await;
+    session.run("SET ledgerline.reuse = 'check'").await;
     let mut texts = Vec::new();
     for step in 0..2 * WRITES.len() {
         let day = format!("date '2025-01-01' + {}", [20, 20, 23, 12, 45, 0, 19][step % 7]);
@@ -216,7 +217,7 @@ async fn a_refresh_uses_kept_groups_and_does_without_them_when_history_is_gone()
     let (_cluster, session) = start().await;
     let query = "SELECT shop, sum(amount) FROM sale GROUP BY 1";
     let refresh = "REFRESH MATERIALIZED VIEW totals";
-    session.run(&format!("SET ledgerline.reuse = check; CREATE MATERIALIZED VIEW totals AS {query}")).await;
+    session.run(&format!("SET ledgerline.reuse = 'check'; CREATE MATERIALIZED VIEW totals AS {query}")).await;
     for step in 1..=3 {
         session.run(&format!("DELETE FROM sale WHERE id % 10 = {step}")).await;
         if step == 3 {

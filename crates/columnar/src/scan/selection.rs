@@ -24,11 +24,18 @@ impl Selection {
     /// The rows that are not deleted, among `block_rows` from `first_row` of a file.
     pub fn live(first_row: u32, block_rows: u32, deleted: Option<&RoaringBitmap>) -> Selection {
         let mut selection = Selection { block_rows: block_rows as usize, count: block_rows as usize, rows: Rows::All };
-        let mut deleted = deleted.into_iter().flat_map(|all| all.range(first_row..first_row + block_rows)).peekable();
-        if deleted.peek().is_some() {
+        let Some(mut deleted) = deleted.map(|all| all.range(first_row..first_row + block_rows)) else {
+            return selection;
+        };
+        // A scan of a table's changes hides nearly all rows, so they are taken a run at a time.
+        let mut runs = std::iter::from_fn(|| deleted.next_range()).peekable();
+        if runs.peek().is_some() {
             let mut live = BooleanBufferBuilder::new(selection.block_rows);
-            live.append_n(selection.block_rows, true);
-            deleted.for_each(|row| live.set_bit((row - first_row) as usize, false));
+            for run in runs {
+                live.append_n((run.start() - first_row) as usize - live.len(), true);
+                live.append_n((run.end() - run.start()) as usize + 1, false);
+            }
+            live.append_n(selection.block_rows - live.len(), true);
             selection.keep(live.finish());
         }
         selection

@@ -70,12 +70,11 @@ impl Difference<'_> {
             }
             (Logical::Aggregate { input: old, .. }, Logical::Aggregate { input: new, keys, aggregates }) => {
                 let changes = self.terms(old, new)?;
-                let mut terms = Vec::new();
-                for (input, is_added) in [(new, true), (old, false)] {
-                    let groups = self.in_groups_of(&changes, input, keys)?.aggregate(keys.clone(), aggregates.clone());
-                    terms.push(self.signed(groups, is_added));
-                }
-                terms
+                let mut touched =
+                    |input| Some(self.in_groups_of(&changes, input, keys)?.aggregate(keys.clone(), aggregates.clone()));
+                let added = touched(new)?;
+                let removed = touched(old)?;
+                vec![self.exchange(added, removed)]
             }
             _ => return None,
         };
@@ -94,11 +93,15 @@ impl Difference<'_> {
         let Since::Before(commit) = old.recent?.since else { return None };
         let estimated_rows = (self.changed_rows)(new);
         let rows = |since| Logical::Scan(Scan { recent: Some(Recent { since, estimated_rows }), ..new.clone() });
-        let added = self.signed(rows(Since::Added(commit)), true);
-        let removed = self.signed(rows(Since::Removed(commit)), false);
-        let columns = added.outputs();
-        let inputs = [added, removed].iter().map(|rows| self.copy_of(rows, &columns)).collect();
-        Some(Logical::UnionAll { columns, inputs })
+        Some(self.exchange(rows(Since::Added(commit)), rows(Since::Removed(commit))))
+    }
+
+    /// One term of two plans that have the same columns.
+    fn exchange(&mut self, added: Logical, removed: Logical) -> Logical {
+        let both = [self.signed(added, true), self.signed(removed, false)];
+        let columns = both[0].outputs();
+        let inputs = both.iter().map(|rows| self.copy_of(rows, &columns)).collect();
+        Logical::UnionAll { columns, inputs }
     }
 
     /// A copy of a plan that has columns of its own, and what these have become.
@@ -147,9 +150,10 @@ impl Difference<'_> {
                 let (changed, renamed) = self.all_rows_of(&changes, &new_right.outputs());
                 let mut matches = condition.clone();
                 matches.replace(&mut |part| Some(Expr::from(*renamed.get(&part.as_column()?.id)?)));
-                let affected = self.having_match(old_left.clone(), changed, matches);
-                terms.push(self.signed(join(affected.clone(), new_right.clone()), true));
-                terms.push(self.signed(join(affected, old_right.clone()), false));
+                let mut affected = self.having_match(old_left.clone(), changed, matches);
+                let (cte, definition) = affected.store(self.columns);
+                let both = self.exchange(join(affected.clone(), new_right.clone()), join(affected, old_right.clone()));
+                terms.push(both.after(cte, definition));
             }
         }
         Some(terms)

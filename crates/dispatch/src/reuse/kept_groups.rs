@@ -2,52 +2,48 @@
 //!
 //! A query whose shape has been seen before is judged once. If a [`Part`] is nearly all of its cost and has few groups,
 //! such queries are run in two steps: the part, and then the rest over its groups. The part is computed from the nearest
-//! kept member of its family, by the terms of their [`Difference`]. If those would cost too much, or fail, it is computed whole.
-//!
-//! The segments find a table's changes from its undo history, so they keep nothing for this, and either copy will do.
+//! kept member of its family, by an [update](super::update). If that would cost too much, or fails, it is computed whole.
+//! A kind of update that has not paid is tried ever more rarely.
 //!
 //! Invariant: kept groups are exactly those of their part at the commits of their validity.
 
-use std::collections::HashMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 use std::time::Duration;
 
-use expr::Column;
-use model::catalog::Distribution;
 use model::version::{self, FormatVersion};
-use model::{Batch, ObjectId, Result, RoleId, Since, SqlError, SqlState, Type, Value};
+use model::{Batch, Result, RoleId, SqlError, SqlState};
 use parking_lot::Mutex;
-use plan::Columns;
-use plan::logical::{Logical, Query, Recent, Scan};
+use plan::logical::Logical;
 
-use super::difference::Difference;
-use super::groups::Groups;
-use super::key::{Validity, Work, WorkKey, version_of};
+use super::key::{Work, WorkKey};
 use super::part::{self, Part, Rest};
 use super::store::Store;
-use super::{Reuse, copy_to_keep, kept_bytes};
+use super::update::{Effort, MAX_GROUPS, Member};
+use super::{copy_to_keep, kept_bytes};
 use crate::attempt::Finished;
-use crate::query::{Dispatch, fields};
-use crate::read_view::ReadView;
+use crate::query::Dispatch;
 use crate::rows::Delivery;
 
 /// A cheaper query would lose too much by a second step, and gain too little, since each term has fixed costs. In nanoseconds.
 const MIN_COST: f64 = 20e6;
-const MAX_GROUPS: u64 = 10_000;
-const MAX_GROUP_BYTES: usize = 1 << 20;
 /// What a group costs the coordinator, which holds it as literals. All together may cost a twentieth of the query.
 const GROUP_COST: f64 = 20.0 * 3_000.0;
 /// The cost of a part, as a share of its query's. It has more if it lacks a condition from above.
 const SHARE_OF_PART: std::ops::Range<f64> = 0.7..1.1;
-/// An update is given up when its plans come to this share of the part's cost.
-const MAX_SHARE_OF_UPDATE: f64 = 0.7;
+/// Estimates of groups are mostly too high, so a part is tried even if they are so many times too many.
+const GROUPS_IN_DOUBT: f64 = 10.0;
+/// An update has paid if it took at most this share of the part's work.
+const SHARE_THAT_PAYS: f64 = 0.8;
+const MAX_BACKOFF: u32 = 256;
 const MAX_CANDIDATES: usize = 3;
 /// The members of a family are searched one by one.
 const MAX_MEMBERS: usize = 256;
 
 pub(super) struct KeptGroups {
     shapes: Mutex<Store<u64, Verdict>>,
+    /// By the shape, and what the update has to make up for.
+    backoffs: Mutex<Store<u64, Backoff>>,
     /// By the family, and a hash of the bounds.
     members: Mutex<Store<(WorkKey, u64), Arc<Member>>>,
 }
@@ -61,14 +57,11 @@ enum Verdict {
     RunWhole,
 }
 
-struct Member {
-    bounds: Vec<i128>,
-    validity: Validity,
-    groups: Batch,
-    /// The planner's cost of computing them whole.
-    cost: f64,
-    /// Each table's count of changed rows at the time, which steers the plans of the terms.
-    changed_rows: HashMap<ObjectId, u64>,
+/// How often updates of one kind are passed over, after some that took more work than they saved.
+#[derive(Clone, Copy, Default)]
+struct Backoff {
+    length: u32,
+    left: u32,
 }
 
 struct Split {
@@ -79,7 +72,25 @@ struct Split {
 
 impl KeptGroups {
     pub fn new(capacity: usize) -> Self {
-        KeptGroups { shapes: Mutex::new(Store::new(capacity / 8)), members: Mutex::new(Store::new(capacity / 8 * 7)) }
+        KeptGroups {
+            shapes: Mutex::new(Store::new(capacity / 8)),
+            backoffs: Mutex::new(Store::new(capacity / 8)),
+            members: Mutex::new(Store::new(capacity / 4 * 3)),
+        }
+    }
+
+    fn may_try(&self, kind: u64) -> bool {
+        let backoffs = &mut *self.backoffs.lock();
+        let Some(backoff) = backoffs.get(&kind).filter(|backoff| backoff.left > 0) else { return true };
+        backoffs.insert(kind, Backoff { left: backoff.left - 1, ..backoff }, 0, 1.0);
+        false
+    }
+
+    fn note_update(&self, kind: u64, has_paid: bool) {
+        let backoffs = &mut *self.backoffs.lock();
+        let before = backoffs.peek(&kind).map_or(0, |backoff| backoff.length);
+        let length = if has_paid { before / 4 } else { (2 * before + 1).min(MAX_BACKOFF) };
+        backoffs.insert(kind, Backoff { length, left: if has_paid { 0 } else { length / 2 } }, 0, 1.0);
     }
 
     fn judge(&self, shape: u64, verdict: Verdict) {
@@ -101,15 +112,13 @@ impl KeptGroups {
     }
 
     fn keep(&self, family: WorkKey, member: Arc<Member>) {
-        let mut hasher = DefaultHasher::new();
-        member.bounds.hash(&mut hasher);
-        let key = (family, hasher.finish());
+        let key = (family, hash_of(&member.bounds));
         let members = &mut *self.members.lock();
         if members.peek(&key).is_some_and(|other| other.validity.through > member.validity.through) {
             return;
         }
         let bytes = kept_bytes(&member.groups) + 64 * (member.bounds.len() + member.changed_rows.len());
-        members.insert(key, member.clone(), bytes, member.cost);
+        members.insert(key, member.clone(), bytes, member.effort.cost);
         let all = || members.range((family, 0)..=(family, u64::MAX));
         if all().count() > MAX_MEMBERS
             && let Some((&oldest, _)) = all().min_by_key(|(_, member)| member.validity.through)
@@ -189,7 +198,7 @@ impl Dispatch {
                 return Some(Verdict::SplitAt(position));
             }
             let (cost, groups) = self.for_tree(part.tree(), part.outputs(), &part.columns).cost_and_rows().await?;
-            if SHARE_OF_PART.contains(&(cost / whole)) && groups <= (cost / GROUP_COST).min(MAX_GROUPS as f64) {
+            if SHARE_OF_PART.contains(&(cost / whole)) && groups <= GROUPS_IN_DOUBT * max_groups(cost) {
                 return Some(Verdict::SplitAt(position));
             }
             verdict = Some(Verdict::RunWhole);
@@ -221,143 +230,77 @@ impl Dispatch {
         let bounds = part.bounds();
         let mut updated = None;
         if let Some(base) = kept.nearest(family, &bounds) {
-            let groups = or_nothing(self.update(&part, &base).await)?;
-            updated = groups.map(|groups| (groups, base.cost, describe(&base, &part, family)));
+            let groups = self.update_if_it_pays(shape, &part, &base).await?;
+            updated = groups.map(|groups| (groups, base.effort, describe(&base, &part, family)));
         }
         // The query's own record shows the step that does the work, or else the rest.
         let is_own_record_used = updated.is_none() && !self.reuse.is_checked;
-        let (groups, cost) = match updated {
-            Some((groups, cost, reused)) if !self.reuse.is_checked => {
+        let (groups, effort) = match updated {
+            Some((groups, effort, reused)) if !self.reuse.is_checked => {
                 self.record.note_reuse(reused);
-                (groups, cost)
+                (groups, effort)
             }
-            _ => {
-                let mut whole = self.for_tree(part.tree(), part.outputs(), &part.columns);
-                if is_own_record_used {
-                    whole.record = self.record.clone();
+            updated => {
+                let Some(whole) = self.compute_whole(shape, &part, is_own_record_used).await? else { return Ok(None) };
+                if let Some((groups, _, reused)) = updated {
+                    self.check_reused(&reused, &[groups], std::slice::from_ref(&whole.0))?;
                 }
-                let outcome = whole.few_rows(!is_own_record_used).await;
-                if let Err(error) = &outcome
-                    && is_own_record_used
-                    && !is_for_client(error)
-                {
-                    self.record.retry(error);
-                }
-                if outcome.as_ref().is_err_and(|error| error.state == SqlState::PROGRAM_LIMIT_EXCEEDED) {
-                    kept.judge(shape, Verdict::RunWhole);
-                }
-                let Some((groups, cost)) = or_nothing(outcome)? else { return Ok(None) };
-                if let Some((updated, _, reused)) = updated {
-                    self.check_reused(&reused, &[updated], std::slice::from_ref(&groups))?;
-                }
-                (groups, cost)
+                whole
             }
         };
         let copy = copy_to_keep(&groups)?;
-        let member = memory::charge_to_process(|| {
-            let changed_rows = scans(&part.input).into_iter().map(|it| (it.table.id, self.changed_rows(it))).collect();
-            Arc::new(Member { bounds, validity: family.validity, groups: copy, cost, changed_rows })
-        });
-        kept.keep(family.key, member);
+        let member = |changed_rows| Member { bounds, validity: family.validity, groups: copy, effort, changed_rows };
+        kept.keep(family.key, memory::charge_to_process(|| Arc::new(member(self.changed_rows_of(&part)))));
 
         let (query, memory) = self.run_planner(|| Ok(rest.over(&part, &groups)))?;
         let rest = if is_own_record_used { self.as_new_query() } else { self.clone() };
         let rest = Dispatch { query, _query_memory: Some(memory.into()), ..rest };
-        Ok(Some(Finished { cost_of_groups: cost, ..rest.run_as_written(delivery, None).await? }))
+        Ok(Some(Finished { cost_of_groups: effort.cost, ..rest.run_as_written(delivery, None).await? }))
     }
 
-    fn changed_rows(&self, scan: &Scan) -> u64 {
-        self.view.snapshot.rows_changed(&scan.table.storages().collect::<Vec<_>>()).1
+    async fn update_if_it_pays(&self, shape: u64, part: &Part, base: &Member) -> Result<Option<Batch>> {
+        let kept = &self.dispatcher.kept.groups;
+        let kind = hash_of((shape, base.bounds == part.bounds(), self.changed_tables(part, base)));
+        if !self.reuse.is_checked && !kept.may_try(kind) {
+            return Ok(None);
+        }
+        let updated = or_nothing(self.update(part, base).await)?;
+        let pays = |effort: &Effort| effort.work <= base.effort.work.mul_f64(SHARE_THAT_PAYS);
+        kept.note_update(kind, updated.as_ref().is_some_and(|(_, effort)| pays(effort)));
+        Ok(updated.map(|(groups, _)| groups))
     }
 
-    /// Makes the part's groups from another member's.
-    async fn update(&self, part: &Part, base: &Member) -> Result<Batch> {
-        let mut columns = part.columns.clone();
-        let is_added = columns.add("is_added", Type::Bool);
-        let (terms, _memory) =
-            self.run_planner(|| self.terms(part, base, is_added, &mut columns).ok_or_else(no_rule))?;
-        let mut budget = if self.reuse.is_checked { f64::INFINITY } else { MAX_SHARE_OF_UPDATE * base.cost };
-        let mut run = async |tree, outputs| {
-            let step = Dispatch { max_cost: Some(budget), ..self.for_tree(tree, outputs, &columns) };
-            let (rows, cost) = step.few_rows(true).await?;
-            budget -= cost;
-            Ok::<_, SqlError>((0..rows.rows()).map(move |row| rows.row(row)))
+    async fn compute_whole(&self, shape: u64, part: &Part, uses_own_record: bool) -> Result<Option<(Batch, Effort)>> {
+        let whole = self.for_tree(part.tree(), part.outputs(), &part.columns);
+        let outcome = match uses_own_record {
+            true => Dispatch { record: self.record.clone(), ..whole }.few_rows().await,
+            false => whole.few_rows_in_own_record().await,
         };
-        // The groups are held as values, a few times over.
-        let _memory = self.memory.require(8 * kept_bytes(&base.groups))?;
-        let mut groups = Groups::new(part);
-        (0..base.groups.rows()).try_for_each(|row| groups.add(base.groups.row(row), true))?;
-        for term in terms {
-            let tree = term.aggregate([&part.keys[..], &[is_added]].concat(), part.aggregates.clone());
-            for mut row in run(tree, [part.outputs(), vec![is_added]].concat()).await? {
-                let is_added = row.pop() == Some(Value::Bool(true));
-                groups.add(row, is_added)?;
+        let has_too_many = match &outcome {
+            Ok((groups, effort)) => {
+                !self.reuse.is_checked && groups.rows() as f64 > max_groups(effort.cost.max(MIN_COST))
             }
-        }
-        let mut updated = groups.settle()?;
-        if let Some(condition) = updated.rows_in_doubt() {
-            let again = Part { input: part.input.clone().filter(condition), ..part.clone() };
-            run(again.tree(), part.outputs()).await?.for_each(|row| updated.replace(row));
-        }
-        let groups = updated.into_batch()?;
-        check_size(groups.rows() as u64, groups.flat_bytes()).map(|()| groups)
-    }
-
-    fn terms(&self, part: &Part, base: &Member, is_added: Column, columns: &mut Columns) -> Option<Vec<Logical>> {
-        let commit = base.validity.through;
-        let mut new = part.input.clone();
-        let mut old = part.with_bounds(&base.bounds).input;
-        let mut is_known = true;
-        for (tree, is_old) in [(&mut new, false), (&mut old, true)] {
-            tree.visit_mut(&mut |node| {
-                let Logical::Scan(scan) = node else { return };
-                // A table's changed rows need not have partners in another's.
-                if !scan.table.foreign_keys.is_empty() {
-                    Arc::make_mut(&mut scan.table).foreign_keys.clear();
-                }
-                if is_old && version_of(scan, &self.view).is_none_or(|version| version > commit) {
-                    // Each copy of a replicated table is compacted by itself, so they would differ in their changes.
-                    is_known &= scan.table.distribution != Distribution::Replicated;
-                    scan.recent = Some(Recent { since: Since::Before(commit), estimated_rows: u64::MAX });
-                }
-            });
-        }
-        let then = |scan: &Scan| base.changed_rows.get(&scan.table.id).copied().unwrap_or(0);
-        let changed_rows = |scan: &Scan| self.changed_rows(scan).saturating_sub(then(scan));
-        Difference { columns, is_added, changed_rows: &changed_rows }.terms(&old, &new).filter(|_| is_known)
-    }
-
-    /// Another query, at the same snapshot.
-    fn for_tree(&self, root: Logical, outputs: Vec<Column>, columns: &Columns) -> Dispatch {
-        let outputs = outputs.into_iter().map(|column| (String::new(), column)).collect();
-        let other = self.as_new_query();
-        Dispatch {
-            query: Query { root, outputs, columns: columns.clone() },
-            view: ReadView { row_naming: None, ..other.view },
-            reuse: Reuse::default(),
-            ..other
-        }
-    }
-
-    /// Returns all the rows, and the plan's cost. Fails if there are too many to keep.
-    async fn few_rows(mut self, must_open_record: bool) -> Result<(Batch, f64)> {
-        let input = Box::new(self.query.root.take());
-        self.query.root = Logical::Limit { input, offset: 0, limit: Some(MAX_GROUPS + 1) };
-        let mut finished = match must_open_record {
-            true => self.run_in_open_record(self.run_as_written(&Delivery::Keep, None)).await?,
-            false => self.run_as_written(&Delivery::Keep, None).await?,
+            Err(error) => error.state == SqlState::PROGRAM_LIMIT_EXCEEDED,
         };
-        let layouts: Vec<_> = self.query.outputs.iter().map(|(_, column)| column.ty.layout()).collect();
-        let mut batches = vec![Batch::empty(&layouts)];
-        let mut bytes = 0;
-        let mut rows = finished.take_rows(fields(&self.query));
-        while let Some(batch) = rows.next(usize::MAX).await? {
-            bytes += batch.flat_bytes();
-            check_size(rows.reading.rows, bytes)?;
-            batches.push(batch);
+        if has_too_many {
+            self.dispatcher.kept.groups.judge(shape, Verdict::RunWhole);
         }
-        Ok((Batch::concat(&batches)?, finished.planned.plan.cost))
+        let whole = or_nothing(outcome)?;
+        if whole.is_none() && uses_own_record {
+            self.record.retry(&"its groups cannot be kept");
+        }
+        Ok(whole)
     }
+}
+
+fn max_groups(cost: f64) -> f64 {
+    (cost / GROUP_COST).min(MAX_GROUPS as f64)
+}
+
+fn hash_of(value: impl Hash) -> u64 {
+    let mut hasher = DefaultHasher::new();
+    value.hash(&mut hasher);
+    hasher.finish()
 }
 
 fn describe(base: &Member, part: &Part, family: Work) -> String {
@@ -368,17 +311,6 @@ fn describe(base: &Member, part: &Part, family: Work) -> String {
         (false, false) => " from another range and an earlier commit",
     };
     format!("{} kept groups{reason}", base.groups.rows())
-}
-
-fn check_size(groups: u64, bytes: usize) -> Result<()> {
-    if groups > MAX_GROUPS || bytes > MAX_GROUP_BYTES {
-        return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, "there are too many groups to keep"));
-    }
-    Ok(())
-}
-
-fn no_rule() -> SqlError {
-    SqlError::unsupported("updating these groups")
 }
 
 /// Whether an error says that the statement was stopped or the cluster is failing, so that another way would fare no better.
@@ -398,12 +330,6 @@ fn or_nothing<T>(outcome: Result<T>) -> Result<Option<T>> {
         }
         outcome => outcome.map(Some),
     }
-}
-
-fn scans(root: &Logical) -> Vec<&Scan> {
-    let mut scans = Vec::new();
-    root.visit(&mut |node| scans.extend(if let Logical::Scan(scan) = node { Some(scan) } else { None }));
-    scans
 }
 
 fn fills_materialized_view(root: &Logical) -> bool {

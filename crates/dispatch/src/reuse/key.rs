@@ -6,9 +6,11 @@
 //! Every struct is taken apart here without `..`, and every enum without a wildcard, so a new field does not compile until
 //! it has been judged. Expressions and tables are hashed in their encoding, which a new field must join in any case.
 
-use expr::{Column, Context, Expr};
+use std::collections::HashSet;
+
+use expr::{Column, ColumnId, Context, Expr};
 use model::codec::{self, Format};
-use model::{CommitNumber, SegmentId, StorageId};
+use model::{CommitNumber, Rule, SegmentId, StorageId};
 use plan::logical::{JoinKind, Logical, Scan, ScanColumn};
 use sha2::{Digest, Sha256};
 
@@ -62,9 +64,9 @@ impl Dispatch {
             memory: _,
             _query_memory,
         } = self;
-        let mut hasher = Hasher { sha: Sha256::new(), buffer: Vec::new(), view, context, version: None, segments: 0 };
+        let mut hasher = Hasher::new(view, context);
         hasher.tree(root)?;
-        hasher.list(outputs)?;
+        hasher.columns_read(outputs)?;
         hasher.context()?;
         hasher.view()?;
         hasher.add(&format!("{options:?} {tuning:?} {resumption:?} {force_mirrors} {:?}", terms.temp_file_limit))?;
@@ -97,9 +99,20 @@ struct Hasher<'a> {
     version: Option<CommitNumber>,
     /// The most segments that any of them lies on.
     segments: u16,
+    /// The columns so far that say where a row lies. A bound scan always has them, but nothing may read them.
+    places: HashSet<ColumnId>,
 }
 
-impl Hasher<'_> {
+impl<'a> Hasher<'a> {
+    fn new(view: &'a ReadView, context: &'a Context) -> Self {
+        let (sha, buffer, version, segments, places) = Default::default();
+        Hasher { sha, buffer, view, context, version, segments, places }
+    }
+
+    fn columns_read(&mut self, columns: &[Column]) -> Option<()> {
+        self.list(columns).filter(|()| columns.iter().all(|column| !self.places.contains(&column.id)))
+    }
+
     fn add(&mut self, value: &impl Format) -> Option<()> {
         self.buffer.clear();
         codec::append(value, &mut self.buffer).ok()?;
@@ -137,7 +150,8 @@ impl Hasher<'_> {
         self.add(time_zone)?;
         self.list(&[*is_day_first, *quotes_all_identifiers, *forbids_date_order])?;
         self.add(interval_style)?;
-        self.add(rules)?;
+        // A session turns this one off by itself, by its transaction's isolation. It concerns only writes.
+        self.add(&rules.disabled().union([Rule::ColumnPatches].into_iter().collect()))?;
         tid_aliases.is_none().then_some(())
     }
 
@@ -172,7 +186,8 @@ impl Hasher<'_> {
 
     /// Checks one of a node's expressions, which the node itself adds. A constant such as `current_date - 7` adds its value.
     fn expr(&mut self, expr: &Expr) -> Option<()> {
-        if expr.is_volatile() || expr.needs_coordinator() || expr.reads_sequence() {
+        let reads_place = expr.columns().iter().any(|column| self.places.contains(column));
+        if reads_place || expr.is_volatile() || expr.needs_coordinator() || expr.reads_sequence() {
             return None;
         }
         if !expr.may_read_clock() {
@@ -184,12 +199,15 @@ impl Hasher<'_> {
 
     fn scan(&mut self, scan: &Scan) -> Option<()> {
         let Scan { table, alias: _, columns, recent } = scan;
-        let is_of_row = |source: &ScanColumn| match source {
-            ScanColumn::Stored(_) | ScanColumn::PartitionId => true,
-            ScanColumn::SegmentId | ScanColumn::RowId | ScanColumn::Tid => false,
-        };
-        if recent.is_some() || table.external.is_some() || !columns.iter().all(|(_, source)| is_of_row(source)) {
+        if recent.is_some() || table.external.is_some() {
             return None;
+        }
+        for (column, source) in columns {
+            match source {
+                ScanColumn::Stored(_) | ScanColumn::PartitionId => {}
+                ScanColumn::SegmentId | ScanColumn::Tid => _ = self.places.insert(column.id),
+                ScanColumn::RowId => return None,
+            }
         }
         self.version = self.version.max(Some(version_of(scan, self.view)?));
         self.segments = self.segments.max(table.segments);
@@ -198,9 +216,18 @@ impl Hasher<'_> {
     }
 
     fn tree(&mut self, node: &Logical) -> Option<()> {
+        self.tag("(");
+        node.inputs().into_iter().try_for_each(|input| self.tree(input))?;
         self.node(node)?;
-        node.exprs().into_iter().try_for_each(|expr| self.expr(expr))?;
-        node.inputs().into_iter().try_for_each(|input| self.tree(input))
+        let computed = match node {
+            Logical::Project { input: _, exprs } => {
+                exprs.iter().filter(|(column, expr)| expr.as_column() != Some(*column)).map(|(_, expr)| expr).collect()
+            }
+            _ => node.exprs(),
+        };
+        computed.into_iter().try_for_each(|expr| self.expr(expr))?;
+        self.tag(")");
+        Some(())
     }
 
     /// Adds all but its inputs.
@@ -233,12 +260,13 @@ impl Hasher<'_> {
             }
             Logical::Aggregate { input: _, keys, aggregates } => {
                 self.tag("aggregate");
-                self.add(keys)?;
+                self.columns_read(keys)?;
                 self.add(aggregates)
             }
             Logical::GroupingSets { input: _, keys, sets, set_number, aggregates } => {
                 self.tag("grouping sets");
                 self.add(keys)?;
+                self.columns_read(&keys.iter().map(|(_, source)| *source).collect::<Vec<_>>())?;
                 self.add(sets)?;
                 self.add(set_number)?;
                 self.add(aggregates)
@@ -263,7 +291,7 @@ impl Hasher<'_> {
                 self.tag("union");
                 self.add(columns)?;
                 self.add(&inputs.len())?;
-                inputs.iter().try_for_each(|(_, columns)| self.add(columns))
+                inputs.iter().try_for_each(|(_, columns)| self.columns_read(columns))
             }
             Logical::With { cte, definition: _, body: _ } => {
                 self.tag("with");
@@ -272,12 +300,12 @@ impl Hasher<'_> {
             Logical::CteScan { cte, columns } => {
                 self.tag("cte scan");
                 self.add(cte)?;
-                self.add(columns)
+                self.add(columns).filter(|()| columns.iter().all(|(_, source)| !self.places.contains(source)))
             }
             Logical::Recursive { cte, columns, seed: (_, seed), step: (_, step), distinct } => {
                 self.tag("recursive");
                 self.add(&(*cte, *distinct))?;
-                [columns, seed, step].into_iter().try_for_each(|columns| self.add(columns))
+                [columns, seed, step].into_iter().try_for_each(|columns| self.columns_read(columns))
             }
             Logical::SystemScan(_) | Logical::CopyIn(_) | Logical::Delete { .. } | Logical::Insert { .. } => None,
         }

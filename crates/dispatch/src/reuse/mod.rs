@@ -7,7 +7,8 @@
 //! | `answers` | gives a query the answer of its twin, which has ended or is still running |
 //! | `kept_groups` | keeps an aggregate's groups, and brings them up to date instead of computing them again |
 //! | `part` | finds such an aggregate in a query |
-//! | `difference` | makes the plans that compute what has changed in its input |
+//! | `update` | runs the queries that bring its groups up to date |
+//! | `difference` | makes their plans, which compute what has changed in its input |
 //! | `groups` | applies those changes |
 //!
 //! Every query is bound first, so its rights have been checked, and today's views, functions and policies are in its tree.
@@ -22,6 +23,7 @@ mod kept_groups;
 mod key;
 mod part;
 mod store;
+mod update;
 
 use arrow::array::UInt32Array;
 use model::{Batch, Result, SqlError};
