@@ -113,6 +113,7 @@ def figures(cost):
 
 
 def connect(args, **switches):
+    switches = {"reuse": "off"} | switches
     options = [os.environ.get("PGOPTIONS", ""), *(f"-c ledgerline.{name}={value}" for name, value in switches.items())]
     return psycopg.connect(args.dsn, autocommit=True, prepare_threshold=None, options=" ".join(options))
 

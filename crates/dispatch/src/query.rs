@@ -230,6 +230,7 @@ impl Dispatch {
         };
         loop {
             let progress_before = progress(&latest);
+            self.dispatcher.kept.give_way(earlier_attempts.refusals > 0);
             let began = Instant::now();
             let attempt = async {
                 let Some(replay) = &mut replay else {

@@ -149,6 +149,11 @@ async fn an_answer_lends_no_rights() {
     assert_eq!(admin.value(count).await, "600");
     reader.run("SET ROLE n1; SET ledgerline.reuse = on").await;
     assert_eq!(reader.value(count).await, "600");
+    eventually("roles share an answer", async || {
+        admin.run(count).await;
+        is_kept(&reader, count).await.then_some(())
+    })
+    .await;
     admin
         .run("ALTER TABLE sale ENABLE ROW LEVEL SECURITY; CREATE POLICY own ON sale USING (note = current_user)")
         .await;

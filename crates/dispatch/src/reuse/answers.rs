@@ -62,6 +62,10 @@ impl Answers {
         Answers(Mutex::new(State { kept: Store::new(capacity), flights: HashMap::new() }))
     }
 
+    pub fn clear(&self) {
+        self.0.lock().kept.clear();
+    }
+
     fn kept(&self, work: Work) -> Option<Arc<Answer>> {
         self.0.lock().kept_for(work)
     }

@@ -79,6 +79,10 @@ impl KeptGroups {
         }
     }
 
+    pub fn clear(&self) {
+        self.members.lock().clear();
+    }
+
     fn may_try(&self, kind: u64) -> bool {
         let backoffs = &mut *self.backoffs.lock();
         let Some(backoff) = backoffs.get(&kind).filter(|backoff| backoff.left > 0) else { return true };

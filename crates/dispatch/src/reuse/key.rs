@@ -17,6 +17,9 @@ use sha2::{Digest, Sha256};
 use crate::query::Dispatch;
 use crate::read_view::ReadView;
 
+/// A session turns these off by itself, in some transactions and under EXPLAIN. No rule changes an answer.
+const RULES_OF_SESSION: [Rule; 3] = [Rule::ColumnPatches, Rule::CommonKeyWindowSplit, Rule::CommonKeyGroupSplit];
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(super) struct WorkKey([u8; 32]);
 
@@ -150,8 +153,7 @@ impl<'a> Hasher<'a> {
         self.add(time_zone)?;
         self.list(&[*is_day_first, *quotes_all_identifiers, *forbids_date_order])?;
         self.add(interval_style)?;
-        // A session turns this one off by itself, by its transaction's isolation. It concerns only writes.
-        self.add(&rules.disabled().union([Rule::ColumnPatches].into_iter().collect()))?;
+        self.add(&rules.disabled().union(RULES_OF_SESSION.into_iter().collect()))?;
         tid_aliases.is_none().then_some(())
     }
 

@@ -44,12 +44,22 @@ pub struct Reuse {
 pub(crate) struct Kept {
     answers: answers::Answers,
     groups: kept_groups::KeptGroups,
+    cap_bytes: usize,
 }
 
 impl Kept {
     /// It takes at most a sixteenth of the process's cap.
     pub fn new(cap_bytes: usize) -> Kept {
-        Kept { answers: answers::Answers::new(cap_bytes / 32), groups: kept_groups::KeptGroups::new(cap_bytes / 32) }
+        let answers = answers::Answers::new(cap_bytes / 32);
+        Kept { answers, groups: kept_groups::KeptGroups::new(cap_bytes / 32), cap_bytes }
+    }
+
+    /// Forgets all results if a query has been refused memory, or the process is getting full.
+    pub fn give_way(&self, was_refused: bool) {
+        if was_refused || !memory::has_room_for(self.cap_bytes / 8) {
+            self.answers.clear();
+            self.groups.clear();
+        }
     }
 }
 

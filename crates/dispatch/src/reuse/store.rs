@@ -66,6 +66,10 @@ impl<K: Ord + Copy, V: Clone> Store<K, V> {
         }
     }
 
+    pub fn clear(&mut self) {
+        *self = Store::new(self.capacity);
+    }
+
     pub fn remove(&mut self, key: &K) {
         if let Some(entry) = self.entries.remove(key) {
             self.by_priority.remove(&(entry.priority.to_bits(), *key));
