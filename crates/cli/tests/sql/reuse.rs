@@ -180,6 +180,7 @@ const AGGREGATES: &[&str] = &[
     "WITH by_day AS (SELECT shop, day, sum(amount) AS total FROM sale WHERE day <= $ GROUP BY 1, 2)
      SELECT shop, count(*), max(total) FROM by_day WHERE total <> 0 GROUP BY 1",
     "SELECT region, note, grouping(note), count(*), sum(amount) FROM sale JOIN shop ON shop.id = shop WHERE day >= $ GROUP BY ROLLUP (1, 2)",
+    "SELECT shop, sum(amount / 4), sum(id::float8 / 4), avg(id::float8) FROM sale WHERE day <= $ GROUP BY 1",
     "SELECT DISTINCT n FROM (SELECT shop AS n FROM sale WHERE day < $ UNION ALL SELECT amount FROM refund) u",
 ];
 

@@ -1,7 +1,8 @@
 //! Brings an aggregate's groups up to date, given the aggregates of the rows that were added to them and removed.
 //!
 //! Counts and sums are added and subtracted. A group is in *doubt* if that cannot tell its value: it has lost a row that
-//! may have been its minimum or maximum, or a sum has come to 0 and may now be NULL. The caller computes those groups again.
+//! may have been its minimum or maximum, a sum has come to 0 and may now be NULL, or a sum without a fixed scale has lost a
+//! term. The caller computes those groups again.
 
 use std::cmp::Ordering;
 use std::collections::{HashMap, HashSet};
@@ -48,7 +49,7 @@ impl<'a> Groups<'a> {
                         continue;
                     }
                 }
-                (old, value) => Value::Int(whole(old).checked_add(whole(&value)).ok_or_else(out_of_range)?),
+                (old, value) => sum(old, &value)?,
             };
         }
         Ok(())
@@ -123,6 +124,9 @@ fn remainder(aggregate: &Aggregate, all: Value, lost: &Value) -> Result<Option<V
     if let Some(wins) = extreme(aggregate) {
         return Ok((lost.is_null() || all.compare(lost) == Some(wins)).then_some(all));
     }
+    if matches!(aggregate.ty, Type::Numeric | Type::Float8) {
+        return Ok(lost.is_null().then_some(all));
+    }
     let left = whole(&all).checked_sub(whole(lost)).ok_or_else(out_of_range)?;
     let fits = match aggregate.ty {
         Type::Decimal { precision, .. } => left.unsigned_abs() < 10_u128.pow(precision.into()),
@@ -133,6 +137,15 @@ fn remainder(aggregate: &Aggregate, all: Value, lost: &Value) -> Result<Option<V
     }
     let may_be_null = aggregate.function == AggregateFunction::Sum && left == 0;
     Ok(if may_be_null { lost.is_null().then_some(all) } else { Some(Value::Int(left)) })
+}
+
+fn sum(a: &Value, b: &Value) -> Result<Value> {
+    match (a, b) {
+        (Value::Int(a), Value::Int(b)) => a.checked_add(*b).map(Value::Int).ok_or_else(out_of_range),
+        (Value::Numeric(a), Value::Numeric(b)) => expr::numeric::add(a, b).map(Value::Numeric),
+        (Value::Float(a), Value::Float(b)) if (a + b).is_finite() => Ok(Value::Float(a + b)),
+        _ => Err(out_of_range()),
+    }
 }
 
 fn whole(value: &Value) -> i128 {

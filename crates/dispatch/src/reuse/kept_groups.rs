@@ -247,7 +247,7 @@ impl Dispatch {
             updated => {
                 let Some(whole) = self.compute_whole(shape, &part, is_own_record_used).await? else { return Ok(None) };
                 if let Some((groups, _, reused)) = updated {
-                    self.check_reused(&reused, &[groups], std::slice::from_ref(&whole.0))?;
+                    self.check_reused(&reused, &[part.exact_columns(&groups)], &[part.exact_columns(&whole.0)])?;
                 }
                 whole
             }

@@ -41,12 +41,18 @@ pub(super) fn candidates(root: &Logical) -> Vec<usize> {
 }
 
 fn can_be_updated(aggregate: &Aggregate) -> bool {
-    let is_exact = match aggregate.function {
+    let has_rule = match aggregate.function {
         AggregateFunction::Count | AggregateFunction::Min | AggregateFunction::Max => true,
-        AggregateFunction::Sum => matches!(aggregate.ty, Type::Int8 | Type::Decimal { .. }),
+        AggregateFunction::Sum => {
+            matches!(aggregate.ty, Type::Int8 | Type::Decimal { .. } | Type::Numeric | Type::Float8)
+        }
         _ => false,
     };
-    is_exact && !aggregate.distinct && aggregate.order_by.is_empty()
+    has_rule && !aggregate.distinct && aggregate.order_by.is_empty()
+}
+
+fn is_float_sum(aggregate: &Aggregate) -> bool {
+    aggregate.function == AggregateFunction::Sum && aggregate.ty == Type::Float8
 }
 
 fn node_at<'a>(node: &'a mut Logical, position: &mut usize) -> Option<&'a mut Logical> {
@@ -90,7 +96,9 @@ pub(super) fn split(query: &Query, position: usize, context: &Context) -> Option
     let whole = part.tree();
     let mut is_alone = whole.free_columns().is_empty();
     whole.visit(&mut |node| is_alone &= !node.exprs().into_iter().any(Expr::needs_coordinator));
-    if !is_alone || !whole.is_repeatable() {
+    // The order in which floats are added is not promised, so the part itself may add them.
+    let exact = part.aggregates.iter().filter(|(_, it)| !is_float_sum(it) || it.exprs().any(Expr::is_volatile));
+    if !is_alone || !part.input.clone().aggregate(part.keys.clone(), exact.cloned().collect()).is_repeatable() {
         return None;
     }
     part.input.visit_mut(&mut |node| {
@@ -155,6 +163,14 @@ fn inline(node: &mut Logical, definitions: &mut HashMap<CteId, Logical>, columns
 impl Part {
     pub fn outputs(&self) -> Vec<Column> {
         self.keys.iter().copied().chain(self.aggregates.iter().map(|(column, _)| *column)).collect()
+    }
+
+    /// Leaves out the columns of its groups in which two runs may differ.
+    pub fn exact_columns(&self, groups: &Batch) -> Batch {
+        let is_exact = self.keys.iter().map(|_| true).chain(self.aggregates.iter().map(|(_, it)| !is_float_sum(it)));
+        groups.project(
+            &is_exact.enumerate().filter_map(|(position, is_exact)| is_exact.then_some(position)).collect::<Vec<_>>(),
+        )
     }
 
     pub fn tree(&self) -> Logical {
