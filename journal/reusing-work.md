@@ -1,14 +1,41 @@
 # Reusing work
 
-Nothing here is built. Figures are **measured**, **computed** or a **guess**. Measurements are single runs of 0.4.0, on `scattered` with 2 million events, two
-segments and a loaded machine.
+On a busy day most queries repeat, while a batch changes a thousandth of the facts every 10 s. The goals were 4 times the rate when four fifths repeat, and
+1.5 times with no repeats. **We reach 2.5 and 1.2.** Two things are kept, both on the coordinator: whole answers, and the groups of costly aggregates.
+The code is in `reuse` and `kept`, in `crates/dispatch/src`.
 
-On a busy day most queries repeat, while a batch changes a thousandth of the facts every 10 s. The goals are 4 times today's rate when four fifths repeat, and
-1.5 times with no repeats. Both favour recent days.
+## What each change gained
 
-The first idea was a partial aggregate for each file, keyed by its deletes too. **It would gain nothing over keeping whole answers.**
+`busy_day.py --recent` on `scattered`, with 20 million events, three segments and 40 clients, for 40 s. The cluster had six cores and the clients six others, on a
+machine that was otherwise overloaded. The segments were optimised and the coordinator was not, so it took a quarter to a third of the time. The segments' time is
+the better guide to a release. Each row is one run.
+
+| | Queries an hour | Segments' ms a query | Gain in each |
+| --- | ---: | ---: | ---: |
+| Four fifths repeat: off | 252,000 | 62.7 | |
+| Answers and flights | 591,000 | 24.7 | 2.3; 2.5 |
+| And groups | 640,000 | 20.7 | 2.5; 3.0 |
+| No repeats: the build before | 268,000 | 59.7 | |
+| Off | 266,000 | 60.4 | |
+| On | 308,000 | 49.5 | 1.16; 1.22 |
+
+A sample of 393 answers of the third row was right, by DuckDB's. Over ten minutes fewer repeats would fall between the same two batches, and the gain would be less.
+
+On twelve cores the rates with repeats were 421,000, 973,000 and 1,071,000. The Python client limited the last two.
+
+| On twelve cores, three runs | Measured | Goal |
+| --- | --- | --- |
+| The last of twenty viewers of `dwell_time`, over one viewer's 70 to 90 ms | 1.13, 1.41, 1.17; off, 16 to 20 | 1.2 |
+| Processor time of a short query that shares nothing, on over off | 0.99, 1.00, 1.05 | 1.03 |
+| The same of `dozen_joins`, which is run in two steps | 1.08, 1.02, 1.02 | 1.03 |
+| Processor time of REFRESH after a batch, over CREATE's, for three views and five batches | 0.25 to 0.42; once 0.75, when `shipper` changed | 0.2 |
+
+A REFRESH waits 33 to 84 ms, most of it for the unoptimised coordinator and the commit. With 2,920 groups that was longer than the 59 ms of a whole one.
 
 ## The ceiling
+
+This was worked out first, for partial aggregates that segments would keep for *spans* of files. Its measurements are single runs of 0.4.0, with 2 million
+events and two segments.
 
 Every batch appends to `shipment`, and appends to and deletes from `shipment_event` and `invoice_line`. Every third changes `shipper`. Every query reads one of
 the first three.
@@ -58,102 +85,100 @@ alone, by ending before the second batch.
 
 ## When two pieces of work are the same
 
-Same tree, same rows, same context: one `WorkKey`, a SHA-256, says so for answers, spans and running queries. Its visitor destructures without `..`, so new
-fields fail to compile.
+A `WorkKey` is a SHA-256 of the bound tree, its tables' definitions and the settings. Binding comes first, so rights are checked, and today's views, functions
+and policies are in the tree. `key.rs` takes every struct apart without `..`. Expressions and tables go in as their encodings, which a new field must join anyway.
 
-- **Tree.** Operators, types, literals, collations, each `TableColumn` and each `Program`'s body. Ids are renumbered; aliases and estimates are dropped. An
-  answer uses the bound `Logical`, a span its physical fragment.
-- **A table.** Its width, and each storage's id and *version*: the last commit that wrote it, as of the reader's snapshot.
-- **The past.** The storage from `PastReads::resolve`, and the lesser of its version and that commit.
-- **A span.** `FileId` and blocks, in place of its table's version. A patch has a new id; `rows_key` ignores patches, so it is wrong here. Deletes are stored in
-  the entry.
-- **Rights.** Every reader binds first, so grants are checked and today's policies are in the tree. Under a `Barrier` or an owner's rights, the role is added.
-- **Settings.** `Context`'s zone, date order, interval style, quoting and disabled rules. Other settings are already literals, or system calls.
-- **Run-time filters.** Those made inside the fragment follow from the rest. Those from outside are ignored while a span is filled, as any scan may do.
-- **Lineage.** `ClusterId` and the snapshot's term.
+**Rows are not in the key.** A result has a *validity*: the commits from its tables' last write to its snapshot. Two results are the same if their keys are equal and
+their validities overlap. So a new answer replaces the old one, and nothing is ever invalidated.
 
-These have no key:
+**Versions need no format.** The plan was to store each storage's last write in the replicated state. But a version only claims that nothing changed after it, so
+a later one is always safe. Each process works them out from the commits that it applies, and after decoding a state knows only its last commit. A commit that does
+not list its storages, as a restore's, counts as writing all. A session adds to its list whatever the segments report.
 
-- `is_volatile` or `needs_coordinator` expressions, and a new `Hazard::Clock`: `now()`, its relatives, and casts from text to dates, since a row may say
-  `today`. Fold constant ones first.
-- System scans, external and temporary tables, `TableRef::since`, `ctid`, row locks, and storages in `Work::changed_rows` or `later_than_snapshot`.
+- The term and the epoch are in the key, since an operator can accept a loss of commits. So any failover empties everything.
+- `current_date - 7` is folded, and its value joins the key. What may still read the clock has no key: a stable function does, unless it is known not to.
+- The past has no key. It can be refused as gone, and a dropped storage has no version.
+- Switches such as `force_spill` are in the key, since whoever sets one wants to see it run.
 
-`Hazard::Variation` bars spans but not answers. It flags every window and LIMIT, and any valid answer stays valid.
+Two mistakes made keys too strict, and only tests that assert a hit found them. Every bound scan has `ctid`, read or not, so at first nothing had a key. And
+REPEATABLE READ turns off a rule about writes, which split the keys of the same query.
 
-**Versions do not exist yet.** `RowCounts` only steers plans, and `Manifest::last_change_of` knows one segment. `ClusterState::apply_commit` must record them
-from `CommitRecord::storages`. That list comes from the session, so assert that it covers each `JobReport::storages`. A restore, rollback, follower's step or
-raise of the cluster version raises every storage's version. Compaction and the mover count as writes. A new leader loses all entries; a segment's failover
-loses its own.
+## Flights
 
-Before a hit, call `check_is_kept`, and refuse as usual if a needed segment has no copy up.
+The first design gave a shared run a task and an account of its own. That is not needed. A result's first MiB is already held back from its client, so no client
+can hold up a small query. The first twin runs as usual, and the others wait. They are let go when it outgrows that MiB or fails. If it is cancelled, one of
+them starts again, so a cancel costs them the time that had passed.
 
-## Answers, and running queries
+## Groups, not spans
 
-Each coordinator keeps answers of up to 1 MiB in 64 MiB (guess). The look-up is in `Dispatch::run`, before planning and admission.
+Spans need a store and a quota on every segment, a plan without a motion on the probe side, and a rule for ranges that the planner has copied to build sides. A
+change to a dimension loses them all. Instead the coordinator keeps an aggregate's final groups, and asks for the *difference*, as in incremental view maintenance.
 
-A miss starts a *flight*: a task made by `as_new_query`, with its own memory account, charged to the first caller's tenant. Callers with the same key wait for
-it. A cancel or timeout removes one waiter, and the last cancels the flight. If it fails or outgrows 1 MiB, the first caller takes its error or stream, and the
-others run alone. Cursors, and sessions that hold locks or an open cursor, never wait: the flight might be queued behind them.
+Undo already lets a segment list a table's files at any commit. Comparing two lists gives the rows that were added and removed, as ordinary scans. The rest is a
+rewrite of the bound tree (`difference.rs`), which the planner then treats as any query. So it works through motions, changed dimensions, outer joins and nested
+aggregates, and on either copy. **A moved bound is one more difference:** the rows between its two places. That is how queries that never repeat share work.
 
-## Spans
+Processor milliseconds for one query, all processes, single runs:
 
-The planner marks the lowest partial aggregate for which `checkpoints.rs` finds a `driving_scan` and `is_deterministic` holds, with no motion on the probe path.
-Build sides enter the key by tree and versions. A `CappedBroadcast` or `TableFallback` that redistributes turns keeping off for that run.
+| Query | Whole | Its bound moved by 7 | After a batch | After one that changes `shipper` too |
+| --- | ---: | ---: | ---: | ---: |
+| `contract_accrual` | 209 | 56 | 46, 67 | 44 |
+| `history_by_industry` | 269 | 112 | 91, 78 | 188 |
+| `receivables_aging` | 570 | no: its day is also in the select list | 211, 187 | 321 |
+| `unbilled_deliveries` | 410 | 123 | 266, 268 | 589 |
+| `dozen_joins` | 181 | 354 | 237, 338 | 444 |
 
-An entry holds a span's groups, a hidden `count(*)`, and the deleted rows that it left out. A reader with more deletes fetches those rows, runs them through the
-fragment, subtracts, and drops empty groups. That is exact for counts, integer sums and sums of a fixed scale; each sum needs a count, to become NULL again. Any
-other aggregate, an older snapshot or a span with most blocks touched is computed afresh. Only finished spans are stored.
+- **The first updates gained almost nothing:** 116 ms for `contract_accrual`. A scan of changes hides nearly all of a file's rows, and the scan cleared their bits one
+  by one. Taking them a run at a time gave 46. For `unbilled_deliveries` that, and reading the affected rows once for both sides of its anti-join, took 575 to 266.
+- **A maximum cannot be subtracted.** A group that loses a row at its maximum is computed again, by a query with its keys as a filter. In `dozen_joins` nearly every
+  batch does that to some group, and the update costs more than it saves. The planner's costs did not foresee it. So an update's work is measured, and a kind that has
+  not paid is tried ever more rarely.
+- An update is held against the cost of its own range. Against the kept one's, two months would have been made from a year by taking ten away.
+- A shape is split only from its second sighting, or its first for a materialized view. It is planned whole and as a part, once, to see that no condition from above
+  is lost.
+- Terms pair new rows with old ones, which no snapshot had together. An error there only sends the query the usual way. Under a policy even that could tell of
+  a hidden row, so no groups are kept.
 
-A conjunct that `ZoneTest::judge` proves for the whole span leaves its key. The planner also copies ranges to build sides (`k.valid_to >= ...` in
-`contract_accrual`). Those must be marked as implied and dropped, or no two periods will share.
+## Tests run the same query twice
 
-Entries lie in a segment's spill area, one record for each fragment and file, never mirrored. The guesses are 5% of the disk and an index of 2% of the cap.
-`spill/src/quota.rs` must revoke them before any query's files, and they give way to undo history. A failed read is a miss. Both stores evict by time saved ×
-hits ÷ bytes, with ageing.
+Some 2,270 tests count work, force spills, damage files or watch admission by repeating a query. Keeping only costly answers would have made them depend on the
+load. Turning reuse off would have left it untested. So test clusters run in the checking mode, without kept groups: every query runs as before, and every
+answer that could have been reused is compared. One mode of the scripts has reuse on, and one keeps the groups of every aggregate. The fuzzer repeats aggregates
+across its writes. Benchmarks have it off, by the same variable.
 
-A fragment is kept only at its second sighting, and only if it has under an eighth of its input's rows. Unshared queries then pay one hash. The model ignores
-both rules, which may exclude `revenue_rollup` and `top_shipper_trend`. Plans with spans prefer primaries, and hide their work from admission, which would take
-the next miss for short.
+The checking mode compares only what must be the same in two runs. So an answer with a window, a LIMIT or a sum of floats is not checked.
 
-REFRESH and CREATE TABLE AS gain from spans beneath their `Insert`. A view of few groups could reach a fifth of its first time (guess). The benchmark's mart
-gains nothing: its transaction has changed the events. Nor would it gain much outside, since 267,000 rows make 66,000 groups (measured).
+## Why the mart waited
 
-## The checking mode
+Only a plan with a `Delete`, or a COPY, counted as a write for admission. So a batch's CREATE TABLE AS queued for one of six places, with the batch's locks held.
+Now any statement counts once its transaction has changed a lasting table. Having a transaction id would be too wide, since it would promote every analyst's
+temporary table.
 
-`ledgerline.reuse = check` keeps at first sight, computes every hit again, and compares as multisets. A difference gives XX000 and logs both trees. Under
-`Hazard::Variation` it is only logged, so windows rely on the reference's answers. Run the SQL scripts, fuzzer and fault rig in it, each query twice, with spans
-of one block, and assert that hits occurred. Between two runs, stage UPDATE, a patch, compaction, ALTER, a replaced function, REVOKE, a policy, a zone, the
-past, restore, growth and failover.
+| Batches back to back for 30 s, reuse off | The mart, s | Batches | Median and worst, s | Analysts' rate, of that without batches |
+| --- | --- | ---: | --- | ---: |
+| Before | 3.0, 10.3, 1.6 | 15 | 1.2; 11.8 | 81% |
+| After | 0.7, 0.8, 1.1, 0.4 | 23 | 1.3; 3.6 | 71% |
 
-## Why the mart waits
-
-`executor::is_write` is true only for a plan with a `Delete`, or a COPY. CREATE TABLE AS and INSERT ... SELECT have neither, so they get no `Reason::Write`, and
-queue for one of six places. `blocks_others` helps only once another transaction waits for the locks, and analysts take none.
-
-The real mart is too short to queue here. So five transactions each ran one window query as three statements, beside 40 analysts (measured). Each took about 0.1
-s alone. UPDATE never queued. INSERT ... SELECT queued three times, for up to 1.4 s, and so did CREATE TABLE AS, for 0.9 to 1.7 s.
-
-The fix: a statement is also a write if its transaction has already changed a lasting table. Set that in `Attempt::wait_for_turn` and `Attempt::job`, which
-picks the processor's class. No format changes, and `EARLY_PLACES` bounds abuse. `txn.is_some()` is too wide, since it would promote every analyst's temporary
-table. A p95 under 2 s is a guess: early starts still need spare memory.
+The goals were a p95 of 2 s and 85%. On six full cores a batch is now limited by its share of the processors, and the more batches run, the less the analysts get.
+The first test of this passed without the change: the first query of a shape starts early anyway.
 
 ## The options that lose
 
+- **A partial aggregate for each file, keyed by its deletes.** Every batch changes every file.
 - **An entry for each block.** Most survive a batch, but 4,096 rows hardly reduce.
 - **SQL text as key** misses policies and functions.
 - **Invalidation by message.** A lost one is a stale answer.
 - **The snapshot as the version.** Any commit would empty everything.
-- **Dimensions' hash tables.** Broadcasting `shipper` took 0.2 of 34 ms (measured). Retry on many segments.
-- **Which blocks a filter passed.** Zones already prune dates, and other filters pass some row of most blocks (guess).
-- **Keeping shuffled rows.** They are as large as their input.
+- **Not counting compaction as a write.** In the run with repeats, misses were within about a tenth of the distinct pairs of query and batch, so little is to gain.
+- **Dimensions' hash tables.** Broadcasting `shipper` took 0.2 of 34 ms. Retry on many segments.
+- **Which blocks a filter passed.** Zones already prune dates, and other filters pass some row of most blocks (a guess).
 
-## Steps
+## What is left
 
-1. Admission: `dispatch/src/attempt.rs`, with a test that holds all six places.
-2. Versions: `protocol/src/state/mod.rs` and `format.rs`, `#[since(V6)]`. Reuse is off below version 6.
-3. `WorkKey` in `plan/src/work_key.rs`, `Hazard::Clock`, and the setting, read in `Session::dispatch`.
-4. Answers, the checking mode and flights, in `dispatch/src/reuse/`. Show hits in EXPLAIN ANALYZE and the history. Expect the model's first row.
-5. Spans: a pass beside `planner/src/checkpoints.rs`, a span's bounds in `columnar/src/scan/round.rs`, and `executor/src/runtime/spans.rs`. Then subtraction,
-   then ranges. Expect its third.
-6. Only then try the last two rows: keep a final aggregate, find the keys that changed since its versions, and replace their contribution. Prototype
-   `dozen_joins` and `dwell_time` in SQL first. Finding those keys' rows may cost a whole scan.
+Half of the remaining work with repeats is in `dwell_time`, `rebate_threshold` and `dozen_joins` (computed from counts of misses).
+
+1. **Extremes with ties.** Keep a group's few largest values with their counts, so that a removal rarely needs a second look.
+2. **Windows,** by the partitions that a change touches, as for nested aggregates. `lag` needs its ties broken first, or the rows that are subtracted may not be
+   those that were added. It will not help `rebate_threshold`, whose largest partition has 30% of the rows and always changes.
+3. **More than 10,000 groups.** They reach the rest of the query as literals. A large materialized view needs them as a stored relation.
+4. A scan of removed rows still visits every block of their file. From disk it should skip those without any.

@@ -10,9 +10,9 @@ use model::config::ClusterConfig;
 
 use crate::cache_watch::CacheWatch;
 use crate::head::Heads;
+use crate::kept::Kept;
 use crate::kept_stages::StageRegistry;
 use crate::registry::QueryRegistry;
-use crate::reuse::Kept;
 use crate::sequences::SequenceServer;
 use crate::statistics::Statistics;
 

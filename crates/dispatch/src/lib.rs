@@ -13,7 +13,7 @@
 //! | `replay`, `kept_pieces` | keeps a client's COPY data, so that a round of the load can be run again |
 //! | `rows`, `outlet` | hold the result, and carry it to the client |
 //! | `resume` | lets a result go on when its query is run again after some rows have been sent |
-//! | `reuse` | spares a query the work that earlier ones have done |
+//! | `reuse`, `kept` | spare a query the work that earlier ones have done, and hold their results |
 //! | `stage` | keeps the sites, attempt, state and report of each stage |
 //! | `status`, `registry` | record how far each query has come, and list the open and recent ones |
 //! | `statistics`, `copy_files`, `preemption` | fetch what the planner needs, and give it a thread |
@@ -36,6 +36,7 @@ mod format;
 mod handover;
 mod head;
 mod join_steps;
+mod kept;
 mod kept_pieces;
 mod kept_stages;
 mod on_demand;
@@ -62,6 +63,7 @@ mod work_meter;
 pub use attempt::Finished;
 pub use copy_values::CopyValues;
 pub use dispatcher::Dispatcher;
+pub use kept::Reuse;
 pub use on_demand::{changes_state, may_be_of_row};
 pub use outlet::Resumption;
 pub use pending_checks::{PendingChecks, UnconfirmedForeignKey, UnconfirmedKeys};
@@ -70,7 +72,6 @@ pub use query::{Dispatch, fields};
 pub use read_view::{ReadView, Work};
 pub use registry::{DURATIONS, QueryRegistry, Total};
 pub use replay::ClientStream;
-pub use reuse::Reuse;
 pub use rows::{Basis, Delivery, Field, Fields, Reading, Rows, Spool};
 pub use sequences::{CurrentValues, OwnSequences, SequenceUser};
 pub use stage::{Stage, StageId, StageReport, StageState, Stages};

@@ -38,6 +38,7 @@ use crate::attempt::{Attempt, ClientData, EarlierAttempts, Finished, MAX_REFUSAL
 use crate::copy_files;
 use crate::dispatcher::Dispatcher;
 use crate::handover::Handovers;
+use crate::kept::Reuse;
 use crate::kept_stages::KeptStages;
 use crate::outlet::Resumption;
 use crate::probes::SmallerPlan;
@@ -45,7 +46,6 @@ use crate::read_view::ReadView;
 use crate::replanning::{History, Running};
 use crate::replay::{ClientStream, Replay};
 use crate::resume;
-use crate::reuse::Reuse;
 use crate::rows::{Delivery, Field, Fields, Rows};
 use crate::sequences::SequenceUser;
 use crate::status::QueryRecord;

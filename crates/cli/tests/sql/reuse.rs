@@ -287,6 +287,8 @@ async fn a_transaction_that_has_changed_a_table_does_not_queue_behind_analysts()
         let sleep = format!("{long} AND EXISTS (SELECT FROM shop WHERE pg_sleep(600 + id) IS NULL)");
         analysts.push(begin(&cluster, &writer, &sleep, "running or queued").await.0);
     }
+    // Otherwise the first query of a shape would start early in any case.
+    writer.run("SET ledgerline.measured_work = off").await;
     writer.run("BEGIN; SET LOCAL statement_timeout = '60s'; DELETE FROM refund WHERE sale = 5").await;
     writer.run(&format!("CREATE TABLE mart AS {long} AND EXISTS (SELECT FROM shop WHERE size + id < 0); COMMIT")).await;
     assert_ne!(writer.value(queued).await, "0");

@@ -5,101 +5,17 @@
 //!
 //! Invariant: a query waits only for one that no client can hold up, and only if its session holds nothing that the other may need.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 
-use model::{Batch, CommitNumber, Result, RoleId};
-use parking_lot::Mutex;
-use tokio::sync::watch;
+use model::Result;
 
-use super::key::{Validity, Work, WorkKey};
-use super::store::Store;
-use super::{copy_to_keep, kept_bytes};
+use crate::kept::{Answer, Flight, Found, Work, copy_to_keep};
 use crate::outlet::Outlet;
 use crate::query::Dispatch;
 use crate::rows::Delivery;
 
 pub(super) const KEPT_ANSWER: &str = "a kept answer";
 const SHARED_ANSWER: &str = "the answer of a running query";
-
-pub(super) struct Answers(Mutex<State>);
-
-struct State {
-    kept: Store<WorkKey, Arc<Answer>>,
-    flights: HashMap<FlightKey, watch::Receiver<Option<Arc<Answer>>>>,
-}
-
-/// The work, its tables' version, and the resource group. Nobody waits in the queue of another group.
-type FlightKey = (WorkKey, CommitNumber, RoleId);
-
-struct Answer {
-    validity: Validity,
-    /// `None` if there are too many, or the query failed.
-    rows: Option<Vec<Batch>>,
-}
-
-enum Found<'a> {
-    Kept(Arc<Answer>),
-    InFlight(watch::Receiver<Option<Arc<Answer>>>),
-    Nothing(Flight<'a>),
-}
-
-/// Dropping it without an answer has the waiters look again.
-struct Flight<'a> {
-    answers: &'a Answers,
-    key: FlightKey,
-    waiters: watch::Sender<Option<Arc<Answer>>>,
-}
-
-impl Drop for Flight<'_> {
-    fn drop(&mut self) {
-        self.answers.0.lock().flights.remove(&self.key);
-    }
-}
-
-impl Answers {
-    pub fn new(capacity: usize) -> Answers {
-        Answers(Mutex::new(State { kept: Store::new(capacity), flights: HashMap::new() }))
-    }
-
-    pub fn clear(&self) {
-        self.0.lock().kept.clear();
-    }
-
-    fn kept(&self, work: Work) -> Option<Arc<Answer>> {
-        self.0.lock().kept_for(work)
-    }
-
-    fn find(&self, work: Work, group: RoleId) -> Found<'_> {
-        let state = &mut *self.0.lock();
-        if let Some(answer) = state.kept_for(work) {
-            return Found::Kept(answer);
-        }
-        let key = (work.key, work.validity.from, group);
-        if let Some(flight) = state.flights.get(&key) {
-            return Found::InFlight(flight.clone());
-        }
-        memory::charge_to_process(|| {
-            let (waiters, flight) = watch::channel(None);
-            state.flights.insert(key, flight);
-            Found::Nothing(Flight { answers: self, key, waiters })
-        })
-    }
-
-    /// An answer from an old snapshot does not displace a later one.
-    fn keep(&self, key: WorkKey, answer: &Arc<Answer>, cost: f64) {
-        let kept = &mut self.0.lock().kept;
-        if kept.peek(&key).is_none_or(|other| other.validity.through <= answer.validity.through) {
-            kept.insert(key, answer.clone(), answer.rows.iter().flatten().map(kept_bytes).sum(), cost);
-        }
-    }
-}
-
-impl State {
-    fn kept_for(&mut self, work: Work) -> Option<Arc<Answer>> {
-        self.kept.get(&work.key).filter(|answer| answer.validity.overlaps(work.validity))
-    }
-}
 
 impl Dispatch {
     /// Leaves the query's rows with an outlet, by running it or otherwise.
@@ -161,7 +77,7 @@ impl Dispatch {
 
     async fn compute(&self, work: Work, outlet: &Outlet, mut flight: Option<Flight<'_>>) -> Result<Arc<Answer>> {
         let answer = |rows| memory::charge_to_process(|| Arc::new(Answer { validity: work.validity, rows }));
-        let mut land = |answer: &Arc<Answer>| flight.take().map(|it| it.waiters.send_replace(Some(answer.clone())));
+        let mut land = |answer: &Arc<Answer>| flight.take().map(|it| it.land(answer.clone()));
         let delivery = Delivery::Stream(outlet);
         let mut run = Box::pin(self.run_with_kept_groups(&delivery));
         let outcome = tokio::select! {
@@ -172,7 +88,7 @@ impl Dispatch {
                 run.await
             }
         };
-        let finished = outcome.inspect_err(|_| drop(land(&answer(None))))?;
+        let finished = outcome.inspect_err(|_| _ = land(&answer(None)))?;
         let rows = outlet.whole_result().await.and_then(|rows| rows.iter().map(|it| copy_to_keep(it).ok()).collect());
         let computed = answer(rows);
         self.dispatcher.kept.answers.keep(work.key, &computed, finished.planned.plan.cost + finished.cost_of_groups);

@@ -14,33 +14,12 @@ use model::{CommitNumber, Rule, SegmentId, StorageId};
 use plan::logical::{JoinKind, Logical, Scan, ScanColumn};
 use sha2::{Digest, Sha256};
 
+use crate::kept::{Validity, Work, WorkKey};
 use crate::query::Dispatch;
 use crate::read_view::ReadView;
 
 /// A session turns these off by itself, in some transactions and under EXPLAIN. No rule changes an answer.
 const RULES_OF_SESSION: [Rule; 3] = [Rule::ColumnPatches, Rule::CommonKeyWindowSplit, Rule::CommonKeyGroupSplit];
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(super) struct WorkKey([u8; 32]);
-
-/// Some tables had the same rows at all the commits from one to the other.
-#[derive(Clone, Copy, Debug)]
-pub(super) struct Validity {
-    pub from: CommitNumber,
-    pub through: CommitNumber,
-}
-
-impl Validity {
-    pub fn overlaps(self, other: Validity) -> bool {
-        self.from <= other.through && other.from <= self.through
-    }
-}
-
-#[derive(Clone, Copy)]
-pub(super) struct Work {
-    pub key: WorkKey,
-    pub validity: Validity,
-}
 
 impl Dispatch {
     /// Identifies some columns of a tree, as this query would compute them. `None` if they may not be reused.

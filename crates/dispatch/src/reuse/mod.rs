@@ -1,11 +1,10 @@
-//! Spares a query the work that earlier ones on this coordinator have done.
+//! Spares a query the work that earlier ones on this coordinator have done, whose results are [kept](crate::kept).
 //!
 //! | Module | Does |
 //! |---|---|
 //! | `key` | says when two pieces of work are the same, and for which snapshots a result holds |
-//! | `store` | keeps results within a number of bytes |
 //! | `answers` | gives a query the answer of its twin, which has ended or is still running |
-//! | `kept_groups` | keeps an aggregate's groups, and brings them up to date instead of computing them again |
+//! | `two_steps` | keeps an aggregate's groups, and brings them up to date instead of computing them again |
 //! | `part` | finds such an aggregate in a query |
 //! | `update` | runs the queries that bring its groups up to date |
 //! | `difference` | makes their plans, which compute what has changed in its input |
@@ -19,49 +18,15 @@
 mod answers;
 mod difference;
 mod groups;
-mod kept_groups;
 mod key;
 mod part;
-mod store;
+mod two_steps;
 mod update;
 
-use arrow::array::UInt32Array;
 use model::{Batch, Result, SqlError};
 
 use crate::query::Dispatch;
 use crate::resume::fingerprint::{self, Digest};
-
-/// What a query may take from earlier ones, and leave for later ones.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Reuse {
-    pub answers: bool,
-    pub groups: bool,
-    /// Whether whatever could be reused is computed afresh too, and compared. Groups are then kept however cheap they are.
-    pub is_checked: bool,
-}
-
-/// All that one coordinator keeps.
-pub(crate) struct Kept {
-    answers: answers::Answers,
-    groups: kept_groups::KeptGroups,
-    cap_bytes: usize,
-}
-
-impl Kept {
-    /// It takes at most a sixteenth of the process's cap.
-    pub fn new(cap_bytes: usize) -> Kept {
-        let answers = answers::Answers::new(cap_bytes / 32);
-        Kept { answers, groups: kept_groups::KeptGroups::new(cap_bytes / 32), cap_bytes }
-    }
-
-    /// Forgets all results if a query has been refused memory, or the process is getting full.
-    pub fn give_way(&self, was_refused: bool) {
-        if was_refused || !memory::has_room_for(self.cap_bytes / 8) {
-            self.answers.clear();
-            self.groups.clear();
-        }
-    }
-}
 
 impl Dispatch {
     /// Says what the query would reuse if it were run now, unless that could tell of rows that are hidden from it.
@@ -96,14 +61,4 @@ impl Dispatch {
             .detail(format!("It gave {} rows, and {} were kept.", computed.rows, reused.rows))
             .hint("Set ledgerline.reuse to off, and report this."))
     }
-}
-
-/// A copy that belongs to the process, and shares no larger buffer with the query that made it.
-fn copy_to_keep(batch: &Batch) -> Result<Batch> {
-    memory::charge_to_process(|| batch.take(&UInt32Array::from_iter_values(0..batch.rows() as u32))?.flatten())
-}
-
-fn kept_bytes(batch: &Batch) -> usize {
-    const ARRAY_BYTES: usize = 256;
-    batch.held_bytes() + batch.columns().len() * ARRAY_BYTES
 }

@@ -5,7 +5,7 @@
 
 use std::collections::HashMap;
 
-use expr::{Aggregate, AggregateFunction, Column, CompareOp, Context, Expr};
+use expr::{Aggregate, AggregateFunction, Column, CompareOp, Context, Expr, Hazard};
 use model::{Batch, Type, Value};
 use plan::Columns;
 use plan::logical::{CteId, Logical, Query};
@@ -97,8 +97,13 @@ pub(super) fn split(query: &Query, position: usize, context: &Context) -> Option
     let mut is_alone = whole.free_columns().is_empty();
     whole.visit(&mut |node| is_alone &= !node.exprs().into_iter().any(Expr::needs_coordinator));
     // The order in which floats are added is not promised, so the part itself may add them.
-    let exact = part.aggregates.iter().filter(|(_, it)| !is_float_sum(it) || it.exprs().any(Expr::is_volatile));
-    if !is_alone || !part.input.clone().aggregate(part.keys.clone(), exact.cloned().collect()).is_repeatable() {
+    let exact = part
+        .aggregates
+        .iter()
+        .filter(|(_, it)| !is_float_sum(it) || it.exprs().any(|expr| expr.is_volatile() || expr.may_never_end()));
+    // Its terms meet rows that the query does not, so nothing in it may take any time over one.
+    let hazards = [Hazard::Variation, Hazard::EndlessLoop, Hazard::UnboundedRows];
+    if !is_alone || part.input.clone().aggregate(part.keys.clone(), exact.cloned().collect()).risks(&hazards) {
         return None;
     }
     part.input.visit_mut(&mut |node| {

@@ -16,9 +16,9 @@ use plan::logical::{Logical, Query, Recent, Scan};
 
 use super::difference::Difference;
 use super::groups::Groups;
-use super::key::{Validity, version_of};
+use super::key::version_of;
 use super::part::Part;
-use super::{Reuse, kept_bytes};
+use crate::kept::{Effort, Member, Reuse, kept_bytes};
 use crate::query::{Dispatch, fields};
 use crate::read_view::ReadView;
 use crate::rows::Delivery;
@@ -30,32 +30,14 @@ const MAX_SHARE_OF_COST: f64 = 0.9;
 /// Planning a query and sending it, which no site reports as work.
 const WORK_FOR_EACH_NODE: Duration = Duration::from_micros(100);
 
-pub(super) struct Member {
-    pub bounds: Vec<i128>,
-    pub validity: Validity,
-    pub groups: Batch,
-    /// What it took to compute them whole, or those from which they were made.
-    pub effort: Effort,
-    /// Each table's count of changed rows at the time, which steers the plans of the terms.
-    pub changed_rows: HashMap<ObjectId, u64>,
-}
-
-#[derive(Clone, Copy, Default)]
-pub(super) struct Effort {
-    /// The planner's estimate.
-    pub cost: f64,
-    /// The time that all sites spent.
-    pub work: Duration,
-}
-
 impl Dispatch {
-    pub(super) async fn update(&self, part: &Part, base: &Member) -> Result<(Batch, Effort)> {
+    pub(super) async fn update(&self, part: &Part, base: &Member, whole_cost: f64) -> Result<(Batch, Effort)> {
         let mut columns = part.columns.clone();
         let is_added = columns.add("is_added", Type::Bool);
         let no_rule = || SqlError::unsupported("updating these groups");
         let (terms, _memory) =
             self.run_planner(|| self.terms(part, base, is_added, &mut columns).ok_or_else(no_rule))?;
-        let budget = (!self.reuse.is_checked).then_some(MAX_SHARE_OF_COST * base.effort.cost);
+        let budget = (!self.reuse.is_checked).then_some(MAX_SHARE_OF_COST * whole_cost);
         let mut spent = Effort::default();
         let mut run = async |tree, outputs| {
             let max_cost = budget.map(|budget| budget - spent.cost);
@@ -138,7 +120,8 @@ impl Dispatch {
     }
 
     pub(super) async fn few_rows_in_own_record(self) -> Result<(Batch, Effort)> {
-        let (dispatcher, record) = (self.dispatcher.clone(), self.record.clone());
+        let dispatcher = self.dispatcher.clone();
+        let record = self.record.clone();
         dispatcher.queries.open_during(&record, self.few_rows()).await
     }
 

@@ -7,21 +7,17 @@
 //!
 //! Invariant: kept groups are exactly those of their part at the commits of their validity.
 
-use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 use std::time::Duration;
 
 use model::version::{self, FormatVersion};
 use model::{Batch, Result, RoleId, SqlError, SqlState};
-use parking_lot::Mutex;
 use plan::logical::Logical;
 
-use super::key::{Work, WorkKey};
 use super::part::{self, Part, Rest};
-use super::store::Store;
-use super::update::{Effort, MAX_GROUPS, Member};
-use super::{copy_to_keep, kept_bytes};
+use super::update::MAX_GROUPS;
 use crate::attempt::Finished;
+use crate::kept::{Effort, Member, Verdict, Work, copy_to_keep, hash_of};
 use crate::query::Dispatch;
 use crate::rows::Delivery;
 
@@ -35,101 +31,11 @@ const SHARE_OF_PART: std::ops::Range<f64> = 0.7..1.1;
 const GROUPS_IN_DOUBT: f64 = 10.0;
 /// An update has paid if it took at most this share of the part's work.
 const SHARE_THAT_PAYS: f64 = 0.8;
-const MAX_BACKOFF: u32 = 256;
 const MAX_CANDIDATES: usize = 3;
-/// The members of a family are searched one by one.
-const MAX_MEMBERS: usize = 256;
-
-pub(super) struct KeptGroups {
-    shapes: Mutex<Store<u64, Verdict>>,
-    /// By the shape, and what the update has to make up for.
-    backoffs: Mutex<Store<u64, Backoff>>,
-    /// By the family, and a hash of the bounds.
-    members: Mutex<Store<(WorkKey, u64), Arc<Member>>>,
-}
-
-/// What is known of the queries of one shape. It affects only their speed.
-#[derive(Clone, Copy)]
-enum Verdict {
-    /// One has been costly.
-    Seen,
-    SplitAt(usize),
-    RunWhole,
-}
-
-/// How often updates of one kind are passed over, after some that took more work than they saved.
-#[derive(Clone, Copy, Default)]
-struct Backoff {
-    length: u32,
-    left: u32,
-}
-
 struct Split {
     part: Part,
     rest: Rest,
     family: Work,
-}
-
-impl KeptGroups {
-    pub fn new(capacity: usize) -> Self {
-        KeptGroups {
-            shapes: Mutex::new(Store::new(capacity / 8)),
-            backoffs: Mutex::new(Store::new(capacity / 8)),
-            members: Mutex::new(Store::new(capacity / 4 * 3)),
-        }
-    }
-
-    pub fn clear(&self) {
-        self.members.lock().clear();
-    }
-
-    fn may_try(&self, kind: u64) -> bool {
-        let backoffs = &mut *self.backoffs.lock();
-        let Some(backoff) = backoffs.get(&kind).filter(|backoff| backoff.left > 0) else { return true };
-        backoffs.insert(kind, Backoff { left: backoff.left - 1, ..backoff }, 0, 1.0);
-        false
-    }
-
-    fn note_update(&self, kind: u64, has_paid: bool) {
-        let backoffs = &mut *self.backoffs.lock();
-        let before = backoffs.peek(&kind).map_or(0, |backoff| backoff.length);
-        let length = if has_paid { before / 4 } else { (2 * before + 1).min(MAX_BACKOFF) };
-        backoffs.insert(kind, Backoff { length, left: if has_paid { 0 } else { length / 2 } }, 0, 1.0);
-    }
-
-    fn judge(&self, shape: u64, verdict: Verdict) {
-        self.shapes.lock().insert(shape, verdict, 0, 1.0);
-    }
-
-    /// The member whose bounds are nearest to these, among those that are not from after the reader's snapshot.
-    fn nearest(&self, family: Work, bounds: &[i128]) -> Option<Arc<Member>> {
-        let members = &mut *self.members.lock();
-        let mut usable: Vec<_> = members.range((family.key, 0)..=(family.key, u64::MAX)).collect();
-        usable.retain(|(_, member)| member.validity.from <= family.validity.through);
-        let gap = |member: &Member, position: usize| member.bounds[position].abs_diff(bounds[position]) as f64;
-        // Bounds have units of their own.
-        let widest = |position| usable.iter().map(|(_, member)| gap(member, position)).fold(1.0, f64::max);
-        let scales: Vec<_> = (0..bounds.len()).map(widest).collect();
-        let distance = |member: &Member| (0..bounds.len()).map(|it| gap(member, it) / scales[it]).sum::<f64>();
-        let key = *usable.iter().min_by(|a, b| distance(a.1).total_cmp(&distance(b.1)))?.0;
-        members.get(&key)
-    }
-
-    fn keep(&self, family: WorkKey, member: Arc<Member>) {
-        let key = (family, hash_of(&member.bounds));
-        let members = &mut *self.members.lock();
-        if members.peek(&key).is_some_and(|other| other.validity.through > member.validity.through) {
-            return;
-        }
-        let bytes = kept_bytes(&member.groups) + 64 * (member.bounds.len() + member.changed_rows.len());
-        members.insert(key, member.clone(), bytes, member.effort.cost);
-        let all = || members.range((family, 0)..=(family, u64::MAX));
-        if all().count() > MAX_MEMBERS
-            && let Some((&oldest, _)) = all().min_by_key(|(_, member)| member.validity.through)
-        {
-            members.remove(&oldest);
-        }
-    }
 }
 
 impl Dispatch {
@@ -138,11 +44,15 @@ impl Dispatch {
         let Some(shape) = self.shape_with_groups(delivery) else { return self.run_as_written(delivery, None).await };
         Box::pin(async move {
             let kept = &self.dispatcher.kept.groups;
-            let known = kept.shapes.lock().get(&shape);
+            let known = kept.verdict(shape);
             // A materialized view is there to be refreshed.
             let is_repeated = self.reuse.is_checked || fills_materialized_view(&self.query.root);
             let verdict = match known.or(is_repeated.then_some(Verdict::Seen)) {
-                Some(Verdict::Seen) => self.judge_shape().await.inspect(|verdict| kept.judge(shape, *verdict)),
+                Some(Verdict::Seen) => {
+                    let verdict = self.judge_shape().await;
+                    kept.judge(shape, verdict);
+                    verdict
+                }
                 verdict => verdict,
             };
             if let Some(Verdict::SplitAt(position)) = verdict
@@ -153,7 +63,7 @@ impl Dispatch {
             }
             let finished = self.run_as_written(delivery, None).await?;
             if verdict.is_none() && finished.planned.plan.cost >= MIN_COST {
-                kept.judge(shape, Verdict::Seen);
+                kept.judge(shape, Some(Verdict::Seen));
             }
             Ok(finished)
         })
@@ -163,7 +73,7 @@ impl Dispatch {
     pub(super) fn describe_kept_groups(&self) -> Option<String> {
         let kept = &self.dispatcher.kept.groups;
         let shape = self.shape_with_groups(&Delivery::Discard)?;
-        let Verdict::SplitAt(position) = *kept.shapes.lock().peek(&shape)? else { return None };
+        let Verdict::SplitAt(position) = kept.verdict(shape)? else { return None };
         let Split { part, family, .. } = self.split_at(position).ok()??;
         Some(describe(&*kept.nearest(family, &part.bounds())?, &part, family))
     }
@@ -196,7 +106,6 @@ impl Dispatch {
         }
         let mut verdict = None;
         for position in part::candidates(&self.query.root).into_iter().take(MAX_CANDIDATES) {
-            // It may be only this transaction that cannot reuse.
             let Some(Split { part, .. }) = self.split_at(position).ok()? else { continue };
             if self.reuse.is_checked {
                 return Some(Verdict::SplitAt(position));
@@ -207,6 +116,7 @@ impl Dispatch {
             }
             verdict = Some(Verdict::RunWhole);
         }
+        // It may be only this transaction that cannot reuse.
         verdict.or(self.view.work.changed_rows.is_empty().then_some(Verdict::RunWhole))
     }
 
@@ -235,7 +145,7 @@ impl Dispatch {
         let mut updated = None;
         if let Some(base) = kept.nearest(family, &bounds) {
             let groups = self.update_if_it_pays(shape, &part, &base).await?;
-            updated = groups.map(|groups| (groups, base.effort, describe(&base, &part, family)));
+            updated = groups.map(|(groups, effort)| (groups, effort, describe(&base, &part, family)));
         }
         // The query's own record shows the step that does the work, or else the rest.
         let is_own_record_used = updated.is_none() && !self.reuse.is_checked;
@@ -252,9 +162,11 @@ impl Dispatch {
                 whole
             }
         };
-        let copy = copy_to_keep(&groups)?;
-        let member = |changed_rows| Member { bounds, validity: family.validity, groups: copy, effort, changed_rows };
-        kept.keep(family.key, memory::charge_to_process(|| Arc::new(member(self.changed_rows_of(&part)))));
+        if effort.cost >= MIN_COST || self.reuse.is_checked {
+            let groups = copy_to_keep(&groups)?;
+            let member = |changed_rows| Member { bounds, validity: family.validity, groups, effort, changed_rows };
+            kept.keep(family.key, memory::charge_to_process(|| Arc::new(member(self.changed_rows_of(&part)))));
+        }
 
         let (query, memory) = self.run_planner(|| Ok(rest.over(&part, &groups)))?;
         let rest = if is_own_record_used { self.as_new_query() } else { self.clone() };
@@ -262,16 +174,28 @@ impl Dispatch {
         Ok(Some(Finished { cost_of_groups: effort.cost, ..rest.run_as_written(delivery, None).await? }))
     }
 
-    async fn update_if_it_pays(&self, shape: u64, part: &Part, base: &Member) -> Result<Option<Batch>> {
+    /// Also returns what it would have taken to compute the groups whole.
+    async fn update_if_it_pays(&self, shape: u64, part: &Part, base: &Member) -> Result<Option<(Batch, Effort)>> {
         let kept = &self.dispatcher.kept.groups;
-        let kind = hash_of((shape, base.bounds == part.bounds(), self.changed_tables(part, base)));
-        if !self.reuse.is_checked && !kept.may_try(kind) {
-            return Ok(None);
+        let has_moved = base.bounds != part.bounds();
+        let kind = hash_of((shape, has_moved, self.changed_tables(part, base)));
+        let mut whole = base.effort;
+        if !self.reuse.is_checked {
+            if !kept.may_try(kind) {
+                return Ok(None);
+            }
+            // A narrower range may be far cheaper than the kept one.
+            if has_moved {
+                let own = self.for_tree(part.tree(), part.outputs(), &part.columns).cost_and_rows().await;
+                let Some((cost, _)) = own.filter(|(cost, _)| *cost >= MIN_COST) else { return Ok(None) };
+                let work = Duration::try_from_secs_f64(whole.work.as_secs_f64() * cost / whole.cost);
+                whole = Effort { cost, work: work.unwrap_or(whole.work) };
+            }
         }
-        let updated = or_nothing(self.update(part, base).await)?;
-        let pays = |effort: &Effort| effort.work <= base.effort.work.mul_f64(SHARE_THAT_PAYS);
+        let updated = or_nothing(self.update(part, base, whole.cost).await)?;
+        let pays = |effort: &Effort| effort.work <= whole.work.mul_f64(SHARE_THAT_PAYS);
         kept.note_update(kind, updated.as_ref().is_some_and(|(_, effort)| pays(effort)));
-        Ok(updated.map(|(groups, _)| groups))
+        Ok(updated.map(|(groups, _)| (groups, whole)))
     }
 
     async fn compute_whole(&self, shape: u64, part: &Part, uses_own_record: bool) -> Result<Option<(Batch, Effort)>> {
@@ -287,7 +211,7 @@ impl Dispatch {
             Err(error) => error.state == SqlState::PROGRAM_LIMIT_EXCEEDED,
         };
         if has_too_many {
-            self.dispatcher.kept.groups.judge(shape, Verdict::RunWhole);
+            self.dispatcher.kept.groups.judge(shape, Some(Verdict::RunWhole));
         }
         let whole = or_nothing(outcome)?;
         if whole.is_none() && uses_own_record {
@@ -299,12 +223,6 @@ impl Dispatch {
 
 fn max_groups(cost: f64) -> f64 {
     (cost / GROUP_COST).min(MAX_GROUPS as f64)
-}
-
-fn hash_of(value: impl Hash) -> u64 {
-    let mut hasher = DefaultHasher::new();
-    value.hash(&mut hasher);
-    hasher.finish()
 }
 
 fn describe(base: &Member, part: &Part, family: Work) -> String {

@@ -1,0 +1,55 @@
+//! The results that one coordinator keeps for [reuse](crate::reuse), within a share of its memory.
+
+mod answers;
+mod groups;
+mod store;
+mod work;
+
+use arrow::array::UInt32Array;
+use model::{Batch, Result};
+
+pub(crate) use answers::{Answer, Flight, Found};
+pub(crate) use groups::{Effort, Member, Verdict, hash_of};
+pub(crate) use work::{Validity, Work, WorkKey};
+
+/// What a query may take from earlier ones, and leave for later ones.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Reuse {
+    pub answers: bool,
+    pub groups: bool,
+    /// Whether whatever could be reused is computed afresh too, and compared. Groups are then kept however cheap they are.
+    pub is_checked: bool,
+}
+
+/// All that one coordinator keeps.
+pub(crate) struct Kept {
+    pub answers: answers::Answers,
+    pub groups: groups::KeptGroups,
+    cap_bytes: usize,
+}
+
+impl Kept {
+    /// It takes at most a sixteenth of the process's cap.
+    pub fn new(cap_bytes: usize) -> Kept {
+        let answers = answers::Answers::new(cap_bytes / 32);
+        Kept { answers, groups: groups::KeptGroups::new(cap_bytes / 32), cap_bytes }
+    }
+
+    /// Forgets all results if a query has been refused memory, or the process is getting full.
+    pub fn give_way(&self, was_refused: bool) {
+        if was_refused || !memory::has_room_for(self.cap_bytes / 8) {
+            self.answers.clear();
+            self.groups.clear();
+        }
+    }
+}
+
+/// A copy that belongs to the process, and shares no larger buffer with the query that made it.
+pub(crate) fn copy_to_keep(batch: &Batch) -> Result<Batch> {
+    memory::charge_to_process(|| batch.take(&UInt32Array::from_iter_values(0..batch.rows() as u32))?.flatten())
+}
+
+pub(crate) fn kept_bytes(batch: &Batch) -> usize {
+    const ARRAY_BYTES: usize = 256;
+    batch.held_bytes() + batch.columns().len() * ARRAY_BYTES
+}
