@@ -1,7 +1,7 @@
 # Reusing work
 
 On a busy day most queries repeat, while a batch changes a thousandth of the facts every 10 s. The goals were 4 times the rate when four fifths repeat, and
-1.5 times with no repeats. **We reach 2.5 and 1.2.** Two things are kept, both on the coordinator: whole answers, and the groups of costly aggregates.
+1.5 times with no repeats. **We reach 2.5 to 2.8, and 1.2 to 1.3.** Two things are kept, both on the coordinator: whole answers, and the groups of costly aggregates.
 The code is in `reuse` and `kept`, in `crates/dispatch/src`.
 
 ## What each change gained
@@ -18,6 +18,10 @@ the better guide to a release. Each row is one run.
 | No repeats: the build before | 268,000 | 59.7 | |
 | Off | 266,000 | 60.4 | |
 | On | 308,000 | 49.5 | 1.16; 1.22 |
+| A later build, with [reduction before joins](reducing-before-joins.md). Repeats: off | 289,000 | 54.1 | |
+| On | 803,000 | 16.5 | 2.8; 3.3 |
+| No repeats: off | 276,000 | 56.4 | |
+| On | 368,000 | 41.6 | 1.33; 1.36 |
 
 A sample of 393 answers of the third row was right, by DuckDB's. Over ten minutes fewer repeats would fall between the same two batches, and the gain would be less.
 
