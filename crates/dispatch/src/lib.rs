@@ -13,6 +13,7 @@
 //! | `replay`, `kept_pieces` | keeps a client's COPY data, so that a round of the load can be run again |
 //! | `rows`, `outlet` | hold the result, and carry it to the client |
 //! | `resume` | lets a result go on when its query is run again after some rows have been sent |
+//! | `reuse`, `kept` | spare a query the work that earlier ones have done, and hold their results |
 //! | `stage` | keeps the sites, attempt, state and report of each stage |
 //! | `status`, `registry` | record how far each query has come, and list the open and recent ones |
 //! | `statistics`, `copy_files`, `preemption` | fetch what the planner needs, and give it a thread |
@@ -35,6 +36,7 @@ mod format;
 mod handover;
 mod head;
 mod join_steps;
+mod kept;
 mod kept_pieces;
 mod kept_stages;
 mod on_demand;
@@ -48,6 +50,7 @@ mod registry;
 mod replanning;
 mod replay;
 mod resume;
+mod reuse;
 mod row_by_row;
 mod rows;
 mod sequences;
@@ -60,6 +63,7 @@ mod work_meter;
 pub use attempt::Finished;
 pub use copy_values::CopyValues;
 pub use dispatcher::Dispatcher;
+pub use kept::Reuse;
 pub use on_demand::{changes_state, may_be_of_row};
 pub use outlet::Resumption;
 pub use pending_checks::{PendingChecks, UnconfirmedForeignKey, UnconfirmedKeys};

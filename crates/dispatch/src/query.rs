@@ -38,6 +38,7 @@ use crate::attempt::{Attempt, ClientData, EarlierAttempts, Finished, MAX_REFUSAL
 use crate::copy_files;
 use crate::dispatcher::Dispatcher;
 use crate::handover::Handovers;
+use crate::kept::Reuse;
 use crate::kept_stages::KeptStages;
 use crate::outlet::Resumption;
 use crate::probes::SmallerPlan;
@@ -79,6 +80,9 @@ pub struct Dispatch {
     /// For tests: whether to read every mirror that may answer, and to give the segments unequal weights.
     pub force_mirrors: bool,
     pub resumption: Resumption,
+    pub reuse: Reuse,
+    /// It fails, instead of running a plan that is expected to cost more.
+    pub max_cost: Option<f64>,
     /// Whether its reader may stop before its last row.
     pub is_read_on_demand: bool,
     pub sequence_user: SequenceUser,
@@ -143,7 +147,7 @@ impl Dispatch {
             if self.resumption == Resumption::Forced {
                 outlet.force_interruptions();
             }
-            self.run(&Delivery::Stream(&outlet), None).await?;
+            self.answer(&outlet).await?;
             // Release the snapshot before waiting for the client.
             drop(self);
             outlet.drain().await;
@@ -153,13 +157,14 @@ impl Dispatch {
 
     /// Runs the query to its end, with retries. A `Dispatch` may be run only once.
     pub async fn run(&self, delivery: &Delivery<'_>, client_data: Option<ClientStream>) -> Result<Finished> {
-        let mut open = self.dispatcher.queries.open(&self.record);
-        let outcome = match client_data {
-            None if self.may_be_run_row_by_row() => self.run_both_ways(delivery).await,
-            client_data => self.run_as_written(delivery, client_data).await,
+        let run = async {
+            match client_data {
+                None if self.may_be_run_row_by_row() => self.run_both_ways(delivery).await,
+                None if !matches!(delivery, Delivery::Discard) => self.run_with_kept_groups(delivery).await,
+                client_data => self.run_as_written(delivery, client_data).await,
+            }
         };
-        open.outcome = Some(outcome.as_ref().map(drop).map_err(|error| error.state));
-        outcome
+        self.dispatcher.queries.open_during(&self.record, Box::pin(run)).await
     }
 
     pub(crate) async fn run_as_written(
@@ -224,6 +229,7 @@ impl Dispatch {
         };
         loop {
             let progress_before = progress(&latest);
+            self.dispatcher.kept.give_way(earlier_attempts.refusals > 0);
             let began = Instant::now();
             let attempt = async {
                 let Some(replay) = &mut replay else {
@@ -306,6 +312,9 @@ impl Dispatch {
             self.context.rules.record(Rule::Replanning);
         }
         let (mut planned, memory) = self.plan_in(&self.context, options, rewritten, &history.feedback).await?;
+        if self.max_cost.is_some_and(|max_cost| planned.plan.cost > max_cost) {
+            return Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, "the plan would cost too much"));
+        }
         planned.revisions.clone_from(&history.revisions);
         let may_resume =
             matches!(delivery, Delivery::Stream(_)) && self.resumption != Resumption::Off && self.may_keep_work();

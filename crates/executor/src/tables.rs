@@ -2,11 +2,14 @@
 
 use std::collections::BTreeMap;
 
-use columnar::{FileList, FileSummary};
-use model::{ObjectId, Result, SegmentId, Since, StorageId};
+use columnar::{FileList, FileSummary, VisibleFile};
+use model::{ObjectId, Result, SegmentId, Since, SqlError, SqlState, StorageId};
 use plan::logical::ScanColumn;
 use plan::physical::{Scan, TableRef};
 use roaring::RoaringBitmap;
+
+/// A scan of a table's changes is refused if they are more than this and a quarter of its rows. It is better read whole.
+const FEW_CHANGES: u64 = 10_000;
 
 /// One segment's tables, as one statement sees them. Its methods may use the disk but never the network.
 pub trait Tables: Send + Sync {
@@ -38,8 +41,15 @@ pub trait Tables: Send + Sync {
         }
         let storages: Vec<_> = table.partitioning.storages().collect();
         let Some(since) = table.since else { return self.files_of_all(&storages) };
-        let lists = storages.into_iter().map(|storage| self.files_since(storage, since));
-        Ok(FileList::concat(&lists.collect::<Result<Vec<_>>>()?))
+        let lists = storages.iter().map(|storage| self.files_since(*storage, since));
+        let files = FileList::concat(&lists.collect::<Result<Vec<_>>>()?);
+        if let Since::Added(_) | Since::Removed(_) = since {
+            let rows = |files: &FileList| files.iter().map(VisibleFile::live_rows).sum::<u64>();
+            if rows(&files) > FEW_CHANGES.max(rows(&self.files_of_all(&storages)?) / 4) {
+                return Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, "too many rows have changed"));
+            }
+        }
+        Ok(files)
     }
 
     /// The files of a table's partitions, one partition after another. A row id is a position in this list in its high
