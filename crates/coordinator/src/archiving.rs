@@ -16,7 +16,7 @@ use archive::{Archive, ArchiveEarly, ArchiveFiles, Base, Increment, ManifestRef,
 use futures::future::{join_all, try_join_all};
 use model::config::ArchiveSettings;
 use model::version::FormatVersion;
-use model::{CommitNumber, Result, Retry, SegmentId, SqlError, SqlState, TxnId};
+use model::{CommitNumber, Result, Retry, SegmentId, SqlError, SqlState};
 use parking_lot::Mutex;
 use protocol::{ArchiveChange, ArchiveState, Archived, ClusterState, Command, Timeline, Watermark};
 use tokio::sync::{Notify, oneshot};
@@ -390,8 +390,7 @@ impl Leader {
             let earlier = self.open.note(self.term());
             sleep(ROUND_INTERVAL / 2).await;
             let open = self.open.note(self.term());
-            let transactions = earlier.sequences.iter().map(|&sequence| TxnId { term: self.term(), sequence });
-            let transactions = &Vec::from_iter(transactions.filter(|txn| !open.has_ended(*txn)));
+            let transactions = &Vec::from_iter(earlier.ids().filter(|txn| !open.has_ended(*txn)));
             let Ok(ArchiveState { ref settings, error: None, last: Some(_), .. }) = self.archive_state() else {
                 continue;
             };

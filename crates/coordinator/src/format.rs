@@ -36,7 +36,7 @@ use crate::locks::{Grant, LockBatch, LockStatus};
 use crate::raft::{Attestation, Fence, IsCoordinatorStarved};
 use crate::rebalance::{AllowWritePause, CheckCertificate, CheckMemory, Grow, Replan, SetThrottle};
 use crate::spreading::SpreadingStatus;
-use crate::succession::GetFinalLocks;
+use crate::succession::{GetClaims, GetFinalLocks, Holding};
 use crate::version::{HostVersions, PinFolder, RaiseVersion, SupportedVersions};
 use crate::vouching::{ExcuseHost, ShareContinuity};
 use crate::witness_file::AskWitness;
@@ -180,6 +180,17 @@ model::formats! {
     #[since(V2)] call PauseClients { 0 => is_paused: bool, #[advisory(V3)] 1 => passes: Vec<TxnId> }
     #[since(V2)] call CountClients {}
     #[since(V3)] call GetFinalLocks { 0 => term: Term }
+    #[since(V6)] call GetClaims { 0 => term: Term }
+
+    struct Holding {
+        0 => locks: HeldLocks,
+        1 => rows: BTreeMap<(Lockable, LockMode), u64>,
+        2 => partner: Option<TxnId>,
+        3 => ids: RoaringBitmap,
+        4 => unsaved: BTreeMap<model::catalog::Counter, model::catalog::Position>,
+        5 => is_committing: bool,
+    }
+
     struct Attestation { 0 => term: Term, 1 => fence: Fence }
     newtype HeldLocks(BTreeMap<Lockable, Vec<LockMode>>)
     struct LockBatch { 0 => locks: Vec<(Lockable, LockMode)>, 1 => number: u64, 2 => gives_way: bool, 3 => timeout: Option<std::time::Duration>, 4 => spares_rows_after: Option<u64> }

@@ -24,7 +24,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::Leader;
 use crate::raft::Peers;
-use crate::succession::FinalLocks;
+use crate::succession::Succession;
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 const COMPARE_EVERY: Duration = Duration::from_secs(1);
@@ -70,12 +70,12 @@ pub fn serve(peers: &Arc<Peers>) {
 pub struct Handovers {
     started: Instant,
     penalty: Mutex<Penalty>,
-    pub(crate) final_locks: FinalLocks,
+    pub(crate) succession: Succession,
 }
 
 impl Handovers {
     pub fn new() -> Handovers {
-        Handovers { started: Instant::now(), penalty: Mutex::default(), final_locks: FinalLocks::default() }
+        Handovers { started: Instant::now(), penalty: Mutex::default(), succession: Succession::default() }
     }
 }
 

@@ -1,8 +1,7 @@
 //! One term of leadership: what the leader keeps in memory, and the tasks that run while it lasts.
 //!
-//! Invariant: nothing here but the pins, and in a drain the advisory locks, outlives the term.
-//! Locks and open transactions start empty with each leader, which is
-//! safe because the log voids a commit from another term, and the copies refuse that term's statements.
+//! Invariant: nothing here but the pins outlives the term. A leader starts with the transactions and locks that it
+//! [inherits](crate::succession), and the log voids a commit that another term's leader proposed.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -10,10 +9,11 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::FutureExt;
-use model::catalog::Numbering;
-use model::{CoordinatorId, Epoch, ObjectId, Site, SqlError, StorageId, Term, TxnId};
+use model::catalog::{Catalog, Numbering};
+use model::{CoordinatorId, Epoch, ObjectId, RoleId, Site, SqlError, StorageId, Term, TxnId};
 use parking_lot::Mutex;
 use protocol::{ClusterLayout, Command, LayoutChange};
+use roaring::RoaringBitmap;
 use tokio::runtime::Handle;
 use tokio::sync::{broadcast, mpsc, oneshot, watch};
 use tokio::time::Instant;
@@ -31,7 +31,7 @@ use crate::routes::RoutesInUse;
 use crate::snapshot::{Pins, StandbyPins};
 use crate::transaction::OpenSet;
 use crate::vouching::Vouching;
-use crate::{HeldLocks, LocalLog, LockHolders, Transaction};
+use crate::{Inherited, LocalLog};
 
 /// The low bits of a fresh id count, and the high ones are the term.
 pub(crate) const ID_COUNTER_BITS: u32 = 40;
@@ -59,8 +59,10 @@ pub struct Leader {
     pub(crate) open: OpenSet,
     pub(crate) room: Arc<Room>,
     pub(crate) locks: LockManager,
-    /// The advisory locks of the last term, until they are taken.
-    inherited_locks: Mutex<LockHolders>,
+    /// The transactions of earlier terms, until they are taken.
+    pub(crate) inherited: Mutex<BTreeMap<TxnId, Inherited>>,
+    /// The ids of objects and roles that those were given.
+    pub(crate) inherited_ids: Mutex<RoaringBitmap>,
     /// The storages that commits have changed since compaction last looked.
     pub(crate) written_storages: Mutex<BTreeSet<StorageId>>,
     /// Announces each table that a commit may have updated, before its lock is released.
@@ -83,7 +85,7 @@ pub struct Leader {
     next_id: AtomicU64,
     /// The ids of this term that the catalog has from a cluster whose archive it followed.
     foreign_ids: Mutex<BTreeSet<u64>>,
-    pub numbering: Numbering,
+    numbering: Numbering,
 }
 
 impl Leader {
@@ -109,7 +111,8 @@ impl Leader {
         if !begun.is_some_and(|outcomes| outcomes.iter().all(Result::is_ok)) {
             return;
         }
-        let inherited_locks = Mutex::new(handovers.final_locks.inherit(&log, term).await);
+        let advisory_locks = handovers.succession.locks_of_drained_leader(&log, term).await;
+        let locks = LockManager::after(log.applied.borrow().state.commit());
         let (confirmations, requests) = mpsc::unbounded_channel();
         let epoch = watch::Sender::new(log.applied.borrow().state.epoch());
         let vouching = Vouching::new(&log.applied.borrow().state, log.continuity.clone());
@@ -126,8 +129,9 @@ impl Leader {
             routes_in_use: RoutesInUse::default(),
             clients,
             open: OpenSet::starting_at(TxnId::new(term, nonce, 0)),
-            locks: LockManager::default(),
-            inherited_locks,
+            locks,
+            inherited: Mutex::default(),
+            inherited_ids: Mutex::default(),
             written_storages: Mutex::default(),
             modified_tables: broadcast::Sender::new(MODIFIED_TABLES_KEPT),
             changing_layout: tokio::sync::Mutex::default(),
@@ -147,7 +151,10 @@ impl Leader {
             numbering: Numbering::default(),
         });
         leader.reserve_ids_of(leader.applied().state.catalog());
-        let _depose_when_dropped = handovers.final_locks.begin(&leader);
+        let _depose_when_dropped = handovers.succession.begin(&leader);
+        if !leader.inherit(&handovers.succession, advisory_locks).await {
+            return;
+        }
         announce(&leader, true);
         tokio::select! {
             () = leader.confirm_in_batches(requests, |has_majority| announce(&leader, has_majority)) => {}
@@ -183,20 +190,13 @@ impl Leader {
         self.term
     }
 
-    /// Gives the advisory locks that passed from the last term to new transactions. Each comes with its holder of that term.
-    /// It must be called before any session is served.
-    pub fn take_inherited_locks(self: &Arc<Self>) -> BTreeMap<TxnId, Transaction> {
-        let inherit = |(earlier, locks): (TxnId, HeldLocks)| {
-            let holder = self.begin();
-            let has_all = locks.iter().all(|(object, mode)| holder.try_lock(object, mode));
-            has_all.then_some((earlier, holder))
-        };
-        std::mem::take(&mut *self.inherited_locks.lock()).into_iter().filter_map(inherit).collect()
-    }
-
     /// Returns when this term is known to be over.
     pub async fn deposed(&self) {
         self.deposed.cancelled().await;
+    }
+
+    pub fn is_deposed(&self) -> bool {
+        self.deposed.is_cancelled()
     }
 
     pub fn layout(&self) -> Arc<ClusterLayout> {
@@ -225,8 +225,26 @@ impl Leader {
         }
     }
 
+    pub fn fresh_object(&self, catalog: &Catalog) -> ObjectId {
+        loop {
+            let id = self.numbering.fresh_object(catalog);
+            if !self.inherited_ids.lock().contains(id.0) {
+                return id;
+            }
+        }
+    }
+
+    pub fn fresh_role(&self, catalog: &Catalog) -> model::Result<RoleId> {
+        loop {
+            let id = self.numbering.fresh_role(catalog)?;
+            if !self.inherited_ids.lock().contains(id.0) {
+                return Ok(id);
+            }
+        }
+    }
+
     /// Gives out no id from now on that this catalog has.
-    pub(crate) fn reserve_ids_of(&self, catalog: &model::catalog::Catalog) {
+    pub(crate) fn reserve_ids_of(&self, catalog: &Catalog) {
         *self.foreign_ids.lock() = catalog.ids_in_use().filter(|id| id >> ID_COUNTER_BITS == self.term.0).collect();
         self.numbering.skip_past(self.applied().state.catalog(), catalog);
     }

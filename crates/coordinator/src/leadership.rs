@@ -83,7 +83,7 @@ impl Coordinator {
         version::serve(&peers.network, &coordinator);
         vouching::serve(&peers.network, &coordinator);
         handover::serve(&peers);
-        coordinator.handovers.final_locks.serve(&peers);
+        coordinator.handovers.succession.serve(&peers);
         peers.network.listen(&peers.config.coordinator_address(me)).await?;
 
         let this = coordinator.clone();
@@ -122,6 +122,11 @@ impl Coordinator {
     /// The state of an elected coordinator that cannot serve until the hosts have acted on a move.
     pub(crate) fn state_if_stalled_by_move(&self) -> Option<protocol::ClusterState> {
         self.log.get().filter(|log| log.log.is_stalled_by_move()).map(|log| log.read(Clone::clone))
+    }
+
+    /// What the transactions of this coordinator's sessions have been granted.
+    pub fn custody(&self) -> Arc<parking_lot::Mutex<protocol::Custody<crate::Holding>>> {
+        self.handovers.succession.custody.clone()
     }
 
     pub fn id(&self) -> CoordinatorId {

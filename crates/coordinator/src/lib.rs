@@ -12,7 +12,7 @@
 //! | `checkups` | finds the coordinators that answer, but cannot do their work |
 //! | `handover` | gives up the leadership if its own host is degraded, or a standby reaches more segments |
 //! | `drain`, `clients` | take the sessions and the leadership off a host that is to be stopped |
-//! | `succession` | passes a drained leader's advisory locks to the next |
+//! | `succession` | passes the open transactions and their locks to the next leader |
 //! | `layout` | adds and retires hosts, and moves homes and coordinators |
 //! | `rebalance` | plans for racks and for retiring a host, and moves the coordinators that must |
 //! | `version` | raises the cluster version |
@@ -99,9 +99,10 @@ pub use rebalance::{AllowWritePause, CheckCertificate, CheckMemory, Grow, Replan
 pub use routes::{ReadPreference, Route};
 pub use snapshot::{ABSENCE_GRACE, ReleasableSnapshot, Snapshot};
 pub use spreading::{SpreadingProgress, SpreadingStatus};
+pub use succession::{Holding, Inherited};
 pub use tid_aliases::AliasNumbering;
 pub use timeline::{HistoryChange, PAGE_SEGMENT};
-pub use transaction::{Changes, Transaction, outcome_unknown};
+pub use transaction::{Changes, KeptOpen, Transaction, outcome_unknown};
 pub use version::{HostVersions, PinFolder, RaiseVersion, SupportedVersions};
 pub use vouching::ExcuseHost;
 pub use witness_file::{AskWitness, serve_as_witness};

@@ -407,7 +407,7 @@ impl Leader {
             let table = archived.restorable_table(&name)?.id;
             let archived = archived.with_table_restored_alone(table, moment);
             let present = leader.applied().state.catalog().within_named(&database)?;
-            let fresh_id = || leader.numbering.fresh_object(&present);
+            let fresh_id = || leader.fresh_object(&present);
             let source = archived.restorable_table(&name)?;
             let copy_into = |target: &Catalog, table: &Table, name: &QualifiedName| {
                 let copied = archived.copy_table(table, target, name, is_own_archive, fresh_id)?;

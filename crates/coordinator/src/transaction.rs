@@ -30,12 +30,12 @@ use crate::{Grant, HeldLocks, Leader, LockBatch, LockStatus};
 
 const REPREPARE_INTERVAL: Duration = Duration::from_millis(100);
 
-/// The transactions of this term that may yet commit.
+/// The transactions that may yet commit in this term.
 pub struct OpenSet(Mutex<Sequences>);
 
 struct Sequences {
     next: u64,
-    open: BTreeSet<u64>,
+    open: BTreeSet<TxnId>,
 }
 
 impl OpenSet {
@@ -44,21 +44,33 @@ impl OpenSet {
     }
 
     pub fn note(&self, term: Term) -> OpenTransactions {
-        let sequences = self.0.lock();
-        OpenTransactions { term, next: sequences.next, sequences: sequences.open.iter().copied().collect() }
+        let Sequences { next, open } = &*self.0.lock();
+        let first = TxnId { term, sequence: 0 };
+        let sequences = open.range(first..).map(|txn| txn.sequence).collect();
+        OpenTransactions { term, next: *next, sequences, inherited: open.range(..first).copied().collect() }
     }
 }
 
 impl Leader {
     pub fn begin(self: &Arc<Self>) -> Transaction {
         let mut sequences = self.open.0.lock();
-        let sequence = sequences.next;
+        let id = TxnId { term: self.term(), sequence: sequences.next };
         sequences.next += 1;
-        sequences.open.insert(sequence);
+        sequences.open.insert(id);
+        self.transaction(id)
+    }
+
+    /// Opens a transaction of an earlier term. No copy may have heard from this leader yet.
+    pub(crate) fn open_as(self: &Arc<Self>, id: TxnId) -> Transaction {
+        self.open.0.lock().open.insert(id);
+        self.transaction(id)
+    }
+
+    fn transaction(self: &Arc<Self>, id: TxnId) -> Transaction {
         Transaction {
             leader: self.clone(),
-            id: TxnId { term: self.term(), sequence },
-            is_in_doubt: false,
+            id,
+            open: Arc::new(KeptOpen { leader: self.clone(), id, is_in_doubt: false.into() }),
             is_compaction: false,
             may_have_sorted: false,
             has_started: false.into(),
@@ -66,12 +78,17 @@ impl Leader {
         }
     }
 
+    /// Whether a transaction of an earlier term may yet commit.
+    pub fn has_inherited_transactions(&self) -> bool {
+        self.open.0.lock().open.first().is_some_and(|txn| txn.term < self.term())
+    }
+
     /// Returns false while the segment's switchover is in flight.
     pub(crate) fn try_enter_gate(&self, txn: TxnId, segment: SegmentId) -> bool {
         // An abandoned statement may outlive its transaction, and nothing would then remove it from the gate. Holding
         // this lock keeps the transaction from ending between the check and the entry.
         let sequences = self.open.0.lock();
-        let has_ended = !sequences.open.contains(&txn.sequence);
+        let has_ended = !sequences.open.contains(&txn);
         has_ended || self.heartbeats.gate.lock().try_enter(self.heartbeats.now(), txn, segment)
     }
 
@@ -113,8 +130,7 @@ impl Leader {
 pub struct Transaction {
     leader: Arc<Leader>,
     id: TxnId,
-    /// Whether its record has been proposed, and neither applied nor rejected.
-    is_in_doubt: bool,
+    open: Arc<KeptOpen>,
     pub(crate) is_compaction: bool,
     /// Whether it is a compaction of a table with a declared order.
     pub(crate) may_have_sorted: bool,
@@ -122,6 +138,14 @@ pub struct Transaction {
     has_started: AtomicBool,
     /// The number of the latest call of [`Transaction::release_locks_since`].
     last_release: Mutex<u64>,
+}
+
+/// Keeps a transaction open, with its locks, unless it commits.
+pub struct KeptOpen {
+    leader: Arc<Leader>,
+    id: TxnId,
+    /// Whether its record has been proposed, and neither applied nor rejected.
+    is_in_doubt: AtomicBool,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -143,6 +167,12 @@ enum Setback {
 impl Transaction {
     pub fn id(&self) -> TxnId {
         self.id
+    }
+
+    /// A coordinator that has not heard of a failed commit may claim the transaction from the next leader. So it must stay
+    /// open until that has.
+    pub fn keep_open(&self) -> Arc<KeptOpen> {
+        self.open.clone()
     }
 
     /// Called before locking or writing. The first time, it waits for a while if a switchover needs a gap
@@ -209,7 +239,7 @@ impl Transaction {
     /// Returns once the changes are on both copies of every segment touched, and the decision is in the log.
     /// 08007 means that the outcome is unknown; any other error, that it was rolled back.
     /// Dropping the future does not stop the commit.
-    pub async fn commit(mut self, mut changes: Changes) -> Result<CommitNumber> {
+    pub async fn commit(self, mut changes: Changes) -> Result<CommitNumber> {
         changes.storages.sort_unstable();
         changes.storages.dedup();
         let room = self.leader.room.reserve(&self.leader.log.applied, &changes.catalog, changes.storages.len())?;
@@ -231,6 +261,9 @@ impl Transaction {
                 leader.locks.note_commit(id, *commit, self.is_compaction);
             }
             // The client's next statement must find the locks free.
+            if outcome.is_ok() {
+                self.open.end();
+            }
             drop(self);
             let outcome = match outcome {
                 Ok(commit) if !changes.writes.is_empty() || !changes.catalog.is_empty() => {
@@ -251,32 +284,36 @@ impl Transaction {
 
     /// A prepare finds the transaction's rows where they are now, and sees only the deletes that have committed. So until
     /// its own commit, nobody may move those rows, or delete any without its lock. Nothing else is awaited with a turn held.
-    async fn take_turns_to_commit(&self) -> Result<()> {
+    pub(crate) fn turns_to_commit(&self) -> Vec<(Lockable, LockMode)> {
         let held = self.locks();
         let roots: BTreeSet<_> = {
             let applied = self.leader.applied();
             let root_of = |table| Some(applied.state.catalog().root_table(table)?.id);
             held.objects_in(&[LockMode::ModifyRows]).filter_map(root_of).collect()
         };
-        for root in roots {
+        let turn = |root| {
             let is_alone =
                 self.is_compaction || held.modes_of(Lockable::UnlockedRows(root)).contains(&LockMode::Append);
-            self.lock(Lockable::Commit(root), if is_alone { LockMode::Exclusive } else { LockMode::Share }).await?;
-        }
-        Ok(())
+            (Lockable::Commit(root), if is_alone { LockMode::Exclusive } else { LockMode::Share })
+        };
+        roots.into_iter().map(turn).collect()
     }
 
     /// Drops `answer` if the client should stop waiting while the record is still in doubt.
     async fn drive_commit(
-        &mut self,
+        &self,
         changes: &Changes,
         answer: &mut Option<oneshot::Sender<Result<CommitNumber>>>,
     ) -> Result<CommitNumber> {
         let leader = self.leader.clone();
         if !changes.writes.is_empty() {
-            self.take_turns_to_commit().await?;
+            for (turn, mode) in self.turns_to_commit() {
+                self.lock(turn, mode).await?;
+            }
         }
-        let first_asked_in = leader.applied().state.epoch();
+        let inherited_in = Some(leader.term()).filter(|term| *term != self.id.term);
+        // An earlier leader may have asked any primary.
+        let first_asked_in = if inherited_in.is_some() { Epoch(0) } else { leader.applied().state.epoch() };
         loop {
             let (prepared_in, digests) = leader.while_leading(self.prepare(changes, first_asked_in)).await?;
             if !changes.writes.is_empty() {
@@ -289,16 +326,17 @@ impl Transaction {
                 storages: changes.storages.clone(),
                 catalog: changes.catalog.clone(),
                 digests,
+                inherited_in,
             };
             let command = Command::Commit(record);
             let _room_in_log = leader.while_leading(async { Ok(leader.log.await_room_for(&command).await) }).await?;
             leader.refuse_if_log_has_lost_commits().await?;
             debug_assert!(
-                leader.open.0.lock().open.contains(&self.id.sequence),
+                leader.open.0.lock().open.contains(&self.id),
                 "a transaction must still be open when its commit record is proposed"
             );
-            self.is_in_doubt = true;
-            let mut proposal = std::pin::pin!(leader.log.propose(self.id.term, vec![command]));
+            self.open.is_in_doubt.store(true, Ordering::Relaxed);
+            let mut proposal = std::pin::pin!(leader.log.propose(leader.term(), vec![command]));
             let outcomes = match leader.while_leading(async { Ok(proposal.as_mut().await) }).await {
                 Ok(outcomes) => outcomes,
                 Err(_) => {
@@ -307,7 +345,7 @@ impl Transaction {
                 }
             };
             let outcome = outcomes.and_then(|mut outcomes| outcomes.pop()).ok_or_else(|| outcome_unknown(self.id))?;
-            self.is_in_doubt = false;
+            self.open.is_in_doubt.store(false, Ordering::Relaxed);
             match outcome {
                 Ok(commit) => return Ok(commit),
                 Err(Rejection::Failed(error)) => return Err(error),
@@ -367,12 +405,21 @@ impl Transaction {
     }
 }
 
-impl Drop for Transaction {
+impl KeptOpen {
+    fn end(&self) {
+        // A deposed leader drops every transaction, and must not tell a copy so. Its successor may have inherited it.
+        if !self.leader.is_deposed() {
+            self.leader.open.0.lock().open.remove(&self.id);
+        }
+        self.leader.heartbeats.gate.lock().leave(self.id);
+        self.leader.locks.release_all(self.id);
+    }
+}
+
+impl Drop for KeptOpen {
     fn drop(&mut self) {
-        if !self.is_in_doubt {
-            self.leader.open.0.lock().open.remove(&self.id.sequence);
-            self.leader.heartbeats.gate.lock().leave(self.id);
-            self.leader.locks.release_all(self.id);
+        if !*self.is_in_doubt.get_mut() {
+            self.end();
         }
     }
 }

@@ -495,7 +495,7 @@ impl Attempt<'_> {
         let stopped = self.answer_recalls(query, plan, admitted, segments_done.subscribe());
         let mut stopped = Box::pin(stopped.fuse());
         let mut root = root.fuse();
-        let mut lost = pin!(self.view.leader.any_route_lost(&participants.segments, &participants.routes).fuse());
+        let mut lost = pin!(self.view.leader.admission_lost(admitted, &participants.segments).fuse());
         let may_use_other_copies = self.read_preference != ReadPreference::Primary && !self.has_effect;
         let suspected =
             tokio::time::timeout(LITTLE_TO_LOSE, self.view.leader.any_route_suspected(&participants.routes));

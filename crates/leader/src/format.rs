@@ -42,7 +42,7 @@ model::formats! {
         #[advisory(V4)] 30 => weights: Vec<(HostId, u8)>,
     }
 
-    #[since(V2)] call OpenLink { 0 => attestation: Attestation, 1 => sessions: Vec<(LeaseId, SessionEntry)>, #[advisory(V3)] 2 => lock_holders: Vec<(LeaseId, TxnId)> }
+    #[since(V2)] call OpenLink { 0 => attestation: Attestation, 1 => sessions: Vec<(LeaseId, SessionEntry)>, #[advisory(V3)] 2 => transactions: Vec<(LeaseId, TxnId)> }
 
     #[since(V2)] call Renew {
         0 => link: LinkId,

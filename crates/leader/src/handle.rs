@@ -7,8 +7,7 @@ use std::ops::Deref;
 use std::sync::Arc;
 use std::time::Duration;
 
-use admission::{Demand, EARLIEST_RECALL, Recall, WorkGrant};
-use coordinator::{History, LocalLog, ReadPreference, Roster, Route};
+use coordinator::{History, LocalLog, Roster, Route};
 use interconnect::CallError;
 use model::call::Address;
 use model::catalog::{Catalog, Position, Role, Run, Table};
@@ -19,11 +18,12 @@ use model::{
 use protocol::{ArchiveState, ClusterLayout, LayoutChange, Place, TxnStatus};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::lease_table::LeaseId;
+use crate::lease_table::{LeaseId, transaction_lost};
 use crate::link::{Link, is_transient};
 use crate::locator::{RETRY_PAUSE, no_leader};
 use crate::requests::*;
 use crate::row_counts::RowCounts;
+use crate::sequences::{is_defined, note_use};
 use crate::server::News;
 use crate::transaction::LONG_WAIT;
 use crate::{CounterOperation, Lease, Locator, LockFence, SequenceCaller, SequenceRef};
@@ -113,43 +113,6 @@ pub struct Seat {
     /// It is unique in the cluster.
     pub pid: i32,
     _lease: Lease,
-}
-
-/// A query's right to run, until it is dropped.
-pub struct Admitted {
-    /// A member of each segment that was asked for, in the same order.
-    pub routes: Vec<Route>,
-    pub grant: WorkGrant,
-    link: Arc<Link>,
-    lease: Lease,
-}
-
-impl Admitted {
-    /// Resolves once admission wants the query's memory back at least so urgently. Most queries end before this asks.
-    pub async fn recalled(&self, urgency: Recall) {
-        sleep(EARLIEST_RECALL).await;
-        self.insist(|| AwaitRecall { link: self.link.id, lease: self.lease.id, urgency }).await;
-    }
-
-    /// For a query whose segments have finished.
-    pub async fn give_back_memory(&self) {
-        self.insist(|| GiveBackMemory { link: self.link.id, lease: self.lease.id }).await;
-    }
-
-    /// Returns a function that tells admission the query's work. It may be called after this is dropped, and may not be heard.
-    pub fn work_reporter(&self, shape: u64, estimate: Duration) -> impl FnOnce(Duration) + Send + use<> {
-        let link = self.link.clone();
-        move |work| {
-            drop(tokio::spawn(async move { link.call(ReportWork { link: link.id, shape, estimate, work }).await.ok() }))
-        }
-    }
-
-    /// Never resolves once the link has ended, which has ended the admission too.
-    async fn insist<R: Request>(&self, request: impl Fn() -> R) {
-        while self.link.call(request()).await.is_err() {
-            sleep(EARLIEST_RECALL).await;
-        }
-    }
 }
 
 /// The time in which a request that fails is made again.
@@ -309,11 +272,23 @@ impl LeaderHandle {
     ) -> Result<(Vec<Run>, Position)> {
         let request =
             |link: &Link| Count { link: link.id, sequence: sequence.clone(), operation, txn, session, timeout };
-        if !matches!(operation, CounterOperation::Set(_)) {
-            return Ok(self.ask_within(&fences, request).await?.0);
+        let is_committed = matches!(&sequence, SequenceRef::Own(own) if self.log.read(|state| is_defined(state.catalog(), own.counter())));
+        let note = |link: &Link| {
+            let note = |holding: &mut _| note_use(holding, &sequence, operation, is_committed);
+            fences[0].is_none_or(|fence| self.locator.leases.note_grant(fence.lease, link, note))
+        };
+        if let CounterOperation::Set(_) = operation {
+            let link = self.link_within(&fences).await?;
+            let reply = link.call(request(&link)).await.map_err(|error| SqlError::from(error).retry(Retry::Never))?;
+            return if note(&link) { Ok(reply) } else { Err(transaction_lost()) };
         }
-        let link = self.link_within(&fences).await?;
-        link.call(request(&link)).await.map_err(|error| SqlError::from(error).retry(Retry::Never))
+        loop {
+            let (reply, link) = self.ask_within(&fences, request).await?;
+            if note(&link) {
+                return Ok(reply);
+            }
+            link.ended.cancelled().await;
+        }
     }
 
     /// The first of so many numbers for aliases of `ctid`s, which no other session is given.
@@ -330,28 +305,6 @@ impl LeaderHandle {
     /// It is unique in the cluster.
     pub fn next_query_id(&self) -> QueryId {
         self.locator.next_query_id()
-    }
-
-    /// Waits out any failover of these segments, and then for the query's turn. The leader fills in `blocks_others`.
-    pub async fn admit(
-        &self,
-        demand: Demand,
-        segments: &[SegmentId],
-        preference: ReadPreference,
-        txn: Option<TxnId>,
-        mirrors: Option<Vec<SegmentId>>,
-    ) -> Result<Admitted> {
-        let ask = |link: &Link, lease| AdmitWithGrant {
-            link: link.id,
-            lease,
-            demand,
-            segments: segments.to_vec(),
-            preference,
-            txn,
-            mirrors: mirrors.clone(),
-        };
-        let ((routes, grant), link, lease) = self.ask_for_lease(ask).await?;
-        Ok(Admitted { routes, grant, link, lease })
     }
 
     /// The weight of each route's host, by which it is to share the work after a redistribution. Empty if none is unusual.

@@ -1,13 +1,13 @@
 //! What the leader keeps on behalf of one coordinator's sessions, for as long as one link lasts.
 //!
 //! Invariant: nothing is kept under a lease that its coordinator has said is over, or after the table has ended. A
-//! transaction that has left the table never comes back, so nothing can commit once its locks have been freed.
+//! transaction leaves the table only on its coordinator's word, for that one's next table, or by a forfeit.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use admission::{MemoryRetryPermit, Ticket};
-use coordinator::{Route, Transaction};
+use coordinator::{KeptOpen, Route, Transaction};
 use model::{CoordinatorId, Result, Retry, RoleId, SqlError, TxnId};
 use parking_lot::Mutex;
 use tokio::sync::RwLock;
@@ -47,16 +47,24 @@ pub(crate) type SharedTransaction = Arc<RwLock<Option<Transaction>>>;
 /// Dropping it releases it.
 pub(crate) enum Leased {
     Session(SessionEntry),
-    Transaction(TxnId, SharedTransaction),
+    Transaction { id: TxnId, shared: SharedTransaction, _open: Arc<KeptOpen> },
     Query { ticket: Ticket, _routes: Vec<Route> },
     MemoryRetry { _permit: MemoryRetryPermit },
+}
+
+impl From<Transaction> for Leased {
+    fn from(transaction: Transaction) -> Leased {
+        let id = transaction.id();
+        let _open = transaction.keep_open();
+        Leased::Transaction { id, shared: Arc::new(RwLock::new(Some(transaction))), _open }
+    }
 }
 
 impl Drop for Leased {
     /// A request that waits for a lock shares the transaction, and would keep its locks until that request was cancelled.
     fn drop(&mut self) {
         // Only a commit keeps this from reading, and it ends the transaction itself.
-        if let Leased::Transaction(_, shared) = self
+        if let Leased::Transaction { shared, .. } = self
             && let Ok(transaction) = shared.try_read()
             && let Some(transaction) = &*transaction
         {
@@ -87,8 +95,7 @@ pub(crate) fn transaction_lost() -> SqlError {
 }
 
 impl LeaseTable {
-    pub fn new(coordinator: CoordinatorId, sessions: Vec<(LeaseId, SessionEntry)>) -> LeaseTable {
-        let leased = sessions.into_iter().map(|(lease, session)| (lease, Leased::Session(session))).collect();
+    pub fn new(coordinator: CoordinatorId, leased: BTreeMap<LeaseId, Leased>) -> LeaseTable {
         let state = Mutex::new(State { leased, latest: LiveLeases::default(), renewed_at: Instant::now() });
         LeaseTable { link: LinkId(rand::random()), coordinator, ended: CancellationToken::new(), state }
     }
@@ -121,16 +128,18 @@ impl LeaseTable {
         self.state.lock().renewed_at
     }
 
-    /// Releases everything, and stops the requests that are waiting.
-    pub fn end(&self) {
+    /// Stops the requests that are waiting, and releases everything but the transactions, which it returns.
+    #[must_use]
+    pub fn end(&self) -> BTreeMap<TxnId, Leased> {
         self.ended.cancel();
         let released = std::mem::take(&mut self.state.lock().leased);
-        drop(released);
+        let with_id = |leased| if let Leased::Transaction { id, .. } = leased { Some((id, leased)) } else { None };
+        released.into_values().filter_map(with_id).collect()
     }
 
     pub fn transaction(&self, txn: TxnId) -> Result<SharedTransaction> {
         let find = |leased: &Leased| match leased {
-            Leased::Transaction(id, transaction) if *id == txn => Some(transaction.clone()),
+            Leased::Transaction { id, shared, .. } if *id == txn => Some(shared.clone()),
             _ => None,
         };
         self.state.lock().leased.values().rev().find_map(find).ok_or_else(transaction_lost)
@@ -205,7 +214,7 @@ mod tests {
 
     #[test]
     fn a_renewal_ends_only_the_leases_that_it_knew_of_and_left_out() {
-        let table = LeaseTable::new(CoordinatorId(1), Vec::new());
+        let table = LeaseTable::new(CoordinatorId(1), BTreeMap::new());
         (0..3).for_each(|number| table.keep(LeaseId(number), session(number as i32)).unwrap());
         table.renew(LiveLeases { next: LeaseId(2), live: vec![LeaseId(1)] });
         assert_eq!(pids(&table), [1, 2]);
@@ -219,8 +228,8 @@ mod tests {
         let holder = leader.begin();
         let holders_id = holder.id();
         assert!(try_lock(&holder));
-        let table = LeaseTable::new(CoordinatorId(1), Vec::new());
-        table.keep(LeaseId(0), Leased::Transaction(holders_id, Arc::new(RwLock::new(Some(holder))))).unwrap();
+        let table = LeaseTable::new(CoordinatorId(1), BTreeMap::new());
+        table.keep(LeaseId(0), holder.into()).unwrap();
         let shared = table.transaction(holders_id).unwrap();
         let _waiting_request = shared.read().await;
         let other = leader.begin();
@@ -232,10 +241,10 @@ mod tests {
 
     #[test]
     fn a_request_that_arrives_after_its_lease_is_over_keeps_nothing() {
-        let table = LeaseTable::new(CoordinatorId(1), Vec::new());
+        let table = LeaseTable::new(CoordinatorId(1), BTreeMap::new());
         table.renew(LiveLeases { next: LeaseId(1), live: Vec::new() });
         assert!(table.keep(LeaseId(0), session(0)).is_err());
-        table.end();
+        drop(table.end());
         assert!(table.keep(LeaseId(1), session(1)).is_err());
         assert!(pids(&table).is_empty());
     }

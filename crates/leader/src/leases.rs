@@ -8,16 +8,20 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use coordinator::Holding;
 use model::config::COORDINATORS;
 use model::{CoordinatorId, RoleId, TxnId};
 use parking_lot::Mutex;
+use protocol::Custody;
 use tokio::sync::{Notify, watch};
 
 use crate::lease_table::{LeaseId, LeaseTable, LiveLeases, SessionEntry};
+use crate::link::Link;
 
-#[derive(Default)]
 pub(crate) struct Leases {
     state: Mutex<State>,
+    /// The leases of transactions, each with all that the next leader must be told.
+    pub custody: Arc<Mutex<Custody<Holding>>>,
     /// Asks for a renewal now.
     pub released: Notify,
     /// How many transactions' ends the leader is known to have heard of.
@@ -29,8 +33,6 @@ struct State {
     next: LeaseId,
     /// A session's lease is registered again with each leader, so it remembers what it is for.
     live: BTreeMap<LeaseId, Option<SessionEntry>>,
-    /// The transactions that hold advisory locks, by the ids that the latest leader knows. The next may inherit them.
-    lock_holders: BTreeMap<LeaseId, TxnId>,
     /// While this process leads, a lease is released there at once.
     own_table: Option<Arc<LeaseTable>>,
     transactions_ended: u64,
@@ -48,6 +50,10 @@ pub fn coordinator_of(pid: i32) -> CoordinatorId {
 }
 
 impl Leases {
+    pub fn new(custody: Arc<Mutex<Custody<Holding>>>) -> Leases {
+        Leases { state: Mutex::default(), custody, released: Notify::new(), ends_confirmed: watch::Sender::default() }
+    }
+
     pub fn take(self: &Arc<Self>) -> Lease {
         self.insert(&mut self.state.lock(), None)
     }
@@ -81,18 +87,18 @@ impl Leases {
         self.state.lock().live.iter().filter_map(|(id, session)| Some((*id, (*session)?))).collect()
     }
 
-    pub fn note_lock_holder(&self, lease: &Lease, txn: TxnId) {
-        self.state.lock().lock_holders.insert(lease.id, txn);
+    /// See [`Custody::note_grant`].
+    pub fn note_grant(&self, lease: LeaseId, link: &Link, grant: impl FnOnce(&mut Holding)) -> bool {
+        self.custody.lock().note_grant(lease.0, link.term, grant)
     }
 
-    pub fn lock_holders(&self) -> Vec<(LeaseId, TxnId)> {
-        self.state.lock().lock_holders.iter().map(|(lease, txn)| (*lease, *txn)).collect()
+    pub fn transactions(&self) -> Vec<(LeaseId, TxnId)> {
+        self.custody.lock().leases().map(|(lease, txn)| (LeaseId(lease), txn)).collect()
     }
 
-    /// A link has been opened, and any holder that it did not inherit has lost its locks for good.
-    pub fn keep_lock_holders(&self, inherited: &[(LeaseId, TxnId)]) {
-        let state = &mut *self.state.lock();
-        state.lock_holders = inherited.iter().copied().filter(|(lease, _)| state.live.contains_key(lease)).collect();
+    /// A link has been opened, and any transaction that it did not take over has lost its locks for good.
+    pub fn keep_transactions(&self, inherited: &[(LeaseId, TxnId)]) {
+        self.custody.lock().keep_only(&inherited.iter().map(|(lease, txn)| (lease.0, *txn)).collect());
     }
 
     pub fn set_own_table(&self, table: Option<Arc<LeaseTable>>) {
@@ -119,9 +125,10 @@ impl Leases {
 
 impl Drop for Lease {
     fn drop(&mut self) {
+        // This comes first, since the leader may free its locks as soon as the lease is not live.
+        self.leases.custody.lock().end(self.id.0);
         let mut state = self.leases.state.lock();
         state.live.remove(&self.id);
-        state.lock_holders.remove(&self.id);
         let own_table = state.own_table.clone();
         drop(state);
         match own_table {

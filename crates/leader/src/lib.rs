@@ -6,11 +6,11 @@
 //!
 //! Each coordinator keeps one *link* to the leader, and so does the leader itself. The same requests go over either
 //! kind, by a call or by a function call. Whatever the leader keeps on a session's behalf is a *lease* of that link, and
-//! ends with it. So when the leader changes, open writes fail, queries are admitted again, and nothing else happens.
+//! ends with it. When the leader changes, the next link takes over the open transactions, and queries are admitted again.
 //!
 //! | Module | Holds |
 //! |---|---|
-//! | `handle`, `transaction` | what a session calls |
+//! | `handle`, `transaction`, `admitted` | what a session calls |
 //! | `exports` | lets a session on any coordinator share another's snapshot |
 //! | `locator` | makes a link to each leader in turn, and renews it |
 //! | `fitness` | finds out if this standby cannot serve sessions, though the leader could |
@@ -23,6 +23,7 @@
 //!
 //! To ask something new of the leader, add a request to `requests` and to `format`, and a method to the handle.
 
+mod admitted;
 mod contact;
 mod exports;
 mod fitness;
@@ -44,7 +45,8 @@ pub use coordinator::{
     Leadership, LockStatus, MAX_ROW_LOCKS, ReadPreference, Route,
 };
 pub use exports::Export;
-pub use handle::{Admitted, LeaderHandle, ReleasableSnapshot, Seat, Snapshot};
+pub use admitted::Admitted;
+pub use handle::{LeaderHandle, ReleasableSnapshot, Seat, Snapshot};
 pub use leases::{Lease, coordinator_of};
 pub use locator::Locator;
 pub use requests::{FreshIds, IdCounts};

@@ -39,7 +39,7 @@ pub(crate) struct Link {
     pub ended: CancellationToken,
     pub news: watch::Sender<Arc<News>>,
     pub row_counts: Mutex<RowCounts>,
-    /// The holders of advisory locks that it took over from the link before, by their new ids.
+    /// The transactions that it took over from the link before.
     pub inherited: Vec<(LeaseId, TxnId)>,
 }
 

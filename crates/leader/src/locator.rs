@@ -60,12 +60,12 @@ impl Locator {
     /// The standbys' requests arrive by `network`, and are answered on the caller's runtime.
     pub fn start(coordinator: Arc<Coordinator>, network: Arc<Network>, config: &ClusterConfig) -> Arc<Locator> {
         let locator = Arc::new(Locator {
+            leases: Arc::new(Leases::new(coordinator.custody())),
             coordinator,
             exports: Exports::serve(&network),
             past: Default::default(),
             network,
             admission: Admission::new(memory::lendable_bytes(config.segment_memory.bytes())),
-            leases: Arc::default(),
             link: watch::Sender::default(),
             server: watch::Sender::default(),
             fitness: Fitness::default(),
@@ -295,14 +295,14 @@ impl Locator {
             let request = OpenLink {
                 attestation: log.attest(),
                 sessions: self.leases.sessions(),
-                lock_holders: self.leases.lock_holders(),
+                transactions: self.leases.transactions(),
             };
             let Ok(Ok(opened)) = timeout(MAX_SILENCE, transport.open(request)).await else {
                 sleep(RETRY_PAUSE).await;
                 continue;
             };
             self.queries_numbered.fetch_max(opened.queries_numbered, Relaxed);
-            self.leases.keep_lock_holders(&opened.inherited);
+            self.leases.keep_transactions(&opened.inherited);
             self.leases.set_own_table(server.and_then(|server| server.table(opened.link).ok()));
             let link = Arc::new(Link::new(leader, transport, opened));
             let _ends_the_link = link.ended.clone().drop_guard();
@@ -322,6 +322,7 @@ impl Locator {
         loop {
             let transactions_ended = self.leases.transactions_ended();
             let is_standby = matches!(link.transport, Transport::Remote(..));
+            let forfeits = log.read(|state| state.forfeits_in(link.term, self.coordinator.id()));
             let renew = Renew {
                 link: link.id,
                 leases: self.leases.live(),
@@ -337,6 +338,7 @@ impl Locator {
             match reply {
                 Ok((news, commit)) => {
                     answered_at = Instant::now();
+                    self.leases.custody.lock().confirm(forfeits);
                     if is_standby {
                         self.coordinator.note_verdict(news.unfit.contains(&self.coordinator.id()));
                         // A renewal changes no verdict, so it wakes nobody.

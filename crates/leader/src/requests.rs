@@ -18,7 +18,7 @@ use model::{
     CommitNumber, LockMode, Lockable, ObjectId, Result, RoleId, SegmentId, SqlError, SqlState, StorageId, Term, TxnId,
 };
 use protocol::{LayoutChange, TxnStatus};
-use tokio::sync::{RwLock, watch};
+use tokio::sync::watch;
 
 use crate::lease_table::{LeaseId, LeaseTable, Leased, LinkId, LiveLeases, SessionEntry, link_lost, transaction_lost};
 use crate::row_counts::RowCountUpdate;
@@ -100,8 +100,8 @@ pub(crate) fn answer<R: Request>(server: &Server, request: R) -> BoxFuture<'_, R
 pub(crate) struct OpenLink {
     pub attestation: Attestation,
     pub sessions: Vec<(LeaseId, SessionEntry)>,
-    /// The transactions that held advisory locks on the link before.
-    pub lock_holders: Vec<(LeaseId, TxnId)>,
+    /// The transactions that were open on the link before.
+    pub transactions: Vec<(LeaseId, TxnId)>,
 }
 
 pub(crate) struct Opened {
@@ -110,7 +110,7 @@ pub(crate) struct Opened {
     /// The coordinator must count its queries on from here.
     pub queries_numbered: u64,
     pub news: Arc<News>,
-    /// Those of the holders whose locks have passed to this leader, with their new ids.
+    /// Those of the transactions that the new link has. At cluster version 5 they have new ids.
     pub inherited: Vec<(LeaseId, TxnId)>,
 }
 
@@ -129,9 +129,7 @@ impl OpenLink {
 
     pub fn answer(self, server: &Server) -> Result<Opened> {
         let coordinator = server.leader.check_attestation(self.attestation)?;
-        let (link, queries_numbered) = server.open_link(coordinator, self.sessions)?;
-        let inherited = server.claim_locks(link, self.lock_holders)?;
-        Ok(Opened { link, term: server.leader.term(), queries_numbered, news: server.news(), inherited })
+        server.open_link(coordinator, self.sessions, self.transactions)
     }
 }
 
@@ -220,7 +218,7 @@ requests! {
         let transaction = server.leader.begin();
         transaction.wait_out_drain().await;
         let txn = transaction.id();
-        table.keep(lease, Leased::Transaction(txn, Arc::new(RwLock::new(Some(transaction)))))?;
+        table.keep(lease, transaction.into())?;
         Ok(txn)
     }
 
@@ -275,8 +273,8 @@ requests! {
         let catalog = server.log.read(|state| state.catalog().clone());
         Ok(FreshIds {
             storages: (0..counts.storages).map(|_| leader.fresh_id()).collect(),
-            objects: (0..counts.objects).map(|_| leader.numbering.fresh_object(&catalog)).collect(),
-            roles: (0..counts.roles).map(|_| leader.numbering.fresh_role(&catalog)).collect::<Result<_>>()?,
+            objects: (0..counts.objects).map(|_| leader.fresh_object(&catalog)).collect(),
+            roles: (0..counts.roles).map(|_| leader.fresh_role(&catalog)).collect::<Result<_>>()?,
         })
     }
 
@@ -292,13 +290,17 @@ requests! {
         // removed before any is released, so if this one is still there, so were those locks.
         transaction.share_partners_locks();
         if table.transaction(txn).is_err() {
-            return Ok(Err(transaction_lost()));
+            return Err(link_lost());
         }
         let outcome = transaction.commit(server.counters.save_with(txn, changes)).await;
         if let Ok(commit) = outcome {
             let mut row_counts = server.row_counts.lock();
             row_counts.add(commit, &changed_rows);
             server.log.read(|state| row_counts.prune(state.commit(), state.catalog()));
+        }
+        // The next leader may yet commit it.
+        if outcome.is_err() && server.leader.is_deposed() {
+            return Err(link_lost());
         }
         Ok(outcome)
     }

@@ -14,9 +14,9 @@ use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
-use coordinator::{Changes, Leader, LocalLog};
+use coordinator::{Changes, Holding, Leader, LocalLog};
 use model::catalog::{Catalog, CatalogChange, Counter, Position, Run, Sequence, SequenceOptions};
-use model::{ObjectId, Result, SqlError, SqlState, TxnId};
+use model::{LockMode, ObjectId, Result, SqlError, SqlState, TxnId};
 use parking_lot::Mutex;
 use protocol::TxnStatus;
 use tokio_util::sync::CancellationToken;
@@ -57,7 +57,7 @@ pub(crate) struct Counters {
     counts: Mutex<HashMap<ObjectId, Arc<tokio::sync::Mutex<Generations>>>>,
     /// The counters whose definitions had not committed when they were used, each with the transaction that made it.
     provisional: Mutex<BTreeMap<Counter, TxnId>>,
-    unsaved: Mutex<BTreeMap<TxnId, BTreeMap<Counter, Position>>>,
+    unsaved: Mutex<Unsaved>,
 }
 
 /// Who uses a sequence, and so may have to wait for another's ALTER SEQUENCE.
@@ -72,6 +72,7 @@ pub struct SequenceCaller {
     pub fences: [Option<LockFence>; 2],
 }
 
+type Unsaved = BTreeMap<TxnId, BTreeMap<Counter, Position>>;
 type Generations = HashMap<u64, Count>;
 
 struct Count {
@@ -100,8 +101,8 @@ impl SequenceRef {
 }
 
 impl Counters {
-    pub fn new(leader: Arc<Leader>, log: LocalLog) -> Counters {
-        Counters { leader, log, counts: Mutex::default(), provisional: Mutex::default(), unsaved: Mutex::default() }
+    pub fn new(leader: Arc<Leader>, log: LocalLog, unsaved: Unsaved) -> Counters {
+        Counters { leader, log, counts: Mutex::default(), provisional: Mutex::default(), unsaved: Mutex::new(unsaved) }
     }
 
     /// Puts a transaction's unsaved positions before the changes that it commits, which may drop their sequences.
@@ -209,6 +210,10 @@ impl Counters {
     /// Forgets the counts of dropped sequences. Returns the changes that remove the counters of sequences whose creation
     /// was rolled back in an earlier term.
     fn tidy(&self) -> Vec<CatalogChange> {
+        // The counter of an inherited transaction's new sequence looks like an orphan.
+        if self.leader.has_inherited_transactions() {
+            return Vec::new();
+        }
         let mut counts = self.counts.lock();
         let idle: Vec<_> =
             counts.iter().filter(|(_, count)| Arc::strong_count(count) == 1).map(|(id, _)| *id).collect();
@@ -247,7 +252,19 @@ impl Counters {
     }
 }
 
-fn is_defined(catalog: &Catalog, counter: Counter) -> bool {
+/// Notes what an operation that a transaction has just made has left in the leader's memory.
+pub(crate) fn note_use(holding: &mut Holding, sequence: &SequenceRef, operation: CounterOperation, is_committed: bool) {
+    match (sequence, operation) {
+        (_, CounterOperation::Read) => {}
+        (SequenceRef::Committed(id), _) => holding.locks.add((*id).into(), LockMode::Append),
+        (SequenceRef::Own(own), CounterOperation::Set(position)) if !is_committed => {
+            holding.unsaved.insert(own.counter(), position);
+        }
+        (SequenceRef::Own(own), _) => _ = holding.unsaved.remove(&own.counter()),
+    }
+}
+
+pub(crate) fn is_defined(catalog: &Catalog, counter: Counter) -> bool {
     catalog.sequence(counter.sequence).is_some_and(|sequence| sequence.counter() == counter)
 }
 

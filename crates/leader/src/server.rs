@@ -9,17 +9,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use admission::Admission;
-use coordinator::{ABSENCE_GRACE, AliasNumbering, Leader, LocalLog, Transaction};
+use coordinator::{ABSENCE_GRACE, AliasNumbering, Inherited, Leader, LocalLog};
 use futures::future::join_all;
 use model::catalog::Role;
 use model::config::COORDINATORS;
+use model::version::FormatVersion;
 use model::{CoordinatorId, HostId, Result, SegmentId, SqlError, SqlState, TxnId};
 use parking_lot::Mutex;
-use tokio::sync::RwLock;
 use tokio::time::{Instant, sleep};
 
 use crate::lease_table::{LeaseId, LeaseTable, Leased, LinkId, SessionEntry, link_lost};
 use crate::leases::coordinator_of;
+use crate::requests::Opened;
 use crate::row_counts::RowCounts;
 use crate::sequences::Counters;
 
@@ -32,7 +33,7 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 const MISSED_CHECKS: u32 = 3;
 /// It loses it after this long even if its control threads still answer.
 const MAX_SILENCE: Duration = Duration::from_secs(25);
-/// How long inherited advisory locks are kept for a coordinator that has not opened a link.
+/// How long inherited transactions are kept for a coordinator that has not opened a link.
 const CLAIM_TIMEOUT: Duration = Duration::from_secs(10);
 /// Renewals come with every query, and share news that is no older than this.
 const NEWS_LIFETIME: Duration = Duration::from_millis(25);
@@ -74,8 +75,8 @@ pub(crate) struct Server {
     pub tid_aliases: AliasNumbering,
     coordinators: Mutex<BTreeMap<CoordinatorId, Peer>>,
     news: Mutex<Option<(Instant, Arc<News>)>>,
-    /// The inherited advisory locks that no link has claimed yet, by their holders of the last term.
-    unclaimed: Mutex<BTreeMap<TxnId, Transaction>>,
+    /// The inherited transactions that no link has claimed yet.
+    unclaimed: Mutex<BTreeMap<TxnId, Inherited>>,
 }
 
 /// One coordinator, which may be the leader itself.
@@ -95,8 +96,10 @@ impl Server {
     pub fn new(leader: Arc<Leader>, log: LocalLog, admission: Arc<Admission>) -> Server {
         let absent = |id| (id, Peer { table: None, absent_since: Instant::now(), queries_numbered: None });
         let coordinators = Mutex::new(coordinator_ids().map(absent).collect());
-        let counters = Arc::new(Counters::new(leader.clone(), log.clone()));
-        let unclaimed = Mutex::new(leader.take_inherited_locks());
+        let inherited = leader.take_inherited();
+        let unsaved = inherited.iter().map(|(txn, it)| (*txn, it.unsaved.clone())).filter(|(_, it)| !it.is_empty());
+        let counters = Arc::new(Counters::new(leader.clone(), log.clone(), unsaved.collect()));
+        let unclaimed = Mutex::new(inherited);
         Server {
             tid_aliases: AliasNumbering::default(),
             leader,
@@ -110,44 +113,59 @@ impl Server {
         }
     }
 
-    /// Puts inherited advisory locks under a new link's leases. Returns the holders that still have theirs, by their new ids.
-    pub fn claim_locks(&self, link: LinkId, holders: Vec<(LeaseId, TxnId)>) -> Result<Vec<(LeaseId, TxnId)>> {
-        let table = self.table(link)?;
-        let mut claimed = Vec::new();
-        for (lease, earlier) in holders {
-            let Some(holder) = self.unclaimed.lock().remove(&earlier) else { continue };
-            claimed.push((lease, holder.id()));
-            table.keep(lease, Leased::Transaction(holder.id(), Arc::new(RwLock::new(Some(holder)))))?;
-        }
-        Ok(claimed)
-    }
-
-    /// Frees the inherited locks of sessions that have ended, or whose coordinator does not come.
+    /// Ends the inherited transactions whose coordinator does not come.
     pub async fn free_unclaimed_locks(&self) -> Infallible {
         let deadline = Instant::now() + CLAIM_TIMEOUT;
         while Instant::now() < deadline && !self.unclaimed.lock().is_empty() {
-            let have_all_come = coordinator_ids().all(|id| self.table_of(id).is_some());
-            // A link claims its locks a moment after it is opened.
             sleep(CHECK_INTERVAL).await;
-            if have_all_come {
+            if coordinator_ids().all(|id| self.table_of(id).is_some()) {
                 break;
             }
         }
-        self.unclaimed.lock().clear();
+        let mut unclaimed = std::mem::take(&mut *self.unclaimed.lock());
+        for id in coordinator_ids() {
+            self.leader.forfeit(id, unclaimed.extract_if(.., |_, it| it.owner == Some(id)).collect());
+        }
+        drop(unclaimed);
         std::future::pending().await
     }
 
-    /// Replaces a coordinator's table. Also returns a count of queries that no earlier process of it has reached.
-    pub fn open_link(&self, id: CoordinatorId, sessions: Vec<(LeaseId, SessionEntry)>) -> Result<(LinkId, u64)> {
+    /// Replaces a coordinator's table. The new one has those of its `transactions` that are still open here.
+    pub fn open_link(
+        &self,
+        id: CoordinatorId,
+        sessions: Vec<(LeaseId, SessionEntry)>,
+        transactions: Vec<(LeaseId, TxnId)>,
+    ) -> Result<Opened> {
         let mut coordinators = self.coordinators.lock();
         let peer = coordinators.get_mut(&id).ok_or_else(link_lost)?;
-        let table = Arc::new(LeaseTable::new(id, sessions));
-        peer.table.replace(table.clone()).inspect(|earlier| earlier.end());
+        let mut open = peer.table.take().map(|earlier| earlier.end()).unwrap_or_default();
+        if self.log.read(|state| state.version()) < FormatVersion::V6 {
+            open.clear();
+        }
+        let is_own = |txn: &TxnId, inherited: &mut Inherited| match inherited.owner {
+            Some(owner) => owner == id,
+            None => transactions.iter().any(|(_, claimed)| claimed == txn),
+        };
+        open.extend(self.unclaimed.lock().extract_if(.., is_own).map(|(txn, it)| (txn, it.transaction.into())));
+
+        let mut leased: BTreeMap<_, _> = sessions.into_iter().map(|(lease, it)| (lease, Leased::Session(it))).collect();
+        let mut inherited = Vec::new();
+        for (lease, txn) in transactions {
+            if let Some(transaction @ Leased::Transaction { id, .. }) = open.remove(&txn) {
+                inherited.push((lease, id));
+                leased.insert(lease, transaction);
+            }
+        }
+        // This request may be a late one, from before the others began.
+        self.leader.forfeit(id, open.into_values().collect());
+        let link = peer.table.insert(Arc::new(LeaseTable::new(id, leased))).link;
         self.leader.note_link(id, true);
-        let unused = peer.queries_numbered.map_or(0, |count| count.saturating_add(UNREPORTED_QUERIES));
-        peer.queries_numbered = Some(unused);
+        let queries_numbered = peer.queries_numbered.map_or(0, |count| count.saturating_add(UNREPORTED_QUERIES));
+        peer.queries_numbered = Some(queries_numbered);
         self.news.lock().take();
-        Ok((table.link, unused))
+        drop(coordinators);
+        Ok(Opened { link, term: self.leader.term(), queries_numbered, news: self.news(), inherited })
     }
 
     pub fn note_queries_numbered(&self, id: CoordinatorId, count: u64) {
@@ -173,7 +191,7 @@ impl Server {
     /// Called when the term is over. No link can be opened afterwards.
     pub fn close(&self) {
         let coordinators = std::mem::take(&mut *self.coordinators.lock());
-        coordinators.values().flat_map(|peer| &peer.table).for_each(|table| table.end());
+        coordinators.values().flat_map(|peer| &peer.table).for_each(|table| drop(table.end()));
     }
 
     pub async fn end_silent_links(&self) {
@@ -193,7 +211,7 @@ impl Server {
             }
             tracing::info!("coordinator {standby} is silent, so its sessions lose their locks and open writes");
             missed = 0;
-            table.end();
+            self.leader.forfeit(standby, table.end().into_values().collect());
             if let Some(peer) = self.coordinators.lock().get_mut(&standby) {
                 peer.table.take_if(|current| current.link == table.link);
                 peer.absent_since = Instant::now();

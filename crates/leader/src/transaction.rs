@@ -1,19 +1,20 @@
 //! A transaction that may lock and write, as its session's coordinator knows it. The leader has the real one.
 //!
-//! Invariant: all of a transaction's requests go over the link on which it began, so it never outlives its locks. Only one
-//! that holds advisory locks may move to another link, if that has inherited them. A
-//! commit is sent at most once, and is called rolled back only on a leader's word, or if it was never sent.
+//! Invariant: a transaction's requests go only over the link on which it began, or one that has taken it over, so it never
+//! outlives its locks. A grant counts only once it is in this coordinator's [`protocol::Custody`]. A commit is sent at
+//! most once to each leader, and is called rolled back only on a leader's word, or if it was never sent.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use coordinator::{Changes, Grant, HeldLocks, LockBatch, LockStatus, outcome_unknown};
+use coordinator::{Changes, Grant, HeldLocks, Holding, LockBatch, LockStatus, outcome_unknown};
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 use interconnect::CallError;
-use model::{CommitNumber, LockMode, Lockable, ObjectId, Result, SqlState, StorageId, TxnId};
+use model::version::FormatVersion;
+use model::{CommitNumber, LockMode, Lockable, ObjectId, Result, SqlState, StorageId, Term, TxnId};
 use parking_lot::Mutex;
 use protocol::TxnStatus;
 use tokio::time::{Instant, sleep, timeout};
@@ -34,9 +35,7 @@ pub(crate) const LONG_WAIT: Duration = Duration::from_secs(5);
 
 /// Dropping it aborts it, and frees its locks.
 pub struct Transaction {
-    leader: LeaderHandle,
-    link: Arc<Link>,
-    id: TxnId,
+    tether: Tether,
     /// It is taken only as the transaction ends.
     lease: Option<Lease>,
     locks: Mutex<LockState>,
@@ -45,6 +44,14 @@ pub struct Transaction {
     releases: Mutex<Option<Shared<BoxFuture<'static, bool>>>>,
     releases_made: AtomicU64,
     changed_rows: BTreeMap<StorageId, u64>,
+}
+
+/// Finds the link that has a transaction now.
+#[derive(Clone)]
+struct Tether {
+    leader: LeaderHandle,
+    id: TxnId,
+    fence: LockFence,
 }
 
 /// The locks that a transaction had at some moment. Only the leader lists those on rows.
@@ -77,7 +84,8 @@ pub enum Wait {
 /// Keeps a request that is made under a transaction's locks from any leader that no longer has them.
 #[derive(Clone, Copy, PartialEq)]
 pub struct LockFence {
-    lease: LeaseId,
+    pub(crate) lease: LeaseId,
+    /// The link on which the transaction began.
     link: LinkId,
 }
 
@@ -92,11 +100,15 @@ impl LockFence {
 impl LeaderHandle {
     /// It may wait for a moment, if a switchover needs a gap between writers.
     pub async fn begin(&self) -> Result<Transaction> {
-        let (id, link, lease) = self.ask_for_lease(|link, lease| Begin { link: link.id, lease }).await?;
+        let (id, link, lease) = loop {
+            let (id, link, lease) = self.ask_for_lease(|link, lease| Begin { link: link.id, lease }).await?;
+            if self.locator.leases.custody.lock().begin(lease.id.0, id) && !link.ended.is_cancelled() {
+                break (id, link, lease);
+            }
+            link.ended.cancelled().await;
+        };
         Ok(Transaction {
-            leader: self.clone(),
-            link,
-            id,
+            tether: Tether { leader: self.clone(), id, fence: LockFence { lease: lease.id, link: link.id } },
             lease: Some(lease),
             locks: Mutex::default(),
             batches_made: AtomicU64::default(),
@@ -112,54 +124,93 @@ impl LeaderHandle {
         Ok(self.ask(|link| ListLocks { link: link.id }).await?.0)
     }
 
-    /// Begins a transaction that will only hold advisory locks. It can outlast a drain of the leader.
-    pub async fn begin_lock_holder(&self) -> Result<Transaction> {
-        let holder = self.begin().await?;
-        holder.lease.as_ref().inspect(|lease| self.locator.leases.note_lock_holder(lease, holder.id));
-        Ok(holder)
+    pub(crate) fn do_transactions_outlast_links(&self) -> bool {
+        self.log.read(|state| state.version()) >= FormatVersion::V6
+    }
+}
+
+impl Tether {
+    fn is_on(&self, link: &Link) -> bool {
+        link.id == self.fence.link || link.inherited.contains(&(self.fence.lease, self.id))
+    }
+
+    /// Waits out an election. Fails with 40001 if the transaction has lost its locks, or no leader comes.
+    async fn link(&self) -> Result<Arc<Link>> {
+        let locator = &self.leader.locator;
+        let mut link = locator.latest_link();
+        while self.is_on(&link) {
+            if !link.ended.is_cancelled() {
+                return Ok(link);
+            }
+            if !self.leader.do_transactions_outlast_links() {
+                break;
+            }
+            link = Box::pin(locator.link()).await.map_err(|_| transaction_lost())?;
+        }
+        Err(transaction_lost())
+    }
+
+    fn note_grant(&self, link: &Link, grant: impl FnOnce(&mut Holding)) -> bool {
+        self.leader.locator.leases.note_grant(self.fence.lease, link, grant)
+    }
+
+    /// Repeats the request until it is answered, and returns whether it was. If not, the transaction has lost all of its locks.
+    async fn release(&self, kept: LockState, number: u64) -> bool {
+        while let Ok(link) = self.link().await {
+            let kept_batches = kept.last_batch;
+            let request = ReleaseLocks { link: link.id, txn: self.id, kept: kept.held.clone(), number, kept_batches };
+            match link.call(request).await {
+                Err(error) if is_transient(&error) || link.ended.is_cancelled() => sleep(RETRY_PAUSE).await,
+                outcome => return outcome.is_ok(),
+            }
+        }
+        false
     }
 }
 
 impl Transaction {
     pub fn id(&self) -> TxnId {
-        self.id
+        self.tether.id
     }
 
     /// Fails with 40001 if the transaction has lost its locks. If it has not, it had them when any earlier snapshot was taken.
-    pub fn check_is_open(&self) -> Result<()> {
-        if self.link.ended.is_cancelled() { Err(transaction_lost()) } else { Ok(()) }
+    pub async fn check_is_open(&self) -> Result<()> {
+        self.tether.link().await.map(drop)
     }
 
-    pub fn fence(&self) -> Option<LockFence> {
-        self.lease.as_ref().map(|lease| LockFence { lease: lease.id, link: self.link.id })
+    /// The same without waiting, so it also fails while there is no link.
+    pub fn check_is_linked(&self) -> Result<()> {
+        let link = self.tether.leader.locator.latest_link();
+        if self.tether.is_on(&link) && !link.ended.is_cancelled() { Ok(()) } else { Err(transaction_lost()) }
     }
 
-    /// Whether its link has ended during a drain, so that the next link may yet inherit its advisory locks.
+    pub fn fence(&self) -> LockFence {
+        self.tether.fence
+    }
+
+    /// Whether its link has ended, and the next may yet take over its advisory locks.
     pub fn awaits_successor(&self) -> bool {
-        self.link.ended.is_cancelled() && self.leader.log.read(|state| state.draining().is_some())
+        let leader = &self.tether.leader;
+        leader.locator.latest_link().ended.is_cancelled()
+            && (leader.do_transactions_outlast_links() || leader.log.read(|state| state.draining().is_some()))
     }
 
-    /// Moves a holder of advisory locks to the present link, if that has inherited them. It then has another id.
+    /// At cluster version 5, a holder of advisory locks gets another id from each leader that inherits them.
     pub fn move_to_successor(&mut self) {
-        if !self.link.ended.is_cancelled() {
-            return;
-        }
-        let link = self.leader.locator.latest_link();
-        let lease = self.lease.as_ref().map(|lease| lease.id);
-        let inherited = link.inherited.iter().find(|(it, _)| Some(*it) == lease).map(|(_, id)| *id);
-        if let Some(id) = inherited.filter(|id| *id != self.id) {
-            self.id = id;
-            self.link = link;
+        let link = self.tether.leader.locator.latest_link();
+        let inherited = link.inherited.iter().find(|(lease, _)| *lease == self.tether.fence.lease);
+        if let Some(&(_, id)) = inherited.filter(|(_, id)| *id != self.id()) {
+            self.tether.id = id;
             // The last leader may not have heard of a release.
             self.releases.lock().take();
             self.release_locks_since(&self.locks());
         }
     }
 
-    /// Like [`Transaction::move_to_successor`], after waiting out the election that a drain has caused.
+    /// Like [`Transaction::move_to_successor`], after waiting out an election.
     pub async fn follow_leader(&mut self) {
         if self.awaits_successor() {
-            drop(self.leader.locator.link().await);
+            drop(self.tether.leader.locator.link().await);
         }
         self.move_to_successor();
     }
@@ -171,14 +222,22 @@ impl Transaction {
         if were_answered { Ok(()) } else { Err(transaction_lost()) }
     }
 
-    async fn ask<R: Request>(&self, request: impl Fn() -> R) -> Result<R::Reply> {
+    /// `note` records what the reply has granted.
+    async fn ask<R: Request>(
+        &self,
+        request: impl Fn(LinkId) -> R,
+        note: impl Fn(&R::Reply, &mut Holding),
+    ) -> Result<R::Reply> {
         self.await_releases().await?;
         let mut give_up_at = None;
         loop {
             let asked_at = Instant::now();
-            match self.link.call(request()).await {
-                Err(error) if is_transient(&error) => self.check_is_open()?,
-                outcome => return Ok(outcome?),
+            let link = self.tether.link().await?;
+            match link.call(request(link.id)).await {
+                Ok(reply) if self.tether.note_grant(&link, |holding| note(&reply, holding)) => return Ok(reply),
+                Ok(_) => link.ended.cancelled().await,
+                Err(error) if is_transient(&error) || link.ended.is_cancelled() => {}
+                Err(error) => return Err(error.into()),
             }
             // The link has lasted, so the request was waiting for a lock, and this is a new fault.
             if asked_at.elapsed() > LONG_WAIT {
@@ -205,8 +264,13 @@ impl Transaction {
         timeout: Option<Duration>,
         spare: &[ObjectId],
     ) -> Result<bool> {
-        let request = || Lock { link: self.link.id, txn: self.id, object, mode, timeout, spare: spare.to_vec() };
-        let is_granted = self.ask(request).await?;
+        let request = |link| Lock { link, txn: self.id(), object, mode, timeout, spare: spare.to_vec() };
+        let note = |is_granted: &bool, holding: &mut Holding| {
+            if *is_granted {
+                holding.locks.add(object, mode);
+            }
+        };
+        let is_granted = self.ask(request, note).await?;
         if is_granted {
             self.locks.lock().held.add(object, mode);
         }
@@ -232,8 +296,16 @@ impl Transaction {
             spares_rows_after,
             timeout,
         };
-        let (grant, last_commit) =
-            self.ask(|| LockAll { link: self.link.id, txn: self.id, batch: batch(), spare: spare.to_vec() }).await?;
+        let request = |link| LockAll { link, txn: self.id(), batch: batch(), spare: spare.to_vec() };
+        let note = |(grant, _): &(Grant, _), holding: &mut Holding| {
+            for &(object, mode) in locks.iter().filter(|_| matches!(grant, Grant::Granted { .. })) {
+                match object {
+                    Lockable::Row { .. } => _ = holding.rows.entry((object, mode)).or_insert(number),
+                    _ => holding.locks.add(object, mode),
+                }
+            }
+        };
+        let (grant, last_commit) = self.ask(request, note).await?;
         if let Grant::Granted { .. } = grant {
             let held = &mut self.locks.lock().held;
             let listed = locks.iter().filter(|(object, _)| !matches!(object, Lockable::Row { .. }));
@@ -244,7 +316,8 @@ impl Transaction {
 
     /// Lets the search for deadlocks know that neither of the two can end while the other waits.
     pub async fn pair_with(&self, other: &Transaction) -> Result<()> {
-        self.ask(|| Pair { link: self.link.id, txn: self.id, other: other.id }).await
+        let request = |link| Pair { link, txn: self.id(), other: other.id() };
+        self.ask(request, |(), holding| holding.partner = Some(other.id())).await
     }
 
     pub fn locks(&self) -> LockState {
@@ -265,21 +338,27 @@ impl Transaction {
             locks.held.retain(|object, mode| kept.held.modes_of(object).contains(&mode));
             locks.last_batch = kept.last_batch;
         }
-        let link = self.link.clone();
-        let txn = self.id;
+        let tether = self.tether.clone();
+        tether.leader.locator.leases.custody.lock().note_release(tether.fence.lease.0, |holding| {
+            holding.locks.retain(|object, mode| kept.held.modes_of(object).contains(&mode));
+            holding.rows.retain(|_, batch| *batch <= kept.last_batch);
+        });
         let kept = kept.clone();
         let mut releases = self.releases.lock();
         let number = self.releases_made.fetch_add(1, Ordering::Relaxed) + 1;
         let earlier = releases.take();
         let release = tokio::spawn(async move {
             let were_answered = if let Some(earlier) = earlier { earlier.await } else { true };
-            were_answered && release(&link, txn, kept, number).await
+            were_answered && tether.release(kept, number).await
         });
         *releases = Some(release.map(|joined| joined.unwrap_or(false)).boxed().shared());
     }
 
     pub async fn fresh_ids(&self, counts: IdCounts) -> Result<FreshIds> {
-        self.ask(|| GetFreshIds { link: self.link.id, txn: self.id, counts }).await
+        let note = |ids: &FreshIds, holding: &mut Holding| {
+            holding.ids.extend(ids.objects.iter().map(|id| id.0).chain(ids.roles.iter().map(|id| id.0)));
+        };
+        self.ask(|link| GetFreshIds { link, txn: self.id(), counts }, note).await
     }
 
     /// If the transaction commits, every coordinator's statistics will know that so many of these storages' rows changed.
@@ -293,41 +372,49 @@ impl Transaction {
     /// 08007 means that the outcome is unknown; any other error, that it was rolled back.
     pub async fn commit(mut self, changes: Changes) -> Result<()> {
         self.await_releases().await?;
-        let changed_rows = std::mem::take(&mut self.changed_rows).into_iter().collect();
-        let reply = self.link.call(Commit { link: self.link.id, txn: self.id, changes, changed_rows }).await;
-        // If the request never reached the transaction, this ends it.
-        self.lease = None;
-        let doubt = match reply {
-            Ok(Err(error)) if error.state == SqlState::TRANSACTION_RESOLUTION_UNKNOWN => error,
-            Ok(outcome) => return outcome.map(drop),
-            Err(CallError::NotSent(_)) => return Err(transaction_lost()),
-            Err(CallError::Lost(_) | CallError::Refused(_)) => outcome_unknown(self.id),
-        };
-        match timeout(RESOLUTION_TIMEOUT, self.await_outcome()).await {
-            Ok(Ok(TxnStatus::Committed)) => Ok(()),
-            Ok(Ok(TxnStatus::Aborted)) => Err(transaction_lost()),
-            _ => Err(doubt),
-        }
-    }
-
-    async fn await_outcome(&self) -> Result<TxnStatus> {
+        let txn = self.id();
+        let changed_rows: Vec<_> = std::mem::take(&mut self.changed_rows).into_iter().collect();
+        let mut doubt = None;
         loop {
-            match self.leader.ask(|link| Resolve { link: link.id, txn: self.id }).await?.0 {
-                TxnStatus::InProgress => sleep(RETRY_PAUSE).await,
-                status => return Ok(status),
+            let link = self.tether.link().await.map_err(|lost| doubt.clone().unwrap_or(lost))?;
+            if !self.tether.note_grant(&link, |holding| holding.is_committing = true) {
+                link.ended.cancelled().await;
+                continue;
+            }
+            let request = Commit { link: link.id, txn, changes: changes.clone(), changed_rows: changed_rows.clone() };
+            let error = match link.call(request).await {
+                Ok(Ok(_)) => break,
+                Ok(Err(error)) if error.state == SqlState::TRANSACTION_RESOLUTION_UNKNOWN => error,
+                Ok(Err(error)) => return Err(error),
+                Err(CallError::NotSent(_)) if !self.tether.leader.do_transactions_outlast_links() => {
+                    return Err(transaction_lost());
+                }
+                Err(_) => outcome_unknown(txn),
+            };
+            match timeout(RESOLUTION_TIMEOUT, Box::pin(self.await_outcome(link.term))).await {
+                Ok(Ok(TxnStatus::Committed)) => break,
+                Ok(Ok(TxnStatus::Aborted)) => return Err(transaction_lost()),
+                Ok(Ok(TxnStatus::InProgress)) => doubt = Some(error),
+                _ => return Err(error),
             }
         }
+        // The commit has freed its locks, so nobody need wait until the leader hears of this.
+        self.lease = None;
+        Ok(())
     }
-}
 
-/// Repeats the request until it is answered, and returns whether it was. If not, the transaction has lost all of its locks.
-async fn release(link: &Link, txn: TxnId, kept: LockState, number: u64) -> bool {
-    loop {
-        let request =
-            ReleaseLocks { link: link.id, txn, kept: kept.held.clone(), number, kept_batches: kept.last_batch };
-        match link.call(request).await {
-            Err(error) if is_transient(&error) && !link.ended.is_cancelled() => sleep(RETRY_PAUSE).await,
-            outcome => return outcome.is_ok(),
+    /// For a commit that was sent in a term. It is `InProgress` only if a later leader has the transaction, and so can commit it.
+    async fn await_outcome(&mut self, sent_in: Term) -> Result<TxnStatus> {
+        let txn = self.id();
+        loop {
+            let (status, link) = self.tether.leader.ask(|link| Resolve { link: link.id, txn }).await?;
+            let is_inherited = link.term > sent_in && self.lease.is_some() && self.tether.is_on(&link);
+            if status != TxnStatus::InProgress || is_inherited {
+                return Ok(status);
+            }
+            // If the request never reached the transaction, or has failed, this ends it.
+            self.lease = None;
+            sleep(RETRY_PAUSE).await;
         }
     }
 }

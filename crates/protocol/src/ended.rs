@@ -36,8 +36,11 @@ impl EndedTransactions {
         }
         // A log that was restored from a backup gives out a term a second time, with another nonce.
         if news.term > term || txn(news.next).nonce() != txn(self.open.next).nonce() {
-            self.open.clone_from(news);
+            // The last leader may have heard of an end after this one had inherited the transaction.
+            let inherited = news.inherited.iter().copied().filter(|txn| !self.open.has_ended(*txn)).collect();
+            self.open = OpenTransactions { inherited, ..news.clone() };
         } else {
+            self.open.inherited.retain(|txn| !news.has_ended(*txn));
             let begun_since = news.sequences.iter().copied().filter(|sequence| *sequence >= self.open.next);
             self.open.sequences.retain(|sequence| !news.has_ended(txn(*sequence)));
             self.open.sequences.extend(begun_since);
@@ -57,11 +60,24 @@ mod tests {
     fn a_late_heartbeat_opens_no_transaction_again() {
         let term = Term(2);
         let mut ended = EndedTransactions::default();
-        ended.note_open(&OpenTransactions { term, next: 5, sequences: vec![1, 3, 4] });
+        ended.note_open(&OpenTransactions { term, next: 5, sequences: vec![1, 3, 4], inherited: Vec::new() });
         ended.note_applied(TxnId { term, sequence: 4 });
-        ended.note_open(&OpenTransactions { term, next: 3, sequences: vec![1, 2] });
-        ended.note_open(&OpenTransactions { term: Term(1), next: 9, sequences: vec![0] });
+        ended.note_open(&OpenTransactions { term, next: 3, sequences: vec![1, 2], inherited: Vec::new() });
+        ended.note_open(&OpenTransactions { term: Term(1), next: 9, sequences: vec![0], inherited: Vec::new() });
         let open: Vec<_> = (0..6).filter(|&sequence| !ended.has(TxnId { term, sequence })).collect();
         assert_eq!(open, [1, 3, 5]);
+    }
+
+    #[test]
+    fn a_new_leader_opens_no_transaction_again() {
+        let txn = |sequence| TxnId { term: Term(1), sequence };
+        let inheriting = |inherited| OpenTransactions { term: Term(2), inherited, ..OpenTransactions::default() };
+        let mut ended = EndedTransactions::default();
+        ended.note_open(&OpenTransactions { term: Term(1), next: 3, sequences: vec![1, 2], inherited: Vec::new() });
+        ended.note_open(&inheriting(vec![txn(0), txn(1), txn(2), txn(3)]));
+        ended.note_open(&inheriting(vec![txn(0), txn(1), txn(3)]));
+        ended.note_open(&inheriting(vec![txn(0), txn(1), txn(2), txn(3)]));
+        let open: Vec<_> = (0..5).filter(|&sequence| !ended.has(txn(sequence))).collect();
+        assert_eq!(open, [1, 3]);
     }
 }

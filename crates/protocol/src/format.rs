@@ -1,5 +1,6 @@
 //! The formats of the commands and the state in the Raft log, and of the commit protocol's messages.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -122,7 +123,7 @@ model::formats! {
     }
 
     newtype Declined(Watermark)
-    struct OpenTransactions { 0 => term: Term, 1 => next: u64, 2 => sequences: Vec<u64> }
+    struct OpenTransactions { 0 => term: Term, 1 => next: u64, 2 => sequences: Vec<u64>, #[since(V6)] 3 => inherited: Vec<TxnId> }
 
     struct LiveStorages {
         0 => sweep: u64,
@@ -244,6 +245,7 @@ model::formats! {
         7 => Drain(0 => host: HostId),
         8 => Undrain(0 => host: HostId),
         9 => RaiseVersion(0 => version: FormatVersion),
+        #[since(V6)] 10 => Forfeit(0 => coordinator: CoordinatorId),
         #[since(V4)] 45 => Archive(0 => change: ArchiveChange),
         #[since(V4)] 46 => Restore(0 => change: RestoreChange),
         #[since(V4)] 47 => Timeline(0 => change: TimelineChange),
@@ -426,6 +428,7 @@ model::formats! {
         2 => segments: RoaringBitmap,
         3 => storages: Vec<StorageId>,
         4 => catalog: Vec<CatalogChange>,
+        #[since(V6)] 5 => inherited_in: Option<Term>,
         #[since(V2)] 84 => digests: Vec<(SegmentId, WriteSetDigest)>,
     }
 
@@ -452,6 +455,7 @@ model::formats! {
         10 => sweep: u64,
         11 => version: FormatVersion,
         12 => draining: Option<HostId>,
+        #[since(V6)] 20 => forfeits: BTreeMap<CoordinatorId, u64>,
         #[since(V4)] 45 => archive: Option<ArchiveState>,
         #[since(V4)] 46 => restore: Option<Arc<Restore>>,
         #[since(V4)] 47 => finished_restore: Option<Arc<FinishedRestore>>,
@@ -471,19 +475,20 @@ struct StoredCommit {
     storages: Vec<StorageId>,
     catalog: Vec<CatalogChange>,
     digests: Vec<(SegmentId, WriteSetDigest)>,
+    inherited_in: Option<Term>,
 }
 
 impl From<StoredCommit> for CommitRecord {
-    fn from(StoredCommit { txn, prepared_in, segments, storages, catalog, digests }: StoredCommit) -> Self {
-        CommitRecord { txn, prepared_in, segments, storages, catalog, digests }
+    fn from(StoredCommit { txn, prepared_in, segments, storages, catalog, digests, inherited_in }: StoredCommit) -> Self {
+        CommitRecord { txn, prepared_in, segments, storages, catalog, digests, inherited_in }
     }
 }
 
 impl Format for CommitRecord {
     fn encode<W: Write>(&self, encoder: &mut Encoder<W>) -> Result<(), EncodeError<W>> {
-        let CommitRecord { txn, prepared_in, mut segments, storages, catalog, digests } = self.clone();
+        let CommitRecord { txn, prepared_in, mut segments, storages, catalog, digests, inherited_in } = self.clone();
         segments.optimize();
-        StoredCommit { txn, prepared_in, segments, storages, catalog, digests }.encode(encoder)
+        StoredCommit { txn, prepared_in, segments, storages, catalog, digests, inherited_in }.encode(encoder)
     }
 
     fn decode(decoder: &mut Decoder<'_>, budget: &mut Budget) -> Result<Self, DecodeError> {

@@ -13,6 +13,7 @@
 //! | [`Outage`] | the leader | whether a standby could serve more segments |
 //! | [`Witnesses`] | the leader | whether the log is current, and when an older one would be noticed |
 //! | [`Rejoin`] | a coordinator that starts | whether the logs that it can reach are enough after a move |
+//! | [`Custody`] | every coordinator | which of its open transactions a new leader inherits |
 //! | [`Replica`] | every copy of a segment | what to apply, refuse and acknowledge |
 //! | [`WorkPosition`], [`TenureHistory`] | every copy of a segment | how a mirror follows and takes over an open transaction |
 //!
@@ -20,6 +21,7 @@
 //!
 //! `docs/protocol.md` gives the safety argument, and `tests/simulation` checks it.
 
+mod custody;
 mod dials;
 mod ended;
 mod failure_detector;
@@ -45,6 +47,7 @@ mod timing;
 mod witnesses;
 mod write_gate;
 
+pub use custody::{Claims, Custody};
 pub use dials::{CoordinatorReport, FailedDial, Peer};
 pub use failure_detector::{FAILING_DISK, FailureDetector, PROBE_SILENCE, Penalty, Restarts};
 pub use history_calls::{CloneStorages, Cloned, ReadPage, WritePage};

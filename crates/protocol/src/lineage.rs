@@ -32,7 +32,8 @@ pub struct CopyAhead {
 pub struct TermRecord {
     pub term: Term,
     pub nonce: u32,
-    /// The log's last commit when the term ended, or so far.
+    /// The log's last commit when the term ended, or so far. A later leader raises it by committing a transaction of this
+    /// term or an earlier one, since a copy may then have nothing newer to show.
     pub last_commit: CommitNumber,
 }
 

@@ -68,19 +68,27 @@ pub struct Declined(pub Watermark);
 /// The transactions that may yet commit, according to a leader that has applied an entry of its own term.
 ///
 /// A transaction stays open from its beginning until it is given up *without* a commit record in flight, or until that
-/// record has been applied. One whose record has an unknown fate stays open for the rest of the term.
+/// record has been applied. One whose record has an unknown fate stays open for the rest of the term. One of an earlier term
+/// has ended unless the leader has [inherited](crate::Custody) it.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct OpenTransactions {
     pub term: Term,
     /// Every transaction that begins later has this sequence number or a higher one.
     pub next: u64,
     pub sequences: Vec<u64>,
+    /// Those of earlier terms.
+    pub inherited: Vec<TxnId>,
 }
 
 impl OpenTransactions {
     pub fn has_ended(&self, txn: TxnId) -> bool {
-        txn.term < self.term
+        (txn.term < self.term && !self.inherited.contains(&txn))
             || (txn.term == self.term && txn.sequence < self.next && !self.sequences.contains(&txn.sequence))
+    }
+
+    pub fn ids(&self) -> impl Iterator<Item = TxnId> {
+        let own = self.sequences.iter().map(|&sequence| TxnId { term: self.term, sequence });
+        self.inherited.iter().copied().chain(own)
     }
 }
 

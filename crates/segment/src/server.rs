@@ -145,7 +145,7 @@ impl Server {
             let Ok(is_at_end) = followed else { return false };
             self.defers_backfill.store(heartbeat.defers_backfill, Ordering::Relaxed);
             self.store.files().undo_log().keep_free(heartbeat.wanted_free_bytes);
-            self.has_writers.store(!heartbeat.open.sequences.is_empty(), Ordering::Relaxed);
+            self.has_writers.store(heartbeat.open.ids().next().is_some(), Ordering::Relaxed);
             if replica.is_astray() {
                 tracing::warn!(epoch = %before, "starting over, since no leader knows of this copy's term or epoch");
                 *replica = nobody_at(replica.me().place);

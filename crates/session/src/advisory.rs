@@ -2,7 +2,7 @@
 //!
 //! They outlast its transactions, so the leader knows them as the locks of a transaction of their own, the *holder*,
 //! which never writes. The leader knows which are held; how often, and until when, is counted here.
-//! When the leader is drained, the holder moves to its successor.
+//! Like any transaction, the holder passes to the next leader.
 //!
 //! Invariant: no statement begins, and nothing commits, once a lock that the session believes it holds has been lost.
 
@@ -68,7 +68,7 @@ impl AdvisoryLocks {
             }
             self.is_in_doubt = true;
             if self.holder.is_none() {
-                self.holder = Some(leader.begin_lock_holder().await?);
+                self.holder = Some(leader.begin().await?);
             }
             if let Some((writer, _)) = writer {
                 self.pair_with(writer).await?;
@@ -111,7 +111,7 @@ impl AdvisoryLocks {
     }
 
     pub fn fence(&self) -> Option<LockFence> {
-        self.holder.as_ref()?.fence()
+        self.holder.as_ref().map(Transaction::fence)
     }
 
     /// Returns whether the session had it.
@@ -166,7 +166,7 @@ impl AdvisoryLocks {
         }
     }
 
-    /// Fails if the locks are known to be lost. During a drain that may not be known until the next leader is.
+    /// Fails if the locks are known to be lost. During an election that is not known until the next leader is.
     pub fn check_may_be_held(&mut self) -> Result<()> {
         if self.holder.as_ref().is_some_and(Transaction::awaits_successor) {
             return Ok(());
@@ -184,7 +184,7 @@ impl AdvisoryLocks {
 
     /// The locks are in the leader's memory. In PostgreSQL too, a session does not outlive its locks.
     fn check_holder(&self) -> Result<()> {
-        self.holder.as_ref().map_or(Ok(()), Transaction::check_is_open).map_err(|lost| {
+        self.holder.as_ref().map_or(Ok(()), Transaction::check_is_linked).map_err(|lost| {
             let message = "terminating connection because its advisory locks were lost in a failover";
             let ends_session = SqlError::new(SqlState::ADMIN_SHUTDOWN, message).hint("Connect again.");
             if self.of_session.is_empty() { lost } else { ends_session }

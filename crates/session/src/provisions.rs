@@ -89,7 +89,7 @@ impl Provisions {
         }
     }
 
-    /// Ids are fetched in the transaction, so that it cannot commit under a later leader, which would give them out again.
+    /// Ids are fetched in the transaction, so that no later leader gives them out again while it may commit.
     pub async fn fetch(&mut self, shortage: Shortage, transaction: &mut Transaction) -> Result<()> {
         if shortage.txn {
             transaction.writer().await?;

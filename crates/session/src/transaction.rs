@@ -176,6 +176,14 @@ impl Transaction {
         self.writer.as_ref()
     }
 
+    /// See [`leader::Transaction::check_is_open`].
+    pub(crate) async fn check_has_locks(&self) -> Result<()> {
+        match &self.writer {
+            Some(writer) => writer.check_is_open().await,
+            None => Ok(()),
+        }
+    }
+
     pub(crate) fn id(&self) -> Option<TxnId> {
         self.writer.as_ref().map(leader::Transaction::id)
     }
@@ -269,7 +277,7 @@ impl Transaction {
     async fn view_at(&self, fixed: Option<&ReleasableSnapshot>, work: &Arc<Work>) -> Result<ReadView> {
         let is_fresh = fixed.is_none();
         let latest = self.leader.snapshot().await?;
-        self.writer.as_ref().map_or(Ok(()), leader::Transaction::check_is_open)?;
+        self.check_has_locks().await?;
         if let Some(txn) = self.id().filter(|_| self.has_written()) {
             // Its tables would have other storages, without its own rows.
             latest.state().check_not_restored_during(txn)?;

@@ -1,8 +1,8 @@
 //! Locks on tables, on rows and on numbers of the application's, and the search for deadlocks among them.
 //!
 //! Each object has holders and a queue. A request waits for every holder and every earlier waiter that it conflicts
-//! with, so a stream of appenders cannot starve a DROP. All locks live in the leader's memory and end with its term,
-//! unless [`crate::succession`] passes them on.
+//! with, so a stream of appenders cannot starve a DROP. All locks live in the leader's memory, and
+//! [`crate::succession`] has the next leader grant them again.
 //!
 //! Invariant: the waits-for graph has no cycle. Only a new wait can close one, so the search runs then, and no timer
 //! is needed. A cycle that exists only because of queue order is broken as in PostgreSQL, by letting a waiter jump
@@ -21,7 +21,7 @@ mod tests;
 use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 use std::time::{Duration, Instant};
 
-use model::{LockMode, Lockable, ObjectId, Result, SqlError, SqlState, TxnId};
+use model::{CommitNumber, LockMode, Lockable, ObjectId, Result, SqlError, SqlState, TxnId};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
@@ -30,6 +30,7 @@ pub use self::held::{HeldLocks, LockHolders, LockStatus};
 pub use self::marks::FREED_KEYS_MARK;
 pub use self::rows::MAX_ROW_LOCKS;
 use self::rows::{LockedRows, RecentCommits};
+use crate::Holding;
 
 /// A lock counts as polled for this long after it has refused a try.
 const POLL_REMEMBERED: Duration = Duration::from_secs(1);
@@ -40,6 +41,18 @@ pub struct LockManager {
 }
 
 impl LockManager {
+    /// For a leader that does not know what the commits up to this one had locked.
+    pub fn after(commit: CommitNumber) -> LockManager {
+        LockManager { table: Mutex::new(LockTable { commits: RecentCommits::after(commit), ..LockTable::default() }) }
+    }
+
+    /// Gives a transaction the locks that an earlier leader had given it. Returns whether all were free.
+    pub fn grant_again(&self, txn: TxnId, holding: &Holding) -> bool {
+        holding.rows.iter().for_each(|(&(row, mode), &batch)| self.table.lock().rows.add(txn, row, mode, batch));
+        let mut all = holding.locks.iter().chain(holding.rows.keys().copied());
+        all.all(|(object, mode)| self.try_acquire(txn, object, mode))
+    }
+
     /// Dropping the future leaves the queue.
     pub async fn acquire(&self, txn: TxnId, object: impl Into<Lockable>, mode: LockMode) -> Result<()> {
         let object = object.into();

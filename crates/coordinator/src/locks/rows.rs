@@ -109,6 +109,16 @@ pub(super) struct RecentCommits {
 }
 
 impl RecentCommits {
+    /// Every commit up to this one counts as forgotten.
+    pub fn after(commit: CommitNumber) -> RecentCommits {
+        let mut recent = RecentCommits::default();
+        recent.rows.forgotten_through = commit;
+        recent.marks.forgotten_through = commit;
+        recent.tables.forgotten_through = commit;
+        recent.moves.forgotten_through = commit;
+        recent
+    }
+
     pub fn note(&mut self, object: Lockable, mode: LockMode, commit: CommitNumber, is_compaction: bool) {
         match object {
             _ if is_compaction => self.moves.note((object, mode), commit),

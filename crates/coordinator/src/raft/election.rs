@@ -119,8 +119,15 @@ impl Punctuality {
     }
 
     /// For a new leader: its predecessor, unless that handed over.
+    pub fn silent_leader(&self) -> Option<CoordinatorId> {
+        self.last_message().filter(|last| last.at.elapsed() >= LEASE).map(|last| last.leader)
+    }
+
+    /// The same, once.
     pub fn take_silent_leader(&self) -> Option<CoordinatorId> {
-        self.last_message.lock().take().filter(|last| last.at.elapsed() >= LEASE).map(|last| last.leader)
+        let silent = self.silent_leader();
+        self.last_message.lock().take();
+        silent
     }
 
     fn last_message(&self) -> Option<LeaderMessage> {

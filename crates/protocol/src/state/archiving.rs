@@ -234,6 +234,7 @@ mod tests {
             storages: Vec::new(),
             catalog: vec![comment.clone()],
             digests: Vec::new(),
+            inherited_in: None,
         };
         let commit = state.apply(Term(1), &Command::Commit(record)).unwrap();
         state.date_commit(SystemTime::UNIX_EPOCH, &[comment]);

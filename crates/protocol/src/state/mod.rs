@@ -22,7 +22,7 @@ use std::sync::Arc;
 use imbl::Vector;
 use model::catalog::{Catalog, CatalogChange, changed_meanwhile};
 use model::version::FormatVersion;
-use model::{CommitNumber, Epoch, HostId, OwnWrites, SegmentId, SegmentStamp, Slot, SqlError, StorageId, Term, TxnId};
+use model::{CommitNumber, CoordinatorId, Epoch, HostId, OwnWrites, SegmentId, SegmentStamp, Slot, SqlError, StorageId, Term, TxnId};
 use roaring::RoaringBitmap;
 
 pub use self::archiving::{ArchiveChange, ArchiveState, Archived, DatedCommit, Hold};
@@ -92,6 +92,8 @@ pub enum Command {
         from: u32,
         to: u32,
     },
+    /// Keeps later leaders from inheriting a coordinator's transactions, until it has been in touch again.
+    Forfeit(CoordinatorId),
 }
 
 /// The log entry that commits a transaction. Apart from any DDL it takes a few dozen bytes, whether the transaction
@@ -106,6 +108,8 @@ pub struct CommitRecord {
     pub catalog: Vec<CatalogChange>,
     /// Those that came with the votes. There are none unless a primary changed while the transaction was preparing.
     pub digests: Vec<(SegmentId, WriteSetDigest)>,
+    /// The term of the leader that proposes it, if that has inherited the transaction.
+    pub inherited_in: Option<Term>,
 }
 
 /// Why a command changed nothing.
@@ -154,6 +158,7 @@ pub struct ClusterState {
     pub(crate) fenced_by: Option<model::ClusterId>,
     pub(crate) timeline: Option<Timeline>,
     pub(crate) reserved_tid_aliases: u32,
+    pub(crate) forfeits: BTreeMap<CoordinatorId, u64>,
 }
 
 impl ClusterState {
@@ -372,6 +377,7 @@ impl ClusterState {
                 require(from == self.reserved_tid_aliases && from < to)?;
                 self.reserved_tid_aliases = to;
             }
+            Command::Forfeit(coordinator) => *self.forfeits.entry(coordinator).or_default() += 1,
             Command::Drain(host) => require(*self.draining.get_or_insert(host) == host)?,
             Command::Undrain(host) => self.draining = self.draining.filter(|draining| *draining != host),
             Command::RaiseVersion(version) => self.version = self.version.max(version),
@@ -384,8 +390,8 @@ impl ClusterState {
         if self.outcomes.has_committed(record.txn) {
             return Ok(());
         }
-        if record.txn.term != term {
-            // Its locks died with the leader that held them, and the copies may have been told that it ended.
+        if record.inherited_in.unwrap_or(record.txn.term) != term {
+            // Only the leader that holds its locks may commit it. Under another, the copies may have been told that it ended.
             return Err(Rejection::Failed(SqlError::interrupted("the coordinator changed during the transaction")));
         }
         let segments = || record.segments.iter().map(|segment| SegmentId(segment as u16));
@@ -401,9 +407,8 @@ impl ClusterState {
         self.catalog = catalog;
         self.dropped.extend(dropped.into_iter().map(|storage| (commit, storage)));
         self.outcomes.record_commit(record.txn);
-        if let Some(record) = self.lineage.get_mut(&term) {
-            record.last_commit = commit;
-        }
+        let terms: Vec<_> = self.lineage.range(record.txn.term..=term).map(|(_, record)| *record).collect();
+        self.lineage.extend(terms.into_iter().map(|record| (record.term, TermRecord { last_commit: commit, ..record })));
         segments().for_each(|segment| self.segment_mut(segment).chain.push_back((commit, record.txn)));
         record.digests.iter().for_each(|&(segment, digest)| self.segment_mut(segment).digests.push((commit, digest)));
         Ok(())
@@ -604,7 +609,7 @@ mod tests {
         let txn = TxnId { term: Term(1), sequence: state.commit().0 };
         let storages = storages.iter().copied().map(StorageId).collect();
         let segments = RoaringBitmap::new();
-        let record = CommitRecord { txn, prepared_in: Epoch(0), segments, storages, catalog, digests: Vec::new() };
+        let record = CommitRecord { txn, prepared_in: Epoch(0), segments, storages, catalog, digests: Vec::new(), inherited_in: None };
         state.apply(Term(1), &Command::Commit(record)).is_ok()
     }
 
@@ -639,6 +644,7 @@ mod tests {
                 storages,
                 catalog,
                 digests: Vec::new(),
+                inherited_in: None,
             })
         };
         assert_eq!(state.apply(Term(1), &record(0)), Ok(CommitNumber(1)));

@@ -108,7 +108,7 @@ impl Session {
             self.leader.snapshot().await?;
         }
         self.advisory.check_are_held().await?;
-        self.open_transaction().begun_writer().map_or(Ok(()), leader::Transaction::check_is_open)
+        self.open_transaction().check_has_locks().await
     }
 }
 

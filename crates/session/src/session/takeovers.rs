@@ -42,12 +42,13 @@ impl ReadAt {
         Self { commit: snapshot.commit(), term: snapshot.term() }
     }
 
-    /// Where the last check of a transaction's work left off. It could not have kept its locks into another term.
+    /// Where the last check of a transaction's work left off.
     pub fn last_check(due: &UnconfirmedForeignKey, view: &ReadView) -> Self {
         Self::earlier(due.unrivalled_at.unwrap_or(view.snapshot.commit()), view)
     }
 
-    /// A commit that the transaction of `view` has read at since it first wrote, and so in the same term.
+    /// A commit that the transaction of `view` has read at since it first wrote. A leader that has inherited the transaction
+    /// gives what it does not remember as later than it was.
     pub fn earlier(commit: CommitNumber, view: &ReadView) -> Self {
         Self { commit, term: view.snapshot.term() }
     }

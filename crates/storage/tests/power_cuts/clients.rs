@@ -399,6 +399,7 @@ impl World {
             storages: Vec::new(),
             catalog: Vec::new(),
             digests,
+            inherited_in: None,
         };
         self.transactions[client].phase = match vote {
             None => Phase::Preparing { prepared_in, primary, writes, preparation },

@@ -272,7 +272,7 @@ impl World {
 
     pub fn send_heartbeat(&mut self, host: usize, chance_of_delay: f64) {
         let sequences = self.transactions.iter().map(|open| open.id().sequence).collect();
-        let open = OpenTransactions { term: self.term, next: self.next_sequence, sequences };
+        let open = OpenTransactions { term: self.term, next: self.next_sequence, sequences, inherited: Vec::new() };
         let mut heartbeat = self.state.heartbeat(SEGMENT, open, None, self.hosts[host].declined);
         heartbeat.history = self.history_floor.map(|floor| protocol::HistoryOrder { sweep: 0, floor });
         if self.random.random_bool(chance_of_delay) {
