@@ -55,6 +55,28 @@ impl Call for MeasureHeldBack {
     const TRAFFIC_CLASS: TrafficClass = TrafficClass::Queries;
 }
 
+/// Has a copy of a segment without a primary take its manifest from the archive.
+pub struct TakeArchivedManifest {
+    pub segment: SegmentId,
+    pub location: String,
+    /// Those of a base, and then of each increment.
+    pub manifests: Vec<ManifestRef>,
+    pub storages: Vec<StorageId>,
+    /// The archive's last commit.
+    pub snapshot: CommitNumber,
+    /// The segment's last commit, which is no later.
+    pub applied: CommitNumber,
+    /// Stands in the copy's watermark for that commit's transaction, which the log may have forgotten.
+    pub known_by: TxnId,
+}
+
+impl Call for TakeArchivedManifest {
+    type Reply = ();
+    const NAME: &'static str = "take_archived_manifest";
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Queries;
+    const CANCELLABLE: bool = true;
+}
+
 /// Asks any copy about its disk.
 pub struct MeasureRoom;
 

@@ -173,6 +173,18 @@ impl Archive {
         Ok(stream::iter(parts_of(file.length).zip(std::iter::repeat(name))).then(read).boxed())
     }
 
+    /// Exactly these bytes of a file that was sound when it was sent. The caller must check them.
+    pub async fn read_range(&self, segment: SegmentId, file: FileId, range: Range<u64>) -> Result<Bytes> {
+        let name = name_of(segment, file);
+        match self.get(&name, Some(range.clone())).await {
+            Ok(Some((bytes, _))) if bytes.len() as u64 == range.end - range.start => Ok(bytes),
+            Ok(None) => Err(self.missing(&name)),
+            // A store refuses a range that begins beyond the end.
+            Err(error) if self.length_of(&name).await?.is_none_or(|length| length > range.start) => Err(error),
+            _ => Err(self.damaged(&name, "is too short")),
+        }
+    }
+
     /// Reads a file in parts. If it is not the file that the record describes, an error comes in place of the last.
     pub fn read_file<'a>(&'a self, segment: SegmentId, file: &'a FileRecord) -> BoxStream<'a, Result<Bytes>> {
         if let Some(bytes) = &file.inline {

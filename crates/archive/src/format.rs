@@ -6,6 +6,7 @@ use std::time::{Duration, SystemTime};
 use model::catalog::Table;
 use model::version::FormatVersion;
 use model::{ClusterId, CommitNumber, SegmentId, SegmentStamp, StorageId, TxnId};
+use crate::TakeArchivedManifest;
 use protocol::{DatedCommit, HistoryUpdate, OpenTransactions, RestoreSource, Setbacks};
 use storage::FileId;
 
@@ -85,6 +86,16 @@ model::formats! {
         5 => salt: u64,
         6 => segments: u16,
         7 => stamp: SegmentStamp,
+    }
+
+    #[since(V6)] call TakeArchivedManifest {
+        0 => segment: SegmentId,
+        1 => location: String,
+        2 => manifests: Vec<ManifestRef>,
+        3 => storages: Vec<StorageId>,
+        4 => snapshot: CommitNumber,
+        5 => applied: CommitNumber,
+        6 => known_by: TxnId,
     }
 
     #[since(V4)] call SetAsideFiles {

@@ -31,7 +31,7 @@ const IDLE_INTERVAL: Duration = Duration::from_secs(40);
 /// After a round has failed, the next waits this long, unless a backup asks for it.
 const RETRY_INTERVAL: Duration = Duration::from_secs(5);
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
-/// A restore replays no more increments than this. At a round in ten seconds, they cover six hours.
+/// A restore replays no more increments than this, unless a segment was down. At a round in ten seconds, they cover six hours.
 const RECORDS_PER_BASE: u64 = 2160;
 /// For so long a commit may hold back any amount, or else dropping a large table would always make a gap.
 pub(crate) const HOLD_GRACE: Duration = Duration::from_secs(30);
@@ -193,6 +193,7 @@ impl Leader {
             never = self.watch_for_fence() => never,
             never = self.send_long_transactions() => never,
             never = self.prune_regularly() => never,
+            never = self.rebuild_destroyed_segments() => never,
         }
     }
 
@@ -313,7 +314,10 @@ impl Leader {
             increment = Some(Increment { after, commits, manifests });
         }
         let earlier_base = continued.filter(|last| !wants_base && last.version == state.version());
-        let earlier_base = earlier_base.map(|last| last.last_base).filter(|base| number - base < RECORDS_PER_BASE);
+        // A base needs every segment. One that is merely due waits for them, so that increments can go on.
+        let may_wait = state.layout().segment_ids().any(|segment| !self.is_up(segment));
+        let earlier_base =
+            earlier_base.map(|last| last.last_base).filter(|base| number - base < RECORDS_PER_BASE || may_wait);
         let mut base = None;
         if earlier_base.is_none() {
             let manifests = self.archive_segments(location, number, state, None).await?;

@@ -116,9 +116,9 @@ impl HeartbeatDriver {
         self.contacts.lock().get(&copy).is_some_and(|contact| contact.answered)
     }
 
-    /// Whether the copy has applied no commit, by its last report.
-    pub fn is_empty(&self, (segment, place): CopyId) -> bool {
-        self.detector.lock().last_report(segment, place).is_some_and(|report| report.applied.0 == 0)
+    /// The last commit that the copy has applied, by its last report.
+    pub fn applied_by(&self, (segment, place): CopyId) -> Option<CommitNumber> {
+        self.detector.lock().last_report(segment, place).map(|report| report.applied)
     }
 
     pub fn space(&self, state: &ClusterState) -> ClusterSpace {

@@ -21,6 +21,7 @@
 //! | `compaction` | has untidy tables rewritten, as ordinary transactions |
 //! | `archiving`, `restoring`, `archive_calls` | keep the archive up to date, and fill an empty cluster from one |
 //! | `following`, `promotion`, `rollback` | keep a second site up to date, make it the first, and take a cluster back to its archive |
+//! | `rebuilding`, `remains` | rebuild a destroyed segment from the archive, and find out whether it is destroyed |
 //! | `cluster_status` | answers host processes and `ledgerline status` |
 //! | `clock` | tells the time, by other hosts' clocks if they outvote this one's |
 //! | `history` | remembers elections and failovers, for operators |
@@ -57,6 +58,7 @@ mod locks;
 mod promotion;
 mod raft;
 mod rebalance;
+mod rebuilding;
 mod remains;
 mod restoring;
 mod rollback;

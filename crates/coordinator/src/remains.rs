@@ -1,6 +1,6 @@
 //! Finds out whether the copies of a segment could still make a whole one, and has a rollback set them aside if not.
 //!
-//! Invariant: copies are set aside only if all of them answer, and together they lack some commit or some file.
+//! Invariant: copies are set aside only if all of them answer, and together with the archive they lack some commit or some file.
 
 use std::collections::HashSet;
 use std::time::Duration;
@@ -42,7 +42,7 @@ impl Leader {
         }
         if self.could_become_whole(state, segment).await? {
             return Err(refusal(format!(
-                "the copies of segment {segment} are filling each other, and may become whole"
+                "the copies of segment {segment} are being filled, and may become whole"
             ))
             .hint("`ledgerline status` shows what is left to copy, and whether a disk lacks room for it."));
         }
@@ -78,7 +78,7 @@ impl Leader {
     }
 
     fn are_all_empty(&self, state: &ClusterState, segment: SegmentId) -> bool {
-        state.membership(segment).copies.iter().all(|place| self.heartbeats.is_empty((segment, *place)))
+        state.membership(segment).copies.iter().all(|place| self.heartbeats.applied_by((segment, *place)) == Some(CommitNumber(0)))
     }
 
     /// Copies list only some of the files that they lack. So the answer may be yes until they have exchanged what they can.

@@ -113,6 +113,10 @@ impl Leader {
                 // If it has never had a commit, an empty copy is whole.
                 None if state.last_commit(segment).0 > 0 => {
                     self.check_is_destroyed(state, segment).await?;
+                    if self.awaits_rebuild(state, segment) {
+                        return Err(refusal(format!("segment {segment} is being rebuilt from the archive"))
+                            .hint("The archive has all of its commits. `ledgerline status` shows what is left to copy."));
+                    }
                     lost.push(segment);
                 }
                 _ => return Err(refusal(format!("segment {segment} is failing over")).hint("Try again in a moment.")),

@@ -47,6 +47,8 @@ pub struct Heartbeat {
     pub probes: Option<ProbePlan>,
     /// The coordinators that have no link to the leader, and whose jobs are to end. The next heartbeat replaces this too.
     pub unlinked: Vec<CoordinatorId>,
+    /// Where the archive is, from which the copy takes a file that no other has.
+    pub archive: Option<String>,
 }
 
 impl Heartbeat {

@@ -171,8 +171,9 @@ impl Replica {
         horizon: CommitNumber,
         has_every_file: impl FnOnce() -> bool,
     ) -> Readiness {
-        let is_late = stamp.own.as_ref().is_some_and(|own| self.knows_end_of(own.txn));
-        if stamp.term < self.term || stamp.snapshot < horizon || is_late {
+        // A statement of a transaction may outlast its term, as that does.
+        let is_late = stamp.own.as_ref().map_or(stamp.term < self.term, |own| self.knows_end_of(own.txn));
+        if stamp.snapshot < horizon || is_late {
             return Readiness::Refused;
         }
         if self.membership.epoch < stamp.epoch {

@@ -1,4 +1,4 @@
-//! Fetches whole files and manifests from other copies.
+//! Fetches whole files and manifests from other copies, and from the archive the files that none of those supplies.
 //!
 //! Files are always pulled, by the copy that lacks them. One mechanism therefore serves a mirror during a load, a tail
 //! that is backfilling, a copy that has come back, and a repair, and the receiver sets the pace.
@@ -22,7 +22,7 @@ use storage::{Draft, FileId, FileRecord, Recovered, Store};
 use tokio::sync::Semaphore;
 
 use crate::congestion::Window;
-use crate::peers::{CHUNK_BYTES, Peers};
+use crate::peers::{CHUNK_BYTES, Peers, Source};
 use crate::{blocking, stripes};
 
 const TRANSFERS_AT_ONCE: usize = 3;
@@ -153,8 +153,11 @@ impl Fetcher {
             return Ok(());
         }
         let mut result = Err(SqlError::interrupted("no other copy is known"));
-        for place in if prefers_mirror { self.peers.places_from_mirror() } else { self.peers.places() } {
-            result = self.fetch_from(place, traffic_class, file, claim, is_urgent).await;
+        let places = if prefers_mirror { self.peers.places_from_mirror() } else { self.peers.places() };
+        // A file for which a commit waits is new.
+        let may_have_it = |source: &Source| urgency == Urgency::Background || matches!(source, Source::Copy(_));
+        for source in self.peers.sources(places).into_iter().filter(may_have_it) {
+            result = self.fetch_from(source, traffic_class, file, claim, is_urgent).await;
             if result.as_ref().map_or_else(|error| error.state == SqlState::DISK_FULL, |()| true) {
                 break;
             }
@@ -164,13 +167,13 @@ impl Fetcher {
 
     async fn fetch_from(
         &self,
-        place: Place,
+        source: Source,
         traffic_class: TrafficClass,
         file: &FileRecord,
         claim: Claim,
         is_urgent: &AtomicBool,
     ) -> Result<()> {
-        let draft = self.download(place, traffic_class, file, claim, is_urgent).await?;
+        let draft = self.download(source, traffic_class, file, claim, is_urgent).await?;
         let id = file.id;
         blocking(move || Ok(draft.publish(id)?)).await
     }
@@ -178,7 +181,7 @@ impl Fetcher {
     /// Fails unless the draft has the file's checksum.
     pub async fn download(
         &self,
-        place: Place,
+        source: Source,
         traffic_class: TrafficClass,
         file: &FileRecord,
         claim: Claim,
@@ -187,8 +190,11 @@ impl Fetcher {
         let mut draft = self.new_draft(claim).await?;
         let chunks_ahead = if matches!(traffic_class, TrafficClass::Manifest(_)) { CHUNKS_AHEAD } else { 1 };
         let read = |offset| async move {
-            let chunk = self.peers.file_chunk(place, traffic_class, file.id, offset, file.length);
-            if is_urgent.load(Ordering::Relaxed) { chunk.await } else { self.window.admit(place, chunk).await }
+            let chunk = self.peers.file_chunk(source, traffic_class, file.id, offset, file.length);
+            match source {
+                Source::Copy(place) if !is_urgent.load(Ordering::Relaxed) => self.window.admit(place, chunk).await,
+                _ => chunk.await,
+            }
         };
         let mut chunks = stream::iter((0..file.length).step_by(CHUNK_BYTES)).map(read).buffered(chunks_ahead);
         while let Some(chunk) = chunks.try_next().await? {
@@ -197,7 +203,14 @@ impl Fetcher {
         if draft.checksum() != file.checksum {
             // Removing the draft uses the disk.
             tokio::task::spawn_blocking(move || drop(draft));
-            return Err(SqlError::corrupted(format!("file {} is damaged on host {}", file.id, place.host)));
+            let whereabouts = match source {
+                Source::Copy(place) => format!("on host {}", place.host),
+                Source::Archive => {
+                    self.peers.third_copy.note_damage(file.id);
+                    "in the archive".to_owned()
+                }
+            };
+            return Err(SqlError::corrupted(format!("file {} is damaged {whereabouts}", file.id)));
         }
         Ok(draft)
     }

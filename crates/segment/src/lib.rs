@@ -47,6 +47,7 @@ mod salvage;
 mod server;
 mod statements;
 mod stripes;
+mod third_copy;
 mod traffic;
 mod upkeep;
 
@@ -163,6 +164,7 @@ pub async fn run(settings: Settings) -> Result<Infallible> {
     answer(&network, &server, remains::inspect);
     answer(&network, &server, remains::withhold_manifest);
     answer(&network, &server, remains::set_aside);
+    answer(&network, &server, remains::take_archived_manifest);
     answer(&network, &server, archiving::prune_files);
     answer(&network, &server, following::follow_files);
     answer(&network, &server, restoring::set_aside_files);

@@ -15,7 +15,7 @@ use model::directory::Directory;
 use model::{Result, SegmentId, Site, SqlError};
 use parking_lot::Mutex;
 use protocol::{FailedDial, Member, Place, Replica};
-use storage::{FileId, OtherCopy, Store};
+use storage::{FileId, Identity, OtherCopy, Store};
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
@@ -23,6 +23,7 @@ use tokio::time::{sleep, timeout};
 use crate::blocking;
 use crate::server::check_segment;
 use crate::stripes::{self, Piece};
+use crate::third_copy::ThirdCopy;
 
 /// The most that one call reads.
 pub const CHUNK_BYTES: usize = 1 << 20;
@@ -86,6 +87,14 @@ pub struct Peers {
     replica: watch::Receiver<Replica>,
     /// When each last failed to answer.
     silent: Mutex<HashMap<Place, Instant>>,
+    pub third_copy: ThirdCopy,
+}
+
+/// Where a file's bytes can be had.
+#[derive(Clone, Copy)]
+pub enum Source {
+    Copy(Place),
+    Archive,
 }
 
 impl Peers {
@@ -99,7 +108,13 @@ impl Peers {
         network: Arc<Network>,
         replica: watch::Receiver<Replica>,
     ) -> Peers {
-        Peers { directory, segment, network, replica, silent: Mutex::default() }
+        let third_copy = ThirdCopy::new(Identity { cluster: directory.current().cluster_id, segment });
+        Peers { directory, segment, network, replica, silent: Mutex::default(), third_copy }
+    }
+
+    /// These copies, and then the archive if there is one.
+    pub fn sources(&self, places: Vec<Place>) -> Vec<Source> {
+        places.into_iter().map(Source::Copy).chain(self.third_copy.exists().then_some(Source::Archive)).collect()
     }
 
     /// Members first, but last any that was silent lately, so that a paused copy does not cost a timeout for each file.
@@ -178,14 +193,17 @@ impl Peers {
     /// As much of `offset..end` as one call reads.
     pub async fn file_chunk(
         &self,
-        place: Place,
+        source: Source,
         traffic_class: TrafficClass,
         file: FileId,
         offset: u64,
         end: u64,
     ) -> Result<Bytes> {
         let length = (end - offset).min(CHUNK_BYTES as u64) as usize;
-        let bytes = self.read(place, traffic_class, &ReadFile { file, offset, length }).await?;
+        let bytes = match source {
+            Source::Copy(place) => self.read(place, traffic_class, &ReadFile { file, offset, length }).await?,
+            Source::Archive => Box::pin(self.third_copy.read(file, offset..offset + length as u64)).await?,
+        };
         if bytes.len() == length { Ok(bytes) } else { Err(SqlError::corrupted(format!("a short read of {file}"))) }
     }
 
@@ -234,10 +252,10 @@ impl Peers {
     ) -> Result<Bytes> {
         let began = Instant::now();
         let mut bytes = Vec::with_capacity(length);
-        for place in places {
+        for source in self.sources(places) {
             while bytes.len() < length
                 && let Ok(chunk) = self
-                    .file_chunk(place, TrafficClass::Files, file, offset + bytes.len() as u64, offset + length as u64)
+                    .file_chunk(source, TrafficClass::Files, file, offset + bytes.len() as u64, offset + length as u64)
                     .await
             {
                 bytes.extend_from_slice(&chunk);

@@ -1,4 +1,5 @@
-//! A copy's part in a rollback of a segment that has no whole copy: it shows what it has, and then sets that aside.
+//! A copy's part when its segment has no whole copy. It shows what it has, and then takes the archive's manifest, or
+//! sets all aside for a rollback.
 //!
 //! Copies fill each other, so one that was emptied alone would soon be half built again. All therefore stop serving their
 //! manifests first, and only then does each start afresh.
@@ -6,15 +7,19 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use archive::{InspectRemains, Remains, SetAsideRemains, WithholdManifest};
+use archive::{Archive, ArchivedFile, InspectRemains, Remains, SetAsideRemains, TakeArchivedManifest, WithholdManifest};
+use columnar::RowSet;
+use futures::{StreamExt, stream};
 use model::{Result, SegmentId, SqlError};
+use protocol::Watermark;
 use rand::seq::IteratorRandom;
-use storage::Condition;
+use storage::{Condition, Recovered};
 
 use crate::blocking;
 use crate::server::{Server, check_segment};
 
 const MAX_FILES_LISTED: usize = 4096;
+const LOOK_UPS_AT_ONCE: usize = 64;
 /// A rollback that is interrupted leaves the copies as they were.
 const WITHHOLD_FOR: Duration = Duration::from_secs(60);
 
@@ -22,12 +27,34 @@ pub async fn inspect(server: Arc<Server>, call: InspectRemains) -> Result<Remain
     check_segment(server.segment, call.segment)?;
     let store = &server.store;
     let missing = store.files_that_are(Condition::Missing).into_iter().map(|file| file.id);
+    let (mut held, lacking): (Vec<_>, Vec<_>) = call.wanted.into_iter().partition(|it| store.files().can_supply(*it));
+    let third_copy = &server.peers.third_copy;
+    let look_up = |file| async move { third_copy.may_supply(file).await.then_some(file) };
+    let archived: Vec<_> = stream::iter(lacking).map(look_up).buffer_unordered(LOOK_UPS_AT_ONCE).collect().await;
+    held.extend(archived.into_iter().flatten());
     Ok(Remains {
         applied: store.applied(),
         has_prepared: store.has_prepared(),
         missing: missing.choose_multiple(&mut rand::rng(), MAX_FILES_LISTED),
-        held: call.wanted.into_iter().filter(|file| store.files().can_supply(*file)).collect(),
+        held,
     })
+}
+
+pub async fn take_archived_manifest(server: Arc<Server>, call: TakeArchivedManifest) -> Result<()> {
+    let TakeArchivedManifest { segment, location, manifests, storages, snapshot, applied, known_by } = call;
+    check_is_unused(&server, segment)?;
+    let archive = Archive::of(server.store.identity().cluster, &location).await?;
+    let pages = server.store.pages().clone();
+    let files = archive.files_at(&manifests, snapshot, storages, pages.clone()).await?;
+    let with_deletes = move |ArchivedFile { storage, record, deleted, .. }| {
+        Ok((storage, record, (!deleted.is_empty()).then(|| RowSet::union(&deleted, &pages)).transpose()?))
+    };
+    let files: Vec<_> = blocking(move || files.into_iter().map(with_deletes).collect()).await?;
+    check_is_unused(&server, segment)?;
+    server.check_shares_manifest()?;
+    tracing::info!(%applied, files = files.len(), "took a manifest from the archive");
+    server.adopt(Recovered::of_files(Watermark { applied, txn: known_by }, snapshot, files));
+    Ok(())
 }
 
 pub async fn withhold_manifest(server: Arc<Server>, call: WithholdManifest) -> Result<()> {

@@ -1,4 +1,4 @@
-//! Copies what can be read of a file that is sound on no copy.
+//! Copies what can be read of a file that is sound on no copy, nor in the archive.
 //!
 //! A copy that lacks a file is never promoted, so one bad block would leave all of a segment's tables without failover. With the
 //! primary's damaged bytes it is as good as the primary. Each block has a checksum of its own, so a query that needs a bad one fails.
@@ -23,7 +23,7 @@ use storage::{Condition, FileId, FileRecord};
 use tokio::time::Instant;
 
 use crate::blocking;
-use crate::peers::{CHUNK_BYTES, Peers};
+use crate::peers::{self, CHUNK_BYTES, Peers};
 use crate::server::{Server, check_segment};
 
 /// The unit in which a disk fails to read.
@@ -199,7 +199,7 @@ impl<'a> Source<'a> {
         if self.peers.was_silent_lately(self.primary) {
             return Err(silent());
         }
-        match self.peers.file_chunk(self.primary, TrafficClass::Files, self.file.id, range.start, range.end).await {
+        match self.peers.file_chunk(peers::Source::Copy(self.primary), TrafficClass::Files, self.file.id, range.start, range.end).await {
             Ok(bytes) => Ok(Some(bytes.into())),
             Err(_) if self.peers.was_silent_lately(self.primary) => Err(silent()),
             Err(_) => Ok(None),

@@ -11,17 +11,18 @@ use std::io::ErrorKind;
 use std::path::Path;
 use std::sync::Arc;
 
+use columnar::RowSet;
 use disk::PageFile;
 use model::version::{self, FormatVersion};
-use model::{CommitNumber, Result, SqlError, SqlState, TxnId};
+use model::{CommitNumber, Result, SqlError, StorageId, SqlState, TxnId};
 use protocol::{Label, Watermark};
 use roaring::RoaringBitmap;
 
 use crate::log::{End, Reader, Record, Tail};
-use crate::manifest::Manifest;
+use crate::manifest::{Entry, Manifest};
 use crate::settling::Unsettled;
 use crate::shelf::{BACKLOG_BYTES, Shelved};
-use crate::{Assembly, Identity, WriteSet};
+use crate::{Assembly, FileRecord, Identity, WriteSet};
 
 /// So much of a log is read, at most, before what it describes is settled.
 const SETTLE_EVERY_BYTES: u64 = 2 << 20;
@@ -62,6 +63,27 @@ pub(crate) enum Found {
 }
 
 impl Recovered {
+    /// The manifest of a copy that has nothing but these files, each with its deleted rows and in its storage's order.
+    /// It shows no snapshot before `horizon`, and has no history.
+    pub fn of_files(
+        watermark: Watermark,
+        horizon: CommitNumber,
+        files: impl IntoIterator<Item = (StorageId, Arc<FileRecord>, Option<Arc<RowSet>>)>,
+    ) -> Recovered {
+        let Watermark { applied, txn } = watermark;
+        let mut manifest = Manifest::default();
+        for (storage, file, deleted) in files {
+            let deletes = deleted.map(|rows| (applied, rows)).into_iter().collect();
+            let entry = Entry { file, added: applied, removed: None, moved: None, successor: None, settled: None, deletes };
+            manifest.restore(storage, entry);
+        }
+        manifest.applied = applied;
+        manifest.last_txn = Some(txn);
+        manifest.horizon = horizon;
+        manifest.retired_through = Some(horizon);
+        Recovered { manifest, ..Recovered::default() }
+    }
+
     pub fn applied(&self) -> CommitNumber {
         self.manifest.applied
     }

@@ -1,6 +1,6 @@
 //! A process is killed at exactly one step of a commit.
 
-use testbed::{Cluster, PausePoints, Role, Session, sqlstate};
+use testbed::{Cluster, PausePoints, Role, Session};
 
 use crate::LEDGERLINE;
 
@@ -45,12 +45,9 @@ async fn a_commit_survives_a_primary_that_dies_before_its_mirror_has_the_prepare
 }
 
 #[tokio::test]
-async fn prepared_writes_are_rolled_back_if_the_leader_dies_before_it_decides() {
+async fn the_next_leader_commits_prepared_writes_if_the_leader_dies_before_it_decides() {
     let (cluster, role, outcome) = commit_and_kill_at("commit").await;
     assert_eq!(role, Role::Coordinator);
-    assert_eq!(sqlstate(&outcome.unwrap_err()), Some("40001"));
-    let session = cluster.connect().await;
-    assert_eq!(session.value("SELECT count(*) FROM t").await, "0");
-    session.run(INSERT).await;
-    assert_both_copies_have_one_insert(&session).await;
+    outcome.unwrap();
+    assert_both_copies_have_one_insert(&cluster.connect().await).await;
 }

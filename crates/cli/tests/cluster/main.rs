@@ -40,6 +40,7 @@ mod rewrites;
 mod sessions;
 mod shared_state;
 mod subscriptions;
+mod succession;
 mod takeover;
 mod undo;
 mod upgrade;

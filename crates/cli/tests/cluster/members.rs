@@ -77,6 +77,7 @@ fn order_from_the_future(term: u64, epoch: u64) -> Heartbeat {
         wanted_free_bytes: 0,
         probes: None,
         unlinked: Vec::new(),
+        archive: None,
     }
 }
 

@@ -146,41 +146,6 @@ async fn a_standby_that_was_paused_keeps_its_snapshots_and_temporary_tables() {
     resident.check().await;
 }
 
-#[tokio::test]
-async fn what_held_locks_under_a_lost_leader_fails_with_40001_and_its_session_lives() {
-    let cluster = Cluster::start(LEDGERLINE, 4, 1).await;
-    let status = cluster.status().await;
-    let [leader, standby, other] = coordinators(&status);
-    let [commits, goes_on, locks, defines, waits] =
-        join_all([(); 5].map(|()| cluster.connect_at(&standby))).await.try_into().ok().unwrap();
-    commits.run("CREATE TABLE t AS SELECT 0 AS n; CREATE TABLE u AS SELECT 0 AS n").await;
-    commits.run("BEGIN; UPDATE t SET n = n + 1").await;
-    goes_on.run("BEGIN; INSERT INTO t VALUES (100); SAVEPOINT s").await;
-    locks.run("BEGIN; LOCK TABLE u").await;
-    defines.run("BEGIN; CREATE VIEW lost AS SELECT 1").await;
-    let lose_the_leader = async {
-        let observer = cluster.connect_at(&other).await;
-        let waiting = "SELECT count(*) FROM pg_stat_activity WHERE wait_event_type = 'Lock'";
-        eventually("the update waits", async || (observer.value(waiting).await == "1").then_some(())).await;
-        status.on_host(&leader).kill();
-    };
-    let (waited, ()) = tokio::join!(waits.error("UPDATE t SET n = n + 1000"), lose_the_leader);
-    assert!(waited.starts_with("40001"), "{waited}");
-
-    // The new leader knows none of their locks, and gives out their ids again.
-    waits.run("UPDATE t SET n = n + 10; UPDATE u SET n = 1; CREATE VIEW kept AS SELECT 1").await;
-    for (session, statement) in
-        [(&commits, "COMMIT"), (&goes_on, "TABLE t"), (&locks, "SELECT 1"), (&defines, "COMMIT")]
-    {
-        let error = session.error(statement).await;
-        assert!(error.starts_with("40001"), "{statement}: {error}");
-    }
-    assert!(goes_on.error("ROLLBACK TO s; COMMIT").await.starts_with("40001"));
-    for session in [commits, goes_on, locks, defines] {
-        assert_eq!(session.value("ROLLBACK; TABLE t").await, "10");
-    }
-}
-
 /// Each writer counts what it was told, so a commit that was called rolled back and yet applied shows, as does one applied twice.
 #[tokio::test]
 async fn every_commit_through_a_standby_is_told_truly_while_leaders_are_killed() {

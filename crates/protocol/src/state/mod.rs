@@ -316,6 +316,7 @@ impl ClusterState {
             wanted_free_bytes: 0,
             probes: None,
             unlinked: Vec::new(),
+            archive: self.archive_settings().map(|settings| settings.location.clone()),
         }
     }
 

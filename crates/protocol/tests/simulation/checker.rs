@@ -28,6 +28,8 @@ pub struct Checker {
     first_tenures: BTreeMap<(SegmentId, TxnId), Epoch>,
     /// How often a transaction has committed on a segment under a later primary than that.
     pub takeovers: u64,
+    /// How many transactions have committed under a later leader than their first.
+    pub inherited_commits: u64,
     changes_made: u64,
     discarded: BTreeSet<(SegmentId, TxnId)>,
     pub reads: u64,
@@ -79,6 +81,7 @@ impl Checker {
     /// Promise 1: a commit is on both members of every segment that it touched.
     pub fn committed(&mut self, state: &ClusterState, record: &CommitRecord) {
         let txn = record.txn;
+        self.inherited_commits += u64::from(record.inherited_in.is_some());
         self.with_digests.extend(record.digests.iter().map(|(segment, _)| (*segment, txn)));
         for segment in record.segments.iter().map(|segment| SegmentId(segment as u16)) {
             let membership = state.membership(segment);

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use ledgerline_protocol::{
     ClusterState, Command, CommitRecord, CoordinatorReport, CopyAhead, FailureDetector, HEARTBEAT, OpenTransactions,
-    Place, Rejection, Report, Vote, WriteGate, WriteSetDigest,
+    Place, Rejection, Report, TxnStatus, Vote, WriteGate, WriteSetDigest,
 };
 use model::version::FormatVersion;
 use model::{CommitNumber, Epoch, HostId, OwnWrites, SegmentId, SegmentStamp, StatementNumber, Term, TxnId};
@@ -97,7 +97,9 @@ pub struct Leader {
     /// Besides the random clients, one that writes to this segment again as soon as nobody else is.
     pub steady_writer: Option<SegmentId>,
     heartbeats: BTreeMap<(SegmentId, Place), HeartbeatCall>,
-    transactions: BTreeMap<u64, Transaction>,
+    transactions: BTreeMap<TxnId, Transaction>,
+    /// Those that its successor has inherited. It hears no more of them, and so keeps them open.
+    passed_on: Vec<TxnId>,
     next_sequence: u64,
     next_decision: Duration,
     is_deposed: bool,
@@ -124,6 +126,7 @@ impl Leader {
             steady_writer: None,
             heartbeats,
             transactions,
+            passed_on: Vec::new(),
             next_sequence: TxnId::new(term, nonce, 0).sequence,
             next_decision,
             is_deposed: false,
@@ -137,6 +140,22 @@ impl Leader {
     /// It can no longer confirm that it leads, so it takes no new snapshots. All else carries on.
     pub fn depose(&mut self) {
         self.is_deposed = true;
+    }
+
+    /// Takes over some of its predecessor's scripts, at whatever step. `succession` simulates which those may be.
+    pub fn inherit_from(&mut self, last: &mut Leader, mut is_claimed: impl FnMut() -> bool) {
+        for (txn, mut transaction) in last.transactions.extract_if(.., |_, it| it.script.is_some() && is_claimed()) {
+            last.passed_on.push(txn);
+            if self.state.outcome_of(txn) == TxnStatus::Committed {
+                continue;
+            }
+            if let Phase::Preparing { .. } | Phase::Proposed = transaction.phase {
+                transaction.phase = Phase::NeedsPreparing;
+            }
+            transaction.first_asked_in = Some(Epoch(0));
+            transaction.segments.iter().for_each(|segment| _ = self.gate.try_enter(Duration::ZERO, txn, *segment));
+            self.transactions.insert(txn, transaction);
+        }
     }
 
     pub fn note_coordinators(&mut self, reports: Vec<CoordinatorReport>) {
@@ -203,8 +222,7 @@ impl Leader {
         if let Some(segment) = self.steady_writer {
             self.keep_writing(context, segment);
         }
-        for (sequence, mut transaction) in std::mem::take(&mut self.transactions) {
-            let txn = TxnId { term: self.term, sequence };
+        for (txn, mut transaction) in std::mem::take(&mut self.transactions) {
             let is_open = self.advance(context, txn, &mut transaction);
             // One whose proposal was lost stays open here for good. Raft tells the real leader the fate of every record.
             self.scripts_timed_out += u64::from(!is_open && transaction.script.is_some());
@@ -212,7 +230,7 @@ impl Leader {
                 self.gate.leave(txn);
             }
             if is_open {
-                self.transactions.insert(sequence, transaction);
+                self.transactions.insert(txn, transaction);
             }
         }
     }
@@ -239,7 +257,7 @@ impl Leader {
             }
             Message::Wrote(txn, statement, outcome) => {
                 let is_current = |it: &&mut Transaction| it.script.as_ref().is_none_or(|it| it.attempt() == statement);
-                let open = self.transactions.get_mut(&txn.sequence).filter(|_| txn.term == self.term);
+                let open = self.transactions.get_mut(&txn);
                 let Some(transaction) = open.filter(is_current) else { return };
                 let Phase::Writing(unanswered) = &mut transaction.phase else { return };
                 match outcome {
@@ -268,6 +286,9 @@ impl Leader {
     }
 
     pub fn applied(&mut self, record: &CommitRecord, result: &Result<CommitNumber, Rejection>) {
+        if record.inherited_in.unwrap_or(record.txn.term) != self.term {
+            return;
+        }
         match self.phase_of(record.txn) {
             Some(phase) if *result == Err(Rejection::Superseded) => *phase = Phase::NeedsPreparing,
             Some(_) => self.end(record.txn),
@@ -281,12 +302,12 @@ impl Leader {
     }
 
     fn end(&mut self, txn: TxnId) {
-        self.transactions.remove(&txn.sequence);
+        self.transactions.remove(&txn);
         self.gate.leave(txn);
     }
 
     fn phase_of(&mut self, txn: TxnId) -> Option<&mut Phase> {
-        self.transactions.get_mut(&txn.sequence).filter(|_| txn.term == self.term).map(|open| &mut open.phase)
+        self.transactions.get_mut(&txn).map(|open| &mut open.phase)
     }
 
     fn send_heartbeats(&mut self, context: &mut Context) {
@@ -304,8 +325,11 @@ impl Leader {
             };
             if is_due {
                 *heartbeat_call = HeartbeatCall { sent_at: context.now, is_outstanding: true, told: news };
-                let sequences = self.transactions.keys().copied().collect();
-                let open = OpenTransactions { term: self.term, next: self.next_sequence, sequences };
+                let all = self.transactions.keys().chain(&self.passed_on).copied();
+                let (own, mut inherited): (Vec<_>, Vec<_>) = all.partition(|txn| txn.term == self.term);
+                inherited.retain(|_| context.bug != Some(Bug::LeaveTheInheritedOutOfHeartbeats));
+                let sequences = own.iter().map(|txn| txn.sequence).collect();
+                let open = OpenTransactions { term: self.term, next: self.next_sequence, sequences, inherited };
                 let heartbeat = self.detector.heartbeat(&self.state, segment, place, open);
                 context.send(node, Node::Copy(segment, place), Message::Heartbeat(context.now, heartbeat));
             }
@@ -355,7 +379,7 @@ impl Leader {
                 script: None,
                 first_asked_in: None,
             };
-            self.transactions.insert(txn.sequence, transaction);
+            self.transactions.insert(txn, transaction);
             self.next_sequence += 1;
         }
     }
@@ -366,7 +390,7 @@ impl Leader {
         let segments = chosen.filter(|segment| self.gate.try_enter(now, txn, *segment)).collect();
         let script = Some(Script::new(context.random));
         self.transactions.insert(
-            txn.sequence,
+            txn,
             Transaction { segments, began: context.now, phase: Phase::Idle, script, first_asked_in: None },
         );
         self.next_sequence += 1;
@@ -427,7 +451,7 @@ impl Leader {
         context.send(self.node(), Node::Copy(segment, primary.place), Message::Run(stamp));
         let phase = Phase::Writing([(segment, membership.tenure)].into());
         self.transactions.insert(
-            txn.sequence,
+            txn,
             Transaction { segments: [segment].into(), began: context.now, phase, script: None, first_asked_in: None },
         );
         self.next_sequence += 1;
@@ -470,6 +494,7 @@ impl Leader {
                     storages: Vec::new(),
                     catalog: Vec::new(),
                     digests: digests.clone(),
+                    inherited_in: Some(self.term).filter(|term| *term != txn.term),
                 };
                 context.send(self.node(), Node::Log, Message::Propose(Command::Commit(record)));
                 transaction.phase = Phase::Proposed;

@@ -23,6 +23,7 @@ mod racks;
 mod rewind;
 mod scenarios;
 mod script;
+mod succession;
 mod takeover;
 mod witnesses;
 mod work;
@@ -70,6 +71,7 @@ struct Totals {
     reads: u64,
     changes_of_membership: u64,
     takeovers: u64,
+    inherited_commits: u64,
 }
 
 fn run_seeds(simulate: impl Fn(u64) -> Result<World, Violation> + Sync) -> Totals {
@@ -78,6 +80,7 @@ fn run_seeds(simulate: impl Fn(u64) -> Result<World, Violation> + Sync) -> Total
         totals.commits += world.state.commit().0;
         totals.reads += world.checker.reads;
         totals.changes_of_membership += world.state.epoch().0;
+        totals.inherited_commits += world.checker.inherited_commits;
         totals.takeovers += world.checker.takeovers;
     };
     let simulate = |seed| simulate(seed).unwrap_or_else(|violation| panic!("{}", violation.0));

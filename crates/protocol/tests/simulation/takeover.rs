@@ -24,6 +24,26 @@ fn the_promises_hold_when_transactions_are_taken_over() {
     assert!(totals.takeovers > totals.seeds && totals.commits > 15 * totals.seeds, "too little happened to prove much");
 }
 
+fn simulate_with_inheritance(seed: u64, bug: Option<Bug>) -> Result<World, Violation> {
+    let mut world = world_for(seed, bug);
+    world.runs_scripts = true;
+    world.append(&Command::RaiseVersion(FormatVersion::V6));
+    endure_faults(world, seed)
+}
+
+#[test]
+fn the_promises_hold_when_leaders_inherit_transactions() {
+    let totals = run_seeds(|seed| simulate_with_inheritance(seed, None));
+    assert!(2 * totals.inherited_commits > totals.seeds, "too little happened to prove much");
+}
+
+#[test]
+fn a_leader_that_does_not_tell_the_copies_what_it_has_inherited_is_caught() {
+    let bug = Some(Bug::LeaveTheInheritedOutOfHeartbeats);
+    let is_caught = |seed| simulate_with_inheritance(seed, bug).is_err_and(|it| it.0.contains("after it was discarded"));
+    assert!((0..1000).any(is_caught));
+}
+
 /// The number of transactions that are lost, and that are taken over, when one host without the leader fails.
 fn after_one_fault(seed: u64, bug: Option<Bug>) -> (u64, u64) {
     let mut world = World::new(seed, ClusterLayout::regular(4, 2, 8), bug);

@@ -36,6 +36,7 @@ pub enum Bug {
     KeepTheFirstWriteSet,
     KeepTheOldLabel,
     LeaveBundlesOutOfTheDigest,
+    LeaveTheInheritedOutOfHeartbeats,
     MixTwoPrimaries,
     OverlookLostStatements,
 }
@@ -282,7 +283,11 @@ impl World {
         let Some(host) = hosts.collect::<Vec<_>>().into_iter().choose(&mut self.random) else { return };
         let term = self.leader().term.next();
         self.leaders.iter_mut().for_each(Leader::depose);
-        self.leaders.push(Leader::new(term, host, &mut self.state, self.now));
+        let mut leader = Leader::new(term, host, &mut self.state, self.now);
+        if self.state.version() >= FormatVersion::V6 {
+            leader.inherit_from(self.leaders.last_mut().unwrap(), || self.random.random_bool(0.8));
+        }
+        self.leaders.push(leader);
         self.leader_heard_at = self.now;
     }
 

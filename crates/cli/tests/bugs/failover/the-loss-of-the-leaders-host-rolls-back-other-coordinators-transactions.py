@@ -1,8 +1,7 @@
 """A session on a standby has written in an open transaction, and the leader's host is lost. The session lives on, but its COMMIT gets 40001.
 
 Promise: docs/promise-list.md: "An open transaction, and a COPY, outlast the loss of one host other than their own coordinator's."
-Cause: a transaction's id has its leader's term, and its locks are in that leader's memory only. Segments take every transaction of an earlier term
-to have ended (`OpenTransactions::has_ended`), and the next leader settles commits that are in doubt by the same rule.
+Cause: a transaction's locks were in its leader's memory only, and segments took every transaction of an earlier term to have ended.
 Control: with CONTROL=1 the host that is lost has no coordinator, and the COMMIT succeeds.
 """
 
