@@ -77,4 +77,5 @@ calling a lost commit rolled back, calling it committed, not registering session
 and a handover and a drain that ignore a standby's transactions. Two of those, the ids and the drain, were missed until the tests were made stricter. The last, telling a client that it has rolled back before the leader has heard, is caught only by [holding the message](bugs/checks-that-had-been-weakened.md).
 The checker of `bench/robustness/faults` caught the one that it was tried on, the sessions that are not registered again.
 
-The simulation has no sessions, so it covers none of this. Nothing here was run on separate machines, or beside a running process of release 0.1.
+Open transactions have since been made to [outlast the leader too](inheriting-transactions.md), with their ids and their running statements.
+The simulation has no sessions, so it covers none of the above. Nothing here was run on separate machines, or beside a running process of release 0.1.

@@ -76,5 +76,5 @@ So a simulated primary now often bundles just before it prepares, unheard by its
 
 ## A load that commits as it goes
 
-None of this survives the loss of the leader. For files there is `FILE_LOG`: each round commits with a row for each of its files in an ordinary table. Keeping that list in the catalog would have put
+This [survives the loss of the leader](inheriting-transactions.md), but not that of the session's own coordinator. For files there is `FILE_LOG`: each round commits with a row for each of its files in an ordinary table. Keeping that list in the catalog would have put
 every file's name in the coordinators' log and memory for good. As a table it needs no new format, and an operator can query and prune it.

@@ -46,11 +46,19 @@ MAX_SEGMENTS_WITHOUT_RELAYS = 32
 MISSED = "(missed its moment)"
 
 
+def kind_of(args):
+    kinds = {"soak": soak, "close": close, "stalls": stalls, "archive": with_archive, "growth": with_growth, "maintenance": with_maintenance}
+    kinds |= {"subscription": with_subscription}
+    kinds |= {"audit": with_audit, "follower": with_follower, "policies": with_policies, "undo": with_undo, "features": with_features}
+    return next((module for option, module in kinds.items() if getattr(args, option)), trial)
+
+
 def deal(args):
     """Goes through the whole deck before repeating any fault."""
     random, cards = Random(args.seed), []
     has_relays = args.grid_width > 1 or args.segments_per_host * len(HOSTS) > MAX_SEGMENTS_WITHOUT_RELAYS
-    deck = [card for card in repertoire.deck(has_relays, args.racks or args.archive) if re.search(args.only, " ".join(card))]
+    # The other kinds of trial have no archive, or writers that never rest.
+    deck = [card for card in repertoire.deck(has_relays, args.racks or args.archive, may_archive=kind_of(args) is trial) if re.search(args.only, " ".join(card))]
     if args.soak and not args.only:
         deck = [card for card in deck if card[0] not in repertoire.BEYOND_THE_SOAK]
     if args.archive:
@@ -151,10 +159,6 @@ if arguments.old_build and not arguments.maintenance:
 if arguments.soak:
     arguments.clusters = 1
 if arguments.trial:
-    kinds = {"soak": soak, "close": close, "stalls": stalls, "archive": with_archive, "growth": with_growth, "maintenance": with_maintenance}
-    kinds |= {"subscription": with_subscription}
-    kinds |= {"audit": with_audit, "follower": with_follower, "policies": with_policies, "undo": with_undo, "features": with_features}
-    kind = next((module for option, module in kinds.items() if getattr(arguments, option)), trial)
-    kind.run(arguments, *json.loads(arguments.trial))
+    kind_of(arguments).run(arguments, *json.loads(arguments.trial))
 else:
     sys.exit(0 if run_trials(arguments) else 1)

@@ -5,10 +5,12 @@ Most last until the clients have service again, so that the outage is the cluste
 
 import itertools
 import shutil
+import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing, contextmanager, suppress
 from pathlib import Path
+from random import Random
 
 import psycopg
 from promises.books import LARGE_BATCH
@@ -67,7 +69,7 @@ BEYOND_THE_SOAK += ["block_results_of_one_host", "fail_new_connections", "die_in
 BEYOND_THE_SOAK += ["fail_in_long_join", "stay_down", "lose_host_on_full_disks"]
 
 
-def deck(has_relays=False, has_racks=False):
+def deck(has_relays=False, has_racks=False, may_archive=False):
     """Every variant of every fault, as a method of `Fault` and its arguments."""
     variants = {
         "kill_process": [ROLES],
@@ -113,6 +115,9 @@ def deck(has_relays=False, has_racks=False):
     }
     if has_relays:
         variants["relay_fails"] = [["select", "insert", "copy"], ["killed", "paused", "cut off", "cut from one"]]
+    if may_archive:
+        variants["damage_every_copy"] = [["a bad block", "a lost file", "a bad block in a rebuild"]]
+        variants["destroy_both_copies"] = [["empty", "one is half built"]]
     if has_racks:
         variants["lose_rack"] = [WHOSE, ["killed", "paused", "cut off", "switch fails"]]
     # One that has no variants is dealt twice.
@@ -121,6 +126,10 @@ def deck(has_relays=False, has_racks=False):
 
 def needs_load_folder(plan):
     return any(name == "hang_load_folder" for name, *_ in plan)
+
+
+def needs_archive(plan: list[list[str]]) -> bool:
+    return any(name in ("damage_every_copy", "destroy_both_copies") for name, *_ in plan)
 
 
 def scribble_on(path, random):
@@ -146,6 +155,7 @@ class Fault:
         self.rig, self.recording, self.random, self.processes = rig, recording, random, status["processes"]
         self.segment, self.may_be_brief = random.choice(rig.segments), may_be_brief
         self.line = {"at": now(), "on": [], "spares_readers": True, "drops": []}
+        self.line["locks_pass_on"] = (status.get("version") or 0) >= 6
         self.is_outright, self.term = False, status.get("term")
 
     def inflict(self, name, *arguments):
@@ -499,6 +509,58 @@ class Fault:
                 raise Stuck("one bad block has left a segment without failover")
         with psycopg.connect(self.rig.dsn, autocommit=True) as session:
             session.execute("DROP TABLE doomed")
+
+    def back_up(self) -> None:
+        words = [self.rig.program, "backup", "--dir", self.rig.disk(HOSTS[-1]), f"--timeout={PROMISED_RECOVERY}"]
+        if (done := subprocess.run(words, capture_output=True, text=True)).returncode:
+            raise Stuck(f"backup failed: {done.stderr[-300:]}")
+
+    def damage_every_copy(self, how: str) -> None:
+        """Only the archive has a file sound. It must be read meanwhile, and end up sound on both copies."""
+        self.is_multiple()
+        check = "SELECT count(*) FROM spared WHERE hash = md5(n::text) || md5((-n)::text)"
+        with psycopg.connect(self.rig.dsn, autocommit=True) as session:
+            session.execute(f"CREATE TABLE spared AS SELECT n, md5(n::text) || md5((-n)::text) AS hash FROM generate_series(1, {DOOMED_ROWS}) n DISTRIBUTED BY (n)")
+        self.back_up()
+        copies = [self.hit(it) for it in self.processes if it["segment"] == self.segment]
+        name = max(Path(copies[0]["dir"]).glob("files/*"), key=size_of).name
+        files = [Path(it["dir"], "files", name) for it in copies]
+        sound = files[0].read_bytes()
+        with self.rig.held_down(*{"a bad block": [], "a lost file": copies}.get(how, [it for it in copies if it["role"] == "mirror"])):
+            place = self.random.random()
+            for copy, file in zip(copies, files):
+                if how == "a lost file":
+                    file.unlink(missing_ok=True)
+                elif how.endswith("rebuild") and copy["role"] == "mirror":
+                    shutil.rmtree(copy["dir"])
+                else:
+                    scribble_on(file, Random(place))
+        with psycopg.connect(self.rig.dsn, autocommit=True) as session:
+
+            def is_read() -> bool:
+                with suppress(psycopg.errors.CannotConnectNow):
+                    return session.execute(check).fetchone() == (DOOMED_ROWS,)
+                return False
+
+            is_mended = lambda: all(size_of(file) and file.read_bytes() == sound for file in files[:2])
+            if not wait_for(is_read, PROMISED_RECOVERY, every=0.5) or not wait_for(is_mended, 2 * PROMISED_RECOVERY, every=0.5):
+                raise Stuck("a file that the archive has was not taken from there")
+            session.execute("DROP TABLE spared")
+
+    def destroy_both_copies(self, how: str) -> None:
+        """The archive has the segment's last commit, so it must come back with no operator and no loss."""
+        self.is_multiple()
+        copies = [self.hit(it) for it in self.processes if it["segment"] == self.segment]
+        with self.under("readers alone"):
+            self.back_up()
+            with self.rig.held_down(*copies):
+                # A compaction may have come after the backup.
+                self.line["missed"] = not wait_for(lambda: self.rig.status().get("archive", {}).get("commits_behind") == 0, 15, every=0.5)
+                if self.line["missed"]:
+                    return
+                for copy in copies:
+                    shutil.rmtree(Path(copy["dir"], "files") if how != "empty" and copy is copies[0] else copy["dir"])
+            self.rig.await_health()
 
     def lose_coordinator(self, whose, how, workload):
         host = self.hit_host(self.host(whose))

@@ -9,7 +9,7 @@ import psycopg
 from promises.check import judge
 from promises.clients import Recording
 
-from .repertoire import Fault, needs_load_folder
+from .repertoire import Fault, needs_archive, needs_load_folder
 from .rig import HOSTS, RACKS, Rig, Stuck, wait_for
 
 # History, so that a backfill takes long enough to be interrupted.
@@ -64,7 +64,9 @@ def is_paging(process):
 
 
 def run(args, folder, seed, plan):
-    rig = Rig(args.ledgerline, folder, segments_per_host=args.segments_per_host, has_load_folder=needs_load_folder(plan), racks=RACKS if args.racks else ())
+    settings = f'archive = "{Path(folder, "disks", "archive")}"\n' if needs_archive(plan) else ""
+    racks = RACKS if args.racks else ()
+    rig = Rig(args.ledgerline, folder, segments_per_host=args.segments_per_host, has_load_folder=needs_load_folder(plan), racks=racks, settings=settings)
     faults, problems = [], []
     with psycopg.connect(rig.dsn, autocommit=True) as connection:
         connection.execute(BALLAST)

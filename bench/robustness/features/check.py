@@ -4,7 +4,7 @@ import itertools
 import re
 from collections import Counter
 
-from promises.check import AFTERMATH, ROLLED_BACK, Timeline, Verdict, check_errors, check_rollbacks, code_of, is_acknowledged
+from promises.check import AFTERMATH, ROLLED_BACK, Timeline, Verdict, check_errors, check_rollbacks, loses_locks, code_of, is_acknowledged
 
 from . import row_locks, volatile, work
 
@@ -165,7 +165,8 @@ def check_failures(record, faults, verdict):
 
     def is_excused(line):
         if "holds_lock" in line and code_of(line) in ("57P01", None):
-            return any(fault.get("hits_leader") for fault in faults_during(line))
+            is_hit = lambda fault: fault.get("hits_leader") and (not fault["spares_readers"] or line["via"] in fault["drops"])
+            return any(is_hit(fault) or loses_locks(fault, line, faults) for fault in faults_during(line))
         if line["op"] == "import" and code_of(line) in NO_SUCH_SNAPSHOT:
             exporter = exporters[line["snapshot"]]
             return "error" in exporter or any(exporter["via"] in it["drops"] or line["via"] in it["drops"] for it in faults_during(line))

@@ -10,7 +10,8 @@ A list of faults is optional. Each is a line of JSON, with Unix times by the rec
 
 `until` is when it was undone. `spares_readers` says that it is a single failure, so that no reader may see an error and
 no session may end, except those connected to a coordinator in `drops`. With `"hits_leader": true`, that also excepts a session
-which began while its own coordinator was in some fault's `drops`, since that may have forwarded it to the leader. `limit` is the longest that reads or writes
+which began while its own coordinator was in some fault's `drops`, since that may have forwarded it to the leader. With `"locks_pass_on": true`, as from
+cluster version 6, the loss of the leader explains no rollback on another coordinator. `limit` is the longest that reads or writes
 may stop, in seconds: 60 if absent, and null if service is not promised until the fault is undone. `read_limit` may be shorter. If such a fault
 began as a single failure, `single_until` is when that ended, and the 60 seconds apply until then. With
 `"refuses": {"segment": 3, "from": 2.0, "to": 8.0}`, both copies of that segment were down for that time. Only a
@@ -239,16 +240,22 @@ def check_residents(record, verdict):
                 verdict.breach("a session keeps its settings, prepared statements and temporary tables", line, detail)
 
 
-def check_errors(record, faults, verdict):
-    def may_be_forwarded(line):
-        during = lambda fault: fault["at"] <= line["connected_at"] <= fault.get("healthy", fault["until"] + AFTERMATH)
-        return any(during(fault) and (line["via"] in fault.get("drops", []) or not fault.get("spares_readers")) for fault in faults)
+def may_be_forwarded(line, faults):
+    during = lambda fault: fault["at"] <= line["connected_at"] <= fault.get("healthy", fault["until"] + AFTERMATH)
+    return any(during(fault) and (line["via"] in fault.get("drops", []) or not fault.get("spares_readers")) for fault in faults)
 
+
+def loses_locks(fault, line, faults):
+    """Whether the fault is a change of leader through which a session on a sound coordinator need not keep its locks."""
+    return fault.get("hits_leader") and (not fault.get("locks_pass_on") or may_be_forwarded(line, faults))
+
+
+def check_errors(record, faults, verdict):
     def overlaps(fault, line):
         return fault["at"] <= line["ended"] and line["idle_since"] <= fault.get("healthy", fault["until"] + AFTERMATH)
 
     def explains(fault, line):
-        is_hit = line["via"] in fault.get("drops", []) or fault.get("hits_leader") and may_be_forwarded(line)
+        is_hit = line["via"] in fault.get("drops", []) or fault.get("hits_leader") and may_be_forwarded(line, faults)
         return overlaps(fault, line) and (not fault.get("spares_readers") or is_hit)
 
     for line in record:
@@ -281,7 +288,7 @@ def lost_mirror_then_primary(fault, line):
 
 
 def check_rollbacks(record, faults, verdict, may_conflict, has_effects=lambda line: False):
-    """A transaction outlasts one failure, unless that takes its coordinator or the leader, who has its locks.
+    """A transaction outlasts one failure, unless that takes its coordinator, or the leader without `locks_pass_on`.
 
     The other exceptions are those of docs/protocol.md: a statement without BEGIN, other than a COPY, and one that `has_effects`.
     """
@@ -293,7 +300,8 @@ def check_rollbacks(record, faults, verdict, may_conflict, has_effects=lambda li
 
     def explains(fault, line):
         is_mirrored = "isolation" in line or line.get("by_copy")
-        is_hit = not fault.get("spares_readers") or fault.get("hits_leader") or fault.get("has_election") or line["via"] in fault.get("drops", [])
+        has_second_failure = fault.get("has_election") and not fault.get("hits_leader")
+        is_hit = not fault.get("spares_readers") or loses_locks(fault, line, faults) or has_second_failure or line["via"] in fault.get("drops", [])
         meets_a_move = fault.get("moves_rows") and line.get("isolation") == "REPEATABLE READ"
         return meets_a_move or not fault.get("is_planned") and (is_hit or not is_mirrored or has_effects(line) or lost_mirror_then_primary(fault, line))
 

@@ -70,6 +70,7 @@ ERRORS: list[tuple[str, Plant]] = [
     (OUTLASTS, roll_back("40001", None)),
     (OUTLASTS, roll_back("57P03", "READ COMMITTED")),
     (OUTLASTS, roll_back("40001", "READ COMMITTED", is_planned=True, hits_leader=True)),
+    (OUTLASTS, roll_back("40001", "READ COMMITTED", hits_leader=True, locks_pass_on=True)),
     ("nothing is rolled back without a fault or a conflict", roll_back("40001", "REPEATABLE READ", delay=2)),
     ("every client is served in time", starve("streamer")),
     ("every client is served in time", starve("archivist")),

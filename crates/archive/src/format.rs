@@ -3,10 +3,10 @@
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
+use crate::TakeArchivedManifest;
 use model::catalog::Table;
 use model::version::FormatVersion;
 use model::{ClusterId, CommitNumber, SegmentId, SegmentStamp, StorageId, TxnId};
-use crate::TakeArchivedManifest;
 use protocol::{DatedCommit, HistoryUpdate, OpenTransactions, RestoreSource, Setbacks};
 use storage::FileId;
 

@@ -43,7 +43,8 @@ mod verify;
 
 pub use calls::{ArchiveEarly, ArchiveFiles, FilesRestored, MeasureHeldBack, PruneFiles, RestoreFiles, RestoredTable};
 pub use calls::{
-    FollowFiles, InspectRemains, MeasureRoom, Remains, Room, SetAsideFiles, SetAsideRemains, TakeArchivedManifest, WithholdManifest,
+    FollowFiles, InspectRemains, MeasureRoom, Remains, Room, SetAsideFiles, SetAsideRemains, TakeArchivedManifest,
+    WithholdManifest,
 };
 pub use catch_up::{CatchUp, NetChange};
 pub use fence::Fence;

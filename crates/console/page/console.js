@@ -2,7 +2,8 @@
 //
 // The password is kept in this module alone, so it goes when the page does, and no browser sends it unasked.
 
-import { figure, make, moment } from "./elements.js";
+import { auditPath, forgetAuditPage } from "./audit.js";
+import { figure, keepingPlace, make, moment } from "./elements.js";
 import { drawMap, summarise } from "./map.js";
 import { endedQueries, failovers, isOpen, openQueries, openWork } from "./queries.js";
 import { RECORDS } from "./records.js";
@@ -55,13 +56,15 @@ async function refresh() {
       drawDetail(chosen, detail);
       const records = location.hash.slice(1);
       if (RECORDS.has(records) && records !== drawnRecords) {
-        part("records").replaceChildren(make("p.empty", {}, "Reading…"));
+        if (part("records").dataset.page !== records) part("records").replaceChildren(make("p.empty", {}, "Reading…"));
+        part("records").ariaBusy = "true";
         const readAt = Date.now() / 1000;
-        const rows = await ask(`records/${records}`);
+        const rows = await ask(`records/${records === "audit" ? auditPath() : records}`);
         if (mine !== round) return;
         const age = make("p.age", {}, `As of ${moment(readAt)} `, make("button", { onclick: readAgain }, "Refresh"));
-        part("records").replaceChildren(age, RECORDS.get(records)(rows));
-        drawnRecords = records;
+        keepingPlace(part("records"), (page) => page.replaceChildren(age, RECORDS.get(records)(rows, readAgain)));
+        part("records").ariaBusy = "false";
+        part("records").dataset.page = drawnRecords = records;
       }
     }
   } catch (error) {
@@ -84,7 +87,7 @@ function redraw(id, paint) {
   const isSelected = !selection.isCollapsed && selection.containsNode(element, true) && element.hasChildNodes();
   const isHeld = isSelected || element.contains(pressed);
   element.classList.toggle("paused", isHeld);
-  if (!isHeld) paint(element);
+  if (!isHeld) keepingPlace(element, paint);
 }
 
 function draw({ user, health, hosts, processes, sessions, queries, history, locks, archive, moves, consoles: urls }) {
@@ -125,13 +128,12 @@ function drawDetail(chosen, detail) {
   const isNew = part("detail").dataset.query !== chosen;
   if (isNew) part("detail").replaceChildren();
   redraw("detail", (panel) => {
-    const scrolled = panel.querySelector(".tree")?.scrollLeft ?? 0;
     panel.dataset.query = chosen;
     settled = detail.query && !isOpen(detail.query) ? chosen : null;
     if (detail.query) {
       panel.replaceChildren(...queryDetail(detail.query, detail.nodes));
       const tree = panel.querySelector(".tree");
-      tree.scrollLeft = isNew ? (tree.scrollWidth - tree.clientWidth) / 2 : scrolled;
+      if (isNew) tree.scrollLeft = (tree.scrollWidth - tree.clientWidth) / 2;
     } else {
       const reasons = "it is no longer kept, its coordinator does not answer, or it is not yours to see";
       panel.replaceChildren(make("p.empty", {}, `Query ${chosen} was not found: ${reasons}.`));
@@ -167,6 +169,8 @@ function askForLogin(reason) {
   round += 1;
   clearTimeout(staleness);
   credentials = settled = drawnRecords = null;
+  forgetAuditPage();
+  delete part("records").dataset.page;
   for (const id of ["health", "figures", "map", "open", "ended", "history", "detail", "locks", "archive", "moves", "records"]) {
     part(id).replaceChildren();
   }

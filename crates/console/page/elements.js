@@ -22,6 +22,23 @@ export function table(columns, rows, { empty, properties = () => ({}) }) {
     make("tbody", {}, rows.map((row) => make("tr", properties(row), cells(row)))));
 }
 
+/**
+ * Repaints an element, and gives the focus and the scrolling of its old descendants to the new ones in their places.
+ * One with `data-key` is found by that, since rows come and go.
+ */
+export function keepingPlace(root, paint) {
+  const stepTo = (element) => element.dataset.key ?? [...element.parentElement.children].indexOf(element);
+  const pathTo = (element) => (element === root ? [] : [...pathTo(element.parentElement), stepTo(element)]);
+  const follow = (element, step) =>
+    typeof step === "number" ? element?.children[step] : [...(element?.children ?? [])].find((it) => it.dataset.key === step);
+  const focus = root.contains(document.activeElement) && pathTo(document.activeElement);
+  const scrolled = [root, ...root.querySelectorAll("pre, .tree")].filter((it) => it.scrollTop || it.scrollLeft);
+  const places = scrolled.map((it) => [pathTo(it), { top: it.scrollTop, left: it.scrollLeft }]);
+  paint(root);
+  for (const [path, place] of places) path.reduce(follow, root)?.scrollTo(place);
+  if (focus) focus.reduce(follow, root)?.focus({ preventScroll: true });
+}
+
 export const bar = (share, kind = "") => make(`span.bar.${kind}`, { vars: { share: Math.min(1, share || 0) } });
 export const figure = (name, value, kind = "") => make(`div.${kind}`, {}, make("dt", {}, name), make("dd", {}, value));
 export const sum = (rows, column) => rows.reduce((total, row) => total + Number(row[column]), 0);

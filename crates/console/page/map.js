@@ -28,7 +28,7 @@ export function drawMap(map, health, hosts, processes) {
   const judged = processes.map((it) => ({ ...it, isFailing: failing.has(`${it.content} ${it.hostname}`) }));
   const byHost = Map.groupBy(judged, (process) => process.hostname);
   map.className = hosts.length > ROOMY_HOSTS ? "dense" : "roomy";
-  map.replaceChildren(...hosts.map((name) => host(name, byHost.get(name) ?? [])));
+  map.replaceChildren(...hosts.map((name) => host(name, byHost.get(name) ?? [], name === health.draining)));
   // Pointing at a copy picks out the others of its segment.
   map.onpointerover = ({ target }) => {
     const segment = target.closest(".copy")?.dataset.segment;
@@ -36,13 +36,17 @@ export function drawMap(map, health, hosts, processes) {
   };
 }
 
-function host(name, processes) {
+function host(name, processes, isDraining) {
   const copies = processes.filter((process) => !isCoordinator(process));
   const row = (role) => make("div.copies", {}, copies.filter((process) => process.role === role).map(copy));
   return make(processes.some(isUp) ? "div.host" : "div.host.lost", { data: { host: name } },
-    make("h3", {}, make("span", { title: name }, name), processes.filter(isCoordinator).map(coordinator)),
+    make("h3", {}, make("span", { title: name }, name), isDraining && drainBadge(name), processes.filter(isCoordinator).map(coordinator)),
     row("p"),
     row("m"));
+}
+
+function drainBadge(name) {
+  return make("span.badge.drained", { title: `It takes no roles or clients until: ledgerline undrain --host ${name}` }, "drained");
 }
 
 function coordinator(process) {

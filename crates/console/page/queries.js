@@ -12,10 +12,11 @@ const TIME = ["Time", "number", (query) => duration(query.elapsed_ms)];
 const SPILL = ["Spilled", "number", (query) => bytes(query.spill_bytes)];
 const TEXT = ["SQL", "sql", (query) => query.query];
 
-const selectable = (query) => query.query_id && ({
+const selectable = (query) => (query.query_id ? {
+  data: { key: query.query_id },
   className: location.hash === `#${query.query_id}` ? "query chosen" : "query",
   onclick: ({ target }) => target.closest("button") || location.assign(`#${query.query_id}`),
-});
+} : { data: { key: `${query.pid} ${query.statement}` } });
 
 /** The open queries, each with the statement that reads it, and then the statements that read no open query. */
 export function openWork(queries, sessions) {

@@ -75,7 +75,8 @@ impl Database {
         Ok(Database { address: config.sql_address(me), tls })
     }
 
-    pub(crate) async fn open(&self, login: &Login) -> Result<Session, Refusal> {
+    /// `settings` are further options of the form `-c name=value`.
+    pub(crate) async fn open(&self, login: &Login, settings: &str) -> Result<Session, Refusal> {
         let mut socket = TcpStream::connect(&self.address).await?;
         socket.set_nodelay(true)?;
         if let Some(peer) = login.peer {
@@ -93,7 +94,7 @@ impl Database {
         let mut config = tokio_postgres::Config::new();
         config.user(&login.user).password(&login.password).dbname(DATABASE_NAME).application_name(APPLICATION_NAME);
         // The role's own path could put another's functions before the built-in ones.
-        config.options(format!("-c search_path=pg_catalog -c {}", own_digests()));
+        config.options(format!("-c search_path=pg_catalog -c {} {settings}", own_digests()));
         // The channel is already encrypted, if it is to be.
         let (client, connection) = config.ssl_mode(SslMode::Disable).connect_raw(channel, NoTls).await?;
         Ok(Session { client, socket: second_handle, _connection: AbortOnDropHandle::new(tokio::spawn(connection)) })

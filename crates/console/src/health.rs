@@ -5,14 +5,18 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use hyper::StatusCode;
 use serde_json::Value;
 use tokio::sync::Mutex;
 
 use crate::routes::Refusal;
 
 const MAX_AGE: Duration = Duration::from_secs(1);
+/// An ordinary election is over by then.
+const LOG_IN_PATIENCE: Duration = Duration::from_secs(4);
 
-/// Blocks until it has `healthy`, `takes_writes`, the `troubles` in words, and the `failing` processes.
+/// Blocks until it has `healthy`, `takes_writes`, `has_leader`, the `troubles` in words, the `failing` processes, the
+/// `silent_hosts` and the host that is `draining`.
 pub type HealthCheck = Box<dyn FnMut() -> Value + Send>;
 
 pub(crate) struct Health(Arc<Mutex<State>>);
@@ -25,6 +29,25 @@ struct State {
 impl Health {
     pub(crate) fn new(check: HealthCheck) -> Health {
         Health(Arc::new(Mutex::new(State { check, latest: None })))
+    }
+
+    /// Returns once a log-in has waited for a while, and there is no leader to check it. So the reason, which names the
+    /// hosts that do not answer, is the only thing that a visitor is told without one.
+    pub(crate) async fn lack_of_leader(&self) -> Refusal {
+        loop {
+            tokio::time::sleep(LOG_IN_PATIENCE).await;
+            if let Ok(health) = self.current().await
+                && health["has_leader"] == false
+            {
+                let silent: Vec<_> =
+                    health["silent_hosts"].as_array().into_iter().flatten().filter_map(Value::as_str).collect();
+                let reason = match silent.is_empty() {
+                    true => "the cluster has no leader, though every host answers".to_owned(),
+                    false => format!("the cluster has no leader, and these hosts do not answer: {}", silent.join(", ")),
+                };
+                return Refusal(StatusCode::SERVICE_UNAVAILABLE, reason);
+            }
+        }
     }
 
     pub(crate) async fn current(&self) -> Result<Value, Refusal> {

@@ -18,6 +18,7 @@ use hyper::{Method, StatusCode};
 use trust::LocalPeer;
 
 use crate::database::{Login, Session};
+use crate::statements::AuditPage;
 use crate::{Console, api, metrics, statements};
 
 const API_HEADER: &str = "x-ledgerline-console";
@@ -30,6 +31,8 @@ const SCRIPT: &str = "text/javascript; charset=utf-8";
 const FILES: &[(&str, &str, &str)] = &[
     ("/", "text/html; charset=utf-8", include_str!("../page/index.html")),
     ("/icon.svg", "image/svg+xml", include_str!("../page/icon.svg")),
+    ("/audit.js", SCRIPT, include_str!("../page/audit.js")),
+    ("/columns.js", SCRIPT, include_str!("../page/columns.js")),
     ("/console.css", "text/css; charset=utf-8", include_str!("../page/console.css")),
     ("/console.js", SCRIPT, include_str!("../page/console.js")),
     ("/disks.js", SCRIPT, include_str!("../page/disks.js")),
@@ -80,7 +83,13 @@ impl Console {
         }
         let action =
             Action::of(request).ok_or_else(|| Refusal(StatusCode::NOT_FOUND, "there is no such page".to_owned()))?;
-        let session = self.database.open(&Login::of(&request.headers, peer)?).await?;
+        let login = Login::of(&request.headers, peer)?;
+        let settings = if let Action::Audit(page) = &action { page.settings() } else { String::new() };
+        let session = tokio::select! {
+            biased;
+            session = self.database.open(&login, &settings) => session?,
+            refusal = self.health.lack_of_leader(), if matches!(action, Action::Overview) => return Err(refusal),
+        };
         let response = self.perform(action, &session).await;
         session.close().await;
         response
@@ -92,6 +101,7 @@ impl Console {
             Action::Overview => api::overview(session, &self.directory.current(), &self.health).await?,
             Action::Query(id) => api::query(session, id).await?,
             Action::Records(sql) => api::select(session, &sql).await?,
+            Action::Audit(_) => api::select(session, &statements::audit()).await?,
             Action::CancelQuery(id) => api::cancel_query(session, id).await?,
             Action::CancelStatement { pid, statement } => api::cancel_statement(session, pid, statement).await?,
         };
@@ -105,6 +115,7 @@ enum Action {
     Overview,
     Query(u64),
     Records(String),
+    Audit(AuditPage),
     CancelQuery(u64),
     CancelStatement { pid: u32, statement: u64 },
 }
@@ -115,6 +126,7 @@ impl Action {
             (&Method::GET, ["", "metrics"]) => Action::Metrics,
             (&Method::GET, ["", "api", "overview"]) => Action::Overview,
             (&Method::GET, ["", "api", "queries", id]) => Action::Query(id.parse().ok()?),
+            (&Method::GET, ["", "api", "records", "audit", page @ ..]) => Action::Audit(AuditPage::at(page)?),
             (&Method::GET, ["", "api", "records", page]) => Action::Records(statements::records(page)?),
             (&Method::POST, ["", "api", "queries", id, "cancel"]) => Action::CancelQuery(id.parse().ok()?),
             (&Method::POST, ["", "api", "sessions", pid, statement, "cancel"]) => {

@@ -3,7 +3,7 @@
 //! The lists leave out the console's own statements. Anyone can take its application name, so those are known by their
 //! texts, and every function in them has its schema. Whoever sends the same text can then do only what the console does.
 //!
-//! Invariant: nothing of a visitor's but a number is ever put into a statement, and every answer is of bounded size.
+//! Invariant: nothing of a visitor's but a number is ever put into a statement or a setting, and every answer is of bounded size.
 
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
@@ -12,6 +12,7 @@ use md5::{Digest, Md5};
 pub(crate) const APPLICATION_NAME: &str = "ledgerline console";
 const MAX_QUERIES: usize = 300;
 const MAX_EVENTS: usize = 100;
+const MAX_FILTER_DIGITS: usize = 400;
 
 pub(crate) const USER: &str = "SELECT current_user";
 pub(crate) const PROCESSES: &str = "SELECT * FROM pg_catalog.gp_segment_configuration";
@@ -27,8 +28,9 @@ const DISKS: &str = "SELECT 'disk' AS kind, dfhostname AS name, pg_catalog.max(t
 /// The setting that lists the digests of the console's statements. No statement could hold its own digest.
 pub(crate) fn own_digests() -> String {
     let fixed = [USER, PROCESSES, ARCHIVE].map(String::from);
-    let composed = [queries(), active_sessions(), failovers(), locks(), moves(), query(0), nodes(0), is_open(0)];
-    let records = ["statements", "totals", "audit", "disks"].into_iter().filter_map(records);
+    let composed =
+        [queries(), active_sessions(), failovers(), locks(), moves(), audit(), query(0), nodes(0), is_open(0)];
+    let records = ["statements", "totals", "disks"].into_iter().filter_map(records);
     let all = fixed.into_iter().chain(composed).chain(records).chain(crate::metrics::statements());
     let digests: Vec<_> = all.map(|sql| BASE64_STANDARD.encode(Md5::digest(sql))).collect();
     format!("console.statements={}", digests.join(","))
@@ -96,7 +98,7 @@ pub(crate) fn moves() -> String {
     format!("SELECT * FROM pg_catalog.gp_pending_moves ORDER BY state, object LIMIT {MAX_EVENTS}")
 }
 
-/// The query behind a page of records. The history and the audit come newest first.
+/// The query behind a page of records. The history comes newest first.
 pub(crate) fn records(page: &str) -> Option<String> {
     let query = shortened("query", 4000);
     match page {
@@ -112,26 +114,66 @@ pub(crate) fn records(page: &str) -> Option<String> {
                     max_exec_time, rows, 8192 * temp_blks_written AS spill_bytes
              FROM pg_catalog.pg_stat_statements ORDER BY total_exec_time DESC LIMIT {MAX_EVENTS}"
         )),
-        "audit" => Some(audit(&query)),
         "disks" => Some(DISKS.to_owned()),
         _ => None,
     }
 }
 
+/// Which entries of the audit to show. The statement reads it from settings, so that its own text stays the same.
+#[derive(Default)]
+pub(crate) struct AuditPage {
+    /// From zero.
+    number: u16,
+    /// No entry later than so many microseconds counts, so that new ones do not shift the pages. Zero means no limit.
+    until: u64,
+    /// The hexadecimal digits of a text that the entries must have.
+    filter: String,
+}
+
+impl AuditPage {
+    /// `path` is empty, or has the three fields.
+    pub(crate) fn at(path: &[&str]) -> Option<AuditPage> {
+        let [number, until, filter] = *path else { return path.is_empty().then(AuditPage::default) };
+        let is_hex = filter.len() <= MAX_FILTER_DIGITS && filter.bytes().all(|digit| digit.is_ascii_hexdigit());
+        is_hex.then_some(AuditPage {
+            number: number.parse().ok()?,
+            until: until.parse().ok()?,
+            filter: filter.to_owned(),
+        })
+    }
+
+    pub(crate) fn settings(&self) -> String {
+        let AuditPage { number, until, ref filter } = *self;
+        let skipped = usize::from(number) * MAX_EVENTS;
+        let until = if until == 0 { i64::MAX as u64 } else { until };
+        format!("-c console.skipped={skipped} -c console.until={until} -c console.filter={filter}")
+    }
+}
+
+/// An [`AuditPage`], newest first, and the first entry of the next if there is one.
+///
 /// The console logs in for each request. Log-ins under its name are counted, so that they neither hide nor fill the page.
-fn audit(query: &str) -> String {
-    let objects = shortened("pg_catalog.array_to_string(objects, ', ')", 80);
+pub(crate) fn audit() -> String {
+    let query = shortened("query", 4000);
+    let objects = shortened("pg_catalog.array_to_string(objects, ', ')", 200);
+    let skipped = "pg_catalog.current_setting('console.skipped')::bigint";
+    let is_shown = "(1000000 * extract(epoch FROM time))::bigint <= pg_catalog.current_setting('console.until')::bigint
+        AND pg_catalog.strpos(
+            pg_catalog.lower(pg_catalog.concat_ws(' ', usename, acting_role, datname, client_addr, event, command, outcome, objects, query)),
+            pg_catalog.lower(pg_catalog.convert_from(pg_catalog.decode(pg_catalog.current_setting('console.filter'), 'hex'), 'UTF8'))) > 0";
+    let rows = MAX_EVENTS + 1;
     format!(
-        "(SELECT {query} AS query, extract(epoch FROM time) AS time, usename, datname, client_addr, event, command,
+        "(SELECT {query} AS query, extract(epoch FROM time) AS time, usename, acting_role, datname, client_addr, event, command,
                  outcome AS state, sqlstate, {objects} AS objects, 1 AS times
-          FROM pg_catalog.gp_audit_log WHERE (event, application_name) IS DISTINCT FROM ('login', '{APPLICATION_NAME}')
-          LIMIT {MAX_EVENTS})
+          FROM pg_catalog.gp_audit_log
+          WHERE (event, application_name) IS DISTINCT FROM ('login', '{APPLICATION_NAME}') AND {is_shown}
+          LIMIT {skipped} + {rows})
          UNION ALL
-         SELECT NULL, extract(epoch FROM pg_catalog.max(time)), usename, datname, client_addr, event, NULL,
+         SELECT NULL, extract(epoch FROM pg_catalog.max(time)), usename, NULL, datname, client_addr, event, NULL,
                 outcome, sqlstate, NULL, pg_catalog.count(*)
-         FROM pg_catalog.gp_audit_log WHERE event = 'login' AND application_name = '{APPLICATION_NAME}'
+         FROM pg_catalog.gp_audit_log WHERE event = 'login' AND application_name = '{APPLICATION_NAME}' AND {is_shown}
          GROUP BY usename, datname, client_addr, event, outcome, sqlstate
-         ORDER BY time DESC LIMIT {MAX_EVENTS}"
+         ORDER BY time DESC, query, objects LIMIT {rows} OFFSET {skipped}"
     )
 }
 

@@ -54,6 +54,8 @@ pub(crate) struct Archiver {
     is_awaited: AtomicBool,
     /// The segments whose mirror last reached the archive when their primary could not.
     pub(crate) by_mirror: Mutex<BTreeSet<SegmentId>>,
+    /// Why the last step of rebuilding a segment failed, if it did.
+    pub(crate) rebuild_problem: Mutex<Option<String>>,
 }
 
 impl Archiver {

@@ -39,6 +39,8 @@ struct Client {
     /// The coordinator to which it connected.
     entry: CoordinatorId,
     busy_since: Option<Instant>,
+    /// Whether its open transaction would not notice a change of leader, were this coordinator a standby.
+    outlasts_leader: bool,
     /// The holder of the advisory locks that it had when it last became idle.
     lock_holder: Option<TxnId>,
     dismissal: CancellationToken,
@@ -51,8 +53,13 @@ impl Clients {
         let mut state = self.state.lock();
         state.last_id += 1;
         let id = state.last_id;
-        let client =
-            Client { entry, busy_since: Some(Instant::now()), lock_holder: None, dismissal: dismissal.clone() };
+        let client = Client {
+            entry,
+            busy_since: Some(Instant::now()),
+            outlasts_leader: false,
+            lock_holder: None,
+            dismissal: dismissal.clone(),
+        };
         state.clients.insert(id, client);
         ClientLease { clients: self.clone(), id, is_busy: true, dismissal }
     }
@@ -67,6 +74,12 @@ impl Clients {
     /// When the oldest transaction that is open began.
     pub fn busy_since(&self) -> Option<Instant> {
         self.state.lock().clients.values().filter_map(|client| client.busy_since).min()
+    }
+
+    /// The same for a standby, among the transactions that a change of leader could fail.
+    pub fn dependent_since(&self) -> Option<Instant> {
+        let state = self.state.lock();
+        state.clients.values().filter(|client| !client.outlasts_leader).filter_map(|client| client.busy_since).min()
     }
 
     /// Lets the idle clients of these holders begin one transaction each in spite of a pause. Earlier passes lapse.
@@ -150,6 +163,11 @@ impl ClientLease {
         // It may have just freed the lock for which it had a pass, and must not use that to join the queue again.
         state.passes.retain(|it| Some(*it) != holder);
         state.clients.entry(self.id).and_modify(|client| client.lock_holder = holder);
+    }
+
+    /// Called whenever the client has been told that the session is ready.
+    pub fn note_outlasts_leader(&self, outlasts_leader: bool) {
+        self.clients.state.lock().clients.entry(self.id).and_modify(|client| client.outlasts_leader = outlasts_leader);
     }
 
     /// Called once the client has been told that no transaction is open.

@@ -4,11 +4,12 @@
 //! [`protocol::FailureDetector`] moves the segments' roles. This module moves the clients and the leadership:
 //!
 //! - The sessions of a standby on that host end between transactions, and new ones are refused.
-//! - A change of leader fails open writes, so a leader on that host needs a moment at which no session anywhere is in a
-//!   transaction. It pauses new transactions while the open ones finish, hands over, and then ends its own sessions. A pause
+//! - A change of leader ends its own sessions, and runs reads again, which some cannot be. So a leader on that host needs a
+//!   moment at which no transaction is open, but for the standbys' that its successor will inherit.
+//!   It pauses new transactions while the open ones finish, hands over, and then ends its own sessions. A pause
 //!   that runs out costs only that wait. Later ones may last longer, so that a load of long queries is outlasted in the end.
 //! - A pause lets a session go on while another waits or polls for its advisory lock, since that one's transaction could not end otherwise.
-//! - Advisory locks [pass to the successor](crate::succession).
+//! - Transactions and advisory locks [pass to the successor](crate::succession).
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -159,7 +160,7 @@ pub fn serve(network: &Network, coordinator: &Arc<Coordinator>) {
     network.handle(move |PauseClients { is_paused, passes }| {
         clients.let_pass(&passes);
         clients.pause_for(if is_paused { STANDBY_PAUSE } else { Duration::ZERO });
-        std::future::ready(Ok(clients.busy_since().map(|since| since.elapsed())))
+        std::future::ready(Ok(clients.dependent_since().map(|since| since.elapsed())))
     });
     let asked = coordinator.clone();
     network.handle(move |CountClients| {

@@ -30,17 +30,18 @@ impl Leader {
     pub(crate) async fn rebuild_destroyed_segments(self: &Arc<Self>) -> Infallible {
         // For each outage, the commit by which the temporary tables were gone.
         let mut cleared_by = BTreeMap::new();
-        let mut last_problem = None;
         loop {
             sleep(CHECK_INTERVAL).await;
             let state = &self.applied().state;
             cleared_by.retain(|(segment, epoch), _| state.membership(*segment).epoch == *epoch);
+            let mut problem = None;
             for segment in state.layout().segment_ids().filter(|segment| is_down_and_archived(state, *segment)) {
-                if let Err(error) = self.advance_rebuild(state, segment, &mut cleared_by).await
-                    && last_problem.replace(error.message.clone()).as_ref() != Some(&error.message)
-                {
-                    tracing::warn!("could not rebuild segment {segment} from the archive: {error}");
+                if let Err(error) = self.advance_rebuild(state, segment, &mut cleared_by).await {
+                    problem = Some(format!("could not rebuild segment {segment} from the archive: {}", error.message));
                 }
+            }
+            if std::mem::replace(&mut *self.archiver.rebuild_problem.lock(), problem.clone()) != problem {
+                problem.inspect(|problem| tracing::warn!("{problem}"));
             }
         }
     }

@@ -41,10 +41,8 @@ impl Leader {
                 )));
         }
         if self.could_become_whole(state, segment).await? {
-            return Err(refusal(format!(
-                "the copies of segment {segment} are being filled, and may become whole"
-            ))
-            .hint("`ledgerline status` shows what is left to copy, and whether a disk lacks room for it."));
+            return Err(refusal(format!("the copies of segment {segment} are filling each other, or being filled from the archive, and may become whole"))
+                .hint("`ledgerline status` shows what is left to copy, and whether a disk lacks room for it."));
         }
         Ok(())
     }
@@ -78,7 +76,11 @@ impl Leader {
     }
 
     fn are_all_empty(&self, state: &ClusterState, segment: SegmentId) -> bool {
-        state.membership(segment).copies.iter().all(|place| self.heartbeats.applied_by((segment, *place)) == Some(CommitNumber(0)))
+        state
+            .membership(segment)
+            .copies
+            .iter()
+            .all(|place| self.heartbeats.applied_by((segment, *place)) == Some(CommitNumber(0)))
     }
 
     /// Copies list only some of the files that they lack. So the answer may be yes until they have exchanged what they can.

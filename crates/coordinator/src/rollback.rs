@@ -114,8 +114,11 @@ impl Leader {
                 None if state.last_commit(segment).0 > 0 => {
                     self.check_is_destroyed(state, segment).await?;
                     if self.awaits_rebuild(state, segment) {
-                        return Err(refusal(format!("segment {segment} is being rebuilt from the archive"))
-                            .hint("The archive has all of its commits. `ledgerline status` shows what is left to copy."));
+                        // A rollback would need the same objects.
+                        let problem = self.archiver.rebuild_problem.lock().clone();
+                        let under_way = || format!("segment {segment} is being rebuilt from the archive");
+                        return Err(refusal(problem.unwrap_or_else(under_way))
+                            .hint("The archive has all of its commits, so nothing need be rolled back."));
                     }
                     lost.push(segment);
                 }

@@ -31,7 +31,7 @@ pub(crate) struct Pins(Arc<Mutex<BTreeMap<CommitNumber, usize>>>, Arc<Mutex<Vec<
 type Slot = Mutex<Option<Snapshot>>;
 
 /// A transaction's snapshot, whose pin is taken away if it keeps the segments from writing. It can then still be read,
-/// as history. A statement that is running keeps its own pin.
+/// as history. A statement that is running keeps its own pin, and is cancelled if writers then wait for long.
 pub struct ReleasableSnapshot {
     pub commit: CommitNumber,
     pub catalog: Catalog,

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use model::catalog::{Spreading, Table};
 use model::{LockMode, ObjectId, SqlError, SqlState, TxnId};
@@ -73,10 +74,14 @@ impl Leader {
 
     /// The transactions whose locks may let them write to a table, or to one of its partitions.
     pub fn writers_of(&self, table: ObjectId) -> BTreeSet<TxnId> {
-        let term = self.term();
-        let open = self.open.note(term).sequences.into_iter().map(|sequence| TxnId { term, sequence });
+        let open = self.open.note(self.term());
         let may_write = |(object, mode)| object == table.into() && mode != LockMode::RowShare;
-        open.filter(|txn| self.locks.held_by(*txn).iter().any(may_write)).collect()
+        open.ids().filter(|txn| self.locks.held_by(*txn).iter().any(may_write)).collect()
+    }
+
+    /// For how long an operator's command that is running lets a move hold writers up.
+    pub fn allowed_write_pause(&self) -> Duration {
+        self.heartbeats.gate.lock().allowed_drain(self.heartbeats.now())
     }
 
     pub fn may_move_rows(&self) -> bool {

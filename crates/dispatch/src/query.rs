@@ -154,9 +154,16 @@ impl Dispatch {
     /// Runs the query to its end, with retries. A `Dispatch` may be run only once.
     pub async fn run(&self, delivery: &Delivery<'_>, client_data: Option<ClientStream>) -> Result<Finished> {
         let mut open = self.dispatcher.queries.open(&self.record);
-        let outcome = match client_data {
-            None if self.may_be_run_row_by_row() => self.run_both_ways(delivery).await,
-            client_data => self.run_as_written(delivery, client_data).await,
+        let run = async {
+            match client_data {
+                None if self.may_be_run_row_by_row() => self.run_both_ways(delivery).await,
+                client_data => self.run_as_written(delivery, client_data).await,
+            }
+        };
+        let outcome = tokio::select! {
+            biased;
+            outcome = run => outcome,
+            error = self.view.leader.snapshot_in_the_way(&self.view.snapshot) => Err(error),
         };
         open.outcome = Some(outcome.as_ref().map(drop).map_err(|error| error.state));
         outcome

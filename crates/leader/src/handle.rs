@@ -32,6 +32,9 @@ use crate::{CounterOperation, Lease, Locator, LockFence, SequenceCaller, Sequenc
 pub(crate) const RETRY_FOR: Duration = Duration::from_secs(25);
 /// The most by which one commit's answer is held back.
 const MAX_BACKLOG_WAIT: Duration = Duration::from_secs(5);
+/// Writers wait for so long before a query that holds their backlog back is cancelled. Soon after, they would fail.
+const MAX_WAIT_FOR_A_QUERY: Duration = Duration::from_secs(10);
+const BACKLOG_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// A request may itself be what makes its long tries fail, as a VACUUM can, so only this many begin that time afresh.
 const MAX_RENEWALS: u32 = 5;
 /// How long a snapshot waits for this coordinator's log to catch up.
@@ -230,6 +233,25 @@ impl LeaderHandle {
             return Err(SqlError::interrupted(problem).retry(Retry::Never));
         }
         Ok(())
+    }
+
+    /// Returns once a running query's snapshot, which the leader has asked to be let go, has long kept writers waiting.
+    pub async fn snapshot_in_the_way(&self, snapshot: &Snapshot) -> SqlError {
+        let mut writers_waited = Duration::ZERO;
+        while writers_waited < MAX_WAIT_FOR_A_QUERY {
+            sleep(BACKLOG_CHECK_INTERVAL).await;
+            let released_before = self.log.read(|state| state.timeline().map(|timeline| timeline.released_before));
+            if Some(snapshot.commit()) >= released_before {
+                continue;
+            }
+            writers_waited = match self.news().backlogged.is_empty() {
+                true => writers_waited.saturating_sub(BACKLOG_CHECK_INTERVAL / 2),
+                false => writers_waited + BACKLOG_CHECK_INTERVAL,
+            };
+        }
+        SqlError::new(SqlState::SERIALIZATION_FAILURE, "canceling statement because its snapshot stops other writers")
+            .detail("A segment has no more room to track the files that have been replaced since it began.")
+            .hint("Run it again.")
     }
 
     /// Waits until the leader has freed the locks of the transactions that were rolled back on this coordinator.

@@ -40,12 +40,12 @@ mod sequences;
 mod server;
 mod transaction;
 
+pub use admitted::Admitted;
 pub use coordinator::{
     Change, Changes, Coordinator, CopyStatus, Event, FREED_KEYS_MARK, Grant, HeldLocks, HistoryChange, Leader,
     Leadership, LockStatus, MAX_ROW_LOCKS, ReadPreference, Route,
 };
 pub use exports::Export;
-pub use admitted::Admitted;
 pub use handle::{LeaderHandle, ReleasableSnapshot, Seat, Snapshot};
 pub use leases::{Lease, coordinator_of};
 pub use locator::Locator;

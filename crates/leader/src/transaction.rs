@@ -124,7 +124,7 @@ impl LeaderHandle {
         Ok(self.ask(|link| ListLocks { link: link.id }).await?.0)
     }
 
-    pub(crate) fn do_transactions_outlast_links(&self) -> bool {
+    pub fn do_transactions_outlast_links(&self) -> bool {
         self.log.read(|state| state.version()) >= FormatVersion::V6
     }
 }

@@ -480,7 +480,9 @@ struct StoredCommit {
 }
 
 impl From<StoredCommit> for CommitRecord {
-    fn from(StoredCommit { txn, prepared_in, segments, storages, catalog, digests, inherited_in }: StoredCommit) -> Self {
+    fn from(
+        StoredCommit { txn, prepared_in, segments, storages, catalog, digests, inherited_in }: StoredCommit,
+    ) -> Self {
         CommitRecord { txn, prepared_in, segments, storages, catalog, digests, inherited_in }
     }
 }

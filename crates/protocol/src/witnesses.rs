@@ -156,7 +156,15 @@ mod tests {
         let mut witnesses = Witnesses::new(&state);
         let txn = TxnId::new(term, 7, 0);
         let (segments, storages, catalog) = Default::default();
-        let record = CommitRecord { txn, prepared_in: Epoch(0), segments, storages, catalog, digests: Vec::new(), inherited_in: None };
+        let record = CommitRecord {
+            txn,
+            prepared_in: Epoch(0),
+            segments,
+            storages,
+            catalog,
+            digests: Vec::new(),
+            inherited_in: None,
+        };
         let applied = state.apply(term, &Command::Commit(record)).unwrap();
 
         witnesses.heard(&state, HostId(0), Some(Watermark { applied, txn }));

@@ -96,6 +96,11 @@ impl WriteGate {
         self.allowance = Some(Allowance { limit, renewed_at: now, blocked_since });
     }
 
+    /// The longest that a drain may last now.
+    pub fn allowed_drain(&mut self, now: Duration) -> Duration {
+        self.allowance(now).map_or(SHORT_DRAIN, |allowance| allowance.limit.max(SHORT_DRAIN))
+    }
+
     fn allowance(&mut self, now: Duration) -> Option<&mut Allowance> {
         self.allowance.as_mut().filter(|allowance| now < allowance.renewed_at + ALLOWANCE_LAPSE)
     }

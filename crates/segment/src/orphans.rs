@@ -30,7 +30,12 @@ impl Orphans {
     fn note(&self, term: Term, unlinked: &[CoordinatorId], inherited: &[TxnId]) {
         self.0.send_if_modified(|latest| {
             let may_end_jobs = term != latest.term || !unlinked.is_empty() || inherited != latest.inherited;
-            *latest = Latest { heartbeats: latest.heartbeats + 1, term, unlinked: unlinked.to_vec(), inherited: inherited.to_vec() };
+            *latest = Latest {
+                heartbeats: latest.heartbeats + 1,
+                term,
+                unlinked: unlinked.to_vec(),
+                inherited: inherited.to_vec(),
+            };
             may_end_jobs
         });
     }

@@ -7,7 +7,9 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use archive::{Archive, ArchivedFile, InspectRemains, Remains, SetAsideRemains, TakeArchivedManifest, WithholdManifest};
+use archive::{
+    Archive, ArchivedFile, InspectRemains, Remains, SetAsideRemains, TakeArchivedManifest, WithholdManifest,
+};
 use columnar::RowSet;
 use futures::{StreamExt, stream};
 use model::{Result, SegmentId, SqlError};

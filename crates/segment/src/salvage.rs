@@ -199,7 +199,11 @@ impl<'a> Source<'a> {
         if self.peers.was_silent_lately(self.primary) {
             return Err(silent());
         }
-        match self.peers.file_chunk(peers::Source::Copy(self.primary), TrafficClass::Files, self.file.id, range.start, range.end).await {
+        match self
+            .peers
+            .file_chunk(peers::Source::Copy(self.primary), TrafficClass::Files, self.file.id, range.start, range.end)
+            .await
+        {
             Ok(bytes) => Ok(Some(bytes.into())),
             Err(_) if self.peers.was_silent_lately(self.primary) => Err(silent()),
             Err(_) => Ok(None),

@@ -36,7 +36,8 @@ pub async fn run_job(
     call: RunJob,
 ) -> Result<Vec<(Site, JobReport)>> {
     let (RunJob { job, stamp, onward }, network) = (call, server.peers.network());
-    let abandoned = server.orphans.abandoned(job.query.coordinator(), stamp.term, stamp.own.as_ref().map(|own| own.txn));
+    let abandoned =
+        server.orphans.abandoned(job.query.coordinator(), stamp.term, stamp.own.as_ref().map(|own| own.txn));
     let own = run_share(&server, &executor, broker, job.clone(), stamp);
     let work = futures::future::try_join(job.calls_onward(onward)?.send(network).try_concat(), own);
     let (mut reports, own) = tokio::select! {

@@ -117,6 +117,11 @@ pub struct Cursors {
 }
 
 impl Cursors {
+    /// A client that asks for only some of a portal's rows gives it a name.
+    pub(crate) fn may_have_running_query(&self) -> bool {
+        !self.cursors.is_empty() || self.portals.keys().any(|name| !name.is_empty())
+    }
+
     pub fn add_portal(&mut self, name: String, portal: Portal) {
         self.portals.insert(name, portal);
     }

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use columnar::RowSet;
 use disk::PageFile;
 use model::version::{self, FormatVersion};
-use model::{CommitNumber, Result, SqlError, StorageId, SqlState, TxnId};
+use model::{CommitNumber, Result, SqlError, SqlState, StorageId, TxnId};
 use protocol::{Label, Watermark};
 use roaring::RoaringBitmap;
 
@@ -74,7 +74,8 @@ impl Recovered {
         let mut manifest = Manifest::default();
         for (storage, file, deleted) in files {
             let deletes = deleted.map(|rows| (applied, rows)).into_iter().collect();
-            let entry = Entry { file, added: applied, removed: None, moved: None, successor: None, settled: None, deletes };
+            let entry =
+                Entry { file, added: applied, removed: None, moved: None, successor: None, settled: None, deletes };
             manifest.restore(storage, entry);
         }
         manifest.applied = applied;

@@ -1,5 +1,6 @@
 //! Gives the web console the verdict of `ledgerline status`.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use interconnect::Network;
@@ -19,7 +20,15 @@ pub fn health_check(directory: Directory, folder: HostFolder, network: Arc<Netwo
             ClusterFolder { layout: Arc::new((&config).into()), config, secrets: secrets_in(&folder.0), hosts };
         let status = tokio::runtime::Handle::current().block_on(Status::of(&cluster, &network));
         let failing = status.processes.iter().filter(|process| process.state == State::Failing);
+        let is_silent = |host: &&str| {
+            let mut processes = status.processes.iter().filter(|process| process.host == *host);
+            processes.all(|process| matches!(process.state, State::Silent | State::Down))
+        };
+        let hosts: BTreeSet<_> = status.processes.iter().map(|process| process.host.as_str()).collect();
         json!({
+            "has_leader": status.term.is_some(),
+            "silent_hosts": hosts.into_iter().filter(is_silent).collect::<Value>(),
+            "draining": status.draining,
             "healthy": status.healthy,
             "takes_writes": status.takes_writes,
             "troubles": troubles(&status),

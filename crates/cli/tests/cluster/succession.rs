@@ -106,7 +106,8 @@ async fn a_write_that_is_running_goes_on_under_the_next_leader() {
         status.one(Role::Coordinator).alone().kill();
         await_next_term(&cluster, &status).await;
     };
-    let build = "CREATE TABLE built AS SELECT n, pg_sleep(0.2)::text AS slept, set_config('a.b', n::text, false) FROM t";
+    let build =
+        "CREATE TABLE built AS SELECT n, pg_sleep(0.2)::text AS slept, set_config('a.b', n::text, false) FROM t";
     tokio::join!(writer.run(build), lose_the_leader);
     assert_eq!(observer.value("SELECT count(*), sum(n) FROM built").await, "30|465");
 }

@@ -169,6 +169,8 @@ impl Run {
             Operator::Scan(_) => self.share_scanned(node.id).unwrap_or_else(by_estimate),
             Operator::Series { .. } => by_estimate(),
             _ if weight == 0.0 => by_estimate(),
+            // A join that multiplies rows may have taken all of its input, and barely begun.
+            _ if own > weight => (done / weight).min(by_estimate()),
             _ => done / weight,
         };
         (own + weight, share)

@@ -22,7 +22,10 @@ use std::sync::Arc;
 use imbl::Vector;
 use model::catalog::{Catalog, CatalogChange, changed_meanwhile};
 use model::version::FormatVersion;
-use model::{CommitNumber, CoordinatorId, Epoch, HostId, OwnWrites, SegmentId, SegmentStamp, Slot, SqlError, StorageId, Term, TxnId};
+use model::{
+    CommitNumber, CoordinatorId, Epoch, HostId, OwnWrites, SegmentId, SegmentStamp, Slot, SqlError, StorageId, Term,
+    TxnId,
+};
 use roaring::RoaringBitmap;
 
 pub use self::archiving::{ArchiveChange, ArchiveState, Archived, DatedCommit, Hold};
@@ -409,7 +412,8 @@ impl ClusterState {
         self.dropped.extend(dropped.into_iter().map(|storage| (commit, storage)));
         self.outcomes.record_commit(record.txn);
         let terms: Vec<_> = self.lineage.range(record.txn.term..=term).map(|(_, record)| *record).collect();
-        self.lineage.extend(terms.into_iter().map(|record| (record.term, TermRecord { last_commit: commit, ..record })));
+        self.lineage
+            .extend(terms.into_iter().map(|record| (record.term, TermRecord { last_commit: commit, ..record })));
         segments().for_each(|segment| self.segment_mut(segment).chain.push_back((commit, record.txn)));
         record.digests.iter().for_each(|&(segment, digest)| self.segment_mut(segment).digests.push((commit, digest)));
         Ok(())
@@ -610,7 +614,15 @@ mod tests {
         let txn = TxnId { term: Term(1), sequence: state.commit().0 };
         let storages = storages.iter().copied().map(StorageId).collect();
         let segments = RoaringBitmap::new();
-        let record = CommitRecord { txn, prepared_in: Epoch(0), segments, storages, catalog, digests: Vec::new(), inherited_in: None };
+        let record = CommitRecord {
+            txn,
+            prepared_in: Epoch(0),
+            segments,
+            storages,
+            catalog,
+            digests: Vec::new(),
+            inherited_in: None,
+        };
         state.apply(Term(1), &Command::Commit(record)).is_ok()
     }
 

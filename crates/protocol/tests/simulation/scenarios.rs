@@ -667,8 +667,15 @@ fn late_answers_do_not_restart_the_wait_after_which_a_home_without_a_role_counts
 fn a_commit_across_four_thousand_segments_is_a_small_record() {
     let txn = TxnId { term: Term(9), sequence: 1 << 30 };
     let (segments, storages) = ((0..4000).collect(), vec![StorageId(1 << 50)]);
-    let mut record =
-        CommitRecord { txn, prepared_in: Epoch(1 << 20), segments, storages, catalog: Vec::new(), digests: Vec::new(), inherited_in: None };
+    let mut record = CommitRecord {
+        txn,
+        prepared_in: Epoch(1 << 20),
+        segments,
+        storages,
+        catalog: Vec::new(),
+        digests: Vec::new(),
+        inherited_in: None,
+    };
     record.segments.remove(17);
     let bytes = codec::to_bytes(&Command::Commit(record)).unwrap().len();
     assert!(bytes < 100, "{bytes} bytes");

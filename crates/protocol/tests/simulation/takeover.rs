@@ -40,7 +40,8 @@ fn the_promises_hold_when_leaders_inherit_transactions() {
 #[test]
 fn a_leader_that_does_not_tell_the_copies_what_it_has_inherited_is_caught() {
     let bug = Some(Bug::LeaveTheInheritedOutOfHeartbeats);
-    let is_caught = |seed| simulate_with_inheritance(seed, bug).is_err_and(|it| it.0.contains("after it was discarded"));
+    let is_caught =
+        |seed| simulate_with_inheritance(seed, bug).is_err_and(|it| it.0.contains("after it was discarded"));
     assert!((0..1000).any(is_caught));
 }
 

@@ -85,7 +85,15 @@ impl World {
         let nonce = self.state.term_record(self.term).unwrap().nonce;
         let txn = TxnId::new(self.term, nonce, self.state.commit().0);
         let (segments, storages, catalog) = Default::default();
-        let record = CommitRecord { txn, prepared_in: Epoch(0), segments, storages, catalog, digests: Vec::new(), inherited_in: None };
+        let record = CommitRecord {
+            txn,
+            prepared_in: Epoch(0),
+            segments,
+            storages,
+            catalog,
+            digests: Vec::new(),
+            inherited_in: None,
+        };
         let applied = self.state.apply(self.term, &Command::Commit(record)).unwrap();
         let watermark = Watermark { applied, txn };
         self.witnesses.committed(&self.state, watermark);

@@ -298,6 +298,13 @@ impl Session {
         self.advisory.holder()
     }
 
+    /// Whether its open transaction, and every query that runs in it, would go on under another leader.
+    pub fn outlasts_leader(&self) -> bool {
+        self.transaction.as_ref().is_some_and(|transaction| transaction.has_locked_or_written())
+            && !self.cursors.may_have_running_query()
+            && self.leader.do_transactions_outlast_links()
+    }
+
     /// Runs a wait that comes before a statement, which `statement_timeout` and a cancel end as they would the statement.
     pub fn wait_interruptibly<F: Future<Output = Result<()>>>(
         &self,

@@ -17,7 +17,10 @@ impl Session {
             txn: transaction.and_then(|transaction| transaction.id()),
             session: self.advisory.holder(),
             timeout: self.settings.timeout("lock_timeout"),
-            fences: [transaction.and_then(|transaction| Some(transaction.begun_writer()?.fence())), self.advisory.fence()],
+            fences: [
+                transaction.and_then(|transaction| Some(transaction.begun_writer()?.fence())),
+                self.advisory.fence(),
+            ],
         };
         self.own_sequences.follow(caller, transaction.map_or(&[], |transaction| &transaction.work.catalog));
     }

@@ -51,6 +51,7 @@ type State = (u16, Option<Spreading>);
 #[derive(Default)]
 struct Memory {
     failures: u32,
+    is_replicated: bool,
     has_met_an_update: bool,
     /// Whether an open writer has ever kept it from a lock.
     has_met_a_writer: bool,
@@ -119,7 +120,10 @@ async fn sweep(
     let mut has_advanced = false;
     for id in tables {
         let memory = memories.entry(id).or_default();
-        let lock_timeout = MAX_LOCK_TIMEOUT.min(FIRST_LOCK_TIMEOUT * (1 << memory.failures.min(8)));
+        // A replicated table cannot be copied beside its updaters, so they wait for as long as an operator allows.
+        let limit =
+            if memory.is_crowded && memory.is_replicated { leader.allowed_write_pause() } else { MAX_LOCK_TIMEOUT };
+        let lock_timeout = limit.min(FIRST_LOCK_TIMEOUT * (1 << memory.failures.min(8)));
         let outcome = Mover { services, leader, handle, width, lock_timeout }.spread(id, memory).await;
         has_advanced |= outcome.is_ok();
         leader.note_spreading(|progress| progress.end(id, outcome.as_ref().err()));
@@ -128,7 +132,7 @@ async fn sweep(
             memory.failures += 1;
             memory.has_met_a_writer |=
                 [SqlState::LOCK_NOT_AVAILABLE, SqlState::DEADLOCK_DETECTED].contains(&error.state);
-            memory.is_crowded |= error.state == SqlState::LOCK_NOT_AVAILABLE && lock_timeout == MAX_LOCK_TIMEOUT;
+            memory.is_crowded |= error.state == SqlState::LOCK_NOT_AVAILABLE && lock_timeout >= MAX_LOCK_TIMEOUT;
             memory.has_met_an_update |= error.state == SqlState::SERIALIZATION_FAILURE;
             memory.rests_until = Some(Instant::now() + lock_timeout * REST_FACTOR);
         }
@@ -173,6 +177,7 @@ impl<'a> Mover<'a> {
         };
         let Some(mut table) = latest().await? else { return Ok(()) };
         let to = self.leader.layout().proper_segments(&table);
+        memory.is_replicated = table.distribution == Distribution::Replicated;
         self.check_writers_know(&table, memory)?;
         while to != table.home_segments() || table.is_copying() {
             // Queries of the table will need those segments.

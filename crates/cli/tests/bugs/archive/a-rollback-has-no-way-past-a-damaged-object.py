@@ -2,12 +2,11 @@
 then bring back every other table, and name the one that suffers.
 """
 
-import shutil
-import signal
 import tempfile
 import time
 from pathlib import Path
 
+import _sites
 import rig
 
 with tempfile.TemporaryDirectory() as folder, rig.Cluster("--archive", f"{folder}/a", hosts=3, segments_per_host=1) as cluster:
@@ -17,11 +16,7 @@ with tempfile.TemporaryDirectory() as folder, rig.Cluster("--archive", f"{folder
     db.execute("CREATE TABLE scan AS SELECT id, md5(id::text) FROM generate_series(1, 60000) AS id DISTRIBUTED BY (id)")
     cluster.command("backup").check_returncode()
     cluster.heal()
-    copies = cluster.processes(segment=1)
-    cluster.signal(copies, signal.SIGSTOP)
-    for copy in copies:
-        shutil.rmtree(copy["dir"])
-    cluster.signal(copies)
+    _sites.destroy_segment(cluster)
 
     def roll_back(*flags):
         """Waits out the refusals of a cluster that has not yet seen what is lost."""

@@ -48,6 +48,11 @@ with tempfile.TemporaryDirectory() as aside, rig.Cluster("--archive", f"{aside}/
         want = rig.attempt(c, DIGEST)
     if k.command("backup").returncode or {p["host"] for p in k.processes(segment=4)} != {"h4", "h5"}:
         rig.undecided("no backup, or segment 4 is not on h4 and h5")
+    # With every file in the archive, the segment would be rebuilt with no rollback.
+    k.command("archive stop").check_returncode()
+    with k.connect() as c:
+        for _ in range(4):
+            c.execute("INSERT INTO t SELECT g, random(), random(), random(), random() FROM generate_series(1, 600000) g")
     if CONTROL != "same-instant":
         stop("h4")
         time.sleep(6)
@@ -59,6 +64,7 @@ with tempfile.TemporaryDirectory() as aside, rig.Cluster("--archive", f"{aside}/
             shutil.rmtree(folder)
         (k.dir / host / "witness").unlink(missing_ok=True)
     start()
+    k.command("archive set", "--to", f"{aside}/archive").check_returncode()
     named = []
     for n in range(ROUNDS):
         done = k.command("rollback", "--accept-loss")

@@ -8,13 +8,12 @@ Control: with CONTROL set, the folder stays.
 """
 
 import os
-import shutil
-import signal
 import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import _sites
 import rig
 
 TABLES = [f"payment_{number}" for number in range(30)]
@@ -29,11 +28,7 @@ with tempfile.TemporaryDirectory() as folder, rig.Cluster("--archive", f"{folder
         db.execute(f"CREATE TABLE {table} AS SELECT * FROM scan DISTRIBUTED BY (id)")
     cluster.command("backup").check_returncode()
     cluster.heal()
-    copies = cluster.processes(segment=1)
-    cluster.signal(copies, signal.SIGSTOP)
-    for copy in copies:
-        shutil.rmtree(copy["dir"])
-    cluster.signal(copies)
+    _sites.destroy_segment(cluster)
 
     def roll_back():
         """Waits out the refusals of a cluster that has not yet seen what is lost."""

@@ -1,4 +1,4 @@
-"""Statements that began under an advisory lock or LOCK TABLE wait for an open ALTER SEQUENCE, and the leader is lost, with all locks.
+"""Statements that began under an advisory lock or LOCK TABLE wait for an open ALTER SEQUENCE, and the leader is lost, with the standby's locks.
 
 None may go on under the next leader, where another session may have the lock: no rollback undoes a setval or a nextval.
 Instead each request went to whichever leader there was (`LeaderHandle::use_sequence`). A session without locks must still be served.
@@ -8,6 +8,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import rig
+from _lost_locks import lose_leader_and_locks_of
 
 LOCKS = {"session": "SELECT pg_advisory_lock_shared(1)", "xact": "BEGIN; SELECT pg_advisory_xact_lock_shared(2)", "table": "BEGIN; LOCK TABLE t IN ROW EXCLUSIVE MODE"}
 # The first draw waits, and was repeated under the next leader. The second call is the one that is watched.
@@ -32,7 +33,7 @@ with rig.Cluster(segments_per_host=1) as cluster, ThreadPoolExecutor(len(CASES))
         time.sleep(0.1)
     time.sleep(1)
     early = {name: it.result() for name, it in running.items() if it.done()}
-    cluster.signal(cluster.processes(role="coordinator"))
+    lose_leader_and_locks_of(cluster, standby)
     answers = {name: it.result(90) for name, it in running.items()}
     if early:
         rig.undecided(f"these did not wait: {early}")

@@ -3,12 +3,11 @@
 Promise: docs/tools.md: "It never comes to name another row".
 """
 
-import shutil
-import signal
 import tempfile
 import time
 from itertools import pairwise
 
+import _sites
 import rig
 
 NUMBERS, MAX_SKIPPED = 1 << 30, 1 << 20
@@ -50,11 +49,7 @@ with tempfile.TemporaryDirectory() as archive, rig.Cluster("--archive", archive,
     cluster.heal()
     read(cluster, ctids)
 
-    copies = cluster.processes(segment=1)
-    cluster.signal(copies, signal.SIGSTOP)
-    for copy in copies:
-        shutil.rmtree(copy["dir"])
-    cluster.signal(copies)
+    _sites.destroy_segment(cluster)
     # It is refused until the cluster has seen what is lost.
     while "Restoring to" not in (done := cluster.command("rollback", "--accept-loss")).stdout:
         time.sleep(0.5)

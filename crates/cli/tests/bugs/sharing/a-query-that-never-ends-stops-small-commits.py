@@ -1,7 +1,7 @@
 """A query or cursor that never ends keeps every file that is replaced after it began. When a segment can track no more, others' statements fail.
 
 Promise: the statement at fault is the one that fails.
-Cause: a running statement's pin (crates/coordinator/src/snapshot.rs) is never released, and nothing cancels it.
+Cause: a running statement's pin (crates/coordinator/src/snapshot.rs) was never released, and nothing cancelled it.
 Control: with CONTROL=1 the query ends at once.
 """
 

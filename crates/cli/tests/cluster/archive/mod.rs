@@ -9,4 +9,5 @@ mod privacy;
 mod restores;
 mod rig;
 mod rollback;
+mod third_copy;
 mod undo;

@@ -77,7 +77,9 @@ async fn a_cluster_that_is_restored_to_the_archives_end_takes_the_slot_when_it_i
 
 #[tokio::test]
 async fn a_cluster_that_is_rolled_back_fetches_what_it_lost_again() {
-    let (pair, _) = archived_subscription().await;
+    let (pair, archive) = archived_subscription().await;
+    // With every commit in the archive, the segment would be rebuilt with no rollback.
+    pair.cluster.ledgerline(&["archive", "stop"]).await.unwrap();
     for _ in 0..3 {
         pair.catch_up().await;
     }
@@ -85,6 +87,7 @@ async fn a_cluster_that_is_rolled_back_fetches_what_it_lost_again() {
     copies.pause();
     copies.0.iter().for_each(|copy| std::fs::remove_dir_all(&copy.dir).unwrap());
     copies.kill();
+    pair.cluster.ledgerline(&["archive", "set", "--to", &archive]).await.unwrap();
     eventually("it is rolled back", async || pair.cluster.ledgerline(&["rollback", "--accept-loss"]).await.ok()).await;
     Pair { here: pair.cluster.connect().await, ..pair }.assert_equal("marks").await;
 }
