@@ -28,7 +28,8 @@ Each of these was found by trying to prove the invariant, before any test had ru
 - **A copy's watermark names its newest transaction**, and the log knew where that one's term had ended. An inherited commit lies beyond, and would have raised the alarm of a log that has gone back.
 - **Object ids** are counted on from the catalog, the **counters of uncommitted sequences** looked like orphans, and **what recent commits had locked** was taken to be nothing.
 
-Two were missed. A copy refused the later steps of a running statement for their old term, which the first test showed.
+Three were missed. The holder of a session's advisory locks was taken for a writer of every segment, so no primary could move while it lasted, which two tests of drains showed.
+A copy refused the later steps of a running statement for their old term, which the first test showed.
 And the mover listed a table's writers from this term's transactions only, which a reading of the mover showed. Rows would have moved under an inherited writer.
 
 ## Running statements

@@ -20,6 +20,7 @@ The archive lacks two things that a copy has, and each would have been a wrong a
 
 - **Temporary tables** would have been empty there. The leader drops them all first, and waits for a record that has the drop.
 - **Older snapshots** would have seen later deletes, or no rows of a table that was dropped since. The manifest's horizon is the archive's last commit, and its history is one gap.
+  An open REPEATABLE READ transaction from before gets 40001, but only after a minute of retries.
   A later horizon, such as the present commit, would have stopped the archive for good, since an increment is refused if its start has been reclaimed.
 
 So the rebuild waits until every copy answers and is found wanting. One that is only down may come back with both.
@@ -32,4 +33,4 @@ Going as far as the commit before it would save at most ten seconds of commits f
 
 ## Tests that changed
 
-Eight tests of the rollback destroyed a segment just after a backup, and now met a segment that came back by itself. Each now makes a commit that the archive lacks first.
+The tests of the rollback destroyed a segment just after a backup, and now met a segment that came back by itself. Each now makes a commit that the archive lacks first.

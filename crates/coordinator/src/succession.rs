@@ -195,8 +195,10 @@ impl Leader {
             return false;
         }
         holding.partner.inspect(|partner| transaction.pair_with(*partner));
-        // Nobody knows which segments it has used.
-        self.layout().segment_ids().for_each(|segment| _ = self.try_enter_gate(txn, segment));
+        // Nobody knows which segments a writer has used. A session's advisory locks must not keep primaries where they are.
+        if !holding.ids.is_empty() || holding.locks.iter().any(|(object, _)| matches!(object, Lockable::Object(_))) {
+            self.layout().segment_ids().for_each(|segment| _ = self.try_enter_gate(txn, segment));
+        }
         *self.inherited_ids.lock() |= holding.ids;
         self.inherited.lock().insert(txn, Inherited { owner: Some(owner), transaction, unsaved: holding.unsaved });
         true

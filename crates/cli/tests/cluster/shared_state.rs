@@ -113,14 +113,16 @@ async fn advisory_locks_pass_from_each_drained_leader_to_the_next() {
 }
 
 #[tokio::test]
-async fn a_session_does_nothing_more_once_its_advisory_lock_was_lost_with_the_leader() {
-    let (cluster, [_, of_session, of_transaction]) = three_sessions().await;
+async fn a_session_does_nothing_more_once_its_advisory_lock_was_lost() {
+    let (cluster, [other, of_session, _]) = three_sessions().await;
+    let status = cluster.status().await;
+    let [_, standby, _] = coordinators(&status);
+    let of_transaction = cluster.connect_at(&standby).await;
     of_session.run("SELECT pg_advisory_lock(1)").await;
     of_transaction.run("BEGIN; SELECT pg_advisory_xact_lock(2)").await;
-    let status = cluster.status().await;
-    status.one(Role::Coordinator).alone().kill();
-    let other = cluster.connect_at(&coordinators(&status)[1]).await;
-    eventually("there is a new leader", async || other.try_rows("SELECT pg_advisory_xact_lock(1)").await.ok()).await;
+    status.coordinator_and_supervisor(&standby).pause();
+    other.run("SELECT pg_advisory_xact_lock(1), pg_advisory_xact_lock(2)").await;
+    status.coordinator_and_supervisor(&standby).resume();
 
     assert!(of_session.error("INSERT INTO a VALUES (0, 0)").await.starts_with("57P01"));
     assert!(of_transaction.error("INSERT INTO a VALUES (0, 0)").await.starts_with("40001"));

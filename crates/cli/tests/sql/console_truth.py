@@ -5,13 +5,14 @@ Arguments: the program, the folder of a healthy cluster of four hosts, and optio
 
 import os
 import signal
+import subprocess
 import sys
 import time
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 
 import psycopg
-from browsing import CONSOLE, PASSWORDS, complaints, connect, in_background, launch, log_in, status, visit
-from playwright.sync_api import expect, sync_playwright
+from browsing import CONSOLE, FOLDER, PASSWORDS, PROGRAM, complaints, connect, in_background, launch, log_in, status, visit
+from playwright.sync_api import Page, expect, sync_playwright
 
 ENDLESS = "SELECT count(*) FROM t a, t b, t c WHERE md5(a.s || b.s || c.s) = ''"
 PASSWORDS.update({"ops:eve": "a:b", "solo": "s"})
@@ -88,6 +89,55 @@ def cut_texts_and_old_records_are_marked(page):
     expect(page.locator("#detail pre")).to_contain_text("é…")
 
 
+def the_audit_is_filtered_and_paged(page: Page) -> None:
+    admin.execute("CREATE ROLE deputy SUPERUSER; SET ROLE deputy")
+    for number in range(130):
+        admin.execute(f"COMMENT ON TABLE t IS 'naïve {number}.'")
+    admin.execute("RESET ROLE")
+    page.click("nav >> text=Audit")
+    page.fill(".pager input", "NAïVE")
+    page.press(".pager input", "Enter")
+    rows = page.locator(".audit tbody tr")
+    expect(rows.filter(has_text="as deputy").filter(has_text="naïve")).to_have_count(100)
+    # What comes later does not shift the pages.
+    admin.execute("COMMENT ON TABLE t IS 'naïve again'")
+    page.click(".pager >> text=Older")
+    expect(rows).to_have_count(30)
+    expect(rows.first).to_contain_text("naïve 29.")
+    expect(page.locator(".pager >> text=Older")).to_be_disabled()
+    assert page.evaluate("document.documentElement.scrollWidth <= innerWidth")
+    page.fill(".pager input", "'; --")
+    page.press(".pager input", "Enter")
+    expect(page.locator(".audit")).to_contain_text("No entry has that text.")
+
+
+def a_redrawing_keeps_the_focus(page: Page) -> None:
+    with connect("ledgerline") as other:
+        outcome = in_background(other, ENDLESS)
+        button = page.locator("#open tr", has_text="md5").locator("button")
+        button.focus()
+        page.wait_for_function("(old) => !old.isConnected", arg=button.element_handle())
+        page.keyboard.press("Enter")
+        assert isinstance(outcome.exception(60), psycopg.errors.QueryCanceled)
+
+
+def a_drained_host_is_marked(page: Page) -> None:
+    subprocess.check_call([PROGRAM, "drain", "--host", "h3", "--dir", FOLDER])
+    expect(page.locator("[data-host=h3] .badge.drained")).to_have_count(1)
+    subprocess.check_call([PROGRAM, "undrain", "--host", "h3", "--dir", FOLDER])
+    expect(page.locator(".badge.drained")).to_have_count(0)
+
+
+def without_a_leader_the_silent_hosts_are_named(page: Page) -> None:
+    processes = status()["processes"]
+    others = sorted(it["host"] for it in processes if it["role"] == "standby")
+    with ExitStack() as stack:
+        for process in processes:
+            if process["host"] in others and process["role"] in ("host", "standby") and process["pid"]:
+                stack.enter_context(paused(process["pid"]))
+        expect(page.locator("#trouble")).to_contain_text(f"no leader, and these hosts do not answer: {', '.join(others)}")
+
+
 def whatever_runs_can_be_cancelled(page):
     with connect("ledgerline") as other:
         cancel(page, "LOOP", in_background(other, "DO $$ DECLARE n int8 := 0; BEGIN LOOP n := n + 1; END LOOP; END $$"))
@@ -154,12 +204,16 @@ CHECKS = [
     one_connection_is_enough,
     the_consoles_name_hides_nobody,
     cut_texts_and_old_records_are_marked,
+    the_audit_is_filtered_and_paged,
+    a_redrawing_keeps_the_focus,
     whatever_runs_can_be_cancelled,
     so_can_a_cursor,
     a_panel_comes_back_with_its_coordinator,
     figures_that_stop_coming_are_marked,
+    a_drained_host_is_marked,
     a_failing_coordinator_is_not_healthy,
     a_selection_hides_no_death,
+    without_a_leader_the_silent_hosts_are_named,
 ]
 # After a failed check, closing a connection would wait for its endless statement.
 signal.alarm(600)

@@ -1,6 +1,6 @@
 """The leader's host is lost while the other two coordinators' disks take a second for each flush.
 
-A read that arrives meanwhile should wait and be answered, and a transaction that has written should get 40001. Instead both got 57P03
+A read that arrives meanwhile should wait and be answered, and a transaction that has written should go on. Instead both got 57P03
 after six seconds. And no leader was ever elected, since each election was undone by the next before its votes had been flushed.
 """
 
@@ -27,4 +27,4 @@ with Cluster(segments_per_host=1) as cluster, ThreadPoolExecutor() as pool:
     read, written = pool.submit(attempt, reader, "SELECT count(*) FROM t"), pool.submit(attempt, writer, "ALTER TABLE t ADD b int")
     outcomes = read.result(60), written.result(60)
     disks.kill()
-    verdict(outcomes != ([(0,)], "40001"), f"the read and the write gave {outcomes}")
+    verdict(outcomes != ([(0,)], "ALTER TABLE"), f"the read and the write gave {outcomes}")

@@ -77,17 +77,16 @@ async fn a_cluster_that_is_restored_to_the_archives_end_takes_the_slot_when_it_i
 
 #[tokio::test]
 async fn a_cluster_that_is_rolled_back_fetches_what_it_lost_again() {
-    let (pair, archive) = archived_subscription().await;
-    // With every commit in the archive, the segment would be rebuilt with no rollback.
-    pair.cluster.ledgerline(&["archive", "stop"]).await.unwrap();
+    let (pair, _) = archived_subscription().await;
     for _ in 0..3 {
         pair.catch_up().await;
     }
     let copies = pair.cluster.await_health().await.copies_of(0);
+    // With all of its commits in the archive, the segment would be rebuilt with no rollback.
+    pair.here.run("CREATE TABLE unarchived AS SELECT generate_series(1, 100) AS n").await;
     copies.pause();
     copies.0.iter().for_each(|copy| std::fs::remove_dir_all(&copy.dir).unwrap());
     copies.kill();
-    pair.cluster.ledgerline(&["archive", "set", "--to", &archive]).await.unwrap();
     eventually("it is rolled back", async || pair.cluster.ledgerline(&["rollback", "--accept-loss"]).await.ok()).await;
     Pair { here: pair.cluster.connect().await, ..pair }.assert_equal("marks").await;
 }
