@@ -49,3 +49,5 @@ The main simulation commits 1,299 inherited transactions in 300 seeds. A small o
 It catches four planted bugs: no forfeit (6 seeds), a link refused after its forfeit (4), a deposed leader's renewal (8), and a grant that is counted late (57).
 With elections three times as frequent and a fifth of the steps it caught the first in none of 300.
 The checker of `bench/robustness/faults` no longer takes the loss of the leader to explain a rollback on another coordinator.
+With `--features` and faults of the leader alone (killed, paused, cut off, or crashed inside a commit), ten faults broke no promise. Commits stopped for 1.3 to 4.7 s, in a build without
+optimisation on a machine with several times as many runnable threads as cores.

@@ -34,3 +34,10 @@ Going as far as the commit before it would save at most ten seconds of commits f
 ## Tests that changed
 
 The tests of the rollback destroyed a segment just after a backup, and now met a segment that came back by itself. Each now makes a commit that the archive lacks first.
+
+## How it is checked
+
+    cargo test --workspace --test cluster third_copy::
+    python bench/robustness/faults --only 'damage_every_copy|destroy_both_copies'
+
+Each of the five new faults has been dealt once beside clients, and broke no promise. A small segment whose copies were both destroyed was healthy again after 3 to 4 s.

@@ -41,7 +41,7 @@ pub struct Options {
 pub struct SwitchoverOptions {
     #[command(flatten)]
     pub cluster: Options,
-    /// The longest that new writers may wait, if open ones leave no gap in which to move a primary
+    /// The longest that new writers may wait, if open ones leave no gap in which to move a primary or a replicated table
     #[arg(long, value_name = "SECONDS", default_value_t = 30, value_parser = clap::value_parser!(u32).range(2..))]
     max_write_pause: u32,
 }

@@ -191,7 +191,7 @@ impl Leader {
         // It may have prepared, and a second prepare looks for no conflict. So nobody may have had a turn in between.
         let take_turns =
             || transaction.turns_to_commit().into_iter().all(|(turn, mode)| transaction.try_lock(turn, mode));
-        if !self.locks.grant_again(txn, &holding) || holding.is_committing && !take_turns() {
+        if !self.locks.grant_again(txn, &holding.locks, &holding.rows) || holding.is_committing && !take_turns() {
             return false;
         }
         holding.partner.inspect(|partner| transaction.pair_with(*partner));

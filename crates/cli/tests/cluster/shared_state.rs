@@ -1,7 +1,7 @@
 //! Advisory locks and exported snapshots are the whole cluster's, whichever coordinators the sessions are on.
 
 use futures::future::join_all;
-use testbed::{Cluster, Role, Session, eventually, sqlstate};
+use testbed::{Cluster, Session, eventually, sqlstate};
 use tokio::time::sleep;
 
 use crate::LEDGERLINE;

@@ -30,7 +30,6 @@ pub use self::held::{HeldLocks, LockHolders, LockStatus};
 pub use self::marks::FREED_KEYS_MARK;
 pub use self::rows::MAX_ROW_LOCKS;
 use self::rows::{LockedRows, RecentCommits};
-use crate::Holding;
 
 /// A lock counts as polled for this long after it has refused a try.
 const POLL_REMEMBERED: Duration = Duration::from_secs(1);
@@ -47,9 +46,9 @@ impl LockManager {
     }
 
     /// Gives a transaction the locks that an earlier leader had given it. Returns whether all were free.
-    pub fn grant_again(&self, txn: TxnId, holding: &Holding) -> bool {
-        holding.rows.iter().for_each(|(&(row, mode), &batch)| self.table.lock().rows.add(txn, row, mode, batch));
-        let mut all = holding.locks.iter().chain(holding.rows.keys().copied());
+    pub fn grant_again(&self, txn: TxnId, locks: &HeldLocks, rows: &BTreeMap<(Lockable, LockMode), u64>) -> bool {
+        rows.iter().for_each(|(&(row, mode), &batch)| self.table.lock().rows.add(txn, row, mode, batch));
+        let mut all = locks.iter().chain(rows.keys().copied());
         all.all(|(object, mode)| self.try_acquire(txn, object, mode))
     }
 
