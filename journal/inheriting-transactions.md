@@ -39,6 +39,7 @@ If the leader's host had a primary that it uses, it starts again as after the lo
 committed between its snapshot and the election. Tables' last commits in the log would spare it that.
 
 A drain of the leader's host no longer waits for the standbys' transactions that have written, unless they have a cursor.
+It still waits for those that have only read, since a read that meets an election runs again, and some cannot.
 
 ## How it is checked
 
@@ -51,3 +52,7 @@ With elections three times as frequent and a fifth of the steps it caught the fi
 The checker of `bench/robustness/faults` no longer takes the loss of the leader to explain a rollback on another coordinator.
 With `--features` and faults of the leader alone (killed, paused, cut off, or crashed inside a commit), ten faults broke no promise. Commits stopped for 1.3 to 4.7 s, in a build without
 optimisation on a machine with several times as many runnable threads as cores.
+
+A run of `--maintenance` on the same machine **failed**, in both of its clusters. No answer was wrong and no commit was lost, but clients gave up after 40 s, some before the first fault.
+One drain of the leader did not end in four minutes. In the pause that was examined, all three exporters held a snapshot open and waited to import it on a second connection, which the pause held.
+That is a known issue. Holding the next statement of an idle reader, and not waiting for it, would mend it for the standbys. The run has yet to be made on an idle machine.
