@@ -16,7 +16,7 @@ use archive::{Archive, ArchiveEarly, ArchiveFiles, Base, Increment, ManifestRef,
 use futures::future::{join_all, try_join_all};
 use model::config::ArchiveSettings;
 use model::version::FormatVersion;
-use model::{CommitNumber, Result, Retry, SegmentId, SqlError, SqlState, TxnId};
+use model::{CommitNumber, Result, Retry, SegmentId, SqlError, SqlState};
 use parking_lot::Mutex;
 use protocol::{ArchiveChange, ArchiveState, Archived, ClusterState, Command, Timeline, Watermark};
 use tokio::sync::{Notify, oneshot};
@@ -31,7 +31,7 @@ const IDLE_INTERVAL: Duration = Duration::from_secs(40);
 /// After a round has failed, the next waits this long, unless a backup asks for it.
 const RETRY_INTERVAL: Duration = Duration::from_secs(5);
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
-/// A restore replays no more increments than this. At a round in ten seconds, they cover six hours.
+/// A restore replays no more increments than this, unless a segment was down. At a round in ten seconds, they cover six hours.
 const RECORDS_PER_BASE: u64 = 2160;
 /// For so long a commit may hold back any amount, or else dropping a large table would always make a gap.
 pub(crate) const HOLD_GRACE: Duration = Duration::from_secs(30);
@@ -54,6 +54,8 @@ pub(crate) struct Archiver {
     is_awaited: AtomicBool,
     /// The segments whose mirror last reached the archive when their primary could not.
     pub(crate) by_mirror: Mutex<BTreeSet<SegmentId>>,
+    /// Why the last step of rebuilding a segment failed, if it did.
+    pub(crate) rebuild_problem: Mutex<Option<String>>,
 }
 
 impl Archiver {
@@ -193,6 +195,7 @@ impl Leader {
             never = self.watch_for_fence() => never,
             never = self.send_long_transactions() => never,
             never = self.prune_regularly() => never,
+            never = self.rebuild_destroyed_segments() => never,
         }
     }
 
@@ -313,7 +316,10 @@ impl Leader {
             increment = Some(Increment { after, commits, manifests });
         }
         let earlier_base = continued.filter(|last| !wants_base && last.version == state.version());
-        let earlier_base = earlier_base.map(|last| last.last_base).filter(|base| number - base < RECORDS_PER_BASE);
+        // A base needs every segment. One that is merely due waits for them, so that increments can go on.
+        let may_wait = state.layout().segment_ids().any(|segment| !self.is_up(segment));
+        let earlier_base =
+            earlier_base.map(|last| last.last_base).filter(|base| number - base < RECORDS_PER_BASE || may_wait);
         let mut base = None;
         if earlier_base.is_none() {
             let manifests = self.archive_segments(location, number, state, None).await?;
@@ -390,8 +396,7 @@ impl Leader {
             let earlier = self.open.note(self.term());
             sleep(ROUND_INTERVAL / 2).await;
             let open = self.open.note(self.term());
-            let transactions = earlier.sequences.iter().map(|&sequence| TxnId { term: self.term(), sequence });
-            let transactions = &Vec::from_iter(transactions.filter(|txn| !open.has_ended(*txn)));
+            let transactions = &Vec::from_iter(earlier.ids().filter(|txn| !open.has_ended(*txn)));
             let Ok(ArchiveState { ref settings, error: None, last: Some(_), .. }) = self.archive_state() else {
                 continue;
             };

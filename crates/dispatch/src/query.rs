@@ -164,7 +164,14 @@ impl Dispatch {
                 client_data => self.run_as_written(delivery, client_data).await,
             }
         };
-        self.dispatcher.queries.open_during(&self.record, Box::pin(run)).await
+        let run = async {
+            tokio::select! {
+                biased;
+                outcome = Box::pin(run) => outcome,
+                error = self.view.leader.snapshot_in_the_way(&self.view.snapshot) => Err(error),
+            }
+        };
+        self.dispatcher.queries.open_during(&self.record, run).await
     }
 
     pub(crate) async fn run_as_written(

@@ -147,7 +147,7 @@ impl Server {
             let Ok(is_at_end) = followed else { return false };
             self.defers_backfill.store(heartbeat.defers_backfill, Ordering::Relaxed);
             self.store.files().undo_log().keep_free(heartbeat.wanted_free_bytes);
-            self.has_writers.store(!heartbeat.open.sequences.is_empty(), Ordering::Relaxed);
+            self.has_writers.store(heartbeat.open.ids().next().is_some(), Ordering::Relaxed);
             if replica.is_astray() {
                 tracing::warn!(epoch = %before, "starting over, since no leader knows of this copy's term or epoch");
                 *replica = nobody_at(replica.me().place);
@@ -177,6 +177,7 @@ impl Server {
             return Err(SqlError::interrupted(format!("segment {} follows a later leader or epoch", self.segment)));
         }
         self.orphans.follow(heartbeat);
+        self.peers.third_copy.follow(heartbeat.archive.as_ref());
         let epoch = replica.membership().epoch;
         let files = self.store.file_counts();
         let awaits_scrub = files.unverified > 0 && !self.sample_is_sound.load(Ordering::Relaxed);

@@ -82,6 +82,8 @@ async fn a_cluster_that_is_rolled_back_fetches_what_it_lost_again() {
         pair.catch_up().await;
     }
     let copies = pair.cluster.await_health().await.copies_of(0);
+    // With all of its commits in the archive, the segment would be rebuilt with no rollback.
+    pair.here.run("CREATE TABLE unarchived AS SELECT generate_series(1, 100) AS n").await;
     copies.pause();
     copies.0.iter().for_each(|copy| std::fs::remove_dir_all(&copy.dir).unwrap());
     copies.kill();
