@@ -63,7 +63,7 @@ impl Binder<'_> {
         Ok(plan)
     }
 
-    fn read_columns(&mut self, table: &Arc<Table>, numbers: &[ColumnNumber]) -> (Logical, Vec<Column>) {
+    pub fn read_columns(&mut self, table: &Arc<Table>, numbers: &[ColumnNumber]) -> (Logical, Vec<Column>) {
         let (scan, source) = self.scan(table, None);
         (Logical::Scan(scan), pick(table, &columns_of(&source.fields), numbers))
     }

@@ -13,6 +13,7 @@ use plan::logical::Logical;
 use crate::MatchedBy;
 use crate::binder::Binder;
 use crate::branches::{Branch, Split, action_number, first_of};
+use crate::feed::{Change, Effect, Keyed};
 use crate::refusal::after_checks;
 use crate::row_security::CheckedRow;
 use crate::scalar::is_null;
@@ -39,7 +40,7 @@ fn affected_twice() -> SqlError {
 }
 
 /// Whether an operand of a comparison stands for a column, and is equal in two rows only if the column is.
-fn identifies(operand: &Expr, column: Column) -> bool {
+pub(crate) fn identifies(operand: &Expr, column: Column) -> bool {
     match operand {
         _ if operand.as_column() == Some(column) || *operand == expr::key_of(column.into()) => true,
         Expr::Cast { input, to, .. } if !expr::needs_key(input.ty()) => {
@@ -71,9 +72,25 @@ fn fixed_columns(table: &Table, target: &Source, on: &Expr) -> Vec<ColumnNumber>
         .collect()
 }
 
-fn includes_a_key(table: &Table, columns: &[ColumnNumber]) -> bool {
+pub(crate) fn includes_a_key(table: &Table, columns: &[ColumnNumber]) -> bool {
     let mut keys = table.enforced_keys().filter(|key| key.timing() == Timing::Immediate);
     keys.any(|key| key.columns.iter().all(|column| columns.contains(column)))
+}
+
+/// Has an expression read the values of a plan of one row, instead of its columns.
+fn inline_row(expr: &mut Expr, plan: &Logical) -> Result<()> {
+    let mut substitute = |made: Vec<(&Column, &Expr)>| {
+        expr.replace(&mut |part| Some(made.iter().find(|(column, _)| part.as_column() == Some(**column))?.1.clone()));
+    };
+    match plan {
+        Logical::Values { columns, rows } if rows.len() == 1 => substitute(columns.iter().zip(&rows[0]).collect()),
+        Logical::Project { input, exprs } => {
+            substitute(exprs.iter().map(|(column, value)| (column, value)).collect());
+            inline_row(expr, input)?;
+        }
+        _ => return Err(SqlError::unsupported("this source of a MERGE in a feed")),
+    }
+    Ok(())
 }
 
 impl Joined<'_> {
@@ -131,6 +148,43 @@ impl Binder<'_> {
         self.merge_updates(&joined, &mut split)?;
         self.merge_inserts(&joined, &mut split)?;
         Ok(self.rejoin(split).0)
+    }
+
+    /// For a feed, whose source is one row of parameters.
+    pub fn merge_as_change(&mut self, keyed: &Keyed, merge: &ast::Merge) -> Result<Change> {
+        let Keyed { table, target, matched, .. } = keyed;
+        self.level().sources.clear();
+        let source = self.cross_join_items(None, std::slice::from_ref(&merge.source))?;
+        crate::refusal::refuse(source.is_volatile(), "a volatile source of a MERGE in a feed")?;
+        crate::scope::check_distinct_names(std::slice::from_ref(target), &self.level().sources)?;
+        self.level().sources.insert(0, target.clone());
+        let search = self.condition(Clause::On, &merge.on)?;
+        let sources = self.level().sources.clone();
+        let address = RowAddress { segment_id: *matched, row_id: *matched };
+        let joined = Joined { table, clauses: &merge.clauses, address, identity: None, sources, source_marker: None };
+        let action = self.choose_clause(&joined)?;
+        self.require_select_if_target_is_read(table);
+        let mut effects = Vec::new();
+        for when in &merge.clauses {
+            effects.push(match &when.action {
+                MergeAction::Nothing => (Effect::Nothing, BTreeMap::new()),
+                MergeAction::Delete => (Effect::Delete, BTreeMap::new()),
+                MergeAction::Update(list) => (Effect::Update, self.assignments(table, list)?),
+                MergeAction::Insert(columns, values) => {
+                    let row = self.seeing(joined.sources[1..].to_vec(), |it| it.merged_row(table, columns, values))?;
+                    (Effect::Insert, row.into_iter().enumerate().collect())
+                }
+            });
+        }
+        let mut change = Change { search, action, effects };
+        change.exprs_mut().try_for_each(|expr| inline_row(expr, &source))?;
+        Ok(change)
+    }
+
+    /// The values that an INSERT clause gives to all of the table's columns.
+    fn merged_row(&mut self, table: &Table, columns: &ast::InsertColumns, values: &[ast::Expr]) -> Result<Vec<Expr>> {
+        let given = self.in_clause(Clause::Values, |binder| binder.inserted_row(table, columns, values))?;
+        self.with_defaults(table, given)
     }
 
     /// The number of the first clause that applies to a row of the join.
@@ -239,8 +293,7 @@ impl Binder<'_> {
         self.level().sources = branch.sources(&joined.sources[1..]);
         let mut by_column = vec![Vec::new(); table.columns.len()];
         for (number, (columns, values)) in numbers.into_iter().zip(lists) {
-            let given = self.in_clause(Clause::Values, |binder| binder.inserted_row(table, columns, values))?;
-            let row = self.with_defaults(table, given)?;
+            let row = self.merged_row(table, columns, values)?;
             by_column.iter_mut().zip(row).for_each(|(values, value)| values.push((number, value)));
         }
         let row = by_column.into_iter().map(|values| branch.by_action(self, values)).enumerate().collect();

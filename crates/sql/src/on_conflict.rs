@@ -24,8 +24,8 @@ use crate::assertion::{can_conflict, conflict, of_key};
 use crate::binder::Binder;
 use crate::branches::{action_number, first_of};
 use crate::earlier_writes::Keys;
-use crate::feed::FeedRow;
-use crate::refusal::{after_checks, fail, refuse, refuse_rows};
+use crate::feed::{Change, Effect, Proposed};
+use crate::refusal::{after_checks, fail, refuse_rows};
 use crate::row_security::CheckedRow;
 use crate::scalar::{is_null, not};
 use crate::scope::{Clause, Source, columns_of, row_of};
@@ -255,6 +255,9 @@ impl Binder<'_> {
     ) -> Result<NewRows> {
         self.lock(table.id, LockMode::ModifyRows);
         self.require_on_columns(table.id, Privileges::UPDATE, &[]);
+        if self.writes.feed.is_some() {
+            return self.feed_of_upserts(table, alias, rows, key, assignments, condition);
+        }
         let NewRows { mut plan, values, order } = rows;
         for (taken, taken_values) in self.earlier_keys(table, key, &plan, Keys::Taken) {
             let conflicts = conflict(key, &of_key(table, key, &values), &taken_values)?;
@@ -266,23 +269,12 @@ impl Binder<'_> {
         let old = columns_of(&target.fields);
         let scan = self.without_freed_keys(scan, &old, (table, key), &plan)?;
         let conflicts = conflict(key, &of_key(table, key, &values), &of_key(table, key, &old))?;
-        let sources = vec![target, Source { name: vec!["excluded".to_owned()], ..row_of(table, &values) }];
-        self.level().sources.clone_from(&sources);
         let ordinals: Vec<_> = order.iter().filter_map(|key| key.expr.as_column()).collect();
-        self.set_feed_row(|| FeedRow::In(ordinals[0]));
-        self.usage.columns.clear();
-        self.writes.has_excluded = true;
+        let sources = self.see_excluded(table, target, &values);
         if self.parameter_uses.is_in_postgres_order {
             self.assignments(table, assignments)?;
         }
-        let condition = condition.map_or(Ok(Expr::TRUE), |condition| self.condition(Clause::Where, condition))?;
-        self.require_select_if_target_is_read(table);
-        // PostgreSQL tests the condition first, which lets it probe a hidden row.
-        let commands = self.with_select(Some(PolicyCommand::Update));
-        let condition =
-            after_checks(self.policy_checks(table.id, &commands, &sources[0], CheckedRow::Conflicting)?, condition)?;
-        let is_new = is_null(address.row_id.into());
-        let action = first_of(vec![(is_new, action_number(INSERT)), (condition, action_number(UPDATE))]);
+        let action = self.upsert_action(table, address.row_id, condition)?;
         let mut split = self.split(plan.join(JoinKind::Left, scan, conflicts), action)?;
         address.check_same_in_every_copy(table, split.rows())?;
 
@@ -290,21 +282,7 @@ impl Binder<'_> {
             let (plan, branch) = self.branch(&split, &[action]);
             let (mut write, row) = if action == UPDATE {
                 self.level().sources = branch.sources(&sources);
-                self.set_feed_row(|| FeedRow::In(branch.column(ordinals[0])));
                 let assigned = self.assignments(table, assignments)?;
-                // One statement of a feed may free a key that another takes, and only their order says whether that is allowed.
-                let changes_key = |(position, value): (&usize, &Expr)| {
-                    let number = &table.columns[*position].number;
-                    let is_kept =
-                        key.columns.contains(number) && value.as_column() == Some(branch.column(values[*position]));
-                    !is_kept && table.enforced_keys().any(|key| key.columns.contains(number))
-                };
-                refuse(self.writes.feed.is_some() && assigned.iter().any(changes_key), "changing a key in a feed")?;
-                // All of VALUES is computed before any SET, so sequences and the clock would not follow the statements.
-                refuse(
-                    self.writes.feed.is_some() && assigned.values().any(Expr::is_volatile),
-                    "a volatile SET in a feed",
-                )?;
                 if assigned.keys().any(|position| key.columns.contains(&table.columns[*position].number)) {
                     self.target_of(table).arbiters.clear();
                 }
@@ -334,6 +312,55 @@ impl Binder<'_> {
         let order =
             order.into_iter().zip(ordinals).map(|(key, column)| SortKey { expr: column.into(), ..key }).collect();
         Ok(NewRows { plan, values, order })
+    }
+
+    /// Makes the stored row and the proposed one the level's sources, and returns them.
+    fn see_excluded(&mut self, table: &Table, target: Source, proposed: &[Column]) -> Vec<Source> {
+        self.level().sources = vec![target, Source { name: vec!["excluded".to_owned()], ..row_of(table, proposed) }];
+        self.usage.columns.clear();
+        self.writes.has_excluded = true;
+        self.level().sources.clone()
+    }
+
+    /// `matched` is NULL for a proposed row that meets no stored one.
+    fn upsert_action(&mut self, table: &Table, matched: Column, condition: Option<&ast::Expr>) -> Result<Expr> {
+        let condition = condition.map_or(Ok(Expr::TRUE), |condition| self.condition(Clause::Where, condition))?;
+        self.require_select_if_target_is_read(table);
+        // PostgreSQL tests the condition first, which lets it probe a hidden row.
+        let commands = self.with_select(Some(PolicyCommand::Update));
+        let target = self.level().sources[0].clone();
+        let checks = self.policy_checks(table.id, &commands, &target, CheckedRow::Conflicting)?;
+        let is_updated = after_checks(checks, condition)?;
+        Ok(first_of(vec![(is_null(matched.into()), action_number(INSERT)), (is_updated, action_number(UPDATE))]))
+    }
+
+    /// Returns only the ordinals of the rows.
+    fn feed_of_upserts(
+        &mut self,
+        table: &Arc<Table>,
+        alias: Option<&ast::Alias>,
+        rows: NewRows,
+        key: &Index,
+        assignments: &[ast::Assignment],
+        condition: Option<&ast::Expr>,
+    ) -> Result<NewRows> {
+        let keyed = self.keyed_target(table, alias)?;
+        let values = self.target_of(table).proposed.last().map(|keys| keys.columns.clone());
+        let values = values.ok_or_else(|| SqlError::unsupported("a feed whose keys are not constants"))?;
+        let proposed = Proposed {
+            plan: rows.plan,
+            operator: if key.nulls_are_equal() { CompareOp::NotDistinct } else { CompareOp::Eq },
+            key: of_key(table, key, &columns_of(&keyed.target.fields)).into_iter().zip(values).collect(),
+        };
+        self.see_excluded(table, keyed.target.clone(), &rows.values);
+        let (plan, ordinal) = self.keyed_feed(&keyed, Some(proposed), |binder| {
+            let action = binder.upsert_action(table, keyed.matched, condition)?;
+            let update = (Effect::Update, binder.assignments(table, assignments)?);
+            let insert = (Effect::Insert, rows.values.iter().copied().map_into().enumerate().collect());
+            Ok(Change { search: Expr::TRUE, action, effects: vec![update, insert] })
+        })?;
+        self.writes.has_excluded = false;
+        Ok(NewRows { plan, values: Vec::new(), order: vec![ascending(ordinal.into())] })
     }
 
     /// Adds a column that says whether a later row has the same key. That one would meet this one's work, which is an error.

@@ -46,7 +46,7 @@ impl Binder<'_> {
             _ if index < variables.numbered => self.variable(index, &[]),
             _ if !self.calls.inlining.is_empty() => Err(missing()),
             Parameters::Values(values) if let Some(feed) = &self.writes.feed => {
-                feed.parameter(index, values)?.ok_or_else(missing)
+                feed.parameter(index, values).ok_or_else(missing)
             }
             Parameters::Values(values) => {
                 self.mention(|| Mention::Parameter(index));

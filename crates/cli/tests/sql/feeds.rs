@@ -1,5 +1,6 @@
-//! Batches of INSERTs that are sent without waiting for their answers. Each statement must get what it gets from PostgreSQL.
+//! Batches of writes that are sent without waiting for their answers. Each statement must get what it gets from PostgreSQL.
 
+use rand::prelude::*;
 use testbed::{Cluster, Postgres, Reply, Wire};
 
 use crate::LEDGERLINE;
@@ -107,6 +108,169 @@ async fn each_statement_of_a_batch_has_postgresqls_result_or_error() {
         assert_eq!(exchange(&mut ours, messages).await, exchange(&mut reference, messages).await);
     }
     cluster.assert_nothing_panicked();
+}
+
+/// Each has the parameters key, value and version.
+const KEYED_WRITES: &[&str] = &[
+    "UPDATE t SET v = $2, version = $3 WHERE id = $1",
+    "UPDATE t SET v = v + $2, note = note || $3 WHERE $1 = id",
+    "UPDATE t SET v = $2, version = $3, id = $1, label = label WHERE id = $1 AND version < $3",
+    "UPDATE t SET v = 100 / (v - $2) + $3 * $3 * $3 * $2 WHERE id = $1",
+    "UPDATE t SET part = $2 % 11, version = $3 WHERE id = $1",
+    "UPDATE t SET id = $2, version = $3 WHERE id = $1",
+    "UPDATE t SET label = 'l' || $2, version = $3 WHERE id = $1",
+    "UPDATE t SET v = v + $2 WHERE part = $1 AND version <> $3",
+    "UPDATE t SET version = $3, note = $2::text WHERE lower(label) = 'l' || $1",
+    "UPDATE t SET version = version + $3 + $2 WHERE amount = $1 / 2.0",
+    "UPDATE t SET v = $2 + $3 WHERE id > $1",
+    "DELETE FROM t WHERE id = $1 AND $2 + $3 IS NOT NULL",
+    "DELETE FROM t WHERE id = $1 AND (version < $3 OR v = $2)",
+    "DELETE FROM t WHERE part = $1 AND v + 20 > $2 + $3",
+    "INSERT INTO t (id, v, version) VALUES ($1, $2, $3) ON CONFLICT (id) DO UPDATE SET v = excluded.v, version = $3",
+    "INSERT INTO t (id, v, version) VALUES ($1, $2, $3) ON CONFLICT (id) DO UPDATE SET v = t.v + $2, version = $3
+     WHERE t.version < excluded.version",
+    "INSERT INTO t (id, part, label, version) VALUES ($1, $2 % 11, 'n' || $1, $3) ON CONFLICT (id) DO UPDATE SET part = excluded.part",
+    "MERGE INTO t USING (VALUES ($1, $2, $3)) s (id, v, version) ON t.id = s.id
+     WHEN MATCHED THEN UPDATE SET v = t.v + s.v, version = s.version WHEN NOT MATCHED THEN INSERT (id, v) VALUES (s.id, s.v)",
+    "MERGE INTO t USING (SELECT $1::int AS id, $2 AS v, $3 AS version) s ON t.id = s.id
+     WHEN MATCHED AND s.version % 3 = 0 THEN DELETE WHEN MATCHED AND s.version > t.version THEN UPDATE SET version = s.version
+     WHEN MATCHED THEN UPDATE SET note = note || s.v WHEN NOT MATCHED AND s.version % 4 = 0 THEN DO NOTHING
+     WHEN NOT MATCHED THEN INSERT (id, v, part) VALUES (s.id, s.v, s.v % 11)",
+    "MERGE INTO t USING (SELECT $1 AS id) s ON t.id = s.id AND t.version < $3
+     WHEN MATCHED THEN UPDATE SET version = $3 WHEN NOT MATCHED THEN INSERT (id, v) VALUES (s.id, $2)",
+    "MERGE INTO t USING (SELECT $1 AS id) s ON t.id = s.id
+     WHEN MATCHED AND v > $3 THEN DELETE WHEN NOT MATCHED THEN INSERT (id, v) VALUES ($2, $2)",
+];
+
+/// What follows the columns of `t`, and then what only Ledgerline is told, and then further definitions.
+const KEYED_TABLES: &[[&str; 3]] = &[
+    [", PRIMARY KEY (id))", "", ""],
+    [", PRIMARY KEY (id))", "DISTRIBUTED REPLICATED", ""],
+    [", UNIQUE (id), UNIQUE (label))", "DISTRIBUTED RANDOMLY", ""],
+    [")", "DISTRIBUTED BY (v)", "INSERT INTO t (id, v) VALUES (3, 1), (3, 2), (NULL, 3)"],
+    [")", "DISTRIBUTED REPLICATED", "INSERT INTO t (id, v) VALUES (3, 1), (3, 1)"],
+    [", UNIQUE NULLS NOT DISTINCT (id), CHECK (v <> 39), FOREIGN KEY (part) REFERENCES parts)", "", ""],
+    [
+        ") PARTITION BY RANGE (part)",
+        "",
+        "CREATE TABLE low PARTITION OF t FOR VALUES FROM (0) TO (5); CREATE TABLE high PARTITION OF t FOR VALUES FROM (5) TO (10)",
+    ],
+    [
+        ", PRIMARY KEY (id))",
+        "",
+        "CREATE TABLE child (a int REFERENCES t ON DELETE CASCADE, b int REFERENCES t ON DELETE CASCADE)",
+    ],
+    [", PRIMARY KEY (id))", "", "CREATE TABLE child (a int REFERENCES t ON DELETE CASCADE, b int REFERENCES t)"],
+    [
+        ", PRIMARY KEY (id))",
+        "",
+        "ALTER TABLE t ENABLE ROW LEVEL SECURITY; CREATE POLICY p ON t USING (v % 7 <> 6) WITH CHECK (v <> 38)",
+    ],
+];
+
+/// As psycopg sends it: a number has the smallest type that holds it, or now and then another.
+fn random_batch(sql: &str, dice: &mut StdRng) -> Vec<Message> {
+    let keys = *[3, 30, 60].choose(dice).expect("a choice");
+    let mut distinct = Vec::from_iter(0..60);
+    distinct.shuffle(dice);
+    let may_repeat = dice.random_bool(0.7);
+    let mixes_types = dice.random_bool(0.4);
+    let mut messages = Vec::new();
+    for key in distinct.into_iter().take(dice.random_range(2..24)) {
+        let values = [if may_repeat { key % keys } else { key }, dice.random_range(0..40), dice.random_range(0..20)];
+        let oids = [0; 3].map(|_| if mixes_types { *[21, 23, 20].choose(dice).expect("a choice") } else { 23 });
+        let mut body = b"\0\0\0\0\0\x03".to_vec();
+        for value in values.map(|value: i32| value.to_string()) {
+            match dice.random_bool(0.01) {
+                true => body.extend((-1_i32).to_be_bytes()),
+                false => body.extend([&(value.len() as u32).to_be_bytes(), value.as_bytes()].concat()),
+            }
+        }
+        body.extend([0, 0]);
+        messages.extend([parse("", sql, &oids), ('B', body), execute("", 0)]);
+    }
+    messages.push(SYNC);
+    messages
+}
+
+/// `FEED_SEED` and `FEED_ROUNDS` give other batches, and more.
+#[tokio::test]
+async fn random_batches_of_keyed_writes_have_postgresqls_counts_errors_and_rows() {
+    let number = |name, default| std::env::var(name).map_or(default, |value| value.parse().expect("a number"));
+    let mut dice = StdRng::seed_from_u64(number("FEED_SEED", 1));
+    let (cluster, postgres) = tokio::join!(Cluster::start(LEDGERLINE, 3, 1), Postgres::start());
+    let (mut ours, mut reference) = tokio::join!(Wire::connect(cluster.port(), ""), Wire::connect(postgres.port(), ""));
+    let once =
+        "CREATE ROLE clerk; CREATE TABLE parts (id int PRIMARY KEY); INSERT INTO parts SELECT generate_series(0, 9)";
+    tokio::join!(ours.query(once), reference.query(once));
+    let mut statements = 0;
+    for [constraints, distribution, more] in KEYED_TABLES.iter().cycle().take(number("FEED_ROUNDS", 10) as usize) {
+        let child = "INSERT INTO child SELECT n, (n + 1) % 30 FROM generate_series(0, 29, 4) n";
+        for (wire, distribution) in [(&mut ours, *distribution), (&mut reference, "")] {
+            let definitions = format!(
+                "RESET ROLE; DROP TABLE IF EXISTS t, child;
+                 CREATE TABLE t (id int, v int DEFAULT 0, version bigint NOT NULL DEFAULT 0, part int DEFAULT 1, label text,
+                     note varchar(12) DEFAULT '', amount numeric {constraints} {distribution}; {more};
+                 INSERT INTO t SELECT n, n, n % 9, n % 10, 'l' || n, '', n * 0.5 FROM generate_series(0, 29) n;
+                 {}; GRANT ALL ON t TO clerk; SET ROLE clerk",
+                if more.contains("child") { format!("{child}; GRANT ALL ON child TO clerk") } else { String::new() }
+            );
+            let replies = wire.query(&definitions).await;
+            assert!(!replies.iter().any(|reply| matches!(reply, Reply::Error { .. })), "{replies:?}");
+        }
+        for sql in KEYED_WRITES.choose_multiple(&mut dice, 9) {
+            // PostgreSQL finds that no key suits ON CONFLICT when it binds, and Ledgerline when it parses.
+            if sql.starts_with("INSERT") && !constraints.contains("(id)") {
+                continue;
+            }
+            let batch = random_batch(sql, &mut dice);
+            let contents = if more.contains("child") { "TABLE child ORDER BY 1" } else { "SELECT" };
+            let contents = format!("TABLE t ORDER BY 1, 2, 3, 4, 5, 6; {contents}");
+            for messages in [vec![query("BEGIN")], batch.clone(), vec![query(&contents)], vec![query("ROLLBACK")]] {
+                let (found, expected) =
+                    tokio::join!(exchange(&mut ours, &messages), exchange(&mut reference, &messages));
+                statements += found.iter().filter(|reply| matches!(reply, Reply::Complete(_))).count();
+                let sent =
+                    Vec::from_iter(batch.iter().map(|(_, body)| body.escape_ascii().to_string().replace(sql, "")));
+                assert_eq!(found, expected, "{sql}\nt{constraints} {distribution}; {more}\n{sent:?}");
+            }
+        }
+    }
+    assert!(statements > 500, "{statements}");
+    cluster.assert_nothing_panicked();
+}
+
+#[tokio::test]
+async fn a_batch_of_keyed_writes_is_run_as_few_statements_though_its_keys_repeat() {
+    let cluster = Cluster::start(LEDGERLINE, 3, 1).await;
+    let mut wire = Wire::connect(cluster.port(), "").await;
+    wire.query("CREATE TABLE parts (id int PRIMARY KEY); INSERT INTO parts SELECT generate_series(0, 399)").await;
+    let merge = "MERGE INTO t USING (VALUES ($1, $2)) s (id, n) ON t.id = s.id WHEN MATCHED AND s.n % 5 = 0 THEN DELETE \
+        WHEN MATCHED THEN UPDATE SET n = s.n WHEN NOT MATCHED THEN INSERT VALUES (s.id, s.n)";
+    let keyed = "(id int PRIMARY KEY, n int REFERENCES parts)";
+    for (table, sql) in [
+        (keyed, "UPDATE t SET n = (n + $2) % 400 WHERE id = $1"),
+        ("(id int, n int)", "UPDATE t SET n = $2 WHERE id = $1 AND n < $2"),
+        ("(id int PRIMARY KEY, n int) DISTRIBUTED REPLICATED", "UPDATE t SET n = n + $2 WHERE id = $1"),
+        (keyed, "DELETE FROM t WHERE id = $1 AND n < $2"),
+        (keyed, "INSERT INTO t VALUES ($1, $2) ON CONFLICT (id) DO UPDATE SET n = $2 WHERE t.n < excluded.n"),
+        (keyed, merge),
+    ] {
+        for keys in [400, 7] {
+            let sql = &sql.replace("$2", &format!("($2 + 0 * {keys})"));
+            wire.query(&format!(
+                "DROP TABLE IF EXISTS t; CREATE TABLE t {table}; INSERT INTO t SELECT 2 * id, 9 FROM parts"
+            ))
+            .await;
+            let replies =
+                exchange(&mut wire, &[batch(sql, &rows(400, |n| [n % keys, n]), false), vec![SYNC]].concat()).await;
+            assert_eq!(replies.iter().filter(|reply| matches!(reply, Reply::Complete(_))).count(), 400, "{replies:?}");
+            let runs =
+                format!("SELECT count(*) BETWEEN 1 AND 99, count(*) FROM gp_query_history WHERE query = '{sql}'");
+            let replies = wire.query(&runs).await;
+            assert!(matches!(&replies[1], Reply::Row(row) if row[0].as_deref() == Some(b"t")), "{sql}: {replies:?}");
+        }
+    }
 }
 
 #[tokio::test]

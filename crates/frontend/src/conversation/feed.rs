@@ -1,4 +1,4 @@
-//! Gathers a driver's batch of INSERTs, so that the session can run it as one.
+//! Gathers a driver's batch of writes, so that the session can run it as one.
 //!
 //! A client that sends Execute after Execute without a Sync or a Flush is not waiting for their answers. So each is put
 //! off, with the replies that follow it, until some other message comes, or none does for a moment.
@@ -121,7 +121,7 @@ impl Conversation {
                     Fed::Done(tags) => {
                         self.session.end_recording_of_execute(tags.iter().map(|tag| super::rows_in(tag)).sum()).await;
                         for tag in tags {
-                            self.wire.outgoing.send(CommandComplete::new(tag.to_owned()));
+                            self.wire.outgoing.send(CommandComplete::new(tag));
                             self.wire.outgoing.buffer.extend(replies_after(done));
                             done += 1;
                         }
@@ -138,7 +138,7 @@ impl Conversation {
                     Fed::Unfit => may_be_together = false,
                 }
             }
-            // It grows more slowly than it shrinks, so that a batch with many repeated keys wastes few attempts.
+            // It grows more slowly than it shrinks, so that a batch whose statements depend on each other wastes few attempts.
             max_at_once = count + count.div_ceil(4);
         }
         if self.session.cursors.portal("").is_none() {

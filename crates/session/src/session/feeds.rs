@@ -1,4 +1,4 @@
-//! Runs the portals of a driver's batch of INSERTs as one statement, or else leaves no trace but gaps in sequences.
+//! Runs the portals of a driver's batch of writes as one statement, or else leaves no trace but gaps in sequences.
 
 use model::{Result, SqlError, SqlState, Value};
 
@@ -9,8 +9,8 @@ use crate::outcome::Outcome;
 
 pub enum Fed {
     /// The tag of each statement.
-    Done(Vec<&'static str>),
-    /// One of the statements may be at fault, or two may have one key. Fewer may succeed.
+    Done(Vec<String>),
+    /// One of the statements may be at fault, or two may depend on each other. Fewer may succeed.
     Failed,
     /// Together they took longer than `statement_timeout`, which allows that much to each.
     TimedOut,
@@ -74,15 +74,14 @@ impl Session {
         }
     }
 
-    async fn tags_of(&self, outcome: Outcome, statements: usize) -> Result<Vec<&'static str>> {
-        const STORED: &str = "INSERT 0 1";
-        let Outcome::Rows(mut rows, _) = outcome else { return Ok(vec![STORED; statements]) };
-        let mut tags = vec!["INSERT 0 0"; statements];
+    async fn tags_of(&self, outcome: Outcome, statements: usize) -> Result<Vec<String>> {
+        let Outcome::Rows(mut rows, tag) = outcome else { return Ok(vec!["INSERT 0 1".to_owned(); statements]) };
+        let mut counts = vec![0; statements];
         while let Some(batch) = self.fetch(&mut rows, usize::MAX).await? {
             for number in (0..batch.rows()).filter_map(|row| Value::from_array(batch.column(0), row).as_int()) {
-                tags[number as usize] = STORED;
+                counts[number as usize] += 1;
             }
         }
-        Ok(tags)
+        Ok(counts.into_iter().map(|count| tag.spell(count)).collect())
     }
 }

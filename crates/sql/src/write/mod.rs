@@ -39,8 +39,8 @@ impl Binder<'_> {
             ast::WriteAction::Merge(_) => WriteVerb::Merge,
         };
         self.check_feed(&table, &rows.plan)?;
-        let numbers_rows =
-            self.writes.feed.is_some() && matches!(write.action, ast::WriteAction::Insert { on_conflict: Some(_), .. });
+        let is_plain_insert = matches!(write.action, ast::WriteAction::Insert { on_conflict: None, .. });
+        let numbers_rows = self.writes.feed.is_some() && !is_plain_insert;
         self.finish_write(verb, table, rows, write.returning.is_some() || numbers_rows).map(Statement::Write)
     }
 
@@ -136,6 +136,10 @@ impl Binder<'_> {
                         binder.level().sources = vec![row_of(&table, &rows.values).aliased(alias)?];
                         order.extend(rows.order.into_iter().filter(|_| is_ordered));
                         rows.plan
+                    }
+                    _ if binder.writes.feed.is_some() => {
+                        let (plan, ordinal) = binder.feed_of_changes(&table, alias, action)?;
+                        return Ok(Rows { plan, outputs: vec![("row".to_owned(), ordinal.into())] });
                     }
                     ast::WriteAction::Update { assignments, search } => {
                         let found = binder.find_rows(&table, alias, search, PolicyCommand::Update)?;

@@ -1,0 +1,125 @@
+//! Binds a *feed*, which is one write with many rows of parameters, as one write.
+//!
+//! An INSERT of one row becomes an INSERT of them all. Any other write must be [keyed](keyed). A feed outputs a statement's
+//! number, from 0, for each row that the statement counts, unless it is a plain INSERT and so stores them all.
+//!
+//! Invariant: if it succeeds, it has done what the statements would have done one by one. Where one could have seen
+//! another's work otherwise than by its key, binding fails with 0A000, and the session runs them so.
+
+mod fold;
+mod keyed;
+mod statements;
+
+use expr::{Column, Expr, Meaning};
+use model::catalog::Table;
+use model::{Result, SqlError, SqlState, Type, Value};
+use plan::logical::Logical;
+
+pub(crate) use self::keyed::{Change, Effect, Keyed, Proposed};
+use crate::Parsed;
+use crate::binder::Binder;
+use crate::refusal::refuse;
+use crate::syntax::{Command, ast};
+
+/// The statement's parameters are those of all its rows, one row after another.
+pub(crate) struct Feed {
+    pub rows: usize,
+    /// Which row's parameters a `$1` means here.
+    pub row: FeedRow,
+    pub has_subquery: bool,
+}
+
+pub(crate) enum FeedRow {
+    At(usize),
+    /// Any whose parameters are in these columns.
+    In(Vec<Column>),
+}
+
+/// Unlike a refusal, it has the session try a shorter feed.
+fn needs_fewer_statements() -> SqlError {
+    SqlError::new(SqlState::CARDINALITY_VIOLATION, "these statements cannot be run as one")
+}
+
+/// Whether it has an effect, or a value that depends on which statement evaluates it.
+fn tells_statements_apart(expr: &Expr) -> bool {
+    let mut reads_start = false;
+    expr.visit(&mut |part| reads_start |= part.meaning() == Some(Meaning::StatementStart));
+    reads_start || expr.has_effect() || expr.sets_sequence() || expr.reads_sequence()
+}
+
+fn is_one_row(query: &ast::Query) -> bool {
+    let is_one = match &query.body {
+        ast::Body::Values(rows) => rows.len() == 1,
+        ast::Body::Select(select) => select.from.is_empty(),
+        _ => false,
+    };
+    is_one && query.with.is_none() && query.ordering.is_empty()
+}
+
+impl Parsed {
+    /// The statement, if its form allows a feed.
+    fn write_to_feed(&self) -> Option<&ast::Write> {
+        let Command::Write(write) = self.command() else { return None };
+        let has_form = match &write.action {
+            ast::WriteAction::Insert { rows, .. } => {
+                rows.as_ref().is_some_and(|query| is_one_row(query) && matches!(query.body, ast::Body::Values(_)))
+            }
+            ast::WriteAction::Update { search, .. } | ast::WriteAction::Delete(search) => {
+                search.others.is_empty() && search.condition.is_some()
+            }
+            ast::WriteAction::Merge(ast::Merge { source, clauses, .. }) => {
+                matches!(&source.source, ast::FromSource::Subquery { query, .. } if is_one_row(query))
+                    && clauses.iter().all(|when| when.rows != ast::MergeRows::OnlyInTarget)
+                    && clauses.iter().any(|when| when.action != ast::MergeAction::Nothing)
+            }
+        };
+        (has_form && write.with.is_none() && write.returning.is_none()).then_some(write)
+    }
+
+    /// Whether both are the same statement, and one that a feed can have.
+    pub fn feeds_with(&self, other: &Parsed) -> bool {
+        let reading = |parsed: &Parsed| parsed.prepared_in.as_ref().map(|it| (it.time_zone.clone(), it.is_day_first));
+        match (self.write_to_feed(), other.write_to_feed()) {
+            (Some(own), Some(others)) => std::ptr::eq(own, others) || own == others && reading(self) == reading(other),
+            _ => false,
+        }
+    }
+}
+
+impl Feed {
+    pub fn new(rows: usize) -> Self {
+        Self { rows, row: FeedRow::At(0), has_subquery: false }
+    }
+
+    /// `None` if there is no parameter of this index.
+    pub fn parameter(&self, index: usize, all: &[(Value, Type)]) -> Option<Expr> {
+        let width = all.len() / self.rows;
+        match &self.row {
+            FeedRow::At(row) => all[row * width..][..width].get(index).map(|(it, ty)| Expr::Literal(it.clone(), *ty)),
+            FeedRow::In(columns) => columns.get(index).map(|column| (*column).into()),
+        }
+    }
+}
+
+impl Binder<'_> {
+    pub fn set_feed_row(&mut self, row: impl FnOnce() -> FeedRow) {
+        if let Some(feed) = &mut self.writes.feed {
+            feed.row = row();
+        }
+    }
+
+    /// Fails if this is a feed whose statements could tell that they were run together.
+    pub fn check_feed(&self, table: &Table, plan: &Logical) -> Result<()> {
+        let Some(feed) = &self.writes.feed else { return Ok(()) };
+        let mut can_tell = false;
+        plan.visit(&mut |node| can_tell |= node.exprs().into_iter().any(tells_statements_apart));
+        let root = |id| self.catalog.root_table(id).map_or(id, |root| root.id);
+        let refers_to_itself =
+            self.catalog.foreign_keys_to(root(table.id)).any(|(from, _)| root(from.id) == root(table.id));
+        let reads = feed.has_subquery || self.calls.has_any || refers_to_itself;
+        refuse(
+            can_tell || reads || table.external.is_some() || self.prepared_literals.has_any(),
+            "this statement as a feed",
+        )
+    }
+}
