@@ -33,7 +33,7 @@ pub fn run(input: &[u8]) -> bool {
 
 fn load(folder: &LoadFolder, ty: Type) -> Result<()> {
     let version = folder.list("file", None)?.remove(0).version;
-    let file = LoadFile { version, host: None, readers: vec![SegmentId(0)], real_name: None };
+    let file = LoadFile { version, host: None, readers: vec![SegmentId(0)], real_name: None, iceberg: None };
     let copy = rows::copy_in(&[ty], CopyFormat::Text);
     let mut reader = ParquetReader::open(folder, &file, 0, &copy, &Context::default(), &rows::account())?;
     // A short file can hold any number of equal rows, so only the first batches are read.

@@ -34,10 +34,25 @@ pub fn anonymous_client(bucket: &str) -> object_store::Result<impl ObjectStore +
     builder(bucket).with_skip_signature(true).build()
 }
 
+/// Returns the process's one client for the catalogs of tables in buckets. It follows no redirection.
+pub fn web_client() -> reqwest::Result<reqwest::Client> {
+    static CLIENT: Mutex<Option<reqwest::Client>> = Mutex::new(None);
+    let mut client = CLIENT.lock();
+    if let Some(client) = &*client {
+        return Ok(client.clone());
+    }
+    choose_cryptography();
+    Ok(client.insert(reqwest::Client::builder().redirect(reqwest::redirect::Policy::none()).build()?).clone())
+}
+
 #[allow(deprecated, reason = "ring has no post-quantum key exchange, but it is what the rest of the process uses")]
-fn builder(bucket: &str) -> AmazonS3Builder {
+fn choose_cryptography() {
     // It fails only if there is one already.
     let _ = rustls::crypto::ring::default_provider().install_default();
+}
+
+fn builder(bucket: &str) -> AmazonS3Builder {
+    choose_cryptography();
     let retries = RetryConfig { retry_timeout: RETRY_FOR, ..RetryConfig::default() };
     AmazonS3Builder::from_env().with_bucket_name(bucket).with_retry(retries).with_http_connector(proof::Connector)
 }

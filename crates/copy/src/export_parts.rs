@@ -1,7 +1,8 @@
 //! The names of an export's files, by which a reader knows whether it has found them all.
 //!
 //! Files are published one by one, and no listing is atomic, so a marker beside them could be missed. Instead each name
-//! says how many files its export has: `part-TOKEN-00001-of-00003.csv`.
+//! says how many files its export has: `part-TOKEN-00001-of-00003.csv`. With PARTITION_BY that is the count in its own
+//! folder, and no folder is read while one above it has the drafts and lacks `_SUCCESS`.
 //!
 //! Invariant: a listing gives all the files of an export that match its pattern, or none, or an error.
 
@@ -13,6 +14,8 @@ use plan::Export;
 use crate::listed::{Listed, split_name};
 
 const DRAFTS_PREFIX: &str = "_writing-";
+/// What Hadoop's tools wait for.
+pub(crate) const SUCCESS: &str = "_SUCCESS";
 
 pub(crate) fn drafts_name(token: &str) -> String {
     format!("{DRAFTS_PREFIX}{token}")
@@ -46,7 +49,11 @@ impl<'a> Part<'a> {
 
 /// What a listing has come across of each export, by its folder and its token.
 #[derive(Default)]
-pub(crate) struct SeenExports(BTreeMap<(String, String), SeenExport>);
+pub(crate) struct SeenExports {
+    exports: BTreeMap<(String, String), SeenExport>,
+    /// The folders that have [`SUCCESS`].
+    succeeded: BTreeSet<String>,
+}
 
 #[derive(Default)]
 struct SeenExport {
@@ -60,11 +67,13 @@ impl SeenExports {
     pub fn add(&mut self, folder: &str, name: &str) {
         let key = |token: &str| (folder.to_owned(), token.to_owned());
         if let Some(token) = name.strip_prefix(DRAFTS_PREFIX) {
-            self.0.entry(key(token)).or_default().has_drafts = true;
+            self.exports.entry(key(token)).or_default().has_drafts = true;
         } else if let Some(part) = Part::parse(name) {
-            let export = self.0.entry(key(part.token)).or_default();
+            let export = self.exports.entry(key(part.token)).or_default();
             export.positions.insert(part.position);
             export.count = part.count;
+        } else if name == SUCCESS {
+            self.succeeded.insert(folder.to_owned());
         }
     }
 
@@ -89,8 +98,16 @@ impl SeenExports {
     fn is_readable(&self, path: &str) -> Result<bool> {
         let (folder, name) = split_name(path);
         let Some(Part { token, .. }) = Part::parse(name) else { return Ok(true) };
+        let mut above = folder;
+        while split_name(above).1.contains('=') {
+            above = split_name(above).0;
+            let has_drafts = self.exports.get(&(above.to_owned(), token.to_owned())).is_some_and(|it| it.has_drafts);
+            if has_drafts && !self.succeeded.contains(above) {
+                return Ok(false);
+            }
+        }
         // A file that is named in full is not found by listing its folder.
-        let Some(export) = self.0.get(&(folder.to_owned(), token.to_owned())) else { return Ok(true) };
+        let Some(export) = self.exports.get(&(folder.to_owned(), token.to_owned())) else { return Ok(true) };
         let found = export.positions.len();
         match export.count {
             Some(count) if found >= count => Ok(true),

@@ -58,6 +58,20 @@ impl LoadFolder {
         walk.exports.only_complete(walk.files)
     }
 
+    /// The one file that a path names, which is no pattern.
+    pub(crate) fn find(&self, path: &str) -> Result<Option<FileVersion>> {
+        let (root, steps) = self.steps(path)?;
+        let name = steps.join("/");
+        let found = resolve(&root, &name);
+        if !matches!(found, Ok(Some(_))) {
+            // The first step that leads outside is the fault, whatever lies beyond it.
+            (1..steps.len()).try_for_each(|depth| resolve(&root, &steps[..depth].join("/")).map(drop))?;
+        }
+        let Some(real) = found?.filter(|real| real.is_file()) else { return Ok(None) };
+        let metadata = real.metadata().map_err(|error| unreadable(&name, error))?;
+        version_of(name, &metadata).map(Some)
+    }
+
     pub(crate) fn open(&self, LoadFile { version, host, .. }: &LoadFile) -> Result<File> {
         if host.is_some_and(|host| host != self.host) {
             return Err(SqlError::interrupted(format!("the reader of \"{}\" moved to another host", version.name)));

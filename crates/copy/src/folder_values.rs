@@ -13,7 +13,7 @@ use crate::exact::read_exactly;
 use crate::listed::split_name;
 use crate::names::is_same_name;
 
-const NULL_IN_A_FOLDERS_NAME: &str = "__HIVE_DEFAULT_PARTITION__";
+pub(crate) const NULL_IN_A_FOLDERS_NAME: &str = "__HIVE_DEFAULT_PARTITION__";
 
 /// What follows `=` in each folder above a file that names this column, outermost first.
 fn folders_of<'a>(path: &'a str, column: &str) -> impl Iterator<Item = &'a str> {
@@ -47,7 +47,8 @@ fn read_certainly(value: &str, ty: Type, context: &Context) -> Option<Value> {
 
 /// Fails if some rows of a file, or a folder above it, disagree with the outermost folder that names a column.
 pub fn check_against_folders(path: &str, rows: &Batch, copy: &CopyIn, context: &Context) -> Result<()> {
-    if rows.rows() == 0 || !path.contains('=') {
+    // An Iceberg table's folders keep the names that its partition fields once had, and mean nothing.
+    if rows.rows() == 0 || !path.contains('=') || copy.origin.iceberg().is_some() {
         return Ok(());
     }
     let is_same = |one: &Value, other: &Value| one == other || one.compare(other).is_some_and(|it| it.is_eq());

@@ -89,7 +89,12 @@ pub fn share_out_bucket(mut objects: Vec<Listed>, segments: u16, is_parquet: boo
 }
 
 /// Neighbouring files go to different readers, so that those being read at any moment are near each other in order.
-fn assign(files: &[Listed], host: Option<HostId>, segments: &[SegmentId], is_parquet: bool) -> Vec<LoadFile> {
+pub(crate) fn assign(
+    files: &[Listed],
+    host: Option<HostId>,
+    segments: &[SegmentId],
+    is_parquet: bool,
+) -> Vec<LoadFile> {
     let is_slow = |name: &str| Compression::of_file(name).is_some() || bucket_and_key(name).is_some();
     let needs_all = is_parquet || files.iter().any(|file| is_slow(&file.version.name));
     let mut turns = segments.iter().copied().step_by(if needs_all { 1 } else { SEGMENTS_FED_BY_A_READER }).cycle();
@@ -98,7 +103,7 @@ fn assign(files: &[Listed], host: Option<HostId>, segments: &[SegmentId], is_par
         let readers = turns.clone().take((wanted as usize).clamp(1, segments.len())).collect();
         // Even a large file may have but one row group, so the next file starts with the very next reader.
         turns.next();
-        LoadFile { version: version.clone(), host, readers, real_name: real_name.clone() }
+        LoadFile { version: version.clone(), host, readers, real_name: real_name.clone(), iceberg: None }
     };
     files.iter().map(assign).collect()
 }

@@ -59,9 +59,13 @@ pub(crate) fn refuse_table_formats(
 }
 
 fn refusal(format: &str, folder: &str) -> SqlError {
+    let hint = match format.contains("Iceberg") {
+        true => "Create an external table with FORMAT 'iceberg', and read that.",
+        false => "Export the table to plain files with a program that reads its log, and load those.",
+    };
     SqlError::unsupported(format!("reading {format}"))
         .detail(format!("The files in \"{folder}/\" may hold rows that were deleted, replaced or never committed."))
-        .hint("Export the table to plain files with a program that reads its log, and load those.")
+        .hint(hint)
 }
 
 fn is_number(text: &str) -> bool {

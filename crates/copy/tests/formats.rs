@@ -217,6 +217,7 @@ fn a_want_of_memory_fails_a_load_of_parquet_and_rejects_no_row() {
     let directory = tempfile::tempdir().unwrap();
     let folder = LoadFolder { host: model::HostId(0), path: Some(directory.path().to_owned()) };
     let export = plan::Export {
+        partition_by: Vec::new(),
         folder: String::new(),
         file_name: Some("documents".to_owned()),
         needs_empty_folder: false,
@@ -233,7 +234,8 @@ fn a_want_of_memory_fails_a_load_of_parquet_and_rejects_no_row() {
     ledgerline_copy::publish_export(&export, &folder, &exporter.finish().unwrap()).unwrap();
 
     let version = folder.list("documents", None).unwrap().remove(0).version;
-    let file = plan::LoadFile { version, host: None, readers: vec![model::SegmentId(0)], real_name: None };
+    let file =
+        plan::LoadFile { version, host: None, readers: vec![model::SegmentId(0)], real_name: None, iceberg: None };
     let load = |pool_bytes| {
         let mut reader = ParquetReader::open(&folder, &file, 0, &copy_of(&DOCUMENTS, &text()), &context, &ample)?;
         with_pool(pool_bytes, || reader.decode().and_then(|_| reader.take_batch(&mut |_| Ok(()))))

@@ -8,6 +8,7 @@ use std::borrow::Cow;
 use std::collections::{BTreeMap, HashSet};
 
 use copy::{FolderFilter, HostFiles, MatchedFiles, Sharing};
+use futures::FutureExt;
 use futures::future::try_join_all;
 use leader::{LeaderHandle, Route};
 use model::catalog::Catalog;
@@ -121,8 +122,13 @@ impl Dispatch {
             if filter.as_ref().is_some_and(FolderFilter::may_skip) {
                 self.context.rules.record(Rule::PartitionPruning);
             }
+            let context = |error: SqlError| error.context(format!("external table {}", load.table_name));
+            if let (Some(_), [location]) = (load.origin.iceberg(), &locations[..]) {
+                let filled = self.fill_in_iceberg(query.to_mut(), (load, location), filter.as_ref(), segments);
+                filled.boxed().await.map_err(context)?;
+                continue;
+            }
             for location in locations {
-                let context = |error: SqlError| error.context(format!("external table {}", load.table_name));
                 let found = self.list(location, filter.as_ref(), *is_parquet, segments, &mut matched).await;
                 files.extend(found.map_err(context)?);
             }

@@ -83,6 +83,7 @@ pub struct ReadView {
     pub past: Option<Arc<PastReads>>,
     /// Set if all of it is of an old commit, whose definitions `catalog` then has.
     pub as_of: Option<Arc<Past>>,
+    pub iceberg_snapshots: crate::IcebergSnapshots,
     /// Accounts for old catalogs.
     pub past_memory: Vec<Arc<Reservation>>,
 }

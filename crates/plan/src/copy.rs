@@ -4,6 +4,8 @@ use std::time::SystemTime;
 
 use model::{ColumnNumber, HostId, Result, SegmentId, SqlError, SqlState, StorageId, Type};
 
+use crate::{IcebergFile, IcebergScan};
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum CopyFormat {
     Text,
@@ -108,7 +110,14 @@ pub enum CopyOrigin {
         locations: Vec<String>,
         is_parquet: bool,
         files: Vec<LoadFile>,
+        iceberg: Option<Box<IcebergScan>>,
     },
+}
+
+impl CopyOrigin {
+    pub fn iceberg(&self) -> Option<&IcebergScan> {
+        if let CopyOrigin::External { iceberg, .. } = self { iceberg.as_deref() } else { None }
+    }
 }
 
 /// The files to which a statement writes its rows.
@@ -125,6 +134,8 @@ pub struct Export {
     /// `None` for Parquet.
     pub options: Option<CopyOptions>,
     pub compression: Option<Compression>,
+    /// Further columns, whose values go into the names of folders. Each writer gets its rows sorted by them.
+    pub partition_by: Vec<(String, Type)>,
 }
 
 impl Export {
@@ -160,6 +171,7 @@ pub struct LoadFile {
     pub readers: Vec<SegmentId>,
     /// Its own path inside the load folder, if it was reached through a link.
     pub real_name: Option<String>,
+    pub iceberg: Option<Box<IcebergFile>>,
 }
 
 /// What a load does with rows that it cannot read, if not fail at the first.

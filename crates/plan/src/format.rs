@@ -8,6 +8,7 @@ use model::catalog::{Partitioning, TableColumn};
 use model::{ColumnNumber, HostId, MotionId, ObjectId, SegmentId, Since, SqlError, StorageId, Type};
 
 use crate::copy::{Compression, CopyFormat, Encoding, Export, FileVersion, RejectLimit, RejectLog};
+use crate::iceberg::{IcebergField, IcebergFile, IcebergScan, PositionDeletes};
 use crate::logical::{Check, CopyIn, CteId, LoadedPartitions, ScanColumn, Series, SystemScan};
 use crate::physical::{
     Coarsen, Enlargement, Fetch, FilterBasis, Gang, HotKeys, Join, JoinKey, JoinKind, Motion, Node, NodeId,
@@ -52,13 +53,30 @@ model::formats! {
         4 => columns: Vec<(String, Type)>,
         5 => options: Option<CopyOptions>,
         6 => compression: Option<Compression>,
+        #[since(V6)] 7 => partition_by: Vec<(String, Type)>,
     }
 
     enum CopyOrigin {
         0 => Client,
         1 => Files { 0 => pattern: String, 1 => is_parquet: bool, 2 => files: Vec<LoadFile> },
-        #[since(V2)] 2 => External { 0 => locations: Vec<String>, 1 => is_parquet: bool, 2 => files: Vec<LoadFile> },
+        #[since(V2)] 2 => External {
+            0 => locations: Vec<String>,
+            1 => is_parquet: bool,
+            2 => files: Vec<LoadFile>,
+            #[since(V6)] 3 => iceberg: Option<Box<IcebergScan>>,
+        },
     }
+
+    struct IcebergScan { 0 => fields: Vec<IcebergField>, 1 => deletes: Vec<PositionDeletes> }
+    struct IcebergField {
+        0 => id: i64,
+        1 => name: String,
+        2 => aliases: Option<Vec<String>>,
+        3 => default: Option<String>,
+        4 => children: Vec<IcebergField>,
+    }
+    struct IcebergFile { 0 => constants: Vec<(i64, Option<String>)>, 1 => deletes: Vec<usize>, 2 => path: String }
+    struct PositionDeletes { 0 => version: FileVersion, 1 => vector: Option<(u64, u64)> }
 
     struct FileVersion {
         0 => name: String,
@@ -72,6 +90,7 @@ model::formats! {
         1 => host: Option<HostId>,
         2 => readers: Vec<SegmentId>,
         #[advisory(V3)] 3 => real_name: Option<String>,
+        #[since(V6)] 4 => iceberg: Option<Box<IcebergFile>>,
     }
 
     struct RejectPolicy { 0 => limit: RejectLimit, 1 => log: Option<RejectLog> }

@@ -11,6 +11,7 @@ mod format;
 mod grid;
 mod hazards;
 mod host_routing;
+mod iceberg;
 mod location;
 pub mod logical;
 pub mod lookup;
@@ -29,6 +30,7 @@ pub use copy::{
     RejectPolicy,
 };
 pub use grid::{Grid, MotionPeers};
+pub use iceberg::{IcebergField, IcebergFile, IcebergLocation, IcebergScan, PositionDeletes};
 pub use location::{Location, bucket_and_key};
 pub use order::{RowOrder, RowOrders};
 pub use properties::{BreakerKind, Flow, LogicalProperties, Properties};

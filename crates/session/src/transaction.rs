@@ -324,6 +324,7 @@ impl Transaction {
             row_naming: None,
             past,
             as_of: None,
+            iceberg_snapshots: Default::default(),
             past_memory: Vec::new(),
         })
     }

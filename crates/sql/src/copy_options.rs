@@ -143,7 +143,7 @@ fn byte(name: &str, value: &OptionValue) -> Result<u8> {
     }
 }
 
-fn positions(option: &str, value: &OptionValue, columns: &[String]) -> Result<Vec<usize>> {
+pub(crate) fn positions(option: &str, value: &OptionValue, columns: &[String]) -> Result<Vec<usize>> {
     let position = |name: &String| {
         columns.iter().position(|column| column == name).ok_or_else(|| {
             let message = format!("{} column \"{name}\" not referenced by COPY", option.to_uppercase());

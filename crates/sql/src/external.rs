@@ -6,7 +6,7 @@ use expr::{Column, Expr};
 use itertools::Itertools;
 use model::catalog::{Distribution, External, Privileges, QualifiedName, Relation, Table, TableColumn};
 use model::{ColumnNumber, LockMode, ObjectId, Result, SqlError, SqlState, StorageId, Type, Value};
-use plan::logical::{CopyIn, Logical};
+use plan::logical::{CopyIn, Logical, Relocation};
 use plan::{Compression, CopyFormat, CopyOptions, CopyOrigin, Export, Location, RejectLimit, RejectLog, RejectPolicy};
 
 use crate::binder::Binder;
@@ -30,6 +30,10 @@ struct FileFormat {
     compression: Option<Compression>,
 }
 
+pub(crate) fn is_iceberg(external: &External) -> bool {
+    external.option("format") == Some("iceberg")
+}
+
 /// Greenplum's options are COPY's, but for a few values.
 fn format_of(table: &Table, external: &External) -> Result<FileFormat> {
     let is_off = |name: &str| external.option(name).is_some_and(|value| value.eq_ignore_ascii_case("off"));
@@ -39,6 +43,10 @@ fn format_of(table: &Table, external: &External) -> Result<FileFormat> {
         let value = match (name.as_str(), &values[..]) {
             ("format", [format]) if ["custom", "binary"].contains(&format.as_str()) => {
                 return Err(SqlError::unsupported(format!("the format \"{format}\" for an external table")));
+            }
+            ("format", _) if is_iceberg(external) => OptionValue::One("parquet".to_owned()),
+            ("partition_by", _) => {
+                return Err(SqlError::unsupported("PARTITION_BY for an external table").hint("Use COPY TO a folder."));
             }
             ("delimiter" | "escape", _) if is_off(name) && !external.is_writable && (is_text || name != "escape") => {
                 continue;
@@ -88,6 +96,33 @@ fn file_format(given: &[(String, OptionValue)], columns: &[String], is_in: bool)
     Ok(FileFormat { is_parquet: true, options, compression })
 }
 
+/// The positions of the columns that the option PARTITION_BY names, if it is given.
+fn partition_keys(given: &[(String, OptionValue)], columns: &[String], file_name: &str) -> Result<Vec<usize>> {
+    let value = match given {
+        [] => return Ok(Vec::new()),
+        [(_, OptionValue::One(name))] => &OptionValue::Names(vec![name.clone()]),
+        [(_, value)] => value,
+        _ => return Err(crate::syntax::syntax_error("conflicting or redundant options")),
+    };
+    model::version::require(model::version::FormatVersion::V6, "PARTITION_BY")?;
+    check_distinct_columns(columns)?;
+    let keys = crate::copy_options::positions("partition_by", value, columns)?;
+    let fault = match () {
+        () if !file_name.is_empty() => "PARTITION_BY needs a folder, whose path ends in a slash",
+        () if keys.len() == columns.len() => "PARTITION_BY must leave a column for the files",
+        () => return Ok(keys),
+    };
+    Err(SqlError::new(SqlState::INVALID_PARAMETER_VALUE, fault))
+}
+
+/// Whether equal values have one spelling, which every reader takes for the same value.
+fn may_name_folders(ty: Type) -> bool {
+    ty.element().is_none()
+        && expr::equal_means_same(ty)
+        && !expr::needs_key(ty)
+        && !matches!(ty, Type::Bytea | Type::Json | Type::Void | Type::Reg(_))
+}
+
 impl Binder<'_> {
     pub fn check_format(table: &Table, external: &External) -> Result<()> {
         format_of(table, external).map(drop)
@@ -128,7 +163,12 @@ impl Binder<'_> {
             columns,
             not_null: Vec::new(),
             second_digits: table.columns.iter().map(|column| column.second_digits).collect(),
-            origin: CopyOrigin::External { locations: external.locations.clone(), is_parquet, files: Vec::new() },
+            origin: CopyOrigin::External {
+                locations: external.locations.clone(),
+                is_parquet,
+                files: Vec::new(),
+                iceberg: is_iceberg(external).then(Box::default),
+            },
             options,
             rejects: self.reject_policy(table, external)?,
             partitions: None,
@@ -224,6 +264,7 @@ impl Binder<'_> {
             columns,
             options: (!format.is_parquet).then_some(format.options),
             compression: format.compression,
+            partition_by: Vec::new(),
         })
     }
 
@@ -233,7 +274,10 @@ impl Binder<'_> {
         let (folder, file_name) = path.split_at(path.rfind('/').map_or(0, |slash| slash + 1));
         refuse(folder == "s3://" || [".", ".."].contains(&file_name), "writing to a path that names no file")?;
         let names = rows.outputs.iter().map(|(name, _)| name.clone()).collect_vec();
-        let mut format = file_format(given, &names, false)?;
+        let (by, given): (Vec<_>, Vec<_>) = given.iter().cloned().partition(|(name, _)| name == "partition_by");
+        let keys = partition_keys(&by, &names, file_name)?;
+        let stored = (0..names.len()).filter(|position| !keys.contains(position)).collect_vec();
+        let mut format = file_format(&given, &stored.iter().map(|at| names[*at].clone()).collect_vec(), false)?;
         format.compression = format.compression.or(Compression::of_file(file_name));
         if !file_name.is_empty() {
             let query = self.finish(rows)?;
@@ -246,17 +290,33 @@ impl Binder<'_> {
         }
         let (plan, fields) = self.materialize(rows)?;
         refuse(fields.is_empty(), "exporting rows without columns")?;
-        let columns = fields.iter().map(|field| (field.name.clone(), field.column.ty)).collect_vec();
-        let table = Arc::new(self.table_for_export(&columns));
-        let export = Export { needs_empty_folder: true, ..self.export(folder.to_owned(), format, columns)? };
+        let fields = stored.iter().chain(&keys).map(|position| &fields[*position]).collect_vec();
+        let values = fields.iter().map(|field| field.column).collect_vec();
+        let mut columns = fields.iter().map(|field| (field.name.clone(), field.column.ty)).collect_vec();
+        let mut table = self.table_for_export(&columns);
+        let partition_by = columns.split_off(stored.len());
+        let mut relocation = None;
+        if !keys.is_empty() {
+            if let Some((name, ty)) = partition_by.iter().find(|(_, ty)| !may_name_folders(*ty)) {
+                return Err(SqlError::unsupported(format!("PARTITION_BY the column \"{name}\" of type {ty}"))
+                    .hint("Cast it to text, or to a numeric with a scale."));
+            }
+            // So each folder has one writer, and that has one file open.
+            table.distribution =
+                Distribution::Hashed(table.columns[stored.len()..].iter().map(|it| it.number).collect());
+            relocation = Some(Box::new(Relocation { destination: None, order: values[stored.len()..].to_vec() }));
+        }
+        let table = Arc::new(table);
+        let export =
+            Export { needs_empty_folder: true, partition_by, ..self.export(folder.to_owned(), format, columns)? };
         let insert = Logical::Insert {
             input: Box::new(plan),
             table: table.clone(),
-            values: fields.iter().map(|field| field.column).collect(),
+            values,
             checks: Vec::new(),
             replaces: None,
             export: Some(Box::new(export)),
-            relocation: None,
+            relocation,
         };
         let count = self.count_rows(insert);
         self.finish_write(WriteVerb::CopyOut, table, count, false).map(Statement::Write)

@@ -6,10 +6,11 @@ use std::process::Stdio;
 
 use testbed::{Cluster, Role, Session, eventually};
 use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::process::Child;
 
 use crate::{LEDGERLINE, REPOSITORY, python};
 
-const FILES: &str = "crates/cli/tests/sql/external/files.py";
+pub const FILES: &str = "crates/cli/tests/sql/external/files.py";
 const SPARK: &str = "(id int, at timestamptz, tags text[], sizes int[], day date, city text)";
 const SPARKS_ROWS: [&str; 3] = [
     "1|2024-01-02 03:04:05.678901+00|{a,NULL}|{1,2}|2024-01-31|São/Paulo",
@@ -24,7 +25,7 @@ const MIXED: &str = "
            md5(n::text) AS digest
     FROM generate_series(1, 200000) AS numbers (n)";
 
-async fn with_folder() -> (Cluster, Session, PathBuf) {
+pub async fn with_folder() -> (Cluster, Session, PathBuf) {
     let cluster = Cluster::reserve(LEDGERLINE, 3, 1).await;
     let folder = cluster.scratch("files");
     fs::create_dir(&folder).unwrap();
@@ -34,6 +35,21 @@ async fn with_folder() -> (Cluster, Session, PathBuf) {
     (cluster, session, folder)
 }
 
+/// Serves `inputs` as the bucket `lake`, and starts a cluster that may use it. Returns the server and its address.
+pub async fn start_with_bucket(cluster: &Cluster, inputs: &Path, variables: &[(&str, &str)]) -> (Child, String) {
+    let mut server = tokio::process::Command::new(format!("{REPOSITORY}/.venv/bin/python"));
+    server.current_dir(REPOSITORY).args([FILES, "serve"]).arg(inputs).stdin(Stdio::piped()).stdout(Stdio::piped());
+    let mut server = server.kill_on_drop(true).spawn().unwrap();
+    let address = BufReader::new(server.stdout.take().unwrap()).lines().next_line().await.unwrap().unwrap();
+    let port = format!("--port={}", cluster.port());
+    let mut up = cluster.command(&cluster.dir(), &["up", "--detach", "--segments-per-host=1", &port, "--bucket=lake"]);
+    up.envs([("AWS_ENDPOINT", &*address), ("AWS_ALLOW_HTTP", "true")]);
+    up.envs([("AWS_ACCESS_KEY_ID", "id"), ("AWS_SECRET_ACCESS_KEY", "key")]).envs(variables.iter().copied());
+    assert!(up.arg("--hosts=3").output().await.unwrap().status.success());
+    cluster.await_health().await;
+    (server, address)
+}
+
 /// The SQLSTATE, and where the error says that it happened.
 async fn failure(session: &Session, sql: &str) -> String {
     let error = session.try_rows(sql).await.expect_err(sql);
@@ -41,7 +57,7 @@ async fn failure(session: &Session, sql: &str) -> String {
     format!("{}: {}", error.code().code(), error.where_().unwrap_or_default())
 }
 
-async fn assert_refused(session: &Session, cases: &[(&str, &str)]) {
+pub async fn assert_refused(session: &Session, cases: &[(&str, &str)]) {
     for (sql, state) in cases {
         let error = session.error(sql).await;
         assert!(error.starts_with(state), "{sql}: {error}");
@@ -269,20 +285,59 @@ async fn every_type_comes_back_from_parquet_as_it_was() {
 }
 
 #[tokio::test]
+async fn an_export_is_partitioned_into_folders_that_are_read_all_or_none() {
+    let (cluster, session, folder) = with_folder().await;
+    session
+        .run(&format!(
+            "CREATE TABLE mixed AS {MIXED}; COPY mixed TO 'parquet/' (FORMAT parquet, PARTITION_BY (flag, note))"
+        ))
+        .await;
+    assert_eq!(names_in(&folder.join("parquet/flag=t")).len(), 7);
+    assert_eq!(names_in(&folder.join("parquet/flag=t/note=__HIVE_DEFAULT_PARTITION__")).len(), 1);
+    let columns = "id, flag::bool, small, ratio, price, note, day, moment, digest";
+    assert_duckdb_reads_mixed(&format!("(SELECT {columns} FROM '{}/parquet/*/*/*.parquet')", folder.display())).await;
+
+    session
+        .run(
+            r#"CREATE TABLE odd (id int, ".a=b" text, at timestamptz);
+               INSERT INTO odd SELECT n, (ARRAY['', 'NULL', '__HIVE_DEFAULT_PARTITION__', '../..', '%41', 'a*', NULL])[n],
+                   '2025-03-01 09:00+01' FROM generate_series(1, 7) n;
+               SET DateStyle = 'ISO, DMY'; SET TimeZone = 'Asia/Tokyo'; SET ledgerline.force_retries = on;
+               COPY odd TO 'odd/' (FORMAT csv, HEADER, PARTITION_BY (at, ".a=b"));
+               COPY (TABLE odd LIMIT 0) TO 'none/' (FORMAT parquet, PARTITION_BY id);
+               CREATE EXTERNAL TABLE back (LIKE odd) LOCATION ('odd') FORMAT 'csv' (HEADER)"#,
+        )
+        .await;
+    assert_eq!(session.rows("TABLE back ORDER BY id").await, session.rows("TABLE odd ORDER BY id").await);
+    assert_eq!(names_in(&folder.join("none")), ["_SUCCESS"]);
+
+    // This is what a coordinator leaves that dies while it publishes.
+    let some = folder.join("odd/at=2025-03-01 08%3A00%3A00+00/%2Ea%3Db=");
+    let token = names_in(&some)[0].split('-').skip(1).take(2).collect::<Vec<_>>().join("-");
+    fs::create_dir(folder.join(format!("odd/_writing-{token}"))).unwrap();
+    assert_eq!(session.value("SELECT count(*) FROM back").await, "7");
+    fs::remove_file(folder.join("odd/_SUCCESS")).unwrap();
+    let refusals = [
+        ("TABLE back", "55000"),
+        ("COPY odd TO 'parquet/' (PARTITION_BY id)", "58P02"),
+        ("COPY odd TO 'one.csv' (PARTITION_BY id)", "22023"),
+        ("COPY odd (id) TO 'new/' (PARTITION_BY id)", "22023"),
+        ("COPY odd TO 'new/' (PARTITION_BY nothing)", "42P10"),
+        ("COPY mixed TO 'new/' (PARTITION_BY ratio)", "0A000"),
+        ("COPY odd TO STDOUT (PARTITION_BY id)", "42601"),
+        ("COPY (SELECT id, repeat('x', 100 * id) AS long FROM odd) TO 'long/' (PARTITION_BY long)", "58030"),
+    ];
+    assert_refused(&session, &refusals).await;
+    assert_eq!(names_in(&folder.join("long")).iter().filter(|name| name.starts_with("long")).count(), 0);
+    cluster.assert_nothing_panicked();
+}
+
+#[tokio::test]
 async fn a_bucket_is_read_and_written_like_the_load_folder() {
     let cluster = Cluster::reserve(LEDGERLINE, 3, 1).await;
     let inputs = cluster.scratch("inputs");
     python(FILES, &["write", inputs.to_str().unwrap()]).await;
-    let mut server = tokio::process::Command::new(format!("{REPOSITORY}/.venv/bin/python"));
-    server.current_dir(REPOSITORY).args([FILES, "serve"]).arg(&inputs).stdin(Stdio::piped()).stdout(Stdio::piped());
-    let mut server = server.kill_on_drop(true).spawn().unwrap();
-    let address = BufReader::new(server.stdout.take().unwrap()).lines().next_line().await.unwrap().unwrap();
-    let port = format!("--port={}", cluster.port());
-    let mut up = cluster.command(&cluster.dir(), &["up", "--detach", "--segments-per-host=1", &port, "--bucket=lake"]);
-    up.envs([("AWS_ENDPOINT", &*address), ("AWS_ALLOW_HTTP", "true")]);
-    up.envs([("AWS_ACCESS_KEY_ID", "id"), ("AWS_SECRET_ACCESS_KEY", "key")]);
-    assert!(up.arg("--hosts=3").output().await.unwrap().status.success());
-    cluster.await_health().await;
+    let (_server, address) = start_with_bucket(&cluster, &inputs, &[]).await;
     let session = cluster.connect().await;
 
     session.run("CREATE TABLE t (id int, note text); COPY t FROM 's3://lake/packed' CSV").await;
@@ -301,6 +356,11 @@ async fn a_bucket_is_read_and_written_like_the_load_folder() {
     assert_refused(&session, &[("COPY mixed TO 's3://lake/out/' CSV", "58P02")]).await;
     session.run("CREATE EXTERNAL TABLE back (LIKE mixed) LOCATION ('s3://lake/out/') FORMAT 'parquet'").await;
     assert_eq!(session.value("SELECT count(*) FROM (TABLE mixed INTERSECT ALL TABLE back) AS same").await, "200000");
+    session
+        .run("COPY (TABLE mixed LIMIT 5000) TO 's3://lake/split/' (FORMAT parquet, PARTITION_BY (flag, note))")
+        .await;
+    session.run("CREATE EXTERNAL TABLE split (LIKE mixed) LOCATION ('s3://lake/split/') FORMAT 'parquet'").await;
+    assert_eq!(session.value("SELECT count(*) FROM (TABLE mixed INTERSECT ALL TABLE split) AS same").await, "5000");
     let fetched = cluster.scratch("fetched");
     python(FILES, &["fetch", &address, fetched.to_str().unwrap()]).await;
     let root = fetched.display();

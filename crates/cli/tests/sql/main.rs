@@ -15,6 +15,7 @@ mod external;
 mod feeds;
 mod foreign_keys;
 mod greenplum;
+mod iceberg;
 mod keys;
 mod later_rows;
 mod long_inserts;

@@ -82,6 +82,11 @@ impl Key {
         self.wait(self.head(&self.path))
     }
 
+    /// `None` if there is no such object.
+    pub fn size(&self) -> Result<Option<u64>> {
+        Ok(self.find()?.map(|object| object.size))
+    }
+
     async fn head(&self, path: &Path) -> object_store::Result<Option<ObjectMeta>> {
         match self.store.head(path).await {
             Err(object_store::Error::NotFound { .. }) => Ok(None),

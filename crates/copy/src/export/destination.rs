@@ -5,13 +5,14 @@ use std::io::{self, BufWriter, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
+use itertools::Itertools;
 use model::{Result, SqlError, SqlState};
 use plan::bucket_and_key;
 
 use crate::LoadFolder;
 use crate::bucket::{Key, MARK_BYTES, MoveFailure, ObjectWriter, PART_BYTES};
 use crate::folder::folder_failure;
-use crate::listed::{is_hidden, steps_of};
+use crate::listed::{is_hidden, join, split_name, steps_of};
 
 const BUFFER_BYTES: usize = 256 << 10;
 /// As in PostgreSQL, others may read an export, though none of the process's other files.
@@ -47,6 +48,20 @@ impl Destination {
         match self {
             Destination::Local(path) => fs::create_dir(path).map_err(|error| unwritable(path, error)),
             Destination::Remote(_) => Ok(()),
+        }
+    }
+
+    /// Makes folders within this one, whose place in the load folder is `path`.
+    pub fn make_partitions(&self, folder: &LoadFolder, path: &str, partitions: &[&str]) -> Result<()> {
+        let Destination::Local(_) = self else { return Ok(()) };
+        partitions.iter().try_for_each(|partition| folder.make_directory(&join(path, partition)).map(drop))
+    }
+
+    /// Removes those that are empty. One that stays only keeps the next export from finding this folder empty.
+    pub fn remove_partitions(&self, partitions: &[&str]) {
+        let Destination::Local(path) = self else { return };
+        for partition in partitions.iter().flat_map(|it| Path::new(it).ancestors()).filter(|it| *it != Path::new("")) {
+            let _ = fs::remove_dir(path.join(partition));
         }
     }
 
@@ -122,7 +137,8 @@ impl Destination {
                 for (old, new) in names {
                     fs::rename(from.join(old), to.join(new)).map_err(|error| unwritable(&to.join(new), error))?;
                 }
-                Ok(flush_folder(to)?)
+                let folders = names.iter().map(|(_, new)| split_name(new).0).dedup();
+                Ok(folders.into_iter().try_for_each(|folder| flush_folder(&to.join(folder)))?)
             }
             (Destination::Remote(from), Destination::Remote(to)) => {
                 let pair = |(old, new): &(String, String)| Ok((from.join(old)?, to.join(new)?));

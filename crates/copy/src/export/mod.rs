@@ -10,9 +10,11 @@
 mod claim;
 mod destination;
 mod file;
+mod partitions;
 mod to_parquet;
 
 use expr::Context;
+use itertools::Itertools;
 use memory::Account;
 use model::{Batch, Result, SqlError, SqlState};
 use plan::Export;
@@ -22,13 +24,13 @@ use self::destination::Destination;
 use self::file::FileWriter;
 use crate::LoadFolder;
 use crate::bucket::MoveFailure;
-use crate::export_parts::{drafts_name, part_name};
+use crate::export_parts::{SUCCESS, drafts_name, part_name};
+use crate::folder::MAX_FILES;
 use crate::folder_threads::close_later;
+use crate::listed::{join, split_name};
 
 /// A file ends once it is this large, so that many can read the export at once.
 const FILE_BYTES: u64 = 256 << 20;
-/// What Hadoop's tools wait for.
-const SUCCESS: &str = "_SUCCESS";
 
 /// One writer's share of an export. Every method blocks.
 pub struct Exporter {
@@ -39,6 +41,9 @@ pub struct Exporter {
     context: Context,
     memory: Account,
     file: Option<FileWriter>,
+    /// The folder within the export's that the latest rows belong in.
+    partition: String,
+    /// Each name follows the path of its partition, though the drafts all lie in one folder.
     drafts: Vec<String>,
 }
 
@@ -51,11 +56,31 @@ impl Exporter {
             context: context.clone(),
             memory: memory.clone(),
             file: None,
+            partition: String::new(),
             drafts: Vec::new(),
         }
     }
 
     pub fn write(&mut self, batch: &Batch) -> Result<()> {
+        if self.export.partition_by.is_empty() {
+            return self.append(batch);
+        }
+        let all = Vec::from_iter(0..batch.columns().len());
+        let (stored, keys) = all.split_at(self.export.columns.len());
+        let mut first = 0;
+        for (partition, rows) in partitions::runs(&batch.project(keys), &self.export.partition_by)? {
+            if partition != self.partition {
+                self.close()?;
+                self.partition = partition;
+                check_count(self.drafts.len() + 1)?;
+            }
+            self.append(&batch.project(stored).slice(first, rows))?;
+            first += rows;
+        }
+        Ok(())
+    }
+
+    fn append(&mut self, batch: &Batch) -> Result<()> {
         let is_one_file = self.export.file_name.is_some();
         let file = self.open()?;
         file.write(batch)?;
@@ -69,7 +94,8 @@ impl Exporter {
 
     /// Like [`Self::finish`], but writes a file even if there are no rows.
     pub fn finish_with_a_file(&mut self) -> Result<Vec<String>> {
-        if self.drafts.is_empty() {
+        // A file outside the partitions would lack their columns.
+        if self.drafts.is_empty() && self.export.partition_by.is_empty() {
             self.open()?;
         }
         self.finish()
@@ -80,7 +106,7 @@ impl Exporter {
             let name = format!("{}-{}", self.name, self.drafts.len());
             let sink = drafts_of(&self.export, &self.folder)?.create(&name)?;
             self.file = Some(FileWriter::new(sink, &self.export, &self.context, &self.memory)?);
-            self.drafts.push(name);
+            self.drafts.push(join(&self.partition, &name));
         }
         Ok(self.file.as_mut().expect("it was just opened"))
     }
@@ -96,6 +122,15 @@ impl Drop for Exporter {
             self.file.take().into_iter().for_each(close_later);
         }
     }
+}
+
+/// No statement could read more.
+fn check_count(files: usize) -> Result<()> {
+    if files <= MAX_FILES {
+        return Ok(());
+    }
+    let message = format!("an export with PARTITION_BY can write at most {MAX_FILES} files");
+    Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message).hint("Partition by columns that have fewer values."))
 }
 
 fn drafts_of(export: &Export, folder: &LoadFolder) -> Result<Destination> {
@@ -124,15 +159,23 @@ fn check_is_empty(export: &Export, destination: &Destination) -> Result<()> {
 
 /// Moves the drafts into place. An error other than 08007 means that none of them is there.
 pub fn publish_export(export: &Export, folder: &LoadFolder, drafts: &[String]) -> Result<()> {
+    if !export.partition_by.is_empty() {
+        check_count(drafts.len())?;
+    }
     let source = drafts_of(export, folder)?;
     let destination = Destination::find(folder, &export.folder)?;
     let claim = export.needs_empty_folder.then(|| Claim::take(export, &destination)).transpose()?;
-    let name = |(position, draft): (usize, &String)| {
-        let numbered = || part_name(export, position, drafts.len());
-        (draft.clone(), export.file_name.clone().unwrap_or_else(numbered))
-    };
-    let names: Vec<_> = drafts.iter().enumerate().map(name).collect();
-    let moved = destination.take_from(&source, &names);
+    let mut names = Vec::new();
+    let by_partition = drafts.iter().map(|draft| split_name(draft)).into_group_map();
+    for (partition, drafts) in by_partition.iter().sorted() {
+        for (position, draft) in drafts.iter().enumerate() {
+            let name = export.file_name.clone().unwrap_or_else(|| part_name(export, position, drafts.len()));
+            names.push(((*draft).to_owned(), join(partition, &name)));
+        }
+    }
+    let partitions = by_partition.into_keys().filter(|partition| !partition.is_empty()).collect_vec();
+    let made = destination.make_partitions(folder, &export.folder, &partitions);
+    let moved = made.map_err(MoveFailure::from).and_then(|()| destination.take_from(&source, &names));
     let is_in_doubt = moved.as_ref().is_err_and(|failure| failure.is_in_doubt);
     // A lost claim is also the reason for a draft that has gone.
     let moved = claim.as_ref().map_or(Ok(()), Claim::check_is_held).and(moved.map_err(|failure| failure.error));
@@ -153,6 +196,7 @@ pub fn publish_export(export: &Export, folder: &LoadFolder, drafts: &[String]) -
         made.all(|name| destination.remove(name).is_ok()) && !may_yet_appear
     };
     if is_undone {
+        destination.remove_partitions(&partitions);
         return Err(error);
     }
     let message = format!("the export to \"{}\" failed, and some of its files may be in place", export.folder);

@@ -34,6 +34,7 @@ pub struct Mapping {
 pub struct TableColumn {
     pub name: String,
     pub ty: Type,
+    pub field: Option<plan::IcebergField>,
     pub second_digits: Option<u8>,
     /// The error for a NULL, if there may be none.
     pub null_error: Option<SqlError>,
@@ -112,7 +113,14 @@ impl Decoder {
                     let declared = mapping.footer.metadata.schema().field(*field).data_type();
                     let values = wide_deltas::narrowed(values, declared)?;
                     if nested::is_wanted(declared, column.ty) {
-                        nested::convert(&values, column.ty, leaves, &mapping.context, &mut fault)?
+                        nested::convert(
+                            &values,
+                            column.ty,
+                            column.field.as_ref(),
+                            leaves,
+                            &mapping.context,
+                            &mut fault,
+                        )?
                     } else {
                         let leaf = leaves::next(&mut leaves.iter())?;
                         convert::convert(&values, column.ty, leaf, &mapping.context, &mut fault)?

@@ -11,10 +11,12 @@ use parquet::arrow::{ArrowBinaryType, ArrowStringType};
 use parquet::basic::{ConvertedType, Type as PhysicalType};
 use parquet::errors::ParquetError;
 use parquet::schema::types::{SchemaDescriptor, Type as StoredType, TypePtr};
+use plan::{IcebergField, IcebergFile};
 
 use super::leaves::{self, Leaf};
 use super::pages::Pages;
-use super::{convert, intervals, nested, schema, spark};
+use super::{convert, field_ids, intervals, nested, schema, spark};
+use crate::exact::read_exactly;
 use crate::folder_values::value_in_path;
 use crate::names::best_matches;
 use crate::source::OpenFile;
@@ -54,6 +56,7 @@ fn with_raw_bytes(stored: &TypePtr) -> Result<TypePtr, ParquetError> {
         }
         _ if stored.get_physical_type() == PhysicalType::INT96 || about.converted_type() == ConvertedType::INTERVAL => {
             let bytes = StoredType::primitive_type_builder(stored.name(), PhysicalType::FIXED_LEN_BYTE_ARRAY);
+            let bytes = bytes.with_id(about.has_id().then(|| about.id()));
             Arc::new(bytes.with_length(spark::INT96_BYTES).with_repetition(about.repetition()).build()?)
         }
         _ => stored.clone(),
@@ -79,18 +82,42 @@ impl Footer {
         Ok(Self { file, metadata, declared, _pages: pages })
     }
 
+    fn stored(&self, field: usize, ty: Type) -> Result<Source> {
+        let about_file = self.metadata.metadata().file_metadata();
+        let mut leaves = leaves::of(&self.declared[field], about_file)?;
+        if let (Type::Interval, [leaf]) = (ty, &mut leaves[..]) {
+            leaf.duration_unit = intervals::duration_unit(about_file, field);
+        }
+        match self.metadata.schema().field(field).data_type() {
+            stored if nested::is_wanted(stored, ty) => nested::check(stored, &mut leaves.iter(), 0)?,
+            stored => convert::check(stored, ty, leaves::next(&mut leaves.iter())?)?,
+        }
+        Ok(Source::Stored(field, leaves))
+    }
+
+    pub fn source_by_id(
+        &self,
+        field: &IcebergField,
+        file: Option<&IcebergFile>,
+        ty: Type,
+        context: &Context,
+    ) -> Result<Source> {
+        let constant = |text: &Option<String>| match text {
+            Some(text) => read_exactly(text, ty, context).map(Source::Constant),
+            None => Ok(Source::Constant(Value::to_array(ty.layout(), &[Value::Null]))),
+        };
+        if let Some((_, text)) = file.iter().flat_map(|file| &file.constants).find(|(id, _)| *id == field.id) {
+            return constant(text);
+        }
+        let columns = self.declared.iter().map(|column| column.get_basic_info());
+        let columns = columns.map(|about| (about.has_id().then(|| about.id().into()), about.name()));
+        field_ids::position_of(field, columns)?.map_or_else(|| constant(&field.default), |at| self.stored(at, ty))
+    }
+
     pub fn source(&self, name: &str, ty: Type, may_be_missing: bool, context: &Context) -> Result<Source> {
         let about_file = self.metadata.metadata().file_metadata();
         if let Some(field) = self.find_column(name)? {
-            let mut leaves = leaves::of(&self.declared[field], about_file)?;
-            if let (Type::Interval, [leaf]) = (ty, &mut leaves[..]) {
-                leaf.duration_unit = intervals::duration_unit(about_file, field);
-            }
-            match self.metadata.schema().field(field).data_type() {
-                stored if nested::is_wanted(stored, ty) => nested::check(stored, &mut leaves.iter(), 0)?,
-                stored => convert::check(stored, ty, leaves::next(&mut leaves.iter())?)?,
-            }
-            return Ok(Source::Stored(field, leaves));
+            return self.stored(field, ty);
         }
         let writer = about_file.created_by().unwrap_or_default();
         match value_in_path(&self.file.version.name, writer, name, ty, context)? {

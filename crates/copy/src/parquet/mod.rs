@@ -1,8 +1,10 @@
-//! Reads some of the row groups of a Parquet file as rows of a table. Columns are matched by name.
+//! Reads some of the row groups of a Parquet file as rows of a table. Columns are matched by name, or an Iceberg table's by id.
 
 mod calendar;
 mod convert;
 mod decoder;
+mod deletes;
+mod field_ids;
 mod footer;
 mod group;
 mod intervals;
@@ -25,6 +27,7 @@ use plan::LoadFile;
 use plan::logical::CopyIn;
 
 use self::decoder::{Faults, Mapping, TableColumn};
+use self::deletes::DeletedRows;
 use self::footer::Footer;
 use self::group::{GroupReader, Step};
 use crate::partitions::PartitionCheck;
@@ -35,6 +38,7 @@ use crate::{LoadFolder, Rejection, null_in};
 pub struct ParquetReader {
     mapping: Mapping,
     partitions: Option<PartitionCheck>,
+    deleted: Option<DeletedRows>,
     /// This reader's row groups that it has not begun, each with the numbers of its rows.
     groups: std::vec::IntoIter<(usize, Range<i64>)>,
     group: Option<GroupReader>,
@@ -53,12 +57,20 @@ impl ParquetReader {
         memory: &Account,
     ) -> Result<Self> {
         let place = place(Some(&copy.table_name), Some(&load.version.name));
+        // It comes first, so that two files' pages are not held at once.
+        let with_deletes = load.iceberg.as_deref().filter(|file| !file.deletes.is_empty());
+        let deleted = with_deletes.map(|file| DeletedRows::read(folder, file, copy, context, memory)).transpose()?;
         let footer = Footer::read(OpenFile::open(folder, load)?, memory).map_err(|error| error.context(&place))?;
         let column = |(position, (column, name)): (usize, &(expr::Column, String))| {
-            let source = footer.source(name, column.ty, copy.options.fills_missing_fields, context);
+            let field = copy.origin.iceberg().and_then(|scan| scan.fields.iter().find(|field| field.name == *name));
+            let source = match field {
+                Some(field) => footer.source_by_id(field, load.iceberg.as_deref(), column.ty, context),
+                None => footer.source(name, column.ty, copy.options.fills_missing_fields, context),
+            };
             Ok(TableColumn {
                 name: name.clone(),
                 ty: column.ty,
+                field: field.cloned(),
                 second_digits: copy.second_digits[position],
                 null_error: copy.not_null.contains(&position).then(|| null_in(name, &copy.table_name)),
                 source: source.map_err(|error| error.context(format!("{place}, column {name}")))?,
@@ -72,6 +84,7 @@ impl ParquetReader {
         Ok(Self {
             group: groups.next().map(|(position, rows)| GroupReader::new(position, rows, columns.len())),
             groups,
+            deleted,
             partitions: PartitionCheck::new(copy, context)?,
             mapping: Mapping { footer, columns, place, context: context.clone(), memory: memory.clone() },
             decoded: None,
@@ -105,8 +118,15 @@ impl ParquetReader {
             let (row, error) = stray?;
             faults.entry(row).or_insert((None, error));
         }
+        let mut kept = self.deleted.as_ref().and_then(|deleted| deleted.live(first as u64 - 1, batch.rows()));
         if !faults.is_empty() {
-            batch = batch.filter(&(0..batch.rows()).map(|row| !faults.contains_key(&row)).collect::<BooleanArray>())?;
+            let is_live = |row: usize| kept.as_ref().is_none_or(|live| live.value(row));
+            faults.retain(|row, _| is_live(*row));
+            kept =
+                Some((0..batch.rows()).map(|row| is_live(row) && !faults.contains_key(&row)).collect::<BooleanArray>());
+        }
+        if let Some(kept) = kept {
+            batch = batch.filter(&kept)?;
         }
         for (row, (column, error)) in faults {
             let line = first + row as i64;

@@ -1,5 +1,5 @@
 //! Turns structs, maps and lists into JSON. Each value inside is first read as the type that fits it, and is then
-//! spelt as `to_json` would spell it.
+//! spelt as `to_json` would spell it. In an Iceberg table, a struct has the fields that the table now gives it.
 
 use std::slice::Iter;
 
@@ -8,14 +8,19 @@ use arrow::datatypes::DataType;
 use expr::json::{List, strings};
 use expr::{Column, ColumnId, Context, Evaluator, Format};
 use model::{Batch, Result, SqlError, SqlState, Type};
+use parquet::arrow::PARQUET_FIELD_ID_META_KEY;
+use plan::IcebergField;
 
 use super::convert::{self, Fault};
+use super::field_ids;
 use super::leaves::{self, Leaf};
 
 const MAX_DEPTH: usize = 32;
 
 /// The values of one level of a column.
 enum Values {
+    /// Of a field that is newer than the file.
+    Nulls,
     Scalars(StringArray),
     Structs(ArrayRef, Vec<(String, Values)>),
     /// With the position at which each begins, and then that at which the last ends.
@@ -58,10 +63,17 @@ fn natural_type(scalar: &DataType, leaf: Leaf) -> Type {
 }
 
 /// The types have passed [`check`].
-pub fn convert(array: &ArrayRef, to: Type, leaves: &[Leaf], context: &Context, fault: &mut Fault) -> Result<ArrayRef> {
+pub fn convert(
+    array: &ArrayRef,
+    to: Type,
+    shape: Option<&IcebergField>,
+    leaves: &[Leaf],
+    context: &Context,
+    fault: &mut Fault,
+) -> Result<ArrayRef> {
     // What is stored must not depend on who loads it.
     let in_utc = Context { time_zone: "UTC".to_owned(), ..context.clone() };
-    let values = Values::new(array, &mut leaves.iter(), &in_utc, fault)?;
+    let values = Values::new(array, shape, &mut leaves.iter(), &in_utc, fault)?;
     let spell = |row| {
         let mut text = Vec::new();
         array.is_valid(row).then(|| values.write(row, &mut text).map(|()| text)).transpose()
@@ -71,7 +83,13 @@ pub fn convert(array: &ArrayRef, to: Type, leaves: &[Leaf], context: &Context, f
 }
 
 impl Values {
-    fn new(array: &ArrayRef, leaves: &mut Iter<Leaf>, context: &Context, fault: &mut Fault) -> Result<Self> {
+    fn new(
+        array: &ArrayRef,
+        shape: Option<&IcebergField>,
+        leaves: &mut Iter<Leaf>,
+        context: &Context,
+        fault: &mut Fault,
+    ) -> Result<Self> {
         if let Some(structs) = array.as_struct_opt() {
             // A required field has a filler where its struct is null.
             let fault = &mut |row, error| {
@@ -79,19 +97,35 @@ impl Values {
                     fault(row, error);
                 }
             };
-            let fields = structs.column_names().into_iter().zip(structs.columns());
-            let fields = fields.map(|(name, field)| Ok((name.to_owned(), Self::new(field, leaves, context, fault)?)));
-            return Ok(Self::Structs(array.clone(), fields.collect::<Result<_>>()?));
+            let stored = structs.fields().iter().map(|field| {
+                (field.metadata().get(PARQUET_FIELD_ID_META_KEY).and_then(|id| id.parse().ok()), field.name().as_str())
+            });
+            let wanted = shape.map_or(&[][..], |shape| &shape.children);
+            let places = wanted.iter().map(|field| field_ids::position_of(field, stored.clone()));
+            let places = places.collect::<Result<Vec<_>>>()?;
+            let mut fields = Vec::from_iter(wanted.iter().map(|field| (field.name.clone(), Self::Nulls)));
+            for (place, (name, values)) in structs.column_names().into_iter().zip(structs.columns()).enumerate() {
+                match places.iter().position(|it| *it == Some(place)) {
+                    Some(at) => fields[at].1 = Self::new(values, Some(&wanted[at]), leaves, context, fault)?,
+                    None if shape.is_none() => {
+                        fields.push((name.to_owned(), Self::new(values, None, leaves, context, fault)?))
+                    }
+                    // It has been dropped, and only its leaves are to be passed.
+                    None => check(values.data_type(), leaves, 0)?,
+                }
+            }
+            return Ok(Self::Structs(array.clone(), fields));
         }
         if let Some((starts, elements)) = convert::elements_of(array) {
             let mut in_row = |position, error| fault(convert::row_of_element(&starts, position), error);
-            let mut inner = |array: &ArrayRef| Self::new(array, leaves, context, &mut in_row);
+            let part = |position: usize| shape.and_then(|shape| shape.children.get(position));
+            let mut inner = |array: &ArrayRef, position| Self::new(array, part(position), leaves, context, &mut in_row);
             if array.as_map_opt().is_some() {
                 let entries = elements.as_struct();
-                let pairs = Box::new([inner(entries.column(0))?, inner(entries.column(1))?]);
+                let pairs = Box::new([inner(entries.column(0), 0)?, inner(entries.column(1), 1)?]);
                 return Ok(Self::Maps(array.clone(), starts, pairs));
             }
-            let elements = Box::new(inner(&elements)?);
+            let elements = Box::new(inner(&elements, 0)?);
             return Ok(Self::Lists(array.clone(), starts, elements));
         }
         let leaf = leaves::next(leaves)?;

@@ -234,6 +234,7 @@ impl Session {
         let mut awaited_keys = Default::default();
         loop {
             self.routines.scope.check_logs_are_the_same(&view.catalog)?;
+            locking.share_iceberg_snapshots(&mut view);
             self.portal_names = portal_names;
             let attempt = self.bind_again(parsed, &mut called, &view, parameters, &provisions);
             portal_names = self.portal_names.take();
@@ -357,6 +358,7 @@ impl Session {
                 view = Box::pin(self.make_calls(*call, &mut bound, called, view)).await?;
                 continue;
             }
+            locking.share_iceberg_snapshots(&mut view);
             super::later_rows::check_reads(&bound.statement, &view)?;
             provisions.add_moments_to(&mut view);
             Box::pin(self.continue_sequences(&bound.continued_sequences)).await?;

@@ -41,11 +41,17 @@ pub(super) struct Locking {
     was_forced_to_retry: bool,
     /// Whether it has FOR UPDATE and an old snapshot.
     pub may_select_changed_rows: bool,
+    iceberg_snapshots: Option<dispatch::IcebergSnapshots>,
 }
 
 impl Locking {
     pub fn is_tentative(&self) -> bool {
         !self.shared.is_empty()
+    }
+
+    /// Has every view of the statement read the same snapshots of Iceberg tables as its first.
+    pub fn share_iceberg_snapshots(&mut self, view: &mut ReadView) {
+        view.iceberg_snapshots = self.iceberg_snapshots.get_or_insert_with(|| view.iceberg_snapshots.clone()).clone();
     }
 
     pub fn is_repeated(&self) -> bool {

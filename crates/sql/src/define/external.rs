@@ -6,10 +6,11 @@ use expr::Expr;
 use model::catalog::{Distribution, External, ExternalRejects, Relation, Table};
 use model::{Result, SqlError, SqlState, Type, Value};
 use plan::logical::Logical;
-use plan::{Location, RejectLimit};
+use plan::{IcebergLocation, Location, RejectLimit};
 
 use crate::binder::Binder;
 use crate::define::Definer;
+use crate::external::is_iceberg;
 use crate::query::Rows;
 use crate::refusal::refuse;
 use crate::scope::Clause;
@@ -18,6 +19,17 @@ use crate::syntax::{
     syntax_error,
 };
 use crate::{Statement, Write, WriteVerb};
+
+fn check_locations(external: &External) -> Result<()> {
+    if !is_iceberg(external) {
+        return external.locations.iter().try_for_each(|location| Location::parse(location).map(drop));
+    }
+    model::version::require(model::version::FormatVersion::V6, "an Iceberg table")?;
+    refuse(external.is_writable, "writing to an Iceberg table")?;
+    refuse(external.rejects.is_some(), "a reject limit for an Iceberg table")?;
+    refuse(external.locations.len() != 1, "an Iceberg table with several locations")?;
+    IcebergLocation::parse(&external.locations[0]).map(drop)
+}
 
 impl Definer<'_> {
     pub fn external_command(&mut self, ExternalCommand { command, definition }: &ExternalCommand) -> Result<Statement> {
@@ -68,7 +80,6 @@ impl Definer<'_> {
         let mut table = self.table_from_elements(name, elements)?;
         // LIKE brings these along, and Greenplum drops them too.
         table.columns.iter_mut().for_each(|column| column.not_null = false);
-        definition.locations.iter().try_for_each(|location| Location::parse(location).map(drop))?;
         table.external = Some(External {
             locations: definition.locations.clone(),
             is_writable: definition.is_writable,
@@ -79,6 +90,7 @@ impl Definer<'_> {
             rejects.owns_log |=
                 definition.owns_log && rejects.log.is_some_and(|log| self.catalog.owns(self.user(), log));
         }
+        table.external.iter().try_for_each(check_locations)?;
         self.check_external(&table)?;
         self.create(table, create.distribution.as_ref(), Distribution::Random)?;
         Ok(self.defined(TAG))

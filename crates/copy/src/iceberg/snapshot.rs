@@ -1,0 +1,273 @@
+//! Finds a table's current snapshot, and lists those of its files that a query may need.
+
+use std::io::Read;
+use std::sync::Arc;
+
+use futures::{StreamExt, TryStreamExt};
+use memory::Reservation;
+use model::{Result, SqlError, SqlState, Value};
+use plan::{FileVersion, IcebergLocation, PositionDeletes, bucket_and_key};
+
+use super::manifests::{Record, read_records};
+use super::metadata::{Metadata, PartitionField};
+use super::pruning::{ColumnTest, Extent, Test};
+use super::rest;
+use super::storage::{Lake, damaged, path_of};
+use super::types::Kind;
+use crate::folder::MAX_FILES;
+
+const MANIFESTS_AT_ONCE: usize = 8;
+
+pub struct IcebergSnapshot {
+    pub(super) metadata: Metadata,
+    /// Where the table is, if it was named by a file. It may have been moved there from the place that its metadata names.
+    folder: Option<String>,
+}
+
+/// A live file of the snapshot.
+pub(super) struct Entry {
+    /// As the table spells it.
+    pub path: String,
+    pub version: FileVersion,
+    pub sequence: i64,
+    /// Its spec's id, and its values.
+    pub partition: (i64, Vec<Value>),
+    pub content: Content,
+}
+
+pub(super) enum Content {
+    Data,
+    /// With the lowest and the highest path that it may name.
+    Positions(Option<(Vec<u8>, Vec<u8>)>),
+    /// With the path of its data file, and its offset and length.
+    Vector(String, (u64, u64)),
+    /// With the ids of the columns that are compared.
+    Equalities(Vec<i64>),
+}
+
+struct Manifest {
+    path: String,
+    bytes: u64,
+    spec: i64,
+    sequence: i64,
+    /// How many live entries it has, if the list says.
+    entries: Option<i64>,
+}
+
+fn too_many_files() -> SqlError {
+    let message = format!("one statement can read at most {MAX_FILES} files of an Iceberg table");
+    SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message).hint("Add a condition on its partitions, or compact it.")
+}
+
+/// Whether the partition fields that are made from a column allow a row that passes the test.
+fn partitions_allow(
+    spec: &[PartitionField],
+    (id, kind, test): (i64, Kind, &ColumnTest),
+    extent: impl Fn(usize) -> Option<Extent>,
+) -> bool {
+    let mut of_column = spec.iter().enumerate().filter(|(_, field)| field.source_id == Some(id));
+    of_column.all(|(position, field)| extent(position).is_none_or(|it| test.may_pass(kind, &field.transform, it)))
+}
+
+/// The newest metadata of a table that keeps its version in a file. That is written last, so later ones are looked for.
+fn hinted_metadata(lake: &Lake, folder: &str) -> Result<FileVersion> {
+    let path = format!("{folder}/metadata/version-hint.text");
+    let hint = lake.find(&path, None).map_err(|error| match error.state {
+        SqlState::UNDEFINED_FILE => error.hint("Name the table's current metadata file, or its REST catalog."),
+        _ => error,
+    })?;
+    let mut text = String::new();
+    lake.read(hint, |bytes| bytes.take(20).read_to_string(&mut text).map_err(|error| damaged(&path, error)))?;
+    let hinted: u32 = text.trim().parse().map_err(|error| damaged(&path, error))?;
+    let find = |number: u64| match lake.find(&format!("{folder}/metadata/v{number}.gz.metadata.json"), None) {
+        Err(error) if error.state == SqlState::UNDEFINED_FILE => {
+            lake.find(&format!("{folder}/metadata/v{number}.metadata.json"), None)
+        }
+        found => found,
+    };
+    let mut newest = find(hinted.into())?;
+    for number in u64::from(hinted) + 1.. {
+        match find(number) {
+            Err(error) if error.state == SqlState::UNDEFINED_FILE => break,
+            found => newest = found?,
+        }
+    }
+    Ok(newest)
+}
+
+impl IcebergSnapshot {
+    pub async fn current(location: &str, lake: &Lake) -> Result<Self> {
+        let path = match IcebergLocation::parse(location)? {
+            IcebergLocation::Catalog(names) => {
+                return Ok(Self { metadata: rest::load_table(&names, &lake.memory).await?, folder: None });
+            }
+            IcebergLocation::Path(path) => path,
+        };
+        let read = {
+            let path = path.clone();
+            move |lake: &Lake| {
+                let is_file = path.ends_with(".json") || path.ends_with(".json.gz");
+                let file =
+                    if is_file { lake.find(&path, None) } else { hinted_metadata(lake, path.trim_end_matches('/')) }?;
+                let name = file.name.clone();
+                let metadata =
+                    lake.read(file, |bytes| serde_json::from_reader(bytes).map_err(|it| damaged(&name, it)))?;
+                let (folder, _) = crate::listed::split_name(&name);
+                let (table, last) = crate::listed::split_name(folder);
+                Ok(Self { metadata, folder: (last == "metadata").then(|| table.to_owned()) })
+            }
+        };
+        lake.run(&path, read).await
+    }
+
+    /// Where a file is that the metadata names.
+    fn place_of(&self, url: &str) -> Result<String> {
+        let within = |url: &'_ str| {
+            Some(url.strip_prefix(self.metadata.location.trim_end_matches('/'))?.strip_prefix('/')?.to_owned())
+        };
+        // Otherwise the place of its metadata says nothing of the table's.
+        let holds_metadata =
+            self.metadata.manifest_list()?.and_then(within).is_some_and(|it| it.starts_with("metadata/"));
+        match (&self.folder, within(url)) {
+            (Some(folder), Some(rest)) if holds_metadata => Ok(crate::listed::join(folder, &rest)),
+            _ => path_of(url),
+        }
+    }
+
+    /// The live files that may have or delete a row which passes the test, with the memory that they take.
+    pub(super) async fn entries(self: &Arc<Self>, test: Test, lake: &Lake) -> Result<(Vec<Entry>, Reservation)> {
+        let mut held = lake.memory.reservation();
+        let Some(list) = self.metadata.manifest_list()? else { return Ok((Vec::new(), held)) };
+        let list = self.place_of(list)?;
+        let test = Arc::new(test);
+        let shared = (self.clone(), test.clone(), list.clone());
+        let manifests = lake.run(&list, move |lake| shared.0.manifests(&shared.2, &shared.1, lake)).await?;
+        let read = |manifest: Manifest| {
+            let shared = (self.clone(), test.clone());
+            async move {
+                let path = manifest.path.clone();
+                lake.run(&path, move |lake| shared.0.entries_of(&manifest, &shared.1, lake)).await
+            }
+        };
+        let mut of_manifests = futures::stream::iter(manifests).map(read).buffered(MANIFESTS_AT_ONCE);
+        let mut entries = Vec::new();
+        while let Some(more) = of_manifests.try_next().await? {
+            held.require(
+                held.size() + more.iter().map(|entry| size_of::<Entry>() + 4 * entry.path.len()).sum::<usize>(),
+            )?;
+            entries.extend(more);
+            if entries.len() > MAX_FILES {
+                return Err(too_many_files());
+            }
+        }
+        Ok((entries, held))
+    }
+
+    fn manifests(&self, list: &str, test: &Test, lake: &Lake) -> Result<Vec<Manifest>> {
+        let mut manifests = Vec::new();
+        let take = |record: Record| {
+            let spec_id = record.int("partition_spec_id").ok_or_else(|| record.lacks("partition_spec_id"))?;
+            let spec = self.metadata.spec(spec_id)?;
+            let may_pass = |id, kind, test: &ColumnTest| {
+                let extent =
+                    |at: usize| Some(Extent::of_summary(record.records("partitions").nth(at)?, &spec[at], kind));
+                partitions_allow(spec, (id, kind, test), extent)
+            };
+            if record.has("key_metadata") {
+                return Err(SqlError::unsupported("an encrypted Iceberg manifest"));
+            }
+            let count = |status| {
+                record.int(&format!("{status}_files_count")).or(record.int(&format!("{status}_data_files_count")))
+            };
+            let entries = count("added").zip(count("existing")).map(|(added, existing)| added.saturating_add(existing));
+            if test.may_pass(&may_pass) {
+                manifests.push(Manifest {
+                    path: self.place_of(record.text("manifest_path")?)?,
+                    bytes: record.size("manifest_length")?,
+                    spec: spec_id,
+                    sequence: record.int("sequence_number").unwrap_or(0),
+                    entries,
+                });
+            }
+            Ok(())
+        };
+        lake.read(lake.find(list, None)?, |bytes| read_records(list, bytes, take))?;
+        Ok(manifests)
+    }
+
+    fn entries_of(&self, manifest: &Manifest, test: &Test, lake: &Lake) -> Result<Vec<Entry>> {
+        const DELETED: i64 = 2;
+        let spec = self.metadata.spec(manifest.spec)?;
+        let mut entries = Vec::new();
+        let mut live = 0;
+        let take = |record: Record| {
+            if record.int("status").ok_or_else(|| record.lacks("status"))? == DELETED {
+                return Ok(());
+            }
+            live += 1;
+            let file = record.record("data_file")?;
+            let values = if spec.is_empty() { Vec::new() } else { file.record("partition")?.values()? };
+            if values.len() != spec.len() {
+                return Err(file.lacks("partition"));
+            }
+            // The bounds of a delete file say nothing of the rows that it deletes.
+            let is_data = file.int("content").unwrap_or(0) == 0;
+            let may_pass = |id, kind, test: &ColumnTest| {
+                partitions_allow(spec, (id, kind, test), |at| Some(Extent::of_value(&values[at])))
+                    && (!is_data || test.may_pass(kind, "identity", Extent::of_column(file, id, kind)))
+            };
+            if !test.may_pass(&may_pass) {
+                return Ok(());
+            }
+            let path = file.text("file_path")?;
+            let place = self.place_of(path)?;
+            if bucket_and_key(&manifest.path).is_some() && bucket_and_key(&place).is_none() {
+                return Err(SqlError::unsupported(format!(
+                    "an Iceberg table in a bucket, with its file \"{path}\" outside one,"
+                )));
+            }
+            entries.push(Entry {
+                path: path.to_owned(),
+                content: content_of(file)?,
+                version: lake.find(&place, Some(file.size("file_size_in_bytes")?))?,
+                sequence: record.int("sequence_number").unwrap_or(manifest.sequence),
+                partition: (manifest.spec, values),
+            });
+            if entries.len() > MAX_FILES { Err(too_many_files()) } else { Ok(()) }
+        };
+        lake.read(lake.find(&manifest.path, Some(manifest.bytes))?, |bytes| read_records(&manifest.path, bytes, take))?;
+        // An Avro file that has been cut between two blocks is still valid.
+        if manifest.entries.is_some_and(|listed| listed != live) {
+            return Err(damaged(&manifest.path, "It does not have as many files as its snapshot says."));
+        }
+        Ok(entries)
+    }
+}
+
+fn content_of(file: Record) -> Result<Content> {
+    if file.has("key_metadata") {
+        return Err(SqlError::unsupported("an encrypted Iceberg file"));
+    }
+    let referenced = file.text("referenced_data_file");
+    match (file.int("content").unwrap_or(0), file.text("file_format")?.to_ascii_uppercase().as_str()) {
+        (0, "PARQUET") => Ok(Content::Data),
+        (1, "PARQUET") => {
+            let only = referenced.ok().map(str::as_bytes);
+            let bound = |name| {
+                Some(only.or_else(|| file.statistic(name, PositionDeletes::PATH_FIELD)?.bytes("value"))?.to_vec())
+            };
+            Ok(Content::Positions(bound("lower_bounds").zip(bound("upper_bounds"))))
+        }
+        (1, "PUFFIN") => Ok(Content::Vector(
+            referenced?.to_owned(),
+            (file.size("content_offset")?, file.size("content_size_in_bytes")?),
+        )),
+        (2, "PARQUET") => {
+            let ids = file.ints("equality_ids").filter(|ids| !ids.is_empty());
+            ids.map(Content::Equalities).ok_or_else(|| file.lacks("equality_ids"))
+        }
+        (0..=2, format) => Err(SqlError::unsupported(format!("an Iceberg file in the format {format}"))
+            .hint("Rewrite the table's files as Parquet.")),
+        (content, _) => Err(SqlError::unsupported(format!("an Iceberg file with content of kind {content}"))),
+    }
+}

@@ -1,0 +1,97 @@
+//! Finds and reads the files that Iceberg's metadata names. They may lie only in the load folder or in the cluster's buckets.
+
+use std::io::{BufRead, BufReader};
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use memory::Account;
+use model::config::ClusterConfig;
+use model::{HostId, Result, SqlError, SqlState};
+use plan::{FileVersion, LoadFile, bucket_and_key};
+
+use crate::bucket::Key;
+use crate::source::OpenFile;
+use crate::{FolderThread, LoadFolder};
+
+#[derive(Clone)]
+pub struct Lake {
+    pub config: Arc<ClusterConfig>,
+    /// Pays for what is decoded.
+    pub memory: Account,
+}
+
+pub(super) fn damaged(path: &str, error: impl std::fmt::Display) -> SqlError {
+    crate::bad_format(format!("\"{path}\" is not valid Iceberg metadata")).detail(error.to_string())
+}
+
+/// Takes a URL as writers spell it, and gives a path or `s3://bucket/key`.
+pub(super) fn path_of(url: &str) -> Result<String> {
+    match url.split_once(":/") {
+        Some(("file", path)) if !path.starts_with('/') || path.starts_with("//") => {
+            Ok(format!("/{}", path.trim_start_matches('/')))
+        }
+        Some(("s3" | "s3a" | "s3n", path)) => Ok(format!("s3:/{path}")),
+        Some((scheme, _)) if !scheme.contains('/') => {
+            Err(SqlError::unsupported(format!("an Iceberg file at \"{url}\""))
+                .hint("A table's files must be in the load folder or in an S3 bucket."))
+        }
+        _ => Ok(url.to_owned()),
+    }
+}
+
+impl Lake {
+    /// Every host sees the same there.
+    fn folder(&self) -> LoadFolder {
+        LoadFolder { host: HostId(0), path: self.config.load_folder.clone() }
+    }
+
+    /// Runs work that reads `path`, on a thread that may block.
+    pub(super) async fn run<T: Send + 'static>(
+        &self,
+        path: &str,
+        work: impl FnOnce(&Lake) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let lake = self.clone();
+        let work = move || lake.memory.guarded(|| work(&lake));
+        if bucket_and_key(path).is_none() {
+            return FolderThread::acquire().await.run(work).await;
+        }
+        let task = memory::charge_to_process(|| tokio::task::spawn_blocking(work));
+        task.await.map_err(|error| SqlError::internal(format!("the work on a file failed: {error}")))?
+    }
+
+    /// A bucket is asked only if the size is not known. The table never rewrites a file, so it needs no tag.
+    pub(super) fn find(&self, path: &str, bytes: Option<u64>) -> Result<FileVersion> {
+        let found = match bucket_and_key(path) {
+            None if self.config.load_folder.is_none() => {
+                return Err(SqlError::denied(format!("permission denied to read \"{path}\""))
+                    .detail("The cluster's configuration names no load_folder that all hosts share."));
+            }
+            None => self.folder().find(path)?,
+            Some((bucket, key)) => {
+                self.config.check_bucket(bucket)?;
+                let bytes = if bytes.is_some() { bytes } else { Key::new(bucket, key)?.size()? };
+                bytes.map(|bytes| FileVersion {
+                    name: path.to_owned(),
+                    bytes,
+                    modified: SystemTime::UNIX_EPOCH,
+                    tag: None,
+                })
+            }
+        };
+        found.ok_or_else(|| {
+            SqlError::new(SqlState::UNDEFINED_FILE, format!("file \"{path}\" of an Iceberg table does not exist"))
+        })
+    }
+
+    pub(super) fn read<T>(
+        &self,
+        version: FileVersion,
+        decode: impl FnOnce(&mut dyn BufRead) -> Result<T>,
+    ) -> Result<T> {
+        let load = LoadFile { version, host: None, readers: Vec::new(), real_name: None, iceberg: None };
+        let file = OpenFile::open(&self.folder(), &load)?;
+        let bytes = file.uncompressed().map_err(|error| file.explain(error))?;
+        decode(&mut BufReader::new(bytes))
+    }
+}
