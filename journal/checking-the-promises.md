@@ -168,7 +168,7 @@ With `--features`, every coordinator also has one writer of each kind below. Eac
 | An enforced [key](../docs/keys.md) is never held twice | Writers race for the same new keys, by INSERT, COPY and DO NOTHING, on and off the distribution key. A `23505` is a breach unless another of them committed that key. |
 | A [foreign key](../docs/keys.md#foreign-keys) never refers to nothing | Writers add children while others delete their parents with CASCADE. Children of other parents must all stay. A `23503` is a breach unless that parent's deletion committed. |
 | MERGE and ON CONFLICT lose and double nothing, and never get `23505` | They race to make and raise the same counters. |
-| A driver's [batch of INSERTs](../docs/loading.md#batches-of-inserts) stores just the rows that it counts | Batches of about 100 race for some of their keys, and repeat one, under DO NOTHING and DO UPDATE. Others have no conflict. |
+| A driver's [batch of INSERTs](../docs/loading.md#batches-of-writes) stores just the rows that it counts | Batches of about 100 race for some of their keys, and repeat one, under DO NOTHING and DO UPDATE. Others have no conflict. |
 | A sequence gives no value twice | Every value that a client was told is kept, even if it then rolled back. |
 | `nextval` rises along a COPY and an ORDER BY | The serials of each COPY are read back in the order of its lines. A cursor calls it over sorted rows. |
 | A cursor that stops early has [the effects](../docs/volatile-calls.md) of just the rows that it read | `setval` and `set_config` must have run last for the last row fetched. The next row divides by zero, which must raise nothing. |

@@ -10,7 +10,7 @@ use pgwire::messages::copy::CopyInResponse;
 use pgwire::messages::{DecodeContext, Message, PgWireFrontendMessage as Request, ProtocolVersion};
 use plan::{CopyFormat, CopyOptions};
 use session::{ClientEncoding, CopySource, Handle, StreamDecoder};
-use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader, ReadHalf, WriteHalf};
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader, ReadHalf, WriteHalf};
 use tokio::sync::{Mutex, mpsc, watch};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -46,7 +46,7 @@ pub struct Received {
     _memory: Reservation,
 }
 
-/// A message that has been read ahead. It is decoded later, since those before it may change the client's encoding.
+/// A message that has been read ahead, or several short ones. It is decoded later, since those before it may change the client's encoding.
 struct Frame {
     kind: u8,
     bytes: Result<BytesMut>,
@@ -72,8 +72,11 @@ impl Frame {
 /// When memory is short, a message stays in the socket until the session asks for it.
 pub struct Incoming {
     messages: mpsc::Receiver<Frame>,
+    /// The messages that are left of a frame which had several.
+    rest: BytesMut,
+    account: Account,
     taken: u64,
-    /// How many messages the session has asked for.
+    /// How many frames the session has asked for.
     asked: watch::Sender<u64>,
     _reader: AbortOnDropHandle<()>,
 }
@@ -82,6 +85,7 @@ impl Incoming {
     pub fn start(socket: ReadHalf<Channel>, session: Arc<Handle>, account: Account) -> Self {
         let (sender, messages) = mpsc::channel(4);
         let (asked, demand) = watch::channel(0);
+        let own_account = account.clone();
         let reader = tokio::spawn(async move {
             if read_messages(BufReader::new(Backlog::new(socket, account.clone())), &sender, demand, &account)
                 .await
@@ -90,14 +94,53 @@ impl Incoming {
                 session.terminate("connection to client lost");
             }
         });
-        Self { messages, taken: 0, asked, _reader: AbortOnDropHandle::new(reader) }
+        Self {
+            messages,
+            rest: BytesMut::new(),
+            account: own_account,
+            taken: 0,
+            asked,
+            _reader: AbortOnDropHandle::new(reader),
+        }
     }
 
     /// `None` when the client has gone, with or without saying so.
     pub async fn next(&mut self, encoding: ClientEncoding) -> Option<Received> {
-        self.asked.send_replace(self.taken + 1);
-        self.messages.recv().await.inspect(|_| self.taken += 1).map(|frame| frame.decode(encoding))
+        let mut frame = match self.rest.first() {
+            Some(&kind) => {
+                Frame { kind, bytes: Ok(std::mem::take(&mut self.rest)), memory: self.account.reservation() }
+            }
+            None => {
+                self.asked.send_replace(self.taken + 1);
+                self.messages.recv().await.inspect(|_| self.taken += 1)?
+            }
+        };
+        if let Ok(bytes) = &mut frame.bytes
+            && let Some(length) = pipelined_length(bytes).filter(|length| *length < bytes.len())
+        {
+            self.rest = bytes.split_off(length);
+        }
+        Some(frame.decode(encoding))
     }
+}
+
+/// The whole length of the first message, if it is all there and is one of those that a driver's batch repeats.
+fn pipelined_length(bytes: &[u8]) -> Option<usize> {
+    let (b'P' | b'B' | b'D' | b'E', rest) = bytes.split_first()? else { return None };
+    let length = u32::from_be_bytes(*rest.first_chunk()?) as usize;
+    (4..bytes.len()).contains(&length).then_some(1 + length)
+}
+
+/// Takes as many such messages as have arrived and need no reservation together, so that the session is woken once for all.
+fn take_pipelined(socket: &mut Reader, account: &Account) -> Option<Frame> {
+    let arrived = &socket.buffer()[..socket.buffer().len().min(UNRESERVED_BYTES)];
+    let mut end = pipelined_length(arrived)?;
+    while let Some(length) = pipelined_length(&arrived[end..]) {
+        end += length;
+    }
+    let frame = Frame { kind: arrived[0], bytes: Ok(arrived[..end].into()), memory: account.reservation() };
+    socket.consume(end);
+    Some(frame)
 }
 
 async fn read_messages(
@@ -108,6 +151,11 @@ async fn read_messages(
 ) -> Result<()> {
     let mut passed_on = 0;
     loop {
+        if let Some(frame) = take_pipelined(&mut socket, account) {
+            socket.get_mut().wait(out.send(frame)).await?.map_err(|_| connection_lost())?;
+            passed_on += 1;
+            continue;
+        }
         let kind = socket.read_u8().await?;
         let mut left = (socket.read_u32().await? as usize).checked_sub(4).ok_or_else(connection_lost)?;
         match kind {

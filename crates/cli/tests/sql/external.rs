@@ -325,7 +325,7 @@ async fn an_export_is_partitioned_into_folders_that_are_read_all_or_none() {
         ("COPY odd TO 'new/' (PARTITION_BY nothing)", "42P10"),
         ("COPY mixed TO 'new/' (PARTITION_BY ratio)", "0A000"),
         ("COPY odd TO STDOUT (PARTITION_BY id)", "42601"),
-        ("COPY (SELECT id, repeat('x', 100 * id) AS long FROM odd) TO 'long/' (PARTITION_BY long)", "58030"),
+        ("COPY (SELECT id, repeat('x', 100 * id) AS long FROM odd) TO 'long/' (PARTITION_BY long)", "54000"),
     ];
     assert_refused(&session, &refusals).await;
     assert_eq!(names_in(&folder.join("long")).iter().filter(|name| name.starts_with("long")).count(), 0);

@@ -1,12 +1,14 @@
 //! PARTITION_BY: the folder of each row, such as `day=2025-03-01/city=Oslo`, as [`crate::folder_values`] reads it.
 
 use expr::{Context, Format, ValueWriter};
-use model::{Batch, Result, Type};
+use model::{Batch, Result, SqlError, SqlState, Type};
 
 use crate::folder_values::NULL_IN_A_FOLDERS_NAME;
 
 /// Those that Hive escapes, and the braces of a glob.
 const ESCAPED: &[u8] = b"\"#%'*/:=?\\^[]{}";
+/// The limit of most file systems.
+const MAX_NAME_BYTES: usize = 255;
 
 fn escape(text: &[u8], escapes_first: bool, out: &mut Vec<u8>) {
     for (position, &byte) in text.iter().enumerate() {
@@ -29,12 +31,17 @@ pub(super) fn runs(keys: &Batch, columns: &[(String, Type)]) -> Result<Vec<(Stri
         let mut path = Vec::new();
         for (writer, (name, _)) in writers.iter_mut().zip(columns) {
             path.extend((!path.is_empty()).then_some(b'/'));
+            let start = path.len();
             escape(name.as_bytes(), name.starts_with('.'), &mut path);
             path.push(b'=');
             let mut text = Vec::new();
             match writer.write(rows.start, &mut text) {
                 true => escape(&text, text == NULL_IN_A_FOLDERS_NAME.as_bytes() || text == b"NULL", &mut path),
                 false => path.extend(NULL_IN_A_FOLDERS_NAME.bytes()),
+            }
+            if path.len() - start > MAX_NAME_BYTES {
+                let message = format!("a value of column \"{name}\" is too long for a folder's name");
+                return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
             }
         }
         runs.push((String::from_utf8_lossy(&path).into_owned(), rows.len()));

@@ -38,6 +38,8 @@ pub struct Conversation {
     /// As in PostgreSQL, this limits only the wait that follows a ReadyForQuery.
     idle_timeout: Option<Duration>,
     feed: Feed,
+    /// For reading values that no setting affects.
+    plain_context: expr::Context,
 }
 
 impl Conversation {
@@ -51,6 +53,7 @@ impl Conversation {
             is_skipping_to_sync: false,
             idle_timeout: None,
             feed: Feed::default(),
+            plain_context: expr::Context::default(),
         }
     }
 
@@ -262,11 +265,14 @@ impl Conversation {
         let account = self.session.memory();
         let mut _memory = if name.is_empty() { account.require(bytes) } else { account.keep(bytes) }?;
         let mut parameters = Vec::new();
-        let context = &self.session.next_context();
+        // To make the session's context, and to find its time zone for each value, is a large part of a batch's Bind.
+        let is_plain = |ty: &Type| ty.is_exact_number() || matches!(ty, Type::Bool | Type::Text | Type::Varchar(_));
+        let own_context = (!prepared.parameter_types.iter().all(is_plain)).then(|| self.session.next_context());
         let transcoding = Transcoding::From(self.session.client_encoding());
         for ((bytes, &ty), format) in
             bind.parameters.iter().zip(&prepared.parameter_types).zip(formats(&bind.parameter_format_codes, given)?)
         {
+            let context = own_context.as_ref().filter(|_| !is_plain(&ty)).unwrap_or(&self.plain_context);
             let value = self.session.memory().guarded(|| {
                 let mut reader = ValueReader::new(ty, format, context)?;
                 reader

@@ -198,6 +198,7 @@ impl Binder<'_> {
             ]),
             address: RowAddress { segment_id: original[1], row_id: original[2] },
             old: original[3..].to_vec(),
+            inserted: new.clone(),
             new,
             ordinal: uncounted,
         };

@@ -86,6 +86,8 @@ pub(super) struct NetRows {
     pub address: RowAddress,
     pub old: Vec<Column>,
     pub new: Vec<Column>,
+    /// The same values, if the row is inserted.
+    pub inserted: Vec<Column>,
     /// The statement for which each counts, or NULL.
     pub ordinal: Column,
 }
@@ -129,6 +131,17 @@ impl Step {
     pub fn assigned(&self) -> Vec<usize> {
         let updates = self.change.effects.iter().filter(|(effect, _)| *effect == Effect::Update);
         updates.flat_map(|(_, values)| values.keys().copied()).sorted().dedup().collect()
+    }
+
+    /// Like `new`, for a row that is inserted, but with the statement's own columns where those are stored as they are.
+    fn inserted(&self) -> Vec<Column> {
+        let inserts = self.change.effects.iter().filter(|(effect, _)| *effect == Effect::Insert);
+        let mut row = self.new.clone();
+        for (position, value) in inserts.exactly_one().iter().flat_map(|(_, values)| values) {
+            let own = value.as_column().filter(|column| column.ty == row[*position].ty && !row.contains(column));
+            row[*position] = own.unwrap_or(row[*position]);
+        }
+        row
     }
 
     pub fn is_of_unique_key(&self, position: usize) -> bool {
@@ -283,14 +296,22 @@ impl Binder<'_> {
             return self.fold(&step, statements, proposed, chains);
         }
         let ordinal = statements.ordinal;
-        let given = step.key.iter().map(|part| part.given).collect_vec();
+        let inserted = step.inserted();
+        // If the join is by the very column that is inserted, the planner knows that new rows are on their segments.
+        let to_join = |part: &KeyPart| {
+            let twin = old.iter().position(|column| part.stored.as_column() == Some(*column)).map(|at| inserted[at]);
+            twin.filter(|twin| {
+                proposed.is_some() && !step.new.contains(twin) || statements.are_alike(*twin, part.given)
+            })
+        };
+        let given = step.key.iter().map(|part| to_join(part).unwrap_or(part.given)).collect_vec();
         let pairs = step.find(statements.into_plan(proposed), &given, keyed.scan.clone(), &old)?;
         let plan = step.apply(pairs, not(is_null(keyed.address.row_id.into())))?;
         let kinds = [(Effect::Delete, Net::Delete), (Effect::Update, Net::Update), (Effect::Insert, Net::Insert)];
         let action = first_of(kinds.map(|(effect, net)| (step.does(&[effect]), net.number())).into());
         self.write_net_rows(
             &step,
-            NetRows { plan, action, address: keyed.address, old, new: step.new.clone(), ordinal },
+            NetRows { plan, action, address: keyed.address, old, new: step.new.clone(), inserted, ordinal },
         )
     }
 
@@ -394,7 +415,7 @@ impl Binder<'_> {
     }
 
     pub(super) fn write_net_rows(&mut self, step: &Step, rows: NetRows) -> Result<(Logical, Column)> {
-        let NetRows { plan, action, address, old, new, ordinal } = rows;
+        let NetRows { plan, action, address, old, new, inserted, ordinal } = rows;
         let table = &step.table;
         let mut split = self.split(plan, action)?;
         for (effect, actions) in [
@@ -423,7 +444,7 @@ impl Binder<'_> {
                     let values = assigned.into_iter().map(|position| (position, new[position].into())).collect();
                     self.replace_rows(found(plan), table, old, values)?.0
                 }
-                Effect::Insert | Effect::Nothing => self.store(plan, table, new)?.0,
+                Effect::Insert | Effect::Nothing => self.store(plan, table, branch.columns(&inserted))?.0,
             };
             split.add(write, vec![branch.column(ordinal)]);
         }

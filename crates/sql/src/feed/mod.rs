@@ -109,7 +109,7 @@ impl Binder<'_> {
     }
 
     /// Fails if this is a feed whose statements could tell that they were run together.
-    pub fn check_feed(&self, table: &Table, plan: &Logical) -> Result<()> {
+    pub fn finish_feed(&mut self, table: &Table, plan: &mut Logical) -> Result<()> {
         let Some(feed) = &self.writes.feed else { return Ok(()) };
         let mut can_tell = false;
         plan.visit(&mut |node| can_tell |= node.exprs().into_iter().any(tells_statements_apart));
@@ -120,6 +120,8 @@ impl Binder<'_> {
         refuse(
             can_tell || reads || table.external.is_some() || self.prepared_literals.has_any(),
             "this statement as a feed",
-        )
+        )?;
+        // Volatile calls are made in the order of a list, which a series need not keep.
+        if plan.is_volatile() { Ok(()) } else { statements::pack(plan, self.environment.context(), &mut self.columns) }
     }
 }

@@ -31,14 +31,14 @@ pub(crate) use value::assign;
 impl Binder<'_> {
     pub fn write(&mut self, write: &ast::Write) -> Result<Statement> {
         self.writes.are_allowed_in_with = true;
-        let (table, rows) = self.written_rows(write)?;
+        let (table, mut rows) = self.written_rows(write)?;
         let verb = match write.action {
             ast::WriteAction::Insert { .. } => WriteVerb::Insert,
             ast::WriteAction::Update { .. } => WriteVerb::Update,
             ast::WriteAction::Delete(_) => WriteVerb::Delete,
             ast::WriteAction::Merge(_) => WriteVerb::Merge,
         };
-        self.check_feed(&table, &rows.plan)?;
+        self.finish_feed(&table, &mut rows.plan)?;
         let is_plain_insert = matches!(write.action, ast::WriteAction::Insert { on_conflict: None, .. });
         let numbers_rows = self.writes.feed.is_some() && !is_plain_insert;
         self.finish_write(verb, table, rows, write.returning.is_some() || numbers_rows).map(Statement::Write)
