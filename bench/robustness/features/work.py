@@ -183,16 +183,22 @@ def upsert(write):
 
 
 def send_batch(write: "Write") -> None:
-    """The effect is what the statements' counts say. Under DO UPDATE, the key that comes twice splits the batch."""
-    actions = {"DO NOTHING": "DO NOTHING", "DO UPDATE": "(id) DO UPDATE SET amount = b.amount + excluded.amount"}
-    how, contested = write.choose("plain", *actions), contested_keys(write)
+    """The effect is what the statements' counts say. One key comes twice, and others are contested."""
+    insert = "INSERT INTO feature_batches AS b (amount, id) VALUES (%s, %s::bigint)"
+    statements = {
+        "plain": insert,
+        "DO NOTHING": f"{insert} ON CONFLICT DO NOTHING",
+        "DO UPDATE": f"{insert} ON CONFLICT (id) DO UPDATE SET amount = b.amount + excluded.amount",
+        "UPDATE": "UPDATE feature_batches SET amount = amount + %s WHERE id = %s",
+        "MERGE": """MERGE INTO feature_batches b USING (VALUES (%s, %s::bigint)) s(amount, id) ON b.id = s.id
+            WHEN MATCHED THEN UPDATE SET amount = b.amount + s.amount""",
+    }
+    how, contested = write.choose(*statements), contested_keys(write)
     ids = [-write.number * BATCH - n for n in range(1, BATCH + 1)]
-    sql = "INSERT INTO feature_batches AS b VALUES (%s::bigint, %s)"
-    if how in actions:
-        ids += [*contested, ids[0]]
-        sql += f" ON CONFLICT {actions[how]}"
+    if how != "plain":
+        ids += [*contested, ids[0] if how.startswith("DO") else contested[0]]
     with write.transaction():
-        write.effects["batches"] = write.run_many(sql, [(each, write.number) for each in ids]) * write.number
+        write.effects["batches"] = write.run_many(statements[how], [(write.number, each) for each in ids]) * write.number
 
 
 def draw_tickets(write):
