@@ -239,8 +239,10 @@ impl Binder<'_> {
         let table = &step.table;
         let mut checks = self.row_checks(table, &step.new, &[])?;
         checks.extend(self.partition_checks(table, &step.new)?);
-        // The others give each version the verdict that they give the last.
-        checks.retain(|check| renamed(&check.violated, &step.new, &step.old) != check.violated);
+        // The others give each version the verdict that they give the last, if that is stored.
+        checks.retain(|check| {
+            step.has(Effect::Delete) || renamed(&check.violated, &step.new, &step.old) != check.violated
+        });
         let partition_key = table.partitioning.key_columns();
         let moving = step.assigned().into_iter().filter(|at| partition_key.contains(&table.columns[*at].number));
         checks.push(plan::logical::Check { violated: step.changes(moving)?, error: needs_fewer_statements() });

@@ -60,7 +60,10 @@ impl Signature {
     /// Whether its value is known before any statement runs.
     pub fn gives(&self, expr: &Expr) -> bool {
         let is_parameter = |id: &ColumnId| self.parameters.iter().any(|parameter| parameter.id == *id);
-        expr.columns().iter().all(is_parameter) && !expr.is_volatile() && !tells_statements_apart(expr)
+        expr.columns().iter().all(is_parameter)
+            && !expr.is_volatile()
+            && !expr.needs_coordinator()
+            && !tells_statements_apart(expr)
     }
 
     fn evaluate(&self, expr: &Expr, context: &Context, into: &mut [Value]) -> Result<()> {
@@ -225,7 +228,9 @@ pub(super) fn pack(node: &mut Logical, context: &Context, names: &mut Columns) -
         for row in rows.iter() {
             let value = match &row[position] {
                 Expr::Literal(value, _) => value.clone(),
-                other if other.columns().is_empty() => expr::evaluate_constant(other, context)?,
+                other if other.columns().is_empty() && !other.needs_coordinator() => {
+                    expr::evaluate_constant(other, context)?
+                }
                 _ => return Ok(()),
             };
             bytes += size_of::<u64>() + value.heap_bytes();
