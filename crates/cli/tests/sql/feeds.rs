@@ -115,7 +115,7 @@ const KEYED_WRITES: &[&str] = &[
     "UPDATE t SET v = $2, version = $3 WHERE id = $1",
     "UPDATE t SET v = v + $2, note = note || $3 WHERE $1 = id",
     "UPDATE t SET v = $2, version = $3, id = $1, label = label WHERE id = $1 AND version < $3",
-    "UPDATE t SET v = 100 / (v - $2) + $3 * $3 * $3 * $2 WHERE id = $1",
+    "UPDATE t SET v = 100 / (v - $2) + (v % 30)::int2 * $3 * $3 * $2 WHERE id = $1",
     "UPDATE t SET part = $2 % 11, version = $3 WHERE id = $1",
     "UPDATE t SET id = $2, version = $3 WHERE id = $1",
     "UPDATE t SET label = 'l' || $2, version = $3 WHERE id = $1",

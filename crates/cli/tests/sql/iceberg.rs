@@ -176,11 +176,17 @@ async fn what_is_not_understood_or_not_whole_is_refused() {
 
     // Each damage is to all the files of a kind, since only some are live.
     type Damage = fn(&mut Vec<u8>);
-    let without_records: Damage = |bytes| {
-        let marker = bytes[bytes.len() - 16..].to_vec();
-        bytes.truncate(bytes.windows(16).position(|it| it == marker).unwrap() + 16);
+    fn end_of_header(bytes: &[u8]) -> usize {
+        bytes.windows(16).position(|it| it == &bytes[bytes.len() - 16..]).unwrap() + 16
+    }
+    let without_records: Damage = |bytes| bytes.truncate(end_of_header(bytes));
+    let with_a_record_fewer: Damage = |bytes| {
+        let count = end_of_header(bytes);
+        bytes[count] -= 2;
     };
-    let damages: [(&str, &str, Damage, &str); 5] = [
+    let damages: [(&str, &str, Damage, &str); 7] = [
+        ("evolved", "snap-*.avro", |bytes| bytes.truncate(bytes.len() - 40), "22P04"),
+        ("evolved", "snap-*.avro", with_a_record_fewer, "22P04"),
         ("vectors", ".puffin", |bytes| bytes[40] ^= 1, "22P04"),
         ("evolved", "-m0.avro", without_records, "22P04"),
         ("evolved", "-m0.avro", |bytes| bytes.truncate(bytes.len() - 40), "22P04"),

@@ -6,10 +6,8 @@ use arrow::array::{Array, ArrayRef, AsArray, StructArray};
 use arrow::datatypes::*;
 use model::{Result, SqlError, Value};
 
+use super::avro::AvroFile;
 use super::storage::damaged;
-
-/// A record has bounds and counts for up to hundreds of columns.
-const RECORDS_AT_ONCE: usize = 256;
 
 /// One record, or one within it.
 #[derive(Clone, Copy)]
@@ -25,9 +23,8 @@ pub(super) fn read_records(
     bytes: &mut dyn BufRead,
     mut take: impl FnMut(Record) -> Result<()>,
 ) -> Result<()> {
-    let reader = arrow_avro::reader::ReaderBuilder::new().with_batch_size(RECORDS_AT_ONCE).build(bytes);
-    for batch in reader.map_err(|error| damaged(path, error))? {
-        let fields = StructArray::from(batch.map_err(|error| damaged(path, error))?);
+    let mut file = AvroFile::open(bytes).map_err(|error| damaged(path, error))?;
+    while let Some(fields) = file.next_records().map_err(|error| damaged(path, error))? {
         (0..fields.len()).try_for_each(|row| take(Record { path, fields: &fields, row }))?;
     }
     Ok(())

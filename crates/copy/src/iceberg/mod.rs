@@ -5,6 +5,7 @@
 //!
 //! Invariant: a query gives the rows of one snapshot, or fails. Whatever could change the rows and is not understood is refused.
 
+mod avro;
 mod manifests;
 mod metadata;
 mod pruning;

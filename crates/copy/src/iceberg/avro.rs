@@ -1,0 +1,119 @@
+//! Reads an Avro file's blocks, and has the library decode their records.
+//!
+//! The library's own reader takes a file that is cut within a block for a shorter one, and never returns from a block
+//! that has more bytes than its records.
+
+use std::error::Error;
+use std::io::{BufRead, Read};
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+use arrow::array::StructArray;
+use arrow_avro::compression::CompressionCodec;
+use arrow_avro::reader::{Decoder, DecoderMode, HeaderInfo, ReaderBuilder, read_header_info};
+use arrow_avro::schema::{Fingerprint, FingerprintAlgorithm, SchemaStore};
+
+/// A record has bounds and counts for up to hundreds of columns.
+const RECORDS_AT_ONCE: usize = 256;
+/// Writers end a block at about 64 KB, or else write one for the whole file.
+const MAX_BLOCK_BYTES: u64 = 256 << 20;
+
+pub(super) type Outcome<T> = Result<T, Box<dyn Error>>;
+
+pub(super) struct AvroFile<'a> {
+    bytes: &'a mut dyn BufRead,
+    header: HeaderInfo,
+    decoder: Decoder,
+    block: Vec<u8>,
+    position: usize,
+    /// Of the block.
+    records_left: u64,
+}
+
+/// The library panics at some kinds of damage, which are the file's fault and not ours.
+fn despite_panics<T>(step: impl FnOnce() -> Outcome<T>) -> Outcome<T> {
+    catch_unwind(AssertUnwindSafe(step)).unwrap_or_else(|_| Err("It is damaged.".into()))
+}
+
+fn read_block(bytes: impl Read) -> Outcome<Vec<u8>> {
+    let mut block = Vec::new();
+    bytes.take(MAX_BLOCK_BYTES).read_to_end(&mut block)?;
+    if (block.len() as u64) < MAX_BLOCK_BYTES { Ok(block) } else { Err("A block is too long.".into()) }
+}
+
+fn decompress(stored: Vec<u8>, codec: Option<CompressionCodec>) -> Outcome<Vec<u8>> {
+    match codec {
+        None => Ok(stored),
+        Some(CompressionCodec::Deflate) => read_block(flate2::bufread::DeflateDecoder::new(&stored[..])),
+        Some(CompressionCodec::ZStandard) => read_block(zstd::Decoder::with_buffer(&stored[..])?),
+        Some(CompressionCodec::Snappy) => {
+            let (packed, checksum) = stored.split_last_chunk().ok_or("A block has no checksum.")?;
+            let block = snap::raw::Decoder::new().decompress_vec(packed)?;
+            if crc32fast::hash(&block) == u32::from_be_bytes(*checksum) {
+                Ok(block)
+            } else {
+                Err("A checksum is wrong.".into())
+            }
+        }
+        Some(other) => Err(format!("Its codec is {other:?}.").into()),
+    }
+}
+
+impl<'a> AvroFile<'a> {
+    pub fn open(bytes: &'a mut dyn BufRead) -> Outcome<Self> {
+        let (header, decoder) = despite_panics(|| {
+            let header = read_header_info(&mut *bytes)?;
+            let mut schemas = SchemaStore::new_with_type(FingerprintAlgorithm::Id);
+            schemas.set(Fingerprint::Id(0), header.writer_schema()?)?;
+            let builder = ReaderBuilder::new().with_batch_size(RECORDS_AT_ONCE).with_writer_schema_store(schemas);
+            Ok((header, builder.with_decoder_mode(DecoderMode::UnframedDatum).build_decoder()?))
+        })?;
+        Ok(Self { bytes, header, decoder, block: Vec::new(), position: 0, records_left: 0 })
+    }
+
+    pub fn next_records(&mut self) -> Outcome<Option<StructArray>> {
+        despite_panics(|| {
+            while !self.decoder.batch_is_full() && (self.records_left > 0 || self.next_block()?) {
+                self.position += self.decoder.decode(&self.block[self.position..])?;
+                self.records_left -= 1;
+            }
+            Ok(self.decoder.flush()?.map(StructArray::from))
+        })
+    }
+
+    /// Goes on to one that has records. Returns false at the end of the file.
+    fn next_block(&mut self) -> Outcome<bool> {
+        while self.records_left == 0 {
+            if self.position != self.block.len() {
+                return Err("A block has more bytes than its records.".into());
+            }
+            if self.bytes.fill_buf()?.is_empty() {
+                return Ok(false);
+            }
+            self.records_left = self.count()?;
+            let length = self.count()?;
+            let stored = read_block((&mut *self.bytes).take(length))?;
+            let mut marker = [0; 16];
+            self.bytes.read_exact(&mut marker)?;
+            self.block = decompress(stored, self.header.compression()?)?;
+            self.position = 0;
+            if marker != self.header.sync() || self.records_left > self.block.len() as u64 {
+                return Err("A block does not end where it should.".into());
+            }
+        }
+        Ok(true)
+    }
+
+    /// A number in zigzag encoding, which must not be negative.
+    fn count(&mut self) -> Outcome<u64> {
+        let mut number = 0;
+        for shift in (0..u64::BITS).step_by(7) {
+            let mut byte = [0];
+            self.bytes.read_exact(&mut byte)?;
+            number |= u64::from(byte[0] & 127) << shift;
+            if byte[0] < 128 {
+                return if number & 1 == 0 { Ok(number >> 1) } else { Err("A count is negative.".into()) };
+            }
+        }
+        Err("A count is too long.".into())
+    }
+}
