@@ -1,30 +1,72 @@
-# Batches of INSERTs
+# Batches of writes
 
 ## The problem
 
 A driver's batch of 1,000 inserts into a keyed table took 17 s, and PostgreSQL 0.02. Each statement was planned, admitted, sent to the segments, mirrored and then checked against the key, whatever its size.
+Once INSERTs were gathered, a sink still did 237 UPDATEs a second by JDBC, 439 DELETEs, and 118 upserts if keys repeated. The target is 20,000 for each kind.
 
-## Options
+## Gathering
 
 | Option | Why, or why not |
 | --- | --- |
 | Keep the plan, and shorten the round trips | Not built. A statement needs at least two exchanges with the segments, which is 2 s for 20,000 at 50 µs each, and hosts are further apart than that. |
 | Answer at once, and keep the rows until the commit | Not built. A duplicate key would be reported for the wrong statement. |
-| **Put off the Executes that follow each other, and run them as one INSERT** | Chosen. The protocol promises no answer before a Sync or a Flush. |
+| **Put off the Executes that follow each other, and run them as one *feed*** | Chosen. The protocol promises no answer before a Sync or a Flush. |
 
-## The design
+The feed runs under a savepoint. If it fails, it is undone and its first half is tried, so the first statement that fails alone gets its own error, after the counts of those before it.
+So a feed may fail when in doubt, and must only never succeed wrongly. It outputs a statement's number for each row that the statement counts.
 
-The set runs under a savepoint. If it fails, it is undone and its first half is tried, so the first statement that fails alone gets its own error, after the counts of those before it.
-`ON CONFLICT` already numbered its rows, to put RETURNING in order, and those numbers say which statements stored a row.
+A feed that succeeds must mean what the sequence would. That holds unless one statement can see another otherwise than by its key, so subqueries, users' functions and a table that refers to itself are run one by one.
+Whether a key changes is tested for each row, since programs often assign a key its own value.
 
-A set that succeeds must mean what the sequence would. That holds unless one statement can see another otherwise than by its key, so subqueries, users' functions, a table that refers to itself and changes of keys are run one by one.
+## Keys that repeat
 
-psycopg prepares the same text again for each combination of its values' types, so statements are compared by their trees. JDBC programs often repeat a parameter in `DO UPDATE SET`, which becomes an array that is indexed by the row's number.
+An UPDATE, a DELETE, a MERGE of one row and an upsert are all one thing: given a statement and the row with its key, do nothing, delete, update or insert. `sql/src/feed/keyed.rs` plans that, for all four.
 
-## What it gained
+| Option | Why, or why not |
+| --- | --- |
+| Halve the feed until no key repeats | What upserts did: 118 a second. |
+| A feed for each key's first statement, one for its second, and so on | Not built. A key that comes 100 times in a batch costs 100 feeds. |
+| Keep only each key's last statement | Not built. It is wrong for `n = n + $1`, for `WHERE version < $2`, and for a value that a CHECK refuses on the way. |
+| Read the rows, apply the statements on the coordinator, and write the result | Not built. It takes two statements, and so its own argument about locks and retries. |
+| **A recursion in the plan that takes each row through its statements** | One statement, with the locks and retries of any other. A round has no motion, and each row is written once. |
 
-20,000 upserts by psycopg's `executemany` take [0.53 s, where PostgreSQL takes 0.40](runs/long-columns.md).
+The versions that are never stored are checked in the recursion, and against their foreign keys after it. Where that is not simple, the feed is halved: under a row policy, or when a row changes its partition.
+Keys of which one has a tenth of the statements were no slower than distinct keys, within the 25% by which runs differed.
+
+psycopg gives each number the smallest type that holds it, and `$1 * $2` overflows or not by those types. So the text is bound once for each combination, and what depends only on parameters is evaluated at once, into columns.
+Most combinations then have one expression, and the others share a CASE. That replaced an array for each parameter in DO UPDATE, which had refused mixed types.
+
+## Where the time goes
+
+JDBC sends a Sync after every 255 statements or so, and waits. So 20,000 a second means 12.5 ms for a whole feed, whatever the program's batch.
+Before these changes a release build took 21 ms for such a feed of upserts, of which 17 were the coordinators' processor: a third in the kernel and the runtime, and much of the rest in visiting, copying and encoding one expression for each value.
+
+`bench/benchmarks/sink.py --rows 300000`, with eight segments on 12 cores, in batches of 1,000 that each commit. **The coordinators of the development build are not optimised**, and no release build of these changes was timed.
+
+| Rows a second | Build | psycopg | JDBC |
+| --- | --- | ---: | ---: |
+| Upserts of distinct keys, before | Release | 18,200 | 11,600 |
+| The same | Development | 4,500 | 3,700 |
+| All four kinds, with distinct, fourfold and skewed keys | Development | 3,700 to 5,800 | 2,700 to 4,000 |
+| Upserts and UPDATEs, two alternating runs | Development | 4,300 to 5,200 | 3,100 to 4,000 |
+| The same, with the three changes below | Development | 4,800 to 5,800 | 3,600 to 4,800 |
+| PostgreSQL, by psycopg | | 39,000 to 74,000 | |
+
+- A feed's constants travel as one array for each column, which `unnest` takes apart.
+- The socket's reader hands over up to 2 KB of short messages at once. It used to wait for the session after every four.
+- Bind no longer looks up the time zone for each number and text.
+
+Those three were timed only together, and took 16% off the coordinators' time. By the ratio of the first two rows, a release build should do about 20,000 by psycopg and 13,000 by JDBC, but that is an estimate.
+
+## How it was checked
+
+`sql/feeds.rs` sends random batches of 21 statements' forms to ten kinds of table, and to PostgreSQL, and compares every reply and the rows.
+It first passed while every upsert fell back to running alone, so another test counts the statements that ran.
+Longer runs found one difference, which a lone statement has too: PostgreSQL folds constants at Bind, and so reports their overflow earlier, and even if no row matches.
 
 ## What is left
 
-RETURNING, UPDATE and DELETE are not gathered. Many repeated keys under `DO UPDATE` make the sets small.
+- JDBC needs a quicker statement: the plan is encoded anew for each segment, and the locks and the commit are further round trips.
+- RETURNING is not gathered, nor are different statements that alternate.
+- A feed that changes over 1,000 rows on one segment locks its table, as any such statement does.

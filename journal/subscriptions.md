@@ -77,32 +77,31 @@ A table that the publisher rewrites after the snapshot looks empty to it, so the
 
 ## Results
 
-`bench/benchmarks/subscription.py --seconds 40`, once each, on 12 cores that the cluster of eight segments shared with PostgreSQL and pgbench.
-**These are of a development build**, and the machine's other cores were busy. A release build has not been timed.
+`bench/benchmarks/subscription.py`, once each, on 12 cores that the cluster of eight segments shared with PostgreSQL and pgbench. The machine's other cores were busy.
 
-| Changes | A second | Median lag | Worst lag |
-| --- | --- | --- | --- |
-| Half by pgbench's transactions, half by updates of 1,000 rows | 49,728 | 0.6 s | 1.3 s |
-| By updates of 1,000 rows, with `--changes 150000 --bulk 1` | 149,729 | 1.1 s | 3.1 s |
-| Only pgbench's, with `--bulk 0`. PostgreSQL did not reach the 50,000 that were asked for. | 29,608 | 0.6 s | 0.9 s |
+| Build | Changes | A second | Median lag | Worst lag |
+| --- | --- | --- | --- | --- |
+| Release | Half by pgbench's transactions, half by updates of 1,000 rows: `--scale 10 --seconds 20 --changes 60000` | 60,648 | 0.5 s | 0.8 s |
+| Release | `--scale 10 --seconds 15 --changes 400000 --bulk 0.95`, under `perf` | 344,119 | 4.7 s | 8.5 s |
+| Development | Half and half, `--seconds 40` | 49,728 | 0.6 s | 1.3 s |
+| Development | Only pgbench's, with `--bulk 0`. PostgreSQL did not reach the 50,000 that were asked for. | 29,608 | 0.6 s | 0.9 s |
 
-The first copy of 2,000,000 rows took 1.5 s. The limit was not found. A table that is far larger than the page cache has not been tried.
+The rate that the script prints is the one at which PostgreSQL *made* changes. A figure under the target with a small lag says that the publisher was short of processors, and nothing of the subscriber.
+In the second run the lag grew, so that is beyond the limit, though which side set it is not known: PostgreSQL took 22% of the cores, and the coordinators' sessions 6%.
+The applier's profile is flat, with `NetChanges::add` at 8% and `write_cell` at 5%, so nothing in it was changed.
+
+The first copy of 1,000,000 rows took 0.6 s. A table that is far larger than the page cache has not been tried.
 Tables are written one after another. On a development build and a busy machine, a transaction that updated, deleted and inserted in each of 300 tables
 took 18 to 25 s to arrive.
 
 A wrong first version asked for 64 KiB of free buffer before each read. A decoded value keeps its buffer alive, so each small transaction would have
 held a buffer of its own, and only its few hundred bytes would have been counted. A buffer is now filled before the next is made.
 
-`bench/robustness/faults --subscription` ran once, with six faults and four crashes of the publisher, on that build and a machine with seven runnable
-threads for each core. The subscription kept its promises. The run failed all the same, because another client gave up after 40 s on a cursor that calls
-`setval` for each row. Such cursors took up to 19 s for 300 rows in that run.
+`bench/robustness/faults --subscription --faults 24 --clusters 3` passed with a release build, at its first try: 27 faults, 33 crashes of the publisher, 498 snapshots and no problem.
+The longest time without commits was 7.4 s, and the peaks were 195 MiB for a coordinator and 131 for a segment.
 
-The subscription is not the cause. `--subscription` and `--features` then ran side by side, with the same seed and six faults, and up to nine runnable
-threads for each core. Each failed that check 17 times and no other. Nine such cursors gave up with a subscription, and eight without. With no other
-clients, 300 calls took 0.05 to 0.12 s whether a subscription under pgbench was enabled or not. So the rig has yet to pass with a subscription.
-
-A run with `--only 'cut_host leader' --faults 2`, on the same overloaded machine, failed too: other clients hung or waited up to 72 s.
-The subscription's own checks passed. It had no twin without a subscription, so its cause is not known.
+Earlier runs had failed, with a development build and seven to nine runnable threads for each core. Other clients gave up after 40 s, mostly on a cursor that calls `setval` for each row.
+The subscription was not the cause: `--features` with the same seed failed that check just as often, 17 times. One such run, of `cut_host leader`, had no twin, so its cause is not known.
 
 ## What an independent review found
 

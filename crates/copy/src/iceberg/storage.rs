@@ -1,6 +1,6 @@
 //! Finds and reads the files that Iceberg's metadata names. They may lie only in the load folder or in the cluster's buckets.
 
-use std::io::{BufRead, BufReader};
+use std::io::{self, BufRead, BufReader, Read};
 use std::sync::Arc;
 use std::time::SystemTime;
 
@@ -92,6 +92,20 @@ impl Lake {
         let load = LoadFile { version, host: None, readers: Vec::new(), real_name: None, iceberg: None };
         let file = OpenFile::open(&self.folder(), &load)?;
         let bytes = file.uncompressed().map_err(|error| file.explain(error))?;
-        decode(&mut BufReader::new(bytes))
+        let mut bytes = BufReader::new(Watched { bytes, file, failure: None });
+        decode(&mut bytes).map_err(|error| bytes.into_inner().failure.unwrap_or(error))
+    }
+}
+
+/// Keeps the cause of a failed read, which a decoder would take for damage.
+struct Watched {
+    bytes: Box<dyn Read + Send>,
+    file: Arc<OpenFile>,
+    failure: Option<SqlError>,
+}
+
+impl Read for Watched {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.bytes.read(buffer).map_err(|error| io::Error::other(self.failure.insert(self.file.explain(error)).clone()))
     }
 }

@@ -1,0 +1,64 @@
+# Iceberg tables, and partitioned exports
+
+## The problem
+
+A folder of Iceberg gave 0A000, since its files hold rows that were deleted or never committed. [The manual](../docs/external-data.md#iceberg) says what was built.
+The aim was right answers. Nothing here was timed, and unless a number is given, an option lost by reasoning and was not built.
+
+## The library
+
+| Option | Why it lost or won |
+| --- | --- |
+| `iceberg` 0.11 | It needs Arrow and Parquet 58 beside our 60, and a second `reqwest`, `roaring` and `zstd`. None is optional. |
+| `apache-avro` 0.23 | It added 22 packages to the lock file, three of them macros with their parsers. |
+| `serde_avro_fast` | Its licence is the MPL, which `deny.toml` allows only by exception. |
+| **`arrow-avro` 60, and `serde_json`** | It is of our own Arrow's release, and adds two more packages. |
+
+**Its file reader could not be trusted.** Of 212 manifest lists with one byte changed, one made it spin for ever, on a block that had more bytes than its records, and one gave no rows and no error.
+It also takes a file that is cut within a block for a shorter file, which for a manifest list is a wrong answer. The first test of a cut file had passed only because manifests' entries are counted.
+So `avro.rs` reads the blocks, and the library only decodes records. A manifest list that is cut exactly between two blocks still cannot be told from a whole one.
+
+## An Iceberg scan is a Parquet scan
+
+Only the coordinator reads metadata. It gives the existing leaf a list of files, the id of each column, and for each file its constant columns and its position deletes.
+So pruning of columns, conversions, the memory of wide row groups and the rules of the load folder are those of any Parquet file.
+The price is the leaf's limit: the list is in every segment's plan, so at most 20,000 files may remain after pruning.
+
+| Deletes | How | Why not otherwise |
+| --- | --- | --- |
+| By position, and vectors | A bitmap in the reader of each data file | A join by path and position would move every row. A delete file that spans a partition is read once for each data file there, though. |
+| By equality | An anti join, which the coordinator adds to the plan, with the files' sequence numbers and partitions as constant columns | A set in each reader would grow in memory with the data, and read each delete file for each data file. The planner reduces the deletes to one row for each key by itself. |
+
+A row that an equality delete removes is converted first. So it can fail a query whose declared type is narrower than the table's.
+
+A struct is read as JSON, whose keys would have been the names in the *file*. After a nested rename that is a wrong answer, so nested fields go by id too.
+The names of folders are ignored, since they keep the names that partition fields once had.
+
+## One snapshot
+
+The snapshot is found when a statement is first planned, and kept in its view. A write that is bound and run again for a row lock takes a new view, so it is handed on with the statement's locks.
+Manifests are read again for each attempt, since they never change. A test's catalog gives another version at each request, and counts the requests.
+
+## Catalogs and moved tables
+
+A URL in a statement would let its author make the coordinator call any server, and a token in one would reach logs and dumps. So a statement names a catalog, and the host's environment has the rest, as for buckets.
+Credentials that a catalog offers are not used. Each statement asks for its token, the configuration and the table, and nothing is cached.
+
+Metadata has absolute paths. If a table is named by a file in its own `metadata` folder, paths within its recorded location are taken to be within that folder's parent. So a table can be copied into the load folder.
+
+## How it was checked
+
+`iceberg_tables.py` has Spark 3.5 with Iceberg 1.9.2, and pyiceberg, write tables and read them back. The tables and those rows take 120 KB, so the tests need neither program.
+They have columns that were renamed, swapped, widened, dropped and added again, three partition specs, position deletes of both granularities, vectors, equality deletes, a default, a name mapping and a rollback.
+Each of 28 conditions must give the writer's rows, and prune or not as stated. The REST catalog is the test's own: **no real catalog has been tried**, nor a table that Flink or Trino wrote.
+
+## PARTITION_BY
+
+| Option | Why it lost or won |
+| --- | --- |
+| Each segment keeps a file open for each value | Memory grows with the values: a row group is up to 16 MiB, and a bucket's part 8. |
+| Each segment sorts its own rows | No rows move, but ten years of days on 192 segments make 700,000 files, which no statement could read. |
+| **Redistribute by the columns, and sort** | One open file, and one writer for each folder. With fewer values than segments, some segments are idle. |
+
+A name's count is that of its own folder, since a reader may list only some folders. The whole is hidden while its root has the drafts and lacks `_SUCCESS`.
+That relies on the folder having been empty, so a writable external table refuses the option. A reader whose location lies below the root, or whose listing of the root spans the end of the publishing, has only the counts.
