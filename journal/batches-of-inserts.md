@@ -21,7 +21,7 @@ Whether a key changes is tested for each row, since programs often assign a key 
 
 ## Keys that repeat
 
-An UPDATE, a DELETE, a MERGE of one row and an upsert are all one thing: given a statement and the row with its key, do nothing, delete, update or insert. `sql/src/feed/keyed.rs` plans that, for all four.
+An UPDATE, a DELETE, a MERGE of one row and an upsert are all one thing: given a statement and the row with its key, do nothing, delete, update or insert. `sql/src/keyed_feed` plans that, for all four.
 
 | Option | Why, or why not |
 | --- | --- |

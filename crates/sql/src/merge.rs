@@ -4,16 +4,17 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use expr::{Column, CompareOp, Expr};
+use expr::{Column, Expr};
 use itertools::Itertools;
-use model::catalog::{Distribution, PolicyCommand, Table, Timing};
-use model::{ColumnNumber, Result, SqlError, SqlState, Type};
+use model::catalog::{Distribution, PolicyCommand, Table};
+use model::{Result, SqlError, SqlState, Type};
 use plan::logical::Logical;
 
 use crate::MatchedBy;
 use crate::binder::Binder;
 use crate::branches::{Branch, Split, action_number, first_of};
-use crate::feed::{Change, Effect, Keyed};
+use crate::fixed_columns::{fixed_columns, includes_a_key};
+use crate::keyed_feed::{Change, Effect, Keyed};
 use crate::refusal::after_checks;
 use crate::row_security::CheckedRow;
 use crate::scalar::is_null;
@@ -37,44 +38,6 @@ struct Joined<'a> {
 fn affected_twice() -> SqlError {
     SqlError::new(SqlState::CARDINALITY_VIOLATION, "MERGE command cannot affect row a second time")
         .hint("Ensure that not more than one source row matches any one target row.")
-}
-
-/// Whether an operand of a comparison stands for a column, and is equal in two rows only if the column is.
-pub(crate) fn identifies(operand: &Expr, column: Column) -> bool {
-    match operand {
-        _ if operand.as_column() == Some(column) || *operand == expr::key_of(column.into()) => true,
-        Expr::Cast { input, to, .. } if !expr::needs_key(input.ty()) => {
-            let from = input.ty();
-            (expr::is_lossless_cast(from, *to) || (from, *to) == (Type::Date, Type::Timestamp))
-                && identifies(input, column)
-        }
-        _ => false,
-    }
-}
-
-/// The columns in which a condition allows one value only, given a row of the source.
-fn fixed_columns(table: &Table, target: &Source, on: &Expr) -> Vec<ColumnNumber> {
-    let own: Vec<_> = target.fields.iter().chain(&target.hidden).map(|field| field.column.id).collect();
-    let is_given = |value: &Expr| !value.is_volatile() && own.iter().all(|id| !value.columns().contains(id));
-    let conjuncts = on.clone().into_conjuncts();
-    let is_fixed = |column: &Column| {
-        let fixes = |one: &Expr, other: &Expr| identifies(one, *column) && is_given(other);
-        conjuncts.iter().any(|it| matches!(it, Expr::Compare(CompareOp::Eq, a, b) if fixes(a, b) || fixes(b, a)))
-    };
-    let row = columns_of(&target.fields);
-    table
-        .columns
-        .iter()
-        .zip(&row)
-        .filter(|(_, column)| is_fixed(column))
-        .map(|(stored, _)| stored.number)
-        .sorted()
-        .collect()
-}
-
-pub(crate) fn includes_a_key(table: &Table, columns: &[ColumnNumber]) -> bool {
-    let mut keys = table.enforced_keys().filter(|key| key.timing() == Timing::Immediate);
-    keys.any(|key| key.columns.iter().all(|column| columns.contains(column)))
 }
 
 /// Has an expression read the values of a plan of one row, instead of its columns.

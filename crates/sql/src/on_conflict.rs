@@ -24,7 +24,7 @@ use crate::assertion::{can_conflict, conflict, of_key};
 use crate::binder::Binder;
 use crate::branches::{action_number, first_of};
 use crate::earlier_writes::Keys;
-use crate::feed::{Change, Effect, Proposed};
+use crate::keyed_feed::{Change, Effect, Proposed};
 use crate::refusal::{after_checks, fail, refuse_rows};
 use crate::row_security::CheckedRow;
 use crate::scalar::{is_null, not};
@@ -256,7 +256,7 @@ impl Binder<'_> {
         self.lock(table.id, LockMode::ModifyRows);
         self.require_on_columns(table.id, Privileges::UPDATE, &[]);
         if self.writes.feed.is_some() {
-            return self.feed_of_upserts(table, alias, rows, key, assignments, condition);
+            return self.feed_of_upserts(table, alias, rows, key, (assignments, condition));
         }
         let NewRows { mut plan, values, order } = rows;
         for (taken, taken_values) in self.earlier_keys(table, key, &plan, Keys::Taken) {
@@ -341,8 +341,7 @@ impl Binder<'_> {
         alias: Option<&ast::Alias>,
         rows: NewRows,
         key: &Index,
-        assignments: &[ast::Assignment],
-        condition: Option<&ast::Expr>,
+        (assignments, condition): (&[ast::Assignment], Option<&ast::Expr>),
     ) -> Result<NewRows> {
         let keyed = self.keyed_target(table, alias)?;
         let values = self.target_of(table).proposed.last().map(|keys| keys.columns.clone());

@@ -1,10 +1,4 @@
-//! A feed of UPDATEs, DELETEs, MERGEs or upserts, each of which finds its rows by a key.
-//!
-//! All four are a [`Change`]: given one statement and the row that has its key, if any, it does nothing, or deletes, updates
-//! or inserts. If no key repeats, the statements are joined to the table, and each row is changed once. Otherwise they
-//! are [folded](super::fold) first.
-//!
-//! Invariant: statements with different keys cannot see each other. So no row may leave its key, or take one that another frees.
+//! Binds what one statement does to one row, for all the statements at once, and writes the rows that result.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -15,12 +9,12 @@ use model::catalog::{PolicyCommand, ReferentialAction, Table};
 use model::{ColumnNumber, LockMode, ObjectId, Result, SqlError, Type};
 use plan::logical::{JoinKind, Logical};
 
-use super::FeedRow;
 use super::statements::{KeyPart, Statements};
 use crate::binder::Binder;
 use crate::branches::{action_number, first_of};
+use crate::feed::{FeedRow, needs_fewer_statements};
+use crate::fixed_columns::{identifies, includes_a_key};
 use crate::foreign_keys::key_has_changed;
-use crate::merge::{identifies, includes_a_key};
 use crate::refusal::{refuse, refuse_rows};
 use crate::scalar::{is_null, not};
 use crate::scope::{Clause, Source, columns_of};
@@ -351,7 +345,7 @@ impl Binder<'_> {
         }
         refuse(!has_equality, "a feed whose statements find their rows by no key")?;
         if key.is_empty() {
-            return Err(super::needs_fewer_statements());
+            return Err(needs_fewer_statements());
         }
         changes.iter_mut().zip(searches).for_each(|(change, search)| change.search = Expr::all(search));
         Ok(key)

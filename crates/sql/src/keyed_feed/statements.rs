@@ -11,13 +11,10 @@ use expr::{Column, ColumnId, CompareOp, Context, Evaluator, Expr};
 use itertools::Itertools;
 use model::{Batch, Result, Type, Value};
 use plan::Columns;
-use plan::logical::{Logical, Series};
+use plan::logical::Logical;
 
-use super::tells_statements_apart;
+use crate::feed::tells_statements_apart;
 use crate::refusal::refuse;
-
-/// Larger lists are left to the planner, which sends them as rows and not in every segment's plan.
-const MAX_PACKED_BYTES: usize = 512 << 10;
 
 pub(super) struct Statements {
     pub signatures: Vec<Signature>,
@@ -209,40 +206,4 @@ impl Statements {
             node = node.inputs_mut().remove(0);
         }
     }
-}
-
-/// Turns a VALUES list of constants into an `unnest` of one array for each column. Every pass of the planner visits each
-/// expression, and every segment decodes and evaluates it, which cost more than all the rest of a small write.
-pub(super) fn pack(node: &mut Logical, context: &Context, names: &mut Columns) -> Result<()> {
-    let Logical::Values { columns, rows } = node else {
-        return node.inputs_mut().into_iter().try_for_each(|input| pack(input, context, names));
-    };
-    let array_of = |column: &Column| expr::array_type(column.ty).ok().filter(|it| it.element() == Some(column.ty));
-    let Some(types) = columns.iter().map(array_of).collect::<Option<Vec<_>>>().filter(|_| rows.len() > 1) else {
-        return Ok(());
-    };
-    let mut elements = Vec::new();
-    let mut bytes = 0;
-    for (position, (column, ty)) in columns.iter().zip(types).enumerate() {
-        let mut values = Vec::new();
-        for row in rows.iter() {
-            let value = match &row[position] {
-                Expr::Literal(value, _) => value.clone(),
-                other if other.columns().is_empty() && !other.needs_coordinator() => {
-                    expr::evaluate_constant(other, context)?
-                }
-                _ => return Ok(()),
-            };
-            bytes += size_of::<u64>() + value.heap_bytes();
-            if bytes > MAX_PACKED_BYTES {
-                return Ok(());
-            }
-            values.push(value);
-        }
-        elements.push((*column, Expr::Literal(expr::array_value(ty, &values), ty)));
-    }
-    let counting = Series::counting(names.add("subscript", Type::Int8), Expr::bigint(rows.len() as i64));
-    let series = Logical::Series { input: Box::new(Logical::unit()), series: Series { elements, ..counting } };
-    *node = series.keep(columns.clone());
-    Ok(())
 }

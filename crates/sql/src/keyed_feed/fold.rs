@@ -1,4 +1,4 @@
-//! Runs a [keyed](super::keyed) feed in which keys repeat, and writes each row once.
+//! Runs a feed in which keys repeat, and writes each row once.
 //!
 //! A recursion takes each row through the chain of statements that have its key, one statement a round, and outputs every
 //! *version*. The versions give the statements' counts, and only the last of each row is stored.
@@ -14,13 +14,13 @@ use model::{Result, Type};
 use plan::WindowFunction;
 use plan::logical::{CteId, JoinKind, Logical};
 
-use super::keyed::{Effect, Net, NetRows, Step, renamed};
-use super::needs_fewer_statements;
 use super::statements::{Chains, Statements};
+use super::step::{Effect, Net, NetRows, Step, renamed};
 use crate::Reference;
 use crate::binder::Binder;
 use crate::branches::first_of;
-use crate::merge::includes_a_key;
+use crate::feed::needs_fewer_statements;
+use crate::fixed_columns::includes_a_key;
 use crate::orphans::{pick, same_key};
 use crate::refusal::{after_checks, refuse_rows};
 use crate::scalar::{is_null, not};

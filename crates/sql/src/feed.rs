@@ -1,25 +1,24 @@
 //! Binds a *feed*, which is one write with many rows of parameters, as one write.
 //!
-//! An INSERT of one row becomes an INSERT of them all. Any other write must be [keyed](keyed). A feed outputs a statement's
+//! An INSERT of one row becomes an INSERT of them all. Any other write must be [keyed](crate::keyed_feed). A feed outputs a statement's
 //! number, from 0, for each row that the statement counts, unless it is a plain INSERT and so stores them all.
 //!
 //! Invariant: if it succeeds, it has done what the statements would have done one by one. Where one could have seen
 //! another's work otherwise than by its key, binding fails with 0A000, and the session runs them so.
 
-mod fold;
-mod keyed;
-mod statements;
-
-use expr::{Column, Expr, Meaning};
+use expr::{Column, Context, Expr, Meaning};
 use model::catalog::Table;
 use model::{Result, SqlError, SqlState, Type, Value};
-use plan::logical::Logical;
+use plan::Columns;
+use plan::logical::{Logical, Series};
 
-pub(crate) use self::keyed::{Change, Effect, Keyed, Proposed};
 use crate::Parsed;
 use crate::binder::Binder;
 use crate::refusal::refuse;
 use crate::syntax::{Command, ast};
+
+/// Larger lists are left to the planner, which sends them as rows and not in every segment's plan.
+const MAX_PACKED_BYTES: usize = 512 << 10;
 
 /// The statement's parameters are those of all its rows, one row after another.
 pub(crate) struct Feed {
@@ -36,12 +35,12 @@ pub(crate) enum FeedRow {
 }
 
 /// Unlike a refusal, it has the session try a shorter feed.
-fn needs_fewer_statements() -> SqlError {
+pub(crate) fn needs_fewer_statements() -> SqlError {
     SqlError::new(SqlState::CARDINALITY_VIOLATION, "these statements cannot be run as one")
 }
 
 /// Whether it has an effect, or a value that depends on which statement evaluates it.
-fn tells_statements_apart(expr: &Expr) -> bool {
+pub(crate) fn tells_statements_apart(expr: &Expr) -> bool {
     let mut reads_start = false;
     expr.visit(&mut |part| reads_start |= part.meaning() == Some(Meaning::StatementStart));
     reads_start || expr.has_effect() || expr.sets_sequence() || expr.reads_sequence()
@@ -108,7 +107,7 @@ impl Binder<'_> {
         }
     }
 
-    /// Fails if this is a feed whose statements could tell that they were run together.
+    /// Fails if this is a feed whose statements could tell that they were run together. Otherwise [packs](pack) its values.
     pub fn finish_feed(&mut self, table: &Table, plan: &mut Logical) -> Result<()> {
         let Some(feed) = &self.writes.feed else { return Ok(()) };
         let mut can_tell = false;
@@ -122,6 +121,42 @@ impl Binder<'_> {
             "this statement as a feed",
         )?;
         // Volatile calls are made in the order of a list, which a series need not keep.
-        if plan.is_volatile() { Ok(()) } else { statements::pack(plan, self.environment.context(), &mut self.columns) }
+        if plan.is_volatile() { Ok(()) } else { pack(plan, self.environment.context(), &mut self.columns) }
     }
+}
+
+/// Turns a VALUES list of constants into an `unnest` of one array for each column. Every pass of the planner visits each
+/// expression, and every segment decodes and evaluates it, which cost more than all the rest of a small write.
+fn pack(node: &mut Logical, context: &Context, names: &mut Columns) -> Result<()> {
+    let Logical::Values { columns, rows } = node else {
+        return node.inputs_mut().into_iter().try_for_each(|input| pack(input, context, names));
+    };
+    let array_of = |column: &Column| expr::array_type(column.ty).ok().filter(|it| it.element() == Some(column.ty));
+    let Some(types) = columns.iter().map(array_of).collect::<Option<Vec<_>>>().filter(|_| rows.len() > 1) else {
+        return Ok(());
+    };
+    let mut elements = Vec::new();
+    let mut bytes = 0;
+    for (position, (column, ty)) in columns.iter().zip(types).enumerate() {
+        let mut values = Vec::new();
+        for row in rows.iter() {
+            let value = match &row[position] {
+                Expr::Literal(value, _) => value.clone(),
+                other if other.columns().is_empty() && !other.needs_coordinator() => {
+                    expr::evaluate_constant(other, context)?
+                }
+                _ => return Ok(()),
+            };
+            bytes += size_of::<u64>() + value.heap_bytes();
+            if bytes > MAX_PACKED_BYTES {
+                return Ok(());
+            }
+            values.push(value);
+        }
+        elements.push((*column, Expr::Literal(expr::array_value(ty, &values), ty)));
+    }
+    let counting = Series::counting(names.add("subscript", Type::Int8), Expr::bigint(rows.len() as i64));
+    let series = Logical::Series { input: Box::new(Logical::unit()), series: Series { elements, ..counting } };
+    *node = series.keep(columns.clone());
+    Ok(())
 }
