@@ -64,6 +64,7 @@ Those three were timed only together, and took 16% off the coordinators' time. B
 `sql/feeds.rs` sends random batches of 21 statements' forms to ten kinds of table, and to PostgreSQL, and compares every reply and the rows.
 It first passed while every upsert fell back to running alone, so another test counts the statements that ran.
 Longer runs found one difference, which a lone statement has too: PostgreSQL folds constants at Bind, and so reports their overflow earlier, and even if no row matches.
+Four sessions raced 48 batches of UPDATEs, upserts and MERGEs over 138 keys, with no error, and the table's sum was that of their counts. The fault checks send all three kinds.
 
 ## What is left
 

@@ -17,6 +17,7 @@ The aim was right answers. Nothing here was timed, and unless a number is given,
 **Its file reader could not be trusted.** Of 212 manifest lists with one byte changed, one made it spin for ever, on a block that had more bytes than its records, and one gave no rows and no error.
 It also takes a file that is cut within a block for a shorter file, which for a manifest list is a wrong answer. The first test of a cut file had passed only because manifests' entries are counted.
 So `avro.rs` reads the blocks, and the library only decodes records. A manifest list that is cut exactly between two blocks still cannot be told from a whole one.
+Of 324 more such changes, none hung. One gave another count, since an uncompressed Avro file has no checksum and the changed record was still valid.
 
 ## An Iceberg scan is a Parquet scan
 
