@@ -1,20 +1,24 @@
-//! Binds a *feed*, which is one INSERT of one row with many rows of parameters, as one INSERT of all those rows.
+//! Binds a *feed*, which is one write with many rows of parameters, as one write.
 //!
-//! It outputs the number of each row that it stores, from 0, unless it has no ON CONFLICT and so stores them all.
+//! An INSERT of one row becomes an INSERT of them all. Any other write must be [keyed](crate::keyed_feed). A feed outputs a statement's
+//! number, from 0, for each row that the statement counts, unless it is a plain INSERT and so stores them all.
 //!
 //! Invariant: if it succeeds, it has done what the statements would have done one by one. Where one could have seen
 //! another's work otherwise than by its key, binding fails with 0A000, and the session runs them so.
 
-use expr::{Column, Expr, Meaning};
-use itertools::Itertools;
+use expr::{Column, Context, Expr, Meaning};
 use model::catalog::Table;
-use model::{Result, Type, Value};
-use plan::logical::Logical;
+use model::{Result, SqlError, SqlState, Type, Value};
+use plan::Columns;
+use plan::logical::{Logical, Series};
 
 use crate::Parsed;
 use crate::binder::Binder;
 use crate::refusal::refuse;
 use crate::syntax::{Command, ast};
+
+/// Larger lists are left to the planner, which sends them as rows and not in every segment's plan.
+const MAX_PACKED_BYTES: usize = 512 << 10;
 
 /// The statement's parameters are those of all its rows, one row after another.
 pub(crate) struct Feed {
@@ -26,23 +30,55 @@ pub(crate) struct Feed {
 
 pub(crate) enum FeedRow {
     At(usize),
-    /// That whose number is in this column.
-    In(Column),
+    /// Any whose parameters are in these columns.
+    In(Vec<Column>),
+}
+
+/// Unlike a refusal, it has the session try a shorter feed.
+pub(crate) fn needs_fewer_statements() -> SqlError {
+    SqlError::new(SqlState::CARDINALITY_VIOLATION, "these statements cannot be run as one")
+}
+
+/// Whether it has an effect, or a value that depends on which statement evaluates it.
+pub(crate) fn tells_statements_apart(expr: &Expr) -> bool {
+    let mut reads_start = false;
+    expr.visit(&mut |part| reads_start |= part.meaning() == Some(Meaning::StatementStart));
+    reads_start || expr.has_effect() || expr.sets_sequence() || expr.reads_sequence()
+}
+
+fn is_one_row(query: &ast::Query) -> bool {
+    let is_one = match &query.body {
+        ast::Body::Values(rows) => rows.len() == 1,
+        ast::Body::Select(select) => select.from.is_empty(),
+        _ => false,
+    };
+    is_one && query.with.is_none() && query.ordering.is_empty()
 }
 
 impl Parsed {
-    fn insert_of_one_row(&self) -> Option<&ast::Write> {
+    /// The statement, if its form allows a feed.
+    fn write_to_feed(&self) -> Option<&ast::Write> {
         let Command::Write(write) = self.command() else { return None };
-        let ast::WriteAction::Insert { rows: Some(query), .. } = &write.action else { return None };
-        let is_one_row = matches!(&query.body, ast::Body::Values(rows) if rows.len() == 1);
-        let is_bare = query.with.is_none() && query.ordering.is_empty() && write.with.is_none();
-        (is_one_row && is_bare && write.returning.is_none()).then_some(write)
+        let has_form = match &write.action {
+            ast::WriteAction::Insert { rows, .. } => {
+                rows.as_ref().is_some_and(|query| is_one_row(query) && matches!(query.body, ast::Body::Values(_)))
+            }
+            ast::WriteAction::Update { search, .. } | ast::WriteAction::Delete(search) => {
+                search.others.is_empty() && search.condition.is_some()
+            }
+            ast::WriteAction::Merge(ast::Merge { source, clauses, .. }) => {
+                matches!(&source.source, ast::FromSource::Subquery { query, .. } if is_one_row(query))
+                    && clauses.iter().all(|when| when.rows != ast::MergeRows::OnlyInTarget)
+                    && clauses.iter().any(|when| when.action != ast::MergeAction::Nothing)
+            }
+        };
+        (has_form && write.with.is_none() && write.returning.is_none()).then_some(write)
     }
 
     /// Whether both are the same statement, and one that a feed can have.
     pub fn feeds_with(&self, other: &Parsed) -> bool {
         let reading = |parsed: &Parsed| parsed.prepared_in.as_ref().map(|it| (it.time_zone.clone(), it.is_day_first));
-        match (self.insert_of_one_row(), other.insert_of_one_row()) {
+        match (self.write_to_feed(), other.write_to_feed()) {
             (Some(own), Some(others)) => std::ptr::eq(own, others) || own == others && reading(self) == reading(other),
             _ => false,
         }
@@ -55,25 +91,12 @@ impl Feed {
     }
 
     /// `None` if there is no parameter of this index.
-    pub fn parameter(&self, index: usize, all: &[(Value, Type)]) -> Result<Option<Expr>> {
+    pub fn parameter(&self, index: usize, all: &[(Value, Type)]) -> Option<Expr> {
         let width = all.len() / self.rows;
-        if index >= width {
-            return Ok(None);
+        match &self.row {
+            FeedRow::At(row) => all[row * width..][..width].get(index).map(|(it, ty)| Expr::Literal(it.clone(), *ty)),
+            FeedRow::In(columns) => columns.get(index).map(|column| (*column).into()),
         }
-        let literal = |(value, ty): &(Value, Type)| Expr::Literal(value.clone(), *ty);
-        let number = match self.row {
-            FeedRow::At(row) => return Ok(Some(literal(&all[row * width + index]))),
-            FeedRow::In(number) => number,
-        };
-        let own = || all[index..].iter().step_by(width);
-        let ty = all[index].1;
-        let has_one_plain_type = own().map(|(_, ty)| ty).all_equal() && ty.element().is_none();
-        refuse(!has_one_plain_type || expr::array_type(ty).is_err(), "this parameter in a feed's DO UPDATE")?;
-        let array = expr::array_type(ty)?;
-        let values = expr::array_value(array, &own().map(|(value, _)| value.clone()).collect_vec());
-        let subscript = expr::call("+", vec![number.into(), Expr::bigint(1)])?;
-        let subscript = expr::coerce(subscript, Type::Int4, expr::Coercion::Assignment)?;
-        expr::call("subscript", vec![Expr::Literal(values, array), subscript]).map(Some)
     }
 }
 
@@ -84,24 +107,56 @@ impl Binder<'_> {
         }
     }
 
-    /// Fails if this is a feed whose statements could tell that they were run together.
-    pub fn check_feed(&self, table: &Table, plan: &Logical) -> Result<()> {
+    /// Fails if this is a feed whose statements could tell that they were run together. Otherwise [packs](pack) its values.
+    pub fn finish_feed(&mut self, table: &Table, plan: &mut Logical) -> Result<()> {
         let Some(feed) = &self.writes.feed else { return Ok(()) };
-        let mut has_effect = false;
-        let mut reads_start = false;
-        plan.visit(&mut |node| {
-            for expr in node.exprs() {
-                has_effect |= expr.has_effect() || expr.sets_sequence() || expr.reads_sequence();
-                expr.visit(&mut |part| reads_start |= part.meaning() == Some(Meaning::StatementStart));
-            }
-        });
+        let mut can_tell = false;
+        plan.visit(&mut |node| can_tell |= node.exprs().into_iter().any(tells_statements_apart));
         let root = |id| self.catalog.root_table(id).map_or(id, |root| root.id);
         let refers_to_itself =
             self.catalog.foreign_keys_to(root(table.id)).any(|(from, _)| root(from.id) == root(table.id));
         let reads = feed.has_subquery || self.calls.has_any || refers_to_itself;
         refuse(
-            has_effect || reads || reads_start || table.external.is_some() || self.prepared_literals.has_any(),
+            can_tell || reads || table.external.is_some() || self.prepared_literals.has_any(),
             "this statement as a feed",
-        )
+        )?;
+        // Volatile calls are made in the order of a list, which a series need not keep.
+        if plan.is_volatile() { Ok(()) } else { pack(plan, self.environment.context(), &mut self.columns) }
     }
+}
+
+/// Turns a VALUES list of constants into an `unnest` of one array for each column. Every pass of the planner visits each
+/// expression, and every segment decodes and evaluates it, which cost more than all the rest of a small write.
+fn pack(node: &mut Logical, context: &Context, names: &mut Columns) -> Result<()> {
+    let Logical::Values { columns, rows } = node else {
+        return node.inputs_mut().into_iter().try_for_each(|input| pack(input, context, names));
+    };
+    let array_of = |column: &Column| expr::array_type(column.ty).ok().filter(|it| it.element() == Some(column.ty));
+    let Some(types) = columns.iter().map(array_of).collect::<Option<Vec<_>>>().filter(|_| rows.len() > 1) else {
+        return Ok(());
+    };
+    let mut elements = Vec::new();
+    let mut bytes = 0;
+    for (position, (column, ty)) in columns.iter().zip(types).enumerate() {
+        let mut values = Vec::new();
+        for row in rows.iter() {
+            let value = match &row[position] {
+                Expr::Literal(value, _) => value.clone(),
+                other if other.columns().is_empty() && !other.needs_coordinator() => {
+                    expr::evaluate_constant(other, context)?
+                }
+                _ => return Ok(()),
+            };
+            bytes += size_of::<u64>() + value.heap_bytes();
+            if bytes > MAX_PACKED_BYTES {
+                return Ok(());
+            }
+            values.push(value);
+        }
+        elements.push((*column, Expr::Literal(expr::array_value(ty, &values), ty)));
+    }
+    let counting = Series::counting(names.add("subscript", Type::Int8), Expr::bigint(rows.len() as i64));
+    let series = Logical::Series { input: Box::new(Logical::unit()), series: Series { elements, ..counting } };
+    *node = series.keep(columns.clone());
+    Ok(())
 }

@@ -31,16 +31,16 @@ pub(crate) use value::assign;
 impl Binder<'_> {
     pub fn write(&mut self, write: &ast::Write) -> Result<Statement> {
         self.writes.are_allowed_in_with = true;
-        let (table, rows) = self.written_rows(write)?;
+        let (table, mut rows) = self.written_rows(write)?;
         let verb = match write.action {
             ast::WriteAction::Insert { .. } => WriteVerb::Insert,
             ast::WriteAction::Update { .. } => WriteVerb::Update,
             ast::WriteAction::Delete(_) => WriteVerb::Delete,
             ast::WriteAction::Merge(_) => WriteVerb::Merge,
         };
-        self.check_feed(&table, &rows.plan)?;
-        let numbers_rows =
-            self.writes.feed.is_some() && matches!(write.action, ast::WriteAction::Insert { on_conflict: Some(_), .. });
+        self.finish_feed(&table, &mut rows.plan)?;
+        let is_plain_insert = matches!(write.action, ast::WriteAction::Insert { on_conflict: None, .. });
+        let numbers_rows = self.writes.feed.is_some() && !is_plain_insert;
         self.finish_write(verb, table, rows, write.returning.is_some() || numbers_rows).map(Statement::Write)
     }
 
@@ -136,6 +136,10 @@ impl Binder<'_> {
                         binder.level().sources = vec![row_of(&table, &rows.values).aliased(alias)?];
                         order.extend(rows.order.into_iter().filter(|_| is_ordered));
                         rows.plan
+                    }
+                    _ if binder.writes.feed.is_some() => {
+                        let (plan, ordinal) = binder.feed_of_changes(&table, alias, action)?;
+                        return Ok(Rows { plan, outputs: vec![("row".to_owned(), ordinal.into())] });
                     }
                     ast::WriteAction::Update { assignments, search } => {
                         let found = binder.find_rows(&table, alias, search, PolicyCommand::Update)?;
