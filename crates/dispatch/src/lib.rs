@@ -65,7 +65,7 @@ pub use outlet::Resumption;
 pub use pending_checks::{PendingChecks, UnconfirmedForeignKey, UnconfirmedKeys};
 pub use preemption::{Task, preemptible};
 pub use query::{Dispatch, fields};
-pub use read_view::{ReadView, Work};
+pub use read_view::{DefiningCalls, ReadView, Work};
 pub use registry::{DURATIONS, QueryRegistry, Total};
 pub use replay::ClientStream;
 pub use rows::{Basis, Delivery, Field, Fields, Reading, Rows, Spool};

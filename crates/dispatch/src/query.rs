@@ -387,12 +387,12 @@ impl Dispatch {
             if let Expr::SystemFunctionCall { function, .. } = part
                 && !part.is_stand_in()
             {
-                functions.insert(function.id);
+                functions.insert(function.clone());
             }
         };
         self.query.root.visit(&mut |node| node.exprs().into_iter().for_each(|expr| expr.visit(&mut note)));
         for function in functions {
-            system.prepare(function).await?;
+            function.answerer(system).prepare(function.id).await?;
         }
         Ok(())
     }

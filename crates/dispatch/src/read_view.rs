@@ -85,6 +85,14 @@ pub struct ReadView {
     pub as_of: Option<Arc<Past>>,
     /// Accounts for old catalogs.
     pub past_memory: Vec<Arc<Reservation>>,
+    /// Set once a call of the statement's own has changed a definition.
+    pub defining_calls: Option<Arc<DefiningCalls>>,
+}
+
+/// What a statement's system functions read, on either side of each of its calls that has changed a definition.
+pub struct DefiningCalls {
+    pub before_each: Arc<[Arc<dyn expr::system::System>]>,
+    pub after_all: ReadView,
 }
 
 impl ReadView {

@@ -55,7 +55,7 @@ model::formats! {
 
     enum IntervalStyle { 0 => Iso8601, 1 => SqlStandard, 2 => PostgresVerbose }
 
-    struct SystemFunction { 0 => name: String, 1 => is_volatile: bool; id, is_declared_volatile, changes_state, meaning }
+    struct SystemFunction { 0 => name: String, 1 => is_volatile: bool; id, is_declared_volatile, changes_state, meaning, precedes }
     newtype ColumnId(u32)
     struct Column { 0 => id: ColumnId, 1 => ty: Type }
     enum CompareOp { 0 => Eq, 1 => NotEq, 2 => Lt, 3 => LtEq, 4 => Gt, 5 => GtEq, 6 => NotDistinct }

@@ -6,6 +6,7 @@
 
 use std::fmt;
 use std::pin::Pin;
+use std::sync::Arc;
 
 use model::catalog::QualifiedName;
 use model::{Batch, ObjectId, Result, Type, Value};
@@ -25,6 +26,9 @@ pub trait System: Send + Sync {
     /// Fetches whatever a function needs from other processes, since a call may not wait.
     fn prepare(&self, function: FunctionId) -> Pending<'_, ()>;
     fn call(&self, function: FunctionId, args: &[Value]) -> Result<Value>;
+
+    /// The system as it was before one of the statement's own calls changed a definition. Those are numbered from 0.
+    fn before(&self, defining_call: u32) -> Option<Arc<dyn System>>;
 }
 
 impl fmt::Debug for dyn System {
@@ -118,12 +122,20 @@ pub struct SystemFunction {
     pub changes_state: bool,
     /// Nor is this. A user's function has none.
     pub meaning: Option<SystemMeaning>,
+    /// Nor is this: the first call to its right that has changed a definition, which it must not see.
+    pub precedes: Option<u32>,
 }
 
 impl SystemFunction {
     pub fn new(id: FunctionId, name: &str, is_volatile: bool) -> Self {
         let changes_state = is_volatile && id != FunctionId::STAND_IN;
-        Self { id, name: name.to_owned(), is_volatile, changes_state, is_declared_volatile: false, meaning: None }
+        let name = name.to_owned();
+        Self { id, name, is_volatile, changes_state, is_declared_volatile: false, meaning: None, precedes: None }
+    }
+
+    /// The state of its statement's system that it reads.
+    pub fn answerer(&self, system: &Arc<dyn System>) -> Arc<dyn System> {
+        self.precedes.and_then(|call| system.before(call)).unwrap_or_else(|| system.clone())
     }
 }
 

@@ -167,7 +167,7 @@ fn can_evaluate(node: &Expr, context: &Context, allows_volatile: bool) -> bool {
         _ if node.is_stand_in() => false,
         Expr::SystemFunctionCall { function, .. } if function.id == FunctionId::ROUTINE => true,
         Expr::SystemFunctionCall { function, .. } => {
-            let prepared = || context.system.as_ref()?.prepare(function.id).now_or_never()?.ok();
+            let prepared = || function.answerer(context.system.as_ref()?).prepare(function.id).now_or_never()?.ok();
             (allows_volatile || !function.is_volatile) && prepared().is_some()
         }
         _ => true,

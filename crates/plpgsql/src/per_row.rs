@@ -168,6 +168,10 @@ impl System for Routines {
             _ => self.system.call(function, args),
         }
     }
+
+    fn before(&self, defining_call: u32) -> Option<Arc<dyn System>> {
+        Some(Arc::new(Self { system: self.system.before(defining_call)?, ..self.clone() }))
+    }
 }
 
 /// It writes nothing, so a subtransaction has nothing to undo.

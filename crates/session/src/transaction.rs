@@ -325,6 +325,7 @@ impl Transaction {
             past,
             as_of: None,
             past_memory: Vec::new(),
+            defining_calls: None,
         })
     }
 

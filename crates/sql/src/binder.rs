@@ -281,7 +281,7 @@ impl<'a> Binder<'a> {
             let is_new = self.environment.catalog().get(relation.id()).is_none();
             is_new.then(|| Expr::Literal(expr::reg_value(relation.id().0, &relation.name().name), *to))
         });
-        expr::evaluate_constant(&expr, self.environment.context())
+        self.evaluate_in_place(&expr)
     }
 
     /// Binds an expression that may use the rows of outer queries, but not those of its own. As in PostgreSQL, an

@@ -1,6 +1,7 @@
 //! What the binder keeps about the calls of users' functions in one statement.
 
 use std::collections::{HashMap, HashSet};
+use std::ops::Range;
 use std::sync::Arc;
 
 use expr::{Column, Expr};
@@ -33,6 +34,8 @@ pub(crate) struct Calls {
     pub made_once: HashSet<NodeId>,
     /// The results that the session has given and that no call has taken yet, last first.
     pub results: Vec<CallResult>,
+    /// The numbers of the calls that have changed a definition, and stand to the right of what is being bound.
+    pub defining: Range<u32>,
     /// Whether a session will make the pending call, and then bind the statement again.
     pub are_made_first: bool,
     /// What each call that stands for many has given, so that an equal call is an equal expression.

@@ -542,6 +542,8 @@ pub struct Parsed {
     /// What its calls have given so far, in the order in which binding meets them.
     pub(crate) results: Vec<CallResult>,
     pub(crate) later_results: HashMap<crate::CallKey, CallResult>,
+    /// How many of those are [`CallResult::Defining`].
+    pub(crate) defining_calls: u32,
     pub(crate) earlier_values: HashMap<ExprSite, Value>,
     /// The time zone and clock by which its literals are read, if it was prepared.
     pub(crate) prepared_in: Option<Arc<expr::Context>>,
@@ -575,6 +577,7 @@ impl Parsed {
             variables: None,
             results: Vec::new(),
             later_results: HashMap::new(),
+            defining_calls: 0,
             earlier_values: HashMap::new(),
             prepared_in: None,
             max_rows: None,
@@ -656,6 +659,7 @@ impl Parsed {
 
     /// Gives the result of the call that its last binding asked for.
     pub fn add_result(&mut self, key: Option<crate::CallKey>, result: CallResult) {
+        self.defining_calls += u32::from(matches!(result, CallResult::Defining(_)));
         match key {
             Some(key) => _ = self.later_results.insert(key, result),
             None => self.results.push(result),

@@ -107,6 +107,8 @@ pub struct EarlierEffect {
 #[derive(Clone, Debug)]
 pub enum CallResult {
     Rows(Arc<Vec<Vec<Value>>>),
+    /// The same for a call that has changed a definition.
+    Defining(Arc<Vec<Vec<Value>>>),
     /// The same for a call in a column's default that had a volatile LIMIT or OFFSET. It holds for one row only.
     Drawn(Arc<Vec<Vec<Value>>>),
     /// The error is raised only if a row needs the call.

@@ -9,6 +9,7 @@
 //! The layers, from the top, are `registry`, `information_schema`, `pg_catalog`, `snapshot` and `listing`.
 //!
 //! Invariant: all that one statement reads here is of one catalog: its snapshot's, with its transaction's own changes.
+//! Only its functions also see what the calls to their left have defined.
 
 mod extents;
 mod function;

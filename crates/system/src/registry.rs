@@ -1,5 +1,7 @@
 //! Answers one statement's scans and calls, from this crate's modules and the session's.
 
+use std::sync::Arc;
+
 use expr::system::{Batches, FunctionId, Heading, Pending, Request, Signature, System};
 use model::catalog::QualifiedName;
 use model::{ObjectId, Result, SqlError, Value};
@@ -27,6 +29,9 @@ pub struct Registry<Live: 'static> {
     snapshot: Snapshot,
     live: Live,
     modules: &'static [Module<Live>],
+    /// What functions read in place of `snapshot`, once the statement's own calls have changed a definition.
+    after_calls: Option<Snapshot>,
+    before_calls: Arc<[Arc<dyn System>]>,
 }
 
 enum Found<Live: 'static> {
@@ -37,7 +42,17 @@ enum Found<Live: 'static> {
 impl<Live> Registry<Live> {
     /// The snapshot's listing must have been made with these modules.
     pub fn new(snapshot: Snapshot, live: Live, modules: &'static [Module<Live>]) -> Self {
-        Self { snapshot, live, modules }
+        Self { snapshot, live, modules, after_calls: None, before_calls: Arc::default() }
+    }
+
+    /// For a statement whose own calls have changed definitions. As in PostgreSQL, its functions see that and its scans do not.
+    #[must_use]
+    pub fn amid_calls(self, before_calls: Arc<[Arc<dyn System>]>, after_calls: Snapshot) -> Self {
+        Self { after_calls: Some(after_calls), before_calls, ..self }
+    }
+
+    fn snapshot_of_functions(&self) -> &Snapshot {
+        self.after_calls.as_ref().unwrap_or(&self.snapshot)
     }
 
     fn function(&self, id: FunctionId) -> Found<Live> {
@@ -89,7 +104,7 @@ impl<Live: Measure + Send + Sync> System for Registry<Live> {
 
     fn prepare(&self, function: FunctionId) -> Pending<'_, ()> {
         let preparation = match self.function(function) {
-            Found::Own(own) => own.preparation.map(|prepare| prepare(&self.snapshot)),
+            Found::Own(own) => own.preparation.map(|prepare| prepare(self.snapshot_of_functions())),
             Found::Live(live) => live.preparation.map(|prepare| prepare(&self.live)),
         };
         preparation.unwrap_or_else(|| Box::pin(std::future::ready(Ok(()))))
@@ -97,8 +112,12 @@ impl<Live: Measure + Send + Sync> System for Registry<Live> {
 
     fn call(&self, function: FunctionId, args: &[Value]) -> Result<Value> {
         match self.function(function) {
-            Found::Own(own) => own.call(&self.snapshot, args),
+            Found::Own(own) => own.call(self.snapshot_of_functions(), args),
             Found::Live(live) => live.call(&self.live, args),
         }
+    }
+
+    fn before(&self, defining_call: u32) -> Option<Arc<dyn System>> {
+        self.before_calls.get(defining_call as usize).cloned()
     }
 }

@@ -402,7 +402,7 @@ impl Compiler<'_> {
             }
             Expr::SystemFunctionCall { function, args, .. } => {
                 let elsewhere = || SqlError::unsupported(format_args!("calling {} on a segment", function.name));
-                let system = self.clock.system.clone().ok_or_else(elsewhere)?;
+                let system = function.answerer(self.clock.system.as_ref().ok_or_else(elsewhere)?);
                 Kind::SystemFunctionCall(
                     SystemFunctionCall { system, function: (**function).clone() },
                     self.compile_all(args)?,

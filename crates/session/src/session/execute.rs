@@ -234,6 +234,12 @@ impl Session {
         let mut awaited_keys = Default::default();
         loop {
             self.routines.scope.check_logs_are_the_same(&view.catalog)?;
+            if let Some(called) = &mut called
+                && called.defining_calls.is_some()
+            {
+                view.defining_calls.clone_from(&called.defining_calls);
+                called.view.defining_calls.clone_from(&called.defining_calls);
+            }
             self.portal_names = portal_names;
             let attempt = self.bind_again(parsed, &mut called, &view, parameters, &provisions);
             portal_names = self.portal_names.take();
@@ -340,6 +346,7 @@ impl Session {
                     settings,
                     locks: Vec::new(),
                     view: view.clone(),
+                    defining_calls: None,
                     is_final: false,
                     raised: Vec::new(),
                     settings_read: Default::default(),
@@ -583,18 +590,11 @@ impl Session {
 
     /// A context in which only the system's own functions can be called.
     pub(super) fn system_context_at(&self, view: &ReadView) -> expr::Context {
-        let role = self.current_role();
-        let asker = Asker {
-            role,
-            database: self.database.clone(),
-            search_path: self.settings.search_path(&view.catalog.roles().name_of(role), self.temp_schema.name()),
-            temp_schema: self.temp_schema.name().to_owned(),
-            time_zone: self.settings.text("timezone").to_owned(),
-            now: self.context.transaction_start,
-        };
-        let history = self.history_calls(asker.search_path.clone());
-        let snapshot = Snapshot::new(view.catalog.clone(), asker, &LISTING);
-        let watcher = Watcher::new(self.warehouse.monitor.clone(), view.clone(), role, self.handle().pid);
+        let snapshot = self.system_snapshot(view);
+        let history = self.history_calls(snapshot.asker.search_path.clone());
+        let latest = view.defining_calls.as_ref().map_or(view, |calls| &calls.after_all);
+        let watcher =
+            Watcher::new(self.warehouse.monitor.clone(), latest.clone(), self.current_role(), self.handle().pid);
         let in_use = self.settings_in_use.iter().map(|&name| name.to_owned());
         let in_use = in_use.chain(self.settings_read_early.iter().cloned()).collect();
         let reads = self.setting_reads.clone();
@@ -605,7 +605,24 @@ impl Session {
         let exports = self.transaction.as_ref().and_then(Transaction::exports);
         let dispatcher = self.warehouse.dispatcher.clone();
         let live = Live { settings, watcher, history, layout_change, exports, dispatcher, memory: self.memory.clone() };
-        expr::Context { system: Some(Arc::new(Registry::new(snapshot, live, MODULES))), ..self.context().clone() }
+        let mut registry = Registry::new(snapshot, live, MODULES);
+        if let Some(calls) = &view.defining_calls {
+            registry = registry.amid_calls(calls.before_each.clone(), self.system_snapshot(latest));
+        }
+        expr::Context { system: Some(Arc::new(registry)), ..self.context().clone() }
+    }
+
+    fn system_snapshot(&self, view: &ReadView) -> Snapshot {
+        let role = self.current_role();
+        let asker = Asker {
+            role,
+            database: self.database.clone(),
+            search_path: self.settings.search_path(&view.catalog.roles().name_of(role), self.temp_schema.name()),
+            temp_schema: self.temp_schema.name().to_owned(),
+            time_zone: self.settings.text("timezone").to_owned(),
+            now: self.context.transaction_start,
+        };
+        Snapshot::new(view.catalog.clone(), asker, &LISTING)
     }
 
     /// Carries out what `set_config` has asked for, in the open transaction.

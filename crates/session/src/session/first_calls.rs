@@ -1,8 +1,9 @@
 //! Makes the calls that a binding has asked for, before their statement runs.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
-use dispatch::ReadView;
+use dispatch::{DefiningCalls, ReadView};
 use memory::Reservation;
 use model::catalog::Volatility;
 use model::{LockMode, ObjectId, Result, SqlError};
@@ -23,6 +24,7 @@ pub(super) struct Called {
     pub locks: Vec<(ObjectId, LockMode)>,
     /// What their arguments, and those that are not volatile, see.
     pub view: ReadView,
+    pub defining_calls: Option<Arc<DefiningCalls>>,
     /// Whether one may have had an effect, and so must not be made again.
     pub is_final: bool,
     /// What RAISE made in those that failed. The statement fails with one only if a row needs that call.
@@ -92,7 +94,15 @@ impl Session {
                 named.extend(earlier_reads);
             }
             called.reads.add_call(reads, is_volatile, repeats);
-            let Some((result, memory)) = outcome else { break };
+            let Some((mut result, memory)) = outcome else { break };
+            // The later calls were bound by the definitions as they were.
+            let is_current = self.open_transaction().work.catalog.len() == definitions;
+            if let CallResult::Rows(rows) = &result
+                && !is_current
+            {
+                result = CallResult::Defining(rows.clone());
+                Box::pin(self.note_defining_call(called)).await?;
+            }
             called.is_final |= is_final;
             if let CallResult::Failed(error) = &result
                 && self.routines.runtime.was_raised(error)
@@ -111,10 +121,17 @@ impl Session {
                 view = self.view_for(&called.parsed).await?;
                 called.view = view.clone();
             }
-            // The later calls were bound by the definitions as they were.
-            let is_current = self.open_transaction().work.catalog.len() == definitions;
             next = later.next().filter(|_| is_current).map(|(key, call)| (Some(key), call));
         }
         Ok(view)
+    }
+
+    async fn note_defining_call(&mut self, called: &mut Called) -> Result<()> {
+        let earlier = called.defining_calls.take();
+        let before = self.system_context_at(earlier.as_ref().map_or(&called.view, |calls| &calls.after_all)).system;
+        let before_each = earlier.iter().flat_map(|calls| calls.before_each.iter().cloned()).chain(before).collect();
+        let after_all = self.open_transaction().view().await?;
+        called.defining_calls = Some(Arc::new(DefiningCalls { before_each, after_all }));
+        Ok(())
     }
 }

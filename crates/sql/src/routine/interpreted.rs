@@ -65,6 +65,7 @@ impl Binder<'_> {
         let mut call = system_call(FunctionId::ROUTINE, routine, is_volatile, args, callee.columns[0].1);
         if let Expr::SystemFunctionCall { function, .. } = &mut call {
             function.changes_state = is_volatile && self.may_change_state(routine)?;
+            function.precedes = self.next_defining_call();
             self.calls.has_setting_routine |= function.changes_state;
         }
         Ok(call)
@@ -98,7 +99,7 @@ impl Binder<'_> {
             return Ok(value);
         }
         Ok(match self.result_of(&call)? {
-            CallResult::Rows(rows) => {
+            CallResult::Rows(rows) | CallResult::Defining(rows) => {
                 let value = Expr::Literal(rows.first().map_or(Value::Null, |row| row[0].clone()), ty);
                 self.under_collation(value, call.callee.collation)?
             }
@@ -142,7 +143,7 @@ impl Binder<'_> {
     pub(super) fn interpreted_set(&mut self, call: Call) -> Result<Expr> {
         let ty = expr::array_type(call.callee.columns[0].1)?;
         let array = match self.result_of(&call)? {
-            CallResult::Rows(rows) | CallResult::Drawn(rows) => {
+            CallResult::Rows(rows) | CallResult::Defining(rows) | CallResult::Drawn(rows) => {
                 let elements: Vec<_> = rows.iter().map(|row| row[0].clone()).collect();
                 Expr::Literal(expr::array_value(ty, &elements), ty)
             }
@@ -160,7 +161,7 @@ impl Binder<'_> {
         let routine = &call.callee.routine;
         let mut condition = Expr::TRUE;
         let rows: Vec<Vec<Expr>> = match self.result_of(&call)? {
-            CallResult::Rows(rows) | CallResult::Drawn(rows) => {
+            CallResult::Rows(rows) | CallResult::Defining(rows) | CallResult::Drawn(rows) => {
                 let literals = |(row, number): (&Vec<Value>, i128)| {
                     let values = row.iter().cloned().chain([Value::Int(number)]);
                     memory::checkpoint();
@@ -261,6 +262,7 @@ impl Binder<'_> {
             }
             result
         };
+        self.calls.defining.start += u32::from(matches!(result, CallResult::Defining(_)));
         let has_no_row = matches!(&result, CallResult::Rows(rows) if rows.is_empty());
         self.calls.later.unanswered += usize::from(has_no_row && self.calls.pending.is_some());
         Ok(result)

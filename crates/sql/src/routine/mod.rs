@@ -7,6 +7,7 @@
 mod borrowed;
 mod calling_row;
 mod compiled;
+mod defining_calls;
 mod earlier_effects;
 mod earlier_values;
 mod inline;
@@ -56,6 +57,7 @@ impl Binder<'_> {
                 self.calls.undrawn_defaults = calling_row::undrawn_defaults(parsed.command());
             }
             self.calls.results = parsed.results.iter().rev().cloned().collect();
+            self.calls.defining = 0..parsed.defining_calls;
             self.begin_later_calls(parsed);
         }
     }

@@ -309,7 +309,7 @@ impl Binder<'_> {
         let system = self.environment.context().system.as_ref().filter(|_| !expr::has_function(name));
         match system.map(|system| system.overloads(name)).unwrap_or_default().as_slice() {
             [] => self.collations.call(name, args),
-            overloads => expr::call_system_function(name, overloads, args),
+            overloads => self.amid_defining_calls(expr::call_system_function(name, overloads, args)?),
         }
     }
 
