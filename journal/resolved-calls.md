@@ -60,8 +60,7 @@ At first each kept its own where the call's was indeterminate. PostgreSQL gives 
 
 ## Adding locales
 
-A database's locale is what `Collation::Default` stands for in `call_under`. A column's is given to `note_as` where the table is scanned. Another ICU
-order is a payload of `Collation::Icu`, and a constant argument of `(icu_key)`, so plans need no new field.
+[They were added](locales.md) much as planned here, but for one thing: a call's collation now follows its name on the wire.
 
 ## Names that only seemed to be shared
 

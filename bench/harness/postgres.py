@@ -1,4 +1,4 @@
-"""A throwaway PostgreSQL 15 with the C collation, which is the reference for meaning."""
+"""A throwaway PostgreSQL 15 with a new database's locale, C.utf8, which is the reference for meaning."""
 
 import os
 import subprocess
@@ -25,7 +25,8 @@ class Server:
         self.user = NOBODY if os.geteuid() == 0 and not has_one_user else None
         if self.user:
             os.chown(folder, self.user, self.user)
-        self.run("initdb", "-U", superuser, "-A", "trust", "--locale=C", "-E", "UTF8", "--no-sync")
+        locale = ["--locale=C", "--lc-collate=C.utf8", "--lc-ctype=C.utf8"]
+        self.run("initdb", "-U", superuser, "-A", "trust", *locale, "-E", "UTF8", "--no-sync")
 
     def run(self, program: str, *arguments: str) -> None:
         command = [*self.prefix, str(PROGRAMS / program), "-D", f"{self.folder}/data", *arguments]

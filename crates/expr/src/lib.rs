@@ -61,7 +61,7 @@ mod vector;
 
 pub use aggregate::{Aggregate, AggregateFunction, SortKey};
 pub use array::{ArrayDirectory, MAX_ARRAY_BYTES, array_elements, array_value};
-pub use collation::{Collation, Derivation};
+pub use collation::Derivation;
 pub use context::{Context, IntervalStyle, Sequences};
 pub use eval::{Evaluation, Evaluator, EvaluatorList, as_join_key, evaluate_constant};
 pub use functions::moments::Moments;
@@ -71,6 +71,7 @@ pub use functions::{
     parse_identifier, quote_identifier, signatures, split_identifiers, unit_length,
 };
 pub use hazards::{Hazard, MAX_SAFE_TERM_DIGITS};
+pub use model::Collation;
 pub use record::{record_heading, record_values};
 pub use reg::{no_such_object, parts as reg_parts, reg_number, reg_value};
 pub use simplify::simplify;
@@ -81,10 +82,10 @@ pub use time::{DATES, TIMESTAMPS, timestamp_to_date};
 pub use tree::{Column, ColumnId, CompareOp, Expr, Function};
 pub use type_properties::{equal_means_same, is_immutable_cast, is_lossless_cast, needs_key};
 pub use typing::{
-    Coercion, ParameterInference, Scaled, array_type, bound, call, call_as, call_system_function, call_under, coerce,
-    collate, common_type, compare, compare_any, compare_by_keys, empty_array, fits, fixed_scale, ignoring_subscripts,
-    in_list, is_passable, items_of_in, keep_best_overloads, key_of, key_of_text, key_with_padding, number_literal,
-    operand_types, spell_casts_to_text, split_scales, text_of_key, type_behind_key, unify,
+    Coercion, ParameterInference, Scaled, array_type, behind_key, bound, call, call_as, call_system_function,
+    call_under, coerce, collate, common_type, compare, compare_any, compare_by_keys, empty_array, fits, fixed_scale,
+    ignoring_subscripts, in_list, is_passable, items_of_in, keep_best_overloads, key_of, key_of_text, key_with_padding,
+    number_literal, operand_types, spell_casts_to_text, split_scales, text_of_key, unify,
 };
 pub use unnest::Unnester;
 pub use value_formats::text::read_bool;

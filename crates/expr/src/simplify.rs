@@ -80,6 +80,10 @@ fn rewrite(expr: Expr, clock: &Clock) -> Expr {
     match expr {
         Expr::Not(operand) if has_negation(&operand) && rules.try_fire(Rule::NegationPushdown) => negate(*operand),
         Expr::And(parts) => simplify_connective(parts, false, clock),
+        // The mark was only for the binder, and would hide a column from every rule.
+        Expr::Call { function, mut args, .. } if function.meaning() == Some(Meaning::Collate) && args[0].ty() == ty => {
+            args.swap_remove(0)
+        }
         Expr::Or(parts) => factor(simplify_connective(parts, true, clock), rules),
         Expr::Cast { input, to, .. } if input.ty() == to && rules.try_fire(Rule::CastUnwrapping) => *input,
         Expr::IsNull(operand) => match *operand {

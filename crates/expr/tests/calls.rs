@@ -14,12 +14,15 @@ fn sent(expr: &Expr) -> Expr {
 #[test]
 fn a_collated_call_means_the_same_as_a_plain_one_but_is_not_equal_to_it() {
     let plain = call("lower", vec![text("ÄB")]).unwrap();
-    for (collation, lowered) in [(Collation::CUtf8, "äb"), (Collation::Icu, "äb"), (Collation::C, "Äb")] {
+    assert_eq!(call_under(Collation::C, plain.clone()).unwrap(), plain);
+    assert_eq!(evaluate_constant(&sent(&plain), &Context::default()).unwrap(), Value::Text("Äb".into()));
+    for collation in [Collation::CUtf8, Collation::named("sv-x-icu").unwrap()] {
         let collated = call_under(collation, plain.clone()).unwrap();
         assert_eq!(collated.meaning(), Some(Meaning::ChangeOfCase(Case::Lower)));
         assert_eq!(collated.function().unwrap().collation(), collation);
         assert_ne!(collated, plain);
-        assert_eq!(evaluate_constant(&sent(&collated), &Context::default()).unwrap(), Value::Text(lowered.into()));
+        assert_eq!(sent(&collated), collated);
+        assert_eq!(evaluate_constant(&sent(&collated), &Context::default()).unwrap(), Value::Text("äb".into()));
     }
 }
 

@@ -181,7 +181,9 @@ impl LeaderHandle {
         let (catalog, stretch) = match start {
             _ if is_at_end => (at_end, Stretch::default()),
             Some(page) => (self.page(page, now).await?.catalog.clone(), stretch),
-            None if stretch.after == CommitNumber(0) => (Catalog::default(), stretch),
+            None if stretch.after == CommitNumber(0) => {
+                (Catalog::founded_with(at_end.of_all_databases().locale()), stretch)
+            }
             None => return Err(in_gap()),
         };
         let replay = move || {

@@ -8,6 +8,7 @@ pub mod call;
 pub mod catalog;
 pub mod clock;
 pub mod codec;
+mod collation;
 pub mod config;
 pub mod copying;
 pub mod dictionary;
@@ -40,6 +41,7 @@ pub mod xxh3;
 
 pub use batch::Batch;
 pub use byte_size::ByteSize;
+pub use collation::{Collation, IcuLocale};
 pub use disk_space::{Claim, DiskSpace, KEPT_FOR_LOGS_BYTES};
 pub use error::{Position, Result, Retry, SqlError, SqlState, Subject};
 pub use ids::*;

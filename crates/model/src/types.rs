@@ -151,6 +151,14 @@ impl Type {
         }
     }
 
+    /// Whether its values have a collation.
+    pub fn is_collatable(self) -> bool {
+        matches!(
+            self.element().unwrap_or(self),
+            Type::Unknown | Type::Text | Type::Varchar(_) | Type::Char(_) | Type::Name
+        )
+    }
+
     pub fn is_string(self) -> bool {
         matches!(self, Type::Text | Type::Varchar(_) | Type::Char(_) | Type::Name | Type::InternalChar)
     }

@@ -132,13 +132,13 @@ impl System for Routines {
         match (function, args) {
             (
                 FunctionId::ROUTINE,
-                [Value::Int(id), element, Value::Int(collation), Value::Bytes(zero_based), arguments @ ..],
+                [Value::Int(id), element, Value::Text(collation), Value::Bytes(zero_based), arguments @ ..],
             ) => {
                 let element = element.as_int().and_then(|oid| Type::from_oid(oid as u32));
                 self.interpret(
                     ObjectId(*id as u32),
                     element,
-                    Collation::ALL[*collation as usize],
+                    Collation::named(collation).unwrap_or(Collation::Indeterminate),
                     zero_based,
                     arguments,
                 )

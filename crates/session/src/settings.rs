@@ -247,6 +247,9 @@ impl Settings {
         for (name, value) in &mut startup {
             *value = Self::default().completed(name, std::mem::take(value));
         }
+        if let Some(database) = catalog.database(catalog.current_database()) {
+            startup.extend(["lc_collate", "lc_ctype"].map(|name| (name.to_owned(), database.libc_locale().to_owned())));
+        }
         // As in PostgreSQL, a role that has gone, or may no longer be taken, keeps nobody from logging in.
         let own = Identity::of(role);
         let login = own.with_role(startup.remove("role").as_deref(), roles).unwrap_or(own);

@@ -147,7 +147,7 @@ impl<'a> Binder<'a> {
             constant_columns: Default::default(),
             recorder: Recorder::default(),
             modifiers: Modifiers::default(),
-            collations: Collations::default(),
+            collations: Collations::new(environment.catalog().locale()),
             shapes: RowShapes::default(),
             denial: None,
             is_only_checked: false,

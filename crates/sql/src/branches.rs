@@ -91,7 +91,7 @@ impl Binder<'_> {
 
     /// Reads the rows that have one of these actions.
     pub fn branch(&mut self, split: &Split, actions: &[usize]) -> (Logical, Branch) {
-        let rename = |column: Column| (self.columns.add_like(column), column.id);
+        let rename = |column: Column| (self.column_like(column), column.id);
         let columns: Vec<_> = split.rows.outputs().into_iter().map(rename).collect();
         let names: HashMap<_, _> = columns.iter().map(|(own, shared)| (*shared, *own)).collect();
         for (own, shared) in &columns {
@@ -104,12 +104,12 @@ impl Binder<'_> {
 
     /// Runs the writes one after another, and then outputs what they all returned. There is at least one.
     pub fn rejoin(&mut self, split: Split) -> (Logical, Vec<Column>) {
-        let columns: Vec<_> = split.writes[0].1.iter().map(|column| self.columns.add_like(*column)).collect();
+        let columns: Vec<_> = split.writes[0].1.iter().map(|column| self.column_like(*column)).collect();
         let mut definitions = vec![(split.cte, split.rows)];
         let mut inputs = Vec::new();
         for (write, returned) in split.writes {
             let cte = self.columns.add_cte();
-            let names: Vec<_> = returned.iter().map(|column| (self.columns.add_like(*column), column.id)).collect();
+            let names: Vec<_> = returned.iter().map(|column| (self.column_like(*column), column.id)).collect();
             let own = names.iter().map(|(own, _)| *own).collect();
             inputs.push((Logical::CteScan { cte, columns: names }, own));
             definitions.push((cte, write));

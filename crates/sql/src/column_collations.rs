@@ -1,27 +1,43 @@
 //! The collations of the columns of a relation, and of a function's result.
 //!
-//! The catalog keeps none. A table's columns have the default, and those of a view or a materialized view are found by
-//! binding its stored query.
+//! The catalog keeps them from cluster version 6. Those of an older view or materialized view are found by binding its
+//! stored query.
 
 use std::collections::HashSet;
 use std::sync::Arc;
 
 use model::catalog::{Definition, Relation, Returns, Term, View};
+use model::version::{self, FormatVersion};
 use model::{Result, SqlState};
 
 use crate::binder::Binder;
 use crate::invocation::Callee;
-use crate::type_name::knows_unicode;
 use crate::variables::Collation;
 
+/// What the catalog keeps for a column of this collation. Before version 6 every database has "C".
+pub(crate) fn as_stored(collation: Collation) -> Result<Option<Collation>> {
+    match collation {
+        Collation::Default => Ok(None),
+        Collation::C if !version::allows(FormatVersion::V6) => Ok(None),
+        _ => version::require(FormatVersion::V6, "a column with a collation").map(|()| Some(collation)),
+    }
+}
+
 impl Binder<'_> {
+    /// What the catalog keeps for a column of a view or a materialized view.
+    pub fn collation_of_output(&self, output: expr::Column) -> Option<Collation> {
+        self.collations.passed_on_by(output).filter(|_| version::allows(FormatVersion::V6))
+    }
+
     /// One for each column.
     pub fn collations_of_columns(&self, relation: &Relation) -> Result<Vec<Collation>> {
         let columns = relation.own_columns();
         // A view may call a function that returns the view's own rows.
         let is_sought = self.collations.sought.contains(&relation.id());
-        let Some(query) = relation.query().filter(|query| !is_sought && self.leads_to_unicode(query)) else {
-            return Ok(vec![Collation::Default; columns.len()]);
+        let is_kept = columns.iter().any(|column| column.collation.is_some());
+        let Some(query) = relation.query().filter(|query| !is_kept && !is_sought && self.leads_to_unicode(query))
+        else {
+            return Ok(columns.iter().map(|column| column.collation.unwrap_or_default()).collect());
         };
         let view =
             View { id: relation.id(), name: relation.name().clone(), columns: columns.to_vec(), query: query.clone() };
@@ -52,7 +68,7 @@ impl Binder<'_> {
         let collation = match callee.collation {
             collation if !callee.returns_row() => collation,
             // Of several outputs, only those that are polymorphic have the collation of the call.
-            Collation::CUtf8 | Collation::Icu | Collation::Indeterminate if callee.element.is_some() => {
+            collation if callee.element.is_some() && !self.collations.is_like_default(collation) => {
                 Collation::Indeterminate
             }
             _ => Collation::Default,
@@ -65,7 +81,9 @@ impl Binder<'_> {
         let mut pending = vec![query];
         let mut seen = HashSet::new();
         while let Some(query) = pending.pop() {
-            if query.terms.iter().any(|term| matches!(term, Term::Name(name) if knows_unicode(name))) {
+            if query.terms.iter().any(
+                |term| matches!(term, Term::Name(name) if Collation::named(name).is_some_and(Collation::knows_unicode)),
+            ) {
                 return true;
             }
             let row_types = query.routines().filter_map(|id| self.catalog.routine(id)?.row_type());

@@ -106,7 +106,7 @@ impl Definer<'_> {
         let (plan, row) = self.project(Logical::CopyIn(copy), names.zip(row))?;
         let plan = match condition {
             Some(condition) => {
-                let level = Level { sources: vec![crate::scope::row_of(&table, &row)], ..Level::default() };
+                let level = Level { sources: vec![self.row_of(&table, &row)], ..Level::default() };
                 let condition = self.in_level(level, |binder| binder.condition(Clause::CopyWhere, condition))?;
                 self.filter(plan, condition)?
             }

@@ -5,6 +5,7 @@ use crate::command::RoleName;
 pub(crate) enum DatabaseAction {
     Create {
         owner: Option<String>,
+        locale: Option<model::Collation>,
     },
     Rename(String),
     Give(RoleName),

@@ -89,8 +89,7 @@ impl Binder<'_> {
                 *part = self.copy_of(part)?;
                 self.nested(|binder| binder.repeat_deferred(part, copies))?;
             }
-            let copy = *copies.entry(column.id).or_insert_with(|| self.columns.add_like(column));
-            self.collations.note(copy, &column.into());
+            let copy = *copies.entry(column.id).or_insert_with(|| self.column_like(column));
             if let Deferred::Computed(made, _) | Deferred::Subquery { kind: JoinKind::Mark { mark: made, .. }, .. } =
                 &mut deferred
             {

@@ -108,7 +108,6 @@ impl Binder<'_> {
             (self.columns.add(format!("{alias}.{}", stored.name), stored.ty), stored.name.clone())
         };
         let columns = table.columns.iter().map(column).collect_vec();
-        columns.iter().for_each(|(column, _)| self.collations.note_stored(*column));
         let value = |((column, _), stored): (&(Column, String), &TableColumn)| {
             Ok((format!("{alias}.{}", stored.name), round_time((*column).into(), stored.second_digits)?))
         };
@@ -141,7 +140,7 @@ impl Binder<'_> {
         for (value, stored) in values.iter().zip(&table.columns) {
             self.columns.set_modifier(*value, Some((stored.ty, stored.second_digits)));
         }
-        Ok((plan, crate::scope::row_of(table, &values)))
+        Ok((plan, self.row_of(table, &values)))
     }
 
     /// Whoever may read the table adds to its log, by the right of the table's owner.
@@ -269,6 +268,7 @@ impl Binder<'_> {
             name: name.clone(),
             ty: *ty,
             second_digits: None,
+            collation: None,
             not_null: false,
             default: None,
             missing: Value::Null,

@@ -28,7 +28,7 @@ use crate::feed::FeedRow;
 use crate::refusal::{after_checks, fail, refuse, refuse_rows};
 use crate::row_security::CheckedRow;
 use crate::scalar::{is_null, not};
-use crate::scope::{Clause, Source, columns_of, row_of};
+use crate::scope::{Clause, Source, columns_of};
 use crate::syntax::ast::{self, Arbiter};
 use crate::write::{Found, NewRows};
 
@@ -121,7 +121,8 @@ impl Binder<'_> {
         }
         // As in PostgreSQL, even a row that will not be inserted must pass the table's policies and other constraints.
         let commands = self.with_select(Some(PolicyCommand::Insert));
-        let mut checks = self.policy_checks(table.id, &commands, &row_of(table, &rows.values), CheckedRow::New)?;
+        let proposed = self.row_of(table, &rows.values);
+        let mut checks = self.policy_checks(table.id, &commands, &proposed, CheckedRow::New)?;
         checks.extend(self.row_checks(table, &rows.values, &[])?);
         checks.extend(self.partition_checks(table, &rows.values)?);
         let passes = after_checks(checks, Expr::TRUE)?;
@@ -266,7 +267,7 @@ impl Binder<'_> {
         let old = columns_of(&target.fields);
         let scan = self.without_freed_keys(scan, &old, (table, key), &plan)?;
         let conflicts = conflict(key, &of_key(table, key, &values), &of_key(table, key, &old))?;
-        let sources = vec![target, Source { name: vec!["excluded".to_owned()], ..row_of(table, &values) }];
+        let sources = vec![target, Source { name: vec!["excluded".to_owned()], ..self.row_of(table, &values) }];
         self.level().sources.clone_from(&sources);
         let ordinals: Vec<_> = order.iter().filter_map(|key| key.expr.as_column()).collect();
         self.set_feed_row(|| FeedRow::In(ordinals[0]));

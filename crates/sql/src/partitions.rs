@@ -10,7 +10,6 @@ use plan::partitions::{is_in_partition, negated, prune};
 
 use crate::binder::Binder;
 use crate::scalar::{is_null, not};
-use crate::scope::row_of;
 
 /// A statement that would lock more partitions than this locks their table instead.
 const MAX_LOCKED_PARTITIONS: usize = 100;
@@ -95,7 +94,8 @@ impl Binder<'_> {
                 if self.catalog.original_check(partition.id, check).is_some() {
                     continue;
                 }
-                let fails = not(self.check_condition(table, &check.condition, row_of(table, values))?);
+                let row = self.row_of(table, values);
+                let fails = not(self.check_condition(table, &check.condition, row)?);
                 let violated =
                     Expr::Case { branches: vec![(is_in(partition.id)?, fails)], otherwise: Box::new(Expr::FALSE) };
                 let error = violation(&partition.name.name, format!("check constraint \"{}\"", check.name));

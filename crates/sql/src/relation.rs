@@ -182,7 +182,9 @@ impl Binder<'_> {
     fn system_scan(&mut self, heading: &Heading, alias: Option<&str>) -> (Logical, Source) {
         let field = |&(name, ty): &(&str, Type)| {
             let column = self.columns.add(format!("{}.{name}", alias.unwrap_or(heading.name)), ty);
-            self.collations.note_stored(column);
+            if ty.is_collatable() {
+                self.collations.note_as(column, self.collations.of_names());
+            }
             Field { name: name.to_owned(), column }
         };
         let fields: Vec<_> = heading.columns.iter().map(field).collect();
@@ -229,7 +231,7 @@ impl Binder<'_> {
                 let (scan, source) = self.scan(&scanned, alias);
                 if table.materialized.is_some() {
                     let collation = self.collations_of_columns(relation)?;
-                    self.give_collations(source.fields.iter().map(|field| field.column).zip(collation))?;
+                    source.fields.iter().zip(collation).for_each(|(field, it)| self.give_collation(field.column, it));
                 }
                 (self.visible_rows(scan, table.id)?, source)
             }
@@ -262,7 +264,7 @@ impl Binder<'_> {
         for stored in &table.columns {
             let column = self.columns.add(format!("{alias}.{}", stored.name), stored.ty);
             self.columns.set_modifier(column, Some((stored.ty, stored.second_digits)));
-            self.collations.note_stored(column);
+            self.note_stored_collation(column, stored);
             columns.push((column, ScanColumn::Stored(stored.clone())));
             fields.push(Field { name: stored.name.clone(), column });
         }

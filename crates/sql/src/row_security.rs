@@ -14,7 +14,7 @@ use plan::logical::{Check, Logical, Scan, ScanColumn};
 use crate::binder::Binder;
 use crate::relation::{Guarded, SEGMENT_ID};
 use crate::scalar::not;
-use crate::scope::{Field, Source, WholeRow, row_of};
+use crate::scope::{Field, Source, WholeRow};
 
 /// The row that a check is of, which decides how its failure is worded.
 #[derive(Clone, Copy, PartialEq)]
@@ -108,7 +108,8 @@ impl Binder<'_> {
         match node {
             Logical::Insert { input, table, values, checks, .. } if table.id == guarded.table => {
                 let commands = if deletes_from(input, table.id) { updating } else { inserting };
-                let mut first = self.policy_checks(table.id, commands, &row_of(table, values), CheckedRow::New)?;
+                let row = self.row_of(table, values);
+                let mut first = self.policy_checks(table.id, commands, &row, CheckedRow::New)?;
                 **input = self.prepare_for_checks(input.take(), &mut first)?;
                 checks.splice(..0, first);
                 Ok(())

@@ -245,14 +245,19 @@ pub(crate) fn columns_of(fields: &[Field]) -> Vec<Column> {
     fields.iter().map(|field| field.column).collect()
 }
 
-/// A table's columns, as its constraints and RETURNING see them.
-pub(crate) fn row_of(table: &Table, values: &[Column]) -> Source {
-    let fields =
-        table.columns.iter().zip(values).map(|(stored, column)| Field { name: stored.name.clone(), column: *column });
-    Source {
-        name: vec![table.name.schema.clone(), table.name.name.clone()],
-        row: WholeRow::OfRelation(table.id),
-        ..Source::anonymous(fields.collect())
+impl Source {
+    /// Use [`Binder::row_of`], which also notes the columns' collations.
+    pub fn of_row(table: &Table, values: &[Column]) -> Source {
+        let fields = table
+            .columns
+            .iter()
+            .zip(values)
+            .map(|(stored, column)| Field { name: stored.name.clone(), column: *column });
+        Source {
+            name: vec![table.name.schema.clone(), table.name.name.clone()],
+            row: WholeRow::OfRelation(table.id),
+            ..Source::anonymous(fields.collect())
+        }
     }
 }
 

@@ -136,29 +136,24 @@ pub(crate) fn by_name(name: &str, modifiers: &[u64]) -> Result<NamedType> {
 pub(crate) fn check_collation(name: &[String]) -> Result<()> {
     match name.last().map(String::as_str) {
         Some(name) if Collation::named(name).is_some() => Ok(()),
-        _ => Err(SqlError::unsupported(format!("collation \"{}\"", name.join("."))).hint(
-            "For the order of a dictionary, and for upper and lower case beyond ASCII, use COLLATE \"und-x-icu\".",
-        )),
+        _ => Err(SqlError::unsupported(format!("collation \"{}\"", name.join(".")))
+            .hint("pg_collation lists those that there are, such as \"C.utf8\" and \"en-US-x-icu\".")),
     }
 }
 
-/// Whether letters beyond ASCII have a case under this collation.
-pub(crate) fn knows_unicode(collation: &str) -> bool {
-    Collation::named(collation).is_some_and(|it| !it.is_plain())
-}
-
-/// A column's collation is not kept. If it could be another than "C", two columns could conflict unnoticed.
-pub(crate) fn check_column_collation(name: &str) -> Result<()> {
-    match name {
-        "C" | "default" => Ok(()),
+/// The collation of a column that is declared with this one. No synonym of "C" is kept apart, so two such columns could
+/// conflict unnoticed.
+pub(crate) fn column_collation(name: &str) -> Result<Collation> {
+    match Collation::named(name) {
+        Some(collation) if collation != Collation::C || name == "C" => Ok(collation),
         _ => Err(SqlError::unsupported(format!("a column of collation \"{name}\""))
             .hint("Use COLLATE \"C\", which sorts the same way.")),
     }
 }
 
 pub(crate) fn check_collatable(ty: Type) -> Result<()> {
-    match ty.element().unwrap_or(ty) {
-        Type::Unknown | Type::Text | Type::Varchar(_) | Type::Char(_) | Type::Name => Ok(()),
-        _ => Err(SqlError::new(SqlState::DATATYPE_MISMATCH, format!("collations are not supported by type {ty}"))),
+    match ty.is_collatable() {
+        true => Ok(()),
+        false => Err(SqlError::new(SqlState::DATATYPE_MISMATCH, format!("collations are not supported by type {ty}"))),
     }
 }

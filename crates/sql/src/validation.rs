@@ -13,7 +13,6 @@ use plan::logical::{Logical, Query, Recent, Scan};
 use crate::binder::Binder;
 use crate::column_names::column_position;
 use crate::scalar::not;
-use crate::scope::row_of;
 use crate::syntax::Command;
 use crate::{Assertion, Parsed, Statement, Validation};
 
@@ -38,7 +37,8 @@ impl Binder<'_> {
         assert_eq!(self.user(), *role, "a check is bound as the role that answers for it");
         let (scan, values) = self.scan_as(rows, checked)?;
         let plan = Logical::Scan(Scan { recent: *among, ..scan });
-        let violated = not(self.check_condition(checked, &check.condition, row_of(checked, &values))?);
+        let row = self.row_of(checked, &values);
+        let violated = not(self.check_condition(checked, &check.condition, row)?);
         let root = self.filter(plan, violated)?;
         Ok(Statement::Query(Query { root, outputs: Vec::new(), columns: self.columns.clone() }))
     }

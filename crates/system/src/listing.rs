@@ -81,6 +81,7 @@ fn as_view(heading: &Heading) -> Relation {
         name: name.to_owned(),
         ty,
         second_digits: None,
+        collation: None,
         not_null: false,
         default: None,
         missing: Value::Null,

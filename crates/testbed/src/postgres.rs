@@ -10,7 +10,7 @@ use crate::{Session, eventually};
 ///
 /// PostgreSQL 15's Memoize gives one row of a LATERAL item another's values, and whether it is chosen depends on autovacuum.
 const SERVER: &str = r#"
-dir=$(mktemp -d) && cd "$dir" && "$0/initdb" -D data -U ledgerline -A trust --locale=C -E UTF8 --no-sync >/dev/null || exit
+dir=$(mktemp -d) && cd "$dir" && "$0/initdb" -D data -U ledgerline -A trust --locale=C --lc-collate=C.utf8 --lc-ctype=C.utf8 -E UTF8 --no-sync >/dev/null || exit
 echo 'CREATE DATABASE ledgerline' | "$0/postgres" --single -F -D data postgres >/dev/null
 "$0/postgres" -D data -F -p "$1" -h 127.0.0.1 -k "$dir" -c timezone=UTC -c jit=off -c enable_memoize=off -c work_mem=64MB -c temp_file_limit=2GB 2>log &
 read _; kill -QUIT $!; wait; rm -rf "$dir"

@@ -105,3 +105,54 @@ async fn nothing_of_one_shows_in_the_other(first: &Session, sales: &Session) {
     assert_eq!(sales.value("UNDROP TABLE gone; TABLE gone").await, "1");
     assert_eq!(sales.value("SET LOCAL ledgerline.as_of = 'now'; TABLE total").await, "sales|3");
 }
+
+/// Whether `Ä` has a lower case, and the first of three names.
+async fn letters_and_order(cluster: &Cluster, database: &str, table: &str) -> String {
+    let sql = format!("SELECT lower('Ä' || min(name)), count(*) FILTER (WHERE name ~* '^\\w+$') FROM {table}");
+    open(cluster, "ledgerline", database).await.value(&sql).await
+}
+
+async fn assert_has_locales(cluster: &Cluster) {
+    for (database, expected) in
+        [("ledgerline", "äzug|3"), ("old", "Äzug|2"), ("german", "äärla|3"), ("swedish", "äbo|3")]
+    {
+        assert_eq!(letters_and_order(cluster, database, "town").await, expected, "{database}");
+    }
+}
+
+#[tokio::test]
+async fn a_database_keeps_its_locale_and_a_table_that_is_restored_into_another_takes_it_along() {
+    let cluster = Cluster::reserve(LEDGERLINE, 2, 1).await;
+    let archive = cluster.scratch("archive").display().to_string();
+    let flags = ["--archive", &archive];
+    let (started, dumped, restored) =
+        tokio::join!(cluster.try_up(&flags), Cluster::start(LEDGERLINE, 2, 1), Cluster::start(LEDGERLINE, 2, 1));
+    started.unwrap();
+    let first = cluster.connect().await;
+    first.run("CREATE DATABASE old LOCALE 'C'").await;
+    first.run("CREATE DATABASE german TEMPLATE template0 LOCALE_PROVIDER icu ICU_LOCALE 'de-DE'").await;
+    first.run("CREATE DATABASE swedish LOCALE_PROVIDER icu ICU_LOCALE 'sv'").await;
+    assert_eq!(state_of(&first, "CREATE DATABASE other LOCALE 'en_US.UTF-8'").await, "0A000");
+    for database in ["ledgerline", "old", "german", "swedish"] {
+        let fill = "CREATE TABLE town (name text); INSERT INTO town VALUES ('Zug'), ('bo'), ('Ärla')";
+        open(&cluster, "ledgerline", database).await.run(fill).await;
+    }
+    assert_has_locales(&cluster).await;
+    first.run("SELECT ledgerline.keep_snapshot('filled')").await;
+    first.run("ALTER DATABASE ledgerline SET timezone = 'UTC'; CREATE TABLE later (n int)").await;
+    first.run("SET ledgerline.as_of = 'filled'").await;
+    assert_eq!(first.value("SELECT lower(max(name)) FROM town").await, "ärla");
+
+    let file = cluster.scratch("all.sql").display().to_string();
+    dumps::run("pg_dumpall", &["--dbname", &cluster.dsn(), "--file", &file]).await;
+    dumps::run("psql", &["-Xq", "-f", &file, &dumped.dsn()]).await;
+    assert_has_locales(&dumped).await;
+    cluster.ledgerline(&["backup"]).await.unwrap();
+    restored.ledgerline(&["restore", "--from", &archive]).await.unwrap();
+    assert_has_locales(&restored).await;
+
+    dumped.connect().await.run("DROP DATABASE old WITH (FORCE); CREATE DATABASE old").await;
+    dumped.ledgerline(&["restore", "--from", &archive, "--database", "old", "--table", "public.town"]).await.unwrap();
+    assert_eq!(letters_and_order(&dumped, "old", "town").await, "Äzug|2");
+    assert_eq!(open(&dumped, "ledgerline", "old").await.value("SELECT lower('Ä')").await, "ä");
+}

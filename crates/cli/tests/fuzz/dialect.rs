@@ -58,8 +58,13 @@ pub fn statement(dice: &Dice) -> (String, String) {
             )
         }
         7 => {
-            let word = format!("translate(left(x, {limit} + 1), '0123456', 'ÅAéZß -') COLLATE \"und-x-icu\"");
-            let sql = match dice.below(3) {
+            let collation = dice.pick(&["und-x-icu", "sv-x-icu", "de-DE-x-icu", "default", "C"]);
+            let word = format!("translate(left(x, {limit} + 1), '0123456', 'ÅAéZß -') COLLATE \"{collation}\"");
+            let sql = match dice.below(4) {
+                3 => format!(
+                    "SELECT id, upper(w), w ILIKE '%å_%', w ~* '^\\w+É', regexp_replace(w, '\\m[[:lower:]]', '*', 'g') \
+                     FROM (SELECT id, {word} AS w FROM {table}) q"
+                ),
                 0 => format!("SELECT id, rank() OVER (ORDER BY {word}) FROM {table}"),
                 1 => format!("SELECT k, min({word}), array_agg(id ORDER BY {word} DESC, id) FROM {table} GROUP BY k"),
                 _ => format!("SELECT id FROM {table} WHERE {word} > 'a' ORDER BY {word}, id LIMIT 5"),

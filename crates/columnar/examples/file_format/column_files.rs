@@ -103,6 +103,7 @@ fn plan(query: &Query) -> plan::physical::Scan {
             name: String::new(),
             ty,
             second_digits: None,
+            collation: None,
             not_null: false,
             default: None,
             missing: Value::Null,

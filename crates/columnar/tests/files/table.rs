@@ -152,6 +152,7 @@ pub fn stored(number: usize, ty: Type, missing: Value) -> (Type, ScanColumn) {
             name: String::new(),
             ty,
             second_digits: None,
+            collation: None,
             not_null: false,
             default: None,
             missing,

@@ -34,6 +34,7 @@ pub fn scan_of(table: TableRef, filter: Option<RuntimeFilterId>) -> Node {
         name,
         ty: Type::Int8,
         second_digits: None,
+        collation: None,
         not_null: false,
         default: None,
         missing,

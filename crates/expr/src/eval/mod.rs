@@ -398,7 +398,8 @@ impl Compiler<'_> {
             }
             Expr::Call { function, args, ty } => {
                 let overload = function.overload_for(args)?;
-                Kind::Call(Call::new(overload, args, *ty, self.clock).into(), self.compile_all(args)?)
+                let call = Call::new(overload, args, *ty, self.clock).under(function.collation());
+                Kind::Call(call.into(), self.compile_all(args)?)
             }
             Expr::SystemFunctionCall { function, args, .. } => {
                 let elsewhere = || SqlError::unsupported(format_args!("calling {} on a segment", function.name));

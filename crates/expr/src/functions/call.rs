@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock};
 
 use arrow::array::AsArray;
 use memory::CacheRoom;
-use model::{Interval, Layout, Numeric, Result, Rule, SqlError, Type};
+use model::{Collation, Interval, Layout, Numeric, Result, Rule, SqlError, Type};
 use parking_lot::Mutex;
 
 use super::overload::{Definition, Overload};
@@ -24,6 +24,8 @@ pub struct Call {
     pub argument_types: Vec<Type>,
     pub ty: Type,
     pub clock: Clock,
+    /// Says which letters it knows. The default knows only ASCII's.
+    pub collation: Collation,
     is_literal: Vec<bool>,
     compiled: OnceLock<Cache>,
     last_value: LastValue,
@@ -42,7 +44,8 @@ enum Cache {
 /// A pattern, a format or the like, made from some of a function's arguments.
 pub enum Compiled<'a, T> {
     Shared(&'a T),
-    ForThisRow(T),
+    /// It is boxed, since a pattern is large, and the other variants are returned for every row.
+    ForThisRow(Box<T>),
     Remembered(Arc<T>),
 }
 
@@ -69,10 +72,15 @@ impl Call {
             argument_types,
             ty,
             clock,
+            collation: overload.collation,
             is_literal,
             compiled: OnceLock::new(),
             last_value: LastValue::default(),
         }
+    }
+
+    pub fn under(self, collation: Collation) -> Self {
+        Self { collation, ..self }
     }
 
     pub fn is_cast(&self) -> bool {
@@ -178,7 +186,7 @@ impl Call {
                 };
                 Ok(Compiled::Remembered(compiled))
             }
-            None if !self.are_literals(positions) => compile().map(Compiled::ForThisRow),
+            None if !self.are_literals(positions) => compile().map(|it| Compiled::ForThisRow(Box::new(it))),
             None => {
                 let (compiled, bytes) = memory::measured(compile);
                 let compiled = Arc::new(compiled?);

@@ -1,48 +1,55 @@
-//! The collation "und-x-icu": the order that Unicode gives to the words of no language in particular.
+//! ICU's collations: the order that Unicode gives to the words of one language, or of none in particular.
 //!
 //! Texts are compared and sorted by their *keys*, which are bytes. A key is ICU's, a zero, and the text itself. So texts
 //! that ICU ranks alike are ordered by their bytes, as in PostgreSQL, and the least key gives the least text.
 
 use icu_collator::CollatorBorrowed;
 use icu_collator::options::CollatorOptions;
-use memory::Global;
+use icu_locale_core::LanguageIdentifier;
+use icu_locale_core::subtags::{Language, Region};
 use model::Type::{Bytea, Text};
+use model::{IcuLocale, Result, SqlError};
 
+use super::call::Row;
 use super::overload::{ANY, Overload, WRITTEN, function, ok, writer};
+use super::unicode::change_of_case;
 use super::{Case, Meaning};
+use crate::vector::cell::Written;
 use crate::{Collation, Expr};
 
-static ROOT: Global<CollatorBorrowed<'static>> = Global::new(|| {
-    CollatorBorrowed::try_new(Default::default(), CollatorOptions::default()).expect("the root collation is built in")
-});
+const ROOT: Collation = Collation::Icu(IcuLocale::ROOT);
 
 pub const FUNCTIONS: &[Overload] = &[
-    // It marks a value for the binder.
-    function("(collate_icu)", &[ANY], ANY, |r| Ok(r.cell(0)))
-        .refined(|args| args.first().map(Expr::ty))
-        .infallible()
-        .means(Meaning::Collate)
-        .under(Collation::Icu),
-    writer("(icu_key)", &[Text], Bytea, |r, out| {
-        let Ok(()) = ROOT.write_sort_key_to(r.text(0), out);
-        out.push(0);
-        out.extend_from_slice(r.text(0).as_bytes());
-        WRITTEN
-    })
-    .infallible()
-    .means(Meaning::CollationKey)
-    .under(Collation::Icu),
+    writer("(icu_key)", &[Text], Bytea, write_key).infallible().means(Meaning::CollationKey).under(ROOT),
+    // The second argument is a locale's tag.
+    writer("(icu_key)", &[Text, Text], Bytea, write_key).infallible().means(Meaning::CollationKey).under(ROOT),
     function("(icu_text)", &[Bytea], Text, |r| {
         let text = r.bytes(0).rsplit(|byte| *byte == 0).next().unwrap_or_default();
         ok(String::from_utf8_lossy(text).into_owned())
     })
     .infallible(),
-    function("(icu_lower)", &[Text], Text, |r| ok(r.text(0).to_lowercase()))
+    // Only the plans of cluster version 5 have these.
+    function("(collate_icu)", &[ANY], ANY, |r| Ok(r.cell(0)))
+        .refined(|args| args.first().map(Expr::ty))
         .infallible()
-        .means(Meaning::ChangeOfCase(Case::Lower))
-        .under(Collation::Icu),
-    function("(icu_upper)", &[Text], Text, |r| ok(r.text(0).to_uppercase()))
-        .infallible()
-        .means(Meaning::ChangeOfCase(Case::Upper))
-        .under(Collation::Icu),
+        .means(Meaning::Collate)
+        .under(ROOT),
+    change_of_case("(icu_lower)", Case::Lower).under(ROOT),
+    change_of_case("(icu_upper)", Case::Upper).under(ROOT),
 ];
+
+fn collator(tag: &str) -> Option<CollatorBorrowed<'static>> {
+    let mut parts = tag.split('-');
+    let language = Language::try_from_str(parts.next()?).ok()?;
+    let region = parts.next().map(Region::try_from_str).transpose().ok()?;
+    let locale = LanguageIdentifier::from((language, None, region));
+    CollatorBorrowed::try_new(locale.into(), CollatorOptions::default()).ok()
+}
+
+fn write_key(r: Row, out: &mut Vec<u8>) -> Result<Written> {
+    let make = || collator(r.text_or(1, IcuLocale::ROOT.tag())).ok_or_else(|| SqlError::unsupported("this locale"));
+    let Ok(()) = r.call.compiled(&[1], make)?.write_sort_key_to(r.text(0), out);
+    out.push(0);
+    out.extend_from_slice(r.text(0).as_bytes());
+    WRITTEN
+}

@@ -73,6 +73,12 @@ impl Function {
         self.overload().is_some_and(|it| it.uses_regex)
     }
 
+    /// Whether its result depends on which letters its collation knows.
+    pub fn uses_letters(&self) -> bool {
+        self.uses_regex()
+            || matches!(self.meaning(), Some(Meaning::ChangeOfCase(_) | Meaning::ILike | Meaning::NotILike))
+    }
+
     pub(crate) fn is_infallible(&self, args: &[Expr], ty: Type) -> bool {
         self.overload().is_some_and(|it| (it.is_infallible)(args, ty))
     }
@@ -143,10 +149,14 @@ impl fmt::Debug for Function {
     }
 }
 
-/// Only the name is sent. A collation that changes the result has overloads of its own, and so is implied by the name.
+/// Only the name is sent. From cluster version 6, a blank and a collation follow it, if that changes the result.
 impl Format for Function {
     fn encode<W: Write>(&self, encoder: &mut Encoder<W>) -> Result<(), EncodeError<W>> {
-        encoder.str(self.name()).map(drop)
+        let is_implied = self.overload().is_none_or(|it| it.collation == self.collation());
+        match self.uses_letters() && !is_implied {
+            true => encoder.str(&format!("{} {}", self.name(), self.collation().name())).map(drop),
+            false => encoder.str(self.name()).map(drop),
+        }
     }
 
     /// The arguments come later, and then [`resolve_decoded`] finds the overload.
@@ -161,7 +171,11 @@ impl Format for Function {
 
 pub(crate) fn resolve_decoded(mut call: Expr) -> Expr {
     if let Expr::Call { function, args, .. } = &mut call {
-        *function = Function::resolve(function.name(), args);
+        let collated = function.name().split_once(' ').and_then(|(name, it)| Some((name, Collation::named(it)?)));
+        *function = match collated {
+            Some((name, it)) => Function { derivation: Derivation::implicit(it), ..Function::resolve(name, args) },
+            None => Function::resolve(function.name(), args),
+        };
     }
     call
 }

@@ -13,10 +13,11 @@ use memchr::memmem::{self, Finder};
 use model::Type::{Bool, Char, Text};
 use model::{Result, Type};
 
-use super::Meaning;
 use super::call::{Call, Row};
 use super::overload::{Overload, function, ok};
 use super::string::{check_work, short_constant, subject};
+use super::unicode::{all_in_case, lowered};
+use super::{Case, Meaning};
 use crate::Expr;
 use crate::vector::Datum;
 use crate::vector::cell::Cell;
@@ -212,18 +213,20 @@ fn last_wildcards(pattern: &str) -> &str {
     &pattern[before.len() + backslashes % 2..]
 }
 
-/// In the C collation only ASCII letters have a case.
-fn fold(text: Cow<str>, ignores_case: bool) -> Cow<str> {
-    if ignores_case { text.to_ascii_lowercase().into() } else { text }
+fn fold<'t>(text: Cow<'t, str>, ignores_case: bool, call: &Call) -> Cow<'t, str> {
+    if ignores_case { lowered(&text, call.collation) } else { text }
 }
 
 fn like(r: Row, ignores_case: bool) -> Result<bool> {
     check_work(r.text(0), r.text(1))?;
     if !r.call.are_literals(&[1]) && r.text(1).len() <= MAX_PLAIN_PATTERN && !r.text(1).contains(['_', '\\']) {
-        return Ok(matches_plain(&fold(subject(r), ignores_case), &fold(r.text(1).into(), ignores_case)));
+        return Ok(matches_plain(
+            &fold(subject(r), ignores_case, r.call),
+            &fold(r.text(1).into(), ignores_case, r.call),
+        ));
     }
-    let pattern = r.call.compiled(&[1], || Pattern::new(&fold(r.text(1).into(), ignores_case)))?;
-    let matches = pattern.matches(&fold(subject(r), ignores_case));
+    let pattern = r.call.compiled(&[1], || Pattern::new(&fold(r.text(1).into(), ignores_case, r.call)))?;
+    let matches = pattern.matches(&fold(subject(r), ignores_case, r.call));
     if matches && pattern.ends_in_escape {
         return fail!(INVALID_ESCAPE_SEQUENCE, "LIKE pattern must not end with escape character");
     }
@@ -260,19 +263,17 @@ fn like_all(call: &Call, args: &[Datum], ignores_case: bool) -> Option<ArrayRef>
     if could_match_padding && matches!(call.argument_types[0], Char(Some(_))) {
         return None;
     }
-    let pattern = call.compiled(&[1], || Pattern::new(&fold(source.into(), ignores_case))).ok()?;
+    let pattern = call.compiled(&[1], || Pattern::new(&fold(source.into(), ignores_case, call))).ok()?;
     if pattern.ends_in_escape {
         return None;
     }
-    let matches = if ignores_case { pattern.match_all(&in_lower_case(texts)?) } else { pattern.match_all(texts) };
+    let matches = if ignores_case { pattern.match_all(&in_lower_case(texts, call)?) } else { pattern.match_all(texts) };
     Some(Arc::new(BooleanArray::new(matches, texts.nulls().cloned())))
 }
 
 /// Nothing if the copy would be large.
-fn in_lower_case(texts: &StringArray) -> Option<StringArray> {
-    let bytes = Some(texts.value_data()).filter(|bytes| bytes.len() <= 1 << 20)?;
-    let bytes = &bytes[..texts.value_offsets()[texts.len()] as usize];
-    model::strings::from_parts(texts.offsets().clone(), bytes.to_ascii_lowercase().into(), None)
+fn in_lower_case(texts: &StringArray, call: &Call) -> Option<StringArray> {
+    all_in_case(Some(texts).filter(|it| it.value_data().len() <= 1 << 20)?, Case::Lower, call.collation)
 }
 
 /// For patterns from a column. In a join they are a few short ones, over and over, and each is compiled once a batch.
@@ -293,12 +294,12 @@ fn like_each(call: &Call, args: &[Datum], ignores_case: bool) -> Option<ArrayRef
         let pattern = match patterns.entry(source) {
             Entry::Occupied(known) => known.into_mut(),
             Entry::Vacant(_) if is_full || source.len() > MAX_PATTERN => return None,
-            Entry::Vacant(new) => new.insert(Pattern::new(&fold(source.into(), ignores_case)).ok()?),
+            Entry::Vacant(new) => new.insert(Pattern::new(&fold(source.into(), ignores_case, call)).ok()?),
         };
         if pattern.ends_in_escape {
             return None;
         }
-        matches[row] = pattern.matches(&fold(views[0].text(row).into(), ignores_case));
+        matches[row] = pattern.matches(&fold(views[0].text(row).into(), ignores_case, call));
     }
     Some(Arc::new(BooleanArray::new(matches.into(), nulls)))
 }

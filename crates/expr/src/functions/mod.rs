@@ -36,6 +36,7 @@ mod positions;
 pub(crate) mod power_sums;
 mod record;
 mod regex;
+mod regex_classes;
 mod regex_dialect;
 mod released;
 mod sample;

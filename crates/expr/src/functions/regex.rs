@@ -6,11 +6,11 @@
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
-use arrow::array::{ArrayRef, BooleanArray};
+use arrow::array::{ArrayRef, AsArray, BooleanArray};
 use arrow::buffer::BooleanBuffer;
 use memory::CacheRoom;
 use model::Type::{Bool, Int4, Text};
-use model::{Result, Rule, Rules, Type};
+use model::{Result, Rule, Type};
 use parking_lot::Mutex;
 use regex_automata::meta::Regex;
 use regex_automata::util::syntax;
@@ -21,6 +21,7 @@ use super::call::{Call, Compiled, Row};
 use super::like::negated;
 use super::long_search::{Automata, LongSearch};
 use super::overload::{Overload, WRITTEN, function, ok, writer};
+use super::regex_classes::{Letters, Repertoire};
 use super::regex_dialect::{Dialect, from_similar, invalid};
 use super::string::{split, subject};
 use super::submatch::{Groups, Part, Subject};
@@ -51,8 +52,8 @@ pub const FUNCTIONS: &[Overload] = &[
         .uses_regex(),
     function("substring", &[Text, Text], Text, |r| ok(pattern(r, 2)?.extract(r.text(0))?)).uses_regex(),
     function("substring", &[Text, Text, Text], Text, |r| {
-        let compile = || Pattern::new(&from_similar(r.text(1), r.text(2))?, "", &r.call.clock.rules);
-        ok(r.call.compiled_with_scratch(&[1, 2], SCRATCH_BYTES, compile)?.extract(r.text(0))?)
+        let compile = || Pattern::new(&from_similar(r.text(1), r.text(2))?, "", r.call);
+        ok(suited(r.call.compiled_with_scratch(&[1, 2], SCRATCH_BYTES, compile)?, r)?.extract(r.text(0))?)
     })
     .uses_regex(),
     function("similar_to_escape", &[Text, Text], Text, |r| ok(from_similar(r.text(0), r.text_or(1, "\\"))?))
@@ -97,6 +98,8 @@ pub const FUNCTIONS: &[Overload] = &[
 const CACHE_BYTES: usize = 64 << 10;
 /// What a pattern that is run row by row keeps for a worker. Those of further workers are left to the allocator's count.
 const SCRATCH_BYTES: usize = 2 * CACHE_BYTES;
+/// A guess at what a remembered pattern's wider forms will come to take.
+const WIDER_BYTES: usize = 4 * CACHE_BYTES;
 /// The most that a text's length times an automaton's size may be in a search that cannot be preempted. At worst, such a
 /// search takes some hundredths of a second.
 const MAX_UNBROKEN_WORK: usize = 1 << 27;
@@ -115,12 +118,57 @@ struct Pattern {
     /// For longer texts. They are made from `source` when the first is met.
     automata: OnceLock<Option<Automata>>,
     source: (String, syntax::Config),
+    /// Set if it suits only texts of ASCII.
+    wider: Option<Box<WiderPatterns>>,
+}
+
+/// The same pattern for the other repertoires. Each is compiled when its first text is met.
+struct WiderPatterns {
+    source: String,
+    flags: String,
+    has_word_edges: bool,
+    of_two_bytes: OnceLock<Arc<Pattern>>,
+    of_all: OnceLock<Arc<Pattern>>,
+}
+
+impl WiderPatterns {
+    fn for_text(&self, text: &str, call: &Call) -> Result<&Arc<Pattern>> {
+        let letters = Letters { collation: call.collation, repertoire: Repertoire::of(text) };
+        if self.has_word_edges {
+            letters.check_word_edges(text)?;
+        }
+        let slot = if letters.repertoire == Repertoire::All { &self.of_all } else { &self.of_two_bytes };
+        if let Some(known) = slot.get() {
+            return Ok(known);
+        }
+        // It is made outside the lock, at which other workers could not be preempted.
+        let pattern = Arc::new(Pattern::of_repertoire(&self.source, &self.flags, call, letters.repertoire)?);
+        Ok(slot.get_or_init(|| pattern))
+    }
+}
+
+/// The form of a pattern that suits the first argument.
+#[inline]
+fn suited<'a>(pattern: Compiled<'a, Pattern>, r: Row) -> Result<Compiled<'a, Pattern>> {
+    match pattern.wider.as_ref().filter(|_| !r.text(0).is_ascii()) {
+        Some(wider) => Ok(Compiled::Remembered(wider.for_text(r.text(0), r.call)?.clone())),
+        None => Ok(pattern),
+    }
 }
 
 impl Pattern {
-    fn new(source: &str, flags: &str, rules: &Rules) -> Result<Self> {
+    /// A text that is not ASCII may need one of its [`Self::wider`] forms.
+    fn new(source: &str, flags: &str, call: &Call) -> Result<Self> {
+        Self::of_repertoire(source, flags, call, Repertoire::Ascii)
+    }
+
+    fn of_repertoire(written: &str, flags: &str, call: &Call, repertoire: Repertoire) -> Result<Self> {
         const MAX_SOURCE_BYTES: usize = 64 << 10;
-        const MAX_AUTOMATON_BYTES: usize = 1 << 20;
+        let (source, rules) = (written, &call.clock.rules);
+        let (max_automaton_bytes, cache_bytes) = match repertoire {
+            Repertoire::Ascii => (1 << 20, CACHE_BYTES),
+            Repertoire::TwoBytes | Repertoire::All => (8 << 20, 8 * CACHE_BYTES),
+        };
         if source.len() > MAX_SOURCE_BYTES {
             return Err(invalid("regular expression is too complex"));
         }
@@ -144,10 +192,24 @@ impl Pattern {
                 _ => return fail!(INVALID_PARAMETER_VALUE, "invalid regular expression option: \"{flag}\""),
             }
         }
-        let dialect = Dialect { ignores_case, stops_at_newline: !syntax.get_dot_matches_new_line() };
-        let translated = if is_literal { dialect.quote(source) } else { dialect.translate(source)? };
+        let translate = |repertoire| {
+            let letters = Letters { collation: call.collation, repertoire };
+            let dialect = Dialect { ignores_case, stops_at_newline: !syntax.get_dot_matches_new_line(), letters };
+            if is_literal { Ok(dialect.quote(source)) } else { dialect.translate(source) }
+        };
+        let translated = translate(repertoire)?;
+        let may_widen = repertoire == Repertoire::Ascii && call.collation.knows_unicode();
+        let wider = (may_widen && translate(Repertoire::All)? != translated).then(|| {
+            Box::new(WiderPatterns {
+                source: written.to_owned(),
+                flags: flags.to_owned(),
+                has_word_edges: translated.contains("(?-u:"),
+                of_two_bytes: OnceLock::new(),
+                of_all: OnceLock::new(),
+            })
+        });
         let build = |kind| {
-            let limits = Regex::config().nfa_size_limit(Some(MAX_AUTOMATON_BYTES)).hybrid_cache_capacity(CACHE_BYTES);
+            let limits = Regex::config().nfa_size_limit(Some(max_automaton_bytes)).hybrid_cache_capacity(cache_bytes);
             let mut builder = Regex::builder();
             builder.syntax(syntax).configure(limits.match_kind(kind));
             builder.build(&translated).map_err(|error| match error.syntax_error() {
@@ -164,7 +226,22 @@ impl Pattern {
         let scans_for_class = parts.as_class_run().is_some() && rules.try_fire(Rule::RegexShortcuts);
         let short_bytes = MAX_UNBROKEN_WORK / first.memory_usage().max(1);
         let source = (translated, syntax);
-        Ok(Self { first, longest, parts, scans_for_class, is_global, short_bytes, automata: OnceLock::new(), source })
+        Ok(Self {
+            first,
+            longest,
+            parts,
+            scans_for_class,
+            is_global,
+            short_bytes,
+            automata: OnceLock::new(),
+            source,
+            wider,
+        })
+    }
+
+    /// A kernel must ask this before it uses the pattern for a whole batch.
+    fn suits_all(&self, texts: &Datum) -> bool {
+        self.wider.is_none() || texts.array().as_string_opt::<i32>().is_some_and(|texts| texts.is_ascii())
     }
 
     /// `None` if the text is short.
@@ -247,10 +324,17 @@ fn match_all(call: &Call, args: &[Datum], flags: &str) -> Option<ArrayRef> {
     }
     let views = call.views(args);
     let texts = args[0].array();
-    let pattern = call.compiled(&[1], || Pattern::new(views[1].text(0), flags, &call.clock.rules)).ok()?;
+    let pattern = call.compiled(&[1], || Pattern::new(views[1].text(0), flags, call)).ok()?;
     let mut scratch = pattern.first.create_cache();
+    let wider = pattern.wider.as_ref().filter(|_| !pattern.suits_all(&args[0]));
+    let mut has_failed = false;
     let mut is_found = |text: &str| {
         memory::preemption_point();
+        if let Some(wider) = wider.filter(|_| !text.is_ascii()) {
+            let suited = if has_failed { None } else { wider.for_text(text, call).ok() };
+            has_failed = suited.is_none();
+            return suited.is_some_and(|pattern| pattern.is_match(text));
+        }
         if text.len() > pattern.short_bytes {
             return pattern.is_match(text);
         }
@@ -258,7 +342,8 @@ fn match_all(call: &Call, args: &[Datum], flags: &str) -> Option<ArrayRef> {
     };
     let matches =
         BooleanBuffer::collect_bool(texts.len(), |row| !views[0].is_null(row) && is_found(views[0].text(row)));
-    Some(Arc::new(BooleanArray::new(matches, texts.nulls().cloned())))
+    // The definition then raises the error.
+    (!has_failed).then(|| Arc::new(BooleanArray::new(matches, texts.nulls().cloned())) as _)
 }
 
 /// A pattern that came from a column.
@@ -269,21 +354,25 @@ struct Known {
     _room: CacheRoom,
 }
 
-/// Compiling takes far longer than matching, so patterns that come from a column are remembered too, within bounds.
 fn compile<'a>(r: Row<'a>, positions: &[usize], flags: &str) -> Result<Compiled<'a, Pattern>> {
+    suited(compile_for_ascii(r, positions, flags)?, r)
+}
+
+/// Compiling takes far longer than matching, so patterns that come from a column are remembered too, within bounds.
+fn compile_for_ascii<'a>(r: Row<'a>, positions: &[usize], flags: &str) -> Result<Compiled<'a, Pattern>> {
     const REMEMBERED: usize = 32;
     let source = r.text(1);
-    let rules = &r.call.clock.rules;
     if r.call.are_literals(positions) {
-        return r.call.compiled_with_scratch(positions, SCRATCH_BYTES, || Pattern::new(source, flags, rules));
+        return r.call.compiled_with_scratch(positions, SCRATCH_BYTES, || Pattern::new(source, flags, r.call));
     }
     let known = r.call.compiled(&[], || Ok(Mutex::new(Vec::<Known>::new())))?;
     if let Some(known) = known.lock().iter().find(|known| known.source == source && known.flags == flags) {
         return Ok(Compiled::Remembered(known.pattern.clone()));
     }
-    let (pattern, bytes) = memory::measured(|| Pattern::new(source, flags, rules));
+    let (pattern, bytes) = memory::measured(|| Pattern::new(source, flags, r.call));
     let pattern = Arc::new(pattern?);
-    if let Some(room) = memory::room_to_cache(bytes + SCRATCH_BYTES + source.len() + flags.len()) {
+    let wider_bytes = if pattern.wider.is_some() { WIDER_BYTES } else { 0 };
+    if let Some(room) = memory::room_to_cache(bytes + wider_bytes + SCRATCH_BYTES + source.len() + flags.len()) {
         let mut known = known.lock();
         // A join cycles through its patterns, and so would always miss if the oldest were the one to go.
         if known.len() == REMEMBERED {

@@ -1,18 +1,21 @@
 //! Spells PostgreSQL's regular expressions in the dialect of the engine.
 //!
 //! Invariant: the engine is never asked to ignore case, because it would do so by Unicode's rules, under which the
-//! Kelvin sign is a `k`. In the C collation only ASCII letters have a case, and both of theirs are written out here.
+//! Kelvin sign is a `k`. The cases that a letter has under the call's collation are written out here.
 
 use std::ops::RangeInclusive;
 
 use model::{Result, SqlError, SqlState};
 
 use super::like::escape_character;
+use super::regex_classes::Letters;
+use super::unicode::{lower, upper};
 
 #[derive(Clone, Copy)]
 pub struct Dialect {
     pub ignores_case: bool,
     pub stops_at_newline: bool,
+    pub letters: Letters,
 }
 
 /// What an escape, or a member of brackets, stands for.
@@ -20,7 +23,7 @@ enum Item {
     Character(char),
     /// In the engine's dialect.
     Class(String),
-    Assertion(&'static str),
+    Assertion(String),
 }
 
 pub fn invalid(reason: impl std::fmt::Display) -> SqlError {
@@ -50,10 +53,10 @@ impl Dialect {
         while let Some(c) = pop(&mut rest) {
             let is_bound = c == '{' && rest.starts_with(|c: char| c.is_ascii_digit());
             match c {
-                '\\' => match escape(&mut rest)? {
+                '\\' => match escape(&mut rest, self.letters)? {
                     Item::Character(c) => source += &self.atom(c),
                     Item::Class(class) => source += &class,
-                    Item::Assertion(assertion) => source += assertion,
+                    Item::Assertion(assertion) => source += &assertion,
                 },
                 '[' => source += &self.bracket(&mut rest)?,
                 '(' if ["?=", "?!", "?<=", "?<!"].iter().any(|look| rest.starts_with(look)) => {
@@ -65,7 +68,7 @@ impl Dialect {
                 }
                 '*' | '+' if after_quantifier => return Err(invalid("quantifier operand invalid")),
                 '{' if !is_bound => source += "\\{",
-                _ if c.is_ascii_alphabetic() => source += &self.atom(c),
+                _ if c.is_alphabetic() => source += &self.atom(c),
                 _ => source.push(c),
             }
             after_quantifier = matches!(c, '*' | '+' | '?') || c == '}' && rest.starts_with('?');
@@ -75,15 +78,30 @@ impl Dialect {
 
     /// A character outside brackets.
     fn atom(self, c: char) -> String {
-        if self.ignores_case && c.is_ascii_alphabetic() { format!("[{}]", self.range(c..=c)) } else { literal(c) }
+        match self.cases_of(c) {
+            Some([lower, upper]) => format!("[{}{}]", literal(lower), literal(upper)),
+            None => literal(c),
+        }
+    }
+
+    /// What a character matches, if that is not just itself. As in PostgreSQL, one in title case does not match itself.
+    fn cases_of(self, c: char) -> Option<[char; 2]> {
+        let has_cases = self.ignores_case && (c.is_ascii() || self.letters.collation.knows_unicode());
+        has_cases.then(|| [lower(c), upper(c)]).filter(|cases| *cases != [c, c])
     }
 
     /// A range inside brackets.
     fn range(self, range: RangeInclusive<char>) -> String {
-        let letters = ('A'..='Z').zip('a'..='z').filter(|_| self.ignores_case);
-        let within = letters.filter(|(upper, lower)| range.contains(upper) || range.contains(lower));
-        let both_cases: String = within.flat_map(|(upper, lower)| [upper, lower]).collect();
-        format!("{}-{}{both_cases}", literal(*range.start()), literal(*range.end()))
+        const LAST_WITH_CASES: char = '\u{1e943}';
+        let last = match (self.ignores_case, self.letters.collation.knows_unicode()) {
+            (false, _) => '\0',
+            (true, false) => 'z',
+            (true, true) => LAST_WITH_CASES,
+        };
+        let cases = (*range.start()..=last.min(*range.end())).filter_map(|c| self.cases_of(c)).flatten();
+        let others: String =
+            cases.inspect(|_| memory::checkpoint()).filter(|c| !range.contains(c)).map(literal).collect();
+        format!("{}-{}{others}", literal(*range.start()), literal(*range.end()))
     }
 
     /// What follows a `[`.
@@ -96,7 +114,7 @@ impl Dialect {
             let is_range = rest.starts_with('-') && !rest.starts_with("-]");
             *rest = &rest[usize::from(is_range)..];
             members += &match (first, is_range.then(|| self.member(rest)).transpose()?) {
-                (Item::Character(only), None) => self.range(only..=only),
+                (Item::Character(only), None) => self.atom(only),
                 (Item::Character(low), Some(Item::Character(high))) if low <= high => self.range(low..=high),
                 (Item::Class(class), None) => class,
                 (Item::Assertion(_), _) => return Err(invalid("invalid escape \\ sequence")),
@@ -112,41 +130,38 @@ impl Dialect {
     }
 
     fn member(self, rest: &mut &str) -> Result<Item> {
-        const CLASSES: &str = "alnum alpha ascii blank cntrl digit graph lower print punct space upper word xdigit";
         let unbalanced = || invalid("brackets [] not balanced");
         match pop(rest).ok_or_else(unbalanced)? {
-            '\\' => escape(rest),
+            '\\' => escape(rest, self.letters),
             '[' if rest.starts_with(['.', '=']) => Err(SqlError::unsupported("a collating element")),
             '[' if rest.starts_with(':') => {
                 let (class, after) = rest[1..].split_once(":]").ok_or_else(unbalanced)?;
                 *rest = after;
-                match class {
-                    "lower" | "upper" if self.ignores_case => Ok(Item::Class("[:alpha:]".to_owned())),
-                    _ if CLASSES.split(' ').any(|known| known == class) => Ok(Item::Class(format!("[:{class}:]"))),
-                    _ => Err(invalid("invalid character class")),
-                }
+                let class = if self.ignores_case && matches!(class, "lower" | "upper") { "alpha" } else { class };
+                self.letters.class(class).map(Item::Class).ok_or_else(|| invalid("invalid character class"))
             }
             c => Ok(Item::Character(c)),
         }
     }
 }
 
-/// What follows a backslash. Classes are those of the C locale.
-fn escape(rest: &mut &str) -> Result<Item> {
-    let class = |class: &str| Item::Class(class.to_owned());
+/// What follows a backslash.
+fn escape(rest: &mut &str, letters: Letters) -> Result<Item> {
+    let class = |name: &str| letters.class(name).expect("it is one of POSIX's");
+    let all_but = |name: &str| Item::Class(format!("[^{}]", class(name)));
     Ok(match pop(rest).ok_or_else(|| invalid("invalid escape \\ sequence"))? {
-        'd' => class("[0-9]"),
-        'D' => class("[^0-9]"),
-        'w' => class("[[:word:]]"),
-        'W' => class("[[:^word:]]"),
-        's' => class("[[:space:]]"),
-        'S' => class("[[:^space:]]"),
-        'y' => Item::Assertion(r"(?-u:\b)"),
-        'Y' => Item::Assertion(r"(?-u:\B)"),
-        'm' => Item::Assertion(r"(?-u:\b{start})"),
-        'M' => Item::Assertion(r"(?-u:\b{end})"),
-        'A' => Item::Assertion(r"\A"),
-        'Z' => Item::Assertion(r"\z"),
+        'd' => Item::Class(class("digit")),
+        'D' => all_but("digit"),
+        'w' => Item::Class(class("word")),
+        'W' => all_but("word"),
+        's' => Item::Class(class("space")),
+        'S' => all_but("space"),
+        'y' => Item::Assertion(letters.word_edge(r"\b")),
+        'Y' => Item::Assertion(letters.word_edge(r"\B")),
+        'm' => Item::Assertion(letters.word_edge(r"\b{start}")),
+        'M' => Item::Assertion(letters.word_edge(r"\b{end}")),
+        'A' => Item::Assertion(r"\A".to_owned()),
+        'Z' => Item::Assertion(r"\z".to_owned()),
         'a' => Item::Character('\x07'),
         'b' => Item::Character('\x08'),
         'B' => Item::Character('\\'),

@@ -1,21 +1,18 @@
-//! Functions of text. Positions count characters from 1; case and order are those of the C collation.
+//! Functions of text. Positions count characters from 1.
 
 use std::borrow::Cow;
 use std::ops::Range;
-use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, StringArray};
-use arrow::buffer::{NullBuffer, OffsetBuffer};
-use arrow::datatypes::Utf8Type;
+use arrow::buffer::NullBuffer;
 use memchr::memmem::{self, Finder};
 use model::Type::{Bool, Char, Int4, Text};
 use model::dictionary::TextDictionary;
-use model::strings::from_parts;
 use model::{Result, Value};
 
+use super::Meaning;
 use super::call::{Call, Compiled, Row};
 use super::overload::{ANY, Overload, WRITTEN, function, ok, writer};
-use super::{Case, Meaning};
 use crate::Expr;
 use crate::byte_search::find_byte;
 use crate::value_formats::text;
@@ -59,17 +56,6 @@ pub const FUNCTIONS: &[Overload] = &[
     .infallible(),
     function("(show_padding)", &[Text], model::Type::Char(None), |r| ok(r.text(0).replace('\0', " "))).infallible(),
     function("bit_length", &[Text], Int4, |r| ok(r.text(0).len() * 8)),
-    writer("lower", &[Text], Text, |r, out| write_changed(r.text(0), <[u8]>::make_ascii_lowercase, out))
-        .kernel(|_, args| map_bytes(&args[0], <[u8]>::to_ascii_lowercase))
-        .infallible()
-        .means(Meaning::ChangeOfCase(Case::Lower)),
-    writer("upper", &[Text], Text, |r, out| write_changed(r.text(0), <[u8]>::make_ascii_uppercase, out))
-        .kernel(|_, args| map_bytes(&args[0], <[u8]>::to_ascii_uppercase))
-        .infallible()
-        .means(Meaning::ChangeOfCase(Case::Upper)),
-    writer("initcap", &[Text], Text, |r, out| write_changed(r.text(0), capitalise, out))
-        .infallible()
-        .means(Meaning::ChangeOfCase(Case::Title)),
     function("substring substr", &[Text, Int4, Int4], Text, |r| {
         let (skip, take) = span(r.int(1), (r.count() > 2).then(|| r.int(2)))?;
         ok(split(split(r.text(0), skip).1, take).0)
@@ -163,19 +149,7 @@ fn write_changed(text: &str, change: impl FnOnce(&mut [u8]), out: &mut Vec<u8>) 
     WRITTEN
 }
 
-/// Changes the bytes of all rows in one pass. Only ASCII characters may change, and only into others.
-fn map_bytes(texts: &Datum, change: fn(&[u8]) -> Vec<u8>) -> Option<ArrayRef> {
-    let texts = texts.array().as_string_opt::<i32>()?;
-    let offsets = texts.offsets();
-    let start = offsets[0];
-    let bytes = &texts.value_data()[start as usize..offsets[texts.len()] as usize];
-    check_size(bytes.len()).ok()?;
-    let offsets = OffsetBuffer::new(offsets.iter().map(|offset| offset - start).collect());
-    Some(Arc::new(from_parts::<Utf8Type>(offsets, change(bytes).into(), texts.nulls().cloned())?))
-}
-
 /// The second argument, made ready to be searched for. In UTF-8, a match starts and ends at the boundaries of characters.
-#[expect(clippy::large_enum_variant, reason = "it lives on the stack for one row")]
 pub enum Needle<'a> {
     Byte(u8),
     Constant(Compiled<'a, Finder<'static>>),
@@ -280,7 +254,7 @@ fn split_part_all(call: &Call, args: &[Datum]) -> Option<ArrayRef> {
     let needle = match views[1].bytes(0) {
         [] => return None,
         &[byte] => Needle::Byte(byte),
-        bytes => Needle::Constant(Compiled::ForThisRow(Finder::new(bytes).into_owned())),
+        bytes => Needle::Constant(Compiled::ForThisRow(Box::new(Finder::new(bytes).into_owned()))),
     };
     excerpts(&views, args, |text| needle.split(text).nth(index).unwrap_or(""))
 }
@@ -352,14 +326,6 @@ fn overlay(r: Row) -> Result<Cell> {
     let (after, _) = span(start + r.int_or(3, new.chars().count() as i64), None)?;
     check_size(text.len() + new.len())?;
     ok([split(text, before).0, new, split(text, after).1].concat())
-}
-
-fn capitalise(bytes: &mut [u8]) {
-    let mut is_in_word = false;
-    for byte in bytes {
-        *byte = if is_in_word { byte.to_ascii_lowercase() } else { byte.to_ascii_uppercase() };
-        is_in_word = byte.is_ascii_alphanumeric();
-    }
 }
 
 /// Call before comparing each character of one text with each of another.

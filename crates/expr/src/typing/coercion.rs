@@ -62,6 +62,11 @@ pub fn coerce(expr: Expr, to: Type, coercion: Coercion) -> Result<Expr> {
     }
     let explicit = coercion == Coercion::Explicit;
     let input = match expr {
+        // COLLATE leaves a literal untyped. A type without collations loses the mark.
+        Expr::Call { function, mut args, ty: Type::Unknown } if function.meaning() == Some(crate::Meaning::Collate) => {
+            let value = coerce(args.swap_remove(0), to, coercion)?;
+            return Ok(if to.is_collatable() { super::collate(value, function.derivation()) } else { value });
+        }
         // It may turn out to be a name, which only a cast can look up.
         Expr::Parameter(number, Type::Unknown) if matches!(to, Type::Reg(_)) => Expr::Parameter(number, Type::Text),
         Expr::Parameter(number, Type::Unknown) => {

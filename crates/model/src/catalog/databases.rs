@@ -11,7 +11,7 @@ use std::sync::{Arc, OnceLock};
 use imbl::OrdMap;
 
 use super::{Access, Catalog, ObjectClass, QualifiedName};
-use crate::{ObjectId, Result, SqlError, SqlState};
+use crate::{Collation, ObjectId, Result, SqlError, SqlState};
 
 /// The database that a cluster starts with. It cannot be dropped or renamed.
 pub const DATABASE: ObjectId = ObjectId(5);
@@ -26,6 +26,22 @@ pub struct Database {
     pub name: String,
     /// What its sessions start with, by lower-case name.
     pub settings: Vec<(String, String)>,
+    /// The collation of its texts, which never changes. `None` is "C", which all had before cluster version 6.
+    pub locale: Option<Collation>,
+}
+
+impl Database {
+    /// That of a new database, unless another is asked for.
+    pub const NEW_LOCALE: Collation = Collation::CUtf8;
+
+    pub fn locale(&self) -> Collation {
+        self.locale.unwrap_or(Collation::C)
+    }
+
+    /// What `lc_collate` and `lc_ctype` show. As in PostgreSQL, they say nothing of an ICU locale.
+    pub fn libc_locale(&self) -> &'static str {
+        if self.locale().knows_unicode() { "C.utf8" } else { "C" }
+    }
 }
 
 /// The names in a database other than the first.
@@ -38,10 +54,28 @@ pub(super) struct Namespace {
 /// It is stored only once it has been altered.
 fn first_database<'a>() -> &'a Arc<Database> {
     static FIRST: OnceLock<Arc<Database>> = OnceLock::new();
-    FIRST.get_or_init(|| Arc::new(Database { id: DATABASE, name: DATABASE_NAME.to_owned(), settings: Vec::new() }))
+    FIRST.get_or_init(|| {
+        Arc::new(Database { id: DATABASE, name: DATABASE_NAME.to_owned(), settings: Vec::new(), locale: None })
+    })
 }
 
 impl Catalog {
+    /// That of a cluster before its first commit, whose first database has this locale.
+    pub fn founded_with(locale: Collation) -> Catalog {
+        let mut catalog = Catalog::default();
+        if locale != first_database().locale() {
+            catalog
+                .databases
+                .insert(DATABASE, Arc::new(Database { locale: Some(locale), ..Database::clone(first_database()) }));
+        }
+        catalog
+    }
+
+    /// What [`Collation::Default`] stands for in the current database.
+    pub fn locale(&self) -> Collation {
+        self.database(self.current_database()).map_or(Collation::C, |database| database.locale())
+    }
+
     /// The same catalog, as a session of this database sees it.
     #[must_use]
     pub fn within(&self, database: ObjectId) -> Catalog {

@@ -36,7 +36,7 @@ use crate::catalog::{
 };
 use crate::codec::{Budget, DecodeError, Decoder, EncodeError, Encoder, Format, Sampler, Write};
 use crate::scram::Verifier;
-use crate::{ClusterId, ColumnNumber, ObjectId, RoleId, SqlError, StorageId, Type, Value};
+use crate::{ClusterId, Collation, ColumnNumber, IcuLocale, ObjectId, RoleId, SqlError, StorageId, Type, Value};
 
 crate::formats! {
     custom Privileges {}
@@ -68,7 +68,15 @@ crate::formats! {
     }
 
     enum PolicyCommand { 0 => All, 1 => Select, 2 => Insert, 3 => Update, 4 => Delete }
-    struct Database { 0 => id: ObjectId, 1 => name: String, 2 => settings: Vec<(String, String)> }
+    struct Database {
+        0 => id: ObjectId,
+        1 => name: String,
+        2 => settings: Vec<(String, String)>,
+        #[since(V6)] 3 => locale: Option<Collation>,
+    }
+
+    enum Collation { 0 => Default, 1 => C, 2 => CUtf8, 3 => Indeterminate, 4 => Icu(0 => locale: IcuLocale) }
+    custom IcuLocale {}
     struct Namespace { 0 => schemas: OrdMap<String, ObjectId>, 1 => names: OrdMap<QualifiedName, ObjectId> }
 
     struct DefaultScope {
@@ -243,6 +251,7 @@ crate::formats! {
         4 => not_null: bool,
         5 => default: Option<Definition>,
         6 => missing: Value,
+        #[since(V6)] 7 => collation: Option<Collation>,
     }
 
     struct CheckConstraint {
@@ -500,6 +509,20 @@ crate::formats! {
 }
 
 /// Privileges are bits. The sample has all those of release 0.1. EXECUTE occurs only with a class that is marked as newer.
+impl Format for IcuLocale {
+    fn encode<W: Write>(&self, encoder: &mut Encoder<W>) -> Result<(), EncodeError<W>> {
+        encoder.str(self.tag()).map(drop)
+    }
+
+    fn decode(decoder: &mut Decoder<'_>, _: &mut Budget) -> Result<Self, DecodeError> {
+        IcuLocale::tagged(decoder.str()?).ok_or_else(|| DecodeError::message("this build lacks the locale"))
+    }
+
+    fn sample(_: &mut Sampler) -> Self {
+        IcuLocale::ROOT
+    }
+}
+
 impl Format for Privileges {
     fn encode<W: Write>(&self, encoder: &mut Encoder<W>) -> Result<(), EncodeError<W>> {
         self.bits().encode(encoder)

@@ -187,6 +187,8 @@ pub struct TableColumn {
     pub default: Option<Definition>,
     /// What rows written before the column was added read as.
     pub missing: Value,
+    /// `None` for its database's, or if its type has none.
+    pub collation: Option<crate::Collation>,
 }
 
 #[derive(Clone, Debug, PartialEq)]

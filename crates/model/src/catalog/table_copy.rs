@@ -201,6 +201,12 @@ impl TableCopy<'_> {
             index.name = self.free_name(&table.name.sibling(&index.name)).name;
         }
         table.name = self.name.clone();
+        // Its checks and policies must go on meaning what they did.
+        if self.source.locale() != self.target.locale() {
+            for column in table.columns.iter_mut().filter(|column| column.ty.is_collatable()) {
+                column.collation.get_or_insert(self.source.locale());
+            }
+        }
         table.foreign_keys.clear();
         table.log_of = None;
         table.file_log_of = None;

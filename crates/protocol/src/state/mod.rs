@@ -20,7 +20,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use imbl::Vector;
-use model::catalog::{Catalog, CatalogChange, changed_meanwhile};
+use model::catalog::{Catalog, CatalogChange, Database, changed_meanwhile};
 use model::version::FormatVersion;
 use model::{CommitNumber, Epoch, HostId, OwnWrites, SegmentId, SegmentStamp, Slot, SqlError, StorageId, Term, TxnId};
 use roaring::RoaringBitmap;
@@ -374,9 +374,17 @@ impl ClusterState {
             }
             Command::Drain(host) => require(*self.draining.get_or_insert(host) == host)?,
             Command::Undrain(host) => self.draining = self.draining.filter(|draining| *draining != host),
-            Command::RaiseVersion(version) => self.version = self.version.max(version),
+            Command::RaiseVersion(version) => self.raise_version(version),
         }
         Ok(())
+    }
+
+    fn raise_version(&mut self, version: FormatVersion) {
+        // A cluster is raised in its first entry. One that an earlier build founded keeps the locale that it had.
+        if self.version == FormatVersion::FIRST && self.commit == CommitNumber(0) && version >= FormatVersion::V6 {
+            self.catalog = Catalog::founded_with(Database::NEW_LOCALE);
+        }
+        self.version = self.version.max(version);
     }
 
     fn apply_commit(&mut self, term: Term, record: &CommitRecord) -> Result<(), Rejection> {
@@ -564,6 +572,7 @@ mod tests {
             name: "key".to_owned(),
             ty: Type::Int8,
             second_digits: None,
+            collation: None,
             not_null: false,
             default: None,
             missing: Value::Null,

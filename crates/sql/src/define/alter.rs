@@ -301,8 +301,14 @@ impl Definer<'_> {
                 let position = column_position(table, column)?;
                 table.columns[position].not_null = true;
             }
-            Alteration::SetType { column, ty, second_digits, using } => {
-                self.set_type(table, column_position(table, column)?, (*ty, *second_digits), using.as_ref(), rows)?;
+            Alteration::SetType { column, ty, second_digits, collation, using } => {
+                self.set_type(
+                    table,
+                    column_position(table, column)?,
+                    (*ty, *second_digits, *collation),
+                    using.as_ref(),
+                    rows,
+                )?;
             }
             Alteration::AddIdentity(column, sequence) => {
                 self.add_sequence(table, column_position(table, column)?, sequence)?
@@ -367,7 +373,7 @@ impl Definer<'_> {
         &mut self,
         table: &mut Table,
         position: usize,
-        (ty, second_digits): (Type, Option<u8>),
+        (ty, second_digits, collation): (Type, Option<u8>, model::Collation),
         using: Option<&'s ast::Expr>,
         rows: &mut RowChanges<'s>,
     ) -> Result<()> {
@@ -383,7 +389,11 @@ impl Definer<'_> {
         check_column_type(ty)?;
         let column = &mut table.columns[position];
         (column.ty, column.second_digits) = (ty, second_digits);
-        if using.is_some() || !is_stored_alike(&old, column) {
+        column.collation = crate::column_collations::as_stored(collation)?;
+        // Its checks may now say otherwise.
+        let locale = self.catalog.locale();
+        let has_new_collation = old.collation.unwrap_or(locale) != column.collation.unwrap_or(locale);
+        if using.is_some() || !is_stored_alike(&old, column) || has_new_collation {
             rows.computed.insert(old.number, using);
             check_partition_key_keeps_its_values(table, &old, ty)?;
         }

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use model::catalog::{Access, CatalogChange, DATABASE, DEFAULT_SCHEMA, Database, ObjectClass, Relation};
-use model::{LockMode, Result, SqlError, SqlState};
+use model::version::{self, FormatVersion};
+use model::{Collation, LockMode, Result, SqlError, SqlState};
 
 use crate::database_command::DatabaseAction;
 use crate::define::Definer;
@@ -14,7 +15,7 @@ use crate::{Statement, Vacancy};
 impl Definer<'_> {
     pub fn database_statement(&mut self, name: &str, action: &DatabaseAction) -> Result<Statement> {
         match action {
-            DatabaseAction::Create { owner } => self.create_database(name, owner.as_deref())?,
+            DatabaseAction::Create { owner, locale } => self.create_database(name, owner.as_deref(), *locale)?,
             DatabaseAction::Rename(new) => self.rename_database(name, new)?,
             DatabaseAction::Give(owner) => self.give_database(name, owner)?,
             DatabaseAction::Set { name: setting, value } => {
@@ -36,12 +37,17 @@ impl Definer<'_> {
         }))
     }
 
-    fn create_database(&mut self, name: &str, owner: Option<&str>) -> Result<()> {
+    fn create_database(&mut self, name: &str, owner: Option<&str>, locale: Option<Collation>) -> Result<()> {
+        let usual = if version::allows(FormatVersion::V6) { Database::NEW_LOCALE } else { Collation::C };
+        let locale = Some(locale.unwrap_or(usual)).filter(|locale| *locale != Collation::C);
+        if locale.is_some() {
+            version::require(FormatVersion::V6, "a locale other than C")?;
+        }
         let owner = self.role(&owner.map_or(RoleName::CurrentUser, |name| RoleName::Named(name.to_owned())))?;
         self.require_may_create_databases("create")?;
         self.require_member_of(owner)?;
         let id = self.fresh_object();
-        let database = Arc::new(Database { id, name: name.to_owned(), settings: Vec::new() });
+        let database = Arc::new(Database { id, name: name.to_owned(), settings: Vec::new(), locale });
         self.change(CatalogChange::CreateDatabase(database, Access::new(ObjectClass::Database, owner)))?;
         let access = Access { database: Some(id), ..Access::of_default_schema(owner) };
         self.change(CatalogChange::CreateSchema { name: DEFAULT_SCHEMA.to_owned(), id: self.fresh_object(), access })

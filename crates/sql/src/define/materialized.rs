@@ -47,7 +47,12 @@ impl Definer<'_> {
 
         let column = |field: &Field| {
             let (ty, second_digits) = binder.columns.declared_type(field.column);
-            TableElement::Column(plain_column(field.name.clone(), ty, second_digits))
+            TableElement::Column(plain_column(
+                field.name.clone(),
+                ty,
+                second_digits,
+                binder.collation_of_output(field.column),
+            ))
         };
         let materialized = Some(Materialized { query, is_populated: *with_data });
         let table =

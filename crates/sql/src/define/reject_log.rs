@@ -39,8 +39,8 @@ impl Definer<'_> {
             self.lock(log.id, LockMode::Append);
             log
         } else {
-            let columns =
-                RejectLog::COLUMNS.map(|(name, ty)| TableElement::Column(plain_column(name.to_owned(), ty, None)));
+            let columns = RejectLog::COLUMNS
+                .map(|(name, ty)| TableElement::Column(plain_column(name.to_owned(), ty, None, None)));
             let name = self.place(name, false)?;
             let segments = self.environment.segments();
             let log_of = named.is_none().then_some(loaded.id);

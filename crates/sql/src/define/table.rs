@@ -8,7 +8,7 @@ use model::catalog::{
     Bounds, CatalogChange, Distribution, Part, Partition, Privileges, QualifiedName, RangeBound, Relation, Subject,
     Table, TableColumn,
 };
-use model::{ObjectId, Result, SqlError, SqlState, Type, Value};
+use model::{Collation, ObjectId, Result, SqlError, SqlState, Type, Value};
 
 use super::keys::distribution_for_keys;
 use super::sequence::clauses_of;
@@ -27,11 +27,17 @@ use crate::{Statement, WriteVerb};
 const MAX_COLUMNS: u16 = 1600;
 const SYSTEM_COLUMNS: [&str; 7] = [SEGMENT_ID, "tableoid", "ctid", "xmin", "xmax", "cmin", "cmax"];
 
-pub(super) fn plain_column(name: String, ty: Type, second_digits: Option<u8>) -> ColumnDefinition {
+pub(super) fn plain_column(
+    name: String,
+    ty: Type,
+    second_digits: Option<u8>,
+    collation: Option<Collation>,
+) -> ColumnDefinition {
     ColumnDefinition {
         name,
         ty,
         second_digits,
+        collation: collation.unwrap_or_default(),
         not_null: false,
         default: None,
         sequence: None,
@@ -170,12 +176,16 @@ impl Definer<'_> {
         distribution: Option<&DistributedBy>,
     ) -> Result<Statement> {
         let (plan, fields) = self.materialize(rows)?;
-        fields.iter().try_for_each(|field| self.collations.check_may_store(field))?;
         let column = |field: &Field| {
             let (ty, second_digits) = self.columns.declared_type(field.column);
-            TableElement::Column(plain_column(field.name.clone(), ty, second_digits))
+            let collation = self.collations.passed_on_by(field.column);
+            if collation == Some(Collation::Indeterminate) {
+                let problem = format!("storing column \"{}\", whose collation is not certain,", field.name);
+                return Err(SqlError::unsupported(problem).hint("Add a COLLATE clause to its expression."));
+            }
+            Ok(TableElement::Column(plain_column(field.name.clone(), ty, second_digits, collation)))
         };
-        let columns: Vec<_> = fields.iter().map(column).collect();
+        let columns = fields.iter().map(column).collect::<Result<Vec<_>>>()?;
         let table = Table { is_unlogged, ..self.table_from_elements(name, &columns)? };
         let table = self.create(table, distribution, Distribution::Random)?;
         self.store_all(plan, &fields, table, WriteVerb::CreateTableAs)
@@ -272,7 +282,10 @@ impl Definer<'_> {
             if is_staging {
                 table.next_column = column.number;
             }
-            self.add_column(table, &plain_column(column.name.clone(), column.ty, column.second_digits))?;
+            self.add_column(
+                table,
+                &plain_column(column.name.clone(), column.ty, column.second_digits, column.collation),
+            )?;
             let copy = table.columns.last_mut().expect("a column was added");
             copy.not_null = column.not_null;
             if is_staging {
@@ -318,7 +331,7 @@ impl Definer<'_> {
         definition: &ColumnDefinition,
         default: Option<&crate::ast::Expr>,
     ) -> Result<()> {
-        let &ColumnDefinition { ref name, ty, second_digits, not_null, ref sequence, .. } = definition;
+        let &ColumnDefinition { ref name, ty, second_digits, collation, not_null, ref sequence, .. } = definition;
         check_column_type(ty)?;
         check_column_name(name)?;
         if table.next_column.0 > MAX_COLUMNS {
@@ -329,7 +342,9 @@ impl Definer<'_> {
         }
         let number = table.next_column;
         let name = name.clone();
-        let mut column = TableColumn { number, name, ty, second_digits, not_null, default: None, missing: Value::Null };
+        let collation = crate::column_collations::as_stored(collation)?;
+        let mut column =
+            TableColumn { number, name, ty, second_digits, collation, not_null, default: None, missing: Value::Null };
         column.default = self.define_default(&column, default)?;
         table.columns.push(column);
         table.next_column = number.next();

@@ -1,6 +1,5 @@
 //! CREATE VIEW. How a view keeps its meaning is told in [`crate::stored`].
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use model::catalog::{Access, Relation, TableColumn, View};
@@ -34,7 +33,17 @@ impl Definer<'_> {
         let column = |(number, field): (u16, &Field)| {
             let (number, name, (ty, second_digits)) =
                 (ColumnNumber(number), field.name.clone(), binder.columns.declared_type(field.column));
-            TableColumn { number, name, ty, second_digits, not_null: false, default: None, missing: Value::Null }
+            let collation = binder.collation_of_output(field.column);
+            TableColumn {
+                number,
+                name,
+                ty,
+                second_digits,
+                collation,
+                not_null: false,
+                default: None,
+                missing: Value::Null,
+            }
         };
         let columns = (1..=u16::MAX).zip(&fields).map(column).collect();
 
@@ -61,9 +70,7 @@ impl Definer<'_> {
                 self.check_replacement(&old, &fields)?;
                 check_same_digits(&old, &new)?;
                 refuse(self.catalog.leads_to(&new.query, new.id), "a view that depends on itself")?;
-                let collations = self.collations_of(&new)?;
-                // A column may not change its collation, and which column has which is not known.
-                refuse(collations != self.collations_of(&old)?, "replacing a view by one that names other collations")?;
+                self.check_same_collations(&old, &new)?;
                 self.replace(Relation::View(old), Relation::View(new))?;
             }
             Some(_) => return Err(wrong_kind(&name, "view")),
@@ -97,10 +104,17 @@ impl Definer<'_> {
         binder
     }
 
-    fn collations_of(&self, view: &Arc<View>) -> Result<BTreeSet<String>> {
-        let mut binder = self.checking_view();
-        binder.expand_view(view)?;
-        Ok(binder.collations.into_named_in_stored_text())
+    fn check_same_collations(&self, old: &Arc<View>, new: &Arc<View>) -> Result<()> {
+        let collations = |view: &Arc<View>| self.collations_of_columns(&Relation::View(view.clone()));
+        let locale = self.catalog.locale();
+        for ((column, was), is) in old.columns.iter().zip(collations(old)?).zip(collations(new)?) {
+            if was.or(locale) != is.or(locale) {
+                let change = format!("from \"{}\" to \"{}\"", was.name(), is.name());
+                let message = format!("cannot change collation of view column \"{}\" {change}", column.name);
+                return Err(SqlError::new(SqlState::INVALID_TABLE_DEFINITION, message));
+            }
+        }
+        Ok(())
     }
 
     /// Other views may read this one, so it can only gain columns at its end.

@@ -74,6 +74,7 @@ impl Transition {
                 name,
                 ty,
                 second_digits: None,
+                collation: None,
                 not_null: false,
                 default: None,
                 missing,

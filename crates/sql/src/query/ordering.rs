@@ -30,16 +30,16 @@ struct TargetKey {
     target: usize,
     descending: bool,
     nulls_first: bool,
-    /// Whether its collation orders it otherwise than by its bytes.
-    has_order_key: bool,
+    /// Set if its collation orders it otherwise than by its bytes.
+    locale: Option<model::IcuLocale>,
 }
 
 impl TargetKey {
     fn sort_key(&self, targets: &[Expr]) -> SortKey {
         let value = targets[self.target].clone();
-        let expr = match self.has_order_key {
-            true => expr::key_of_text(value).expect("a key was made of it when it was bound"),
-            false => expr::key_of(value),
+        let expr = match self.locale {
+            Some(locale) => expr::key_of_text(value, locale).expect("a key was made of it when it was bound"),
+            None => expr::key_of(value),
         };
         SortKey { expr, descending: self.descending, nulls_first: self.nulls_first }
     }
@@ -152,8 +152,8 @@ impl Binder<'_> {
             }
             if targets.order_by.iter().all(|earlier| earlier.target != target) {
                 let key = self.collations.order_key(targets.exprs[target].clone())?;
-                let has_order_key = expr::type_behind_key(&key).is_some();
-                targets.order_by.push(TargetKey { target, descending, nulls_first, has_order_key });
+                let locale = expr::behind_key(&key).map(|(_, locale)| locale);
+                targets.order_by.push(TargetKey { target, descending, nulls_first, locale });
             }
         }
         let invalid = |item: &ast::Expr, message: &str| {
@@ -444,7 +444,7 @@ impl Binder<'_> {
         let columns = plan.outputs();
         let (copy, renamed) = plan.duplicate(&mut self.columns);
         let copied = columns.iter().map(|column| renamed[&column.id]).collect();
-        let nulls: Vec<_> = columns.iter().map(|column| self.columns.add_like(*column)).collect();
+        let nulls: Vec<_> = columns.iter().map(|column| self.column_like(*column)).collect();
         let row = nulls.iter().map(|column| Expr::null(column.ty)).collect();
         let extra = Logical::Values { columns: nulls.clone(), rows: vec![row] };
         Logical::UnionAll { columns, inputs: vec![(copy, copied), (extra, nulls)] }

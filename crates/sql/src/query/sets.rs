@@ -65,7 +65,7 @@ impl Binder<'_> {
                 Err(SqlError::new(SqlState::AMBIGUOUS_FUNCTION, "function unnest(unknown) is not unique"))
             }
             ("string_to_table" | "regexp_split_to_table", _) => {
-                Ok(vec![self.elements(expr::call(&name.replace("table", "array"), args)?)?.1])
+                Ok(vec![self.elements(self.collations.call(&name.replace("table", "array"), args)?)?.1])
             }
             ("regexp_matches", _) => Ok(vec![self.elements_from(name, name, args)?]),
             (EXPAND_ARRAY, [array]) if is_array(array) => {

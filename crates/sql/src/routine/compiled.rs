@@ -88,7 +88,7 @@ impl ProgramBuilder for Builder<'_, '_> {
 
     fn variable(&mut self, name: &str, ty: Type) -> Column {
         let column = self.binder.columns.add(name, ty);
-        self.binder.collations.note(column, &Expr::null(ty));
+        self.binder.collations.note_as(column, Collation::Default);
         self.variables.push(column);
         column
     }
@@ -143,8 +143,8 @@ impl ProgramBuilder for Builder<'_, '_> {
         let Command::Query(query) = parsed.command() else {
             return Err(SqlError::unsupported("a command in a program"));
         };
-        let Rows { plan, outputs } =
-            self.binder.query_in_body(self.call, query, variables.clone(), Default::default())?;
+        let variables = Variables { collation: self.call.callee.collation, ..variables.clone() };
+        let Rows { plan, outputs } = self.binder.query_in_body(self.call, query, variables, Default::default())?;
         let outputs = outputs.into_iter().map(|(name, value)| Ok((name, resolve_unknown(value)?)));
         let rows = Rows { plan, outputs: outputs.collect::<Result<_>>()? };
         let declared = |binder: &mut Binder, value: &Expr| {
@@ -239,7 +239,7 @@ impl Builder<'_, '_> {
             let mut aggregates = vec![(count, aggregate(AggregateFunction::Count, Vec::new(), Type::Int8))];
             for column in &mut columns {
                 let any = aggregate(AggregateFunction::AnyValue, vec![(*column).into()], column.ty);
-                *column = self.binder.columns.add_like(*column);
+                *column = self.binder.column_like(*column);
                 aggregates.push((*column, any));
             }
             plan.aggregate(Vec::new(), aggregates)
@@ -270,7 +270,7 @@ impl Builder<'_, '_> {
             let value =
                 input.map_or_else(|| self.call_so_far(Some(variable.into())), |(_, value)| Ok(value.clone()))?;
             let column = self.binder.columns.add_like(variable);
-            self.binder.collations.note_stored(column);
+            self.binder.collations.note_as(column, Collation::Default);
             computed.push((column, value));
             plan.visit_mut(&mut |node| {
                 for expr in node.exprs_mut() {
@@ -329,9 +329,10 @@ impl Binder<'_> {
     pub(super) fn compiled_value(&mut self, call: &Call, is_volatile: bool) -> Result<Option<Expr>> {
         let callee = &call.callee;
         let is_plain = callee.routine.language == Language::PlPgSql
-            && callee.collation == Collation::Default
+            && callee.collation != Collation::Indeterminate
             && callee.zero_based.is_empty()
-            && call.arguments.iter().all(|argument| self.collations.is_plain(argument));
+            && (self.collations.is_like_default(callee.collation)
+                || !call.arguments.iter().any(|it| it.ty().has_records()));
         if !is_plain || self.recorder.is_on() || !self.may_see_into(call) {
             return Ok(None);
         }
@@ -361,7 +362,7 @@ impl Binder<'_> {
                 }
                 Err(_) => false,
             };
-            if !is_fit || trial.denial.is_some() || trial.locks_rows || trial.collations.has_named() {
+            if !is_fit || trial.denial.is_some() || trial.locks_rows {
                 return Ok(None);
             }
         }

@@ -59,7 +59,7 @@ impl Binder<'_> {
         }
         self.calls.guarded_effects = before;
         let result = self.as_earlier_effect(value.clone())?;
-        if result == value { Ok(value) } else { self.result_under_collation(result, self.collations.of(&value)) }
+        Ok(if result == value { value } else { self.result_under_collation(result, self.collations.of(&value)) })
     }
 
     /// Whether a `set_config` may change the search path before what is now being bound is computed.

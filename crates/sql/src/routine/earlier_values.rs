@@ -55,7 +55,7 @@ impl Binder<'_> {
             let result = Expr::Literal(result.clone(), value.ty());
             self.modifiers.stable_values += 1;
             self.calls.uncomputed.truncate(before);
-            let result = self.result_under_collation(result, self.collations.of(&value))?;
+            let result = self.result_under_collation(result, self.collations.of(&value));
             self.calls.replaced.push((value, result.clone()));
             return Ok(result);
         }

@@ -398,7 +398,7 @@ impl Binder<'_> {
         // A subquery is computed once for all the rows that have equal arguments.
         refuse(varies(&plan, self) && !call.is_made_once, "calling a function that is a volatile query for each row")?;
         // The arguments' own columns may be among the outputs, and each column is made in one place.
-        let renamed: Vec<_> = columns.iter().map(|it| (self.columns.add_like(*it), Expr::Column(*it))).collect();
+        let renamed: Vec<_> = columns.iter().map(|it| (self.column_like(*it), Expr::Column(*it))).collect();
         if !is_merged {
             self.columns.always_computed.extend(renamed.iter().map(|(column, _)| column.id));
         }

@@ -56,7 +56,7 @@ impl Binder<'_> {
             self.refuse_at_other_moment(&format!("calls {} for each row", routine.signature()))?;
         }
         let oid = |oid: Option<u32>| Expr::Literal(oid.map_or(Value::Null, |oid| Value::Int(oid.into())), Type::Oid);
-        let collation = Expr::bigint(callee.collation as i64);
+        let collation = Expr::Literal(Value::Text(callee.collation.name().into_owned()), Type::Text);
         let zero_based = Expr::Literal(Value::Bytes(callee.zero_based), Type::Bytea);
         let args = [oid(Some(routine.id.0)), oid(callee.element.map(Type::oid)), collation, zero_based]
             .into_iter()
@@ -101,12 +101,12 @@ impl Binder<'_> {
         Ok(match self.result_of(&call)? {
             CallResult::Rows(rows) | CallResult::Defining(rows) => {
                 let value = Expr::Literal(rows.first().map_or(Value::Null, |row| row[0].clone()), ty);
-                self.under_collation(value, call.callee.collation)?
+                self.under_collation(value, call.callee.collation)
             }
             CallResult::Drawn(rows) => {
                 let value = Expr::Literal(rows.first().map_or(Value::Null, |row| row[0].clone()), ty);
                 let value = self.for_one_row(&call.callee.routine, value);
-                self.under_collation(value, call.callee.collation)?
+                self.under_collation(value, call.callee.collation)
             }
             CallResult::Failed(error) => failure(&call.callee.routine, &error, ty),
             CallResult::Varies | CallResult::Effect(..) => {

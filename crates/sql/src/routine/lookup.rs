@@ -107,6 +107,7 @@ pub(crate) fn as_column(parameter: &Parameter, ty: Type) -> TableColumn {
         name: parameter.name.clone(),
         ty,
         second_digits: None,
+        collation: None,
         not_null: false,
         default: parameter.default.clone(),
         missing: Value::Null,

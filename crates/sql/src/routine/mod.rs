@@ -150,13 +150,13 @@ impl Binder<'_> {
         }
         let collation = call.callee.collation;
         if let Some(value) = self.drawn_default(&call)? {
-            return self.result_under_collation(value, collation);
+            return Ok(self.result_under_collation(value, collation));
         }
         let value = self.for_calling_row(call, |binder, call| match binder.inline_value(&call)? {
             Some(value) => Ok(value),
             None => binder.interpreted_value(call),
         })?;
-        self.result_under_collation(value, collation)
+        Ok(self.result_under_collation(value, collation))
     }
 
     /// Binds a call in FROM, unless it is of a built-in function.
@@ -217,7 +217,7 @@ impl Binder<'_> {
                     inlined.map_or_else(|| binder.interpreted_rows(call), Ok)
                 })?;
                 let plan = self.as_declared(plan, &mut columns, row_type)?;
-                self.give_collations(columns.iter().copied().zip(collation))?;
+                columns.iter().zip(collation).for_each(|(column, it)| self.give_collation(*column, it));
                 (plan, columns, names)
             }
         };

@@ -6,7 +6,8 @@
 use std::ops::Range;
 
 use expr::{
-    Aggregate, AggregateFunction, Coercion, CompareOp, Expr, SortKey, key_with_padding, text_of_key, type_behind_key,
+    Aggregate, AggregateFunction, Coercion, CompareOp, Derivation, Expr, SortKey, behind_key, key_with_padding,
+    text_of_key,
 };
 use model::{Result, SqlError, SqlState, Type, Value};
 use plan::WindowFunction;
@@ -178,10 +179,13 @@ impl Request<'_, '_> {
                 let key = SortKey { expr: value.clone(), descending: false, nulls_first: false };
                 return self.ordered_set("percentile_cont", vec![fraction.clone()], key);
             }
-            ("min" | "max", [arg]) if self.binder.collations.orders_by_keys([arg])? => {
-                let key = key_with_padding(arg.clone())?;
+            ("min" | "max", [arg]) if let Some(locale) = self.binder.collations.order_of([arg])? => {
+                let key = key_with_padding(arg.clone(), locale)?;
                 let extreme = self.add(if name == "min" { Min } else { Max }, vec![key], Vec::new(), Type::Bytea);
-                return text_of_key(extreme, arg.ty());
+                return Ok(expr::collate(
+                    text_of_key(extreme, arg.ty(), locale)?,
+                    Derivation::implicit(self.binder.collations.of(arg)),
+                ));
             }
             ("median", [arg]) => return self.median(arg.clone(), missing),
             _ if json::AGGREGATES.contains(&name) => return self.json_aggregate(name, args, order_by),
@@ -339,12 +343,13 @@ impl Request<'_, '_> {
         args = args.into_iter().map(|fraction| to(fraction, Type::Float8)).collect::<Result<_>>()?;
         let is_padded = key.expr.ty() == Type::Char(None);
         refuse(is_padded && function == AggregateFunction::Mode, "mode of character values of several lengths")?;
-        let text_type = type_behind_key(&key.expr);
+        let text_type = behind_key(&key.expr);
         let chosen = ignoring_padding(key.expr.clone(), |expr| {
             let ty = expr.ty();
             self.add(function, args, vec![SortKey { expr, ..key }], ty)
         })?;
-        if let Some(ty) = text_type { text_of_key(chosen, ty) } else { Ok(chosen) }
+        let Some((ty, locale)) = text_type else { return Ok(chosen) };
+        expr::coerce(text_of_key(chosen, ty, locale)?, ty, Coercion::Explicit)
     }
 
     /// An array of percentiles, one for each fraction. They share one sort.
@@ -423,8 +428,8 @@ impl Binder<'_> {
         // Without an ORDER BY, these give their values in the order of the values' own collation.
         let shows_order = call.distinct && call.name.ends_with("agg");
         refuse(
-            shows_order && self.collations.orders_by_keys(&args)?,
-            "collecting DISTINCT values under this collation",
+            shows_order && self.collations.order_of(args.first())?.is_some(),
+            "collecting DISTINCT values under an ICU collation",
         )?;
         for key in &mut order_by {
             key.expr = self.collations.order_key(key.expr.clone())?;

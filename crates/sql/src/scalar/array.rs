@@ -152,11 +152,11 @@ impl Binder<'_> {
             ty if ty.element().is_some() => array,
             _ => return Err(wrong_use("op ANY/ALL (array) requires array on right side".to_owned())),
         };
-        refuse(op.is_none() && !self.collations.is_plain(&array), "ANY or ALL over an array with a collation")?;
+        let of_array = self.collations.derive([&array]);
         let needs_order = op.is_some_and(|op| !matches!(op, CompareOp::Eq | CompareOp::NotEq));
         refuse(
-            needs_order && self.collations.orders_by_keys([&value, &array])?,
-            "ANY or ALL by order under this collation",
+            needs_order && self.collations.order_of([&value, &array])?.is_some(),
+            "ANY or ALL by order under an ICU collation",
         )?;
         let is_membership = op == Some(if all { CompareOp::NotEq } else { CompareOp::Eq });
         let constant = if array.is_volatile() { None } else { self.constant(&array).ok().flatten() };
@@ -195,6 +195,7 @@ impl Binder<'_> {
         let value = self.evaluated_once(value);
         let test = |item| {
             let value = self.copy_of(&value)?;
+            let item = if of_array == expr::Derivation::default() { item } else { expr::collate(item, of_array) };
             self.apply(symbol, vec![value], vec![item])
         };
         let tests = items.into_iter().map(test).try_collect()?;
@@ -207,7 +208,10 @@ impl Binder<'_> {
         self.check_subquery_is_allowed()?;
         // A NULL array gives NULL whatever the value is, as an array of one NULL does.
         let one_null = Expr::Literal(expr::array_value(array.ty(), &[Value::Null]), array.ty());
+        let of_array = self.collations.derive([&array]);
         let (element, set) = self.elements(Expr::Coalesce(vec![array, one_null]))?;
+        let value =
+            if of_array.is_explicit && value.ty().is_collatable() { expr::collate(value, of_array) } else { value };
         let (plan, _) = self.plan_sets(Logical::unit(), vec![set], false)?;
         let value = self.evaluated_once(value);
         let test = self.quantified_rows(vec![value], symbol, plan, vec![element], all)?;

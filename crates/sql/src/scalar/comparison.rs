@@ -15,6 +15,21 @@ use crate::syntax::{ast, syntax_error, too_complex};
 /// Each further field of `<` between rows nests the expression, and repeats all before it.
 const MAX_ORDERED_FIELDS: usize = 100;
 
+/// `pg_dump` tests `typname[0] = '_'`. A `"char"` cannot hold the first byte of a letter beyond ASCII, so this compares that letter.
+fn first_character(left: Expr, op: CompareOp, right: &Expr) -> Result<Expr> {
+    let is_one_byte = matches!(right, Expr::Literal(model::Value::Text(it), Type::Unknown) if it.len() == 1);
+    match left {
+        Expr::Cast { input, to: Type::InternalChar, .. }
+            if op == CompareOp::Eq
+                && is_one_byte
+                && matches!(&*input, Expr::Cast { input: name, .. } if name.ty() == Type::Name) =>
+        {
+            expr::call("left", vec![*input, expr::number_literal("1")?])
+        }
+        other => Ok(other),
+    }
+}
+
 pub(super) fn compare_op(symbol: &str) -> Option<CompareOp> {
     Some(match symbol {
         "=" => CompareOp::Eq,
@@ -54,6 +69,7 @@ impl Binder<'_> {
             let left = self.scalar(left)?;
             let right = self.scalar(right)?;
             let right = self.shapes.in_shape_of(&left, right);
+            let left = first_character(left, op, &right)?;
             return self.collations.compare(op, left, right);
         }
         let left = self.row(left)?;

@@ -27,7 +27,7 @@ use crate::invocation::ExprSite;
 use crate::mentions::Mention;
 use crate::scope::Clause;
 use crate::syntax::{ast, syntax_error};
-use crate::type_name::{check_collatable, knows_unicode};
+use crate::type_name::check_collatable;
 
 pub(crate) fn resolve_unknown(expr: Expr) -> Result<Expr> {
     if expr.ty() == Type::Unknown { expr::coerce(expr, Type::Text, Coercion::Implicit) } else { Ok(expr) }
@@ -226,20 +226,11 @@ impl Binder<'_> {
     fn collate(&mut self, operand: &ast::Expr, collation: &str) -> Result<Expr> {
         let value = self.scalar(operand)?;
         check_collatable(value.ty())?;
-        if knows_unicode(collation) || self.collations.may_be_unicode() {
-            let named = Collation::named(collation).unwrap_or(Collation::C);
-            let marked = self.mark_collation(value, Derivation::explicit(named))?;
-            if self.is_in_stored_text() {
-                self.collations.note_named_in_stored_text(collation);
-            }
-            return Ok(marked);
+        let named = Collation::named(collation).unwrap_or(Collation::C);
+        if named == Collation::C && !self.is_in_stored_text() {
+            self.collations.note_name_of_c(collation)?;
         }
-        if self.is_in_stored_text() {
-            self.collations.note_named_in_stored_text(collation);
-            return Ok(value);
-        }
-        self.collations.note_named(collation)?;
-        Ok(value)
+        Ok(self.mark_collation(value, Derivation::explicit(named)))
     }
 
     /// Whether a view, policy, default or check is being read back. Whatever an earlier release stored must still be accepted.

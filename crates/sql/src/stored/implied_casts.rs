@@ -16,7 +16,7 @@ use super::{exact_sql, pinned_routine};
 use crate::ast::{Access, Expr, ExprKind, Literal, QuantifiedSet, TypeName};
 use crate::binder::Binder;
 use crate::recorder::Recorded;
-use crate::scope::{Clause, Level, row_of};
+use crate::scope::{Clause, Level};
 use crate::syntax::parse_expr;
 use crate::type_name;
 
@@ -36,7 +36,8 @@ impl Binder<'_> {
         let mut binder = self.recording();
         binder.record_stored_text();
         let values: Vec<_> = new.columns.iter().map(|column| binder.columns.add(&column.name, column.ty)).collect();
-        binder.row_condition(Clause::Check, &carried, row_of(new, &values))?;
+        let row = binder.row_of(new, &values);
+        binder.row_condition(Clause::Check, &carried, row)?;
         binder.recorded_check(new, &carried, &values)
     }
 
@@ -48,8 +49,9 @@ impl Binder<'_> {
         let mut binder = self.describing();
         binder.calls.are_only_defined = true;
         let values: Vec<_> = table.columns.iter().map(|column| binder.columns.add(&column.name, column.ty)).collect();
-        binder.row_condition(Clause::Check, condition, row_of(table, &values))?;
-        let level = Level { sources: vec![row_of(table, &values)], clause: Clause::Check, ..Level::default() };
+        let row = binder.row_of(table, &values);
+        binder.row_condition(Clause::Check, condition, row)?;
+        let level = Level { sources: vec![binder.row_of(table, &values)], clause: Clause::Check, ..Level::default() };
         let mut condition = condition.clone();
         binder.in_level(level, |binder| binder.write_casts(&mut condition, changed))?;
         Ok(condition)

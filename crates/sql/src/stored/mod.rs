@@ -25,7 +25,7 @@ use writer::Writer;
 
 use crate::binder::Binder;
 use crate::relation::have_types_of;
-use crate::scope::{Clause, Field, Level, RowReading, Source, WholeRow, row_of};
+use crate::scope::{Clause, Field, Level, RowReading, Source, WholeRow};
 use crate::syntax::{ast, parse_expr, parse_query};
 use crate::write::assign;
 
@@ -147,7 +147,8 @@ impl<'a> Binder<'a> {
     pub fn define_check(&self, table: &Table, condition: &ast::Expr) -> Result<Definition> {
         let bind = |binder: &mut Self| {
             let values: Vec<_> = table.columns.iter().map(|it| binder.columns.add(&it.name, it.ty)).collect();
-            binder.row_condition(Clause::Check, condition, row_of(table, &values)).map(|_| values)
+            let row = binder.row_of(table, &values);
+            binder.row_condition(Clause::Check, condition, row).map(|_| values)
         };
         let (values, mut binder) = self.define(bind, |_| true)?;
         binder.recorded_check(table, condition, &values)

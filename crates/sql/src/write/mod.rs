@@ -20,7 +20,7 @@ use crate::earlier_writes::unread_upserts;
 use crate::partitions::holder_of;
 use crate::query::Rows;
 use crate::relation::{no_such_relation, without_partitions};
-use crate::scope::{Clause, Field, Level, columns_of, row_of};
+use crate::scope::{Clause, Field, Level, columns_of};
 use crate::syntax::ast;
 use crate::syntax::ast::MergeAction;
 use crate::{Statement, Target, Write, WriteVerb};
@@ -133,7 +133,8 @@ impl Binder<'_> {
                             });
                         }
                         old = binder.writes.earlier.upserted.take();
-                        binder.level().sources = vec![row_of(&table, &rows.values).aliased(alias)?];
+                        let row = binder.row_of(&table, &rows.values);
+                        binder.level().sources = vec![row.aliased(alias)?];
                         order.extend(rows.order.into_iter().filter(|_| is_ordered));
                         rows.plan
                     }

@@ -14,7 +14,7 @@ use plan::logical::{Check, Logical};
 use super::NewRows;
 use crate::binder::Binder;
 use crate::scalar::{is_null, not};
-use crate::scope::{Source, row_of};
+use crate::scope::Source;
 
 /// Whether a condition computes unconstrained numerics, from nothing but constants and these columns of numbers.
 fn is_arithmetic_on(condition: &Expr, columns: &[Column]) -> bool {
@@ -67,7 +67,7 @@ impl Binder<'_> {
         values: Vec<Column>,
         old: &[Column],
     ) -> Result<(Logical, Source)> {
-        let row = row_of(table, &values);
+        let row = self.row_of(table, &values);
         for (stored, value) in table.columns.iter().zip(&values) {
             self.columns.set_modifier(*value, Some((stored.ty, stored.second_digits)));
         }
@@ -134,7 +134,8 @@ impl Binder<'_> {
         for check in table.checks.iter().sorted_by_key(|check| &check.name) {
             let message = format!("new row for relation \"{relation}\" violates check constraint \"{}\"", check.name);
             let stable_values = self.modifiers.stable_values;
-            let violated = not(self.check_condition(table, &check.condition, row_of(table, values))?);
+            let row = self.row_of(table, values);
+            let violated = not(self.check_condition(table, &check.condition, row)?);
             // A call such as `txid_current()` has become a constant by now.
             let may_vary = self.modifiers.stable_values > stable_values || check.condition.routines().next().is_some();
             // The row passed when it was stored. If that was below cluster version 3, it passed with rounded results.

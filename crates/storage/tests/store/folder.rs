@@ -210,6 +210,7 @@ pub fn patch(statement: &Arc<Statement>, new_value: impl Fn(i64) -> Option<i64>)
         name: "value".to_owned(),
         ty: Type::Int8,
         second_digits: None,
+        collation: None,
         not_null: false,
         default: None,
         missing: Value::Null,

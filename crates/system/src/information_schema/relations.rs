@@ -5,7 +5,7 @@ use model::{Result, Type, Value};
 
 use super::{System, yes_or_no};
 use crate::listing::{PG_CATALOG, as_users_view, is_table};
-use crate::pg_catalog::{expression, spell_type, type_name, view_definition};
+use crate::pg_catalog::{collation_name, expression, spell_type, type_name, view_definition};
 use crate::snapshot::columns;
 use crate::{Args, Function, IntoValue, Module, NULL, Snapshot, function, relation};
 
@@ -210,9 +210,9 @@ const COLUMNS: System = relation!(information_schema.columns(13007), |snapshot|
         character_set_catalog: Name = NULL,
         character_set_schema: Name = NULL,
         character_set_name: Name = NULL,
-        collation_catalog: Name = NULL,
-        collation_schema: Name = NULL,
-        collation_name: Name = NULL,
+        collation_catalog: Name = collation_name(column).map(|_| &snapshot.asker.database),
+        collation_schema: Name = collation_name(column).map(|_| PG_CATALOG.0),
+        collation_name: Name = collation_name(column),
         domain_catalog: Name = NULL,
         domain_schema: Name = NULL,
         domain_name: Name = NULL,

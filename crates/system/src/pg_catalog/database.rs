@@ -1,9 +1,9 @@
-//! Databases, and the things of which Ledgerline has exactly one: an encoding, a way to sort text and to store a table.
+//! Databases, and the things of which Ledgerline has exactly one: an encoding, and a way to store a table. Also collations.
 
-use model::catalog::IndexMethod;
-use model::{Registry, RoleId, SqlError, Type};
+use model::catalog::{IndexMethod, TableColumn};
+use model::{Collation, IcuLocale, Registry, RoleId, SqlError, Type};
 
-use super::types::no_routine;
+use super::types::{Traits, no_routine};
 use crate::listing::PG_CATALOG;
 use crate::{IntoValue, Module, NULL, Snapshot, function, relation};
 
@@ -12,7 +12,7 @@ type System = crate::Relation<Snapshot>;
 pub const DEFAULT_COLLATION: u32 = 100;
 pub const C_COLLATION: u32 = 950;
 const UNICODE_COLLATION: u32 = 12_340;
-const ICU_COLLATION: u32 = 12_341;
+const FIRST_ICU_COLLATION: u32 = 12_341;
 pub const TABLE_ACCESS_METHOD: u32 = 3435;
 const DEFAULT_TABLESPACE: u32 = 1663;
 const ENCODING: (i32, &str) = (6, "UTF8");
@@ -48,33 +48,66 @@ pub const PG_DATABASE: System = relation!(pg_catalog.pg_database(1262), |snapsho
         datname: Name = &database.name,
         datdba: Oid = snapshot.owner(database.id),
         encoding: Int4 = ENCODING.0,
-        datlocprovider: InternalChar = 'c',
+        datlocprovider: InternalChar = provider(database.locale()),
         datistemplate: Bool = false,
         datallowconn: Bool = true,
         datconnlimit: Int4 = -1,
         datfrozenxid: Xid = 0,
         datminmxid: Xid = 0,
         dattablespace: Oid = DEFAULT_TABLESPACE,
-        datcollate: Text = "C",
-        datctype: Text = "C",
-        daticulocale: Text = NULL,
+        datcollate: Text = database.libc_locale(),
+        datctype: Text = database.libc_locale(),
+        daticulocale: Text = database.locale().icu_locale().map(IcuLocale::tag),
         datcollversion: Text = NULL,
         datacl: ACL = snapshot.acl(database.id),
     }
 );
 
+fn provider(collation: Collation) -> char {
+    match collation {
+        Collation::Default | Collation::Indeterminate => 'd',
+        Collation::C | Collation::CUtf8 => 'c',
+        Collation::Icu(_) => 'i',
+    }
+}
+
+fn collation_oid(collation: Collation) -> u32 {
+    match collation {
+        Collation::Default | Collation::Indeterminate => DEFAULT_COLLATION,
+        Collation::C => C_COLLATION,
+        Collation::CUtf8 => UNICODE_COLLATION,
+        Collation::Icu(locale) => FIRST_ICU_COLLATION + u32::from(locale.position()),
+    }
+}
+
+pub fn collation_of(column: &TableColumn) -> u32 {
+    column.collation.map_or(Traits::of(column.ty).collation, collation_oid)
+}
+
+/// `None` for the default.
+pub fn collation_name(column: &TableColumn) -> Option<String> {
+    let of_type = (collation_of(column) == C_COLLATION).then_some(Collation::C);
+    column.collation.filter(|it| *it != Collation::Indeterminate).or(of_type).map(|it| it.name().into_owned())
+}
+
+fn collations() -> impl Iterator<Item = (u32, String, Collation)> {
+    let all =
+        [Collation::Default, Collation::C, Collation::CUtf8].into_iter().chain(IcuLocale::all().map(Collation::Icu));
+    all.map(|it| (collation_oid(it), it.name().into_owned(), it)).chain([(951, "POSIX".to_owned(), Collation::C)])
+}
+
 const PG_COLLATION: System = relation!(pg_catalog.pg_collation(3456), |_|
-    for &(id, name) in [(DEFAULT_COLLATION, "default"), (C_COLLATION, "C"), (951, "POSIX"), (UNICODE_COLLATION, "C.utf8"), (ICU_COLLATION, "und-x-icu")] => {
-        oid: Oid = id,
+    for (id, name, collation) in collations() => {
+        oid: Oid = *id,
         collname: Name = name,
         collnamespace: Oid = PG_CATALOG.1,
         collowner: Oid = RoleId::BOOTSTRAP,
-        collprovider: InternalChar = if id == DEFAULT_COLLATION { 'd' } else if id == ICU_COLLATION { 'i' } else { 'c' },
+        collprovider: InternalChar = provider(*collation),
         collisdeterministic: Bool = true,
-        collencoding: Int4 = if id == UNICODE_COLLATION { ENCODING.0 } else { -1 },
-        collcollate: Text = (id != DEFAULT_COLLATION && id != ICU_COLLATION).then_some(name),
-        collctype: Text = (id != DEFAULT_COLLATION && id != ICU_COLLATION).then_some(name),
-        colliculocale: Text = (id == ICU_COLLATION).then_some("und"),
+        collencoding: Int4 = if *id == UNICODE_COLLATION { ENCODING.0 } else { -1 },
+        collcollate: Text = (provider(*collation) == 'c').then_some(name),
+        collctype: Text = (provider(*collation) == 'c').then_some(name),
+        colliculocale: Text = collation.icu_locale().map(IcuLocale::tag),
         collversion: Text = NULL,
     }
 );

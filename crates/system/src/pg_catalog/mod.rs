@@ -27,6 +27,7 @@ pub(crate) mod types;
 mod usage;
 
 pub(crate) use constraints::{check_clause, is_enforced, referenced_key};
+pub(crate) use database::collation_name;
 pub(crate) use definitions::{expression, view_definition};
 pub(crate) use routine_sql::default as parameter_default;
 pub(crate) use routines::result_type;

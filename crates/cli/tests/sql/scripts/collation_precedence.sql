@@ -17,7 +17,6 @@ SELECT id, second_raised('', name), second_raised('' COLLATE "C", name) FROM sor
 SELECT lower(name), lower(name COLLATE "C.utf8"), count(*) FROM towns GROUP BY 1, 2 ORDER BY 1;
 SELECT id FROM towns WHERE lower(name) <> lower(name COLLATE "C.utf8") ORDER BY id;
 -- Neither of two collations of equal standing is chosen.
--- expect: 0A000
 SELECT lower(name COLLATE "und-x-icu" || name COLLATE "C.utf8") FROM towns;
 -- expect: 0A000
 SELECT lower(a.name || b.name) FROM sorted_towns a, (SELECT name COLLATE "C.utf8" AS name FROM towns) b;

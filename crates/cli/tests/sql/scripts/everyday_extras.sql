@@ -25,8 +25,6 @@ SELECT id, s COLLATE "C.utf8" ILIKE 'é%', s NOT ILIKE '%éb%' COLLATE "C.utf8",
 SELECT id, upper(folded), upper(s), upper(folded COLLATE "C") FROM (SELECT *, lower(s COLLATE "C.utf8") AS folded FROM notes) t ORDER BY folded;
 CREATE TABLE folded AS SELECT lower(s COLLATE "C.utf8") COLLATE "default" AS s FROM notes;
 SELECT upper(s) FROM folded;
--- expect: 0A000
 CREATE TABLE collated AS SELECT lower(s COLLATE "C.utf8") AS s FROM notes;
 SELECT upper(max(s COLLATE "C.utf8")) FROM notes;
--- expect: 0A000
 SELECT s COLLATE "C.utf8" ~* 'é' FROM notes;

@@ -19,7 +19,6 @@ SELECT route COLLATE "POSIX" || label COLLATE "C" FROM parcel;
 -- expect: 0A000
 CREATE TABLE mixed (label text COLLATE "POSIX");
 CREATE VIEW sorted AS SELECT id, route COLLATE "C" FROM parcel;
--- expect: 0A000
 CREATE OR REPLACE VIEW sorted AS SELECT id, route FROM parcel;
 CREATE OR REPLACE VIEW sorted AS SELECT id, route COLLATE "C", label FROM parcel;
 SELECT id FROM sorted WHERE route COLLATE "POSIX" > 'o';

@@ -223,7 +223,7 @@ impl Definer<'_> {
         }
         self.catalog.check_is_no_file_log(&table, "make a partition of")?;
         check_same_lifetime(parent, table.name.is_temporary())?;
-        let numbers = matching_columns(&table, &*self.partition_as_table(model)?)?;
+        let numbers = matching_columns(&table, &*self.partition_as_table(model)?, self.catalog.locale())?;
         refuse(!table.sequences.is_empty(), "a partition with a sequence of its own")?;
         let is_kept = |own: &Index| {
             let own = Index { columns: own.columns.iter().map(|number| numbers[number]).collect(), ..own.clone() };
@@ -384,7 +384,11 @@ fn give_checks_distinct_names(table: &mut Table) {
 }
 
 /// Pairs columns by their names.
-fn matching_columns(table: &Table, root: &Table) -> Result<HashMap<ColumnNumber, ColumnNumber>> {
+fn matching_columns(
+    table: &Table,
+    root: &Table,
+    locale: model::Collation,
+) -> Result<HashMap<ColumnNumber, ColumnNumber>> {
     let mismatch = |message: String| Err(SqlError::new(SqlState::DATATYPE_MISMATCH, message));
     let (own_name, root_name) = (&table.name.name, &root.name.name);
     if let Some(extra) = table.columns.iter().find(|own| root.columns.iter().all(|column| column.name != own.name)) {
@@ -402,6 +406,12 @@ fn matching_columns(table: &Table, root: &Table) -> Result<HashMap<ColumnNumber,
         // An earlier build stored `timestamp(6)` as `timestamp`.
         if (own.ty, rounded_digits(own.second_digits)) != (column.ty, rounded_digits(column.second_digits)) {
             return mismatch(format!("child table \"{own_name}\" has different type for column \"{name}\""));
+        }
+        // Before cluster version 6, COLLATE "C" was not kept.
+        let collation = |column: &TableColumn| column.collation.unwrap_or(locale);
+        if collation(own) != collation(column) {
+            let message = format!("child table \"{own_name}\" has different collation for column \"{name}\"");
+            return Err(SqlError::new(SqlState::COLLATION_MISMATCH, message));
         }
         if column.not_null && !own.not_null {
             return mismatch(format!("column \"{name}\" in child table must be marked NOT NULL"));

@@ -29,7 +29,7 @@ impl Definer<'_> {
         }
         let plain = self.table(&[name.schema, name.name])?;
         let templates = self.templates(&plain, &by.sublevels)?;
-        let key = partition_key(&plain, &by.key)?;
+        let key = partition_key(&plain, &by.key, self.catalog.locale())?;
         let partitioning = Partitioning { key, strategy: Some(by.key.strategy), templates, ..Partitioning::default() };
         let table = Arc::new(Table { partitioning, ..Table::clone(&plain) });
         self.replace(Relation::Table(plain), Relation::Table(table.clone()))?;
@@ -44,7 +44,7 @@ impl Definer<'_> {
     fn templates(&mut self, table: &Table, levels: &[(PartitionKey, Vec<Element>)]) -> Result<Vec<Template>> {
         let mut templates = Vec::new();
         for (written, elements) in levels {
-            let key = partition_key(table, written)?;
+            let key = partition_key(table, written, self.catalog.locale())?;
             let partitions = self.template(elements, &stored_columns(table, &key), written.strategy)?;
             templates.push(Template { key, strategy: written.strategy, partitions });
         }
@@ -87,7 +87,7 @@ impl Definer<'_> {
             named.checks = own.checks;
         }
         match &create.partition_by {
-            Some(by) => add_branch(&parent, named.id, bounds, by, &mut edit)?,
+            Some(by) => add_branch(&parent, named.id, bounds, by, self.catalog.locale(), &mut edit)?,
             None => {
                 edit.change.partitions.push(parent.leaf(named.id, bounds, self.fresh_storage_for(&parent.root.name)))
             }
@@ -111,10 +111,11 @@ fn add_branch(
     id: model::ObjectId,
     bounds: model::catalog::Bounds,
     by: &PartitionBy,
+    locale: model::Collation,
     edit: &mut Edit,
 ) -> Result<()> {
     refuse(!by.elements.is_empty() || !by.sublevels.is_empty(), "Greenplum's list of partitions after PARTITION OF")?;
-    let key = partition_key(&parent.root, &by.key)?;
+    let key = partition_key(&parent.root, &by.key, locale)?;
     edit.change.branches.push(Branch { id, parent: parent.branch, bounds, key, strategy: by.key.strategy });
     Ok(())
 }
@@ -136,7 +137,7 @@ fn is_distributed_so(table: &Table, written: &DistributedBy) -> bool {
     }
 }
 
-fn partition_key(table: &Table, written: &PartitionKey) -> Result<Vec<ColumnNumber>> {
+fn partition_key(table: &Table, written: &PartitionKey, locale: model::Collation) -> Result<Vec<ColumnNumber>> {
     const MAX_COLUMNS: usize = 32;
     if written.columns.len() > MAX_COLUMNS {
         return Err(invalid_definition(format!("cannot partition using more than {MAX_COLUMNS} columns")));
@@ -149,6 +150,10 @@ fn partition_key(table: &Table, written: &PartitionKey) -> Result<Vec<ColumnNumb
         let column = table.columns.iter().find(|column| column.name == *name);
         let column = column.ok_or_else(|| SqlError::new(SqlState::UNDEFINED_COLUMN, missing()))?;
         refuse(!compares_as_held(column.ty), &format!("a partition key of type {}", column.ty))?;
+        // Bounds are compared by their bytes.
+        let has_own_order = column.ty.is_collatable() && column.collation.unwrap_or(locale).icu_locale().is_some();
+        refuse(written.strategy == Strategy::Range && has_own_order, "a range partition key with an ICU collation")
+            .map_err(|error| error.hint("Declare the column with COLLATE \"C.utf8\"."))?;
         Ok(column.number)
     };
     written.columns.iter().map(number).collect()

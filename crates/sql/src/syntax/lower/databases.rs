@@ -1,8 +1,10 @@
 //! CREATE, ALTER and DROP DATABASE.
 
+use std::collections::HashMap;
+
 use grammar::raw;
 use itertools::Itertools;
-use model::{Result, SqlError};
+use model::{Collation, IcuLocale, Result, SqlError};
 
 use super::roles::stored_setting;
 use super::{options, required, value_text};
@@ -10,13 +12,14 @@ use crate::command::Command;
 use crate::database_command::DatabaseAction;
 use crate::syntax::syntax_error;
 
-/// Any option but OWNER may only say what is true of every database.
+/// Any option but OWNER and those of the locale may only say what is true of every database.
 pub(super) fn create(create: &raw::CreatedbStmt) -> Result<Command> {
     let given = options(&create.options)?;
     if !given.iter().map(|(name, _)| name).all_unique() {
         return Err(syntax_error("conflicting or redundant options"));
     }
     let mut owner = None;
+    let mut of_locale = HashMap::new();
     for (name, value) in given {
         let value = value.map(value_text).transpose()?;
         let possible: &[&str] = match name {
@@ -26,14 +29,16 @@ pub(super) fn create(create: &raw::CreatedbStmt) -> Result<Command> {
             }
             "template" => &["template0", "template1"],
             "encoding" => &["utf8", "utf-8", "unicode", "6"],
-            "locale" | "lc_collate" | "lc_ctype" => &["C", "POSIX"],
-            "locale_provider" => &["libc"],
+            "locale" | "lc_collate" | "lc_ctype" | "locale_provider" | "icu_locale" => {
+                of_locale.extend(value.map(|value| (name, value)));
+                continue;
+            }
             "strategy" => &["wal_log", "file_copy"],
             "tablespace" => &["pg_default"],
             "allow_connections" => &["true", "on", "1"],
             "is_template" => &["false", "off", "0"],
             "connection_limit" => &["-1"],
-            "icu_locale" | "collation_version" | "oid" => &["DEFAULT"],
+            "collation_version" | "oid" => &["DEFAULT"],
             _ => return Err(syntax_error(format!("option \"{name}\" not recognized"))),
         };
         if let Some(value) = value.filter(|value| !possible.iter().any(|it| it.eq_ignore_ascii_case(value))) {
@@ -41,7 +46,36 @@ pub(super) fn create(create: &raw::CreatedbStmt) -> Result<Command> {
             return Err(refusal.hint(format!("Leave the option out, or give {}.", possible[0])));
         }
     }
-    Ok(Command::Database(create.dbname.clone(), DatabaseAction::Create { owner }))
+    Ok(Command::Database(create.dbname.clone(), DatabaseAction::Create { owner, locale: locale(&of_locale)? }))
+}
+
+/// The C library's two locales have the same order, so LC_CTYPE decides between them.
+fn locale(options: &HashMap<&str, String>) -> Result<Option<Collation>> {
+    let option = |name| options.get(name).or(options.get("locale"));
+    let absent = |name: &str| {
+        SqlError::unsupported(format!("the locale \"{name}\""))
+            .hint("Give C or C.utf8. For a language's order, write LOCALE_PROVIDER icu ICU_LOCALE 'en-US' or the like.")
+    };
+    let of_c_library = |name: &String| match name.to_ascii_lowercase().as_str() {
+        "c" | "posix" => Ok(Collation::C),
+        "c.utf8" | "c.utf-8" => Ok(Collation::CUtf8),
+        _ => Err(absent(name)),
+    };
+    let invalid = |message: &str| SqlError::new(model::SqlState::INVALID_OBJECT_DEFINITION, message);
+    match options.get("locale_provider").map(|name| name.to_ascii_lowercase()).as_deref() {
+        Some("icu") => {
+            let tag = option("icu_locale").ok_or_else(|| invalid("ICU locale must be specified"))?;
+            Ok(Some(Collation::Icu(IcuLocale::tagged(&tag.replace('_', "-")).ok_or_else(|| absent(tag))?)))
+        }
+        None | Some("libc") if options.contains_key("icu_locale") => {
+            Err(invalid("ICU locale cannot be specified unless locale provider is ICU"))
+        }
+        None | Some("libc") => {
+            option("lc_collate").map(of_c_library).transpose()?;
+            option("lc_ctype").map(of_c_library).transpose()
+        }
+        Some(other) => Err(invalid(&format!("unrecognized locale provider: {other}"))),
+    }
 }
 
 pub(super) fn set(alter: &raw::AlterDatabaseSetStmt) -> Result<Command> {

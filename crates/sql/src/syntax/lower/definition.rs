@@ -20,7 +20,7 @@ use crate::database_command::DatabaseAction;
 use crate::refusal::refuse;
 use crate::routine_command::RoutineAlteration;
 use crate::syntax::syntax_error;
-use crate::type_name::{NamedType, check_collatable, check_collation, check_column_collation, resolve};
+use crate::type_name::{NamedType, check_collatable, check_collation, column_collation, resolve};
 
 impl Lowering<'_> {
     pub(super) fn object_kind(&self, kind: ObjectType) -> Result<ObjectKind> {
@@ -167,15 +167,24 @@ impl Lowering<'_> {
         let mut written = self.located_type(required(&definition.type_name)?)?;
         let sequence = sequences::take_serial(&mut written)?;
         let NamedType { ty, second_digits } = resolve(&written)?;
+        let mut collation = model::Collation::Default;
         if let Some(collate) = &definition.coll_clause {
-            let collation = strings(&collate.collname)?;
-            check_collation(&collation)?;
+            let name = strings(&collate.collname)?;
+            check_collation(&name)?;
             check_collatable(ty)?;
-            collation.last().map_or(Ok(()), |name| check_column_collation(name))?;
+            collation = column_collation(name.last().map_or("", String::as_str))?;
         }
         let constraints = Vec::new();
-        let mut column =
-            ColumnDefinition { name, ty, second_digits, not_null: false, default: None, sequence, constraints };
+        let mut column = ColumnDefinition {
+            name,
+            ty,
+            second_digits,
+            collation,
+            not_null: false,
+            default: None,
+            sequence,
+            constraints,
+        };
         let mut nullable = false;
         for constraint in &definition.constraints {
             let constraint = contents!(constraint, Constraint)?;
@@ -261,12 +270,13 @@ impl Lowering<'_> {
             AlterTableType::AtSetNotNull => Alteration::SetNotNull(name),
             AlterTableType::AtAlterColumnType => {
                 let definition = contents!(required(&action.def)?, ColumnDef)?;
-                let ColumnDefinition { ty, second_digits, sequence, .. } = self.column_definition(definition)?;
+                let ColumnDefinition { ty, second_digits, collation, sequence, .. } =
+                    self.column_definition(definition)?;
                 if sequence.is_some() {
                     return Err(SqlError::new(model::SqlState::UNDEFINED_OBJECT, "type \"serial\" does not exist"));
                 }
                 let using = self.optional_expr(&definition.raw_default)?;
-                Alteration::SetType { column: name, ty, second_digits, using }
+                Alteration::SetType { column: name, ty, second_digits, collation, using }
             }
             AlterTableType::AtAddIdentity => {
                 Alteration::AddIdentity(name, sequences::identity(contents!(required(&action.def)?, Constraint)?)?)
