@@ -53,4 +53,6 @@ A second review found that the cures were too narrow:
 
 ## Not done
 
+Constant calls are still made between bindings. [calls-in-the-plan.md](calls-in-the-plan.md) has the steps away from that, and those that have been taken.
+
 Nothing here was timed. PL/pgSQL for each row runs on one coordinator, so it does not scale; Greenplum runs it on the segments. That needs the interpreter's expressions compiled into the plan, which [was done later](functions-over-batches.md).

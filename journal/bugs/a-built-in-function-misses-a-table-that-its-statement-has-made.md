@@ -8,8 +8,8 @@ PostgreSQL's read the catalog of the moment at which they are called.
 
 | Option | Verdict |
 | --- | --- |
-| Refuse any statement that has both | It would refuse `CASE WHEN to_regclass('t') IS NULL THEN make('t') END`. |
-| Give the plan the catalog after the calls | That CASE is bound again after its call, and would then take the other branch. |
+| Refuse any statement that has both | It would rule out `CASE WHEN to_regclass('t') IS NULL THEN make('t') END` for good. |
+| Give the plan the catalog after the calls | A function to the left of the call would find the table. |
 | Refuse only a function that stands after such a call | Narrow, but a STABLE function's body would still miss the table. |
 | Keep the system as it was before each call that changed a definition | Chosen. |
 

@@ -87,6 +87,8 @@ pub struct ReadView {
     pub past_memory: Vec<Arc<Reservation>>,
     /// Set once a call of the statement's own has changed a definition.
     pub defining_calls: Option<Arc<DefiningCalls>>,
+    /// The rows of those of its calls that returned many.
+    pub spilled_calls: Vec<Arc<spill::SpillFile>>,
 }
 
 /// What a statement's system functions read, on either side of each of its calls that has changed a definition.

@@ -13,7 +13,8 @@ use model::{ObjectId, Result, RoleId, SqlError, Type, Value};
 use plan::logical::{Logical, Query};
 use sql::{DeclaredType, Environment, Parameters, Parsed, Statement, Survey};
 
-use crate::runtime::{Notices, Runtime};
+use crate::notices::Notices;
+use crate::runtime::Runtime;
 
 /// Each field has its name, and the type that it keeps to in a record.
 pub(crate) type Row = Vec<(String, Value, Type, DeclaredType)>;

@@ -13,13 +13,15 @@ use futures::future::{BoxFuture, ready};
 use model::catalog::QualifiedName;
 use model::{Notice, ObjectId, Result, RoleId, SqlError, SqlState, Type, Value};
 use parking_lot::Mutex;
+use spill::SpillFile;
 use sql::{Callee, Collation, Parsed};
 
 use crate::evaluator::{Evaluator, SessionFacts, needs_session};
 use crate::host::{Host, Reply};
-use crate::interpreter;
-use crate::runtime::{Notices, Runtime};
+use crate::notices::Notices;
+use crate::runtime::Runtime;
 use crate::settings::Settings;
+use crate::{interpreter, returned};
 
 const MAX_RECURSION: usize = 500;
 
@@ -38,11 +40,17 @@ struct Routines {
     tentative: Option<Arc<Notices>>,
     /// The numbers of the drawn values that a row has taken.
     taken_draws: Arc<Mutex<HashSet<i128>>>,
+    spilled: Vec<Arc<SpillFile>>,
 }
 
-/// The same context, in which users' functions can be called.
-pub fn with_routines(context: Context, facts: SessionFacts, runtime: Arc<Runtime>) -> Context {
-    Routines::new(context, facts, runtime, None).context()
+/// The same context, in which users' functions can be called, and the rows that their calls have spilled can be scanned.
+pub fn with_routines(
+    context: Context,
+    facts: SessionFacts,
+    runtime: Arc<Runtime>,
+    spilled: Vec<Arc<SpillFile>>,
+) -> Context {
+    Routines { spilled, ..Routines::new(context, facts, runtime, None) }.context()
 }
 
 impl Evaluator {
@@ -57,7 +65,19 @@ impl Evaluator {
 impl Routines {
     fn new(context: Context, facts: SessionFacts, runtime: Arc<Runtime>, tentative: Option<Arc<Notices>>) -> Self {
         let system = context.system.clone().expect("a statement's context has the system");
-        Self { system, facts: Arc::new(facts), runtime, context, tentative, taken_draws: Arc::default() }
+        Self {
+            system,
+            facts: Arc::new(facts),
+            runtime,
+            context,
+            tentative,
+            taken_draws: Arc::default(),
+            spilled: Vec::new(),
+        }
+    }
+
+    fn spilled(&self, relation: ObjectId) -> Option<&SpillFile> {
+        self.spilled.get(sql::SpilledRows::position_of(relation)).map(Arc::as_ref)
     }
 
     fn context(&self) -> Context {
@@ -86,7 +106,8 @@ impl Routines {
         let catalog = &self.facts.catalog;
         let routine = catalog.routine(id).ok_or_else(|| SqlError::internal("a plan calls a function that is gone"))?;
         if routine.is_security_definer || !routine.settings.is_empty() {
-            return Err(SqlError::unsupported("calling a function with SECURITY DEFINER or SET for each row"));
+            return Err(SqlError::unsupported("interpreting a function with SECURITY DEFINER or SET for each row")
+                .hint("Have it SET only search_path, and be one SQL query or PL/pgSQL that only reads and computes."));
         }
         let depth = DEPTH.get();
         if depth >= MAX_RECURSION {
@@ -98,9 +119,9 @@ impl Routines {
         let mut evaluator = self.evaluator(catalog.access(id).map(|it| it.owner));
         evaluator.is_nested = true;
         let mut host = RowHost { evaluator: Arc::new(evaluator) };
-        let rows = interpreter::call(&mut host, &callee, arguments.to_vec()).now_or_never();
-        let (mut rows, _memory) = rows.unwrap_or_else(|| Err(needs_session()))?;
-        Ok(rows.pop().and_then(|mut row| row.pop()).unwrap_or(Value::Null))
+        let rows = interpreter::call(&mut host, &callee, arguments.to_vec(), false).now_or_never();
+        let mut returned = rows.unwrap_or_else(|| Err(needs_session()))?;
+        Ok(returned.rows.pop().and_then(|mut row| row.pop()).unwrap_or(Value::Null))
     }
 }
 
@@ -110,11 +131,14 @@ impl System for Routines {
     }
 
     fn expected_rows(&self, relation: ObjectId) -> f64 {
-        self.system.expected_rows(relation)
+        self.spilled(relation).map_or_else(|| self.system.expected_rows(relation), |file| file.rows() as f64)
     }
 
     fn scan<'a>(&'a self, relation: ObjectId, request: &'a Request) -> Pending<'a, Batches<'a>> {
-        self.system.scan(relation, request)
+        match self.spilled(relation) {
+            Some(file) => ready(Ok(returned::scan(file, request))).boxed(),
+            None => self.system.scan(relation, request),
+        }
     }
 
     fn overloads(&self, name: &str) -> Vec<(FunctionId, &'static Signature)> {

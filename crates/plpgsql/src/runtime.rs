@@ -8,10 +8,11 @@ use std::time::Instant;
 
 use memory::{Account, Reservation};
 use model::catalog::Routine;
-use model::{Notice, Result, Retry, SqlError, SqlState};
+use model::{Result, Retry, SqlError, SqlState};
 use monitor::Guard;
 use parking_lot::Mutex;
 
+use crate::notices::Notices;
 use crate::parser;
 use crate::program::Program;
 
@@ -21,90 +22,6 @@ const PROGRAM_BYTES_PER_BYTE: usize = 48;
 const MAX_CACHED_PROGRAMS: usize = 256;
 /// More than there are tasks whose calls can fail at once.
 const MAX_REMEMBERED_RAISES: usize = 256;
-/// A client gets a statement's notices when it ends, so a loop must not be able to fill the process with them.
-const MAX_NOTICES: usize = 2000;
-const MAX_NOTICE_BYTES: usize = 1000;
-/// What a notice takes besides its texts.
-const NOTICE_BYTES: usize = 256;
-/// A statement may always keep this much, however short of memory the process is.
-const UNRESERVED_NOTICE_BYTES: usize = 16 << 10;
-
-/// The notices that the client has not been sent. Those for which there is no room are left out, with a warning.
-pub struct Notices {
-    memory: Account,
-    kept: Mutex<Kept>,
-}
-
-struct Kept {
-    notices: Vec<Notice>,
-    bytes: usize,
-    is_full: bool,
-    is_silent: bool,
-    memory: Reservation,
-}
-
-impl Kept {
-    fn new(memory: &Account) -> Self {
-        Self { notices: Vec::new(), bytes: 0, is_full: false, is_silent: false, memory: memory.reservation() }
-    }
-}
-
-impl Notices {
-    pub fn new(memory: &Account) -> Arc<Self> {
-        Arc::new(Self { memory: memory.clone(), kept: Mutex::new(Kept::new(memory)) })
-    }
-
-    pub fn push(&self, Notice { severity, report: notice }: &Notice) {
-        let cut = |text: &str| text[..text.floor_char_boundary(MAX_NOTICE_BYTES)].to_owned();
-        let mut kept = SqlError::new(notice.state, cut(&notice.message));
-        kept = notice.detail.iter().fold(kept, |kept, detail| kept.detail(cut(detail)));
-        kept = notice.hint.iter().fold(kept, |kept, hint| kept.hint(cut(hint)));
-        let Kept { notices, bytes, is_full, is_silent, memory } = &mut *self.kept.lock();
-        if *is_full || *is_silent {
-            return;
-        }
-        let texts = kept.detail.iter().chain(&kept.hint);
-        *bytes += NOTICE_BYTES + kept.message.len() + texts.map(|text| text.len()).sum::<usize>();
-        *is_full = notices.len() == MAX_NOTICES || !memory.try_hoard(bytes.saturating_sub(UNRESERVED_NOTICE_BYTES));
-        notices.push(if *is_full {
-            SqlError::new(SqlState::WARNING, "further notices have been left out").into()
-        } else {
-            Notice { severity: *severity, report: kept }
-        });
-    }
-
-    pub fn count(&self) -> usize {
-        self.kept.lock().notices.len()
-    }
-
-    /// Forgets all but the first `count`. The others are accounted for until [`Self::take`].
-    pub fn truncate(&self, count: usize) {
-        self.split_off(count);
-    }
-
-    /// Like [`Self::truncate`], but returns the others.
-    pub fn split_off(&self, count: usize) -> Vec<Notice> {
-        let mut kept = self.kept.lock();
-        kept.is_full &= kept.notices.len() <= count;
-        let count = count.min(kept.notices.len());
-        kept.notices.split_off(count)
-    }
-
-    pub fn is_silent(&self) -> bool {
-        self.kept.lock().is_silent
-    }
-
-    /// While silent, it drops what it is given. Returns whether it was. [`Self::take`] ends a silence that was abandoned.
-    pub fn set_silent(&self, is_silent: bool) -> bool {
-        std::mem::replace(&mut self.kept.lock().is_silent, is_silent)
-    }
-
-    /// Returns them with the reservation that accounts for them.
-    pub fn take(&self) -> (Vec<Notice>, Reservation) {
-        let kept = std::mem::replace(&mut *self.kept.lock(), Kept::new(&self.memory));
-        (kept.notices, kept.memory)
-    }
-}
 
 pub(crate) struct Compiled {
     pub program: Program,

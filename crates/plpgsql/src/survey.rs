@@ -11,6 +11,29 @@ use crate::program::{Block, Declared, Iteration, Level, Source, Statement, Step}
 use crate::runtime::Runtime;
 
 impl Runtime {
+    /// See [`sql::Environment::returned_query`].
+    pub fn returned_query(
+        &self,
+        routine: &Arc<Routine>,
+        settings: crate::Settings,
+    ) -> Result<Option<(Parsed, sql::NameConflict)>> {
+        let program = &self.compile(routine)?.program;
+        let block = &program.block;
+        let is_plain = routine.language == model::catalog::Language::PlPgSql
+            && block.declarations.is_empty()
+            && block.handlers.is_empty();
+        let statements = Vec::from_iter(block.body.iter().map(|step| &step.statement));
+        Ok(match statements[..] {
+            [only @ Statement::ReturnQuery(Source::Static(query))]
+            | [only @ Statement::ReturnQuery(Source::Static(query)), Statement::Return(None)]
+                if is_plain && !has_effect(only) =>
+            {
+                Some((query.clone(), program.on_conflict.unwrap_or(settings.on_conflict)))
+            }
+            _ => None,
+        })
+    }
+
     pub fn survey(&self, routine: &Arc<Routine>) -> Result<Survey> {
         let compiled = self.compile(routine)?;
         let mut survey = parser::names_in(&routine.body)?;

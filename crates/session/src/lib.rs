@@ -60,6 +60,7 @@ pub use login::{Challenge, Demand, Entry, Login, PasswordPolicy};
 pub use monitor::{Handle, TransactionStatus as Status};
 pub use outcome::{Outcome, Tag};
 pub use parsing::Script;
+pub use plpgsql::Notices;
 pub use prepared::{Prepared, PreparedStatements};
 pub use session::{ENTRY_BYTES, Fed, Session};
 pub use warehouse::Warehouse;

@@ -18,6 +18,8 @@ pub(crate) struct Routines {
     pub scope: Scope,
     /// How many statements have been bound with a volatile LIMIT, OFFSET or the like.
     pub draws: u64,
+    /// The file of the call that has just ended, until its statement takes it.
+    pub spilled: Option<Arc<spill::SpillFile>>,
 }
 
 /// What the innermost routine may do. Outside all routines it is the default.
@@ -33,6 +35,8 @@ pub(crate) struct Scope {
     pub definers_commit: Option<CommitNumber>,
     /// Set if it may write nothing.
     pub only_reads: bool,
+    /// Set if its notices may yet be taken back, since it is only being tried or its statement may run again.
+    pub is_provisional: bool,
     /// Set if one call stands for any number of them, so that nothing may vary in it.
     pub stands_for_many: bool,
     /// Set if those are volatile calls in the rows of a FROM clause.
@@ -104,6 +108,14 @@ impl Routines {
             notices,
             scope: Scope::default(),
             draws: 0,
+            spilled: None,
+        }
+    }
+
+    /// Has the notices so far sent at once, if they are certain.
+    pub fn publish_notices(&self) {
+        if !self.scope.is_provisional {
+            self.notices.publish();
         }
     }
 

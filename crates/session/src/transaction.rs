@@ -326,6 +326,7 @@ impl Transaction {
             as_of: None,
             past_memory: Vec::new(),
             defining_calls: None,
+            spilled_calls: Vec::new(),
         })
     }
 

@@ -167,7 +167,8 @@ impl<'a> Binder<'a> {
     /// Its denial is not the statement's, so what it binds must need no right, or never run.
     pub fn for_stored_text(&self) -> Binder<'a> {
         let binder = Binder::new(self.environment, Parameters::Values(&[]));
-        Binder { catalog: self.catalog.clone(), is_only_checked: true, ..binder }
+        let calls = Calls { frame: self.calls.frame.clone(), ..Calls::default() };
+        Binder { catalog: self.catalog.clone(), is_only_checked: true, calls, ..binder }
     }
 
     /// The same, for text that is only checked.

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use expr::{Column, Expr};
-use model::{ObjectId, Value};
+use model::{ObjectId, RoleId, Value};
 
 use crate::invocation::{CallKey, CallResult, EarlierEffect, ExprSite, Invocation, Repeats};
 use crate::mentions::ClosedCall;
@@ -25,6 +25,16 @@ pub(crate) enum CallingRow {
     None,
     Unmentioned,
     Mentioned(Column),
+}
+
+/// The role and the search path by which the body of a function with SECURITY DEFINER or SET is bound.
+#[derive(Clone)]
+pub(crate) struct Frame {
+    pub routine: ObjectId,
+    pub role: RoleId,
+    /// The value of `search_path`, if it is not the session's.
+    pub setting: Option<String>,
+    pub search_path: Vec<String>,
 }
 
 #[derive(Default)]
@@ -56,6 +66,8 @@ pub(crate) struct Calls {
     pub names: HashSet<String>,
     /// The first call that has no result.
     pub pending: Option<Invocation>,
+    /// One of its columns, if it stands in FROM and may have effects, and only the whole plan can tell whether it is made once.
+    pub pending_from_item: Option<Column>,
     pub later: LaterCalls,
     /// How many calls so far could be an [`EarlierEffect`], and the first of them that has no result.
     pub effects: usize,
@@ -70,6 +82,8 @@ pub(crate) struct Calls {
     pub replaced: Vec<(Expr, Expr)>,
     /// The functions that are being inlined, outermost first.
     pub inlining: Vec<ObjectId>,
+    /// That of the innermost which has one.
+    pub frame: Option<Frame>,
     /// Those of the body that is being inlined, if it becomes part of an expression of a query with grouping sets.
     pub closed_in_body: Option<Vec<ClosedCall>>,
     /// The calls in conditions that count as volatile, though their functions only compute or fail.

@@ -120,6 +120,7 @@ impl Definer<'_> {
         let Definer { mut binder, continued_sequences, dropped_at_commit, vacancy, .. } = self;
         let mut statement = statement.map_err(|error| binder.refuse_row_type(error))?;
         binder.check_volatile_reads(&statement)?;
+        binder.settle_pending_from_item(&statement);
         if let Some(denial) = binder.denial.take().filter(|_| !binder.is_describing()) {
             return Err(denial);
         }

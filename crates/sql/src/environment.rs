@@ -72,6 +72,10 @@ pub trait Environment {
     /// Schema names in order, `$user` and `pg_temp` resolved, less those that the current user may not use.
     /// They need not exist.
     fn search_path(&self) -> Vec<String>;
+    /// The same for another role, and another value of the setting if that is given. `None` if it cannot tell.
+    fn search_path_as(&self, _role: RoleId, _setting: Option<&str>) -> Option<Vec<String>> {
+        None
+    }
     /// This session's schema for temporary tables, which `pg_temp` also names. It is searched first, unless the
     /// search path names it. It may not exist yet, and then the statement that needs it creates it.
     fn temp_schema(&self) -> String;
@@ -100,6 +104,10 @@ pub trait Environment {
     /// Parses a routine's body. One that cannot takes the body to do anything.
     fn survey(&self, _routine: &Arc<Routine>) -> Result<Survey> {
         Ok(Survey { has_effect: true, ..Survey::default() })
+    }
+    /// The query of a PL/pgSQL function that is one RETURN QUERY and only reads, and what its ambiguous names mean.
+    fn returned_query(&self, _routine: &Arc<Routine>) -> Result<Option<(crate::Parsed, crate::NameConflict)>> {
+        Ok(None)
     }
     /// Whether a rule that acts while binding may fire.
     fn is_enabled(&self, _rule: model::Rule) -> bool {

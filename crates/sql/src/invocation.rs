@@ -49,6 +49,8 @@ pub struct Invocation {
     pub arguments: Query,
     /// Whether PostgreSQL would make the call exactly once. Otherwise it may have no effect, and nothing may vary in it.
     pub is_made_once: bool,
+    /// Whether no plan would make it, so that it stands for no rows.
+    pub is_unneeded: bool,
     /// Whether a policy makes it under `ledgerline.as_of`, so that it must read the present.
     pub is_of_present: bool,
     /// Whether it stands for a volatile call in each row of a FROM clause.
@@ -67,6 +69,8 @@ pub struct Invocation {
     pub is_silent: bool,
     /// Whether the statement has read a WITH query that writes, by the time that it makes the call.
     pub follows_write: bool,
+    /// Whether it stands in FROM, where the plan can scan its rows.
+    pub may_spill: bool,
     /// For CALL, the position of the argument that stands for each output parameter.
     pub output_arguments: Vec<Option<usize>>,
     /// If this is set, the session runs it instead, and meets the call again in the next binding.
@@ -107,9 +111,11 @@ pub struct EarlierEffect {
 #[derive(Clone, Debug)]
 pub enum CallResult {
     Rows(Arc<Vec<Vec<Value>>>),
-    /// The same for a call that has changed a definition.
-    Defining(Arc<Vec<Vec<Value>>>),
-    /// The same for a call in a column's default that had a volatile LIMIT or OFFSET. It holds for one row only.
+    /// The same, in a file. Only a call that [may spill](Invocation::may_spill) gives this.
+    Spilled(SpilledRows),
+    /// One of those two, of a call that has changed a definition.
+    Defining(Box<CallResult>),
+    /// The rows of a call in a column's default that had a volatile LIMIT or OFFSET. It holds for one row only.
     Drawn(Arc<Vec<Vec<Value>>>),
     /// The error is raised only if a row needs the call.
     Failed(SqlError),
@@ -117,6 +123,23 @@ pub enum CallResult {
     Varies,
     /// The number and the result of an [`EarlierEffect`].
     Effect(usize, Value),
+}
+
+/// One of the files in which a statement's calls have left their rows. A plan scans it as it does a system relation.
+#[derive(Clone, Copy, Debug)]
+pub struct SpilledRows {
+    pub position: usize,
+}
+
+impl SpilledRows {
+    /// The system's own relations have low ids.
+    pub(crate) fn relation(self) -> ObjectId {
+        ObjectId(u32::MAX - self.position as u32)
+    }
+
+    pub fn position_of(relation: ObjectId) -> usize {
+        (u32::MAX - relation.0) as usize
+    }
 }
 
 /// Names a call in every binding of its statement.

@@ -96,7 +96,7 @@ pub use dispatch::{Bound, bind};
 pub use environment::{Environment, Survey};
 pub use for_update::search_for_locked_rows;
 pub use in_memory::InMemory;
-pub use invocation::{CallKey, CallResult, Callee, Invocation, Repeats};
+pub use invocation::{CallKey, CallResult, Callee, Invocation, Repeats, SpilledRows};
 pub use orphans::Orphans;
 pub use parameters::Parameters;
 pub use past::moment_of;

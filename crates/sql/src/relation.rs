@@ -103,7 +103,7 @@ impl Binder<'_> {
             self.require_on_schema(self.user(), schema, Privileges::USAGE)?;
         }
         let schemas = schema.map(|schema| vec![schema]).unwrap_or_else(|| {
-            let named = self.environment.search_path();
+            let named = self.search_path();
             let mut implicit = vec![self.environment.temp_schema(), "pg_catalog".to_owned()];
             implicit.retain(|schema| !named.contains(schema));
             [implicit, named].concat()

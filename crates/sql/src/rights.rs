@@ -16,10 +16,6 @@ use crate::binder::Binder;
 use crate::syntax::RoleName;
 
 impl Binder<'_> {
-    pub fn user(&self) -> RoleId {
-        self.environment.current_role()
-    }
-
     pub fn is_superuser(&self) -> bool {
         self.catalog.roles().is_superuser(self.user())
     }
@@ -139,7 +135,9 @@ impl Binder<'_> {
     /// it, as in a branch of a CASE that masks it, and so whatever that says must not reach the client.
     pub fn may_have_hidden_value(&self) -> bool {
         let is_anothers_text = self.is_in_stored_text() || !self.calls.inlining.is_empty();
-        !self.environment.callers_of_definers().is_empty() || is_anothers_text && self.has_hidden_constants()
+        self.calls.frame.is_some()
+            || !self.environment.callers_of_definers().is_empty()
+            || is_anothers_text && self.has_hidden_constants()
     }
 
     /// For the failure of a constant, whose message may quote the result of a call.

@@ -4,9 +4,11 @@
 //! send many statements without waiting. A commit is always made before the message that tells of it.
 
 mod feed;
+mod live_notices;
 
 use std::collections::HashMap;
 use std::panic::AssertUnwindSafe;
+use std::pin::pin;
 use std::time::Duration;
 
 use coordinator::ClientLease;
@@ -20,6 +22,7 @@ use pgwire::messages::response::{CommandComplete, EmptyQueryResponse, ReadyForQu
 use session::{ENTRY_BYTES, Outcome, Portal, Progress, Session, Status, Tag};
 
 use self::feed::{Feed, GATHERING_TIMEOUT};
+use self::live_notices::SharedWire;
 use crate::oids;
 use crate::results::{copy_out, formats, send_description, send_rows};
 use crate::transcoding::Transcoding;
@@ -217,7 +220,9 @@ impl Conversation {
         }
         for (position, statement) in statements.iter().enumerate() {
             self.session.begin_recording(statement, 1);
-            let outcome = self.session.execute(statement, &[], &mut self.wire).await?;
+            let notices = self.session.live_notices();
+            let wire = SharedWire::new(&mut self.wire);
+            let outcome = wire.sending(&notices, pin!(self.session.execute(statement, &[], &mut &wire))).await?;
             self.send_notices().await?;
             let out = &mut self.wire.outgoing;
             let tag = match outcome {
@@ -336,7 +341,9 @@ impl Conversation {
             return self.execute_cursor(name, &portal.formats, tag, limit).await;
         }
         self.session.begin_recording(statement, matches!(portal.progress, Progress::NotStarted).into());
-        let outcome = self.session.run_portal(portal, limit, &mut self.wire).await?;
+        let notices = self.session.live_notices();
+        let wire = SharedWire::new(&mut self.wire);
+        let outcome = wire.sending(&notices, pin!(self.session.run_portal(portal, limit, &mut &wire))).await?;
         let limit = limit.unwrap_or(u64::MAX);
         self.send_notices().await?;
         let out = &mut self.wire.outgoing;

@@ -96,6 +96,11 @@ impl Cursor {
         Ok(values.map(|values| self.named(values)))
     }
 
+    /// The rest of its rows, if a query gave them.
+    pub fn batches(&mut self) -> Option<&mut Rows> {
+        if let Source::Rows(rows) = &mut self.source { Some(rows) } else { None }
+    }
+
     /// The next row of a loop or a declared cursor, whose effects happen now.
     pub async fn fetch(&mut self, host: &mut dyn Host) -> Result<Option<Row>> {
         if let Source::Postponed(query) = &mut self.source

@@ -1,4 +1,4 @@
-//! The variables of one call, and the rows that it has returned.
+//! The variables of one call.
 
 use std::sync::Arc;
 
@@ -32,8 +32,7 @@ pub(super) struct Frame {
     pub variables: Arc<Variables>,
     /// One for each variable.
     pub slots: Vec<Slot>,
-    pub returned: Vec<Vec<Value>>,
-    /// Accounts for the values of the variables and for the rows.
+    /// Accounts for the values of the variables.
     pub memory: Reservation,
 }
 
@@ -205,11 +204,5 @@ impl Frame {
             *field = Expr::Literal(convert(value, *declared, context)?, declared.ty);
         }
         self.put(position, Content::Record(Some(fields)))
-    }
-
-    pub fn return_row(&mut self, row: Vec<Value>) -> Result<()> {
-        self.memory.require(self.memory.size() + size_of::<Vec<Value>>() + bytes_of(row.iter()))?;
-        self.returned.push(row);
-        Ok(())
     }
 }

@@ -9,7 +9,7 @@ mod statements;
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
-use memory::{Account, Reservation};
+use memory::Account;
 use model::catalog::{Language, Returns};
 use model::{Result, SqlError, SqlState, Type, Value};
 use sql::{Callee, DeclaredType, Parsed, Variables};
@@ -21,6 +21,7 @@ use crate::conditions::Exception;
 use crate::evaluator::Evaluator;
 use crate::host::{Host, ON_DEMAND, ON_OPEN, Reply};
 use crate::program::{Expression, Source};
+use crate::returned::Returned;
 
 /// What a call takes besides its values, mostly in futures.
 const CALL_BYTES: usize = 32 << 10;
@@ -29,6 +30,7 @@ struct Interpreter<'a> {
     host: &'a mut dyn Host,
     callee: &'a Callee,
     frame: Frame,
+    returned: Returned,
     /// The positions of FOUND and of the output parameters.
     found: usize,
     outputs: Vec<usize>,
@@ -52,12 +54,13 @@ pub fn too_deep() -> SqlError {
     SqlError::new(SqlState::STATEMENT_TOO_COMPLEX, "stack depth limit exceeded")
 }
 
-/// Returns the rows of the result, and the reservation that accounts for them. A function that returns no set has one.
+/// A function that returns no set has one row. Those of a set may go to a file, if `may_spill`.
 pub fn call<'a>(
     host: &'a mut dyn Host,
     callee: &'a Callee,
     arguments: Vec<Value>,
-) -> BoxFuture<'a, Result<(Vec<Vec<Value>>, Reservation)>> {
+    may_spill: bool,
+) -> BoxFuture<'a, Result<Returned>> {
     on_a_deep_stack(host.runtime().memory.clone(), async move {
         let routine = &callee.routine;
         let compiled = host.runtime().compile(routine)?;
@@ -69,11 +72,13 @@ pub fn call<'a>(
             ..Variables::default()
         });
         let memory = host.runtime().memory.require(CALL_BYTES)?;
-        let frame = Frame { variables, slots: Vec::new(), returned: Vec::new(), memory };
+        let frame = Frame { variables, slots: Vec::new(), memory };
+        let returned = Returned::new(callee, may_spill, &host.runtime().memory);
         let mut interpreter = Interpreter {
             host,
             callee,
             frame,
+            returned,
             found: 0,
             outputs: Vec::new(),
             row_count: 0,
@@ -86,11 +91,11 @@ pub fn call<'a>(
             interpreter.block(&compiled.program.block).await.map_err(|exception| exception.error)?;
             interpreter.finish()?;
         }
-        let Frame { mut returned, memory, .. } = interpreter.frame;
-        if returned.is_empty() && !routine.returns_set {
-            returned.push(vec![Value::Null; callee.columns.len()]);
+        let mut returned = interpreter.returned;
+        if returned.rows.is_empty() && !routine.returns_set {
+            returned.push(vec![Value::Null; callee.columns.len()])?;
         }
-        Ok((returned, memory))
+        Ok(returned)
     })
 }
 
@@ -127,9 +132,9 @@ impl Interpreter<'_> {
         let routine = &self.callee.routine;
         match (routine.returns, self.callee.columns.as_slice()) {
             _ if let Some(error) = self.failed_return.take() => Err(error),
-            _ if routine.returns_set || !self.frame.returned.is_empty() || routine.language == Language::Sql => Ok(()),
+            _ if routine.returns_set || !self.returned.rows.is_empty() || routine.language == Language::Sql => Ok(()),
             (Returns::Outputs, _) => self.return_outputs(),
-            (_, [(_, Type::Void)]) => self.frame.return_row(vec![Value::Text(String::new())]),
+            (_, [(_, Type::Void)]) => self.returned.push(vec![Value::Text(String::new())]),
             _ => Err(SqlError::new(SqlState::NO_RETURN_STATEMENT, "control reached end of function without RETURN")),
         }
     }
@@ -137,7 +142,7 @@ impl Interpreter<'_> {
     fn return_outputs(&mut self) -> Result<()> {
         let value = |position: &usize| self.frame.variables.value(*position, &[]).map(|value| literal_of(value).0);
         let row = self.memory().guarded(|| self.outputs.iter().map(value).collect())?;
-        self.frame.return_row(row)
+        self.returned.push(row)
     }
 
     fn set_found(&mut self, is_found: bool) -> Result<()> {

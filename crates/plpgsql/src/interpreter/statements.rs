@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 
+use expr::{Column, ColumnId, EvaluatorList};
 use grammar::syntax_error;
 use model::catalog::{Language, Returns};
-use model::{Notice, Result, Severity, SqlError, SqlState, Subject, Type, Value};
+use model::{Batch, Notice, Result, Severity, SqlError, SqlState, Subject, Type, Value};
 use sql::{DeclaredType, Parsed};
 
 use super::cursor::{Cursor, Reader};
@@ -160,6 +161,9 @@ impl Interpreter<'_> {
         if !has_same_types && self.callee.routine.language == Language::PlPgSql {
             return Err(wrong_structure());
         }
+        if has_same_types && most > 1 && self.returned.takes_batches(cursor.count) && cursor.batches().is_some() {
+            return self.return_batches(cursor).await;
+        }
         let has_whole_rows = matches!(cursor.columns[..], [(_, Type::Record(_))]) && self.callee.returns_row();
         for _ in 0..most {
             let Some(row) = cursor.next().await? else { break };
@@ -175,7 +179,7 @@ impl Interpreter<'_> {
     /// Returns the fields of a row that is one value. If they are too many for a result of one column, it goes there whole.
     async fn return_record(&mut self, record: Value, ty: Type) -> Result<()> {
         let columns = &self.callee.columns;
-        let Value::Bytes(bytes) = &record else { return self.frame.return_row(vec![Value::Null; columns.len()]) };
+        let Value::Bytes(bytes) = &record else { return self.returned.push(vec![Value::Null; columns.len()]) };
         let fields = match expr::record_values(bytes)? {
             fields if fields.len() == columns.len() => fields,
             _ if columns.len() == 1 => vec![(record, ty)],
@@ -184,7 +188,30 @@ impl Interpreter<'_> {
         let evaluator = self.evaluator().await?;
         let converted =
             |(field, (_, to)): (_, &(String, Type))| convert(field, DeclaredType::plain(*to), &evaluator.context);
-        self.frame.return_row(fields.into_iter().zip(columns).map(converted).collect::<Result<_>>()?)
+        self.returned.push(fields.into_iter().zip(columns).map(converted).collect::<Result<_>>()?)
+    }
+
+    /// The cursor's types differ from the function's only in their modifiers.
+    async fn return_batches(&mut self, mut cursor: Cursor) -> Result<()> {
+        let columns =
+            Vec::from_iter((0..).zip(&cursor.columns).map(|(id, (_, ty))| Column { id: ColumnId(id), ty: *ty }));
+        let ids = Vec::from_iter(columns.iter().map(|column| column.id));
+        let cast = |(column, (_, to)): (&Column, &(String, Type))| DeclaredType::plain(*to).assign((*column).into());
+        let casts = columns.iter().zip(&self.callee.columns).map(cast).collect::<Result<Vec<_>>>()?;
+        let evaluator = self.evaluator().await?;
+        let casts = evaluator.guarded(|context| EvaluatorList::new(&Vec::from_iter(&casts), &ids, context))?;
+        while let Some(rows) = cursor.batches()
+            && let Some(batch) = rows.next(usize::MAX).await?
+        {
+            let values = evaluator.guarded(|_| {
+                memory::preemption_point();
+                let evaluation = casts.on(&batch);
+                Batch::new((0..ids.len()).map(|it| evaluation.evaluate(it)).collect::<Result<_>>()?, batch.rows())
+                    .flatten()
+            })?;
+            self.returned.push_batch(&values)?;
+        }
+        Ok(())
     }
 
     async fn return_converted(&mut self, row: Row) -> Result<()> {
@@ -196,7 +223,7 @@ impl Interpreter<'_> {
             convert((value, from), DeclaredType::plain(*to), &evaluator.context)
         };
         let row = self.memory().guarded(|| row.into_iter().zip(&self.callee.columns).map(converted).collect())?;
-        self.frame.return_row(row)
+        self.returned.push(row)
     }
 
     async fn run_into(&mut self, source: &Source, Into { targets, is_strict }: &Into) -> Result<()> {

@@ -124,6 +124,14 @@ impl sql::Environment for Environment<'_> {
         self.usable_by(user, schemas)
     }
 
+    fn search_path_as(&self, role: RoleId, setting: Option<&str>) -> Option<Vec<String>> {
+        let session = self.session;
+        let of_portal = session.portal_names.as_ref().map(|names| names.search_path.as_str());
+        let setting = setting.or(of_portal).unwrap_or_else(|| session.settings.text("search_path"));
+        let schemas = Settings::schemas_of(setting, &self.catalog().roles().name_of(role), session.temp_schema.name());
+        Some(self.usable_by(role, schemas))
+    }
+
     fn temp_schema(&self) -> String {
         self.session.temp_schema.name().to_owned()
     }
@@ -164,6 +172,10 @@ impl sql::Environment for Environment<'_> {
     ) -> Result<()> {
         let settings = self.session.settings.of_plpgsql();
         self.session.routines.runtime.compile_for_batches(callee, arguments, self, settings, program)
+    }
+
+    fn returned_query(&self, routine: &Arc<Routine>) -> Result<Option<(sql::Parsed, sql::NameConflict)>> {
+        self.session.routines.runtime.returned_query(routine, self.session.settings.of_plpgsql())
     }
 
     fn is_enabled(&self, rule: model::Rule) -> bool {

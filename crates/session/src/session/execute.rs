@@ -234,11 +234,11 @@ impl Session {
         let mut awaited_keys = Default::default();
         loop {
             self.routines.scope.check_logs_are_the_same(&view.catalog)?;
-            if let Some(called) = &mut called
-                && called.defining_calls.is_some()
-            {
-                view.defining_calls.clone_from(&called.defining_calls);
-                called.view.defining_calls.clone_from(&called.defining_calls);
+            if let Some(called) = &mut called {
+                for view in [&mut view, &mut called.view] {
+                    view.defining_calls.clone_from(&called.defining_calls);
+                    view.spilled_calls.clone_from(&called.spilled);
+                }
             }
             self.portal_names = portal_names;
             let attempt = self.bind_again(parsed, &mut called, &view, parameters, &provisions);
@@ -346,7 +346,8 @@ impl Session {
                     settings,
                     locks: Vec::new(),
                     view: view.clone(),
-                    defining_calls: None,
+                    defining_calls: view.defining_calls.clone(),
+                    spilled: view.spilled_calls.clone(),
                     is_final: false,
                     raised: Vec::new(),
                     settings_read: Default::default(),
@@ -576,7 +577,7 @@ impl Session {
             return context;
         }
         let facts = self.facts_at(view, &context);
-        plpgsql::with_routines(context, facts, self.routines.runtime.clone())
+        plpgsql::with_routines(context, facts, self.routines.runtime.clone(), view.spilled_calls.clone())
     }
 
     pub(super) fn facts_at(&self, view: &ReadView, context: &expr::Context) -> plpgsql::SessionFacts {

@@ -25,6 +25,7 @@ pub(super) struct Called {
     /// What their arguments, and those that are not volatile, see.
     pub view: ReadView,
     pub defining_calls: Option<Arc<DefiningCalls>>,
+    pub spilled: Vec<Arc<spill::SpillFile>>,
     /// Whether one may have had an effect, and so must not be made again.
     pub is_final: bool,
     /// What RAISE made in those that failed. The statement fails with one only if a row needs that call.
@@ -44,6 +45,9 @@ impl Session {
         statement: &Statement,
         view: &ReadView,
     ) -> Result<(CallResult, Option<Reservation>)> {
+        if call.is_unneeded && call.earlier_effect.is_none() {
+            return Ok((CallResult::Rows(Arc::default()), None));
+        }
         let draws = call.is_in_default.then_some(self.routines.draws);
         let outcome = match call.is_of_present {
             true => Box::pin(self.call_in_the_present(call, statement, view)).await,
@@ -97,10 +101,9 @@ impl Session {
             let Some((mut result, memory)) = outcome else { break };
             // The later calls were bound by the definitions as they were.
             let is_current = self.open_transaction().work.catalog.len() == definitions;
-            if let CallResult::Rows(rows) = &result
-                && !is_current
-            {
-                result = CallResult::Defining(rows.clone());
+            called.spilled.extend(self.routines.spilled.take());
+            if !is_current && matches!(result, CallResult::Rows(_) | CallResult::Spilled(_)) {
+                result = CallResult::Defining(Box::new(result));
                 Box::pin(self.note_defining_call(called)).await?;
             }
             called.is_final |= is_final;

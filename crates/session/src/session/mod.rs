@@ -306,6 +306,11 @@ impl Session {
         self.handle.arm(self.statement_timeout()).run(wait)
     }
 
+    /// Where a statement's routines publish their notices while it runs.
+    pub fn live_notices(&self) -> Arc<plpgsql::Notices> {
+        self.routines.notices.clone()
+    }
+
     pub fn take_notices(&mut self) -> (Vec<model::Notice>, memory::Reservation) {
         let (mut notices, memory) = self.routines.notices.take();
         notices.extend(self.notices.drain(..).map(model::Notice::from));

@@ -15,8 +15,8 @@ use model::catalog::{Catalog, CatalogChange, Past, Routine, Volatility};
 use model::{Batch, Notice, Result, SqlError, SqlState, Type, Value};
 use plan::CopyOptions;
 use plan::logical::{Logical, Query};
-use plpgsql::{Evaluator, Host, ON_DEMAND, ON_OPEN, Postponed, Reply, Runtime};
-use sql::{Bound, CallResult, Callee, Invocation, Parsed, Statement, Write};
+use plpgsql::{Evaluator, Host, ON_DEMAND, ON_OPEN, Postponed, Reply, Returned, Runtime};
+use sql::{Bound, CallResult, Callee, Invocation, Parsed, SpilledRows, Statement, Write};
 
 use super::Session;
 use super::history::definer_of_another_moment;
@@ -72,10 +72,10 @@ impl Session {
         let as_of = view.as_of.clone();
         // Its snapshot would keep every replaced file on the disk for as long as the procedure runs.
         drop(view);
-        let (rows, _memory) = self.interpret(&callee, arguments, scope, &catalog, as_of.as_deref()).await?;
+        let returned = self.interpret(&callee, arguments, false, scope, &catalog, as_of.as_deref()).await?;
         let Some(fields) = output_fields(&callee) else { return Ok(Reply::default()) };
         let mut spool = Spool::new(self.memory.clone());
-        spool.push(Batch::from_rows(&Vec::from_iter(fields.iter().map(|field| field.ty.layout())), &rows))?;
+        spool.push(Batch::from_rows(&Vec::from_iter(fields.iter().map(|field| field.ty.layout())), &returned.rows))?;
         Ok(Reply { rows: Some(Rows::finished(fields, spool)), count: 1, output_arguments, ..Reply::default() })
     }
 
@@ -87,7 +87,17 @@ impl Session {
 
     pub(super) async fn make_call(
         &mut self,
-        Invocation { callee, arguments, is_made_once, is_for_rows, is_silent, follows_write, earlier_effect, .. }: Invocation,
+        Invocation {
+            callee,
+            arguments,
+            is_made_once,
+            is_for_rows,
+            is_silent,
+            follows_write,
+            may_spill,
+            earlier_effect,
+            ..
+        }: Invocation,
         statement: &Statement,
         view: &ReadView,
     ) -> Result<(CallResult, Option<Reservation>)> {
@@ -107,6 +117,7 @@ impl Session {
         let is_volatile = callee.routine.volatility == Volatility::Volatile;
         let mut scope = self.routines.scope.for_callee(false);
         scope.stands_for_many |= !is_made_once;
+        scope.is_provisional |= !is_made_once || write_of(statement).is_some();
         scope.is_for_rows |= is_for_rows;
         self.computed_ahead.has_shared_call |=
             !is_made_once && !callee.routine.returns_set && callee.routine.volatility != Volatility::Immutable;
@@ -122,14 +133,22 @@ impl Session {
         }
         let was_silent = is_silent.then(|| self.routines.notices.set_silent(true));
         let outcome = match self.arguments(arguments, view).await {
-            Ok(arguments) => self.interpret(&callee, arguments, scope, &view.catalog, view.as_of.as_deref()).await,
+            Ok(arguments) => {
+                self.interpret(&callee, arguments, may_spill, scope, &view.catalog, view.as_of.as_deref()).await
+            }
             Err(error) => Err(error),
         };
         if let Some(was_silent) = was_silent {
             self.routines.notices.set_silent(was_silent);
         }
         match outcome {
-            Ok((rows, memory)) => Ok((CallResult::Rows(Arc::new(rows)), Some(memory))),
+            Ok(mut returned) => Ok(match returned.take_file()? {
+                Some(file) => {
+                    self.routines.spilled = Some(Arc::new(file));
+                    (CallResult::Spilled(SpilledRows { position: view.spilled_calls.len() }), None)
+                }
+                None => (CallResult::Rows(Arc::new(returned.rows)), Some(returned.memory)),
+            }),
             Err(error) if is_made_once => Err(error),
             Err(error) if self.routines.runtime.was_raised(&error) => Ok((CallResult::Failed(error), None)),
             Err(error) if error.state == SqlState::FEATURE_NOT_SUPPORTED => Ok((CallResult::Varies, None)),
@@ -190,10 +209,11 @@ impl Session {
         &mut self,
         callee: &Callee,
         mut arguments: Vec<Value>,
+        may_spill: bool,
         mut scope: Scope,
         catalog: &Catalog,
         as_of: Option<&Past>,
-    ) -> Result<(Vec<Vec<Value>>, Reservation)> {
+    ) -> Result<Returned> {
         if scope.depth() >= MAX_NESTING {
             return Err(plpgsql::too_deep());
         }
@@ -227,22 +247,22 @@ impl Session {
             }
             let mut host =
                 SessionHost { session: self, evaluator: None, subtransactions: Vec::new(), of_cursors: Vec::new() };
-            plpgsql::call(&mut host, callee, arguments).await
+            plpgsql::call(&mut host, callee, arguments, may_spill).await
         }
         .await;
 
         self.leave(frame);
         self.context.statement_start = statement_start;
         self.follow_settings();
-        let (mut rows, memory) = outcome.map_err(|error| match as_of {
+        let mut returned = outcome.map_err(|error| match as_of {
             Some(past) if *is_security_definer && !lends => past.explain_denial(error, *id),
             _ => error,
         })?;
         if may_have_own_path || callee.routine.volatility == Volatility::Volatile {
             let types = Vec::from_iter(callee.columns.iter().map(|(_, ty)| *ty));
-            Box::pin(self.name_anew(&mut rows, &types)).await?;
+            Box::pin(self.name_anew(&mut returned.rows, &types)).await?;
         }
-        Ok((rows, memory))
+        Ok(returned)
     }
 
     /// Spells each `regclass` in rows that enter or leave a routine by the search path of the side that they come to.
@@ -294,6 +314,7 @@ impl Session {
         if parsed.file_log().is_some() {
             return Err(controls_transaction());
         }
+        self.routines.publish_notices();
         let reply = if parsed.is_call() {
             self.call_procedure(parsed, parameters).await
         } else {
@@ -512,6 +533,7 @@ impl Host for SessionHost<'_> {
 
     fn notice(&mut self, notice: &Notice) {
         self.session.routines.notices.push(notice);
+        self.session.routines.publish_notices();
     }
 }
 

@@ -61,6 +61,7 @@ impl Binder<'_> {
             binder.level().aliases = Some((select.outputs.clone(), select.outputs.len()));
             let is_where_late = binder.parameter_uses.is_in_postgres_order;
             let mut conjuncts = binder.where_conjuncts(select.condition.as_ref().filter(|_| !is_where_late))?;
+            binder.decide_only_row(select, &mut conjuncts);
             let lateral_tests = binder.take_lateral_tests(&mut conjuncts);
             let mut plan = binder.filter_items(plan, conjuncts)?;
 

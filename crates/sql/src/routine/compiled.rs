@@ -159,14 +159,28 @@ impl ProgramBuilder for Builder<'_, '_> {
             && !rows.plan.has_at_most_one_row()
             && (any_node(&rows.plan, can_fail_plainly) || rows.outputs.iter().any(|(_, it)| it.can_fail()));
         let (values, count) = match values {
-            Some(values) => (values, Expr::bigint(1)),
+            Some(values) => (values.into_iter().map(|it| self.with_settings_as_inputs(it)).collect(), Expr::bigint(1)),
             None => self.join_beforehand(rows, counts_two)?,
         };
         Ok(QueryRow { fields: itertools::multizip((names, values, types)).collect(), count, later_rows_can_fail })
     }
 }
 
-impl Builder<'_, '_> {
+impl<'b, 'a> Builder<'b, 'a> {
+    fn new(binder: &'b mut Binder<'a>, call: &'b Call) -> Self {
+        Builder {
+            binder,
+            call,
+            variables: Vec::new(),
+            inputs: Vec::new(),
+            assigned: BTreeSet::new(),
+            steps: Vec::new(),
+            labels: Vec::new(),
+            queries: Vec::new(),
+            scope: StepScope::default(),
+        }
+    }
+
     fn input(&mut self, name: &str, value: Expr) -> Column {
         let column = self.variable(name, value.ty());
         self.inputs.push((column, value));
@@ -260,6 +274,18 @@ impl Builder<'_, '_> {
         Ok((values, Expr::Coalesce(vec![self.input("count", count.into()).into(), Expr::bigint(0)])))
     }
 
+    /// A body with a frame of its own has no interpreter to fall back on, so its caller reads `current_setting(name, true)` for it.
+    fn with_settings_as_inputs(&mut self, mut value: Expr) -> Expr {
+        let has_frame = self.binder.calls.frame.is_some();
+        value.replace(&mut |part| {
+            let cannot_fail =
+                matches!(part.children()[..], [Expr::Literal(..), missing_ok] if *missing_ok == Expr::TRUE);
+            let is_input = has_frame && part.system_meaning() == Some(SystemMeaning::ReadsSetting) && cannot_fail;
+            is_input.then(|| self.input("setting", part.clone()).into())
+        });
+        value
+    }
+
     /// Has a plan read new columns in place of the variables, and returns those with the variables' present values.
     fn supply_variables(&mut self, plan: &mut Logical) -> Result<Vec<(Column, Expr)>> {
         let mut read = BTreeSet::new();
@@ -349,7 +375,7 @@ impl Binder<'_> {
             let stand_in = |argument: &Expr| trial.columns.add("argument", argument.ty()).into();
             let arguments = call.arguments.iter().map(stand_in).collect();
             let call = Call { callee: callee.clone(), arguments, is_made_once: false, output_arguments: Vec::new() };
-            let allows_queries = !matches!(self.level().clause, Clause::Check | Clause::Default | Clause::Argument);
+            let allows_queries = !matches!(self.level().clause, Clause::Default | Clause::Argument);
             let is_fit = match trial.compiled_body(&call) {
                 // Nothing else can run a body that has queries, so for that the rule is not asked.
                 Ok((_, queries)) if !queries.is_empty() => allows_queries,
@@ -378,23 +404,21 @@ impl Binder<'_> {
         self.value_with_queries(call, body, queries).map(Some)
     }
 
+    /// The same value, as a program that only returns it. The planner cannot see that it is NULL when its subqueries are.
+    pub(super) fn opaque(&mut self, call: &Call, value: Expr) -> Result<Expr> {
+        let mut builder = Builder::new(self, call);
+        let result = builder.input("result", value);
+        builder.give(result.into())?;
+        builder.call_so_far(None)
+    }
+
     /// The body's one output reads the columns of the queries, which its plan does not yet have.
     fn compiled_body(&mut self, call: &Call) -> Result<(Body, Vec<JoinedQuery>)> {
         let mut body = Body::new(Rows { plan: Logical::unit(), outputs: Vec::new() });
         let arguments = self.stand_ins(call, &mut body)?;
         let was_compiling = std::mem::replace(&mut self.calls.is_compiling, true);
         let environment = self.environment;
-        let mut builder = Builder {
-            binder: self,
-            call,
-            variables: Vec::new(),
-            inputs: Vec::new(),
-            assigned: BTreeSet::new(),
-            steps: Vec::new(),
-            labels: Vec::new(),
-            queries: Vec::new(),
-            scope: StepScope::default(),
-        };
+        let mut builder = Builder::new(self, call);
         let arguments: Vec<_> = arguments.into_iter().map(|value| builder.input("argument", value)).collect();
         let value =
             environment.compile(&call.callee, &arguments, &mut builder).and_then(|()| builder.call_so_far(None));

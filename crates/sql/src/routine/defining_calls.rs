@@ -20,6 +20,7 @@ impl Binder<'_> {
 
     /// Takes a call of a system function that has just been bound.
     pub fn amid_defining_calls(&self, mut call: Expr) -> Result<Expr> {
+        self.check_suits_frame(&call)?;
         if self.calls.defining.end > 0
             && state_read_by(&call) == Some(SYSTEM_STATE)
             && let Expr::SystemFunctionCall { function, args, .. } = &mut call

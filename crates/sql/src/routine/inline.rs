@@ -126,7 +126,7 @@ pub(super) fn first_row(plan: Logical) -> Logical {
 
 impl Binder<'_> {
     pub(super) fn inline_value(&mut self, call: &Call) -> Result<Option<Expr>> {
-        let allows_subqueries = !matches!(self.level().clause, Clause::Check | Clause::Default | Clause::Argument);
+        let allows_subqueries = !matches!(self.level().clause, Clause::Default | Clause::Argument);
         let Some(query) = self.inlinable(call)? else { return Ok(None) };
         let has_from = !matches!(&query.body, ast::Body::Select(select) if select.from.is_empty());
         // Such a call must see what earlier ones have written.
@@ -185,8 +185,13 @@ impl Binder<'_> {
         self.value_of_subquery(call, body).map(Some)
     }
 
+    /// A check may hold no subquery of its own, but its functions may read tables.
+    pub(super) fn check_query_of_call_is_allowed(&mut self) -> Result<()> {
+        if self.level().clause == Clause::Check { self.size.count_join() } else { self.check_subquery_is_allowed() }
+    }
+
     pub(super) fn value_of_subquery(&mut self, call: &Call, body: Body) -> Result<Expr> {
-        self.check_subquery_is_allowed()?;
+        self.check_query_of_call_is_allowed()?;
         let (plan, columns) = self.as_subquery(call, body, false)?;
         let value = self.columns.add(&call.callee.routine.name.name, columns[0].ty);
         if !value.ty.has_records() {
@@ -197,7 +202,7 @@ impl Binder<'_> {
     }
 
     pub(super) fn inline_rows(&mut self, call: &Call) -> Result<Option<(Logical, Vec<Column>)>> {
-        let Some(query) = self.inlinable(call)? else { return Ok(None) };
+        let Some(query) = self.inlinable(call)? else { return self.inline_returned_query(call) };
         self.size.count_join()?;
         let is_merged = self.is_merged(call);
         let body = self.body(call, &query)?;
@@ -240,7 +245,8 @@ impl Binder<'_> {
     /// Whether the names in a function's body can be looked up now, as the statement's own are.
     pub(super) fn may_see_into(&self, call: &Call) -> bool {
         let routine = &call.callee.routine;
-        let needs_its_own_session = routine.is_security_definer || !routine.settings.is_empty();
+        let has_its_frame = self.calls.frame.as_ref().is_some_and(|frame| frame.routine == routine.id);
+        let needs_its_own_session = (routine.is_security_definer || !routine.settings.is_empty()) && !has_its_frame;
         // A definition keeps only the call, and a recursion ends only when it is run.
         let stays_a_call = self.calls.are_only_defined || self.calls.inlining.contains(&routine.id);
         !needs_its_own_session && !stays_a_call && !self.may_follow_path_change()

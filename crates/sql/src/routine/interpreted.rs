@@ -8,10 +8,10 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use expr::system::{FunctionId, SystemFunction};
-use expr::{Column, Expr};
+use expr::{Column, Expr, SortKey};
 use model::catalog::{Language, QualifiedName, Returns, Routine, Volatility};
 use model::{ObjectId, Result, SqlError, SqlState, Type, Value};
-use plan::logical::{Logical, Query};
+use plan::logical::{Logical, Query, SystemScan};
 
 use super::lookup::{Call, callee_of};
 use crate::Statement;
@@ -44,8 +44,8 @@ fn failure(routine: &Routine, error: &SqlError, ty: Type) -> Expr {
 
 fn needs_constant_arguments(call: &Call) -> SqlError {
     SqlError::unsupported(format!("calling {} for each row", call.callee.routine.signature())).hint(
-        "Unless a function that returns rows is one SQL query, its arguments must be the same for every row. \
-         If it has effects, it must be all of FROM, with no WHERE.",
+        "Unless a function that returns rows is one SQL query or one RETURN QUERY, its arguments must be the same for every row. \
+         If it has effects, it must stand in a FROM that is sure to be read.",
     )
 }
 
@@ -68,7 +68,7 @@ impl Binder<'_> {
             function.precedes = self.next_defining_call();
             self.calls.has_setting_routine |= function.changes_state;
         }
-        Ok(call)
+        self.check_suits_frame(&call).map(|()| call)
     }
 
     pub(super) fn interpreted_value(&mut self, mut call: Call) -> Result<Expr> {
@@ -98,8 +98,8 @@ impl Binder<'_> {
         {
             return Ok(value);
         }
-        Ok(match self.result_of(&call)? {
-            CallResult::Rows(rows) | CallResult::Defining(rows) => {
+        Ok(match self.result_of(&call, None)? {
+            CallResult::Rows(rows) => {
                 let value = Expr::Literal(rows.first().map_or(Value::Null, |row| row[0].clone()), ty);
                 self.under_collation(value, call.callee.collation)
             }
@@ -109,7 +109,7 @@ impl Binder<'_> {
                 self.under_collation(value, call.callee.collation)
             }
             CallResult::Failed(error) => failure(&call.callee.routine, &error, ty),
-            CallResult::Varies | CallResult::Effect(..) => {
+            CallResult::Varies | CallResult::Effect(..) | CallResult::Spilled(_) | CallResult::Defining(_) => {
                 let is_volatile = self.may_vary(&call.callee.routine)?;
                 let is_condition = matches!(self.level().clause, Clause::Where | Clause::On);
                 let only_computes = is_volatile && is_condition && self.only_computes(&call.callee.routine)?;
@@ -142,14 +142,14 @@ impl Binder<'_> {
     /// A call in the select list of a function that returns a set.
     pub(super) fn interpreted_set(&mut self, call: Call) -> Result<Expr> {
         let ty = expr::array_type(call.callee.columns[0].1)?;
-        let array = match self.result_of(&call)? {
-            CallResult::Rows(rows) | CallResult::Defining(rows) | CallResult::Drawn(rows) => {
+        let array = match self.result_of(&call, None)? {
+            CallResult::Rows(rows) | CallResult::Drawn(rows) => {
                 let elements: Vec<_> = rows.iter().map(|row| row[0].clone()).collect();
                 Expr::Literal(expr::array_value(ty, &elements), ty)
             }
             CallResult::Failed(error) => failure(&call.callee.routine, &error, ty),
             CallResult::Varies if self.calls.are_only_defined && self.has_constant_arguments(&call) => Expr::null(ty),
-            CallResult::Varies | CallResult::Effect(..) => return Err(needs_constant_arguments(&call)),
+            _ => return Err(needs_constant_arguments(&call)),
         };
         self.level().has_users_set = true;
         self.set_in_select_list("unnest", vec![array])
@@ -160,8 +160,19 @@ impl Binder<'_> {
         let types = || call.callee.columns.iter().map(|(_, ty)| *ty).chain([Type::Int8]);
         let routine = &call.callee.routine;
         let mut condition = Expr::TRUE;
-        let rows: Vec<Vec<Expr>> = match self.result_of(&call)? {
-            CallResult::Rows(rows) | CallResult::Defining(rows) | CallResult::Drawn(rows) => {
+        let names = call.callee.columns.iter().map(|(name, _)| name.as_str()).chain(["ordinality"]);
+        let columns: Vec<_> = names.zip(types()).map(|(name, ty)| self.columns.add(name, ty)).collect();
+        let rows: Vec<Vec<Expr>> = match self.result_of(&call, columns.last().copied())? {
+            CallResult::Spilled(file) => {
+                let name = routine.name.name.clone();
+                let scan =
+                    SystemScan { relation: file.relation(), name, columns: columns.iter().copied().zip(0..).collect() };
+                let number = columns.last().copied().map(Expr::Column);
+                let keys =
+                    number.map(|expr| SortKey { expr, descending: false, nulls_first: false }).into_iter().collect();
+                return Ok((Logical::Sort { input: Box::new(Logical::SystemScan(scan)), keys }, columns));
+            }
+            CallResult::Rows(rows) | CallResult::Drawn(rows) => {
                 let literals = |(row, number): (&Vec<Value>, i128)| {
                     let values = row.iter().cloned().chain([Value::Int(number)]);
                     memory::checkpoint();
@@ -179,10 +190,8 @@ impl Binder<'_> {
                 let value = self.for_each_row(call, is_volatile)?;
                 return self.project(Logical::unit(), [("value", value), ("ordinality", Expr::bigint(1))]);
             }
-            CallResult::Varies | CallResult::Effect(..) => return Err(needs_constant_arguments(&call)),
+            _ => return Err(needs_constant_arguments(&call)),
         };
-        let names = call.callee.columns.iter().map(|(name, _)| name.as_str()).chain(["ordinality"]);
-        let columns: Vec<_> = names.zip(types()).map(|(name, ty)| self.columns.add(name, ty)).collect();
         Ok((Logical::Values { columns: columns.clone(), rows }.filter(condition).keeping_order(), columns))
     }
 
@@ -207,7 +216,7 @@ impl Binder<'_> {
         Ok(Statement::Call(Box::new(self.invocation(&call)?)))
     }
 
-    fn has_constant_arguments(&self, call: &Call) -> bool {
+    pub(super) fn has_constant_arguments(&self, call: &Call) -> bool {
         call.arguments.iter().all(|argument| {
             // A subquery that uses no column has one value, whatever its effects.
             let mut value = argument.clone();
@@ -221,11 +230,12 @@ impl Binder<'_> {
         self.deferred.columns_needed_by(value).iter().all(|id| self.deferred.contains(id) && self.ctes.is_empty())
     }
 
-    /// While the result is not known, there are no rows.
-    fn result_of(&mut self, call: &Call) -> Result<CallResult> {
+    /// While the result is not known, there are no rows. `in_from` is the column that numbers them, if the call stands in FROM.
+    fn result_of(&mut self, call: &Call, in_from: Option<Column>) -> Result<CallResult> {
         let can_be_known = self.calls.are_made_first || self.is_describing() && self.environment.runs_calls();
         // Within a program, even a call with constant arguments is made for each row.
-        if self.recorder.is_on() || self.calls.is_compiling || !can_be_known || !self.has_constant_arguments(call) {
+        let is_in_plan = self.calls.is_compiling || self.calls.frame.is_some();
+        if self.recorder.is_on() || is_in_plan || !can_be_known || !self.has_constant_arguments(call) {
             return Ok(CallResult::Varies);
         }
         // The session can leave the past for a call, but not enter it.
@@ -253,19 +263,47 @@ impl Binder<'_> {
             if call.callee.routine.volatility == Volatility::Volatile {
                 self.forget_shared_results();
             }
-            self.next_result(call)?
+            self.next_result(call, in_from)?
+        } else if in_from.is_some() && self.may_have_effects_in_from(call)? {
+            self.forget_shared_results();
+            let was_pending = self.calls.pending.is_some();
+            let result = self.next_result(call, in_from)?;
+            if !was_pending && self.calls.pending.is_some() {
+                self.calls.pending_from_item = in_from;
+            }
+            result
         } else {
             let key = (call.callee.routine.id, call.arguments.clone(), self.repeats_of(call));
-            let result = self.calls.answered.get(&key).cloned().map_or_else(|| self.next_result(call), Ok)?;
+            let is_readable = |result: &&CallResult| in_from.is_some() || !matches!(result, CallResult::Spilled(_));
+            let known = self.calls.answered.get(&key).filter(is_readable).cloned();
+            let result = known.map_or_else(|| self.next_result(call, in_from), Ok)?;
             if !matches!(result, CallResult::Drawn(_)) {
                 self.calls.answered.insert(key, result.clone());
             }
             result
         };
-        self.calls.defining.start += u32::from(matches!(result, CallResult::Defining(_)));
+        let result = match result {
+            CallResult::Defining(result) => {
+                self.calls.defining.start += 1;
+                *result
+            }
+            other => other,
+        };
         let has_no_row = matches!(&result, CallResult::Rows(rows) if rows.is_empty());
         self.calls.later.unanswered += usize::from(has_no_row && self.calls.pending.is_some());
         Ok(result)
+    }
+
+    /// Whether the call may turn out to be [made once](super::from_items), and would gain by that.
+    fn may_have_effects_in_from(&self, call: &Call) -> Result<bool> {
+        let routine = &call.callee.routine;
+        let is_in_plain_place =
+            self.calls.inlining.is_empty() && self.policies.is_empty() && self.other_moment.is_none();
+        let has_plain_arguments = call.arguments.iter().all(|it| !it.is_volatile());
+        Ok(is_in_plain_place
+            && has_plain_arguments
+            && routine.volatility == Volatility::Volatile
+            && !self.only_reads(routine)?)
     }
 
     /// Follows a write or a change of a setting, after which an equal call may give another result.
@@ -274,7 +312,7 @@ impl Binder<'_> {
         self.calls.later.follows_volatile = true;
     }
 
-    fn next_result(&mut self, call: &Call) -> Result<CallResult> {
+    fn next_result(&mut self, call: &Call, in_from: Option<Column>) -> Result<CallResult> {
         let key = self.key_of(call);
         if let Some(result) = self.later_result(key.as_ref()).or_else(|| self.calls.results.pop()) {
             return Ok(result);
@@ -289,7 +327,8 @@ impl Binder<'_> {
             let deferred = self.deferred.clone();
             let earlier_values = self.values_before(call)?;
             let earlier_effect = self.calls.first_effect.take();
-            let pending = Invocation { earlier_effect, earlier_values, ..self.invocation(call)? };
+            let may_spill = in_from.is_some();
+            let pending = Invocation { earlier_effect, earlier_values, may_spill, ..self.invocation(call)? };
             self.note_pending(&pending)?;
             self.calls.pending = Some(pending);
             self.deferred = deferred;
@@ -337,6 +376,8 @@ impl Binder<'_> {
             is_silent,
             follows_write,
             output_arguments: call.output_arguments.clone(),
+            may_spill: false,
+            is_unneeded: false,
             earlier_effect: None,
             earlier_values: None,
         })

@@ -291,7 +291,7 @@ impl Binder<'_> {
 
     /// Whether the search path names the routine's schema, and `pg_catalog` only after it.
     fn precedes_built_ins(&self, routine: &Routine) -> bool {
-        let path = self.environment.search_path();
+        let path = self.search_path();
         let built_ins = path.iter().position(|schema| schema == "pg_catalog");
         path[..built_ins.unwrap_or(0)].contains(&routine.name.schema) && self.is_trusted_here(routine)
     }

@@ -10,6 +10,8 @@ mod compiled;
 mod defining_calls;
 mod earlier_effects;
 mod earlier_values;
+mod from_items;
+mod guarded_calls;
 mod inline;
 mod interpreted;
 mod joined_queries;
@@ -17,6 +19,8 @@ mod later_calls;
 mod lookup;
 mod once;
 mod operands;
+mod own_frame;
+mod returned_query;
 mod system_reads;
 mod volatility;
 
@@ -68,7 +72,7 @@ impl Binder<'_> {
 
     /// Notes that an expression, which is yet to be bound, will be computed exactly once.
     pub fn note_computed_once(&mut self, expr: &ast::Expr) {
-        self.calls.made_once.extend(once::calls_in_expr(expr, &self.catalog));
+        self.calls.made_once.extend(once::in_expr(expr, &self.catalog).0);
     }
 
     /// Notes that a function of this name is called, and says whether a user has defined one.
@@ -152,9 +156,11 @@ impl Binder<'_> {
         if let Some(value) = self.drawn_default(&call)? {
             return Ok(self.result_under_collation(value, collation));
         }
-        let value = self.for_calling_row(call, |binder, call| match binder.inline_value(&call)? {
-            Some(value) => Ok(value),
-            None => binder.interpreted_value(call),
+        let value = self.for_calling_row(call, |binder, call| {
+            if let Some(value) = binder.value_in_own_frame(&call)? {
+                return Ok(value);
+            }
+            binder.inline_value(&call)?.map_or_else(|| binder.interpreted_value(call), Ok)
         })?;
         Ok(self.result_under_collation(value, collation))
     }

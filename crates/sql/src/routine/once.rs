@@ -6,7 +6,7 @@ use model::catalog::Catalog;
 
 use crate::node_id::NodeId;
 use crate::set_functions::returns_set;
-use crate::syntax::ast::{Body, Expr, ExprKind, FromItem, FromSource, Literal, Query, WriteAction};
+use crate::syntax::ast::{Body, Expr, ExprKind, FromItem, FromSource, Literal, Query, Select, WriteAction};
 use crate::syntax::{Command, CreateTable, TableContent};
 
 type CallIds = HashSet<NodeId>;
@@ -25,11 +25,20 @@ pub(super) fn calls_in_body(query: &Query, catalog: &Catalog) -> CallIds {
     search.found
 }
 
-/// The same for an expression that is itself computed once.
-pub(super) fn calls_in_expr(expr: &Expr, catalog: &Catalog) -> CallIds {
+/// The calls, and all the expressions.
+pub(super) type Found = (CallIds, Vec<NodeId>);
+
+pub(super) fn in_expr(expr: &Expr, catalog: &Catalog) -> Found {
     let mut search = Search::new(catalog);
     search.expr(expr);
-    search.found
+    (search.found, search.expressions)
+}
+
+/// For a query without FROM, whose one row has passed its WHERE.
+pub(super) fn in_outputs(select: &Select, catalog: &Catalog) -> Found {
+    let mut search = Search::new(catalog);
+    search.outputs(select);
+    (search.found, search.expressions)
 }
 
 /// The names, without their schemas, of the calls in that query's expressions.
@@ -98,13 +107,7 @@ impl<'a> Search<'a> {
                 if select.condition.is_none() && select.having.is_none() && select.qualify.is_none() =>
             {
                 match &select.from[..] {
-                    [] if select.group_by.is_empty() => {
-                        let outputs = || select.outputs.iter().map(|output| &output.expr);
-                        let sets: Vec<_> = outputs().flat_map(|output| self.sets_in(output)).collect();
-                        // What stands beside a set is computed for each of its rows.
-                        let once = if sets.is_empty() { outputs().collect() } else { sets };
-                        once.into_iter().for_each(|expr| self.expr(expr));
-                    }
+                    [] if select.group_by.is_empty() => self.outputs(select),
                     [FromItem { source: FromSource::Function(function), .. }] => {
                         self.found.insert(function.id());
                         self.names_in_from.extend(function.name.rsplit('.').next());
@@ -113,8 +116,21 @@ impl<'a> Search<'a> {
                     _ => {}
                 }
             }
+            // The binder adds the outputs if it finds that the condition holds.
+            Body::Select(select) if select.from.is_empty() && select.group_by.is_empty() => {
+                let is_only_guard = select.having.is_none() && select.qualify.is_none();
+                self.expressions.extend(select.condition.iter().filter(|_| is_only_guard).map(|it| it.id()));
+            }
             Body::Select(_) | Body::SetOperations(..) | Body::Write(_) => {}
         }
+    }
+
+    fn outputs(&mut self, select: &'a Select) {
+        let outputs = || select.outputs.iter().map(|output| &output.expr);
+        let sets: Vec<_> = outputs().flat_map(|output| self.sets_in(output)).collect();
+        // What stands beside a set is computed for each of its rows.
+        let once = if sets.is_empty() { outputs().collect() } else { sets };
+        once.into_iter().for_each(|expr| self.expr(expr));
     }
 
     fn expr(&mut self, expr: &'a Expr) {

@@ -51,7 +51,7 @@ impl Expr {
         all
     }
 
-    fn has_part(&self, test: &impl Fn(&Expr) -> bool) -> bool {
+    pub(super) fn has_part(&self, test: &impl Fn(&Expr) -> bool) -> bool {
         let mut pending = vec![self];
         while let Some(part) = pending.pop() {
             if test(part) {

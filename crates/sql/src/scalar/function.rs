@@ -321,6 +321,9 @@ impl Binder<'_> {
         }
         self.modifiers.stable_values += 1;
         self.calls.tables_read.push(crate::SESSION_SETTINGS);
+        if let Some(answer) = self.session_function_in_frame(name)? {
+            return Ok(Some(answer));
+        }
         let mut values = Vec::new();
         for arg in args {
             values.push((self.value_now(arg)?.unwrap_or(Value::Null), arg.ty()));

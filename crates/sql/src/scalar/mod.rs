@@ -113,6 +113,10 @@ impl Binder<'_> {
         self.modifiers.is_in_choice = was_in_choice;
         let value = value.map_err(|error| expr.blame(error))?;
         self.check_object_names(&value, 2)?;
+        // A variable stands for the caller's own expression.
+        if !matches!(expr.kind, ast::ExprKind::Column(_) | ast::ExprKind::Parameter(_)) {
+            self.check_suits_frame(&value)?;
+        }
         self.calls.tables_read.extend(crate::system_state::state_read_by(&value));
         self.note_modifier(expr, &value, stable_values);
         self.recorder.note_subquery(expr, &value);
@@ -205,7 +209,9 @@ impl Binder<'_> {
             Node::InList { value, items, negated } => Ok(not_if(*negated, self.membership(value, items)?)),
             Node::Quantified { value, operator, set, all } => self.quantified(value, operator, set, *all),
             Node::Case { operand, branches, otherwise } => {
-                self.case(operand.as_deref(), branches, otherwise.as_deref())
+                let results = branches.iter().map(|(_, result)| result).chain(otherwise.as_deref());
+                let guards_effect = self.guards_effect(node, results);
+                self.case(operand.as_deref(), branches, otherwise.as_deref(), guards_effect)
             }
             Node::Exists(query) => self.exists(query),
             Node::Subquery(query) => match <[Expr; 1]>::try_from(self.subquery_row(query)?) {
@@ -286,6 +292,7 @@ impl Binder<'_> {
         operand: Option<&ast::Expr>,
         branches: &[(ast::Expr, ast::Expr)],
         otherwise: Option<&ast::Expr>,
+        mut is_reached_once: bool,
     ) -> Result<Expr> {
         let operand = match operand {
             Some(operand) => {
@@ -309,9 +316,17 @@ impl Binder<'_> {
                     .map_err(|error| condition.blame_value(error))?,
                 None => self.boolean("CASE/WHEN", condition)?,
             });
+            let holds = conditions.last_mut().filter(|_| is_reached_once).and_then(|it| self.decide(it));
+            if holds == Some(true) {
+                self.note_reached(result);
+            }
+            is_reached_once = holds == Some(false);
             results.push(self.scalar(result)?);
         }
         if let Some(otherwise) = otherwise {
+            if is_reached_once {
+                self.note_reached(otherwise);
+            }
             results[0] = self.scalar(otherwise)?;
         }
         let types: Vec<_> = results.iter().map(Expr::ty).collect();

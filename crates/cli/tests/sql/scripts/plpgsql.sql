@@ -287,9 +287,7 @@ SELECT add_one(), generate_series(1, 3);
 -- expect: 0A000
 SELECT * FROM add_one() WHERE random() < 2;
 -- A call is not dropped because nothing uses its value.
--- expect: 0A000
 SELECT 1 FROM add_one() WHERE true;
--- expect: 0A000
 SELECT 1 FROM add_one(), generate_series(1, 2);
 -- expect: 0A000
 SELECT count(*) FROM (SELECT add_one()) q;
@@ -299,7 +297,6 @@ SELECT count(*) FROM (VALUES (add_one()), (add_one())) v;
 SELECT count(*) FROM (SELECT add_one() UNION ALL SELECT 1) q;
 -- expect: 0A000
 WITH q AS (SELECT add_one()) SELECT 1 FROM q;
--- expect: 0A000
 INSERT INTO bounded SELECT i FROM add_one(), generate_series(1, 2) i;
 -- expect: 0A000
 SELECT count(*) FROM (SELECT (SELECT add_one())) q;
