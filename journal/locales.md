@@ -41,6 +41,25 @@ Ignoring case needs no second automaton, since the cases of the pattern's own ch
 The engine takes all combining marks for parts of words and the C library does not, so an edge test refuses a text that has one of those.
 The tables are Rust's and the engine's, of Unicode 16 or later, and the reference's C library has 14. Letters that were added since differ.
 
+## What it costs
+
+The segments' processor time in ms, for 2 million distinct texts of 38 bytes, of which reading takes about 72. Each is the range of three alternating runs, on a busy machine.
+In the mixed column one text in twenty has an `Ü`, which the C locale got wrong.
+
+| | ASCII, before | C.utf8 | Mixed, before | C.utf8 |
+| --- | ---: | ---: | ---: | ---: |
+| `lower` | 78-79 | 75-78 | 84-87 | 91-101 |
+| `initcap` | 288-295 | 240-249 | 296-312 | 313-324 |
+| `ILIKE '%ab%gmbh%'` | 129-137 | 122-130 | 132-138 | 143-147 |
+| `~* '\mab\w+ f'` | 232-263 | 254-265 | 251-265 | 269-293 |
+| `~ '^\w+ \w+ \w+ '` | 208-215 | 197-214 | 219-224 | 226-236 |
+| `regexp_replace` of `\s+` | 317-346 | 236-289 | 368-383 | 284-300 |
+| `lower(x COLLATE "C.utf8")` | 1,030-1,046 | 77-80 | 1,031-1,232 | 85-90 |
+
+Two of these were slower at first. `regexp_replace` took 586 to 647, and the guess was the test for ASCII. The profile had `memmove` instead: the handle of a compiled pattern
+had room for a whole pattern, and one more function now passed it on for each row. Boxing that variant gained more than had been lost.
+`initcap` took 326 to 330 while it tested each row, and got a kernel that tests the batch.
+
 ## The binder
 
 It used to track collations only once a statement had named one, and took each later column that nobody had noted to be in doubt. Tracking from the
