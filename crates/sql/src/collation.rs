@@ -199,17 +199,31 @@ impl Collations {
     /// As [`expr::call`], under the arguments' collation.
     pub fn call(&self, name: &str, args: Vec<Expr>) -> Result<Expr> {
         self.check_no_conflict(&args)?;
+        let of_name = self.of_name_among(&args);
         let call = expr::call(name, args)?;
         match &call {
             Expr::Call { function, args, .. }
                 if function.uses_letters() || function.uses_order() && self.order_of(args)?.is_some() =>
             {
-                let derivation = self.derive(args);
+                let derivation = of_name.unwrap_or_else(|| self.derive(args));
                 let is_by_keys = function.uses_order();
                 let call = expr::call_under(derivation.collation.or(self.locale), call)?;
-                Ok(if is_by_keys { expr::collate(call, derivation) } else { call })
+                Ok(if is_by_keys { expr::collate(call, derivation) } else { self.keeping(of_name, call) })
             }
-            _ => Ok(call),
+            _ => Ok(self.keeping(of_name, call)),
+        }
+    }
+
+    /// The derivation of some operands, if one is a constant `name`. That has "C" by its type, which a cast to text loses.
+    pub fn of_name_among(&self, operands: &[Expr]) -> Option<Derivation> {
+        operands.iter().any(|it| matches!(it, Expr::Literal(_, Type::Name))).then(|| self.derive(operands))
+    }
+
+    /// What has been made of such operands.
+    pub fn keeping(&self, of_operands: Option<Derivation>, value: Expr) -> Expr {
+        match of_operands {
+            Some(it) if value.ty().is_collatable() && self.derive([&value]) != it => expr::collate(value, it),
+            _ => value,
         }
     }
 }

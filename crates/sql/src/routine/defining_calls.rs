@@ -35,6 +35,7 @@ impl Binder<'_> {
 
     /// Computes a constant by the definitions of its place. A quoted name of the statement's own is looked up before any call.
     pub fn evaluate_in_place(&self, constant: &Expr) -> Result<Value> {
+        self.check_names_no_object(constant)?;
         let context = self.environment.context();
         let is_read_first = self.calls.defining.end > 0 && self.calls.inlining.is_empty() && is_quoted_name(constant);
         let call = if is_read_first { Some(0) } else { self.next_defining_call() };

@@ -14,6 +14,7 @@ use super::lookup::Call;
 use crate::SYSTEM_STATE;
 use crate::binder::Binder;
 use crate::calls::Frame;
+use crate::system_state::is_object_name;
 
 const SEARCH_PATH: &str = "search_path";
 
@@ -99,6 +100,14 @@ impl Binder<'_> {
             _ if self.calls.frame.is_none() || !needs_session(value) || value.is_stand_in() => Ok(()),
             Expr::SystemFunctionCall { function, .. } => Err(refusal(&format!("calling {}", function.name))),
             _ => Err(refusal("a call with an effect")),
+        }
+    }
+
+    /// A cast such as `'t'::regclass` would look its name up by the session's path.
+    pub(super) fn check_names_no_object(&self, constant: &Expr) -> Result<()> {
+        match self.calls.frame.is_some() && is_object_name(constant.ty()) {
+            true => Err(refusal("naming a sequence or another object in a text")),
+            false => Ok(()),
         }
     }
 

@@ -62,6 +62,7 @@ impl Binder<'_> {
         };
         self.modifiers.note_cast(input.ty(), target.ty);
         let is_computed = input.ty() != Type::Unknown && self.will_run();
+        let of_name = self.collations.of_name_among(std::slice::from_ref(&input));
         let cast = round_time(expr::coerce(input, target.ty, Coercion::Explicit)?, target.second_digits)?;
         // A quoted name that means nothing is an error even if no row comes to need it. A computed one waits for a row.
         if matches!(target.ty, Type::Reg(_))
@@ -71,7 +72,7 @@ impl Binder<'_> {
         {
             return Ok(Expr::Literal(value, target.ty));
         }
-        Ok(cast)
+        Ok(self.collations.keeping(of_name, cast))
     }
 
     /// Rounds a constant to so many digits of a second. Halves go away from zero.

@@ -29,6 +29,7 @@ WHERE c COLLATE "und-x-icu" ~ ('[[:' || class || ':]]') GROUP BY 1 ORDER BY 1;
 SELECT id, lower(name COLLATE "C"), name COLLATE "C" ILIKE 'münchen', name ~ '^\w+$' COLLATE "C", upper(name COLLATE "default") FROM town ORDER BY id;
 CREATE TABLE "Ärger" (n int);
 SELECT lower(relname), lower(relname COLLATE "default"), (SELECT lower(r) FROM (SELECT relname::text AS r) q) FROM pg_class WHERE oid = '"Ärger"'::regclass;
+SELECT lower(current_user || 'Ä'), lower(current_user::text || 'Ä'), lower('Ä'::name), lower(upper(current_user) || 'Ä');
 SELECT name COLLATE "C" = name COLLATE "default" FROM town;
 SELECT 1 = '1' COLLATE "C", code = 'MÜN ' COLLATE "C" FROM town WHERE id = 1;
 -- expect: 0A000

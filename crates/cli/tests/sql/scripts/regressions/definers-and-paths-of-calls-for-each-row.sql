@@ -26,6 +26,7 @@ CREATE FUNCTION too_much(a int) RETURNS bigint LANGUAGE sql STABLE SECURITY DEFI
 CREATE FUNCTION asks(a int) RETURNS boolean LANGUAGE sql STABLE SECURITY DEFINER AS $$ SELECT has_schema_privilege('vault', 'USAGE') AND a > 0 $$;
 CREATE FUNCTION path(a int) RETURNS text LANGUAGE sql STABLE SET search_path = vault AS $$ SELECT current_setting('search_path') || a $$;
 CREATE FUNCTION unpinned(a int) RETURNS text LANGUAGE plpgsql STABLE SECURITY DEFINER AS $$ BEGIN RETURN who(a); END $$;
+CREATE FUNCTION named(a int) RETURNS text LANGUAGE sql STABLE SET search_path = vault AS $$ SELECT 'secret'::regclass::text || a $$;
 ALTER FUNCTION may_see OWNER TO keeper;
 ALTER FUNCTION word_of OWNER TO keeper;
 ALTER FUNCTION masked OWNER TO keeper;
@@ -43,6 +44,8 @@ SELECT too_much(account) FROM ledger;
 SELECT asks(account) FROM ledger;
 -- expect: 0A000
 SELECT path(account) FROM ledger;
+-- expect: 0A000
+SELECT named(account) FROM ledger;
 RESET SESSION AUTHORIZATION;
 ALTER TABLE ledger ENABLE ROW LEVEL SECURITY;
 CREATE POLICY own ON ledger USING (may_see(account));
