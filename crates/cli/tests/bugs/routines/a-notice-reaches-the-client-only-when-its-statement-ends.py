@@ -1,6 +1,8 @@
 """PostgreSQL sends a notice at once, which is how a long procedure shows its progress. Here it used to wait for the statement's end."""
+
 import time
 import rig
+
 
 def delay(connection):
     heard, start = [], time.monotonic()
@@ -8,6 +10,7 @@ def delay(connection):
     connection.execute("CREATE PROCEDURE nightly() LANGUAGE plpgsql AS $$BEGIN RAISE NOTICE 'step 1'; COMMIT; PERFORM pg_sleep(4); END$$")
     connection.execute("CALL nightly()")
     return heard[0]
+
 
 with rig.postgres() as dsn, rig.Cluster(hosts=3, segments_per_host=1) as cluster:
     theirs, ours = delay(rig.psycopg.connect(dsn, autocommit=True)), delay(cluster.connect())
