@@ -13,7 +13,8 @@ use model::{ObjectId, Result, RoleId, SqlError, Type, Value};
 use plan::logical::{Logical, Query};
 use sql::{DeclaredType, Environment, Parameters, Parsed, Statement, Survey};
 
-use crate::runtime::{Notices, Runtime};
+use crate::notices::Notices;
+use crate::runtime::Runtime;
 
 /// Each field has its name, and the type that it keeps to in a record.
 pub(crate) type Row = Vec<(String, Value, Type, DeclaredType)>;
@@ -167,7 +168,7 @@ fn can_evaluate(node: &Expr, context: &Context, allows_volatile: bool) -> bool {
         _ if node.is_stand_in() => false,
         Expr::SystemFunctionCall { function, .. } if function.id == FunctionId::ROUTINE => true,
         Expr::SystemFunctionCall { function, .. } => {
-            let prepared = || context.system.as_ref()?.prepare(function.id).now_or_never()?.ok();
+            let prepared = || function.answerer(context.system.as_ref()?).prepare(function.id).now_or_never()?.ok();
             (allows_volatile || !function.is_volatile) && prepared().is_some()
         }
         _ => true,

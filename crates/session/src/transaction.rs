@@ -334,6 +334,8 @@ impl Transaction {
             as_of: None,
             iceberg_snapshots: Default::default(),
             past_memory: Vec::new(),
+            defining_calls: None,
+            spilled_calls: Vec::new(),
         })
     }
 

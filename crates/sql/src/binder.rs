@@ -147,7 +147,7 @@ impl<'a> Binder<'a> {
             constant_columns: Default::default(),
             recorder: Recorder::default(),
             modifiers: Modifiers::default(),
-            collations: Collations::default(),
+            collations: Collations::new(environment.catalog().locale()),
             shapes: RowShapes::default(),
             denial: None,
             is_only_checked: false,
@@ -167,7 +167,8 @@ impl<'a> Binder<'a> {
     /// Its denial is not the statement's, so what it binds must need no right, or never run.
     pub fn for_stored_text(&self) -> Binder<'a> {
         let binder = Binder::new(self.environment, Parameters::Values(&[]));
-        Binder { catalog: self.catalog.clone(), is_only_checked: true, ..binder }
+        let calls = Calls { frame: self.calls.frame.clone(), ..Calls::default() };
+        Binder { catalog: self.catalog.clone(), is_only_checked: true, calls, ..binder }
     }
 
     /// The same, for text that is only checked.
@@ -281,7 +282,7 @@ impl<'a> Binder<'a> {
             let is_new = self.environment.catalog().get(relation.id()).is_none();
             is_new.then(|| Expr::Literal(expr::reg_value(relation.id().0, &relation.name().name), *to))
         });
-        expr::evaluate_constant(&expr, self.environment.context())
+        self.evaluate_in_place(&expr)
     }
 
     /// Binds an expression that may use the rows of outer queries, but not those of its own. As in PostgreSQL, an

@@ -1,10 +1,11 @@
 //! What the binder keeps about the calls of users' functions in one statement.
 
 use std::collections::{HashMap, HashSet};
+use std::ops::Range;
 use std::sync::Arc;
 
 use expr::{Column, Expr};
-use model::{ObjectId, Value};
+use model::{ObjectId, RoleId, Value};
 
 use crate::invocation::{CallKey, CallResult, EarlierEffect, ExprSite, Invocation, Repeats};
 use crate::mentions::ClosedCall;
@@ -26,6 +27,16 @@ pub(crate) enum CallingRow {
     Mentioned(Column),
 }
 
+/// The role and the search path by which the body of a function with SECURITY DEFINER or SET is bound.
+#[derive(Clone)]
+pub(crate) struct Frame {
+    pub routine: ObjectId,
+    pub role: RoleId,
+    /// The value of `search_path`, if it is not the session's.
+    pub setting: Option<String>,
+    pub search_path: Vec<String>,
+}
+
 #[derive(Default)]
 pub(crate) struct Calls {
     pub variables: Arc<Variables>,
@@ -33,6 +44,8 @@ pub(crate) struct Calls {
     pub made_once: HashSet<NodeId>,
     /// The results that the session has given and that no call has taken yet, last first.
     pub results: Vec<CallResult>,
+    /// The numbers of the calls that have changed a definition, and stand to the right of what is being bound.
+    pub defining: Range<u32>,
     /// Whether a session will make the pending call, and then bind the statement again.
     pub are_made_first: bool,
     /// What each call that stands for many has given, so that an equal call is an equal expression.
@@ -53,6 +66,8 @@ pub(crate) struct Calls {
     pub names: HashSet<String>,
     /// The first call that has no result.
     pub pending: Option<Invocation>,
+    /// One of its columns, if it stands in FROM and may have effects, and only the whole plan can tell whether it is made once.
+    pub pending_from_item: Option<Column>,
     pub later: LaterCalls,
     /// How many calls so far could be an [`EarlierEffect`], and the first of them that has no result.
     pub effects: usize,
@@ -67,6 +82,8 @@ pub(crate) struct Calls {
     pub replaced: Vec<(Expr, Expr)>,
     /// The functions that are being inlined, outermost first.
     pub inlining: Vec<ObjectId>,
+    /// That of the innermost which has one.
+    pub frame: Option<Frame>,
     /// Those of the body that is being inlined, if it becomes part of an expression of a query with grouping sets.
     pub closed_in_body: Option<Vec<ClosedCall>>,
     /// The calls in conditions that count as volatile, though their functions only compute or fail.

@@ -281,6 +281,7 @@ pub(crate) struct ColumnDefinition {
     pub name: String,
     pub ty: Type,
     pub second_digits: Option<u8>,
+    pub collation: model::Collation,
     pub not_null: bool,
     pub default: Option<ast::Expr>,
     pub sequence: Option<ColumnSequence>,
@@ -384,6 +385,7 @@ pub(crate) enum Alteration {
         column: String,
         ty: Type,
         second_digits: Option<u8>,
+        collation: model::Collation,
         using: Option<ast::Expr>,
     },
     AddIdentity(String, ColumnSequence),
@@ -542,6 +544,8 @@ pub struct Parsed {
     /// What its calls have given so far, in the order in which binding meets them.
     pub(crate) results: Vec<CallResult>,
     pub(crate) later_results: HashMap<crate::CallKey, CallResult>,
+    /// How many of those are [`CallResult::Defining`].
+    pub(crate) defining_calls: u32,
     pub(crate) earlier_values: HashMap<ExprSite, Value>,
     /// The time zone and clock by which its literals are read, if it was prepared.
     pub(crate) prepared_in: Option<Arc<expr::Context>>,
@@ -575,6 +579,7 @@ impl Parsed {
             variables: None,
             results: Vec::new(),
             later_results: HashMap::new(),
+            defining_calls: 0,
             earlier_values: HashMap::new(),
             prepared_in: None,
             max_rows: None,
@@ -656,6 +661,7 @@ impl Parsed {
 
     /// Gives the result of the call that its last binding asked for.
     pub fn add_result(&mut self, key: Option<crate::CallKey>, result: CallResult) {
+        self.defining_calls += u32::from(matches!(result, CallResult::Defining(_)));
         match key {
             Some(key) => _ = self.later_results.insert(key, result),
             None => self.results.push(result),

@@ -28,7 +28,7 @@ use crate::keyed_feed::{Change, Effect, Proposed};
 use crate::refusal::{after_checks, fail, refuse_rows};
 use crate::row_security::CheckedRow;
 use crate::scalar::{is_null, not};
-use crate::scope::{Clause, Source, columns_of, row_of};
+use crate::scope::{Clause, Source, columns_of};
 use crate::syntax::ast::{self, Arbiter};
 use crate::write::{Found, NewRows};
 
@@ -121,7 +121,8 @@ impl Binder<'_> {
         }
         // As in PostgreSQL, even a row that will not be inserted must pass the table's policies and other constraints.
         let commands = self.with_select(Some(PolicyCommand::Insert));
-        let mut checks = self.policy_checks(table.id, &commands, &row_of(table, &rows.values), CheckedRow::New)?;
+        let proposed = self.row_of(table, &rows.values);
+        let mut checks = self.policy_checks(table.id, &commands, &proposed, CheckedRow::New)?;
         checks.extend(self.row_checks(table, &rows.values, &[])?);
         checks.extend(self.partition_checks(table, &rows.values)?);
         let passes = after_checks(checks, Expr::TRUE)?;

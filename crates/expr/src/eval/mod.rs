@@ -398,11 +398,12 @@ impl Compiler<'_> {
             }
             Expr::Call { function, args, ty } => {
                 let overload = function.overload_for(args)?;
-                Kind::Call(Call::new(overload, args, *ty, self.clock).into(), self.compile_all(args)?)
+                let call = Call::new(overload, args, *ty, self.clock).under(function.collation());
+                Kind::Call(call.into(), self.compile_all(args)?)
             }
             Expr::SystemFunctionCall { function, args, .. } => {
                 let elsewhere = || SqlError::unsupported(format_args!("calling {} on a segment", function.name));
-                let system = self.clock.system.clone().ok_or_else(elsewhere)?;
+                let system = function.answerer(self.clock.system.as_ref().ok_or_else(elsewhere)?);
                 Kind::SystemFunctionCall(
                     SystemFunctionCall { system, function: (**function).clone() },
                     self.compile_all(args)?,

@@ -235,6 +235,12 @@ impl Session {
         loop {
             self.routines.scope.check_logs_are_the_same(&view.catalog)?;
             locking.share_iceberg_snapshots(&mut view);
+            if let Some(called) = &mut called {
+                for view in [&mut view, &mut called.view] {
+                    view.defining_calls.clone_from(&called.defining_calls);
+                    view.spilled_calls.clone_from(&called.spilled);
+                }
+            }
             self.portal_names = portal_names;
             let attempt = self.bind_again(parsed, &mut called, &view, parameters, &provisions);
             portal_names = self.portal_names.take();
@@ -341,6 +347,8 @@ impl Session {
                     settings,
                     locks: Vec::new(),
                     view: view.clone(),
+                    defining_calls: view.defining_calls.clone(),
+                    spilled: view.spilled_calls.clone(),
                     is_final: false,
                     raised: Vec::new(),
                     settings_read: Default::default(),
@@ -571,7 +579,7 @@ impl Session {
             return context;
         }
         let facts = self.facts_at(view, &context);
-        plpgsql::with_routines(context, facts, self.routines.runtime.clone())
+        plpgsql::with_routines(context, facts, self.routines.runtime.clone(), view.spilled_calls.clone())
     }
 
     pub(super) fn facts_at(&self, view: &ReadView, context: &expr::Context) -> plpgsql::SessionFacts {
@@ -585,18 +593,11 @@ impl Session {
 
     /// A context in which only the system's own functions can be called.
     pub(super) fn system_context_at(&self, view: &ReadView) -> expr::Context {
-        let role = self.current_role();
-        let asker = Asker {
-            role,
-            database: self.database.clone(),
-            search_path: self.settings.search_path(&view.catalog.roles().name_of(role), self.temp_schema.name()),
-            temp_schema: self.temp_schema.name().to_owned(),
-            time_zone: self.settings.text("timezone").to_owned(),
-            now: self.context.transaction_start,
-        };
-        let history = self.history_calls(asker.search_path.clone());
-        let snapshot = Snapshot::new(view.catalog.clone(), asker, &LISTING);
-        let watcher = Watcher::new(self.warehouse.monitor.clone(), view.clone(), role, self.handle().pid);
+        let snapshot = self.system_snapshot(view);
+        let history = self.history_calls(snapshot.asker.search_path.clone());
+        let latest = view.defining_calls.as_ref().map_or(view, |calls| &calls.after_all);
+        let watcher =
+            Watcher::new(self.warehouse.monitor.clone(), latest.clone(), self.current_role(), self.handle().pid);
         let in_use = self.settings_in_use.iter().map(|&name| name.to_owned());
         let in_use = in_use.chain(self.settings_read_early.iter().cloned()).collect();
         let reads = self.setting_reads.clone();
@@ -607,7 +608,24 @@ impl Session {
         let exports = self.transaction.as_ref().and_then(Transaction::exports);
         let dispatcher = self.warehouse.dispatcher.clone();
         let live = Live { settings, watcher, history, layout_change, exports, dispatcher, memory: self.memory.clone() };
-        expr::Context { system: Some(Arc::new(Registry::new(snapshot, live, MODULES))), ..self.context().clone() }
+        let mut registry = Registry::new(snapshot, live, MODULES);
+        if let Some(calls) = &view.defining_calls {
+            registry = registry.amid_calls(calls.before_each.clone(), self.system_snapshot(latest));
+        }
+        expr::Context { system: Some(Arc::new(registry)), ..self.context().clone() }
+    }
+
+    fn system_snapshot(&self, view: &ReadView) -> Snapshot {
+        let role = self.current_role();
+        let asker = Asker {
+            role,
+            database: self.database.clone(),
+            search_path: self.settings.search_path(&view.catalog.roles().name_of(role), self.temp_schema.name()),
+            temp_schema: self.temp_schema.name().to_owned(),
+            time_zone: self.settings.text("timezone").to_owned(),
+            now: self.context.transaction_start,
+        };
+        Snapshot::new(view.catalog.clone(), asker, &LISTING)
     }
 
     /// Carries out what `set_config` has asked for, in the open transaction.

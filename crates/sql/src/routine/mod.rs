@@ -7,8 +7,11 @@
 mod borrowed;
 mod calling_row;
 mod compiled;
+mod defining_calls;
 mod earlier_effects;
 mod earlier_values;
+mod from_items;
+mod guarded_calls;
 mod inline;
 mod interpreted;
 mod joined_queries;
@@ -16,6 +19,8 @@ mod later_calls;
 mod lookup;
 mod once;
 mod operands;
+mod own_frame;
+mod returned_query;
 mod system_reads;
 mod volatility;
 
@@ -56,6 +61,7 @@ impl Binder<'_> {
                 self.calls.undrawn_defaults = calling_row::undrawn_defaults(parsed.command());
             }
             self.calls.results = parsed.results.iter().rev().cloned().collect();
+            self.calls.defining = 0..parsed.defining_calls;
             self.begin_later_calls(parsed);
         }
     }
@@ -66,7 +72,7 @@ impl Binder<'_> {
 
     /// Notes that an expression, which is yet to be bound, will be computed exactly once.
     pub fn note_computed_once(&mut self, expr: &ast::Expr) {
-        self.calls.made_once.extend(once::calls_in_expr(expr, &self.catalog));
+        self.calls.made_once.extend(once::in_expr(expr, &self.catalog).0);
     }
 
     /// Notes that a function of this name is called, and says whether a user has defined one.
@@ -148,13 +154,15 @@ impl Binder<'_> {
         }
         let collation = call.callee.collation;
         if let Some(value) = self.drawn_default(&call)? {
-            return self.result_under_collation(value, collation);
+            return Ok(self.result_under_collation(value, collation));
         }
-        let value = self.for_calling_row(call, |binder, call| match binder.inline_value(&call)? {
-            Some(value) => Ok(value),
-            None => binder.interpreted_value(call),
+        let value = self.for_calling_row(call, |binder, call| {
+            if let Some(value) = binder.value_in_own_frame(&call)? {
+                return Ok(value);
+            }
+            binder.inline_value(&call)?.map_or_else(|| binder.interpreted_value(call), Ok)
         })?;
-        self.result_under_collation(value, collation)
+        Ok(self.result_under_collation(value, collation))
     }
 
     /// Binds a call in FROM, unless it is of a built-in function.
@@ -215,7 +223,7 @@ impl Binder<'_> {
                     inlined.map_or_else(|| binder.interpreted_rows(call), Ok)
                 })?;
                 let plan = self.as_declared(plan, &mut columns, row_type)?;
-                self.give_collations(columns.iter().copied().zip(collation))?;
+                columns.iter().zip(collation).for_each(|(column, it)| self.give_collation(*column, it));
                 (plan, columns, names)
             }
         };

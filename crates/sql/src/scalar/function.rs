@@ -309,7 +309,7 @@ impl Binder<'_> {
         let system = self.environment.context().system.as_ref().filter(|_| !expr::has_function(name));
         match system.map(|system| system.overloads(name)).unwrap_or_default().as_slice() {
             [] => self.collations.call(name, args),
-            overloads => expr::call_system_function(name, overloads, args),
+            overloads => self.amid_defining_calls(expr::call_system_function(name, overloads, args)?),
         }
     }
 
@@ -321,6 +321,9 @@ impl Binder<'_> {
         }
         self.modifiers.stable_values += 1;
         self.calls.tables_read.push(crate::SESSION_SETTINGS);
+        if let Some(answer) = self.session_function_in_frame(name)? {
+            return Ok(Some(answer));
+        }
         let mut values = Vec::new();
         for arg in args {
             values.push((self.value_now(arg)?.unwrap_or(Value::Null), arg.ty()));
