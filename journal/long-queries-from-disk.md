@@ -45,3 +45,8 @@ The likely cause is that every cursor of a wide scan requires its own buffers of
 
 It read 5 MiB/s for each copy without end. A pass is now spread over a week, at twice the rate that this needs, and pauses while scans read the disk, for as long as it is ahead.
 A copy of 417 GB reads 0.7 MB/s on average. No copy's mean is under 0.5 MiB/s, so a small one is still read often. **The price** is that damage which no query reads can stay unknown for a week, and not 22 hours.
+
+## In memory
+
+`marts` at 3 million rows, with 40 clients on 12 cores, alternately and unchecked, in runs of about 4 s. The old build did 158, 187 and 182 thousand queries an hour, and the new 153, 169 and 186.
+Short queries' p95 was 0.17 to 0.20 s in all. So a cost of a few percent is not excluded.

@@ -285,7 +285,8 @@ mod tests {
         let keeping = |required| Holding { is_client: true, required, ..Holding::default() };
         let beside = |bytes: usize| Ledger {
             unaccounted: bytes / 3,
-            ..Ledger::new(crate::lendable_bytes(1 << 30)).with(Holding::default(), keeping(bytes))
+            ..Ledger::new(crate::broker::lendable_beside(crate::Sizes::of_process(), 1 << 30))
+                .with(Holding::default(), keeping(bytes))
         };
         let sizes = (1..).map(|mebibytes| mebibytes << 20);
         let most = sizes.take_while(|bytes| beside(*bytes).allows(keeping(*bytes), Purpose::Keep)).last().unwrap();

@@ -120,7 +120,7 @@ fn clients_that_keep_all_they_can_leave_room_for_one_more_and_for_queries() {
 
 #[test]
 fn what_a_thousand_clients_keep_leaves_room_for_the_statements_of_another() {
-    let broker = Broker::with_pool(lendable_bytes(1024 * MIB), usize::MAX, std::env::temp_dir());
+    let broker = Broker::with_pool(lendable_beside(Sizes::of_process(), 1024 * MIB), usize::MAX, std::env::temp_dir());
     let keep = |client: Account| std::iter::from_fn(move || client.keep(60_000).ok());
     let _kept: Vec<_> = (0..1000).flat_map(|_| keep(broker.superuser_account())).collect();
     let client = broker.client_account();
