@@ -11,11 +11,14 @@ use model::{Rule, RuleSet, Rules, SqlError};
 use plan::Columns;
 use plan::logical::Logical;
 
+use crate::Environment;
 use crate::as_of::may_be_of_running_total;
 use crate::rewrite::writes;
 
-pub fn is_allowed(root: &Logical, has_outputs: bool, columns: &Columns, rules: &Rules) -> bool {
-    rules.is_enabled(Rule::SpeculativeAggregation)
+pub fn is_allowed(root: &Logical, has_outputs: bool, columns: &Columns, environment: &Environment) -> bool {
+    environment.rules().is_enabled(Rule::SpeculativeAggregation)
+        // A plan that replaces a failed one is the last, whichever speculation failed.
+        && !environment.options.exact_subqueries
         && !columns.has_hidden_rows
         && (reads_all_input_first(root) || writes(root) && !has_outputs)
         && !root.is_volatile()

@@ -317,7 +317,8 @@ impl Binder<'_> {
 
     /// Makes the stored row and the proposed one the level's sources, and returns them.
     fn see_excluded(&mut self, table: &Table, target: Source, proposed: &[Column]) -> Vec<Source> {
-        self.level().sources = vec![target, Source { name: vec!["excluded".to_owned()], ..row_of(table, proposed) }];
+        let excluded = Source { name: vec!["excluded".to_owned()], ..self.row_of(table, proposed) };
+        self.level().sources = vec![target, excluded];
         self.usage.columns.clear();
         self.writes.has_excluded = true;
         self.level().sources.clone()

@@ -519,7 +519,7 @@ fn replace(r: Row, flags: usize, from: usize, nth: Option<usize>, out: &mut Vec<
 fn replace_all(call: &Call, args: &[Datum]) -> Option<ArrayRef> {
     let views = call.are_literals(&[1, 3]).then(|| call.views(args))?;
     let flags = views.get(3).map_or("", |flags| flags.text(0));
-    let compile = || Pattern::new(views[1].text(0), flags, &call.clock.rules);
+    let compile = || Pattern::new(views[1].text(0), flags, call);
     let pattern = call.compiled_with_scratch(&[1, 3], SCRATCH_BYTES, compile).ok()?;
     // Other patterns may fail after long work, which the definition would then do again.
     pattern.chain.as_ref().filter(|_| pattern.suits_all(&args[0]))?;
@@ -607,6 +607,11 @@ mod tests {
         "(.)",
     ];
 
+    fn compiled(source: &str) -> Pattern {
+        let clock = crate::context::Clock::new(&crate::Context::default()).unwrap();
+        Pattern::new(source, "", &Call::new(&FUNCTIONS[0], &[], Text, &clock)).unwrap()
+    }
+
     fn all_groups(pattern: &Pattern, text: &str) -> Vec<Vec<Option<Range<usize>>>> {
         let mut matches = pattern.matches(text, 0);
         let next = || matches.next().map(|_| (0..11).map(|number| matches.group(number).unwrap()).collect());
@@ -619,7 +624,7 @@ mod tests {
         let mut chains = 0;
         for _ in 0..1500 {
             let source: String = (0..rng.random_range(1..6)).map(|_| *LINKS.choose(rng).unwrap()).collect();
-            let mut pattern = Pattern::new(&source, "", &Rules::default()).unwrap();
+            let mut pattern = compiled(&source);
             chains += usize::from(pattern.chain.is_some());
             let mut text =
                 || (0..rng.random_range(0..9)).map(|_| ['a', 'a', 'b', 'é', ' '][rng.random_range(..5usize)]).collect();
@@ -635,7 +640,7 @@ mod tests {
 
     #[test]
     fn a_chain_that_backtracks_too_much_gives_way_to_the_automata() {
-        let pattern = Pattern::new("(a*)a*a*a*a*a*b", "", &Rules::default()).unwrap();
+        let pattern = compiled("(a*)a*a*a*a*a*b");
         let text = "a".repeat(500) + "cab";
         assert!(pattern.chain.as_ref().unwrap().find(&text, 0, &mut Marks::default()).is_err());
         assert_eq!(pattern.extract(&text).unwrap(), Some("a"));

@@ -133,7 +133,7 @@ fn place_once(
     let mut planner = Planner {
         environment,
         cluster: Cluster { segments: environment.segments.into(), grid: environment.grid(), worker },
-        may_speculate: speculation::is_allowed(&root, !outputs.is_empty(), columns, environment.rules()),
+        may_speculate: speculation::is_allowed(&root, !outputs.is_empty(), columns, environment),
         columns,
         terms: Terms::default(),
         search_joins,

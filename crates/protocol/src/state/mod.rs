@@ -673,8 +673,15 @@ mod tests {
 
         let (storages, catalog, digests) = Default::default();
         let txn = TxnId { term: Term(1), sequence: 9 };
-        let unlisted =
-            CommitRecord { txn, prepared_in: state.epoch(), segments: [0].into(), storages, catalog, digests };
+        let unlisted = CommitRecord {
+            txn,
+            prepared_in: state.epoch(),
+            segments: [0].into(),
+            storages,
+            catalog,
+            digests,
+            inherited_in: None,
+        };
         state.apply(Term(1), &Command::Commit(unlisted)).unwrap();
         assert_eq!(versions(&state), [4, 4]);
     }

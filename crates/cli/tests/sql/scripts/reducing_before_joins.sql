@@ -29,3 +29,7 @@ SELECT town, count(*) FROM sale JOIN shop USING (shop) WHERE price < 9 AND town 
 UNION ALL SELECT town, min(price) FROM sale JOIN shop USING (shop) WHERE price > 990 GROUP BY town ORDER BY 1, 2;
 SELECT x.shop, count(*) FROM sale x JOIN sale y ON x.id = y.price WHERE x.units = 1 GROUP BY 1
 UNION ALL SELECT x.shop, count(*) FROM sale x JOIN sale y ON x.id = y.price WHERE y.units = 1 GROUP BY 1 ORDER BY 1, 2;
+
+-- The plan that replaces a failed speculative subquery does not speculate in another way.
+SELECT sum((SELECT sum(price / units) FROM sale WHERE sale.shop = shop.shop)) FROM shop;
+SELECT shop, (SELECT sum(price / units) FROM sale WHERE sale.shop + 0 = shop.shop) FROM shop ORDER BY 1;
