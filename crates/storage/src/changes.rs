@@ -13,7 +13,7 @@ use disk::PageFile;
 use model::Result;
 
 use crate::fate::all_rows;
-use crate::manifest::Listing;
+use crate::listing::Listing;
 
 /// The files of `listing` that have rows which `other` lacks. All their other rows show as deleted.
 pub(crate) fn rows_only_in(listing: &Listing, other: &Listing, pages: &Arc<PageFile>) -> Result<FileList> {

@@ -22,7 +22,7 @@ fn text(seed: u64, syllables: usize) -> String {
         0 => "☃",
         _ => SYLLABLES.choose(rng).unwrap(),
     };
-    (0..if seed % 11 == 0 { 0 } else { syllables }).map(&mut syllable).collect()
+    (0..if seed.is_multiple_of(11) { 0 } else { syllables }).map(&mut syllable).collect()
 }
 
 /// Each text recurs for a while, so that the dictionaries follow one another.

@@ -49,7 +49,7 @@ pub(super) const fn change_of_case(name: &'static str, case: Case) -> Overload {
 fn write_in_case(r: Row, case: Case, out: &mut Vec<u8>) -> Result<Written> {
     let text = r.text(0);
     if r.call.collation.knows_unicode() && !text.is_ascii() {
-        append(out, &beyond_ascii(text, case, r.call.collation))?;
+        append(out, beyond_ascii(text, case, r.call.collation))?;
         return WRITTEN;
     }
     let start = out.len();
