@@ -148,6 +148,10 @@ impl<'a> Hasher<'a> {
             // Binding has put all that matters of these into the tree.
             catalog: _,
             drift: _,
+            // Only external tables, system scans and system functions read these, and none of those has a key.
+            iceberg_snapshots: _,
+            defining_calls: _,
+            spilled_calls: _,
             // These concern writes and memory.
             is_fresh: _,
             txn: _,
