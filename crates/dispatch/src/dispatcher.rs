@@ -41,7 +41,7 @@ impl Dispatcher {
     pub fn new(network: Arc<Network>, broker: Arc<Broker>, config: Arc<ClusterConfig>, address: Address) -> Dispatcher {
         let threads = std::thread::available_parallelism().map_or(2, usize::from).min(MAX_WORKER_THREADS);
         Dispatcher {
-            kept: Kept::new(config.coordinator_memory.bytes() as usize),
+            kept: Kept::new(config.coordinator_memory.bytes()),
             executor: Executor::new(threads, broker, network.clone()),
             statistics: Statistics::new(network.clone()),
             queries: QueryRegistry::default(),
