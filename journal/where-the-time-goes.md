@@ -76,3 +76,7 @@ that the events' load reached would take 330 s, but no host waited for its disk,
 3. **Fewer spills.** `dwell_time` spills 472 MB on each segment, though a shipment's events lie together. Its key ranges would have 2 million rows, and `MAX_RANGE_ROWS` allows 256,000.
 4. **The scrub** made about four fifths of the 2,107 GB that the close read.
 5. **Balance**, which can give 1.4 times at most.
+
+## The second question
+
+What do the first changes to scans, operators, motions, admission and the balancer gain at this size, and does any of them lose here? The test is the same.
