@@ -3,7 +3,8 @@
 //! A motion has one budget at each receiver, however many senders there are. Half is shared out as standing
 //! *allowances*, so that a small result needs no round trip. The other half is a pool: a sender whose batch
 //! exceeds what is left of its allowance asks, and is *granted* room in turn. A query may choose larger allowances,
-//! which add to the budget.
+//! which add to the budget. Part of those may be *withheld* until a stream's first grant, since nobody is charged for the rows that
+//! come before the reader has opened the inbox.
 //!
 //! Asking costs two more frames and a round trip. So a stream that keeps asking is *lent* a larger allowance, out of memory that
 //! the driver can borrow. A loan is given by refilling more than was read, and is taken back by refilling less.
@@ -101,6 +102,7 @@ struct Stream {
     /// The bytes of its envelopes that came within that and the allowance.
     buffered: usize,
     has_asked: bool,
+    has_been_granted: bool,
 }
 
 pub struct Inbox<T> {
@@ -129,11 +131,13 @@ pub struct Inbox<T> {
 }
 
 #[derive(Clone, Copy)]
-struct Terms {
-    pool: usize,
-    allowance: usize,
+pub struct Terms {
+    pub pool: usize,
+    pub allowance: usize,
+    /// The part of that which a sender does not have from the start.
+    pub withheld: usize,
     /// For all streams together.
-    max_lent: usize,
+    pub max_lent: usize,
 }
 
 impl<T> Default for Inbox<T> {
@@ -160,8 +164,8 @@ impl<T> Default for Inbox<T> {
 }
 
 impl<T> Inbox<T> {
-    pub fn open(&mut self, senders: &[Site], budget: usize, allowance: usize, max_lent: usize) {
-        self.terms = Some(Terms { pool: budget / 2, allowance, max_lent });
+    pub fn open(&mut self, senders: &[Site], terms: Terms) {
+        self.terms = Some(terms);
         self.expect(senders);
         self.grant_in_turn();
     }
@@ -356,7 +360,13 @@ impl<T> Inbox<T> {
     fn grant(&mut self, position: usize) {
         let (site, bytes) = self.wants.remove(position).expect("the want is queued");
         self.pool_used += bytes;
-        self.streams.entry(site).or_default().on_the_way += bytes;
+        let stream = self.streams.entry(site).or_default();
+        stream.on_the_way += bytes;
+        if !std::mem::replace(&mut stream.has_been_granted, true)
+            && let Some(Terms { withheld: bytes @ 1.., .. }) = self.terms
+        {
+            self.answers.push((site, Answer::Refill { bytes }));
+        }
         self.answers.push((site, Answer::Grant));
     }
 }
@@ -369,10 +379,11 @@ mod tests {
 
     const A: Site = Site::Segment(SegmentId(0));
     const B: Site = Site::Segment(SegmentId(1));
+    const TERMS: Terms = Terms { pool: 100, allowance: 50, withheld: 0, max_lent: 0 };
 
     fn inbox() -> Inbox<&'static str> {
         let mut inbox = Inbox::default();
-        inbox.open(&[A, B], 200, allowance(200, 2), 0);
+        inbox.open(&[A, B], TERMS);
         inbox
     }
 
@@ -402,7 +413,7 @@ mod tests {
     #[test]
     fn a_stream_that_keeps_asking_is_lent_room_until_that_is_recalled() {
         let mut inbox = Inbox::default();
-        inbox.open(&[A, B], 200, 50, 1000);
+        inbox.open(&[A, B], Terms { max_lent: 1000, ..TERMS });
         for expected_loan in [0, 130] {
             inbox.receive(A, Notice::Want { bytes: 80 }, "").unwrap();
             inbox.lend(|_| true);
@@ -451,7 +462,7 @@ mod tests {
     #[test]
     fn the_motion_also_waits_for_a_sender_that_another_has_named() {
         let mut inbox = Inbox::default();
-        inbox.open(&[A], 200, allowance(200, 2), 0);
+        inbox.open(&[A], TERMS);
         inbox.receive(A, Notice::Expect { senders: vec![B] }, "").unwrap();
         inbox.receive(A, Notice::End { rows: 0 }, "").unwrap();
         assert!(matches!(inbox.take(None, anyone), Taken::NotYet));

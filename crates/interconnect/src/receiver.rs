@@ -7,7 +7,7 @@ use packing::NarrowBatch;
 use parking_lot::Mutex;
 
 use crate::Channel;
-use crate::inbox::Taken;
+use crate::inbox::{Taken, Terms};
 use crate::mailbox::{Contents, InboxMemory};
 use crate::streams::Ends;
 
@@ -28,6 +28,7 @@ pub struct Received {
 pub struct MotionReceiver {
     pub(crate) ends: Arc<Ends>,
     pub(crate) allowance: usize,
+    pub(crate) withheld: usize,
     pub(crate) may_lend: bool,
     pub(crate) channel: Channel,
     pub(crate) senders: Vec<Site>,
@@ -119,9 +120,10 @@ impl MotionReceiver {
             mailbox.state.lock().buffers.insert(self.channel, covered);
             let max_lent =
                 if self.may_lend { (MAX_BUDGETS_LENT * budget).min(memory.share() / SHARE_PER_LOANS) } else { 0 };
+            let terms = Terms { pool: budget / 2, allowance: self.allowance, withheld: self.withheld, max_lent };
             mailbox.with_inbox(self.channel, |inbox, _| {
                 inbox.is_unhurried = self.is_unhurried;
-                inbox.open(&self.senders, *budget, self.allowance, max_lent)
+                inbox.open(&self.senders, terms)
             })?;
             *is_open = true;
         }

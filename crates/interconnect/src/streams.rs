@@ -29,6 +29,7 @@ pub type Channel = (MotionId, Leg);
 pub struct Streams {
     ends: Arc<Ends>,
     allowance: usize,
+    withheld: usize,
     has_standing_credit: bool,
 }
 
@@ -66,7 +67,7 @@ impl Network {
         });
         mailbox.state.lock().routes = routes.into_iter().collect();
         let ends = Ends { network: self.clone(), mailbox, budget, memory, motion_offset: 0.into() };
-        Streams { ends: Arc::new(ends), allowance, has_standing_credit: false }
+        Streams { ends: Arc::new(ends), allowance, withheld: 0, has_standing_credit: false }
     }
 }
 
@@ -79,6 +80,12 @@ impl Streams {
     #[must_use]
     pub fn with_allowance(&self, allowance: usize) -> Self {
         Self { allowance, ..self.clone() }
+    }
+
+    /// The same streams, whose allowance rises to this once a sender has asked a receiver that is reading. That needs cluster version 6.
+    #[must_use]
+    pub fn rising_to(self, allowance: usize) -> Self {
+        Self { withheld: allowance.saturating_sub(self.allowance), ..self }
     }
 
     /// The same streams, whose receivers lend larger allowances and whose rows carry refills and their senders' progress. That needs cluster version 6.
@@ -121,7 +128,8 @@ impl Streams {
     pub fn receiver(&self, channel: Channel, senders: &[Site]) -> MotionReceiver {
         MotionReceiver {
             ends: self.ends.clone(),
-            allowance: self.allowance,
+            allowance: self.allowance + self.withheld,
+            withheld: self.withheld,
             channel: self.offset(channel),
             senders: senders.to_vec(),
             may_lend: self.has_standing_credit,

@@ -91,6 +91,22 @@ async fn rows_wait_in_order_for_a_receiver_that_is_behind_and_hold_up_no_other()
     assert!(join_all(deliveries).await.iter().all(Result::is_ok));
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_large_allowance_is_withheld_until_its_receiver_reads() {
+    let (sites, streams) = query(2, 1000).await;
+    let [sending, receiving] = [0, 1].map(|site| streams[site].clone().rising_to(1 << 20));
+    let (sender, receiver) = (sending.sender(MOTION, &sites[1..]), receiving.receiver(MOTION, &sites[..1]));
+    let rows = numbers(0..1000);
+    let early = sender.queue(Some(0), rows.clone().into(), false).await.unwrap();
+    assert_eq!(sender.traffic().asked, 1);
+    receiver.next().await.unwrap().unwrap();
+    assert!(join_all(early).await.iter().all(Result::is_ok));
+    for _ in 0..20 {
+        sender.send(0, &rows, false).await.unwrap();
+    }
+    assert_eq!(sender.traffic().asked, 1);
+}
+
 #[tokio::test]
 async fn motions_of_few_rows_take_little_memory_however_large_their_budgets() {
     let (sites, streams) = query(2, 1 << 29).await;

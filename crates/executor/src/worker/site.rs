@@ -95,11 +95,12 @@ impl SiteContext {
         }
         let is_first = matches!(leg, Leg::First | Leg::FirstHandover);
         let senders = usize::from(if is_first { grid.width() } else { grid.height() });
-        let allowances = match self.bulk_motions.contains(&motion.id) {
-            true => self.tuning.bulk_allowances(is_first),
-            false => self.streams.allowance() * self.grid.max_senders(),
-        };
-        self.streams.with_allowance(allowances / senders)
+        if !self.bulk_motions.contains(&motion.id) {
+            return self.streams.with_allowance(self.streams.allowance() * self.grid.max_senders() / senders);
+        }
+        // A site that is behind the others holds their first rows before its query has the memory for them.
+        let early = interconnect::allowance(self.tuning.motion_buffer_bytes, senders);
+        self.streams.with_allowance(early).rising_to(self.tuning.bulk_allowances(is_first) / senders)
     }
 
     pub fn seen_keys(&self, exchange: MotionId) -> Arc<SeenKeys> {
