@@ -164,9 +164,16 @@ struct Participants {
 impl Attempt<'_> {
     pub(crate) async fn run(mut self, planned: Arc<Planned>, client_data: Option<ClientData>) -> Result<Finished> {
         let segments = planned.participants();
-        let (own_plan, own_memory) = self.copy_plan(&planned, Plan::clone)?;
-        let (sent_plan, sent_memory) = self.copy_plan(&planned, Plan::for_segments)?;
-        let need = self.memory_need(&sent_plan, sent_memory.size());
+        let (mut own_plan, own_memory) = self.copy_plan(&planned, Plan::clone)?;
+        let (mut sent_plan, sent_memory) = self.copy_plan(&planned, Plan::for_segments)?;
+        let mut need = self.memory_need(&sent_plan, sent_memory.size());
+        // The large buffers of bulk motions only save time, so a query does without them sooner than be refused.
+        if sent_plan.grid.routes_by_size() && need.minimum > self.view.leader.largest_minimum() {
+            for plan in [&mut own_plan, &mut sent_plan] {
+                Arc::make_mut(plan).grid = planned.plan.grid.routing_by_size(false);
+            }
+            need = self.memory_need(&sent_plan, sent_memory.size());
+        }
 
         self.record.queue(&planned, segments.len());
         let MemoryGrant { need, admitted, meter, _permit } = self.admit(&planned, need, &segments).await?;

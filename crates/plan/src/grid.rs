@@ -41,7 +41,7 @@ pub struct Grid {
     pub(crate) host_size: u16,
     /// Whether segments are numbered down the columns, and not along the rows.
     pub(crate) is_by_host: bool,
-    /// Whether a motion's bytes alone decide whether it goes by host. Otherwise its rows do, and no load's goes so.
+    /// Whether a motion's bytes can send it by host. Otherwise only its rows can, no load's goes so, and none is a bulk motion.
     pub(crate) routes_by_size: bool,
 }
 
@@ -87,8 +87,8 @@ impl Grid {
     }
 
     #[must_use]
-    pub fn routing_by_size(self) -> Grid {
-        Grid { routes_by_size: self.host_size > 0, ..self }
+    pub fn routing_by_size(self, is_wanted: bool) -> Grid {
+        Grid { routes_by_size: is_wanted && self.host_size > 0, ..self }
     }
 
     pub fn routes_by_size(self) -> bool {

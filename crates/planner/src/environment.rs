@@ -37,7 +37,7 @@ impl Environment<'_> {
     pub(crate) fn grid(&self) -> Grid {
         let host_size = self.options.host_size.filter(|_| self.rules().is_enabled(model::Rule::HostRouting));
         let grid = Grid::of_hosts(self.segments, host_size.unwrap_or(1), self.options.grid_width, self.any_segment);
-        if self.rules().is_enabled(model::Rule::RoutingBySize) { grid.routing_by_size() } else { grid }
+        grid.routing_by_size(self.rules().is_enabled(model::Rule::RoutingBySize))
     }
 }
 

@@ -208,3 +208,16 @@ async fn a_hot_key_gives_no_segment_of_thirty_two_twice_its_share() {
     assert!(worst_imbalance(&session, on_a_table).await > 5.0);
     before.assert_within_memory_caps();
 }
+
+#[tokio::test]
+async fn a_query_that_has_no_room_for_bulk_motions_runs_without_them() {
+    let cluster = Cluster::reserve(LEDGERLINE, 2, 2).await;
+    cluster.try_up(&["--segment-memory", "128MiB"]).await.unwrap();
+    let session = cluster.connect().await;
+    session.run("CREATE TABLE t AS SELECT i AS id, i + 1 AS a, i + 2 AS b FROM generate_series(1, 10000) i DISTRIBUTED BY (id)").await;
+    session.run("ANALYZE t; SET ledgerline.exaggeration = 6; SET ledgerline.motion_buffer_bytes = 4194304").await;
+    session.run("SET ledgerline.grid_width = 2; SET ledgerline.grid_host_size = 2").await;
+    let query = "SELECT count(*) FROM t x FULL JOIN t y ON y.id = x.a FULL JOIN t z ON z.id = x.b";
+    assert_eq!(session.rows(&format!("EXPLAIN {query}")).await.concat().matches("by host").count(), 2);
+    assert_eq!(session.value(query).await, "10003");
+}
