@@ -5,7 +5,7 @@
 With 20 billion events on 48 hosts of 4 segments, [a deck sent 210 GB and the load took 998 s](where-the-time-goes.md). The threads for sockets and the tunnels took 21% of the cores in the close,
 and 29% was idle. In the load of `invoice_line` they took more than the workers did: about 350 µs for each message of 4 KB.
 
-**Nothing below has been run at that size.** Figures are from `bench/benchmarks/motions.py`, on one machine: 12 hosts of 4 segments in network namespaces, with TLS and 60 million events.
+Only [the last figures](#at-full-size) are from that size. The others are from `bench/benchmarks/motions.py`, on one machine: 12 hosts of 4 segments in network namespaces, with TLS and 60 million events.
 The build was the tests', with the engine's crates optimised. The runs had 12 cores to themselves, while the other 20 were overloaded, and equal runs differ by a tenth.
 A *quarter buffer* is `motion_buffer_bytes` of 512 KiB, which gives 12 hosts the messages of 48.
 
@@ -47,13 +47,16 @@ So the aim was one frame for each message, of 40 KB or more, that crosses once.
 | Crossings of a row | 0.98; 1.67 if its motion was `Explicit` | 1.67 | 0.98 |
 | The buffer that is sure, and the most | 0.5 MiB; 4 | 256 rows for each stop | 3 MiB; 8. A load's holds 1/32 to 1/128 of its rows. |
 | A message | 11 to 87 KB | 4 KB | 35 to 100 KB |
-| Sent without asking | 32 KiB | 32 KiB | 85 KiB, and up to 170 more if lent |
+| Sent without asking | 32 KiB | 32 KiB | 11 KiB until the receiver reads, then 85, and up to 170 more if lent |
 
 A motion goes by host if its rows or its bytes are many. Up to four such *bulk* motions of a plan are admitted with 14 MiB each instead of 6, since a borrowed buffer is refused just when a join has filled the query's share.
+A plan that would be refused with those runs without them. At first it did not, and a query with a few large joins failed on segments of 128 MiB.
 
 ### Credit and backlogs
 
 - **A loan needs no new message.** The receiver refills more than was read, and takes it back by refilling less. Refills ride on the rows that go the other way.
+- **Most of a bulk allowance comes with the first grant.** Given from the start, it let a segment that was behind hold 6 MiB of each query's rows, which no account covered. That is now 1 MiB.
+  Under 40 clients, a segment that was paused again and again peaked at 182 MiB before and 172 after, while the others peaked at 148 to 179. That is one run of each.
 - **A message without credit waits in its stream,** and the thread that reads the grant sends it. The worker goes on while borrowed memory covers its backlog.
 - **A load's receiver reads any sender within 1/64 of the last.** Each message says how many rows its sender has sent in all. Counting messages, as before, throttles a sender whose buffer is small.
   Counting the stream's own rows would stall whenever a tenth of the rows stay at home, so that was not built.
@@ -103,8 +106,9 @@ This bitmap's size is in the plan and in admission, and it rejects nothing outsi
 | Four rates for each key, without the rule | 0.86 | 9.18 | 320 |
 | With it | 0.64 | 7.05 | 277 |
 
-In the plans for 192 segments, seven queries use it. None but `contract_accrual` still moves its facts to meet a dimension by shipper, and that one's build side falls from 114 million rows to 3.5.
-**It is a doubtful gain for `history_by_industry`,** which scans 100 million more keys on each segment to spare one segment's packing and the look-ups' cache misses. Compare it there with the rule off.
+In the plans for 192 segments, six queries use it. None but `contract_accrual` still moves its facts to meet a dimension by shipper, and that one's build side falls from 114 million rows to 3.5.
+**It lost for `history_by_industry`,** which read 104 million more keys on each segment to spare one segment's packing. Its wait went from 10.4 s to 10.8, and its operators' mean time from 7.2 s to 8.8.
+So the rule now stops at 500 keys for each row of the dimension, where that query has 1,000. Where between 250 and 1,000 it breaks even was not measured.
 
 ## Three skews that only a wide cluster shows
 
@@ -113,6 +117,20 @@ These were read from the large run's plans, and were not measured again.
 - **All segments sampled the same places.** Their rows lie in the same order and their choices had the same seed, so one segment got twice the mean of shipper 1's window. The first keys now seed a sample.
 - **5% of NULLs is ten segments' share.** `customer_reach` sent them all to one, since its partial grouping had given up. It no longer does so while its first groups have six segments' rows.
 - **The same NULLs were a hot key,** so `dozen_joins` redistributed 200 million consignees that lay well. Among relays, NULLs that are hot are now dropped.
+
+## At full size
+
+One run of each build, in seconds alone. The second has changes to the scans and the operators too, and came before the withheld allowances and the limit on named keys.
+
+| | Before | After |
+| --- | ---: | ---: |
+| Load `shipment`; `invoice_line`; `payment` | 136; 329; 267 | 57; 80; 32 |
+| Load `shipment_event`, which moves nothing | 240 | 257 |
+| `revenue_rollup`; `dozen_joins`; `customer_reach` | 3.9; 6.7; 6.6 | 1.4; 5.3; 5.1 |
+| `contract_accrual`; `rebate_threshold`; `receivables_aging` | 14.1; 33.0; 14.8 | 9.6; 22.1; 11.5 |
+
+The sampled host's idle share in the load of `payment` fell from 72% to 32%. The likely cause, which was not isolated: its rows come from a grouping, which is silent between one part and the next.
+While receivers kept their senders within a message of each other, all 192 waited out the silence of each.
 
 ## Reckoned, and not built
 

@@ -25,6 +25,9 @@ use crate::path::Path;
 const MAX_BITMAP_BYTES: f64 = 8e6;
 /// With more of the rows left than this, the gain is within the error of the estimates.
 const MAX_KEPT: f64 = 0.4;
+/// With more keys than this to read for each row of the build side, the segments together work more than they are spared.
+/// The costs miss that, since they count one segment's packing as if all the others had nothing else to do.
+const MAX_KEYS_PER_ROW: f64 = 500.0;
 /// Filters that keep so many of the source's rows cost more to apply than the keys of the others do ...
 const WEAK_FILTER: f64 = 0.4;
 /// ... unless those have this many times the keys.
@@ -56,6 +59,7 @@ impl NamedKeys {
             return None;
         }
         let ways = split.keys().iter().filter_map(|key| Self::by(graph, key, build, is_forced));
+        let ways = ways.filter(|way| way.source.rows <= MAX_KEYS_PER_ROW * rows || is_forced);
         ways.min_by(|a, b| a.kept.expected.total_cmp(&b.kept.expected))
     }
 

@@ -189,6 +189,13 @@ fn a_dimension_is_thinned_by_named_keys_only_if_the_facts_name_few_of_its_rows()
 }
 
 #[test]
+fn keys_are_not_named_by_a_scan_that_is_a_thousand_times_as_long_as_the_dimension() {
+    let (_, sql) = queries().into_iter().find(|(name, _)| name == "history_by_industry").unwrap();
+    let plan = on_48_hosts(611e3).explain(&sql);
+    assert!(!plan.contains("from a bitmap of") && !plan.contains("Redistribute"), "{plan}");
+}
+
+#[test]
 fn on_48_hosts_every_motion_of_over_100_million_rows_crosses_the_network_once() {
     let freight = on_48_hosts(611e3);
     let load = "INSERT INTO payment SELECT shipment_id, invoice_id, invoice_date, amount FROM invoice_line".to_owned();
