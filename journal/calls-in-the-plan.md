@@ -74,6 +74,8 @@ what hides them. So the result passes through a program that only returns it, an
 PostgreSQL runs such a function to its end when its first row is asked for, so the question is only whether one is. A search of the syntax cannot tell
 `WHERE 1 <> 1`, which tools send to learn the columns, from `WHERE 1 = 1`, which they send to read. The bound plan can. From the root to the function's rows,
 a false condition or LIMIT 0 means no call, a condition that reads none of those rows or a subquery's side of a join means a refusal, and all else means one call.
+The first version simplified the whole condition, and so lost rows: while the call is pending a NULL stands for every later call's result, and `WHERE id = f()` seemed false.
+So did a test of a setting that the function was about to make. Now only an immutable condition without such a NULL decides, and a LIMIT that waits for a call is a refusal.
 A join's other side may be empty, but PostgreSQL too makes the call then under one of its plans.
 
 ## A wrong guess

@@ -83,3 +83,4 @@ So `RaiseVersion` does it, when it takes a cluster without commits from the firs
 
 The C library's other locales, such as `en_US.utf8`. Turkish, Azeri, Greek and Lithuanian, which have rules of their own for case. Nondeterministic collations.
 Under ICU: `initcap`, arrays, range partitions, and skipping files by a range.
+The strings within `jsonb` are ordered by the database's locale, so an ICU database refuses to order it. At first it went by their bytes.

@@ -14,8 +14,10 @@
 If a recursion whose step has no WHERE flows into an operator that takes all rows, and the query has given none for a second, `crates/dispatch/src/row_by_row` starts on the bound plan.
 It pulls one row at a time through filters, projections, limits, unions, nested loops, WITH queries and windows without keys. Everything else it has the executor compute, as small queries on the same snapshot.
 Whichever finishes first gives the result. For an INSERT, the interpreter's rows become a VALUES list, and the write is run again. It is also tried, for ten seconds, if the plan fails for a row.
+A broken constraint is not such a failure. It once was, and the fuzzer saw a write draw other numbers at its second try and so pass its CHECK.
 
 - An error is a value of its row until it is used. That is how CASE and OR guard a subquery, which the binder has already made a join. A recursion uses all values of its own rows.
+- The small queries keep the order of a window or a series, which a client is not given. At first they did not, and `string_agg` over a union took a window's partitions as they came.
 - A window is computed over all of its input so far, which is read ahead until it has doubled. Reading ahead could wait for ever behind `WHERE n < 5`, so it pauses after some rounds.
 - A cursor cannot wait for the end. It goes over to the interpreter at its first row, if the recursion plainly makes a row of each row, or a trial of it lasts 1,000 rounds or fails.
 

@@ -162,6 +162,8 @@ pub(crate) struct LaterCalls {
     pub ready: Option<NodeId>,
     /// How often a NULL has stood for a result.
     pub unanswered: usize,
+    /// Whether one has done so in an expression, and not only in FROM.
+    pub has_unanswered_value: bool,
     /// How many effects had been made before the pending call.
     pub effects_made: usize,
     /// Whether a call so far has been left for another binding.

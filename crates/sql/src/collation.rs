@@ -158,6 +158,12 @@ impl Collations {
 
     /// The locale that orders values which are compared with one another, unless their bytes do.
     pub fn order_of<'e>(&self, values: impl IntoIterator<Item = &'e Expr> + Clone) -> Result<Option<IcuLocale>> {
+        let is_jsonb = |value: &Expr| value.ty().element().unwrap_or(value.ty()) == Type::Jsonb;
+        // Its strings are ordered by the database's locale, whatever COLLATE says.
+        if self.locale.icu_locale().is_some() && values.clone().into_iter().any(is_jsonb) {
+            return Err(SqlError::unsupported("ordering jsonb in a database with an ICU locale")
+                .hint("Take the value out with ->> or a cast, and order that."));
+        }
         if !self.has_icu || !values.clone().into_iter().all(may_hold_text) {
             return Ok(None);
         }

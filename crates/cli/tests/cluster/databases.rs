@@ -138,6 +138,8 @@ async fn a_database_keeps_its_locale_and_a_table_that_is_restored_into_another_t
         open(&cluster, "ledgerline", database).await.run(fill).await;
     }
     assert_has_locales(&cluster).await;
+    let german = open(&cluster, "ledgerline", "german").await;
+    assert_eq!(state_of(&german, "SELECT to_jsonb(name) FROM town ORDER BY 1").await, "0A000");
     first.run("SELECT ledgerline.keep_snapshot('filled')").await;
     first.run("ALTER DATABASE ledgerline SET timezone = 'UTC'; CREATE TABLE later (n int)").await;
     first.run("SET ledgerline.as_of = 'filled'").await;

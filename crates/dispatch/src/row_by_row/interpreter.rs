@@ -14,6 +14,7 @@ use futures::future::BoxFuture;
 use memory::Reservation;
 use model::{Result, SqlError, SqlState, Type, Value};
 use parking_lot::Mutex;
+use plan::RowOrder;
 use plan::logical::{CteId, JoinKind, Logical};
 
 use super::join::NestedLoop;
@@ -246,6 +247,10 @@ impl<'a> Interpreter<'a> {
         let outer = plan.free_columns();
         if !outer.is_empty() {
             plan = values(outer, std::slice::from_ref(&scope.outer))?.join(JoinKind::Inner, plan, Expr::TRUE);
+        }
+        // A client is not given these orders, but an aggregate or a limit that reads the rows here is.
+        if matches!(plan.row_order(), RowOrder::Positional | RowOrder::Windowed) {
+            plan = plan.keeping_order();
         }
         let mut part = self.dispatch.as_new_query();
         let marker = part.query.columns.add("row", Type::Bool);

@@ -138,7 +138,10 @@ impl Dispatch {
             drop(planned);
             match first {
                 Ok(progress) => self.take_over(&interpreter, progress, &path, delivery).await,
-                Err(Err(error)) if may_be_of_row(&error) && self.may_start_again(delivery) => {
+                // An error that names a table or a constraint is of a row that was to be stored, and so was needed.
+                Err(Err(error))
+                    if may_be_of_row(&error) && error.subject.is_none() && self.may_start_again(delivery) =>
+                {
                     let interpreter = Interpreter::new(self, is_cursor);
                     let outcome = tokio::time::timeout(TIME_AFTER_ERROR, interpret(&interpreter, &path)).await;
                     let Ok(Ok(progress)) = outcome else { return Err(error) };

@@ -1,7 +1,7 @@
 //! The functions that make rows of JSON. Each takes its value apart into arrays, whose elements are then its rows.
 
 use expr::{Coercion, Expr};
-use model::{Result, SqlError, Type, Value};
+use model::{Collation, Result, SqlError, Type, Value};
 use plan::logical::Logical;
 
 use crate::binder::Binder;
@@ -18,7 +18,7 @@ fn json_type(name: &str) -> Type {
     if name.starts_with("jsonb") { Type::Jsonb } else { Type::Json }
 }
 
-type DefinedColumns = Vec<(String, NamedType)>;
+type DefinedColumns = Vec<(String, NamedType, Collation)>;
 
 impl Binder<'_> {
     pub(super) fn json_sets(&mut self, name: &str, args: Vec<Expr>) -> Result<Vec<Set>> {
@@ -65,11 +65,11 @@ impl Binder<'_> {
         };
         let mut values = Vec::new();
         let mut modifiers = Vec::new();
-        for (key, NamedType { ty: to, second_digits }) in columns {
+        for (key, NamedType { ty: to, second_digits }, collation) in columns {
             let args = vec![self.copy_of(&object)?, Expr::Literal(Value::Text(key.clone()), Type::Text)];
             let value = round_time(expr::call_as(&format!("({ty}_to_record)"), args, to)?, second_digits)?;
             modifiers.push(Some((to, second_digits)));
-            values.push((key, value));
+            values.push((key, self.under_collation(value, collation)));
         }
         values.extend(ordinality.map(|ordinality| ("ordinality".to_owned(), ordinality)));
         let computed: Vec<_> =
@@ -96,14 +96,14 @@ impl Binder<'_> {
         let relation = self.row_type(row_type).filter(|_| is_null).ok_or_else(unsupported)?;
         refuse(self.recorder.is_on(), &format!("{name} in a view"))?;
         let columns = relation.own_columns();
-        let columns = columns
-            .iter()
-            .map(|column| (column.name.clone(), NamedType { ty: column.ty, second_digits: column.second_digits }));
+        let columns = columns.iter().zip(self.collations_of_columns(&relation)?).map(|(column, collation)| {
+            (column.name.clone(), NamedType { ty: column.ty, second_digits: column.second_digits }, collation)
+        });
         Ok((columns.collect(), std::slice::from_ref(json)))
     }
 }
 
-fn resolved(definitions: &[(String, ast::TypeName)]) -> Result<Vec<(String, NamedType)>> {
+fn resolved(definitions: &[(String, ast::TypeName)]) -> Result<DefinedColumns> {
     check_distinct_columns(definitions.iter().map(|(name, _)| name))?;
-    definitions.iter().map(|(name, ty)| Ok((name.clone(), type_name::resolve(ty)?))).collect()
+    definitions.iter().map(|(name, ty)| Ok((name.clone(), type_name::resolve(ty)?, Collation::Default))).collect()
 }

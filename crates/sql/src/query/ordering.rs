@@ -374,11 +374,16 @@ impl Binder<'_> {
         ordering: &Ordering,
         keeps_skipped: bool,
     ) -> Result<(Logical, Skipped)> {
+        let unanswered = self.calls.later.unanswered;
         let mut count = |clause, count: Option<&ast::Expr>| {
             count.map_or(Ok(Expr::null(Type::Int8)), |count| self.count(clause, count))
         };
         let offset = count(Clause::Offset, ordering.offset.as_ref())?;
         let limit = count(Clause::Limit, ordering.limit.as_ref())?;
+        if self.calls.later.unanswered > unanswered {
+            // The limit may turn out to be 0, so the plan cannot tell whether a function in FROM is read.
+            self.calls.pending_from_item = None;
+        }
         let offset = self.computed_once(offset, &plan)?;
         let limit = self.computed_once(limit, &plan)?;
         let known_offset = self.row_count(&offset, Clause::Offset, SqlState::INVALID_ROW_COUNT_IN_OFFSET)?;

@@ -14,7 +14,7 @@ use crate::{Statement, Write};
 enum Need {
     /// A constant keeps the plan from asking, as in the `WHERE 1 <> 1 LIMIT 0` by which a tool learns the columns.
     Never,
-    /// It depends on rows, or on a subquery.
+    /// It depends on rows, a subquery, another call or the session.
     Perhaps,
     Once,
 }
@@ -23,6 +23,8 @@ struct Search<'a> {
     /// One of the function's.
     column: Column,
     context: &'a Context,
+    /// Whether NULLs stand for the results of calls that are yet to be made.
+    has_stand_ins: bool,
     /// The WITH queries that read it, each with its need if the query is read.
     ctes: Vec<(CteId, Need)>,
 }
@@ -79,18 +81,21 @@ impl Search<'_> {
             rows = left;
         }
         let columns = rows.outputs();
-        let need = |part: Expr| match part {
-            Expr::Literal(Value::Bool(true), _) => Need::Once,
-            Expr::Literal(..) => Need::Never,
-            _ if columns.iter().any(|it| part.columns().contains(&it.id)) => Need::Once,
-            _ => Need::Perhaps,
+        let need = |part: Expr| {
+            if columns.iter().any(|it| part.columns().contains(&it.id)) {
+                return Need::Once;
+            }
+            // The plan tests it again, after this call and the later ones.
+            let mut may_change = !part.is_immutable();
+            part.visit(&mut |it| may_change |= self.has_stand_ins && matches!(it, Expr::Literal(Value::Null, _)));
+            match expr::simplify(part, self.context) {
+                _ if may_change => Need::Perhaps,
+                Expr::Literal(Value::Bool(true), _) => Need::Once,
+                Expr::Literal(..) => Need::Never,
+                _ => Need::Perhaps,
+            }
         };
-        expr::simplify(condition.clone(), self.context)
-            .into_conjuncts()
-            .into_iter()
-            .map(need)
-            .min()
-            .unwrap_or(Need::Once)
+        condition.clone().into_conjuncts().into_iter().map(need).min().unwrap_or(Need::Once)
     }
 }
 
@@ -104,9 +109,11 @@ impl Binder<'_> {
             Statement::Write(Write { query, .. }) if !self.writes.has_any_in_with => query,
             _ => return,
         };
-        let need = Search { column, context: self.environment.context(), ctes: Vec::new() }.need_in(&query.root);
+        let (context, has_stand_ins) = (self.environment.context(), self.calls.later.has_unanswered_value);
+        let need = Search { column, context, has_stand_ins, ctes: Vec::new() }.need_in(&query.root);
         let Some(call) = &mut self.calls.pending else { return };
         call.is_made_once = need == Some(Need::Once);
-        call.is_unneeded = need == Some(Need::Never);
+        // Binding may have made another constant of such a NULL, as in `id = ANY (coalesce(f(), '{}'))`.
+        call.is_unneeded = need == Some(Need::Never) && !has_stand_ins;
     }
 }

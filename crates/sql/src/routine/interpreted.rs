@@ -289,8 +289,10 @@ impl Binder<'_> {
             }
             other => other,
         };
-        let has_no_row = matches!(&result, CallResult::Rows(rows) if rows.is_empty());
-        self.calls.later.unanswered += usize::from(has_no_row && self.calls.pending.is_some());
+        if matches!(&result, CallResult::Rows(rows) if rows.is_empty()) && self.calls.pending.is_some() {
+            self.calls.later.unanswered += 1;
+            self.calls.later.has_unanswered_value |= in_from.is_none();
+        }
         Ok(result)
     }
 

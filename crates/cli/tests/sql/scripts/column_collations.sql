@@ -77,3 +77,6 @@ DO $$ DECLARE name text; BEGIN
     END LOOP;
 END $$;
 SELECT * FROM orders ORDER BY name;
+-- A row that is made of JSON has its table's collations.
+CREATE TABLE label (ascii text COLLATE "C", german text COLLATE "de-x-icu");
+SELECT lower(ascii), german < 'b' FROM jsonb_populate_record(NULL::label, '{"ascii": "Ä", "german": "Ä"}');

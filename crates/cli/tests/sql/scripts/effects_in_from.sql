@@ -32,7 +32,26 @@ SELECT * FROM report(103) WHERE EXISTS (SELECT FROM region WHERE id = 7);
 SELECT * FROM region WHERE id IN (SELECT id FROM report(104));
 -- expect: 0A000
 SELECT * FROM region, report(region.id);
+-- Or on a later call, or on what the call itself changes.
+CREATE FUNCTION two() RETURNS int LANGUAGE plpgsql STABLE AS $$ BEGIN RETURN 2; END $$;
+-- expect: 0A000
+SELECT * FROM report(105) WHERE two() = 2;
+-- expect: 0A000
+SELECT * FROM report(106) WHERE two() IS NULL;
+-- expect: 0A000
+SELECT * FROM report(107) LIMIT two() - 2;
+-- expect: 0A000
+SELECT * FROM report(108) WHERE to_regclass('no_such_table') IS NULL;
 SELECT count(*) FROM run WHERE n > 99;
+-- A condition on its rows may use either.
+SELECT * FROM report(18) WHERE id = two();
+SELECT name, total FROM report(19) r JOIN region ON r.id = region.id AND region.id = two() WHERE 1 = 1;
+CREATE FUNCTION chosen() RETURNS SETOF int LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM set_config('report.chosen', '2', false);
+    RETURN QUERY SELECT id FROM region;
+END $$;
+SELECT * FROM chosen() id WHERE id = current_setting('report.chosen', true)::int;
 -- So may a call behind a condition that is known before it.
 CREATE FUNCTION note(n int) RETURNS int LANGUAGE plpgsql AS $$ BEGIN INSERT INTO run VALUES (n); RETURN n; END $$;
 CREATE FUNCTION is_due() RETURNS boolean LANGUAGE plpgsql STABLE AS $$ BEGIN RETURN NOT EXISTS (SELECT FROM run WHERE n = 204); END $$;

@@ -31,3 +31,11 @@ SELECT b.id FROM (SELECT id FROM t ORDER BY parent) a, sorted b WHERE a.id = 7 L
 WITH RECURSIVE r (n) AS (SELECT -1 UNION SELECT 2 * n + 1 FROM r) SELECT id FROM r, sorted WHERE random() < 2 LIMIT 3;
 WITH RECURSIVE r (n) AS (SELECT NULL::int UNION SELECT abs(n) + 1 FROM r) SELECT id FROM r, sorted WHERE random() < 2 LIMIT 3;
 WITH RECURSIVE r (n) AS (SELECT 1 UNION SELECT abs(n - 2) + 1 FROM r) SELECT id FROM r, sorted WHERE n = 2 AND random() < 2 LIMIT 3;
+
+-- An aggregate gets a window's order too where the recursion beside it is computed row by row.
+CREATE TABLE spread AS SELECT id, id % 7 AS k FROM t DISTRIBUTED BY (k);
+WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r)
+SELECT string_agg(n::text, ',') FROM (
+    (SELECT * FROM (SELECT sum(n) OVER (ROWS UNBOUNDED PRECEDING) AS n FROM r) totals WHERE n % 2 = 0 LIMIT 3)
+    UNION ALL SELECT id * rank() OVER (PARTITION BY k ORDER BY id DESC) FROM spread
+) q;
