@@ -48,6 +48,7 @@ SELECT * FROM report(18) WHERE id = two();
 SELECT name, total FROM report(19) r JOIN region ON r.id = region.id AND region.id = two() WHERE 1 = 1;
 CREATE FUNCTION chosen() RETURNS SETOF int LANGUAGE plpgsql AS $$
 BEGIN
+    INSERT INTO run VALUES (20);
     PERFORM set_config('report.chosen', '2', false);
     RETURN QUERY SELECT id FROM region;
 END $$;
