@@ -82,6 +82,10 @@ impl Path {
         self.locus.sites == Sites::Spread && !self.order.is_empty()
     }
 
+    pub fn has_motion(&self) -> bool {
+        matches!(self.operator, Operator::Motion(_)) || self.inputs.iter().any(|input| input.has_motion())
+    }
+
     /// Puts an operator on top that leaves the rows where they are.
     #[must_use]
     pub fn then(self, operator: Operator, rows: f64, own_cost: f64) -> Self {

@@ -45,7 +45,10 @@ pub fn suits(aggregate: &Aggregate) -> bool {
 
 /// The rules that fired and could have raised this error needlessly.
 pub fn suspects(error: &SqlError, root: &Logical, rules: &Rules) -> RuleSet {
-    let is_of_early_groups = error.state.is_caused_by_data() && rules.fired().contains(Rule::SpeculativeAggregation);
+    // A value may also name a unit that is not supported, misspell a path, or pass a limit.
+    let may_be_of_value = error.state.is_caused_by_data()
+        || ["0A", "42", "54"].iter().any(|class| error.state.as_str().starts_with(class));
+    let is_of_early_groups = may_be_of_value && rules.fired().contains(Rule::SpeculativeAggregation);
     let suspicions = [
         (Rule::RunningAggregate, may_be_of_running_total(error, root, rules)),
         (Rule::SpeculativeAggregation, is_of_early_groups),

@@ -122,6 +122,8 @@ pub struct Input<'a> {
     /// See [`Graph::cautious_rows`].
     pub cautious_rows: f64,
     pub cost: f64,
+    /// Whether a motion has already brought its rows to one site.
+    pub is_gathered: bool,
 }
 
 /// What a join does, over all sites.
@@ -481,7 +483,9 @@ impl Placer {
         let probe = 1 - build;
         let mut total = 0.0;
         inputs[build].volume.rows = inputs[build].volume.rows.max(inputs[build].cautious_rows);
-        let reaches_the_scan = placement.sites == Sites::Spread || placement.moves[probe] == Move::Stay;
+        // The filter of a join on one site crosses no motion.
+        let reaches_the_scan =
+            placement.sites == Sites::Spread || placement.moves[probe] == Move::Stay && !inputs[probe].is_gathered;
         let Filtering { kept, saved } = work.filtering[build];
         if kept < 1.0 && reaches_the_scan {
             total -= saved * inputs[probe].cost;

@@ -42,6 +42,12 @@ impl Candidate {
     pub fn is_reduced(&self, entry: &Entry) -> bool {
         self.is_aggregated || matches!(self.step, Step::Leaf(_)) && self.rows < 0.9 * entry.rows
     }
+
+    /// Whether it is a relation whose rows have been moved to one site.
+    fn is_gathered(&self, graph: &Graph) -> bool {
+        let Step::Leaf(path) = self.step else { return false };
+        self.locus.sites.is_single() && graph.relations[self.set.trailing_zeros() as usize].paths[path].has_motion()
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -319,6 +325,7 @@ impl Memo<'_> {
             volume: Volume { rows: candidates[side].rows, width: entries[side].width },
             cautious_rows: entries[side].cautious_rows * thinned[side],
             cost: candidates[side].cost,
+            is_gathered: candidates[side].is_gathered(graph),
         });
         // The columns of partial groups are not those by which the size was judged.
         work.packed = [LEFT, RIGHT].map(|side| work.packed[side].filter(|_| !candidates[side].is_aggregated));

@@ -11,6 +11,7 @@ SET ledgerline.exaggeration = 1;
 SELECT town, sum(price / units) FROM sale JOIN shop ON sale.shop + 0 = shop.shop GROUP BY town ORDER BY town;
 SELECT town, sum(note::int) FROM sale JOIN shop ON sale.shop + 0 = shop.shop GROUP BY town ORDER BY town;
 SELECT sum(price / units) FROM sale JOIN shop ON sale.shop + 0 = shop.shop;
+SELECT sum(date_part(CASE note WHEN 'n/a' THEN 'timezone' ELSE 'day' END, timestamp '2025-01-07')) FROM sale JOIN shop ON sale.shop + 0 = shop.shop;
 CREATE TABLE mart AS SELECT town, sum(price / units) AS mean FROM sale JOIN shop ON sale.shop + 0 = shop.shop GROUP BY town;
 INSERT INTO mart SELECT town, sum(price / units) FROM sale JOIN shop ON sale.shop + 0 = shop.shop GROUP BY town;
 SELECT * FROM mart ORDER BY town;
