@@ -13,7 +13,7 @@ So this helps queries that are written like TPC-DS's, and changes almost nothing
 
 ## The design
 
-**Speculation** (`planner/src/speculation.rs`). Arithmetic that could fail is grouped early all the same. After an error of data the statement runs again without that.
+**Speculation** (`planner/src/speculation.rs`). Arithmetic that could fail is grouped early all the same. After an error that a value could have caused, the statement runs again without that.
 [An earlier entry](hazards.md#the-options-that-lost) turned this down for two reasons, and each is now a condition. No hidden row may be read, since a second run's time would tell of it.
 And no row may be sent before the error, so the statement must end in a sort, a total or a write.
 
@@ -39,18 +39,21 @@ on a machine with a load of 40 to 100. The same plan varies by about 15%. Every 
 | 500 keys wanted of 50 million shared pairs | 2,240 | 155 | | Copying |
 | TPC-DS 95 | 504 | 139 | 54 | Copying |
 | TPC-DS 59 | 265 | 269 | 228 | Copying, and a cascade |
-| **TPC-DS 2** | 131 | **220** | 116 | Copying |
+| TPC-DS 2, as the range of three such medians | 112 to 147 | 89 to 115 | 116 | Copying, and a cascade |
 | TPC-DS 88; 65; 90 | 385; 265; 45 | 66; 164; 30 | 103; 162; 18 | Merging |
 | Two years of ten, through a halved sum | 984, by the old build | 321 | | The OR |
 
 That takes about 2.7 s from TPC-DS's 16.0. A statement with an offer takes two to three times as long to plan.
-The cascade has no gain of its own to show: in query 59 it removes four fifths of the scanned rows, and the query is no quicker than the shared plan.
+The cascade was not timed by itself. In query 59 it removes four fifths of the scanned rows, and the query is no quicker than the shared plan.
 
 ## What failed
 
 - **Taking an offer at 85% of the cost.** That also took TPC-DS 11, 28, 44 and 74, and a copy in the last row above. Two gained 30 to 40%, two lost 20 to 35%, and one was even.
   It also halved eight scalar subqueries over one table (231 against 119), which 60% does not take.
-- **Query 2 is still taken wrongly.** The cost counts a run-time filter for a join on one site, where no filter can cross the gather beneath it.
+- **Crediting a filter that could not land.** Query 2's copies were first joined on one site, where no filter crosses the gather beneath, and took 193 to 248 ms.
+  Without that credit the joins are spread, and a cascade prunes the sales. Three other plans of the 99 changed (39, 58 and 83), by less than the noise.
+- **Running again only after SQLSTATEs 21 and 22.** `date_part` of a unit that its type lacks raises 0A000, and a dropped row's reached the client.
+- **Forcing every filter along with packed tables.** No join was then left for a cascade, so the fuzzer could not make the two meet. An exaggeration of 29 now does.
 
 ## Left
 

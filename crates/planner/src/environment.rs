@@ -49,7 +49,7 @@ pub struct Options {
     /// Moves rows even where they already lie as they should.
     pub force_motions: bool,
     /// If this is not zero, it seeds a random inflation of each table's estimated size, so that small tables get the
-    /// plans of large ones. An odd value also makes the planner add every possible run-time filter.
+    /// plans of large ones. Most odd values also make the planner add every possible run-time filter.
     pub exaggeration: u32,
     /// See [`Grid`]. At 1 nothing is relayed.
     pub grid_width: Option<u16>,

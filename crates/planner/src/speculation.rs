@@ -1,6 +1,6 @@
 //! Lets a plan compute what could fail for rows that a join would have dropped first.
 //!
-//! Most arithmetic could fail, and hardly any does. So such a plan is tried, and if it raises an error of data the statement
+//! Most arithmetic could fail, and hardly any does. So such a plan is tried, and if a value makes it fail the statement
 //! is planned again without speculation. Only the second plan's error is reported.
 //!
 //! Invariant: a statement speculates only if it can be run again unnoticed. It has no effect, sends no row before all its input
@@ -38,7 +38,7 @@ fn reads_all_input_first(node: &Logical) -> bool {
     }
 }
 
-/// Whether a needless row could do no worse to it than raise an error of data.
+/// Whether a needless row could do no worse to it than raise an error.
 pub fn suits(aggregate: &Aggregate) -> bool {
     aggregate.exprs().all(Expr::fails_only_in_arithmetic)
 }

@@ -191,8 +191,9 @@ impl Placer {
     }
 
     /// Whether a test has asked for every run-time filter that is sound, however little it would save.
+    /// One setting that forces the rest does not, since a cascade comes only to a join without a filter.
     pub fn forces_filters(&self) -> bool {
-        self.options.exaggeration % 2 == 1
+        self.options.exaggeration % 2 == 1 && self.options.exaggeration % 32 != 29
     }
 
     /// Whether it has asked for every transfer too.

@@ -34,3 +34,12 @@ UNION ALL SELECT x.shop, count(*) FROM sale x JOIN sale y ON x.id = y.price WHER
 -- The plan that replaces a failed speculative subquery does not speculate in another way.
 SELECT sum((SELECT sum(price / units) FROM sale WHERE sale.shop = shop.shop)) FROM shop;
 SELECT shop, (SELECT sum(price / units) FROM sale WHERE sale.shop + 0 = shop.shop) FROM shop ORDER BY 1;
+
+-- A cascade reaches a join whose table is built on one segment, of the keys that the sales name.
+CREATE TABLE band AS SELECT n AS price, n / 7 AS band, repeat(md5(n::text), 9) AS body FROM generate_series(0, 999) n DISTRIBUTED BY (price);
+ANALYZE;
+SET ledgerline.exaggeration = 29;
+SELECT shop, n FROM shop JOIN (SELECT band, count(greatest(units, band)) AS n FROM sale JOIN band USING (price) GROUP BY 1) b ON band = shop
+WHERE town LIKE '%1' ORDER BY 1;
+SELECT shop, n FROM shop JOIN (SELECT band, count(nullif(body, note)) AS n FROM sale JOIN band USING (price) GROUP BY 1) b ON band = shop
+WHERE town LIKE '%1' ORDER BY 1;
