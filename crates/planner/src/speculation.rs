@@ -1,6 +1,6 @@
 //! Lets a plan compute what could fail for rows that a join would have dropped first.
 //!
-//! Most arithmetic could fail, and hardly any does. So such a plan is tried, and if it raises an error of data the statement
+//! Most arithmetic could fail, and hardly any does. So such a plan is tried, and if a value makes it fail the statement
 //! is planned again without speculation. Only the second plan's error is reported.
 //!
 //! Invariant: a statement speculates only if it can be run again unnoticed. It has no effect, sends no row before all its input
@@ -38,14 +38,17 @@ fn reads_all_input_first(node: &Logical) -> bool {
     }
 }
 
-/// Whether a needless row could do no worse to it than raise an error of data.
+/// Whether a needless row could do no worse to it than raise an error.
 pub fn suits(aggregate: &Aggregate) -> bool {
     aggregate.exprs().all(Expr::fails_only_in_arithmetic)
 }
 
 /// The rules that fired and could have raised this error needlessly.
 pub fn suspects(error: &SqlError, root: &Logical, rules: &Rules) -> RuleSet {
-    let is_of_early_groups = error.state.is_caused_by_data() && rules.fired().contains(Rule::SpeculativeAggregation);
+    // A value may also name a unit that is not supported, misspell a path, or pass a limit.
+    let may_be_of_value = error.state.is_caused_by_data()
+        || ["0A", "42", "54"].iter().any(|class| error.state.as_str().starts_with(class));
+    let is_of_early_groups = may_be_of_value && rules.fired().contains(Rule::SpeculativeAggregation);
     let suspicions = [
         (Rule::RunningAggregate, may_be_of_running_total(error, root, rules)),
         (Rule::SpeculativeAggregation, is_of_early_groups),
