@@ -40,6 +40,11 @@ committed between its snapshot and the election. Tables' last commits in the log
 
 A drain of the leader's host no longer waits for the standbys' transactions that have written, unless they have a cursor.
 It still waits for those that have only read, since a read that meets an election runs again, and some cannot.
+The primaries of that host wait for every writer, as before.
+
+A review found that such a handover failed `setval` and ALTER SEQUENCE, which are never sent twice: in four of six drains, beside loops of them.
+A standby now reports each one in flight to the draining leader, and holds the next back once it has reported none.
+The review also found, by reading, that a deposed leader could answer a release after its successor had been told of the lock. Such a release is now sent again.
 
 ## How it is checked
 

@@ -33,6 +33,8 @@ struct State {
     paused_until: Option<Instant>,
     /// The holders of advisory locks whose clients may begin one transaction in spite of a pause.
     passes: Vec<TxnId>,
+    /// Whether this standby last told the leader that no client depends on it.
+    is_quiet: bool,
 }
 
 struct Client {
@@ -76,10 +78,30 @@ impl Clients {
         self.state.lock().clients.values().filter_map(|client| client.busy_since).min()
     }
 
-    /// The same for a standby, among the transactions that a change of leader could fail.
-    pub fn dependent_since(&self) -> Option<Instant> {
-        let state = self.state.lock();
-        state.clients.values().filter(|client| !client.outlasts_leader).filter_map(|client| client.busy_since).min()
+    /// The same for a standby to tell its leader, among the transactions that a change of leader could fail.
+    pub fn report_dependents(&self) -> Option<Instant> {
+        let state = &mut *self.state.lock();
+        let dependents = state.clients.values().filter(|client| !client.outlasts_leader);
+        let since = dependents.filter_map(|client| client.busy_since).min();
+        state.is_quiet = since.is_none();
+        since
+    }
+
+    /// Registers a request that cannot be repeated as a busy client. It first waits out a pause in which the leader has
+    /// been told that it may hand over.
+    pub async fn register_dependent(self: &Arc<Self>, entry: CoordinatorId) -> ClientLease {
+        loop {
+            let pause_ended = self.pause_ended.notified();
+            // Registering comes first, so that either the next report has this or this finds the last report.
+            let lease = self.register(entry);
+            let quiet_until = {
+                let state = self.state.lock();
+                state.paused_until.filter(|until| state.is_quiet && *until > Instant::now())
+            };
+            let Some(until) = quiet_until else { return lease };
+            drop(lease);
+            drop(tokio::time::timeout_at(until, pause_ended).await);
+        }
     }
 
     /// Lets the idle clients of these holders begin one transaction each in spite of a pause. Earlier passes lapse.
@@ -232,6 +254,23 @@ mod tests {
         lease.note_locks(Some(first));
         lease.become_idle();
         assert_eq!(lease.become_busy().now_or_never(), None);
+    }
+
+    #[tokio::test]
+    async fn a_request_that_cannot_be_repeated_is_either_reported_or_held() {
+        let clients = Arc::new(Clients::default());
+        let request = || Box::pin(clients.register_dependent(CoordinatorId(1)));
+        let earlier = request().await;
+        clients.pause_for(Duration::from_secs(3600));
+        assert!(clients.report_dependents().is_some());
+        assert!(request().now_or_never().is_some());
+        drop(earlier);
+        assert_eq!(clients.report_dependents(), None);
+        let mut held = request();
+        assert!((&mut held).now_or_never().is_none());
+        assert_eq!(clients.report_dependents(), None);
+        clients.pause_for(Duration::ZERO);
+        assert!(held.now_or_never().is_some());
     }
 
     #[test]

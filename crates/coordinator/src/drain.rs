@@ -8,6 +8,7 @@
 //!   moment at which no transaction is open, but for the standbys' that its successor will inherit.
 //!   It pauses new transactions while the open ones finish, hands over, and then ends its own sessions. A pause
 //!   that runs out costs only that wait. Later ones may last longer, so that a load of long queries is outlasted in the end.
+//! - A `setval` cannot be repeated, so each counts as a transaction that must end first.
 //! - A pause lets a session go on while another waits or polls for its advisory lock, since that one's transaction could not end otherwise.
 //! - Transactions and advisory locks [pass to the successor](crate::succession).
 
@@ -160,7 +161,7 @@ pub fn serve(network: &Network, coordinator: &Arc<Coordinator>) {
     network.handle(move |PauseClients { is_paused, passes }| {
         clients.let_pass(&passes);
         clients.pause_for(if is_paused { STANDBY_PAUSE } else { Duration::ZERO });
-        std::future::ready(Ok(clients.dependent_since().map(|since| since.elapsed())))
+        std::future::ready(Ok(clients.report_dependents().map(|since| since.elapsed())))
     });
     let asked = coordinator.clone();
     network.handle(move |CountClients| {

@@ -159,6 +159,11 @@ impl Coordinator {
         async move { drop(leadership.changed().await) }
     }
 
+    /// No drain moves the leadership while the lease lasts. It waits if one is about to.
+    pub async fn hold_off_handover(&self) -> ClientLease {
+        self.clients.register_dependent(self.id()).await
+    }
+
     /// Registers a client that has logged in, through `standby` if it did not connect here. If that standby is
     /// draining this fails with 57P03, on which drivers try their next address.
     pub fn admit_client(&self, standby: Option<CoordinatorId>) -> model::Result<ClientLease> {

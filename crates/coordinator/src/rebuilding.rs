@@ -46,8 +46,14 @@ impl Leader {
         }
     }
 
-    /// Whether the segment has yet to take its manifest from the archive, and will once its copies answer.
-    pub(crate) fn awaits_rebuild(&self, state: &ClusterState, segment: SegmentId) -> bool {
+    /// A rebuild may wait for one more record. None comes while the archive fails, or lacks a commit of a destroyed segment.
+    pub(crate) fn will_rebuild_all(&self, state: &ClusterState, destroyed: &[SegmentId]) -> bool {
+        state.archive().is_some_and(|archive| archive.error.is_none())
+            && destroyed.iter().all(|segment| self.awaits_rebuild(state, *segment))
+    }
+
+    /// Whether the archive has the segment's last commit, and no copy has taken its manifest from there yet.
+    fn awaits_rebuild(&self, state: &ClusterState, segment: SegmentId) -> bool {
         let mut copies = state.membership(segment).copies.iter();
         is_down_and_archived(state, segment)
             && copies.all(|place| self.heartbeats.applied_by((segment, *place)) < Some(state.last_commit(segment)))

@@ -113,21 +113,21 @@ impl Leader {
                 // If it has never had a commit, an empty copy is whole.
                 None if state.last_commit(segment).0 > 0 => {
                     self.check_is_destroyed(state, segment).await?;
-                    if self.awaits_rebuild(state, segment) {
-                        // A rollback would need the same objects.
-                        let problem = self.archiver.rebuild_problem.lock().clone();
-                        let under_way = || format!("segment {segment} is being rebuilt from the archive");
-                        return Err(refusal(problem.unwrap_or_else(under_way))
-                            .hint("The archive has all of its commits, so nothing need be rolled back."));
-                    }
                     lost.push(segment);
                 }
                 _ => return Err(refusal(format!("segment {segment} is failing over")).hint("Try again in a moment.")),
             }
         }
-        if lost.is_empty() {
+        let Some(first) = lost.first() else {
             return Err(refusal("every segment has a whole copy, so there is nothing to roll back")
                 .hint("To take back a mistake, read the table as of a time before it, or restore it."));
+        };
+        if self.will_rebuild_all(state, &lost) {
+            // A rollback would need the same objects.
+            let problem = self.archiver.rebuild_problem.lock().clone();
+            let under_way = || format!("segment {first} is being rebuilt from the archive");
+            return Err(refusal(problem.unwrap_or_else(under_way))
+                .hint("The archive has all of its commits, so nothing need be rolled back."));
         }
         Ok(lost)
     }

@@ -294,12 +294,17 @@ impl LeaderHandle {
     ) -> Result<(Vec<Run>, Position)> {
         let request =
             |link: &Link| Count { link: link.id, sequence: sequence.clone(), operation, txn, session, timeout };
-        let is_committed = matches!(&sequence, SequenceRef::Own(own) if self.log.read(|state| is_defined(state.catalog(), own.counter())));
+        let is_committed = match &sequence {
+            SequenceRef::Own(own) => self.log.read(|state| is_defined(state.catalog(), own.counter())),
+            SequenceRef::Committed(_) => true,
+        };
         let note = |link: &Link| {
             let note = |holding: &mut _| note_use(holding, &sequence, operation, is_committed);
             fences[0].is_none_or(|fence| self.locator.leases.note_grant(fence.lease, link, note))
         };
         if let CounterOperation::Set(_) = operation {
+            let _no_handover = self.locator.coordinator().hold_off_handover().await;
+            self.locator.await_settled_link().await;
             let link = self.link_within(&fences).await?;
             let reply = link.call(request(&link)).await.map_err(|error| SqlError::from(error).retry(Retry::Never))?;
             return if note(&link) { Ok(reply) } else { Err(transaction_lost()) };

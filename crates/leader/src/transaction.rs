@@ -161,6 +161,8 @@ impl Tether {
             let request = ReleaseLocks { link: link.id, txn: self.id, kept: kept.held.clone(), number, kept_batches };
             match link.call(request).await {
                 Err(error) if is_transient(&error) || link.ended.is_cancelled() => sleep(RETRY_PAUSE).await,
+                // A later leader has asked meanwhile, and may have been told of the locks.
+                Ok(()) if !self.note_grant(&link, |_| ()) => link.ended.cancelled().await,
                 outcome => return outcome.is_ok(),
             }
         }

@@ -6,13 +6,13 @@ use crate::LEDGERLINE;
 
 const INSERT: &str = "INSERT INTO t SELECT generate_series(1, 1000)";
 
-/// Commits an insert on a standby, and kills the first process that comes to `point`. Returns that one's role, and the outcome.
-async fn commit_and_kill_at(point: &str) -> (Cluster, Role, Result<(), tokio_postgres::Error>) {
+/// Commits an insert on a coordinator, and kills the first process that comes to `point`. Returns that one's role, and the outcome.
+async fn commit_and_kill_at(point: &str, on: Role) -> (Cluster, Role, Result<(), tokio_postgres::Error>) {
     let mut cluster = Cluster::reserve(LEDGERLINE, 3, 1).await;
     let points = PausePoints::of(&mut cluster);
     cluster.up().await;
     let status = cluster.await_health().await;
-    let session = cluster.connect_at(&status.one(Role::Standby).host).await;
+    let session = cluster.connect_at(&status.one(on).host).await;
     session.run("CREATE TABLE t (n int) DISTRIBUTED BY (n)").await;
     session.run(&format!("BEGIN; {INSERT}")).await;
 
@@ -38,7 +38,7 @@ async fn assert_both_copies_have_one_insert(session: &Session) {
 
 #[tokio::test]
 async fn a_commit_survives_a_primary_that_dies_before_its_mirror_has_the_prepare() {
-    let (cluster, role, outcome) = commit_and_kill_at("prepare").await;
+    let (cluster, role, outcome) = commit_and_kill_at("prepare", Role::Standby).await;
     assert_eq!(role, Role::Primary);
     outcome.unwrap();
     assert_both_copies_have_one_insert(&cluster.connect().await).await;
@@ -46,8 +46,19 @@ async fn a_commit_survives_a_primary_that_dies_before_its_mirror_has_the_prepare
 
 #[tokio::test]
 async fn the_next_leader_commits_prepared_writes_if_the_leader_dies_before_it_decides() {
-    let (cluster, role, outcome) = commit_and_kill_at("commit").await;
+    let (cluster, role, outcome) = commit_and_kill_at("commit", Role::Standby).await;
     assert_eq!(role, Role::Coordinator);
     outcome.unwrap();
     assert_both_copies_have_one_insert(&cluster.connect().await).await;
+}
+
+#[tokio::test]
+async fn prepared_writes_are_rolled_back_if_the_leader_dies_with_their_session() {
+    let (cluster, role, outcome) = commit_and_kill_at("commit", Role::Coordinator).await;
+    assert_eq!(role, Role::Coordinator);
+    outcome.unwrap_err();
+    let session = cluster.connect().await;
+    assert_eq!(session.value("SELECT count(*) FROM t").await, "0");
+    session.run(INSERT).await;
+    assert_both_copies_have_one_insert(&session).await;
 }

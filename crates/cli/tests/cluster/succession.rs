@@ -1,5 +1,7 @@
 //! A new leader inherits the other coordinators' transactions, with their locks.
 
+use std::cell::Cell;
+
 use futures::future::join_all;
 use testbed::{Cluster, Processes, Role, Session, Status, eventually};
 
@@ -117,15 +119,61 @@ async fn a_coordinator_that_the_last_leader_had_given_up_on_passes_on_nothing() 
     let cluster = Cluster::start(LEDGERLINE, 3, 1).await;
     let status = cluster.await_health().await;
     let [leader, away, other] = coordinators(&status);
-    let loser = cluster.connect_at(&away).await;
+    let [commits, goes_on, locks, defines, waits] =
+        join_all([(); 5].map(|()| cluster.connect_at(&away))).await.try_into().ok().unwrap();
     let winner = cluster.connect_at(&other).await;
-    winner.run("CREATE TABLE t AS SELECT 0 AS n").await;
-    loser.run("BEGIN; LOCK TABLE t").await;
-    status.coordinator_and_supervisor(&away).pause();
-    winner.run("UPDATE t SET n = n + 1").await;
-    // The sleeper never hears from this leader that it has lost its lock.
-    status.coordinator_and_supervisor(&leader).pause();
-    status.coordinator_and_supervisor(&away).resume();
-    assert!(loser.error("UPDATE t SET n = n + 10").await.starts_with("40001"));
-    assert_eq!(winner.value("TABLE t").await, "1");
+    winner.run("CREATE TABLE t AS SELECT 0 AS n; CREATE TABLE u AS SELECT 0 AS n").await;
+    commits.run("BEGIN; UPDATE t SET n = n + 1").await;
+    goes_on.run("BEGIN; INSERT INTO t VALUES (100); SAVEPOINT s").await;
+    locks.run("BEGIN; LOCK TABLE u").await;
+    defines.run("BEGIN; CREATE VIEW lost AS SELECT 1").await;
+    let give_up = async {
+        await_count(&winner, "wait_event_type = 'Lock'", 1).await;
+        status.coordinator_and_supervisor(&away).pause();
+        winner.run("UPDATE t SET n = n + 10; UPDATE u SET n = 1").await;
+        // The sleeper never hears from this leader that it has lost its locks.
+        status.coordinator_and_supervisor(&leader).pause();
+        status.coordinator_and_supervisor(&away).resume();
+    };
+    let (waited, ()) = tokio::join!(waits.error("UPDATE t SET n = n + 1000"), give_up);
+    assert!(waited.starts_with("40001"), "{waited}");
+
+    // The new leader knows none of their locks, and gives out their ids again.
+    waits.run("CREATE VIEW kept AS SELECT 1").await;
+    for (session, statement) in
+        [(&commits, "COMMIT"), (&goes_on, "TABLE t"), (&locks, "SELECT 1"), (&defines, "COMMIT")]
+    {
+        let error = session.error(statement).await;
+        assert!(error.starts_with("40001"), "{statement}: {error}");
+    }
+    assert!(goes_on.error("ROLLBACK TO s; COMMIT").await.starts_with("40001"));
+    for session in [commits, goes_on, locks, defines] {
+        assert_eq!(session.value("ROLLBACK; SELECT * FROM t, u").await, "10|1");
+    }
+}
+
+/// A `setval` is never sent twice, so no handover may come while one is in flight.
+#[tokio::test]
+async fn a_drain_fails_no_setval_of_a_transaction_that_it_does_not_wait_for() {
+    let cluster = Cluster::start(LEDGERLINE, 3, 1).await;
+    let status = cluster.await_health().await;
+    let [leader, first, second] = coordinators(&status);
+    let setters = join_all([&first, &second, &first, &second].map(|host| cluster.connect_at(host))).await;
+    for (number, setter) in setters.iter().enumerate() {
+        setter.run(&format!("CREATE SEQUENCE s{number}")).await;
+        setter.run(&format!("BEGIN; CREATE VIEW v{number} AS SELECT 1")).await;
+    }
+    let has_moved = Cell::new(false);
+    let keep_setting = async |(number, setter): (usize, &Session)| {
+        while !has_moved.get() {
+            setter.run(&format!("SELECT setval('s{number}', 5)")).await;
+        }
+        setter.run("COMMIT").await;
+    };
+    let hand_over = async {
+        await_next_term(&cluster, &status).await;
+        has_moved.set(true);
+    };
+    let drain = async { cluster.ledgerline(&["drain", &leader]).await.unwrap() };
+    tokio::join!(join_all(setters.iter().enumerate().map(keep_setting)), hand_over, drain);
 }
