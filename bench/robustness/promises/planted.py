@@ -27,7 +27,9 @@ def roll_back(code: str, isolation: str | None, delay: float = 0, **fault: objec
         at = add_fault(record, faults, 1, **fault) + delay
         for writer in books.BOOKKEEPERS[1:]:
             last = [line for line in record if line.get("writer") == writer][-1]
-            line = {key: last[key] for key in ("op", "client", "via", "probe", "writer", "kind", "connected_at")}
+            line = {key: last[key] for key in ("op", "client", "via", "probe", "writer", "kind")}
+            # A session from the time of an earlier fault may have been forwarded, which excuses it when the leader is lost.
+            line["connected_at"] = at
             line |= {"serial": last["serial"] + 1, "effects": {}, "counts": [], "began": at, "ended": at, "idle_since": at, "is_disconnected": False}
             record.append(line)
         record[-1] |= {"error": {"code": code, "message": "segment 1 is planted"}}

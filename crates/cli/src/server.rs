@@ -158,8 +158,8 @@ pub fn run_coordinator(parent: &Parent, id: CoordinatorId, is_first_of_generatio
                 .await??;
         let warehouse = session::Warehouse::new(coordinator.clone(), network, broker, config, motions, entry, &logbook);
         tokio::spawn(subscriber::run_subscriptions(warehouse.clone()));
-        tokio::spawn(frontend::serve(listener, sql_port, warehouse));
-        tokio::spawn(shrink_after_work(coordinator.clone()));
+        tokio::spawn(frontend::serve(listener, sql_port, warehouse.clone()));
+        tokio::spawn(shrink_after_work(coordinator.clone(), warehouse));
         tokio::select! {
             failure = coordinator.failure() => bail!("the coordinator cannot go on: {failure}"),
             failure = disk_failure => bail!("the coordinator cannot go on, since its disk fails: {failure}"),
@@ -210,12 +210,18 @@ async fn keep_watching_the_load_folder(folder: HostFolder, process: Process) {
 
 /// Threads keep the deepest stack that they have needed and the blocks that they have cached, which pin the pages around
 /// them too. So they give those back whenever the coordinator has come to rest, or has stopped leading.
-async fn shrink_after_work(coordinator: Arc<Coordinator>) {
+async fn shrink_after_work(coordinator: Arc<Coordinator>, warehouse: Arc<session::Warehouse>) {
+    let mut last_term = None;
     let mut has_led = false;
     let mut was_at_rest = false;
     loop {
         tokio::time::sleep(SHRINK_CHECK_INTERVAL).await;
         let leadership = coordinator.leadership();
+        let term = leadership.term();
+        let has_new_term = term.is_some() && std::mem::replace(&mut last_term, term) != term;
+        if has_new_term {
+            warehouse.forget_results();
+        }
         has_led |= matches!(leadership, Leadership::Here(_));
         let is_deposed = matches!(leadership, Leadership::Elsewhere(..)) && std::mem::take(&mut has_led);
         if is_deposed {
@@ -223,7 +229,7 @@ async fn shrink_after_work(coordinator: Arc<Coordinator>) {
             tokio::time::sleep(SHRINK_AFTER).await;
         }
         let is_at_rest = memory::time_at_rest() >= SHRINK_AFTER;
-        if is_deposed || (is_at_rest && !was_at_rest) {
+        if is_deposed || (is_at_rest && (has_new_term || !was_at_rest)) {
             SHRINKS_REQUESTED.fetch_add(1, Relaxed);
             wake_every_thread().await;
             // The other runtimes' threads are woken by their own timers.

@@ -42,6 +42,16 @@ pub enum Leadership {
     Unknown,
 }
 
+impl Leadership {
+    pub fn term(&self) -> Option<Term> {
+        match self {
+            Leadership::Here(leader) => Some(leader.term()),
+            Leadership::Elsewhere(_, term) => Some(*term),
+            Leadership::Unknown => None,
+        }
+    }
+}
+
 impl Coordinator {
     /// Opens the log in `dir`, listens, and joins the others in the background. All of its work stays on this runtime.
     ///

@@ -55,4 +55,9 @@ impl Dispatcher {
             probe_turns: tokio::sync::Semaphore::new(1),
         }
     }
+
+    /// Frees the results that are kept for reuse. None is found again after a change of leader.
+    pub fn forget_results(&self) {
+        self.kept.clear();
+    }
 }

@@ -209,11 +209,7 @@ impl Locator {
 
     /// A link outlasts the start of an election, in case that comes to nothing. This waits until it is known which.
     pub(crate) async fn await_settled_link(&self) {
-        let is_settled = || match self.coordinator.leadership() {
-            Leadership::Here(leader) => leader.term() == self.latest_link().term,
-            Leadership::Elsewhere(_, term) => term == self.latest_link().term,
-            Leadership::Unknown => false,
-        };
+        let is_settled = || self.coordinator.leadership().term() == Some(self.latest_link().term);
         let give_up_at = Instant::now() + ELECTION_TIMEOUT;
         while !is_settled() && Instant::now() < give_up_at {
             sleep(RETRY_PAUSE).await;

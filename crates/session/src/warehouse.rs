@@ -63,6 +63,11 @@ impl Warehouse {
         })
     }
 
+    /// See [`Dispatcher::forget_results`].
+    pub fn forget_results(&self) {
+        self.dispatcher.forget_results();
+    }
+
     /// The frontend needs this to forward its clients to the leader. Sessions do not use it.
     pub fn coordinator(&self) -> &Coordinator {
         self.locator.coordinator()

@@ -174,6 +174,6 @@ async fn a_drain_fails_no_setval_of_a_transaction_that_it_does_not_wait_for() {
         await_next_term(&cluster, &status).await;
         has_moved.set(true);
     };
-    let drain = async { cluster.ledgerline(&["drain", &leader]).await.unwrap() };
+    let drain = async { cluster.ledgerline(&["drain", "--host", &leader]).await.unwrap() };
     tokio::join!(join_all(setters.iter().enumerate().map(keep_setting)), hand_over, drain);
 }

@@ -38,9 +38,13 @@ impl Kept {
     /// Forgets all results if a query has been refused memory, or the process is getting full.
     pub fn give_way(&self, was_refused: bool) {
         if was_refused || !memory::has_room_for(self.cap_bytes / 8) {
-            self.answers.clear();
-            self.groups.clear();
+            self.clear();
         }
+    }
+
+    pub fn clear(&self) {
+        self.answers.clear();
+        self.groups.clear();
     }
 }
 
