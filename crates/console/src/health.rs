@@ -31,23 +31,43 @@ impl Health {
         Health(Arc::new(Mutex::new(State { check, latest: None })))
     }
 
-    /// Returns once a log-in has waited for a while, and there is no leader to check it. So the reason, which names the
-    /// hosts that do not answer, is the only thing that a visitor is told without one.
-    pub(crate) async fn lack_of_leader(&self) -> Refusal {
-        loop {
-            tokio::time::sleep(LOG_IN_PATIENCE).await;
-            if let Ok(health) = self.current().await
-                && health["has_leader"] == false
-            {
-                let silent: Vec<_> =
-                    health["silent_hosts"].as_array().into_iter().flatten().filter_map(Value::as_str).collect();
-                let reason = match silent.is_empty() {
-                    true => "the cluster has no leader, though every host answers".to_owned(),
-                    false => format!("the cluster has no leader, and these hosts do not answer: {}", silent.join(", ")),
-                };
-                return Refusal(StatusCode::SERVICE_UNAVAILABLE, reason);
+    /// Waits for a log-in, unless there is no leader to check it. So the reason, which names the hosts that do not answer,
+    /// is the only thing that a visitor is told without one.
+    pub(crate) async fn unless_leaderless<T>(
+        &self,
+        log_in: impl Future<Output = Result<T, Refusal>>,
+    ) -> Result<T, Refusal> {
+        let out_of_patience = async {
+            loop {
+                tokio::time::sleep(LOG_IN_PATIENCE).await;
+                if let Some(refusal) = self.lack_of_leader().await {
+                    return refusal;
+                }
             }
+        };
+        let outcome = tokio::select! {
+            biased;
+            outcome = log_in => outcome,
+            refusal = out_of_patience => return Err(refusal),
+        };
+        match outcome {
+            // The check waits for the silent hosts, so the log-in may give up first.
+            Err(refusal) if refusal.0 == StatusCode::SERVICE_UNAVAILABLE => {
+                Err(self.lack_of_leader().await.unwrap_or(refusal))
+            }
+            outcome => outcome,
         }
+    }
+
+    async fn lack_of_leader(&self) -> Option<Refusal> {
+        let health = self.current().await.ok().filter(|health| health["has_leader"] == false)?;
+        let silent: Vec<_> =
+            health["silent_hosts"].as_array().into_iter().flatten().filter_map(Value::as_str).collect();
+        let reason = match silent.is_empty() {
+            true => "the cluster has no leader, though every host answers".to_owned(),
+            false => format!("the cluster has no leader, and these hosts do not answer: {}", silent.join(", ")),
+        };
+        Some(Refusal(StatusCode::SERVICE_UNAVAILABLE, reason))
     }
 
     pub(crate) async fn current(&self) -> Result<Value, Refusal> {

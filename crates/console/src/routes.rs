@@ -85,10 +85,10 @@ impl Console {
             Action::of(request).ok_or_else(|| Refusal(StatusCode::NOT_FOUND, "there is no such page".to_owned()))?;
         let login = Login::of(&request.headers, peer)?;
         let settings = if let Action::Audit(page) = &action { page.settings() } else { String::new() };
-        let session = tokio::select! {
-            biased;
-            session = self.database.open(&login, &settings) => session?,
-            refusal = self.health.lack_of_leader(), if matches!(action, Action::Overview) => return Err(refusal),
+        let log_in = self.database.open(&login, &settings);
+        let session = match action {
+            Action::Overview => self.health.unless_leaderless(log_in).await?,
+            _ => log_in.await?,
         };
         let response = self.perform(action, &session).await;
         session.close().await;
