@@ -60,7 +60,7 @@ optimisation on a machine with several times as many runnable threads as cores.
 
 A run of `--maintenance` on the same machine **failed**, in both of its clusters. No answer was wrong and no commit was lost, but clients gave up after 40 s, some before the first fault.
 One drain of the leader did not end in four minutes. In the pause that was examined, all three exporters held a snapshot open and waited to import it on a second connection, which the pause held.
-That is a known issue. Holding the next statement of an idle reader, and not waiting for it, would mend it for the standbys. The run has yet to be made on an idle machine.
+That is a known issue. Holding the next statement of an idle reader, and not waiting for it, would mend it for the standbys. [It failed in the same way](runs/fault-checks.md#d92c1cb6) in a release build on cores of its own, so starvation is not the cause.
 
 A last run of `--features`, with two kills of the leader's host, **failed** one check: a transaction whose cursor calls `setval` for each row passed the client's 40 s. It began 22 s after the last fault,
-and that client's transactions had taken up to 31 s before the first. Starvation is the likely cause, but no earlier build was run beside it.
+and that client's transactions had taken up to 31 s before the first. Starvation is the likely cause: in a release build on cores of its own, the slowest took 11.7 s.

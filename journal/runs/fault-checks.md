@@ -6,6 +6,43 @@
 
 A seed repeats a run only at that run's commit, since each new fault changes the deal.
 
+### d92c1cb6
+
+This is the first build in which transactions outlast the leader, the archive is a third copy, and answers are reused. A review that had written none of it ran one cluster for each row, on new seeds, and repeated none.
+The first run shared a starved machine, at a load of 75 to 350. The others shared twelve cores, three at a time. **Nothing was lost, doubled or wrong, but `--maintenance` failed.**
+
+| Build | `faults` | Seed | Faults | Worst seconds without reads, and commits | Outcome |
+| --- | --- | ---: | ---: | ---: | --- |
+| Release | `--only 'leader\|damage_every_copy\|destroy_both_copies'` | 249550 | 11 | 16.9, 21.9 | passed; no segment was destroyed in this deal |
+| Release | `--features`, with only kills, pauses and cuts of hosts, and crashes in commits | 613907 | 7 | 1.9, 3.3 | passed |
+| Release | `--maintenance --faults 2` | 248310 | 1 | 28.7, 30.4 | **failed**: the first drain gave up after 240 s |
+| Release, from before all that (6f4e579b) | The same | 248310 | 9 | 15.4, 16.4 | passed |
+| With the review's fixes, and unoptimised coordinators | `--features`, with only the loss of the leader's host | 770421 | 4 | 2.0, 3.4 | passed |
+
+**The failed drain is the system's fault, and is an open bug.** In each of its seven pauses, a client held an exported snapshot and waited for an import that the pause held back.
+No exporter was waiting for 20% of the time between pauses, so seven misses in a row have a chance of one in five. In the earlier build that share was 28%, and three of its pauses ran out in the same way.
+So the one pass does not show that the earlier build is better. The failed run never came to its moves and faults.
+Letting in the clients that began to wait after the last open transaction fell idle would probably end such a pause. That was not built.
+
+**The test suite's own runs** at this commit failed in two places.
+
+- `a_former_leader_gives_back_its_memory` kept 11 MiB, where 8 are allowed. Kept answers are found only in their own term, but stayed. They are now freed when a term begins.
+  With unoptimised coordinators the scenario passed all three times that it was run, since it starts higher. It ended at 34 MiB before the fix, 26 after it, and 23 with `reuse=off`.
+- `promises plant` missed the rollback that it plants at the leader's loss. The planted line copied the start of a session that had connected during an earlier fault, and so may have been forwarded.
+  The plant now has a session of its own, and the check is unchanged. That excuse covers real sessions too, so the record proves less of inheritance than its length suggests.
+
+**New promises**, and what was staged once for each:
+
+| Promise | Staged | Outcome |
+| --- | --- | --- |
+| Transactions and locks outlast the leader (P40, P289) | 17 open transactions and a COPY through a kill and through a drain: 36,000 locked rows, REPEATABLE READ, keys, foreign keys and batches | Held. In the drain, the COPY met the client's own time limit, since the host's primary waited for these writers. |
+| A drain fails no statement (P46) | Six drains beside loops in open transactions | **Broken** in four, for `setval` or ALTER SEQUENCE. Mended; none in six more. |
+| A destroyed segment comes back from the archive (P288) | The runbook, with two hosts emptied, a second database, partitions, a clone, indexes, open writers and a cursor | Held, in 3 s. The past and UNDROP gave 72000, and its open writers 40001. |
+| Otherwise a rollback is offered (P288) | Two destroyed segments, of which the archive had one whole | **Broken**: it was refused for ever. Mended. |
+| A reused answer is the snapshot's (P290) | Every run above computes each again | Held. Kept groups were off. |
+| A leaderless console names the silent hosts | The test suite | **Broken** when the log-in gave up first. Mended. |
+| A statement that stops writers gets 40001 (P164), Iceberg (P287), batches of writes (P267), locales (P24) | | Not checked under faults |
+
 ### 4cbdbc3d
 
 This is the candidate for release 0.3.0. An independent review ran incremental, optimised builds of it and of three earlier commits. Each run had one cluster and a new seed, and none was repeated.
