@@ -9,7 +9,7 @@ A seed repeats a run only at that run's commit, since each new fault changes the
 ### d92c1cb6
 
 This is the first build in which transactions outlast the leader, the archive is a third copy, and answers are reused. A review that had written none of it ran one cluster for each row, on new seeds, and repeated none.
-The first run shared a starved machine, at a load of 75 to 350. The others shared twelve cores, three at a time. **Nothing was lost, doubled or wrong, but `--maintenance` failed.**
+The first run shared a starved machine, at a load of 75 to 350. Those of `--features` and `--maintenance` shared twelve cores, three at a time. **Nothing was lost, doubled or wrong, but `--maintenance` failed.**
 
 | Build | `faults` | Seed | Faults | Worst seconds without reads, and commits | Outcome |
 | --- | --- | ---: | ---: | ---: | --- |
@@ -17,6 +17,7 @@ The first run shared a starved machine, at a load of 75 to 350. The others share
 | Release | `--features`, with only kills, pauses and cuts of hosts, and crashes in commits | 613907 | 7 | 1.9, 3.3 | passed |
 | Release | `--maintenance --faults 2` | 248310 | 1 | 28.7, 30.4 | **failed**: the first drain gave up after 240 s |
 | Release, from before all that (6f4e579b) | The same | 248310 | 9 | 15.4, 16.4 | passed |
+| Release | `--only 'destroy_both_copies\|damage_every_copy a bad block in'` | 385116 | 4 | 0.6, 0.3 | passed |
 | With the review's fixes, and unoptimised coordinators | `--features`, with only the loss of the leader's host | 770421 | 4 | 2.0, 3.4 | passed |
 
 **The failed drain is the system's fault, and is an open bug.** In each of its seven pauses, a client held an exported snapshot and waited for an import that the pause held back.
