@@ -42,6 +42,16 @@ pub enum Leadership {
     Unknown,
 }
 
+impl Leadership {
+    pub fn term(&self) -> Option<Term> {
+        match self {
+            Leadership::Here(leader) => Some(leader.term()),
+            Leadership::Elsewhere(_, term) => Some(*term),
+            Leadership::Unknown => None,
+        }
+    }
+}
+
 impl Coordinator {
     /// Opens the log in `dir`, listens, and joins the others in the background. All of its work stays on this runtime.
     ///
@@ -157,6 +167,11 @@ impl Coordinator {
     pub fn leadership_changed(&self) -> impl Future<Output = ()> + Send + use<> {
         let mut leadership = self.leadership.subscribe();
         async move { drop(leadership.changed().await) }
+    }
+
+    /// No drain moves the leadership while the lease lasts. It waits if one is about to.
+    pub async fn hold_off_handover(&self) -> ClientLease {
+        self.clients.register_dependent(self.id()).await
     }
 
     /// Registers a client that has logged in, through `standby` if it did not connect here. If that standby is
