@@ -19,6 +19,16 @@ It also takes a file that is cut within a block for a shorter file, which for a 
 So `avro.rs` reads the blocks, and the library only decodes records. A manifest list that is cut exactly between two blocks still cannot be told from a whole one.
 Of 324 more such changes, none hung. One gave another count, since an uncompressed Avro file has no checksum and the changed record was still valid.
 
+Files that were made to be large showed no crash, on a coordinator with a cap of 1 GiB:
+
+| Manifest list | Result |
+| --- | --- |
+| A block that inflates to 400 MB, or says that it will to 4 GB | 53200. The second is now refused before anything is allocated. |
+| A schema of 100 records, each of which holds the last by its name, within 100 arrays | 53200, after taking all 727 MiB that were spare. No schema of Iceberg's names a record twice, so that is now refused. The guess that it would overflow the stack was wrong. |
+| An array of 2³¹ values of the type `null`, in six bytes | 22P04, but only after 13 s of one thread, and that is for each record. **It is not mended.** |
+
+`fuzz/` has a target, `avro_file`, which has run only as a test and not under libFuzzer.
+
 ## An Iceberg scan is a Parquet scan
 
 Only the coordinator reads metadata. It gives the existing leaf a list of files, the id of each column, and for each file its constant columns and its position deletes.
@@ -44,6 +54,8 @@ Manifests are read again for each attempt, since they never change. A test's cat
 
 A URL in a statement would let its author make the coordinator call any server, and a token in one would reach logs and dumps. So a statement names a catalog, and the host's environment has the rest, as for buckets.
 Credentials that a catalog offers are not used. Each statement asks for its token, the configuration and the table, and nothing is cached.
+
+A file in a bucket may name no file in the load folder. That was first checked only for data files, so a bucket's metadata could have shown a local table by naming its manifests.
 
 Metadata has absolute paths. If a table is named by a file in its own `metadata` folder, paths within its recorded location are taken to be within that folder's parent. So a table can be copied into the load folder.
 

@@ -6,6 +6,7 @@
 //!
 //! `scripts/fuzz` runs a target under libFuzzer. `tests/targets.rs` runs all of them briefly without it.
 
+pub mod avro_file;
 pub mod call;
 pub mod client_message;
 pub mod column_file;
@@ -36,6 +37,7 @@ macro_rules! targets {
 }
 
 pub const TARGETS: &[Target] = targets!(
+    avro_file,
     call,
     client_message,
     column_file,

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use ledgerline_fuzz::TARGETS;
+use ledgerline_fuzz::{TARGETS, avro_file};
 use rand::prelude::*;
 
 const MUTATIONS: usize = 200;
@@ -32,6 +32,24 @@ fn damaged_seeds_cause_no_panic_and_some_are_refused() {
         }
         assert!(refused > 0, "{} accepts anything", target.name);
     }
+}
+
+#[test]
+fn an_avro_schema_cannot_be_deeper_than_its_text() {
+    let field = |number: usize| {
+        let inner = if number == 0 { "int".to_owned() } else { format!("r{}", number - 1) };
+        let record =
+            format!(r#"{{"type": "record", "name": "r{number}", "fields": [{{"name": "a", "type": "{inner}"}}]}}"#);
+        format!(r#"{{"name": "f{number}", "type": {record}}}"#)
+    };
+    let is_read = |depth: usize| {
+        let fields = Vec::from_iter((0..depth).map(field)).join(", ");
+        let schema = format!(r#"{{"type": "record", "name": "entry", "fields": [{fields}]}}"#);
+        avro_file::run(&avro_file::file(&schema, "null", &vec![0; depth]))
+    };
+    assert!(is_read(1));
+    assert!(!is_read(2));
+    assert!(!is_read(20_000));
 }
 
 #[test]

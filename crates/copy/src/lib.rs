@@ -44,7 +44,7 @@ pub use folder::{LoadFolder, is_of_load_folder, no_load_folder, pattern_for};
 pub use folder_filter::{FilteredReader, FolderFilter, list_filtered};
 pub use folder_threads::FolderThread;
 pub use folder_values::check_against_folders;
-pub use iceberg::{IcebergFiles, IcebergSnapshot, Lake};
+pub use iceberg::{IcebergFiles, IcebergSnapshot, Lake, is_avro_file};
 pub use listed::Listed;
 pub use long_rows::{LONG_PIECE_BYTES, divide_long_piece};
 pub use parser::Parser;

@@ -240,8 +240,12 @@ async fn tables_are_read_from_a_bucket() {
     let cluster = Cluster::reserve(LEDGERLINE, 3, 1).await;
     let inputs = cluster.scratch("inputs");
     unpack(&inputs).await;
+    // Outside a folder named `metadata`, its paths are taken as they are.
+    fs::copy(inputs.join(location_of("python/scans", &inputs)), inputs.join("stray.json")).unwrap();
     let _server = start_with_bucket(&cluster, &inputs, &[]).await;
     let session = cluster.connect().await;
+    session.run("CREATE EXTERNAL TABLE stray (id int) LOCATION ('s3://lake/stray.json') FORMAT 'iceberg'").await;
+    assert_refused(&session, &[("TABLE stray", "0A000: an Iceberg table in a bucket")]).await;
     create_tables(&session, &inputs, "s3://lake/").await;
     for table in ["vectors", "upserts", "migrated", "scans"] {
         assert_is_as_expected(&session, table, "TABLE {}").await;

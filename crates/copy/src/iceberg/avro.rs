@@ -3,6 +3,7 @@
 //! The library's own reader takes a file that is cut within a block for a shorter one, and never returns from a block
 //! that has more bytes than its records.
 
+use std::collections::HashSet;
 use std::error::Error;
 use std::io::{BufRead, Read};
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -11,6 +12,7 @@ use arrow::array::StructArray;
 use arrow_avro::compression::CompressionCodec;
 use arrow_avro::reader::{Decoder, DecoderMode, HeaderInfo, ReaderBuilder, read_header_info};
 use arrow_avro::schema::{Fingerprint, FingerprintAlgorithm, SchemaStore};
+use serde_json::Value as Json;
 
 /// A record has bounds and counts for up to hundreds of columns.
 const RECORDS_AT_ONCE: usize = 256;
@@ -47,6 +49,9 @@ fn decompress(stored: Vec<u8>, codec: Option<CompressionCodec>) -> Outcome<Vec<u
         Some(CompressionCodec::ZStandard) => read_block(zstd::Decoder::with_buffer(&stored[..])?),
         Some(CompressionCodec::Snappy) => {
             let (packed, checksum) = stored.split_last_chunk().ok_or("A block has no checksum.")?;
+            if snap::raw::decompress_len(packed)? as u64 >= MAX_BLOCK_BYTES {
+                return Err("A block is too long.".into());
+            }
             let block = snap::raw::Decoder::new().decompress_vec(packed)?;
             if crc32fast::hash(&block) == u32::from_be_bytes(*checksum) {
                 Ok(block)
@@ -58,12 +63,35 @@ fn decompress(stored: Vec<u8>, codec: Option<CompressionCodec>) -> Outcome<Vec<u
     }
 }
 
+/// Fails if a type refers to a record by its name, as none of Iceberg's does. A short chain of those can fill the memory.
+fn check_is_tree<'a>(ty: &'a Json, records: &mut HashSet<&'a str>) -> Outcome<()> {
+    let last_part = |name: &'a str| name.rsplit('.').next().unwrap_or(name);
+    match ty {
+        Json::String(name) if records.contains(last_part(name)) => Err("Its schema uses a record twice.".into()),
+        Json::Array(types) => types.iter().try_for_each(|ty| check_is_tree(ty, records)),
+        Json::Object(parts) => {
+            let mut inner = ["type", "fields", "items", "values"].into_iter().filter_map(|key| parts.get(key));
+            inner.try_for_each(|ty| check_is_tree(ty, records))?;
+            records.extend(ty["name"].as_str().filter(|_| ty["fields"].is_array()).map(last_part));
+            Ok(())
+        }
+        _ => Ok(()),
+    }
+}
+
+/// Whether the bytes are a whole Avro file, for the target in `fuzz/`.
+pub fn is_avro_file(mut bytes: &[u8]) -> bool {
+    super::manifests::read_records("", &mut bytes, |_| Ok(())).is_ok()
+}
+
 impl<'a> AvroFile<'a> {
     pub fn open(bytes: &'a mut dyn BufRead) -> Outcome<Self> {
         let (header, decoder) = despite_panics(|| {
             let header = read_header_info(&mut *bytes)?;
+            let schema = header.writer_schema()?;
+            check_is_tree(&serde_json::from_str(&schema.json_string)?, &mut HashSet::new())?;
             let mut schemas = SchemaStore::new_with_type(FingerprintAlgorithm::Id);
-            schemas.set(Fingerprint::Id(0), header.writer_schema()?)?;
+            schemas.set(Fingerprint::Id(0), schema)?;
             let builder = ReaderBuilder::new().with_batch_size(RECORDS_AT_ONCE).with_writer_schema_store(schemas);
             Ok((header, builder.with_decoder_mode(DecoderMode::UnframedDatum).build_decoder()?))
         })?;

@@ -100,6 +100,13 @@ fn invalid(what: &str) -> SqlError {
 }
 
 impl Metadata {
+    /// A table may have any number of snapshots, and nothing would pay for keeping them.
+    pub fn without_history(mut self) -> Self {
+        self.snapshots.retain(|snapshot| Some(snapshot.snapshot_id) == self.current_snapshot_id);
+        self.snapshots.shrink_to_fit();
+        self
+    }
+
     /// `None` if the table has no snapshot, and so no rows.
     pub fn manifest_list(&self) -> Result<Option<&str>> {
         if !(1..=MAX_FORMAT_VERSION).contains(&self.format_version) {

@@ -15,6 +15,7 @@ mod snapshot;
 mod storage;
 mod types;
 
+pub use self::avro::is_avro_file;
 pub use self::scan::IcebergFiles;
 pub use self::snapshot::IcebergSnapshot;
 pub use self::storage::Lake;

@@ -22,6 +22,8 @@ pub struct IcebergSnapshot {
     pub(super) metadata: Metadata,
     /// Where the table is, if it was named by a file. It may have been moved there from the place that its metadata names.
     folder: Option<String>,
+    /// Its metadata's path, or its location in a catalog.
+    source: String,
 }
 
 /// A live file of the snapshot.
@@ -99,7 +101,8 @@ impl IcebergSnapshot {
     pub async fn current(location: &str, lake: &Lake) -> Result<Self> {
         let path = match IcebergLocation::parse(location)? {
             IcebergLocation::Catalog(names) => {
-                return Ok(Self { metadata: rest::load_table(&names, &lake.memory).await?, folder: None });
+                let metadata = rest::load_table(&names, &lake.memory).await?.without_history();
+                return Ok(Self { metadata, folder: None, source: location.to_owned() });
             }
             IcebergLocation::Path(path) => path,
         };
@@ -110,35 +113,41 @@ impl IcebergSnapshot {
                 let file =
                     if is_file { lake.find(&path, None) } else { hinted_metadata(lake, path.trim_end_matches('/')) }?;
                 let name = file.name.clone();
-                let metadata =
+                let metadata: Metadata =
                     lake.read(file, |bytes| serde_json::from_reader(bytes).map_err(|it| damaged(&name, it)))?;
                 let (folder, _) = crate::listed::split_name(&name);
                 let (table, last) = crate::listed::split_name(folder);
-                Ok(Self { metadata, folder: (last == "metadata").then(|| table.to_owned()) })
+                let folder = (last == "metadata").then(|| table.to_owned());
+                Ok(Self { metadata: metadata.without_history(), folder, source: name })
             }
         };
         lake.run(&path, read).await
     }
 
-    /// Where a file is that the metadata names.
-    fn place_of(&self, url: &str) -> Result<String> {
+    /// Where a file is that the file at `named_in` names. Whoever writes to a bucket cannot so reach into the load folder.
+    fn place_of(&self, url: &str, named_in: &str) -> Result<String> {
         let within = |url: &'_ str| {
             Some(url.strip_prefix(self.metadata.location.trim_end_matches('/'))?.strip_prefix('/')?.to_owned())
         };
         // Otherwise the place of its metadata says nothing of the table's.
         let holds_metadata =
             self.metadata.manifest_list()?.and_then(within).is_some_and(|it| it.starts_with("metadata/"));
-        match (&self.folder, within(url)) {
-            (Some(folder), Some(rest)) if holds_metadata => Ok(crate::listed::join(folder, &rest)),
-            _ => path_of(url),
+        let place = match (&self.folder, within(url)) {
+            (Some(folder), Some(rest)) if holds_metadata => crate::listed::join(folder, &rest),
+            _ => path_of(url)?,
+        };
+        if bucket_and_key(named_in).is_some() && bucket_and_key(&place).is_none() {
+            let what = format!("an Iceberg table in a bucket, with its file \"{url}\" outside one,");
+            return Err(SqlError::unsupported(what));
         }
+        Ok(place)
     }
 
     /// The live files that may have or delete a row which passes the test, with the memory that they take.
     pub(super) async fn entries(self: &Arc<Self>, test: Test, lake: &Lake) -> Result<(Vec<Entry>, Reservation)> {
         let mut held = lake.memory.reservation();
         let Some(list) = self.metadata.manifest_list()? else { return Ok((Vec::new(), held)) };
-        let list = self.place_of(list)?;
+        let list = self.place_of(list, &self.source)?;
         let test = Arc::new(test);
         let shared = (self.clone(), test.clone(), list.clone());
         let manifests = lake.run(&list, move |lake| shared.0.manifests(&shared.2, &shared.1, lake)).await?;
@@ -182,7 +191,7 @@ impl IcebergSnapshot {
             let entries = count("added").zip(count("existing")).map(|(added, existing)| added.saturating_add(existing));
             if test.may_pass(&may_pass) {
                 manifests.push(Manifest {
-                    path: self.place_of(record.text("manifest_path")?)?,
+                    path: self.place_of(record.text("manifest_path")?, list)?,
                     bytes: record.size("manifest_length")?,
                     spec: spec_id,
                     sequence: record.int("sequence_number").unwrap_or(0),
@@ -220,12 +229,7 @@ impl IcebergSnapshot {
                 return Ok(());
             }
             let path = file.text("file_path")?;
-            let place = self.place_of(path)?;
-            if bucket_and_key(&manifest.path).is_some() && bucket_and_key(&place).is_none() {
-                return Err(SqlError::unsupported(format!(
-                    "an Iceberg table in a bucket, with its file \"{path}\" outside one,"
-                )));
-            }
+            let place = self.place_of(path, &manifest.path)?;
             entries.push(Entry {
                 path: path.to_owned(),
                 content: content_of(file)?,

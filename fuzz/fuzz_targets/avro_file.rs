@@ -1,0 +1,2 @@
+#![no_main]
+ledgerline_fuzz::libfuzzer_main!(avro_file);
