@@ -183,22 +183,21 @@ def upsert(write):
 
 
 def send_batch(write: "Write") -> None:
-    """The effect is what the statements' counts say. One key comes twice, and others are contested."""
+    """The effect is what the statements' counts say. Except in a plain INSERT, one key comes twice, and others are contested."""
     insert = "INSERT INTO feature_batches AS b (amount, id) VALUES (%s, %s::bigint)"
-    statements = {
-        "plain": insert,
-        "DO NOTHING": f"{insert} ON CONFLICT DO NOTHING",
-        "DO UPDATE": f"{insert} ON CONFLICT (id) DO UPDATE SET amount = b.amount + excluded.amount",
-        "UPDATE": "UPDATE feature_batches SET amount = amount + %s WHERE id = %s",
-        "MERGE": """MERGE INTO feature_batches b USING (VALUES (%s, %s::bigint)) s(amount, id) ON b.id = s.id
-            WHEN MATCHED THEN UPDATE SET amount = b.amount + s.amount""",
-    }
-    how, contested = write.choose(*statements), contested_keys(write)
-    ids = [-write.number * BATCH - n for n in range(1, BATCH + 1)]
-    if how != "plain":
-        ids += [*contested, ids[0] if how.startswith("DO") else contested[0]]
+    update = "UPDATE feature_batches SET amount = amount + %s WHERE id = %s::bigint"
+    merge = """MERGE INTO feature_batches b USING (VALUES (%s, %s::bigint)) s(amount, id) ON b.id = s.id
+        WHEN MATCHED THEN UPDATE SET amount = b.amount + s.amount"""
+    actions = {"DO NOTHING": "DO NOTHING", "DO UPDATE": "(id) DO UPDATE SET amount = b.amount + excluded.amount"}
+    how = write.choose("plain", *actions)
+    own = [(write.number, -write.number * BATCH - n) for n in range(1, BATCH + 1)]
+    rows = [*own, *((write.number, each) for each in contested_keys(write)), own[0]]
     with write.transaction():
-        write.effects["batches"] = write.run_many(statements[how], [(write.number, each) for each in ids]) * write.number
+        if how in actions:
+            count = write.run_many(f"{insert} ON CONFLICT {actions[how]}", rows)
+        else:
+            count = write.run_many(insert, own) + write.run_many(write.random.choice([update, merge]), rows)
+        write.effects["batches"] = count * write.number
 
 
 def draw_tickets(write):
