@@ -14,7 +14,7 @@ Once INSERTs were gathered, a sink still did 237 UPDATEs a second by JDBC, 439 D
 | **Put off the Executes that follow each other, and run them as one *feed*** | Chosen. The protocol promises no answer before a Sync or a Flush. |
 
 The feed runs under a savepoint. If it fails, it is undone and its first half is tried, so the first statement that fails alone gets its own error, after the counts of those before it.
-So a feed may fail when in doubt, and must only never succeed wrongly. It outputs a statement's number for each row that the statement counts.
+So a feed may fail when in doubt, and must only never succeed wrongly. It outputs the numbers of the statements that count rows, and their counts if a key may have several.
 
 A feed that succeeds must mean what the sequence would. That holds unless one statement can see another otherwise than by its key, so subqueries, users' functions and a table that refers to itself are run one by one.
 Whether a key changes is tested for each row, since programs often assign a key its own value.
@@ -32,17 +32,29 @@ An UPDATE, a DELETE, a MERGE of one row and an upsert are all one thing: given a
 | **A recursion in the plan that takes each row through its statements** | One statement, with the locks and retries of any other. A round has no motion, and each row is written once. |
 
 The versions that are never stored are checked in the recursion, and against their foreign keys after it. Where that is not simple, the feed is halved: under a row policy, or when a row changes its partition.
-Keys of which one has a tenth of the statements were no slower than distinct keys, within the 25% by which runs differed.
+Keys of which one has a tenth of the statements are 12 to 32% slower than distinct keys.
 
 psycopg gives each number the smallest type that holds it, and `$1 * $2` overflows or not by those types. So the text is bound once for each combination, and what depends only on parameters is evaluated at once, into columns.
 Most combinations then have one expression, and the others share a CASE. That replaced an array for each parameter in DO UPDATE, which had refused mixed types.
+
+## A feed must not cost more than its statements
+
+The first version was right, but in three ways worse than running them one by one.
+
+| It | Seen as | Now |
+| --- | --- | --- |
+| Locked the root of a partitioned table | Five UPDATEs of one partition waited for a bulk UPDATE of another. | Its keys prune the partitions, as a lone statement's do. |
+| Had up to 4,096 statements, and so could change more rows than a segment names | 1,500 UPDATEs waited for the writer of one other row. | It has at most 1,000. It still locks the table if its keys have more rows than that on one segment. |
+| Sent the coordinator a number for each row | Three DELETEs of a million rows each took 0.19 s of its processor, against 0.06 one by one. | The segments count, unless the key is unique: 0.03 s, against 0.04. |
+
+Four UPDATEs of a million rows each, with each key twice, still take twice the segments' time, since the fold finds too many rows and gives up.
 
 ## Where the time goes
 
 JDBC sends a Sync after every 255 statements or so, and waits. So 20,000 a second means 12.5 ms for a whole feed, whatever the program's batch.
 Before these changes a release build took 21 ms for such a feed of upserts, of which 17 were the coordinators' processor: a third in the kernel and the runtime, and much of the rest in visiting, copying and encoding one expression for each value.
 
-`bench/benchmarks/sink.py --rows 300000`, with eight segments on 12 cores, in batches of 1,000 that each commit. **The coordinators of the development build are not optimised**, and no release build of these changes was timed.
+`bench/benchmarks/sink.py --rows 300000`, with eight segments on 12 cores, in batches of 1,000 that each commit. The coordinators of the development build are not optimised.
 
 | Rows a second | Build | psycopg | JDBC |
 | --- | --- | ---: | ---: |
@@ -57,7 +69,23 @@ Before these changes a release build took 21 ms for such a feed of upserts, of w
 - The socket's reader hands over up to 2 KB of short messages at once. It used to wait for the session after every four.
 - Bind no longer looks up the time zone for each number and text.
 
-Those three were timed only together, and took 16% off the coordinators' time. By the ratio of the first two rows, a release build should do about 20,000 by psycopg and 13,000 by JDBC, but that is an estimate.
+Those three were timed only together, and took 16% off the coordinators' time.
+
+**The arrays had no part in that.** They were skipped for any plan with a volatile call, and every keyed feed has one: the call that fails it. A profile led by `Expr::children`, and a plan with `Values (255 rows)`, showed it.
+They are now skipped only for a call whose result varies. In two alternating runs of the development build by JDBC, that took 9 and 11% off the coordinators' time for UPDATEs of distinct keys, and 7 and 12% off the segments'.
+For skewed MERGEs it took off 12 and 25%, and 3 and 15%.
+
+A release build from before that, and before the three changes of the last section, gave these, once each on a shared machine. **The target is met only by psycopg, and only for some kinds.**
+
+| Rows a second, with distinct; fourfold; skewed keys | psycopg | JDBC |
+| --- | --- | --- |
+| UPDATE | 22,900; 18,500; 17,400 | 14,800; 11,700; 11,400 |
+| DELETE | 26,300; 22,500; 21,900 | 18,400; 14,300; 14,300 |
+| Upsert | 16,700; 16,300; 14,700 | 12,700; 10,200; 8,600 |
+| MERGE | 18,100; 14,900; 12,300 | 10,800; 8,200; 7,500 |
+
+The machine was busier for the last two rows. A run of the first two beside the whole test suite gave only 2,600 to 4,700.
+A row costs the coordinators 35 to 108 µs and the segments 39 to 264, and the profile is flat. A fold has up to seven stages, against one, since its recursion runs on one segment.
 
 ## How it was checked
 
@@ -69,5 +97,5 @@ Four sessions raced 48 batches of UPDATEs, upserts and MERGEs over 138 keys, wit
 ## What is left
 
 - JDBC needs a quicker statement: the plan is encoded anew for each segment, and the locks and the commit are further round trips.
+- A fold could run on each row's own segment, if the table is distributed by the key.
 - RETURNING is not gathered, nor are different statements that alternate.
-- A feed that changes over 1,000 rows on one segment locks its table, as any such statement does.

@@ -83,6 +83,7 @@ A table that the publisher rewrites after the snapshot looks empty to it, so the
 | --- | --- | --- | --- | --- |
 | Release | Half by pgbench's transactions, half by updates of 1,000 rows: `--scale 10 --seconds 20 --changes 60000` | 60,648 | 0.5 s | 0.8 s |
 | Release | `--scale 10 --seconds 15 --changes 400000 --bulk 0.95`, under `perf` | 344,119 | 4.7 s | 8.5 s |
+| Release | Beside the close's 40 clients on 10 million events, whose answers were not checked: `--scale 10 --seconds 25 --changes 55000` | 47,441 | 2.8 s | 4.9 s |
 | Development | Half and half, `--seconds 40` | 49,728 | 0.6 s | 1.3 s |
 | Development | Only pgbench's, with `--bulk 0`. PostgreSQL did not reach the 50,000 that were asked for. | 29,608 | 0.6 s | 0.9 s |
 

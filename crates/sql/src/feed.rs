@@ -1,7 +1,7 @@
 //! Binds a *feed*, which is one write with many rows of parameters, as one write.
 //!
 //! An INSERT of one row becomes an INSERT of them all. Any other write must be [keyed](crate::keyed_feed). A feed outputs a statement's
-//! number, from 0, for each row that the statement counts, unless it is a plain INSERT and so stores them all.
+//! number, from 0, if it counts any rows, and then how many if that may be several. A plain INSERT stores them all, and outputs nothing.
 //!
 //! Invariant: if it succeeds, it has done what the statements would have done one by one. Where one could have seen
 //! another's work otherwise than by its key, binding fails with 0A000, and the session runs them so.
@@ -75,6 +75,11 @@ impl Parsed {
         (has_form && write.with.is_none() && write.returning.is_none()).then_some(write)
     }
 
+    /// Whether a feed of it would be an INSERT.
+    pub fn feeds_new_rows(&self) -> bool {
+        self.write_to_feed().is_some_and(|write| matches!(write.action, ast::WriteAction::Insert { .. }))
+    }
+
     /// Whether both are the same statement, and one that a feed can have.
     pub fn feeds_with(&self, other: &Parsed) -> bool {
         let reading = |parsed: &Parsed| parsed.prepared_in.as_ref().map(|it| (it.time_zone.clone(), it.is_day_first));
@@ -120,8 +125,10 @@ impl Binder<'_> {
             can_tell || reads || table.external.is_some() || self.prepared_literals.has_any(),
             "this statement as a feed",
         )?;
-        // Volatile calls are made in the order of a list, which a series need not keep.
-        if plan.is_volatile() { Ok(()) } else { pack(plan, self.environment.context(), &mut self.columns) }
+        // Volatile calls are made in the order of a list, which a series need not keep. Which check fails first does not matter.
+        let mut has_varying_call = false;
+        plan.visit(&mut |node| has_varying_call |= node.exprs().into_iter().any(Expr::has_varying_call));
+        if has_varying_call { Ok(()) } else { pack(plan, self.environment.context(), &mut self.columns) }
     }
 }
 

@@ -354,14 +354,14 @@ impl Binder<'_> {
             key: of_key(table, key, &columns_of(&keyed.target.fields)).into_iter().zip(values).collect(),
         };
         self.see_excluded(table, keyed.target.clone(), &rows.values);
-        let (plan, ordinal) = self.keyed_feed(&keyed, Some(proposed), |binder| {
+        let (plan, columns) = self.keyed_feed(&keyed, Some(proposed), |binder| {
             let action = binder.upsert_action(table, keyed.matched, condition)?;
             let update = (Effect::Update, binder.assignments(table, assignments)?);
             let insert = (Effect::Insert, rows.values.iter().copied().map_into().enumerate().collect());
             Ok(Change { search: Expr::TRUE, action, effects: vec![update, insert] })
         })?;
         self.writes.has_excluded = false;
-        Ok(NewRows { plan, values: Vec::new(), order: vec![ascending(ordinal.into())] })
+        Ok(NewRows { plan, values: Vec::new(), order: vec![ascending(columns[0].into())] })
     }
 
     /// Adds a column that says whether a later row has the same key. That one would meet this one's work, which is an error.

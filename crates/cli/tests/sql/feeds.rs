@@ -274,6 +274,30 @@ async fn a_batch_of_keyed_writes_is_run_as_few_statements_though_its_keys_repeat
 }
 
 #[tokio::test]
+async fn a_batch_locks_only_the_partitions_and_rows_that_its_statements_would() {
+    let cluster = Cluster::start(LEDGERLINE, 3, 1).await;
+    let (mut wire, other) = tokio::join!(Wire::connect(cluster.port(), ""), cluster.connect());
+    let tables = "CREATE TABLE t (id int, part int, n int) DISTRIBUTED BY (part) PARTITION BY LIST (part);
+        CREATE TABLE busy PARTITION OF t FOR VALUES IN (0); CREATE TABLE fed PARTITION OF t FOR VALUES IN (1);
+        INSERT INTO t SELECT id, part, 0 FROM generate_series(0, 1500) id, generate_series(0, 1) part";
+    other.run(tables).await;
+    other.run("BEGIN; UPDATE busy SET n = 1; UPDATE fed SET n = 1 WHERE id = 1500").await;
+    wire.query("SET lock_timeout = '20s'").await;
+    for (sql, count, keys, tag) in [
+        ("UPDATE t SET n = n + 1 WHERE id = $1 AND part = $2", 1500, 1500, "UPDATE 1"),
+        ("UPDATE t SET n = n + 1 WHERE id = $1 AND part = $2", 30, 3, "UPDATE 1"),
+        ("DELETE FROM t WHERE id / 7 = $1 AND part = $2", 10, 10, "DELETE 7"),
+    ] {
+        let replies =
+            exchange(&mut wire, &[batch(sql, &rows(count, |n| [n % keys, 1]), false), vec![SYNC]].concat()).await;
+        let done = replies.iter().filter(|reply| matches!(reply, Reply::Complete(it) if it == tag));
+        assert_eq!(done.count(), count as usize, "{sql}: {:?}", replies.last_chunk::<2>());
+    }
+    other.run("COMMIT").await;
+    assert_eq!(other.value("SELECT count(*), sum(n) FROM fed").await, "1431|1431");
+}
+
+#[tokio::test]
 async fn a_batch_is_run_as_few_statements_unless_that_is_switched_off() {
     let cluster = Cluster::start(LEDGERLINE, 3, 1).await;
     let mut wire = Wire::connect(cluster.port(), "").await;

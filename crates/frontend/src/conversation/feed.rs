@@ -11,13 +11,12 @@ use model::Result;
 use pgwire::messages::PgWireFrontendMessage as Request;
 use pgwire::messages::extendedquery::Parse;
 use pgwire::messages::response::CommandComplete;
-use session::{Fed, Portal};
+use session::{Fed, Portal, Session};
 
 use super::Conversation;
 
 /// How long an Execute waits for the next.
 pub(super) const GATHERING_TIMEOUT: Duration = Duration::from_millis(5);
-const MAX_STATEMENTS: usize = 4096;
 const MAX_BYTES: usize = 8 << 20;
 /// The replies are a few bytes for each statement, unless a client repeats other messages between them.
 const MAX_REPLY_BYTES: usize = 256 << 10;
@@ -63,7 +62,7 @@ impl Conversation {
                 .zip(first.prepared.statement.as_ref())
                 .is_some_and(|(own, first)| own.feeds_with(first))
         };
-        let has_room = self.feed.portals.len() < MAX_STATEMENTS && self.feed.bytes < MAX_BYTES;
+        let has_room = self.feed.portals.len() < Session::max_feed(first) && self.feed.bytes < MAX_BYTES;
         self.wire.outgoing.buffer.len() < MAX_REPLY_BYTES
             && match request {
                 Request::Parse(parse) => is_unnamed(&parse.name) && first.prepared.is_shown_as(&parse.query),

@@ -7,6 +7,8 @@ use super::routines::NoClient;
 use crate::cursors::{Portal, Progress};
 use crate::outcome::Outcome;
 
+const MAX_INSERTS: usize = 4096;
+
 pub enum Fed {
     /// The tag of each statement.
     Done(Vec<String>),
@@ -31,6 +33,12 @@ impl Session {
             && portal.prepared.statement.as_ref().is_some_and(|statement| statement.feeds_with(statement))
             && self.has_names_of(&portal.start)
             && self.settings.is_on("ledgerline.batch_inserts")
+    }
+
+    /// How many portals like this one a feed may have. More changes than a segment names would lock the whole table.
+    pub fn max_feed(portal: &Portal) -> usize {
+        let inserts = portal.prepared.statement.as_ref().is_some_and(sql::Parsed::feeds_new_rows);
+        if inserts { MAX_INSERTS } else { executor::MAX_NAMED_ROWS as usize }
     }
 
     /// The portals are of one statement. An error is the first one's.
@@ -78,8 +86,11 @@ impl Session {
         let Outcome::Rows(mut rows, tag) = outcome else { return Ok(vec!["INSERT 0 1".to_owned(); statements]) };
         let mut counts = vec![0; statements];
         while let Some(batch) = self.fetch(&mut rows, usize::MAX).await? {
-            for number in (0..batch.rows()).filter_map(|row| Value::from_array(batch.column(0), row).as_int()) {
-                counts[number as usize] += 1;
+            for row in 0..batch.rows() {
+                let int = |column: usize| Value::from_array(batch.columns().get(column)?, row).as_int();
+                if let Some(number) = int(0) {
+                    counts[number as usize] += int(1).map_or(1, |count| count as u64);
+                }
             }
         }
         Ok(counts.into_iter().map(|count| tag.spell(count)).collect())

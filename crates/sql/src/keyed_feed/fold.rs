@@ -118,7 +118,7 @@ impl Binder<'_> {
 
         let wanted = [statements.ordinal].into_iter().chain(step.key.iter().map(|part| part.given)).collect_vec();
         let (heads, head) = statements.select(&chains.heads, &wanted, &mut self.columns);
-        let (scan, stored, address) = self.scan_to_change(table, None)?;
+        let (scan, stored, address) = self.scan_to_change(&step.searched, None)?;
         let stored = columns_of(&stored.fields);
         let found = step.find(heads, &head[1..], scan, &stored)?;
         let found_cte = self.columns.add_cte();

@@ -148,7 +148,7 @@ impl Statements {
         Ok(if branches.is_empty() { last } else { Expr::Case { branches, otherwise: Box::new(last) } })
     }
 
-    fn values(&self, wanted: Column) -> &[Value] {
+    pub fn values(&self, wanted: Column) -> &[Value] {
         &self.columns.iter().find(|(column, _)| *column == wanted).expect("it is one of these columns").1
     }
 

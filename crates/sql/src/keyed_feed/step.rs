@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use expr::{Column, CompareOp, Expr};
+use expr::{Aggregate, Column, CompareOp, Expr};
 use itertools::Itertools;
 use model::catalog::{PolicyCommand, ReferentialAction, Table};
-use model::{ColumnNumber, LockMode, ObjectId, Result, SqlError, Type};
+use model::{ColumnNumber, ObjectId, Result, SqlError, Type};
 use plan::logical::{JoinKind, Logical};
 
 use super::statements::{KeyPart, Statements};
@@ -60,6 +60,8 @@ pub(crate) struct Proposed {
 /// A change that reads the [`Statements`] instead of parameters.
 pub(super) struct Step {
     pub table: Arc<Table>,
+    /// The same, with only the partitions in which a statement may find a row.
+    pub searched: Arc<Table>,
     pub key: Vec<KeyPart>,
     /// The columns that parts of the key stand for.
     pub fixed: Vec<ColumnNumber>,
@@ -217,13 +219,13 @@ impl Binder<'_> {
         Ok(Keyed { table: table.clone(), target, matched: self.columns.add("matched", Type::Int8), scan, address })
     }
 
-    /// A feed of UPDATEs, DELETEs or MERGEs. Its column has the ordinal of a statement once for each row that that changes.
+    /// A feed of UPDATEs, DELETEs or MERGEs. Its columns are those of [`Self::keyed_feed`].
     pub fn feed_of_changes(
         &mut self,
         table: &Arc<Table>,
         alias: Option<&ast::Alias>,
         action: &ast::WriteAction,
-    ) -> Result<(Logical, Column)> {
+    ) -> Result<(Logical, Vec<Column>)> {
         let keyed = self.keyed_target(table, alias)?;
         let (search, assignments, command) = match action {
             ast::WriteAction::Update { assignments, search } => (search, Some(assignments), PolicyCommand::Update),
@@ -248,13 +250,13 @@ impl Binder<'_> {
         })
     }
 
-    /// `bind` is called for each signature.
+    /// `bind` is called for each signature. The columns are a statement's ordinal, and how many rows it counts unless that is one.
     pub fn keyed_feed(
         &mut self,
         keyed: &Keyed,
         mut proposed: Option<Proposed>,
         mut bind: impl FnMut(&mut Self) -> Result<Change>,
-    ) -> Result<(Logical, Column)> {
+    ) -> Result<(Logical, Vec<Column>)> {
         let (Parameters::Values(all), Some(feed)) = (self.parameters, &self.writes.feed) else {
             return Err(SqlError::internal("a feed has no values"));
         };
@@ -278,17 +280,34 @@ impl Binder<'_> {
         };
         let step = self.step(keyed, key, changes, &mut statements)?;
         self.check_keys_are_independent(&step)?;
-        self.lock(step.table.id, LockMode::ModifyRows);
+        let is_by_key = proposed.is_some() || includes_a_key(&step.table, &step.fixed);
         if step.has(Effect::Insert) && proposed.is_none() {
-            let is_by_key = includes_a_key(&step.table, &step.fixed);
             let matched_by = if is_by_key { MatchedBy::Key } else { MatchedBy::Columns(step.fixed.clone()) };
             self.target_of(&step.table).matched_by = Some(matched_by);
         }
         let proposed = proposed.map(|proposed| proposed.plan);
         let chains = statements.chains(&step.key);
-        if chains.longest > 1 {
-            return self.fold(&step, statements, proposed, chains);
+        let (plan, ordinal) = match chains.longest {
+            1 => self.join_and_write(keyed, &step, statements, proposed)?,
+            _ => self.fold(&step, statements, proposed, chains)?,
+        };
+        if is_by_key {
+            return Ok((plan, vec![ordinal]));
         }
+        // One statement may change any number of rows, so the segments count them.
+        let count = self.columns.add("count", Type::Int8);
+        Ok((plan.aggregate(vec![ordinal], vec![(count, Aggregate::count_rows())]), vec![ordinal, count]))
+    }
+
+    /// For statements that all have different keys.
+    fn join_and_write(
+        &mut self,
+        keyed: &Keyed,
+        step: &Step,
+        statements: Statements,
+        proposed: Option<Logical>,
+    ) -> Result<(Logical, Column)> {
+        let old = step.old.clone();
         let ordinal = statements.ordinal;
         let inserted = step.inserted();
         // If the join is by the very column that is inserted, the planner knows that new rows are on their segments.
@@ -299,12 +318,16 @@ impl Binder<'_> {
             })
         };
         let given = step.key.iter().map(|part| to_join(part).unwrap_or(part.given)).collect_vec();
-        let pairs = step.find(statements.into_plan(proposed), &given, keyed.scan.clone(), &old)?;
+        let mut scan = keyed.scan.clone();
+        if let Logical::Scan(scan) = &mut scan {
+            scan.table = step.searched.clone();
+        }
+        let pairs = step.find(statements.into_plan(proposed), &given, scan, &old)?;
         let plan = step.apply(pairs, not(is_null(keyed.address.row_id.into())))?;
         let kinds = [(Effect::Delete, Net::Delete), (Effect::Update, Net::Update), (Effect::Insert, Net::Insert)];
         let action = first_of(kinds.map(|(effect, net)| (step.does(&[effect]), net.number())).into());
         self.write_net_rows(
-            &step,
+            step,
             NetRows { plan, action, address: keyed.address, old, new: step.new.clone(), inserted, ordinal },
         )
     }
@@ -374,7 +397,27 @@ impl Binder<'_> {
         let fixed =
             old.iter().positions(is_fixed).map(|position| keyed.table.columns[position].number).sorted().collect();
         let action = self.columns.add("action", Type::Int4);
-        Ok(Step { table: keyed.table.clone(), key, fixed, change, matched: keyed.matched, action, old, new })
+        let inserts = change.effects.iter().any(|(effect, _)| *effect == Effect::Insert);
+        let searched = self.lock_partitions_of_keys(keyed, if inserts { &[] } else { &key }, statements)?;
+        Ok(Step { table: keyed.table.clone(), searched, key, fixed, change, matched: keyed.matched, action, old, new })
+    }
+
+    /// Returns the table with only the partitions that may have some statement's key. Without a key, that is all of them.
+    fn lock_partitions_of_keys(
+        &mut self,
+        keyed: &Keyed,
+        key: &[KeyPart],
+        statements: &Statements,
+    ) -> Result<Arc<Table>> {
+        let is_given = |part: &KeyPart| {
+            let values = statements.values(part.given).iter().unique();
+            expr::in_list(part.stored.clone(), values.map(|it| Expr::Literal(it.clone(), part.given.ty)).collect())
+        };
+        let mut search = keyed.scan.clone();
+        for part in key.iter().filter(|_| keyed.table.partitioning.is_declared()) {
+            search = search.filter(is_given(part)?);
+        }
+        Ok(self.lock_searched_partitions(&mut search, &keyed.table, keyed.address.row_id))
     }
 
     /// Fails if the order of two deletes, or of a delete and an insert, could decide whether one of them is allowed.
@@ -422,12 +465,16 @@ impl Binder<'_> {
             }
             let (plan, branch) = self.branch(&split, actions);
             let (old, new) = (branch.columns(&old), branch.columns(&new));
-            let found =
-                |plan| Found { plan, table: table.clone(), address: address.in_branch(&branch), if_repeated: None };
+            let found = |plan| Found {
+                plan,
+                table: step.searched.clone(),
+                address: address.in_branch(&branch),
+                if_repeated: None,
+            };
             let write = match effect {
                 Effect::Delete => {
                     let deleted = self.delete_rows(found(plan));
-                    self.track_removed_keys(deleted, table, &old, None)?
+                    self.track_removed_keys(deleted, &step.searched, &old, None)?
                 }
                 Effect::Update => {
                     // The unique keys have kept their values, and need no check.

@@ -139,8 +139,10 @@ impl Binder<'_> {
                         rows.plan
                     }
                     _ if binder.writes.feed.is_some() => {
-                        let (plan, ordinal) = binder.feed_of_changes(&table, alias, action)?;
-                        return Ok(Rows { plan, outputs: vec![("row".to_owned(), ordinal.into())] });
+                        let (plan, columns) = binder.feed_of_changes(&table, alias, action)?;
+                        let outputs = ["row", "count"].into_iter().zip(columns);
+                        let outputs = outputs.map(|(name, column)| (name.to_owned(), column.into())).collect();
+                        return Ok(Rows { plan, outputs });
                     }
                     ast::WriteAction::Update { assignments, search } => {
                         let found = binder.find_rows(&table, alias, search, PolicyCommand::Update)?;
