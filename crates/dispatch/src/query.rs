@@ -164,10 +164,15 @@ impl Dispatch {
                 client_data => self.run_as_written(delivery, client_data).await,
             }
         };
+        self.as_open_query(Box::pin(run)).await
+    }
+
+    /// Lists the query as open during `run`, and gives that up if its snapshot keeps writers waiting.
+    pub(crate) async fn as_open_query<T>(&self, run: impl Future<Output = Result<T>>) -> Result<T> {
         let run = async {
             tokio::select! {
                 biased;
-                outcome = Box::pin(run) => outcome,
+                outcome = run => outcome,
                 error = self.view.leader.snapshot_in_the_way(&self.view.snapshot) => Err(error),
             }
         };

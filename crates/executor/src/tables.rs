@@ -62,13 +62,16 @@ pub trait Tables: Send + Sync {
         Ok(FileList::concat(&lists.collect::<Result<Vec<_>>>()?))
     }
 
-    /// For a scan that reads `tableoid`: each partition's id, with the position in that list at which its files end.
+    /// For a scan that reads `tableoid`: each partition's id, with the position in [`Tables::files_to_read`] at which its files end.
     fn partition_ends(&self, scan: &Scan) -> Result<Vec<(usize, ObjectId)>> {
         let is_wanted = scan.columns.iter().any(|(_, source)| *source == ScanColumn::PartitionId);
         let mut ends = Vec::new();
         let mut end = 0;
         for partition in scan.table.partitioning.partitions.iter().filter(|_| is_wanted) {
-            end += self.files(partition.storage)?.len();
+            end += match scan.table.since {
+                Some(since) => self.files_since(partition.storage, since)?.len(),
+                None => self.files(partition.storage)?.len(),
+            };
             ends.push((end, partition.id.unwrap_or_default()));
         }
         Ok(ends)

@@ -98,7 +98,9 @@ impl Cluster {
     pub fn command(&self, dir: &Path, arguments: &[&str]) -> tokio::process::Command {
         let mut command = tokio::process::Command::new(&self.program);
         // Every query then runs, as a test that watches it expects, and every answer that could be reused is checked.
-        command.env("LEDGERLINE_DEFAULTS", "reuse=check kept_groups=off");
+        if std::env::var_os("LEDGERLINE_DEFAULTS").is_none() {
+            command.env("LEDGERLINE_DEFAULTS", "reuse=check kept_groups=off");
+        }
         command.args(arguments).arg("--dir").arg(dir).envs(self.environment.clone()).kill_on_drop(true);
         command
     }

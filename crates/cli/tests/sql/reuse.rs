@@ -12,6 +12,8 @@ const TABLES: &str = "
     INSERT INTO shop SELECT n, 'r' || n % 3, n FROM generate_series(1, 5) n;
     CREATE TABLE refund (sale int, amount int) DISTRIBUTED RANDOMLY;
     INSERT INTO refund SELECT n * 5, n % 9 FROM generate_series(1, 90) n;
+    CREATE TABLE part (k int, n int) PARTITION BY RANGE (k) (START (0) END (3) EVERY (1));
+    INSERT INTO part SELECT n % 3, n FROM generate_series(1, 30) n;
     CREATE TABLE region (name text, zone int) DISTRIBUTED REPLICATED;
     INSERT INTO region VALUES ('r0', 0), ('r1', 1), ('r2', 1)";
 const TOTAL: &str = "SELECT count(*), sum(amount) FROM sale";
@@ -64,8 +66,6 @@ async fn a_kept_answer_is_not_given_once_anything_that_it_depends_on_has_changed
         .run(
             "CREATE FUNCTION taxed(x numeric) RETURNS numeric LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN x * 2; END';
              CREATE VIEW large AS SELECT * FROM sale WHERE amount > 2;
-             CREATE TABLE part (k int, n int) PARTITION BY RANGE (k) (START (0) END (3) EVERY (1));
-             INSERT INTO part SELECT n % 3, n FROM generate_series(1, 30) n;
              CREATE MATERIALIZED VIEW total AS SELECT sum(amount) FROM sale",
         )
         .await;
@@ -181,13 +181,15 @@ const AGGREGATES: &[&str] = &[
      SELECT shop, count(*), max(total) FROM by_day WHERE total <> 0 GROUP BY 1",
     "SELECT region, note, grouping(note), count(*), sum(amount) FROM sale JOIN shop ON shop.id = shop WHERE day >= $ GROUP BY ROLLUP (1, 2)",
     "SELECT shop, sum(amount / 4), sum(id::float8 / 4), avg(id::float8) FROM sale WHERE day <= $ GROUP BY 1",
+    "SELECT tableoid, count(*), sum(n) FROM part WHERE date '2025-01-01' + n <= $ GROUP BY 1",
     "SELECT DISTINCT n FROM (SELECT shop AS n FROM sale WHERE day < $ UNION ALL SELECT amount FROM refund) u",
 ];
 
 /// `$` stands for a number.
 const WRITES: &[&str] = &[
     "INSERT INTO sale SELECT id + 1000 * $, shop + $ % 2, day + 1, at, -amount, note FROM sale WHERE id % 23 = $ % 23 AND id < 600",
-    "DELETE FROM sale WHERE id % 29 = $ % 29 OR shop = $; INSERT INTO refund VALUES ($ * 7, $), ($ * 7, NULL)",
+    "DELETE FROM sale WHERE id % 29 = $ % 29 OR shop = $; INSERT INTO refund VALUES ($ * 7, $), ($ * 7, NULL);
+     DELETE FROM part WHERE n = $ + 1; INSERT INTO part VALUES (2, $)",
     "UPDATE sale SET amount = nullif(amount + 1, 2), note = 'n' || $ WHERE id % 5 = $ % 5; UPDATE shop SET size = $ WHERE id = 2",
     "DELETE FROM refund WHERE amount = $ % 9; INSERT INTO shop VALUES (nullif($ % 8, 3), 'r1', $); DELETE FROM sale WHERE id % 31 = 1",
     "VACUUM",

@@ -22,7 +22,7 @@ impl Dispatch {
     pub(crate) async fn answer(&self, outlet: &Outlet) -> Result<()> {
         let delivery = Delivery::Stream(outlet);
         let Some(work) = self.work_of_answer() else { return self.run(&delivery, None).await.map(drop) };
-        self.dispatcher.queries.open_during(&self.record, Box::pin(self.reuse_or_compute(work, outlet))).await
+        self.as_open_query(Box::pin(self.reuse_or_compute(work, outlet))).await
     }
 
     pub(super) fn has_kept_answer(&self) -> bool {
