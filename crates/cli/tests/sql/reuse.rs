@@ -278,6 +278,24 @@ async fn twins_share_one_run_and_a_cancel_harms_only_its_own() {
 }
 
 #[tokio::test]
+async fn a_group_with_a_limit_takes_no_answer_of_another_and_one_that_admits_nothing_takes_none() {
+    let (cluster, admin) = start().await;
+    admin.run("CREATE RESOURCE GROUP narrow WITH (concurrency=1); CREATE ROLE viewer RESOURCE GROUP narrow").await;
+    admin.run(&format!("GRANT SELECT ON sale TO viewer; {TOTAL}")).await;
+    let viewer = reusing(&cluster).await;
+    viewer.run("SET SESSION AUTHORIZATION viewer").await;
+    assert!(!is_kept(&viewer, TOTAL).await);
+    eventually("it has its own", async || {
+        viewer.run(TOTAL).await;
+        is_kept(&viewer, TOTAL).await.then_some(())
+    })
+    .await;
+    admin.run("ALTER RESOURCE GROUP narrow SET CONCURRENCY 0").await;
+    viewer.run("SET statement_timeout = 300").await;
+    assert_eq!(&viewer.error(TOTAL).await[..5], "57014");
+}
+
+#[tokio::test]
 async fn a_transaction_that_has_changed_a_table_does_not_queue_behind_analysts() {
     let (cluster, writer) = start().await;
     let long = "SELECT count(*) FROM sale a, sale b, sale c WHERE a.id + b.id + c.id < 0";

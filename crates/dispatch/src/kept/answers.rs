@@ -91,7 +91,8 @@ impl Answers {
 }
 
 impl State {
+    /// An answer that had too many rows is likely to have again, so no twin should wait for the next.
     fn kept_for(&mut self, work: Work) -> Option<Arc<Answer>> {
-        self.kept.get(&work.key).filter(|answer| answer.validity.overlaps(work.validity))
+        self.kept.get(&work.key).filter(|answer| answer.rows.is_none() || answer.validity.overlaps(work.validity))
     }
 }

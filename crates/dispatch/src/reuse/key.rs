@@ -55,6 +55,9 @@ impl Dispatch {
         // The tree alone decides the rows. This keeps a role from timing what another has asked of hidden ones.
         let is_guarded = query.columns.has_hidden_rows || record.has_owners_rights;
         hasher.add(&is_guarded.then_some(sequence_user.role))?;
+        // A hit takes no place in a group. So one with a limit computes its own answers, and one that admits nothing gets none.
+        let places = view.leader.with_latest_roles(|roles| roles.concurrency_of(terms.tenant));
+        hasher.add(&places.map(|_| terms.tenant.group)).filter(|()| places != Some(0))?;
         let validity = Validity { from: hasher.version?, through: view.snapshot.commit() };
         Some(Work { key: WorkKey(hasher.sha.finalize().into()), validity })
     }
