@@ -152,6 +152,20 @@ across its writes. Benchmarks have it off, by the same variable.
 
 The checking mode compares only what must be the same in two runs. So an answer with a window, a LIMIT or a sum of floats is not checked.
 
+## What a review found
+
+Sixty-two shapes of aggregate were checked across nine rounds of writes. Five more were checked on a cluster and its follower across keyed batches, CLUSTER, a detached
+partition, UNDROP, a purge, history turned off, a host killed under an open transaction, a segment rebuilt from the archive, and growth.
+
+- **One wrong answer.** A scan finds `tableoid` by a file's position in its list, and the partitions' ends were counted in the whole table's list, not in that of
+  its changes. An update then put rows under the wrong partition. The planner's rewrites were the suspects, and only one of them compares scans.
+- A query with a key took its own path to the run, and so missed the watch that cancels a snapshot which stops writers. Both paths now share it.
+- A resource group with `CONCURRENCY=0` still got kept answers. It gets none, and a group with any limit gets only its own.
+- That a result is too large to share was forgotten at each write, so its twins waited for its first rows and then ran. It is now remembered.
+
+Three things were left. Handing a flight to a waiter would leave a run under the record, memory account and admission of a session that may have ended. A query shows
+as `planning` while its groups are updated, and each term queues by itself. And `Reusable` tells a role that somebody has asked the same, as the time would.
+
 ## Why the mart waited
 
 Only a plan with a `Delete`, or a COPY, counted as a write for admission. So a batch's CREATE TABLE AS queued for one of six places, with the batch's locks held.
