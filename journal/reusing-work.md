@@ -1,8 +1,22 @@
 # Reusing work
 
 On a busy day most queries repeat, while a batch changes a thousandth of the facts every 10 s. The goals were 4 times the rate when four fifths repeat, and
-1.5 times with no repeats. **We reach 2.5 to 2.8, and 1.2 to 1.3.** Two things are kept, both on the coordinator: whole answers, and the groups of costly aggregates.
+1.5 times with no repeats. **A release build reaches 3.3, and 1.1.** Two things are kept, both on the coordinator: whole answers, and the groups of costly aggregates.
 The code is in `reuse` and `kept`, in `crates/dispatch/src`.
+
+## A release build
+
+`busy_day.py --recent` on `scattered`, with 20 million events, three segments, 40 clients and a batch every 10 s, for 40 s. The cluster had six cores and the clients six
+others, on an overloaded machine. With repeats, other work took a quarter of the cluster's cores. Each row is one run.
+
+| | Queries an hour | All processes' ms a query | Gain in each | Goal | Five batches, s |
+| --- | ---: | ---: | ---: | ---: | --- |
+| Four fifths repeat: off | 228,000 | 68.0 | | | 2.5 to 6.8 |
+| On | 747,000 | 21.2 | 3.3; 3.2 | 4 | 2.0 to 5.9 |
+| No repeats: off | 278,000 | 72.0 | | | 0.4 to 0.7, and 2.5 |
+| On | 314,000 | 64.8 | 1.13; 1.11 | 1.5 | 0.5 to 0.6, and 3.1 |
+
+Both goals are missed, and so is the batches' p95 of 2 s. A run of 35 s with the defaults, half repeats and ten batches had all of its 3,556 answers compared with DuckDB's. None was wrong.
 
 ## What each change gained
 
@@ -156,6 +170,7 @@ The checking mode compares only what must be the same in two runs. So an answer 
 
 Sixty-two shapes of aggregate were checked across nine rounds of writes. Five more were checked on a cluster and its follower across keyed batches, CLUSTER, a detached
 partition, UNDROP, a purge, history turned off, a host killed under an open transaction, a segment rebuilt from the archive, and growth.
+The fuzzer repeated 882 aggregates across its writes, and found nothing.
 
 - **One wrong answer.** A scan finds `tableoid` by a file's position in its list, and the partitions' ends were counted in the whole table's list, not in that of
   its changes. An update then put rows under the wrong partition. The planner's rewrites were the suspects, and only one of them compares scans.
