@@ -16,7 +16,20 @@ others, on an overloaded machine. With repeats, other work took a quarter of the
 | No repeats: off | 278,000 | 72.0 | | | 0.4 to 0.7, and 2.5 |
 | On | 314,000 | 64.8 | 1.13; 1.11 | 1.5 | 0.5 to 0.6, and 3.1 |
 
-Both goals are missed, and so is the batches' p95 of 2 s. A run of 35 s with the defaults, half repeats and ten batches had all of its 3,556 answers compared with DuckDB's. None was wrong.
+| The other goals | Measured | Goal |
+| --- | --- | --- |
+| The last of twenty viewers of `dwell_time`, over one viewer's 95 to 117 ms | 0.96, 1.14, 1.05 | 1.2 |
+| Processor time of `shipper_fortnight` when it shares nothing, on over off | 1.01, 1.01, 1.02 | 1.03 |
+| The same of `dozen_joins` | 1.09, 1.10, 1.05 | 1.03 |
+| Processor time of REFRESH over CREATE's, five batches: `contract_accrual` | 0.27 to 0.31 | 0.2 |
+| `history_by_industry` | 0.18 to 0.21; 0.43 and 0.53 when `shipper` changed | 0.2 |
+| Sums by day and type, of all events | 0.82 to 0.86 | 0.2 |
+| Batches back to back for 25 s, no repeats: their p95, off and on | 0.92 and 1.28 s | 2 s |
+| The analysts' rate then, of their 312,000 without batches or reuse: off and on | 75% and 62% | 85% |
+
+With a batch every half second, **reuse was slower than none.** That run came second, with 5% more rows. Ten minutes were not run.
+
+A run of 35 s with the defaults, half repeats and ten batches had all of its 3,556 answers compared with DuckDB's. None was wrong.
 
 ## What each change gained
 
