@@ -27,7 +27,8 @@ others, on an overloaded machine. With repeats, other work took a quarter of the
 | Batches back to back for 25 s, no repeats: their p95, off and on | 0.92 and 1.28 s | 2 s |
 | The analysts' rate then, of their 312,000 without batches or reuse: off and on | 75% and 62% | 85% |
 
-With a batch every half second, **reuse was slower than none.** That run came second, with 5% more rows. Ten minutes were not run.
+That looks like a loss from reuse, but each such run adds 5% to the rows, and the second is slower either way: in the other order, on gave 196,000 and off 179,000.
+Ten minutes were not run.
 
 A run of 35 s with the defaults, half repeats and ten batches had all of its 3,556 answers compared with DuckDB's. None was wrong.
 
