@@ -1,8 +1,36 @@
 # Reusing work
 
 On a busy day most queries repeat, while a batch changes a thousandth of the facts every 10 s. The goals were 4 times the rate when four fifths repeat, and
-1.5 times with no repeats. **We reach 2.5 to 2.8, and 1.2 to 1.3.** Two things are kept, both on the coordinator: whole answers, and the groups of costly aggregates.
+1.5 times with no repeats. **A release build reaches 3.3, and 1.1.** Two things are kept, both on the coordinator: whole answers, and the groups of costly aggregates.
 The code is in `reuse` and `kept`, in `crates/dispatch/src`.
+
+## A release build
+
+`busy_day.py --recent` on `scattered`, with 20 million events, three segments, 40 clients and a batch every 10 s, for 40 s. The cluster had six cores and the clients six
+others, on an overloaded machine. With repeats, other work took a quarter of the cluster's cores. Each row is one run.
+
+| | Queries an hour | All processes' ms a query | Gain in each | Goal | Five batches, s |
+| --- | ---: | ---: | ---: | ---: | --- |
+| Four fifths repeat: off | 228,000 | 68.0 | | | 2.5 to 6.8 |
+| On | 747,000 | 21.2 | 3.3; 3.2 | 4 | 2.0 to 5.9 |
+| No repeats: off | 278,000 | 72.0 | | | 0.4 to 0.7, and 2.5 |
+| On | 314,000 | 64.8 | 1.13; 1.11 | 1.5 | 0.5 to 0.6, and 3.1 |
+
+| The other goals | Measured | Goal |
+| --- | --- | --- |
+| The last of twenty viewers of `dwell_time`, over one viewer's 95 to 117 ms | 0.96, 1.14, 1.05 | 1.2 |
+| Processor time of `shipper_fortnight` when it shares nothing, on over off | 1.01, 1.01, 1.02 | 1.03 |
+| The same of `dozen_joins` | 1.09, 1.10, 1.05 | 1.03 |
+| Processor time of REFRESH over CREATE's, five batches: `contract_accrual` | 0.27 to 0.31 | 0.2 |
+| `history_by_industry` | 0.18 to 0.21; 0.43 and 0.53 when `shipper` changed | 0.2 |
+| Sums by day and type, of all events | 0.82 to 0.86 | 0.2 |
+| Batches back to back for 25 s, no repeats: their p95, off and on | 0.92 and 1.28 s | 2 s |
+| The analysts' rate then, of their 312,000 without batches or reuse: off and on | 75% and 62% | 85% |
+
+That looks like a loss from reuse, but each such run adds 5% to the rows, and the second is slower either way: in the other order, on gave 196,000 and off 179,000.
+Ten minutes were not run.
+
+A run of 35 s with the defaults, half repeats and ten batches had all of its 3,556 answers compared with DuckDB's. None was wrong.
 
 ## What each change gained
 
@@ -151,6 +179,21 @@ answer that could have been reused is compared. One mode of the scripts has reus
 across its writes. Benchmarks have it off, by the same variable.
 
 The checking mode compares only what must be the same in two runs. So an answer with a window, a LIMIT or a sum of floats is not checked.
+
+## What a review found
+
+Sixty-two shapes of aggregate were checked across nine rounds of writes. Five more were checked on a cluster and its follower across keyed batches, CLUSTER, a detached
+partition, UNDROP, a purge, history turned off, a host killed under an open transaction, a segment rebuilt from the archive, and growth.
+The fuzzer repeated 882 aggregates across its writes, and found nothing.
+
+- **One wrong answer.** A scan finds `tableoid` by a file's position in its list, and the partitions' ends were counted in the whole table's list, not in that of
+  its changes. An update then put rows under the wrong partition. The planner's rewrites were the suspects, and only one of them compares scans.
+- A query with a key took its own path to the run, and so missed the watch that cancels a snapshot which stops writers. Both paths now share it.
+- A resource group with `CONCURRENCY=0` still got kept answers. It gets none, and a group with any limit gets only its own.
+- That a result is too large to share was forgotten at each write, so its twins waited for its first rows and then ran. It is now remembered.
+
+Three things were left. Handing a flight to a waiter would leave a run under the record, memory account and admission of a session that may have ended. A query shows
+as `planning` while its groups are updated, and each term queues by itself. And `Reusable` tells a role that somebody has asked the same, as the time would.
 
 ## Why the mart waited
 
