@@ -43,4 +43,17 @@ The last two columns are of different loads. A close of 200 queries with the wri
 
 **A look-up got worse, which I had not foreseen.** The sorted rows are written after the joins have given their memory back, so the writer makes larger blocks, and paged dictionaries.
 That uncovered a fault in read-ahead: a column that one stripe had needed counted as dense, and the next stripe then requested its whole dictionaries, for one row.
-A column's history now has its rows for each block. What is left of the 40 MB is probably larger blocks, and small dictionaries that are cheaper than their pages' requests.
+A column's history now has its rows for each block.
+
+The 40 MB that were left were put down to larger blocks, which was wrong. At 600,000 rows the same look-up mostly read 9 MB, and now and then 30 to 59.
+Neither the learned cost of a request nor eviction explained that. A trace of the stripes did: the load's last, small file had no key index.
+The index leaves one block of the first file, which is needed, so every column counted as dense. If that was learned in time, all columns of the next file were requested.
+What a narrowed stripe has shown now applies only to other narrowed stripes.
+
+| `track_parcel`, 60 cold runs | Mean, MB | Most |
+| --- | ---: | ---: |
+| Before | 10.3 | 39 |
+| Rows are counted only in blocks whose filters were tried | 12.5 and 15.7 | 59 |
+| And density is not carried from a narrowed stripe | 8.4 | 13 |
+
+The first change was a wrong guess at this cause, and the spread is that of a race. It stays for a look-up with rows in over four blocks of a stripe, which still requested whole dictionaries: 52% of a test's file, and now 11%.

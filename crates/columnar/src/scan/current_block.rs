@@ -219,7 +219,7 @@ impl<'a> CurrentBlock<'a> {
         &self,
         step: Step,
         needed: &[usize],
-        mut rows: usize,
+        rows: usize,
         filters: &mut [FilterState],
         columns: &mut [ColumnState],
     ) -> Result<Arc<PendingReads>> {
@@ -239,19 +239,22 @@ impl<'a> CurrentBlock<'a> {
         let first = missing.iter().map(|&column| stripe.first_unread(column)).min().unwrap_or(u32::MAX);
         let mut blocks = vec![self.block];
         let mut survivors_on_end = 0;
+        // A block whose filters were not tried says nothing of how many rows pass: a look-up would seem to need them all.
+        let mut survivors = vec![rows];
         for &block in stripe.blocks.iter().filter(|&&block| block >= first && block != self.block) {
             let other = CurrentBlock { block, ahead: Ahead::default(), ..*self };
             let Some(mut selection) = other.live_if_needed_by(step, filters) else { continue };
             if survivors_on_end < BLOCKS_THAT_SHOW_DENSITY {
-                other.try_filters_before(step, &mut selection, filters, columns)?;
+                let is_known = other.try_filters_before(step, &mut selection, filters, columns)?;
+                survivors.extend(Some(selection.count()).filter(|&rows| is_known && rows > 0));
                 survivors_on_end = if selection.count() > 0 { survivors_on_end + 1 } else { 0 };
             }
-            rows += selection.count();
             blocks.extend((selection.count() > 0).then_some(block));
         }
         columns.iter_mut().for_each(|column| column.whole = None);
         blocks.sort_unstable();
-        let reads = stripe.request_needed(self.scan, &missing, &blocks, rows);
+        let rows_per_block = survivors.iter().sum::<usize>().div_ceil(survivors.len());
+        let reads = stripe.request_needed(self.scan, &missing, &blocks, rows_per_block);
         self.scan.note_miss();
         Ok(reads)
     }
@@ -265,22 +268,29 @@ impl<'a> CurrentBlock<'a> {
     }
 
     /// Applies those of the filters before a step that have no effects, cannot fail, and need no wait.
+    /// Returns false if one would have had to wait.
     fn try_filters_before(
         &self,
         step: Step,
         selection: &mut Selection,
         filters: &mut [FilterState],
         columns: &mut [ColumnState],
-    ) -> Result<()> {
+    ) -> Result<bool> {
         columns.iter_mut().for_each(|column| column.whole = None);
+        let mut has_all = true;
         for (position, state) in filters.iter_mut().enumerate() {
             let filter = &self.scan.filters[state.filter];
             let is_due = Step::Filter(position) < step && selection.count() > 0;
-            if is_due && filter.movable && !self.passes_all(filter) && self.has(&filter.columns) {
+            if !is_due || !filter.movable || self.passes_all(filter) {
+                continue;
+            }
+            if self.has(&filter.columns) {
                 self.apply(state, selection, columns)?;
+            } else {
+                has_all = false;
             }
         }
-        Ok(())
+        Ok(has_all)
     }
 
     /// Keeps the selected rows that pass a test of some columns.

@@ -38,6 +38,8 @@ pub(super) struct Stripe {
     chunks: Vec<Chunk>,
     history: Arc<[ColumnHistory]>,
     request_cost: u32,
+    /// Whether it is a look-up's, and some of its blocks have been ruled out.
+    is_narrowed: bool,
 }
 
 /// What a scan has learned of one column from its earlier stripes.
@@ -45,6 +47,8 @@ pub(super) struct Stripe {
 pub(super) struct ColumnHistory {
     /// Whether so many of its blocks were needed that it should be fetched whole, before any filter has run.
     is_dense: AtomicBool,
+    /// Whether that was in a narrowed stripe. What a key index leaves is mostly needed, which says nothing of a file without one.
+    was_narrowed: AtomicBool,
     /// How many rows of a block were decoded, on average. Only many are worth a whole dictionary.
     rows_per_block: AtomicUsize,
     /// The last paged dictionary that was requested: one more than its file's position, and its end block.
@@ -118,7 +122,11 @@ impl Stripe {
         debug_assert!(blocks.is_sorted_by(|a, b| a < b), "a stripe's blocks ascend");
         let chunks = stored.iter().map(|_| Chunk::default()).collect();
         let history = scan.read_ahead.history.clone();
-        Self { file, footer, stored, blocks, chunks, history, request_cost: scan.request_cost() }
+        let is_narrowed = scan.lookup.is_some() && {
+            let around = stripe_around(blocks[0], stripe_length(&footer, &stored));
+            blocks.len() < (around.start..around.end.min(footer.blocks() as u32)).len()
+        };
+        Self { file, footer, stored, blocks, chunks, history, request_cost: scan.request_cost(), is_narrowed }
     }
 
     pub fn contains(&self, file: usize, block: u32) -> bool {
@@ -207,18 +215,22 @@ impl Stripe {
         }
     }
 
-    /// Requests the blocks that some columns have been found to be needed for. About so many `rows` will be decoded.
+    /// Requests the blocks that some columns have been found to be needed for. About so many `rows` of each will be decoded.
     pub fn request_needed(&self, scan: &Scan, columns: &[usize], blocks: &[u32], rows: usize) -> Arc<PendingReads> {
         for &column in columns {
+            self.history[column].was_narrowed.store(self.is_narrowed, Relaxed);
             self.history[column].is_dense.store(self.is_dense(column, blocks.len()), Relaxed);
-            self.history[column].rows_per_block.store(rows.div_ceil(blocks.len()), Relaxed);
+            self.history[column].rows_per_block.store(rows, Relaxed);
         }
         self.request(scan, columns, blocks).0
     }
 
     /// Requests all the blocks of the columns that have been dense so far. Returns how many bytes those have.
     pub fn request_dense(&self, scan: &Scan) -> u64 {
-        let is_dense = |&column: &usize| self.history[column].is_dense();
+        let is_dense = |&column: &usize| {
+            let history = &self.history[column];
+            history.is_dense() && (self.is_narrowed || !history.was_narrowed.load(Relaxed))
+        };
         let columns: Vec<usize> = (0..self.chunks.len()).filter(is_dense).collect();
         if columns.is_empty() {
             return 0;

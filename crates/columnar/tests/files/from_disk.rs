@@ -11,6 +11,7 @@ use bytes::Bytes;
 use disk::FileRange;
 use expr::CompareOp;
 use ledgerline_columnar::{BlockChecksum, Encodings, FileBytes, RoundEnd, ScanRound, Sharing, VisibleFile};
+use model::batch::BATCH_ROWS;
 use model::{Result, Rule, Rules, SqlError, Type, Value};
 use plan::ScanPosition;
 use plan::logical::ScanColumn;
@@ -71,16 +72,19 @@ impl Table {
         Self::cold_with(files, Encodings { fingerprints: false, ..Encodings::default() })
     }
 
-    /// `None` where files cannot be evicted, as in a file system in memory.
     fn cold_with(files: usize, encodings: Encodings) -> Option<Table> {
-        static NEXT_KEY: AtomicU64 = AtomicU64::new(1 << 60);
         let mut random = rand::rngs::StdRng::seed_from_u64(1);
         let mut row = |number| {
             let first = if RARE_ROWS.contains(&number) { RARE } else { 2 * random.random_range(0..500) + 1 };
             [first, random.random_range(0..1 << 30), random.random_range(0..1 << 30)].map(Value::Int).to_vec()
         };
-        let rows: Vec<Row> = (0..ROWS).map(&mut row).collect();
-        let (written, copies) = write_with(&TYPES, &rows, encodings);
+        Self::cold_of(&TYPES, (0..ROWS).map(&mut row).collect(), files, encodings)
+    }
+
+    /// `None` where files cannot be evicted, as in a file system in memory.
+    fn cold_of(types: &[Type], rows: Vec<Row>, files: usize, encodings: Encodings) -> Option<Table> {
+        static NEXT_KEY: AtomicU64 = AtomicU64::new(1 << 60);
+        let (written, copies) = write_with(types, &rows, encodings);
         let store = |_| {
             let file = tempfile::tempfile_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
             file.write_all_at(&copies.own, 0).unwrap();
@@ -151,6 +155,38 @@ fn a_look_up_requests_its_page_of_the_key_index_ahead() {
     let query = all_columns().filter(compare(column(1, Type::Int8), CompareOp::Eq, key.clone()));
     assert_eq!(query.rows(&table.files).unwrap(), table.rows_where(|row| row[1] == *key));
     assert!(table.misses() == 0 && table.cached_share() < 0.02, "{}", table.cached_share());
+}
+
+#[test]
+fn a_look_up_that_has_found_a_row_reads_only_the_keys_of_a_file_without_an_index() {
+    let unindexed = Encodings { bloom_filters: false, fingerprints: false, ..Encodings::default() };
+    let Some((indexed, other)) = Table::cold_with(1, Encodings::default()).zip(Table::cold_with(1, unindexed)) else {
+        return;
+    };
+    let key = &indexed.rows[123_456][1];
+    let query = all_columns().filter(compare(column(1, Type::Int8), CompareOp::Eq, key.clone()));
+    let rows = query.rows(&[indexed.files[0].clone(), other.files[0].clone()]).unwrap();
+    assert_eq!(rows, [&indexed, &other].map(|table| table.rows_where(|row| row[1] == *key)).concat());
+    assert!(other.cached_share() < 0.55, "{}", other.cached_share());
+}
+
+#[test]
+fn a_look_up_with_a_row_in_each_of_several_blocks_requests_no_whole_dictionary() {
+    const TYPES: [Type; 2] = [Type::Int8, Type::Text];
+    const KEY: Value = Value::Int(1 << 29);
+    let mut random = rand::rngs::StdRng::seed_from_u64(1);
+    let texts: Vec<_> =
+        (0..20_000).map(|_| [(); 3].map(|()| format!("{:x}", random.random::<u128>())).concat()).collect();
+    let row = |number: usize| {
+        let is_sought = number < 6 * BATCH_ROWS && number % BATCH_ROWS == 7;
+        let key = if is_sought { KEY } else { Value::Int(random.random_range(0..1 << 30)) };
+        vec![key, Value::Text(texts[random.random_range(0..texts.len())].clone())]
+    };
+    let Some(table) = Table::cold_of(&TYPES, (0..200_000).map(row).collect(), 1, Encodings::default()) else { return };
+    let query = Query { rules: all_columns().rules, ..Query::of(&TYPES) };
+    let rows = query.filter(compare(column(0, Type::Int8), CompareOp::Eq, KEY)).rows(&table.files).unwrap();
+    assert_eq!(rows, table.rows_where(|row| row[0] == KEY));
+    assert!(table.cached_share() < 0.2, "{}", table.cached_share());
 }
 
 #[test]
