@@ -164,6 +164,9 @@ A file is skipped only if a directory was made from all its rows, deleted ones t
 
 Directories are temporary files, which a thread makes after 16 look-ups have each had to ask 32 files or more. So a column that nobody looks up costs nothing.
 **The price** is that a restart or a failover starts without them. The 60 pages are also read one after another.
+A directory was first dropped when its files' summaries were freed. The sample of cached stripes keeps those, so a dropped table's stayed. The store now names the files that it removes.
+Their only switch is `bloom_filter_pruning`, and the fuzzer's tables have too few files for one. On a cluster, look-ups of nine types gave the rows of a plain scan after deletes and patches, and at an older snapshot and in the past.
+Keys of text were also found in a transaction's own files, after a rollback and in a clone, and 201 duplicate keys were refused.
 
 ### Measured
 

@@ -30,6 +30,11 @@ impl FileId {
     /// Set in the number of a temporary table's file. A copy that is only offered the file can then tell, too.
     pub(crate) const TEMPORARY: u32 = 1 << 31;
 
+    /// See [`columnar::FileBytes::cache_key`].
+    pub(crate) fn cache_key(self) -> u64 {
+        self.tenure.0 << 32 | u64::from(self.number)
+    }
+
     /// It decides only what room the file may take, and whether it is archived before its commit.
     pub fn is_temporary(self) -> bool {
         self.number & FileId::TEMPORARY != 0

@@ -481,7 +481,7 @@ struct Reader {
 
 impl FileBytes for Reader {
     fn cache_key(&self) -> u64 {
-        self.record.id.tenure.0 << 32 | u64::from(self.record.id.number)
+        self.record.id.cache_key()
     }
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> Result<()> {

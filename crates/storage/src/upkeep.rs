@@ -173,10 +173,10 @@ impl Store {
         self.pages.check()?;
         self.files.disk().examine(&self.log_path);
         self.retire()?;
-        self.remove_garbage();
+        let removed = self.remove_garbage();
         self.files.close_idle();
         columnar::forget_footers_of_removed_files();
-        columnar::forget_useless_key_directories();
+        columnar::forget_useless_key_directories(removed.into_iter().map(FileId::cache_key));
         self.save_scrub_state();
         let unsettled = Unsettled::of(&self.state.lock().logged.manifest);
         unsettled
@@ -197,7 +197,8 @@ impl Store {
         self.files.undo_log().tidy(self.files.disk(), self.merged_chunks)
     }
 
-    fn remove_garbage(&self) {
+    /// Returns the files that it has removed.
+    fn remove_garbage(&self) -> Vec<FileId> {
         let present = self.files.present();
         let state = self.state.lock();
         let prepared = state.logged.prepared.values().flat_map(|writes| writes.files());
@@ -207,7 +208,7 @@ impl Store {
         drop(state);
         named.sort_unstable();
         let is_garbage = |file: &FileId| open.has_ended(file.txn) && named.binary_search(file).is_err();
-        present.into_iter().filter(is_garbage).for_each(|file| self.files.remove(file));
+        present.into_iter().filter(is_garbage).inspect(|file| self.files.remove(*file)).collect()
     }
 
     /// The tables that compaction would improve, beginning with the one that changed last.

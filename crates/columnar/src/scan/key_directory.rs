@@ -14,7 +14,7 @@ use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Instant;
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use memory::{Account, Global, Sizes};
 use model::{ColumnNumber, Layout, Result, SqlError, Type, Value};
 use parking_lot::Mutex;
@@ -46,10 +46,17 @@ const LOOK_UPS_BEFORE_MAKING: u32 = 16;
 /// Directories take at most this part of the room for temporary files.
 const ROOM_DIVISOR: u64 = 16;
 
-static COVERS: Global<Mutex<HashMap<(u64, ColumnNumber), Cover>>> = Global::new(Mutex::default);
+static COVERS: Global<Mutex<HashMap<CoverKey, Cover>>> = Global::new(Mutex::default);
 /// The look-ups that have asked many files, by column. Columns may share a count.
 static LOOK_UPS: [AtomicU32; 256] = [const { AtomicU32::new(0) }; 256];
 static IS_MAKING: AtomicBool = AtomicBool::new(false);
+
+/// With the footer's checksum in it, not even a cache key that was reused by mistake can have a file skipped.
+type CoverKey = (u64, u32, ColumnNumber);
+
+fn cover_key(file: &VisibleFile, column: ColumnNumber) -> CoverKey {
+    (file.bytes.cache_key(), file.summary.footer.checksum, column)
+}
 
 struct Directory {
     file: SpillBlocks,
@@ -108,7 +115,7 @@ pub(super) fn rule_out<'a>(
     let mut runs = Vec::<(Arc<Directory>, Vec<(usize, u64)>)>::new();
     let covers = COVERS.lock();
     for (index, file) in files.enumerate() {
-        let Some(cover) = covers.get(&(file.bytes.cache_key(), column)) else { continue };
+        let Some(cover) = covers.get(&cover_key(file, column)) else { continue };
         match runs.last_mut().filter(|(directory, _)| Arc::ptr_eq(directory, &cover.directory)) {
             Some((_, run)) => run.push((index, cover.slots)),
             None => runs.push((cover.directory.clone(), vec![(index, cover.slots)])),
@@ -150,7 +157,7 @@ fn cover(files: Vec<VisibleFile>, column: (ColumnNumber, Type), memory: &Account
     let mut waiting = Vec::new();
     for file in files {
         let is_indexed = Summaries::of_columns(&file, &[number])?.find(number).is_some_and(|(_, it)| it.is_indexed);
-        if is_indexed && !COVERS.lock().contains_key(&(file.bytes.cache_key(), number)) {
+        if is_indexed && !COVERS.lock().contains_key(&cover_key(&file, number)) {
             waiting.push(VisibleFile { deleted: Deleted::default(), ..file });
         }
     }
@@ -230,16 +237,21 @@ fn make_directory(files: &[VisibleFile], (number, ty): (ColumnNumber, Type), mem
     let directory = Arc::new(Directory { file, pages, files: files.len(), is_lost: AtomicBool::new(false) });
     let cover = |(file, slots): (&VisibleFile, u64)| {
         let summary = Arc::downgrade(&file.summary);
-        ((file.bytes.cache_key(), number), Cover { directory: directory.clone(), slots, summary })
+        (cover_key(file, number), Cover { directory: directory.clone(), slots, summary })
     };
     COVERS.lock().extend(files.iter().zip(slots_of_files).map(cover));
     Ok(true)
 }
 
 /// Drops the directories that could not be read, or of whose files most are gone.
-pub fn forget_useless_key_directories() {
+///
+/// `removed` has the cache keys of the files that have just left the disk. A cache may keep their summaries for long.
+pub fn forget_useless_key_directories(removed: impl IntoIterator<Item = u64>) {
+    let removed = HashSet::from_iter(removed);
+    let is_gone =
+        |(file, ..): &CoverKey, cover: &mut Cover| removed.contains(file) || cover.summary.strong_count() == 0;
     let mut covers = COVERS.lock();
-    let mut dropped: Vec<_> = covers.extract_if(|_, cover| cover.summary.strong_count() == 0).collect();
+    let mut dropped: Vec<_> = covers.extract_if(is_gone).collect();
     // Those that have just been taken out still count, so a directory goes at the next call.
     let is_useless = |it: &Arc<Directory>| it.is_lost.load(Relaxed) || 2 * Arc::strong_count(it) < it.files;
     dropped.extend(covers.extract_if(|_, cover| is_useless(&cover.directory)));

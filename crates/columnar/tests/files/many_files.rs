@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use disk::PageFile;
 use expr::{CompareOp, Expr};
-use ledgerline_columnar::{Deleted, Encodings, RowSet, VisibleFile};
+use ledgerline_columnar::{Deleted, Encodings, RowSet, VisibleFile, forget_useless_key_directories};
 use model::{Type, Value};
 
 use crate::table::*;
@@ -87,5 +87,8 @@ fn frequent_look_ups_come_to_read_few_files_and_find_every_key_at_any_snapshot()
             assert!(rows == [[key(row)]] && files_read < 20, "row {row}, in {files_read} files");
         }
         assert!(look_up(0, &later).0.is_empty() && look_up(1_000_000, &files).0.is_empty());
+        // Their summaries are still held here.
+        forget_useless_key_directories(files.iter().map(|file| file.bytes.cache_key()));
+        assert!(look_up(77, &files).1 > 100);
     }
 }
