@@ -45,6 +45,12 @@ impl ScrubPace {
         }
     }
 
+    /// Has the rest of the pass read at the full rate, and the next begin soon.
+    pub fn hurry(&mut self) {
+        self.period = MIN_PERIOD;
+        self.needed_rate = f64::INFINITY;
+    }
+
     pub fn next_pass(&self) -> Instant {
         self.began + self.period
     }
@@ -84,9 +90,9 @@ mod tests {
     const RATE: u64 = 5 << 20;
 
     /// When each hundredth of a pass has been read, as a share of the period. `is_busy` takes such a share too.
-    fn progress(stored_bytes: u64, is_busy: impl Fn(f64) -> bool) -> (Duration, Vec<f64>) {
+    fn progress(stored_bytes: u64, max_period: Duration, is_busy: impl Fn(f64) -> bool) -> (Duration, Vec<f64>) {
         let start = Instant::now();
-        let mut pace = ScrubPace::new(stored_bytes, WEEK, RATE, start);
+        let mut pace = ScrubPace::new(stored_bytes, max_period, RATE, start);
         let period = pace.period;
         let share = |now: Instant| (now - start).div_duration_f64(period);
         let mut now = start;
@@ -104,23 +110,40 @@ mod tests {
 
     #[test]
     fn a_terabyte_takes_half_a_week_on_an_idle_disk_and_a_week_on_one_that_is_always_busy() {
-        let (period, idle) = progress(1 << 40, |_| false);
+        let (period, idle) = progress(1 << 40, WEEK, |_| false);
         assert_eq!(period, WEEK);
         assert!((0.49..0.51).contains(&idle[99]), "{}", idle[99]);
-        let (_, busy) = progress(1 << 40, |_| true);
+        let (_, busy) = progress(1 << 40, WEEK, |_| true);
         assert!((0.99..=1.0).contains(&busy[99]), "{}", busy[99]);
     }
 
     #[test]
     fn a_pass_that_is_ahead_reads_nothing_while_queries_use_the_disk() {
-        let (_, moments) = progress(1 << 40, |share| (0.25..0.45).contains(&share));
+        let (_, moments) = progress(1 << 40, WEEK, |share| (0.25..0.45).contains(&share));
         assert!(!moments.iter().any(|share| (0.26..0.45).contains(share)), "{moments:?}");
         assert!(moments[99] < 0.72);
     }
 
     #[test]
+    fn with_no_period_a_pass_keeps_to_the_full_rate_whatever_queries_do() {
+        let (period, moments) = progress(300 << 20, Duration::ZERO, |_| true);
+        assert_eq!(period.mul_f64(moments[99]).as_secs_f64().round(), 60.0);
+    }
+
+    #[test]
+    fn a_hurried_pass_ignores_queries_and_is_soon_followed_by_the_next() {
+        let start = Instant::now();
+        let mut pace = ScrubPace::new(1 << 40, WEEK, RATE, start);
+        pace.hurry();
+        pace.note_read(100 * RATE, start);
+        assert_eq!(pace.pause(pace.scan_reads + 1, start), Some(Duration::from_secs(100)));
+        assert_eq!(pace.pause(pace.scan_reads + 1, start + Duration::from_secs(100)), None);
+        assert_eq!(pace.next_pass(), start + MIN_PERIOD);
+    }
+
+    #[test]
     fn a_small_copy_is_read_twice_a_minute_whatever_queries_do() {
-        let (period, moments) = progress(10 << 20, |_| true);
+        let (period, moments) = progress(10 << 20, WEEK, |_| true);
         assert!(period == MIN_PERIOD && moments[99] < 0.1);
     }
 }

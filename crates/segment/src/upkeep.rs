@@ -226,8 +226,21 @@ async fn scrub(server: &Server) -> Result<Infallible> {
         let store = server.store.clone();
         let mut pace =
             ScrubPace::new(store.stored_bytes(), server.scrub_period, server.scrub_rate.0, Instant::now().into());
-        let next_pass = pace.next_pass().into();
-        blocking(move || store.scrub(&mut |bytes| pace.pause_after(bytes))).await?;
+        let pass = move || {
+            // What was set aside may be as large as the copy, and is released only after a pass.
+            let hurry_if_set_aside = |pace: &mut ScrubPace| {
+                if store.has_quarantine() {
+                    pace.hurry();
+                }
+            };
+            store.scrub(&mut |bytes| {
+                hurry_if_set_aside(&mut pace);
+                pace.pause_after(bytes);
+            })?;
+            hurry_if_set_aside(&mut pace);
+            Ok(pace.next_pass().into())
+        };
+        let next_pass = blocking(pass).await?;
         let base = {
             let replica = server.replica.borrow();
             replica.is_member().then_some(replica.membership().base)

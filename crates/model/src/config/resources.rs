@@ -18,7 +18,7 @@ impl ClusterConfig {
         self.hosts_on_machine_of(host) * usize::from(self.segments_per_host)
     }
 
-    /// The longest that a copy takes to read back all that it stores.
+    /// The longest that a copy takes to read back all that it stores. With zero, it does so at its full rate.
     pub fn scrub_period(&self) -> Duration {
         Duration::from_hours(24 * u64::from(self.scrub_days.unwrap_or(7)))
     }

@@ -28,9 +28,6 @@ impl ClusterConfig {
         if self.scrub_rate == Some(ByteSize(0)) {
             return Err(invalid("scrub_rate must be more than 0"));
         }
-        if self.scrub_days == Some(0) {
-            return Err(invalid("scrub_days must be at least 1"));
-        }
         if self.backfill_rate == ByteSize(0) {
             return Err(invalid("backfill_rate must be more than 0"));
         }
