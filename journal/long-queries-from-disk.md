@@ -5,7 +5,7 @@
 With a fifth of the data cached, long tool-written queries ran at half of DuckDB's rate. The disk delivered 132 to 202 MB for each, of which 65 were asked for, and short queries waited up to a minute.
 At 20 billion events, a query of 7 s waited four minutes, five ran at a time, and the scrub made most of the reads.
 
-**Nothing here has been measured with a limited cache or disk.** `cold.py` found no cgroups where this was built. What follows says what each change rests on, and `cold.py` on `marts`, `wide` and `scattered` should judge them.
+The changes were built without a limited cache or disk, and [measured from one](#from-disk) only together, beside other work. So what each gains by itself is not known.
 
 ## Where the bytes go
 
@@ -44,7 +44,35 @@ The likely cause is that every cursor of a wide scan requires its own buffers of
 ## The scrub
 
 It read 5 MiB/s for each copy without end. A pass is now spread over a week, at twice the rate that this needs, and pauses while scans read the disk, for as long as it is ahead.
-A copy of 417 GB reads 0.7 MB/s on average. No copy's mean is under 0.5 MiB/s, so a small one is still read often. **The price** is that damage which no query reads can stay unknown for a week, and not 22 hours.
+A copy of 417 GB reads 0.7 MB/s on average. No copy's mean is under 0.5 MiB/s, so a small one is still read often. **The price** is that damage which no query reads can stay unknown for much longer than 22 hours.
+An idle pass may be followed by a busy one, so the bound is a period and a half if the files stay the same. The docs promise two, and `scrub_days = 0` gives the old pace.
+A quarantine is released only after a pass, and would have held its room for a week or more. So a copy that has one reads at the full rate.
+
+## From disk
+
+`cold.py --hosts 2 --segments-per-host 1 --ratio 5 --mbps 150 --decks 1`, with 40 clients and the writer, on a machine whose processors were overloaded. The bytes say more than the rates.
+Each figure is one run of 100 queries. "Now" also has the changes to joins, motions and spills of the same time. Ledgerline's answers were checked in the three runs that are marked \*, and were right.
+
+| `marts`, 5 million rows | MB read a query | MB written | Queries an hour | Short p95, s | Run again for memory |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| Before, straight after the load | 136\*, 123 | 18, 17 | 3,949, 4,389 | 4.2, 2.9 | 0, 1 |
+| Now, straight after the load | 54\* | 12 | 9,750 | 1.4 | 1 |
+| The same, with `measured_work = off` | 60 | 16 | 8,928 | 0.7 | 3 |
+| Now, in later runs on the same data | 71\*, 82, 73 | 18, 33, 26 | 5,835, 5,581, 7,081 | 1.6, 0.8, 1.6 | 4, 5, 7 |
+| The same, without `mirror_reads` | 76, 80 | 25, 33 | 6,840, 6,421 | 0.7, 0.7 | 6, 6 |
+| The same, with `measured_work = off` | 83 | 31 | 6,451 | 0.7 | 9 |
+| DuckDB, six clients | 31 | 12 | 13,577 | 0.7 | |
+
+| `wide`, 600,000 rows | MB read a query | Queries an hour | Short p95, s | Writer's p95, s | Run again for memory |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| Before | 68, 58 | 8,001, 9,341 | 43, 34 | 33, 31 | 0, 0 |
+| Now, without the mends to [look-ups](sorted-loads.md#measured) | 39 | 14,063 | 17 | 4.4 | 2 |
+| DuckDB, six clients | 9 | 32,683 | 0.8 | | |
+
+- `marts` reads under half of what it did, straight after a load. Neither workload meets its target. DuckDB's own 2 GiB are more than all the data at this size, which flatters it.
+- **Later runs, each after a restart, read more, spill twice as much, and run more queries again.** The cause is not known, and the old build had no such run. It is not the learned work or the added places, since it is the same without them.
+- Reads may now go to mirrors while the cache is short. On this even cluster that made no difference beyond the spread between runs.
+- Short queries of `wide` still wait far too long.
 
 ## In memory
 

@@ -65,7 +65,7 @@ We had guessed that more queries at once would share more. They spill more inste
 Three places, with a limit on those that want much memory, read 39.9 and wrote 3.3 over three decks. That was kept, since it leaves more room for queries that the disk does not bind.
 Companions that share 30% were worse than those that share half: 42.0 against 37.5. Jumps alone gain little here, where companions start together anyway.
 
-Keeping reads on the primaries is reasoned, and was not measured alone. Its price is that a slow host is not relieved by mirrors while the cache is short.
+Reads were at first kept on the primaries while the cache was short, so a slow host was not relieved. That rule has gone, [at no cost that could be seen](long-queries-from-disk.md#from-disk) on an even cluster.
 
 ## A narrow range
 
