@@ -70,11 +70,6 @@ impl BucketQueue {
         self.levels.last().expect("a bucket has been claimed").level()
     }
 
-    /// Whether it holds buckets of its own making, whose memory is freed only when all have been read.
-    pub fn has_own(&self) -> bool {
-        self.levels.last().is_some_and(|buckets| buckets.level() > 0)
-    }
-
     /// Adds buckets into which the reader itself has divided its last. They are claimed next.
     pub fn push(&mut self, buckets: Arc<Buckets>) {
         self.levels.push(buckets);

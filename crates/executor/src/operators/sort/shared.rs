@@ -7,11 +7,18 @@
 //! Invariant: workers join only while rows are left to read, and leave only once none are. Rows with equal keys keep
 //! their order, since runs are numbered as they are read, and only the last rows of all are ever left in memory.
 
+use std::time::Duration;
+
 use model::{Batch, Result};
 use parking_lot::Mutex;
 
 use super::Sorter;
 use crate::rowset::buckets::BucketRows;
+
+/// A worker that has waited so long for its turn to read gives its place in the pool to another thread.
+const BRIEF_WAIT: Duration = Duration::from_millis(1);
+/// Then it waits no longer than this. The reader may itself be waiting, for the disk or for a turn that this thread holds.
+const MAX_WAIT: Duration = Duration::from_millis(50);
 
 pub struct SharedSort {
     /// Held while a run's rows are read.
@@ -40,18 +47,18 @@ impl SharedSort {
         }
     }
 
-    /// Returns whether the caller has become a worker. It does not if it would only wait for another to finish reading,
-    /// unless it `is_idle`.
-    pub fn join(&self, is_idle: bool) -> bool {
-        let mut state = self.state.lock();
-        let joins = state.is_open && (is_idle || !self.unread.is_locked());
-        state.workers += usize::from(joins);
-        joins
+    /// Returns whether the caller has become a worker.
+    pub fn join(&self) -> bool {
+        let state = &mut *self.state.lock();
+        state.workers += usize::from(state.is_open);
+        state.is_open
     }
 
-    /// Sorts one more run, whose rows `push` adds to the sorter. Returns false once none are left to read.
+    /// Sorts one more run, whose rows `push` adds to the sorter, unless another worker reads for long.
+    /// Returns false once none are left to read.
     pub fn sort_run(&self, sorter: &mut Sorter, push: impl Fn(&mut Sorter, Batch) -> Result<()>) -> Result<bool> {
-        let mut unread = self.unread.lock();
+        let wait = |time| self.unread.try_lock_for(time);
+        let Some(mut unread) = wait(BRIEF_WAIT).or_else(|| memory::blocking(|| wait(MAX_WAIT))) else { return Ok(true) };
         unread.turns += 1;
         sorter.set_sequence(unread.turns);
         loop {
@@ -85,5 +92,23 @@ impl SharedSort {
         sorter.set_sequence(u64::MAX);
         others.into_iter().try_for_each(|other| sorter.absorb(other))?;
         Ok(Some(sorter))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use memory::Account;
+
+    use super::*;
+
+    #[test]
+    fn a_worker_does_not_wait_for_ever_for_another_that_is_reading() {
+        let sort = SharedSort::new(Box::new(std::iter::empty()));
+        let mut sorter = Sorter::ascending([0], &Account::standalone(0));
+        let push = |sorter: &mut Sorter, batch: Batch| sorter.push(&batch);
+        let reading = sort.unread.lock();
+        assert_eq!(sort.sort_run(&mut sorter, push), Ok(true));
+        drop(reading);
+        assert_eq!(sort.sort_run(&mut sorter, push), Ok(false));
     }
 }

@@ -162,9 +162,9 @@ impl Window {
         }
     }
 
-    /// Makes the caller a worker of a hot bucket's sort, if one has use for it.
-    fn help(&self, is_idle: bool) -> Option<Bucket> {
-        let sort = self.hot_buckets.lock().iter().filter_map(Weak::upgrade).find(|sort| sort.join(is_idle))?;
+    /// Makes the caller, which has nothing else to do, a worker of a hot bucket's sort, if one has use for it.
+    fn help(&self) -> Option<Bucket> {
+        let sort = self.hot_buckets.lock().iter().filter_map(Weak::upgrade).find(|sort| sort.join())?;
         Some(Bucket::Sharing(sort, self.sorter()))
     }
 
@@ -241,18 +241,13 @@ impl Tapes {
         let window = &*self.window;
         let mut tape = None;
         self.bucket = match self.bucket.take() {
-            None if !self.buckets.has_own()
-                && let Some(helping) = window.help(false) =>
-            {
-                Some(helping)
-            }
             None => match self.buckets.claim(Footprint::Rows)? {
                 Claim::Hot(rows) if window.setup.context.rules.try_fire(Rule::SharedPartitionSort) => {
                     Some(window.share(rows))
                 }
                 Claim::Bucket(rows) | Claim::Hot(rows) => Some(Bucket::Sorting(rows, window.sorter())),
                 Claim::Working => None,
-                Claim::Finished if let Some(helping) = window.help(true) => Some(helping),
+                Claim::Finished if let Some(helping) = window.help() => Some(helping),
                 Claim::Finished => return Ok(None),
             },
             Some(Bucket::Sharing(sort, mut sorter)) => {
