@@ -99,6 +99,9 @@ impl<F: FnMut() -> Result<Option<Batch>> + Send> Reader for F {
 
 /// A [`Breaker`]'s work on input that comes in parts, each of whole groups or partitions. Each worker has its own.
 pub trait InParts: Reader {
+    /// Says that the part that is about to begin has no more than so many rows.
+    fn expect(&mut self, _most_rows: u64) {}
+
     fn push(&mut self, batch: Batch) -> Result<()>;
 
     /// Ends the current part. The caller must read all of that part's results before it pushes the next part.

@@ -27,8 +27,6 @@ use crate::zone::{Zone, order_keys};
 
 /// A range has about this many rows, so that they are grouped or sorted in the second cache.
 const RANGE_ROWS: u64 = 24 << 10;
-/// The most rows in a range. One worker processes a whole range, and should not have to spill to do so.
-const MAX_RANGE_ROWS: u64 = 256 << 10;
 /// Reading a block costs as much as this many rows, however few it has.
 const MIN_BLOCK_ROWS: u64 = 256;
 /// What a block takes while ranges are cut, and in the ranges that it is in.
@@ -52,6 +50,8 @@ pub(super) struct KeyRange {
     keys: Option<RangeInclusive<i64>>,
     /// In stored order.
     blocks: VecDeque<BlockAddress>,
+    /// Those of its blocks, some of which may be other ranges'.
+    rows: u64,
 }
 
 #[derive(Clone, Copy)]
@@ -62,9 +62,9 @@ struct Block {
 }
 
 impl KeyRanges {
-    /// Ranges of the scan's `output`th column, if the rows are clustered on that and are enough for several.
+    /// Ranges of the scan's `output`th column, if there are several and no range's blocks have over `max_rows`.
     /// It reads every file's footer. No cursor may have started.
-    pub fn new(scan: &Arc<Scan>, output: usize) -> Result<Option<KeyRanges>> {
+    pub fn new(scan: &Arc<Scan>, output: usize, max_rows: u64) -> Result<Option<KeyRanges>> {
         let mut reservation = scan.memory.reservation();
         let bytes = BYTES_PER_BLOCK * MORSEL_BLOCKS * scan.morsels_left();
         if scan.rows_left() <= RANGE_ROWS || bytes > MIN_BYTES && !reservation.try_resize(bytes) {
@@ -72,7 +72,7 @@ impl KeyRanges {
         }
         reservation.require(bytes)?;
         let column = scan.output[output];
-        let ranges = cut(column, blocks(scan, column)?).filter(|ranges| ranges.len() > 1);
+        let ranges = cut(column, blocks(scan, column)?, max_rows).filter(|ranges| ranges.len() > 1);
         Ok(ranges.map(|ranges| KeyRanges { scan: scan.clone(), ranges: Mutex::new(ranges), _reservation: reservation }))
     }
 
@@ -80,10 +80,15 @@ impl KeyRanges {
         self.ranges.lock().len()
     }
 
-    /// A cursor over the rows of a range that nobody has taken.
-    pub fn claim(&self) -> Option<ScanCursor> {
+    /// The most rows that any of those can have.
+    pub fn most_rows(&self) -> u64 {
+        self.ranges.lock().iter().map(|range| range.rows).max().unwrap_or(0)
+    }
+
+    /// Takes a range that nobody has taken. Returns the most rows that it can have, and a cursor over them.
+    pub fn claim(&self) -> Option<(u64, ScanCursor)> {
         let range = self.ranges.lock().pop_front()?;
-        Some(ScanCursor::new(self.scan.clone(), Some(range)))
+        Some((range.rows, ScanCursor::new(self.scan.clone(), Some(range))))
     }
 }
 
@@ -114,13 +119,14 @@ fn blocks(scan: &Scan, column: usize) -> Result<Vec<Block>> {
 
 /// Goes through the blocks by their least keys. A range ends before a block once its own rows outnumber, by
 /// [`RANGE_ROWS`], those that the next would have to read again. So the values are read less than twice in all.
-fn cut(column: usize, mut blocks: Vec<Block>) -> Option<VecDeque<KeyRange>> {
+fn cut(column: usize, mut blocks: Vec<Block>, max_rows: u64) -> Option<VecDeque<KeyRange>> {
     let mut ranges = VecDeque::new();
     let mut add = |keys, blocks: &[&Block]| {
         let mut addresses: Vec<_> = blocks.iter().map(|block| block.address).collect();
         addresses.sort_unstable();
-        ranges.extend((!blocks.is_empty()).then(|| KeyRange { column, keys, blocks: addresses.into() }));
-        (blocks.iter().map(|block| block.rows).sum::<u64>() <= MAX_RANGE_ROWS).then_some(())
+        let rows = blocks.iter().map(|block| block.rows).sum();
+        ranges.extend((!blocks.is_empty()).then(|| KeyRange { column, keys, blocks: addresses.into(), rows }));
+        (rows <= max_rows).then_some(())
     };
     add(None, &blocks.iter().filter(|block| block.zone.nulls > 0).collect::<Vec<_>>())?;
     blocks.retain(|block| block.zone.has_values());
@@ -200,7 +206,7 @@ mod tests {
             let (min, max) = zone(block.into());
             Block { address: BlockAddress { file: 0, block }, rows: 4096, zone: Zone { min, max, nulls: 0 } }
         };
-        Some(cut(0, (0..120).map(block).collect())?.iter().map(|range| range.blocks.len()).collect())
+        Some(cut(0, (0..120).map(block).collect(), 256 << 10)?.iter().map(|range| range.blocks.len()).collect())
     }
 
     #[test]

@@ -4,6 +4,7 @@
 //! belong with any other. But if the input is a scan, its zones may show that each range of one key lies in a few
 //! blocks ([`KeyRanges`]). Then the operator's phase does nothing. When its rows are wanted, each worker reads a
 //! range, finishes it while it is in cache, and outputs it: nothing is scattered, spilled or grouped twice.
+//! Ranges grow with the table, since its disorder does. A long one may have to be divided, but a worker holds only that one.
 //!
 //! Each segment decides this alone. That is safe because a scan waits for nobody, whichever phase it runs in.
 
@@ -24,8 +25,14 @@ use crate::stream::{self, Rows};
 
 /// With fewer rows than this expected on a site, the footers are not worth looking at.
 const MIN_ROWS: f64 = 8192.0;
+/// A range of up to so many rows is finished at once, and is always worth having.
+const SHORT_RANGE_ROWS: u64 = 256 << 10;
+/// Longer ones have their blocks read twice. That pays if the operator would otherwise hold so many times their rows.
+const MIN_LONG_RANGES: usize = 4;
 /// What a worker needs for a usual range. With less for each, it is better to have fewer of them.
 const WORKER_BYTES: usize = 4 << 20;
+/// And for a long one, for each row of its blocks. About half of those are in the range.
+const BYTES_PER_BLOCK_ROW: usize = 4;
 
 impl Run {
     /// The ranges by which this phase's sink can do without it, if there are any.
@@ -47,16 +54,20 @@ impl Run {
             return Ok(None);
         }
         let scan = self.scan(phase.input, scan)?;
+        // One worker has a whole range, so there must also be enough for each.
+        let held_rows = ((node.estimated_rows / sites) as u64).min(scan.rows_left());
+        let max_rows = SHORT_RANGE_ROWS.max(held_rows / MIN_LONG_RANGES.max(self.local.tasks.width()) as u64);
         let columns = phase.input.columns.iter().enumerate();
         let mut outputs = columns.filter(|(_, column)| keys.iter().any(|key| key.id == column.id));
-        outputs.find_map(|(output, _)| KeyRanges::new(&scan, output).transpose()).transpose()
+        outputs.find_map(|(output, _)| KeyRanges::new(&scan, output, max_rows).transpose()).transpose()
     }
 
     pub fn open_by_ranges(&self, node: &Node, ranges: &Arc<KeyRanges>, width: usize) -> Result<Vec<Rows>> {
         self.local.context.rules.record(Rule::ClusteredGrouping);
         let mut trial = self.local.meter(node).memory.metered().reservation();
         let most = width.min(ranges.ranges_left());
-        let workers = (2..=most).rev().find(|workers| trial.try_resize(2 * workers * WORKER_BYTES)).unwrap_or(1);
+        let worker_bytes = WORKER_BYTES.max(BYTES_PER_BLOCK_ROW * ranges.most_rows() as usize);
+        let workers = (2..=most).rev().find(|workers| trial.try_resize(2 * workers * worker_bytes)).unwrap_or(1);
         drop(trial);
         let setup = self.local.setup(node, workers);
         let worker = |worker: usize| {
@@ -69,7 +80,8 @@ impl Run {
             let scan_meter = self.local.meter(&node.inputs[0]);
             let reencoding = Reencoding::of(&self.local, &node.inputs[0]);
             Ok(stream::generate(move |output| async move {
-                while let Some(cursor) = ranges.claim() {
+                while let Some((most_rows, cursor)) = ranges.claim() {
+                    operator.expect(most_rows);
                     let rows = stream::scan(cursor);
                     let mut rows = scan_meter.watch(reencoding.apply(rows, (worker, ranges.ranges_left())));
                     while let Some(batch) = rows.try_next().await? {

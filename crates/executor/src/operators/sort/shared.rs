@@ -58,7 +58,9 @@ impl SharedSort {
     /// Returns false once none are left to read.
     pub fn sort_run(&self, sorter: &mut Sorter, push: impl Fn(&mut Sorter, Batch) -> Result<()>) -> Result<bool> {
         let wait = |time| self.unread.try_lock_for(time);
-        let Some(mut unread) = wait(BRIEF_WAIT).or_else(|| memory::blocking(|| wait(MAX_WAIT))) else { return Ok(true) };
+        let Some(mut unread) = wait(BRIEF_WAIT).or_else(|| memory::blocking(|| wait(MAX_WAIT))) else {
+            return Ok(true);
+        };
         unread.turns += 1;
         sorter.set_sequence(unread.turns);
         loop {

@@ -37,8 +37,16 @@ use crate::rowset::buckets::{BucketRows, Buckets, Distributor};
 use crate::rowset::columns::ids;
 use crate::rowset::key::Order;
 use crate::rowset::oversize;
+use crate::rowset::placement::PARTITIONS;
 use crate::rowset::projection::Projection;
 use crate::rowset::tape::{MIN_TAPE_BYTES, Partitioning, Splitter, Tape};
+
+/// A part that may have more rows than this is divided into buckets, since one sort of it would spill.
+const MAX_UNDIVIDED_ROWS: u64 = 256 << 10;
+/// In its place under `ledgerline.force_spill`, so that tests of few rows divide them too.
+const FORCED_UNDIVIDED_ROWS: u64 = 32 << 10;
+/// The buckets are so many times smaller than that.
+const BUCKETS_PER_UNDIVIDED: u64 = 16;
 
 pub fn window(node: &Node, setup: &Setup) -> Result<Arc<dyn Breaker>> {
     Ok(prepare(node, spec_of(node)?, None, setup)?)
@@ -47,7 +55,7 @@ pub fn window(node: &Node, setup: &Setup) -> Result<Arc<dyn Breaker>> {
 /// Makes one worker's window operator for input that arrives in parts of whole partitions. It sorts each part alone.
 pub fn in_parts(node: &Node, setup: &Setup) -> Result<Box<dyn InParts>> {
     let window = prepare(node, spec_of(node)?, None, setup)?;
-    Ok(Box::new(WindowParts { sorter: window.sorter(), reader: WindowReader::new(window) }))
+    Ok(Box::new(WindowParts { sorter: window.sorter(), divided: None, reader: WindowReader::new(window) }))
 }
 
 /// A window whose input goes straight into `buckets`, which divide it by some of the partition keys.
@@ -304,16 +312,33 @@ impl Reader for WindowReader {
 
 struct WindowParts {
     sorter: Sorter,
+    /// Takes the sorter's place for a long part.
+    divided: Option<(Arc<Buckets>, Distributor)>,
     reader: WindowReader,
 }
 
 impl InParts for WindowParts {
+    fn expect(&mut self, most_rows: u64) {
+        let Window { buckets, setup, .. } = &*self.reader.tapes.window;
+        let max_rows = if setup.memory.is_stingy() { FORCED_UNDIVIDED_ROWS } else { MAX_UNDIVIDED_ROWS };
+        let count = (most_rows / (max_rows / BUCKETS_PER_UNDIVIDED)).min(PARTITIONS as u64);
+        let buckets = (most_rows > max_rows).then(|| buckets.next_level(count as usize));
+        self.divided = buckets.map(|buckets| (buckets.clone(), buckets.distributor()));
+    }
+
     fn push(&mut self, batch: Batch) -> Result<()> {
-        self.reader.tapes.window.to_sort.apply_in_pieces(batch, |rows| self.sorter.push(&rows))
+        self.reader.tapes.window.to_sort.apply_in_pieces(batch, |rows| match &mut self.divided {
+            Some((_, distributor)) => distributor.push(&rows),
+            None => self.sorter.push(&rows),
+        })
     }
 
     fn end_part(&mut self) -> Result<()> {
         debug_assert!(self.reader.tapes.bucket.is_none(), "the previous part's rows must all have been read");
+        if let Some((buckets, distributor)) = self.divided.take() {
+            self.reader.tapes.buckets.push(buckets);
+            return distributor.finish();
+        }
         let window = &self.reader.tapes.window;
         self.reader.tapes.bucket = Some(window.split(std::mem::replace(&mut self.sorter, window.sorter()))?);
         Ok(())
