@@ -560,8 +560,6 @@ mod tests {
                 (prop::collection::vec((any::<i128>(), 0..6u16), 1..90), 0..128u32, any::<i128>(), 0..128u32, any::<bool>()),
                 1..5,
             ),
-            // Among many targets, the columns are gathered.
-            targets_per_page in prop::sample::select(vec![3, 2048]),
         ) {
             let mut wide = Vec::new();
             let mut narrowed = Vec::new();
@@ -577,9 +575,7 @@ mod tests {
                 wide.push(batch);
             }
             let all_targets = targets.concat();
-            let spread = |target: &u16| target / 3 * targets_per_page + target % 3;
-            let spread = targets.iter().map(|targets| targets.iter().map(spread).collect()).collect();
-            let scattering = model::scattering::Scattering::new(spread, 2, targets_per_page.into());
+            let scattering = model::scattering::Scattering::new(targets, 2, 3);
             let pages = into_pages(narrowed, &scattering).unwrap();
             prop_assert_eq!(pages.iter().map(NarrowBatch::rows).sum::<usize>(), all_targets.len());
             let used = scattering.used_pages().iter().zip(&pages);

@@ -350,7 +350,7 @@ impl Narrow {
         copying::join_nulls(runs.iter().map(|(column, run)| (column.nulls.as_ref(), run.clone())), rows)
     }
 
-    pub fn join(runs: &[(&Self, Range<usize>)], rows: usize) -> Option<Self> {
+    fn join(runs: &[(&Self, Range<usize>)], rows: usize) -> Option<Self> {
         let (meaning, span) = Self::common_form(runs.iter().map(|(column, _)| *column))?;
         let distances = Distances::join(runs, rows, span);
         Some(Narrow { meaning: meaning.clone(), nulls: Self::join_nulls(runs, rows), distances })

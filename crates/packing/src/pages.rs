@@ -1,41 +1,28 @@
 //! Sorts narrow batches into pages, each of which is then a message, a part of some buckets, or both.
 //!
 //! Each value is [written once](model::scattering), in the width that suits its whole column, and is not widened on the way.
-//! With thousands of targets, only the rows' numbers are written that way, and narrow columns are gathered by those.
 
 use arrow::array::ArrayRef;
-use arrow::buffer::{Buffer, NullBuffer};
+use arrow::buffer::Buffer;
 use model::Result;
 use model::batch::flatten;
-use model::copying::{look_up, prefetch};
-use model::masks::take_bits;
+use model::copying::prefetch;
 use model::scattering::Scattering;
 
 use crate::identifiers::Identifiers;
 use crate::narrow::{Distances, Form, Narrow, NarrowBatch, NarrowColumn, Span, with_unsigned};
 
 const LINE_BYTES: usize = 64;
-/// With so many targets, their cursors and the lines beneath those are far more than the first cache holds.
-const MIN_GATHERED_TARGETS: usize = 2048;
-/// It takes so many narrow columns to pay for finding the order.
-const MIN_GATHERED_COLUMNS: usize = 3;
 
 /// Returns a batch for each page that has rows, in which each of the page's targets is a partition. There must be one or more
 /// `batches`. Each of their columns is freed before the next is copied.
 pub fn into_pages(batches: Vec<NarrowBatch>, scattering: &Scattering) -> Result<Vec<NarrowBatch>> {
     let width = batches[0].columns.len();
-    let gathers = scattering.pages().map(<[usize]>::len).sum::<usize>() >= MIN_GATHERED_TARGETS
-        && batches[0].columns.iter().filter_map(NarrowColumn::as_narrow).count() >= MIN_GATHERED_COLUMNS;
     let mut sources: Vec<_> = batches.into_iter().map(|it| (it.rows(), it.into_columns().into_iter())).collect();
     let mut pages: Vec<_> = scattering.pages().map(|_| Vec::with_capacity(width)).collect();
-    let orders = gathers.then(|| source_rows(scattering, sources.iter().map(|(rows, _)| *rows)));
     for _ in 0..width {
         let pieces: Vec<_> = sources.iter_mut().filter_map(|(rows, columns)| Some((columns.next()?, *rows))).collect();
-        let narrow = match &orders {
-            Some(orders) => gather_narrow(&pieces, orders),
-            None => scatter_narrow(&pieces, scattering),
-        };
-        let scattered = match narrow.or_else(|| scatter_identifiers(&pieces, scattering)) {
+        let scattered = match scatter_narrow(&pieces, scattering).or_else(|| scatter_identifiers(&pieces, scattering)) {
             Some(columns) => columns,
             None => {
                 let flat = pieces.into_iter().map(|(piece, rows)| flatten(&piece.widen(0..rows)?));
@@ -53,38 +40,6 @@ pub fn into_pages(batches: Vec<NarrowBatch>, scattering: &Scattering) -> Result<
         NarrowBatch::new(columns, counts.iter().sum()).partitioned(ends.collect())
     };
     Ok(pages.into_iter().zip(scattering.pages()).map(page).collect())
-}
-
-/// For each page, the number of each of its rows among those of all the batches.
-fn source_rows(scattering: &Scattering, batches: impl Iterator<Item = usize>) -> Vec<Vec<u32>> {
-    let mut column = scattering.column::<u32>();
-    let mut numbers = Vec::new();
-    let mut first = 0;
-    for rows in batches {
-        numbers.extend(numbers.len() as u32..rows as u32);
-        column.push(&numbers[..rows], |number| first + number);
-        first += rows as u32;
-    }
-    column.finish()
-}
-
-fn gather_narrow(pieces: &[(NarrowColumn, usize)], orders: &[Vec<u32>]) -> Option<Vec<NarrowColumn>> {
-    let runs: Vec<_> =
-        pieces.iter().map(|(piece, rows)| Some((piece.as_narrow()?, 0..*rows))).collect::<Option<_>>()?;
-    let Narrow { meaning, nulls, distances: Distances { span, bytes } } =
-        Narrow::join(&runs, pieces.iter().map(|(_, rows)| rows).sum())?;
-    let page = |order: &Vec<u32>| {
-        let nulls = nulls
-            .as_ref()
-            .map(|nulls| NullBuffer::new(take_bits(nulls.inner(), order)))
-            .filter(|nulls| nulls.null_count() > 0);
-        let bytes = match span.width {
-            0 => Buffer::default(),
-            width => with_unsigned!(width, U => look_up(bytes.typed_data::<U>(), order, |distance| distance).into()),
-        };
-        NarrowColumn(Form::Narrow(Narrow { meaning: meaning.clone(), nulls, distances: Distances { span, bytes } }))
-    };
-    Some(orders.iter().map(page).collect())
 }
 
 /// Returns `None` unless one narrow form can hold all of the pieces.
