@@ -1,14 +1,13 @@
 //! Writes each value of some batches straight to its place among the rows of its target.
 //!
 //! Sorting positions and then [gathering](crate::copying) needs the batches joined first, and reads them in no order.
-//! Here they are read once, in order, and each target's rows fill consecutive places. So the only lines that must stay in
-//! the cache are one for each target, however many rows there are. The places are found once for all columns of fixed
-//! width, since a write through a target's cursor must wait for the last write through it.
+//! Here they are read once, in order, and each target has a cursor into the output. So the only lines that must stay in
+//! the cache are one for each target, however many rows there are.
 //!
 //! Consecutive targets form a *page*, which has buffers of its own: all the partitions of one receiver, say.
 //!
-//! Invariant: the rows of each target are counted before any is placed, and every column is written by the same
-//! targets. So one target's places end exactly where the next one's begin, and every place is written once.
+//! Invariant: the rows of each target are counted before any cursor is made, and every column is written by the same
+//! targets. So a cursor ends exactly where the next one began, and every place is written once.
 
 use std::ops::Range;
 use std::ptr::null_mut;
@@ -31,8 +30,6 @@ pub struct Scattering {
     targets: Vec<Vec<u16>>,
     /// The number of rows for each target.
     counts: Vec<usize>,
-    /// For each row of all the batches, its position once they are sorted by target.
-    places: Vec<u32>,
     targets_per_page: usize,
     /// The numbers of the pages that have rows. The others cost nothing.
     used: Vec<usize>,
@@ -47,21 +44,7 @@ impl Scattering {
         let has_rows =
             |page: &usize| counts[page * targets_per_page..][..targets_per_page].iter().any(|&rows| rows > 0);
         let used = (0..pages).filter(has_rows).collect();
-        let mut rows = 0;
-        let mut cursors = Vec::with_capacity(counts.len());
-        for count in &counts {
-            cursors.push(rows as u32);
-            rows += count;
-        }
-        assert!(u32::try_from(rows).is_ok(), "a buffer's rows can be numbered in 32 bits");
-        let mut places = Vec::with_capacity(rows);
-        for batch in &targets {
-            places.extend(batch.iter().map(|&target| {
-                let cursor = &mut cursors[usize::from(target)];
-                std::mem::replace(cursor, *cursor + 1)
-            }));
-        }
-        Self { targets, counts, places, targets_per_page, used }
+        Self { targets, counts, targets_per_page, used }
     }
 
     /// The numbers of the pages that have rows. Whatever is given for each page is given for these alone.
@@ -80,7 +63,16 @@ impl Scattering {
 
     /// Begins a column of values of one width.
     pub fn column<T: Copy>(&self) -> ScatteredColumn<'_, T> {
-        ScatteredColumn { scattering: self, batches: 0, rows: 0, values: Vec::with_capacity(self.places.len()) }
+        let mut pages: Vec<Vec<T>> = self.pages().map(|counts| Vec::with_capacity(counts.iter().sum())).collect();
+        let mut cursors = vec![null_mut(); self.counts.len()];
+        for (page, targets) in pages.iter_mut().zip(self.targets_of_pages()) {
+            let mut cursor = page.as_mut_ptr();
+            for (start, &count) in cursors[targets.clone()].iter_mut().zip(&self.counts[targets]) {
+                *start = cursor;
+                cursor = cursor.wrapping_add(count);
+            }
+        }
+        ScatteredColumn { scattering: self, batches: 0, pages, cursors }
     }
 
     /// Scatters one column's flat arrays, one for each batch, and returns one for each page.
@@ -273,28 +265,29 @@ pub struct ScatteredColumn<'a, T> {
     scattering: &'a Scattering,
     /// How many batches it has been given.
     batches: usize,
-    /// And how many rows those had.
-    rows: usize,
-    /// Those of all the pages. Its length is zero until every place has been written.
-    values: Vec<T>,
+    pages: Vec<Vec<T>>,
+    /// For each target, the place of its next value.
+    cursors: Vec<*mut T>,
 }
 
 impl<T: Copy> ScatteredColumn<'_, T> {
     /// Writes what `convert` makes of each of the next batch's values.
     #[inline]
     pub fn push<S: Copy>(&mut self, values: &[S], convert: impl Fn(S) -> T) {
-        assert_eq!(values.len(), self.scattering.targets[self.batches].len(), "every row must have exactly one target");
-        let first = self.values.as_mut_ptr();
-        for (&value, &place) in values.iter().zip(&self.scattering.places[self.rows..]) {
-            // SAFETY: there is room for as many values as there are places.
+        let targets = &self.scattering.targets[self.batches];
+        assert_eq!(values.len(), targets.len(), "every row must have exactly one target");
+        self.batches += 1;
+        let cursors = &mut self.cursors[..];
+        for (&value, &target) in values.iter().zip(targets) {
+            // SAFETY: `Scattering::new` has checked the target, and counted this row for it.
             unsafe {
-                let place = first.add(place as usize);
+                let cursor = cursors.get_unchecked_mut(usize::from(target));
+                let place = *cursor;
+                *cursor = place.add(1);
                 prefetch_next_line(place);
                 place.write(convert(value));
             }
         }
-        self.batches += 1;
-        self.rows += values.len();
     }
 
     /// Writes the same value for each row of the next batch.
@@ -302,16 +295,13 @@ impl<T: Copy> ScatteredColumn<'_, T> {
         self.push(&self.scattering.targets[self.batches], |_| value);
     }
 
-    /// Returns each page's values. They are copied apart, or one message would keep all the others in memory.
+    /// Returns each page's values.
     pub fn finish(mut self) -> Vec<Vec<T>> {
         assert_eq!(self.batches, self.scattering.targets.len(), "every batch must be written");
-        // SAFETY: every row has been written, each to a place of its own.
-        unsafe { self.values.set_len(self.rows) };
-        if self.scattering.used.len() == 1 {
-            return vec![self.values];
+        for (page, counts) in self.pages.iter_mut().zip(self.scattering.pages()) {
+            // SAFETY: each target's cursor has passed over all of its places.
+            unsafe { page.set_len(counts.iter().sum()) };
         }
-        let mut rest = &self.values[..];
-        let page = |counts: &[usize]| rest.split_off(..counts.iter().sum()).expect("its rows were counted").to_vec();
-        self.scattering.pages().map(page).collect()
+        self.pages
     }
 }
