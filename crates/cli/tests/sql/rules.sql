@@ -796,6 +796,12 @@ SELECT count(*), max(k + a) FROM fact LEFT JOIN everywhere ON d = nullif(a, a);
 SELECT count(*), max(k), max(a) FROM fact FULL JOIN everywhere ON d = nullif(a, a);
 -- fires: clustered_grouping
 SELECT max(n + id) FROM (SELECT id, sum(g) AS n FROM long GROUP BY id) l;
+-- Its rows are so far out of order that a window divides each range.
+CREATE TABLE straggling (id int, parcel int) DISTRIBUTED BY (parcel);
+INSERT INTO straggling SELECT n, CASE WHEN n > 50 THEN (n + n::bigint * 7919 % 30011) / 5 END FROM generate_series(1, 300000) n;
+SET ledgerline.force_spill = on;
+-- fires: clustered_grouping
+SELECT count(*), sum(gap % 11 * id::bigint) FROM (SELECT id, id - lag(id) OVER (PARTITION BY parcel ORDER BY id) AS gap FROM straggling) gaps;
 -- does not fire: clustered_grouping
 SELECT max(n + id) FROM (SELECT id, mode() WITHIN GROUP (ORDER BY d) AS n FROM fact GROUP BY id) f;
 -- fires: percentile_selection

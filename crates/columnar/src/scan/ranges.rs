@@ -202,11 +202,15 @@ mod tests {
     use super::*;
 
     fn cut_blocks(zone: impl Fn(i64) -> (i64, i64)) -> Option<Vec<usize>> {
+        cut_within(256 << 10, zone)
+    }
+
+    fn cut_within(max_rows: u64, zone: impl Fn(i64) -> (i64, i64)) -> Option<Vec<usize>> {
         let block = |block: u32| {
             let (min, max) = zone(block.into());
             Block { address: BlockAddress { file: 0, block }, rows: 4096, zone: Zone { min, max, nulls: 0 } }
         };
-        Some(cut(0, (0..120).map(block).collect(), 256 << 10)?.iter().map(|range| range.blocks.len()).collect())
+        Some(cut(0, (0..120).map(block).collect(), max_rows)?.iter().map(|range| range.blocks.len()).collect())
     }
 
     #[test]
@@ -218,6 +222,12 @@ mod tests {
     fn overlapping_blocks_are_read_less_than_twice() {
         let ranges = cut_blocks(|block| (block, block + 12)).unwrap();
         assert!(ranges.len() > 4 && (121..240).contains(&ranges.iter().sum::<usize>()), "{ranges:?}");
+    }
+
+    #[test]
+    fn rows_that_are_far_out_of_order_get_ranges_only_if_those_may_be_long() {
+        assert_eq!(cut_blocks(|block| (block, block + 40)), None);
+        assert_eq!(cut_within(512 << 10, |block| (block, block + 40)), Some(vec![46, 86, 68]));
     }
 
     #[test]

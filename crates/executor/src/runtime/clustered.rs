@@ -56,10 +56,18 @@ impl Run {
         let scan = self.scan(phase.input, scan)?;
         // One worker has a whole range, so there must also be enough for each.
         let held_rows = ((node.estimated_rows / sites) as u64).min(scan.rows_left());
-        let max_rows = SHORT_RANGE_ROWS.max(held_rows / MIN_LONG_RANGES.max(self.local.tasks.width()) as u64);
+        let mut max_rows = SHORT_RANGE_ROWS.max(held_rows / MIN_LONG_RANGES.max(self.local.tasks.width()) as u64);
         let columns = phase.input.columns.iter().enumerate();
-        let mut outputs = columns.filter(|(_, column)| keys.iter().any(|key| key.id == column.id));
-        outputs.find_map(|(output, _)| KeyRanges::new(&scan, output, max_rows).transpose()).transpose()
+        let mut shortest = None;
+        for (output, _) in columns.filter(|(_, column)| keys.iter().any(|key| key.id == column.id)) {
+            let Some(ranges) = KeyRanges::new(&scan, output, max_rows)? else { continue };
+            max_rows = ranges.most_rows();
+            shortest = Some(ranges);
+            if max_rows <= SHORT_RANGE_ROWS {
+                break;
+            }
+        }
+        Ok(shortest)
     }
 
     pub fn open_by_ranges(&self, node: &Node, ranges: &Arc<KeyRanges>, width: usize) -> Result<Vec<Rows>> {
