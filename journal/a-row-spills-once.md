@@ -36,7 +36,7 @@ The lower cap stands in for a greater depth. With the rule, the two queries cost
 
 ## A hot partition
 
-A window's hot bucket is taken first, and any worker may help to sort it (`sort/shared.rs`). Each in turn reads a whole run and then sorts it, so input that is nearly in order still merges for nothing.
+A window's hot bucket is taken first, and any worker that has no bucket left helps to sort it (`sort/shared.rs`). Each in turn reads a whole run and then sorts it, so input that is nearly in order still merges for nothing.
 Runs are numbered, so equal rows keep their order. The merge and the window's functions still have one worker.
 
 | Wait and processor time, in ms | Without `shared_partition_sort` | With |
@@ -44,7 +44,12 @@ Runs are numbered, so equal rows keep their order. The merge and the window's fu
 | 500,000 texts of 1.9 KB, two fifths in one partition | 1,315 and 3,392; 1,180 and 3,447 | 1,008 and 3,193; 934 and 3,351 |
 | `rebate_threshold`, deep | 359 and 1,275; 432 and 1,465 | 344 and 1,540; 361 and 1,541 |
 
-**It costs `rebate_threshold` 5 to 20% more processor time.** The profile has the same shape, so busy cores probably slow each other, but that is not established.
+In that table a worker helped before it took a bucket of its own, and `rebate_threshold` took 5 to 20% more processor time. The profile had the same shape, so busy cores probably slowed each other, but that is not established.
+With only idle workers helping, a like query over 15 million rows took 1.88, 1.86 and 1.55 s with the rule, and 1.96, 1.64 and 1.65 without. The machine was too busy to compare waits.
+
+At first a helper simply waited for the lock under which a run is read. But the reader may wait there for the disk, or for a turn at a preemption point. So helpers kept the pool's threads from other queries, and could have held the turn that it needed.
+That was found by reading, and not staged. A helper now hands its place in the pool on after a millisecond, and tries again after fifty.
+
 The last merge no longer copies keys that nobody reads. That showed no gain by itself. Long keys are still spilled whole.
 
 ## Smaller changes
@@ -61,8 +66,10 @@ The last merge no longer copies keys that nobody reads. That showed no gain by i
   against 1,660, 1,622 and 1,688 without. It never fired in `customer_mart`, whose first join must track its build rows, and whose second has no motion directly beneath it, and so another hash.
   It could pay only with both of those mended.
 - **Gathering a buffer's columns into pages by one order** (`f438ade60`), in place of a cursor for each target. In the deep deck, scattering took 6.1%; and gathering 3.9%, with 1.0% for the order and 1.1% to join the batches first.
-  Alone, a four-byte value took 0.74 ns by cursors and 0.66 gathered for 128 targets, 1.28 and 0.57 with one hot target, and 1.40 and 0.70 for 12,288. So it may still win on a wide cluster.
-  Computing places once and writing all pages into one buffer took 0.45, 0.48 and 0.83 ns, but one message would then keep all the others alive.
+  Alone, a four-byte value took 0.74 ns by cursors and 0.66 gathered for 128 targets, 1.28 and 0.57 with one hot target, and 1.40 and 0.70 for 12,288.
+  Gathering only among 2,048 targets or more (`8458d1034`) took a row of five columns from 10.2 ns to 7.2 at 12,288 targets in one run, and lost in a noisier one. But a wide cluster relays its motions, and a leg has only about a thousand targets.
+- **Finding each row's place once for all columns** (`51545328c`), and then copying the pages apart. In a loop by itself, a row of five columns went from 4.4 ns to 2.9 for 64 targets, and from 6.7 to 3.5 if keys came in runs.
+  In a window over a scan, scattering with its counting went from 6.7% of the profile to 6.2%, and in a window over a motion from 7.2% to 7.1%. Finding the places cost most of what it saved, and they take four more bytes a row.
 
 ## All of it together
 
