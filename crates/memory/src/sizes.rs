@@ -4,8 +4,12 @@
 
 use std::sync::OnceLock;
 
-/// Nothing is smaller than it is at this cap.
+/// Only the cache of footers is ever smaller than it is at this cap.
 const DEFAULT_CAP_BYTES: usize = 256 << 20;
+/// Under a small cap, that cache takes only a part of what code and stacks leave. It could otherwise fill the whole heap.
+const CODE_AND_STACKS_BYTES: usize = 48 << 20;
+const REST_PER_FOOTER_CACHE: usize = 6;
+const MIN_FOOTER_CACHE_BYTES: usize = 2 << 20;
 /// What a segment remembers of a file that a key directory covers.
 const COVERED_FILE_BYTES: usize = 64;
 
@@ -29,9 +33,10 @@ pub struct Sizes {
 
 impl Sizes {
     pub fn for_cap(cap_bytes: usize) -> Sizes {
+        let room_for_footers = cap_bytes.saturating_sub(CODE_AND_STACKS_BYTES) / REST_PER_FOOTER_CACHE;
         let cap_bytes = cap_bytes.max(DEFAULT_CAP_BYTES);
         Sizes {
-            footer_cache_bytes: cap_bytes / 256 * 13,
+            footer_cache_bytes: (cap_bytes / 256 * 13).min(room_for_footers).max(MIN_FOOTER_CACHE_BYTES),
             summary_cache_bytes: cap_bytes / 256 * 2,
             unpaged_bytes: cap_bytes / 256 * 2,
             files_in_key_directories: cap_bytes / 256 / COVERED_FILE_BYTES,
