@@ -54,9 +54,9 @@ impl Sizes {
         OF_PROCESS.get().copied().unwrap_or_else(|| Sizes::for_cap(DEFAULT_CAP_BYTES))
     }
 
-    /// What the process holds for good, and so cannot lend.
+    /// What the process holds for good, and so cannot lend. What a small cap saves on footers is left for its manifest.
     pub(crate) fn cache_bytes(self) -> usize {
-        self.footer_cache_bytes
+        self.footer_cache_bytes.max(Self::for_cap(DEFAULT_CAP_BYTES).footer_cache_bytes)
             + self.summary_cache_bytes
             + self.unpaged_bytes
             + self.files_in_key_directories * COVERED_FILE_BYTES
