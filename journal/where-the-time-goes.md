@@ -80,3 +80,65 @@ that the events' load reached would take 330 s, but no host waited for its disk,
 ## The second question
 
 What do the first changes to scans, operators, motions, admission and the balancer gain at this size, and does any of them lose here? The test is the same.
+
+The release build of d92c1cb69 ran on 48 new VMs, so the two runs differ by their machines too. **The close did 1,610 queries an hour**, or 224 s a deck: 1.9 times the first run, and 25 times the limit.
+The load took 441 s, against 998. No query failed, and the peak was 219 MiB. The last row is the same two decks again with `mirror_reads` off.
+
+| Phase | Seconds | Half; 90%; last | Computing % | Kernel % | Stolen % | On disk % | Waiting % | Idle %: median; least | GB sent; read; written |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| load shipment | 57.0 | 35.3; 42.2; 54.1 | 28 | 35 | 11 | 0 | 26 | 43; 0 | 83; 13; 90 |
+| load shipment_event | 256.8 | 144.0; 187.0; 244.5 | 44 | 25 | 8 | 0 | 22 | 41; 2 | 282; 104; 568 |
+| load invoice_line | 80.3 | 61.2; 64.1; 76.4 | 45 | 27 | 8 | 0 | 19 | 32; 1 | 108; 17; 80 |
+| load payment | 31.7 | 25.0; 26.0; 29.4 | 37 | 32 | 9 | 0 | 22 | 35; 5 | 55; 0; 41 |
+| customer_reach | 5.1 | 5.0; 5.1; 5.1 | 21 | 17 | 6 | 0 | 57 | 59; 12 | 4; 1; 0 |
+| dozen_joins | 5.3 | 4.8; 4.9; 5.1 | 24 | 18 | 5 | 0 | 53 | 57; 7 | 2; 13; 0 |
+| dwell_time | 9.3 | 5.7; 7.0; 9.0 | 54 | 20 | 4 | 0 | 22 | 38; 3 | 0; 42; 0 |
+| top_shipper_trend | 1.7 | 1.6; 1.7; 1.7 | 24 | 22 | 7 | 0 | 47 | 48; 12 | 1; 1; 0 |
+| contract_accrual | 9.6 | 7.8; 8.4; 9.2 | 35 | 29 | 9 | 0 | 27 | 36; 5 | 9; 22; 0 |
+| rebate_threshold | 22.0 | 20.2; 20.9; 21.3 | 35 | 26 | 8 | 0 | 32 | 36; 4 | 28; 11; 2 |
+| unbilled_deliveries | 6.1 | 5.5; 5.7; 5.8 | 32 | 24 | 6 | 0 | 37 | 43; 9 | 5; 22; 0 |
+| history_by_industry | 10.8 | 6.1; 7.7; 10.3 | 49 | 14 | 3 | 0 | 34 | 53; 4 | 0; 33; 0 |
+| receivables_aging | 11.5 | 8.0; 9.3; 11.0 | 45 | 21 | 6 | 0 | 27 | 41; 4 | 8; 7; 0 |
+| close | 449.6 | 418.7; 424.0; 426.1 | 42 | 24 | 7 | 0 | 27 | 29; 7 | 318; 543; 146 |
+| close, primaries only | 654.3 | 620.2; 625.1; 628.5 | 31 | 19 | 6 | 0 | 43 | 46; 1 | 332; 469; 65 |
+
+| Waits in the close, in seconds | Median | p95 | Slowest 1% |
+| --- | ---: | ---: | ---: |
+| Short queries | 0.69 | **6.3** | 9.5 |
+| Medium | 38 | 243 | 264 |
+| Heavy | 247 | 369 | 376 |
+| The writer | 1.6 | 4.8 | 8.1 |
+
+The long queries spent four fifths of their waits in admission's queue. The short queries' p95 is worse than the 4.3 s of 0.4.0, perhaps because more long queries now run at once.
+
+All 200 answers were the same in both closes. Each of the 16 queries also gave the same answer with the 15 new rules off. None was checked against another engine or build.
+
+### What each change gave here
+
+Each figure is of one run, and a query alone varies by about a fifth.
+
+| Change | Without | With |
+| --- | ---: | ---: |
+| [Reading mirrors](uneven-hosts.md#long-queries), in queries an hour | 1,105 | **1,610** |
+| The new rules together, in seconds alone: `revenue_rollup` | 3.1 | 1.4 |
+| `customer_reach`; `dozen_joins` | 6.7; 6.6 | 4.7; 4.8 |
+| `contract_accrual`; `receivables_aging`; `rebate_threshold` | 11.9; 23.3; 25.7 | 9.5; 18.5; 21.9 |
+| `unbilled_deliveries`; `dwell_time` | 5.6; 6.9 | 6.5; 8.0 |
+| **`history_by_industry`** | **6.5** | 12.4 |
+| Against the first run: the three loads with a motion, in seconds | 733 | 169 |
+| The events' load, which has none | 240 | 257 |
+| GB read and written by the close | 2,107; 549 | 543; 146 |
+
+The rules ran with the query's first run and off with its second, so the page cache favours *without*.
+`history_by_industry` lost by scanning 20 billion keys to thin 20 million shippers. `named_keys` now declines that, and [key ranges](clustered-keys.md) now grow with the table. Neither has been run at this size.
+
+I had reckoned that balance could give 1.1 to 1.25 times, and nearly left it alone. It was the largest single gain, because this time the leader's host was also one of the slowest.
+
+### What stands in the way
+
+- **The leader's host still sets the pace.** It idled 7%, the next host 14%, and the median 29%. Its load was still moving away as the close ended, since shares start from nothing and follow some 80 long queries.
+- **A query alone leaves a third to a half of the cores idle**, because nothing but a scan in rounds moves within a query.
+- **The events' load is one slow host's.** Half the hosts had finished after 144 s of 257.
+- **Our own code takes 9,000 processor seconds a deck**, down from 14,200, and ten times the limit's 860. No function has over 4% of the profile.
+  The plans say where: `rebate_threshold` moves and sorts 2.5 billion rows, and `receivables_aging` groups and joins 3.3 billion through spill files.
+- **A deck still sends 159 GB**, against the least of 71.
