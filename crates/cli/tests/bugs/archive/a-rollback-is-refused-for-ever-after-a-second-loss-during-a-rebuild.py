@@ -48,11 +48,13 @@ with tempfile.TemporaryDirectory() as aside, rig.Cluster("--archive", f"{aside}/
         want = rig.attempt(c, DIGEST)
     if k.command("backup").returncode or {p["host"] for p in k.processes(segment=4)} != {"h4", "h5"}:
         rig.undecided("no backup, or segment 4 is not on h4 and h5")
-    # With every file in the archive, the segment would be rebuilt with no rollback.
+    # If the stand-in and the archive had every file between them, the segment would be rebuilt with no rollback.
+    # So three more tables each get files that take the stand-in 14 s.
     k.command("archive stop").check_returncode()
     with k.connect() as c:
-        for _ in range(4):
-            c.execute("INSERT INTO t SELECT g, random(), random(), random(), random() FROM generate_series(1, 600000) g")
+        for number in range(3):
+            c.execute(f"CREATE TABLE later{number} AS SELECT * FROM t WHERE i <= 300000 DISTRIBUTED BY (i)")
+        c.execute("INSERT INTO t SELECT g, random(), random(), random(), random() FROM generate_series(1, 600000) g")
     if CONTROL != "same-instant":
         stop("h4")
         time.sleep(6)

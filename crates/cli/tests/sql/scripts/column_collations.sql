@@ -79,4 +79,5 @@ END $$;
 SELECT * FROM orders ORDER BY name;
 -- A row that is made of JSON has its table's collations.
 CREATE TABLE label (ascii text COLLATE "C", german text COLLATE "de-x-icu");
-SELECT lower(ascii), german < 'b' FROM jsonb_populate_record(NULL::label, '{"ascii": "Ä", "german": "Ä"}');
+CREATE TABLE labelled AS SELECT lower(ascii) AS ascii, german < 'b' AS is_early FROM jsonb_populate_record(NULL::label, '{"ascii": "Ä", "german": "Ä"}');
+SELECT * FROM labelled;
