@@ -196,7 +196,10 @@ def send_batch(write: "Write") -> None:
         if how in actions:
             count = write.run_many(f"{insert} ON CONFLICT {actions[how]}", rows)
         else:
-            count = write.run_many(insert, own) + write.run_many(write.random.choice([update, merge]), rows)
+            change = write.random.choice([update, merge])
+            contested = rows[len(own) : -1]
+            variants = [[(insert, own)], [(insert, own), (change, rows)], [(change, contested * 2)]]
+            count = sum(write.run_many(*batch) for batch in write.random.choice(variants))
         write.effects["batches"] = count * write.number
 
 
