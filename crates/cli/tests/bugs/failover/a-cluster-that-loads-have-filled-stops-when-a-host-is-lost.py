@@ -5,13 +5,12 @@ VACUUM give room back. `status`, `gp_disk_free` and the metrics show the room, a
 """
 
 import shutil
-import time
 import urllib.request
 from functools import partial
 
 import psycopg
 import rig
-from _disks import small_disks
+from _disks import load_until_full, small_disks
 
 MEBIBYTES, ROWS = 150, 300_000
 LOAD = f"INSERT INTO reading SELECT id, random(), random(), random(), random() FROM generate_series(1, {ROWS}) id"
@@ -43,12 +42,17 @@ def scrape(console):
     return urllib.request.urlopen(console.rstrip("/") + "/metrics").read().decode()
 
 
+def shows_free_bytes():
+    return all(abs(disk["free_bytes"] - shutil.disk_usage(folder).free) < 20 << 20 for disk, folder in zip(cluster.status()["disks"], folders))
+
+
 def check_figures():
+    # A merge may end between the two looks.
+    require(wait_for(shows_free_bytes, 30), "status does not show the disks' free bytes")
     status = cluster.status()
     require([sorted(disk) for disk in status["disks"]] == [["free_bytes", "host", "total_bytes"]] * 4, f"disks are {status['disks']}")
     for disk, folder in zip(status["disks"], folders):
-        is_near = abs(disk["free_bytes"] - shutil.disk_usage(folder).free) < 20 << 20
-        require(is_near and (disk["host"], disk["total_bytes"]) == (folder.name, MEBIBYTES << 20), f"{folder.name} is shown as {disk}")
+        require((disk["host"], disk["total_bytes"]) == (folder.name, MEBIBYTES << 20), f"{folder.name} is shown as {disk}")
     losses = {loss["name"] for loss in status["would_not_survive"] if "room to rebuild" in str(loss["reasons"])}
     require(losses == {folder.name for folder in folders}, f"would_not_survive counts space for {losses}")
     view = ask("SELECT count(DISTINCT dfhostname), max(total_bytes), bool_and(dfspace = free_bytes / 1024) FROM gp_toolkit.gp_disk_free")
@@ -60,12 +64,7 @@ def check_figures():
 
 with rig.Cluster(hosts=4, segments_per_host=1) as cluster, small_disks(cluster, MEBIBYTES) as folders:
     ask("CREATE TABLE reading (id int, a float8, b float8, c float8, d float8) DISTRIBUTED BY (id); CREATE TABLE entry (id int)")
-    outcomes = []
-    while outcomes[-3:] != ["53100"] * 3:
-        outcomes.append(ask(LOAD))
-        require(outcomes[-1] in (LOADED, "53100"), f"a load gave {outcomes[-1]}")
-        time.sleep(outcomes[-1] == "53100")
-    loads = outcomes.count(LOADED)
+    loads = load_until_full(ask, LOAD, "reading", least_megabytes=170)
     require(cluster.heal(), "full disks alone made the cluster unhealthy")
     check_figures()
     for number, folder in enumerate(folders):

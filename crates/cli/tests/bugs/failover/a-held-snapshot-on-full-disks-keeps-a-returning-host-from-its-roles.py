@@ -5,13 +5,15 @@ Cause: spills stopped where loads do, and a copy could fetch a log only if a com
 """
 
 import shutil
-import time
+from functools import partial
 
 import rig
-from _disks import small_disks
+from _disks import load_until_full, small_disks
 
 ROWS, KEPT_FOR_LOGS = 50_000, 32 << 20
 LOAD = f"INSERT INTO reading SELECT id, random(), random(), random(), random() FROM generate_series(1, {ROWS}) id"
+# In MiB. Each of the four disks then has 85, and half as much again is 9 more than its 150 allow beside the logs.
+TOO_LARGE_TO_REWRITE = 170
 wait_for = rig.processes.wait_for
 
 
@@ -27,12 +29,7 @@ def free_bytes():
 with rig.Cluster(hosts=4, segments_per_host=1) as cluster, small_disks(cluster, 150) as folders:
     session, holder = cluster.connect("h0"), cluster.connect("h0")
     session.execute("CREATE TABLE reading (id int, a float8, b float8, c float8, d float8) DISTRIBUTED BY (id); CREATE TABLE entry (id int)")
-    outcomes = []
-    while outcomes[-3:] != ["53100"] * 3:
-        outcomes.append(rig.attempt(session, LOAD))
-        require(outcomes[-1] in (f"INSERT 0 {ROWS}", "53100"), f"a load gave {outcomes[-1]}")
-        time.sleep(outcomes[-1] == "53100")
-    loads = len(outcomes) - outcomes.count("53100")
+    loads = load_until_full(partial(rig.attempt, session), LOAD, "reading", TOO_LARGE_TO_REWRITE)
 
     session.execute("SET ledgerline.force_spill = on")
     spilled = rig.attempt(session, "SELECT count(DISTINCT a) FROM reading WHERE id <= 1000")
@@ -40,8 +37,10 @@ with rig.Cluster(hosts=4, segments_per_host=1) as cluster, small_disks(cluster, 
 
     holder.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM reading")
     session.execute("DELETE FROM reading WHERE id % 2 = 0")
-    if rig.attempt(session, "VACUUM reading") != "53100":
-        rig.undecided("compaction did not run out of room")
+    # One VACUUM takes only so many steps.
+    outcomes = (rig.attempt(session, "VACUUM reading") for _ in range(20))
+    stopped = next((outcome for outcome in outcomes if outcome != "VACUUM"), "no error")
+    require(stopped == "53100", f"VACUUM cannot fit, and gave {stopped}; the disks have {free_bytes()} bytes free")
     # How much the last step leaves is a matter of chance, and small commits would take it.
     for folder, free in zip(folders, free_bytes()):
         (folder / "filler").write_bytes(bytes(max(0, free - KEPT_FOR_LOGS)))
