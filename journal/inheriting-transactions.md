@@ -39,7 +39,7 @@ If the leader's host had a primary that it uses, it starts again as after the lo
 committed between its snapshot and the election. Tables' last commits in the log would spare it that.
 
 A drain of the leader's host no longer waits for the standbys' transactions that have written, unless they have a cursor.
-It still waits for those that have only read, since a read that meets an election runs again, and some cannot.
+It waits for the others [only while a read is running](held-off-for-ever.md), since a read that meets an election runs again, and some cannot.
 The primaries of that host wait for every writer, as before.
 
 A review found that such a handover failed `setval` and ALTER SEQUENCE, which are never sent twice: in four of six drains, beside loops of them.
@@ -50,6 +50,7 @@ The review also found, by reading, that a deposed leader could answer a release 
 
     cargo test --workspace --test simulation -- succession inherit
     cargo test --workspace --test cluster succession::
+    python bench/robustness/faults --only depose_amid_work
 
 The main simulation commits 1,299 inherited transactions in 300 seeds. A small one guards a counter by each lock, and commits 1,473 in 100 seeds with no lost update.
 It catches four planted bugs: no forfeit (6 seeds), a link refused after its forfeit (4), a deposed leader's renewal (8), and a grant that is counted late (57).
@@ -60,7 +61,7 @@ optimisation on a machine with several times as many runnable threads as cores.
 
 A run of `--maintenance` on the same machine **failed**, in both of its clusters. No answer was wrong and no commit was lost, but clients gave up after 40 s, some before the first fault.
 One drain of the leader did not end in four minutes. In the pause that was examined, all three exporters held a snapshot open and waited to import it on a second connection, which the pause held.
-That is a known issue. Holding the next statement of an idle reader, and not waiting for it, would mend it for the standbys. [It failed in the same way](runs/fault-checks.md#d92c1cb6) in a release build on cores of its own, so starvation is not the cause.
+[It failed in the same way](runs/fault-checks.md#d92c1cb6) in a release build on cores of its own, so starvation was not the cause. It has [since been mended](held-off-for-ever.md).
 
 A last run of `--features`, with two kills of the leader's host, **failed** one check: a transaction whose cursor calls `setval` for each row passed the client's 40 s. It began 22 s after the last fault,
 and that client's transactions had taken up to 31 s before the first. Starvation is the likely cause: in a release build on cores of its own, the slowest took 11.7 s.

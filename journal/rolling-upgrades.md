@@ -97,4 +97,5 @@ and is then at most one and a half times the longest of those. A transaction tha
 
 A session is let through a pause if another waits or polls for its advisory lock, since that one's transaction could not end otherwise.
 While a lock is polled, a pause is tried even beside an older transaction, at intervals that double.
-A client that keeps a transaction open on one connection until it has an answer on another makes each pause that catches it run out.
+A client that keeps a cursor open on one connection until it has an answer on another makes each pause that catches it run out.
+Other transactions [no longer do](held-off-for-ever.md).

@@ -4,8 +4,10 @@
 //! that the session is ready and idle. A *pause* keeps idle clients from becoming busy. A *dismissed* client is sent
 //! 57P01 as soon as it is idle.
 //!
+//! A standby's sessions outlast a handover, so it reports only the busy clients that [depend](Dependence) on the leader.
+//!
 //! Invariant: no client becomes busy after its dismissal, or during a pause without a [pass](Clients::let_pass), and no
-//! busy client is interrupted.
+//! busy client is interrupted. No statement begins to depend on a leader whose last news was that none does.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -16,6 +18,17 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
+
+/// When a change of leader could fail a transaction on a standby.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Dependence {
+    /// The next leader inherits it, with its running statement.
+    Never,
+    /// It has only read. A read that meets an election runs again, and some cannot.
+    InStatements,
+    /// It has a cursor, or locks that no leader would inherit.
+    Throughout,
+}
 
 /// The clients whose sessions are on this coordinator.
 #[derive(Default)]
@@ -35,14 +48,27 @@ struct State {
     passes: Vec<TxnId>,
     /// Whether this standby last told the leader that no client depends on it.
     is_quiet: bool,
+    /// Whether this leader sends its clients to the standbys, as it is about to hand over.
+    is_leaving: bool,
+}
+
+impl State {
+    /// Until when the leader may be handing over, in the belief that no client here depends on it.
+    fn quiet_until(&self) -> Option<Instant> {
+        self.paused_until.filter(|until| self.is_quiet && *until > Instant::now())
+    }
+
+    fn client(&mut self, id: u64) -> &mut Client {
+        self.clients.get_mut(&id).expect("a client is registered while its lease lasts")
+    }
 }
 
 struct Client {
     /// The coordinator to which it connected.
     entry: CoordinatorId,
     busy_since: Option<Instant>,
-    /// Whether its open transaction would not notice a change of leader, were this coordinator a standby.
-    outlasts_leader: bool,
+    /// Since when a change of leader could fail its work, were this coordinator a standby.
+    depends_since: Option<Instant>,
     /// The holder of the advisory locks that it had when it last became idle.
     lock_holder: Option<TxnId>,
     dismissal: CancellationToken,
@@ -58,12 +84,12 @@ impl Clients {
         let client = Client {
             entry,
             busy_since: Some(Instant::now()),
-            outlasts_leader: false,
+            depends_since: Some(Instant::now()),
             lock_holder: None,
             dismissal: dismissal.clone(),
         };
         state.clients.insert(id, client);
-        ClientLease { clients: self.clone(), id, is_busy: true, dismissal }
+        ClientLease { clients: self.clone(), id, is_busy: true, is_between_reads: false, dismissal }
     }
 
     /// Dismisses the clients that connected to some coordinators, and returns how many of them are still there.
@@ -81,8 +107,7 @@ impl Clients {
     /// The same for a standby to tell its leader, among the transactions that a change of leader could fail.
     pub fn report_dependents(&self) -> Option<Instant> {
         let state = &mut *self.state.lock();
-        let dependents = state.clients.values().filter(|client| !client.outlasts_leader);
-        let since = dependents.filter_map(|client| client.busy_since).min();
+        let since = state.clients.values().filter_map(|client| client.depends_since).min();
         state.is_quiet = since.is_none();
         since
     }
@@ -94,11 +119,7 @@ impl Clients {
             let pause_ended = self.pause_ended.notified();
             // Registering comes first, so that either the next report has this or this finds the last report.
             let lease = self.register(entry);
-            let quiet_until = {
-                let state = self.state.lock();
-                state.paused_until.filter(|until| state.is_quiet && *until > Instant::now())
-            };
-            let Some(until) = quiet_until else { return lease };
+            let Some(until) = self.state.lock().quiet_until() else { return lease };
             drop(lease);
             drop(tokio::time::timeout_at(until, pause_ended).await);
         }
@@ -116,6 +137,14 @@ impl Clients {
     pub fn pause_for(&self, duration: Duration) {
         self.state.lock().paused_until = Instant::now().checked_add(duration);
         self.pause_ended.notify_waiters();
+    }
+
+    pub fn is_leaving(&self) -> bool {
+        self.state.lock().is_leaving
+    }
+
+    pub fn set_leaving(&self, is_leaving: bool) {
+        self.state.lock().is_leaving = is_leaving;
     }
 
     pub fn pause(&self) -> Pause<'_> {
@@ -147,12 +176,17 @@ pub struct ClientLease {
     clients: Arc<Clients>,
     id: u64,
     is_busy: bool,
+    /// Whether it is busy, and will depend on the leader again with its next message.
+    is_between_reads: bool,
     dismissal: CancellationToken,
 }
 
 impl ClientLease {
     /// Called before acting on any message. Between transactions it waits out a pause, and fails after a dismissal.
     pub async fn become_busy(&mut self) -> Result<()> {
+        if self.is_between_reads {
+            self.resume_reading().await;
+        }
         while !self.is_busy {
             let pause_ended = self.clients.pause_ended.notified();
             let paused_until = {
@@ -163,7 +197,8 @@ impl ClientLease {
                 }
                 let has_pass = state.clients[&self.id].lock_holder.is_some_and(|it| state.passes.contains(&it));
                 if has_pass || !state.is_paused && paused_until.is_none() {
-                    let client = state.clients.get_mut(&self.id).expect("a client is registered while its lease lasts");
+                    let client = state.client(self.id);
+                    client.depends_since = Some(Instant::now());
                     let earlier = client.busy_since.replace(Instant::now());
                     assert!(earlier.is_none(), "a drain must not take an idle client for a busy one");
                     self.is_busy = true;
@@ -179,6 +214,18 @@ impl ClientLease {
         Ok(())
     }
 
+    /// The next report has this client. So it waits only for that, or for a handover that has begun, and cannot hold up
+    /// another client that the leader is waiting for.
+    async fn resume_reading(&mut self) {
+        self.clients.state.lock().client(self.id).depends_since = Some(Instant::now());
+        loop {
+            let pause_changed = self.clients.pause_ended.notified();
+            let Some(until) = self.clients.state.lock().quiet_until() else { break };
+            drop(tokio::time::timeout_at(until, pause_changed).await);
+        }
+        self.is_between_reads = false;
+    }
+
     /// Called before [`ClientLease::become_idle`], with the holder of the advisory locks that the session keeps.
     pub fn note_locks(&self, holder: Option<TxnId>) {
         let mut state = self.clients.state.lock();
@@ -187,15 +234,23 @@ impl ClientLease {
         state.clients.entry(self.id).and_modify(|client| client.lock_holder = holder);
     }
 
-    /// Called whenever the client has been told that the session is ready.
-    pub fn note_outlasts_leader(&self, outlasts_leader: bool) {
-        self.clients.state.lock().clients.entry(self.id).and_modify(|client| client.outlasts_leader = outlasts_leader);
+    /// Called whenever the client has been told that the session is ready, and a transaction is open.
+    pub fn note_dependence(&mut self, dependence: Dependence) {
+        self.is_between_reads = dependence == Dependence::InStatements;
+        let mut state = self.clients.state.lock();
+        let client = state.client(self.id);
+        let since = client.depends_since.or(client.busy_since);
+        client.depends_since = since.filter(|_| dependence == Dependence::Throughout);
     }
 
     /// Called once the client has been told that no transaction is open.
     pub fn become_idle(&mut self) {
         self.is_busy = false;
-        self.clients.state.lock().clients.entry(self.id).and_modify(|client| client.busy_since = None);
+        self.is_between_reads = false;
+        let mut state = self.clients.state.lock();
+        let client = state.client(self.id);
+        client.busy_since = None;
+        client.depends_since = None;
     }
 
     /// Returns the error with which to end the session, once it is dismissed. Never returns for a busy client.
@@ -271,6 +326,30 @@ mod tests {
         assert_eq!(clients.report_dependents(), None);
         clients.pause_for(Duration::ZERO);
         assert!(held.now_or_never().is_some());
+    }
+
+    #[tokio::test]
+    async fn a_reader_is_reported_only_in_its_statements_and_waits_only_after_a_report_that_lacked_it() {
+        let clients = Arc::new(Clients::default());
+        let report_in_pause = || {
+            clients.pause_for(Duration::from_secs(3600));
+            clients.report_dependents().is_some()
+        };
+        let mut reader = clients.register(CoordinatorId(1));
+        reader.note_dependence(Dependence::InStatements);
+        assert!(!report_in_pause());
+        assert!(clients.busy_since().is_some());
+        assert_eq!(reader.become_busy().now_or_never(), None);
+        let mut held = Box::pin(reader.become_busy());
+        assert_eq!((&mut held).now_or_never(), None);
+        assert!(report_in_pause());
+        assert_eq!(held.now_or_never(), Some(Ok(())));
+        reader.note_dependence(Dependence::Throughout);
+        assert!(report_in_pause());
+        reader.note_dependence(Dependence::Never);
+        assert!(!report_in_pause());
+        assert_eq!(reader.become_busy().now_or_never(), Some(Ok(())));
+        assert!(!report_in_pause());
     }
 
     #[test]

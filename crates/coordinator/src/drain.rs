@@ -3,10 +3,9 @@
 //! The log names the host that is draining, so a drain outlasts both the command that began it and a change of leader.
 //! [`protocol::FailureDetector`] moves the segments' roles. This module moves the clients and the leadership:
 //!
-//! - The sessions of a standby on that host end between transactions, and new ones are refused.
-//! - A change of leader ends its own sessions, and runs reads again, which some cannot be. So a leader on that host needs a
-//!   moment at which no transaction is open, but for the standbys' that its successor will inherit.
-//!   It pauses new transactions while the open ones finish, hands over, and then ends its own sessions. A pause
+//! - The sessions of a coordinator on that host end between transactions, and new ones are refused. Nobody waits for that.
+//! - A change of leader runs reads again, which some cannot be. So a leader on that host then needs a moment at which
+//!   no client [depends](crate::Dependence) on it. It pauses new transactions until that comes, and hands over. A pause
 //!   that runs out costs only that wait. Later ones may last longer, so that a load of long queries is outlasted in the end.
 //! - A `setval` cannot be repeated, so each counts as a transaction that must end first.
 //! - A pause lets a session go on while another waits or polls for its advisory lock, since that one's transaction could not end otherwise.
@@ -28,6 +27,8 @@ use crate::{Coordinator, Leader};
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 const QUIET_CHECK_INTERVAL: Duration = Duration::from_millis(5);
+/// How often a leader that turns its clients away makes sure that they have somewhere to go.
+const CHECK_SUCCESSOR_EVERY: Duration = Duration::from_secs(1);
 /// A pause may last this long, or half as long as the handover has been due if that is longer.
 const FIRST_PAUSE_LIMIT: Duration = Duration::from_secs(5);
 /// Every client waits out a pause, so none is longer than this until longer transactions have been seen to end.
@@ -219,7 +220,8 @@ impl Leader {
             obstacles.push(format!("these segments still need it: {}", segments.join(", ")));
         }
         if self.is_on_draining_host(peers.me) {
-            obstacles.push("its coordinator leads, and needs a moment at which no transaction is open".into());
+            obstacles
+                .push("its coordinator leads, and waits for its own transactions and for all running reads".into());
         } else if self.count_clients_of_draining_standby().await > 0 {
             obstacles.push("clients of its coordinator are still in transactions".into());
         }
@@ -271,15 +273,29 @@ impl Leader {
     }
 
     pub(crate) async fn drain_coordinators(&self) -> Infallible {
+        let me = self.log.peers.me;
         let mut due = None;
+        let mut next_check = Instant::now();
         loop {
             sleep(LOOK_EVERY).await;
-            if self.is_on_draining_host(self.log.peers.me) {
-                let (since, ages) = due.get_or_insert_with(|| (Instant::now(), TransactionAges::default()));
-                self.try_quiet_handover(since.elapsed(), ages).await;
+            if !self.is_on_draining_host(me) {
+                self.clients.set_leaving(false);
+                due = None;
+                next_check = Instant::now();
                 continue;
             }
-            due = None;
+            if Instant::now() >= next_check {
+                self.clients.set_leaving(self.fit_standby().await.is_some());
+                next_check = Instant::now() + CHECK_SUCCESSOR_EVERY;
+            }
+            if !self.clients.is_leaving() {
+                continue;
+            }
+            // A pause might hold up what one of its own clients waits for. But only a pause may give a poller its turn.
+            if self.clients.dismiss(|entry| entry == me) == 0 || !self.locks.polled_advisory_holders().is_empty() {
+                let (since, ages) = due.get_or_insert_with(|| (Instant::now(), TransactionAges::default()));
+                self.try_quiet_handover(since.elapsed(), ages).await;
+            }
         }
     }
 

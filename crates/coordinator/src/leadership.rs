@@ -187,11 +187,11 @@ impl Coordinator {
         Ok(lease)
     }
 
-    /// Whether clients that connect to `entry` should go to another. A leader keeps its own until it has handed over.
+    /// Whether clients that connect to `entry` should go to another. A leader keeps its own until it has found a successor.
     pub(crate) fn turns_away_clients_of(&self, entry: CoordinatorId) -> bool {
         let is_draining = |log: &LocalLog| log.read(|state| drain::is_on_draining_host(state, entry));
         let is_leader = entry == self.id() && matches!(self.leadership(), Leadership::Here(_));
-        !is_leader && self.log.get().is_some_and(is_draining)
+        (!is_leader || self.clients.is_leaving()) && self.log.get().is_some_and(is_draining)
     }
 
     /// For a request that changes something. It does not wait until this coordinator leads, which may be long after the

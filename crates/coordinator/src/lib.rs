@@ -77,7 +77,7 @@ mod witness_file;
 pub use archive_calls::{AdvanceRestore, Backup, CancelRestore, PruneArchive, RestoreReport, SetArchive, StopArchive};
 pub use archive_calls::{PlanRollback, Promote, RestoreMode, RollbackPlan, Unfence};
 pub use archiving::ArchiveStatus;
-pub use clients::ClientLease;
+pub use clients::{ClientLease, Dependence};
 pub use clock::serve_clock;
 pub use cluster_status::{
     Assignment, AwaitAssignment, CheckWatermark, ClusterStatus, CopyStatus, GetClusterStatus, Roster,

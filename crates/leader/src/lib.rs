@@ -42,8 +42,8 @@ mod transaction;
 
 pub use admitted::Admitted;
 pub use coordinator::{
-    Change, Changes, Coordinator, CopyStatus, Event, FREED_KEYS_MARK, Grant, HeldLocks, HistoryChange, Leader,
-    Leadership, LockStatus, MAX_ROW_LOCKS, ReadPreference, Route,
+    Change, Changes, Coordinator, CopyStatus, Dependence, Event, FREED_KEYS_MARK, Grant, HeldLocks, HistoryChange,
+    Leader, Leadership, LockStatus, MAX_ROW_LOCKS, ReadPreference, Route,
 };
 pub use exports::Export;
 pub use handle::{LeaderHandle, ReleasableSnapshot, Seat, Snapshot};

@@ -403,10 +403,11 @@ impl Conversation {
             Status::Failed => TransactionStatus::Error,
         }));
         self.wire.outgoing.flush().await?;
-        self.lease.note_outlasts_leader(self.session.outlasts_leader());
         if self.session.status() == Status::Idle {
             self.lease.note_locks(self.session.advisory_lock_holder());
             self.lease.become_idle();
+        } else {
+            self.lease.note_dependence(self.session.dependence_on_leader());
         }
         Ok(())
     }

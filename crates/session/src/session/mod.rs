@@ -73,7 +73,7 @@ use std::net::SocketAddr;
 use std::sync::{Arc, Weak};
 
 use dispatch::{CurrentValues, OwnSequences, ReadView};
-use leader::{LeaderHandle, Seat};
+use leader::{Dependence, LeaderHandle, Seat};
 use memory::{Account, Reservation};
 use model::{Result, RoleId, SqlError, TxnId};
 use monitor::{Guard, Handle, TransactionStatus as Status};
@@ -298,11 +298,14 @@ impl Session {
         self.advisory.holder()
     }
 
-    /// Whether its open transaction, and every query that runs in it, would go on under another leader.
-    pub fn outlasts_leader(&self) -> bool {
-        self.transaction.as_ref().is_some_and(|transaction| transaction.has_locked_or_written())
-            && !self.cursors.may_have_running_query()
-            && self.leader.do_transactions_outlast_links()
+    /// When a change of leader could fail its open transaction.
+    pub fn dependence_on_leader(&self) -> Dependence {
+        match self.transaction.as_ref().is_some_and(|transaction| transaction.has_locked_or_written()) {
+            _ if self.cursors.may_have_running_query() => Dependence::Throughout,
+            false => Dependence::InStatements,
+            true if self.leader.do_transactions_outlast_links() => Dependence::Never,
+            true => Dependence::Throughout,
+        }
     }
 
     /// Runs a wait that comes before a statement, which `statement_timeout` and a cancel end as they would the statement.
