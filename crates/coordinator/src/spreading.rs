@@ -72,15 +72,15 @@ impl Leader {
         state.layout().tables_to_spread(state.catalog()).cloned().collect()
     }
 
-    /// The transactions whose locks may let them write to a table, or to one of its partitions.
-    pub fn writers_of(&self, table: ObjectId) -> BTreeSet<TxnId> {
+    /// The transactions whose locks on a table, or on one of its partitions, stand in the way of this one.
+    pub fn holders_against(&self, table: ObjectId, wanted: LockMode) -> BTreeSet<TxnId> {
         let open = self.open.note(self.term());
-        let may_write = |(object, mode)| object == table.into() && mode != LockMode::RowShare;
-        open.ids().filter(|txn| self.locks.held_by(*txn).iter().any(may_write)).collect()
+        let conflicts = |(object, mode)| object == table.into() && wanted.conflicts_with(mode);
+        open.ids().filter(|txn| self.locks.held_by(*txn).iter().any(conflicts)).collect()
     }
 
     /// For how long an operator's command that is running lets a move hold writers up.
-    pub fn allowed_write_pause(&self) -> Duration {
+    pub fn allowed_write_pause(&self) -> Option<Duration> {
         self.heartbeats.gate.lock().allowed_drain(self.heartbeats.now())
     }
 

@@ -96,9 +96,9 @@ impl WriteGate {
         self.allowance = Some(Allowance { limit, renewed_at: now, blocked_since });
     }
 
-    /// The longest that a drain may last now.
-    pub fn allowed_drain(&mut self, now: Duration) -> Duration {
-        self.allowance(now).map_or(SHORT_DRAIN, |allowance| allowance.limit.max(SHORT_DRAIN))
+    /// The longest that a drain may last now, if an operator's command says so.
+    pub fn allowed_drain(&mut self, now: Duration) -> Option<Duration> {
+        self.allowance(now).map(|allowance| allowance.limit.max(SHORT_DRAIN))
     }
 
     fn allowance(&mut self, now: Duration) -> Option<&mut Allowance> {

@@ -12,9 +12,12 @@
 //! comes first, to make each pair compatible: `Moving` to where it is. No writer relies on where a row lies by the time
 //! that the first row goes elsewhere.
 //!
+//! A replicated table, and a log of rejected rows that has a key, have no such pairs of states. They get a [`long_pause`].
+//!
 //! Invariant: every commit leaves each row on exactly one segment, and what is left to do follows from the catalog and the
 //! rows. So any leader carries on, and nothing is undone after a failure.
 
+mod long_pause;
 mod partition;
 mod queries;
 mod replicated;
@@ -30,6 +33,7 @@ use model::catalog::{Distribution, Relation, Spreading, Table};
 use model::{LockMode, ObjectId, Result, SegmentId, SqlError, SqlState, StorageId, TxnId};
 use tokio::time::sleep;
 
+use self::long_pause::LongPause;
 use self::partition::Pacing;
 pub(crate) use self::step::Services;
 use self::step::{Step, in_use};
@@ -51,7 +55,9 @@ type State = (u16, Option<Spreading>);
 #[derive(Default)]
 struct Memory {
     failures: u32,
-    is_replicated: bool,
+    /// The lock that it needs however crowded it is.
+    needed_lock: Option<LockMode>,
+    long_pause: LongPause,
     has_met_an_update: bool,
     /// Whether an open writer has ever kept it from a lock.
     has_met_a_writer: bool,
@@ -63,6 +69,18 @@ struct Memory {
     is_crowded: bool,
     /// A state of the table, and the transactions that may have been bound before it had that.
     earlier_writers: Option<(State, BTreeSet<TxnId>)>,
+}
+
+impl Memory {
+    fn lock_timeout(&mut self, leader: &Leader, table: ObjectId) -> Duration {
+        let growing = FIRST_LOCK_TIMEOUT * (1 << self.failures.min(8));
+        let short = growing.min(MAX_LOCK_TIMEOUT);
+        let Some(mode) = self.needed_lock.filter(|_| self.is_crowded) else { return short };
+        match leader.allowed_write_pause() {
+            Some(allowed) => growing.min(allowed),
+            None => self.long_pause.due(Instant::now(), leader.holders_against(table, mode)).unwrap_or(short),
+        }
+    }
 }
 
 struct Mover<'a> {
@@ -120,10 +138,8 @@ async fn sweep(
     let mut has_advanced = false;
     for id in tables {
         let memory = memories.entry(id).or_default();
-        // A replicated table cannot be copied beside its updaters, so they wait for as long as an operator allows.
-        let limit =
-            if memory.is_crowded && memory.is_replicated { leader.allowed_write_pause() } else { MAX_LOCK_TIMEOUT };
-        let lock_timeout = limit.min(FIRST_LOCK_TIMEOUT * (1 << memory.failures.min(8)));
+        let lock_timeout = memory.lock_timeout(leader, id);
+        let began = Instant::now();
         let outcome = Mover { services, leader, handle, width, lock_timeout }.spread(id, memory).await;
         has_advanced |= outcome.is_ok();
         leader.note_spreading(|progress| progress.end(id, outcome.as_ref().err()));
@@ -134,7 +150,11 @@ async fn sweep(
                 [SqlState::LOCK_NOT_AVAILABLE, SqlState::DEADLOCK_DETECTED].contains(&error.state);
             memory.is_crowded |= error.state == SqlState::LOCK_NOT_AVAILABLE && lock_timeout >= MAX_LOCK_TIMEOUT;
             memory.has_met_an_update |= error.state == SqlState::SERIALIZATION_FAILURE;
-            memory.rests_until = Some(Instant::now() + lock_timeout * REST_FACTOR);
+            let waited = began.elapsed().max(MAX_LOCK_TIMEOUT).min(lock_timeout);
+            if error.state == SqlState::LOCK_NOT_AVAILABLE {
+                memory.long_pause.note_failure(Instant::now(), waited);
+            }
+            memory.rests_until = Some(Instant::now() + waited * REST_FACTOR);
         }
     }
     has_advanced
@@ -168,6 +188,14 @@ fn is_plain_log(table: &Table) -> bool {
     table.may_be_reject_log() && table.foreign_keys.is_empty() && table.enforced_keys().next().is_none()
 }
 
+/// The lock without which its width cannot change. Other tables can change theirs beside their writers.
+fn needed_lock(table: &Table) -> Option<LockMode> {
+    match table.distribution {
+        Distribution::Replicated => Some(LockMode::Modify),
+        _ => (table.may_be_reject_log() && !is_plain_log(table)).then_some(NO_WRITERS),
+    }
+}
+
 impl<'a> Mover<'a> {
     /// Takes a table as far as `Compacting`, or from there to the end.
     async fn spread(&self, id: ObjectId, memory: &mut Memory) -> Result<()> {
@@ -177,7 +205,7 @@ impl<'a> Mover<'a> {
         };
         let Some(mut table) = latest().await? else { return Ok(()) };
         let to = self.leader.layout().proper_segments(&table);
-        memory.is_replicated = table.distribution == Distribution::Replicated;
+        memory.needed_lock = needed_lock(&table);
         self.check_writers_know(&table, memory)?;
         while to != table.home_segments() || table.is_copying() {
             // Queries of the table will need those segments.
@@ -226,7 +254,7 @@ impl<'a> Mover<'a> {
     /// Fails while a transaction is open that may have been bound before a moving table took its present state.
     fn check_writers_know(&self, table: &Table, memory: &mut Memory) -> Result<()> {
         let state = (table.segments, table.spreading);
-        let mut writers = self.leader.writers_of(table.id);
+        let mut writers = self.leader.holders_against(table.id, NO_WRITERS);
         if let Some((_, earlier)) = memory.earlier_writers.as_ref().filter(|(known, _)| *known == state) {
             writers.retain(|writer| earlier.contains(writer));
         }

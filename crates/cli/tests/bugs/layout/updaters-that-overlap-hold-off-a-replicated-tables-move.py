@@ -1,7 +1,7 @@
-"""Two clients update their own rows of a replicated table in transactions of twelve seconds, which overlap. A host is added, but the table gets no copy there while they go on.
+"""One client updates two rows of a replicated table on two connections, in transactions of twelve seconds that overlap. A host is added, but the table gets no copy there while it goes on.
 
 Promise: docs/growth.md: tables "spread over the new number of segments by themselves".
-Cause: `settle_copies` in crates/session/src/spreading/replicated.rs must lock out UPDATE and DELETE, and waits at most 2 s for the open ones.
+Cause: `settle_copies` in crates/session/src/spreading/replicated.rs must lock out UPDATE and DELETE, and the open one waits for the one that is locked out.
 Control: the table reaches the new host once the updaters stop.
 """
 
