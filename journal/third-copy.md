@@ -31,8 +31,16 @@ A rebuild may need one more record, and the archive writes none while another de
 ## What still stops the archive
 
 A segment that is down with all of its commits archived never stopped the increments. It did stop a base, which was due every six hours, and that now waits.
-One that is down with a commit unarchived still stops everything, even if that commit wrote only a temporary table. The archive is one history, and later commits may have read the missing one.
-Going as far as the commit before it would save at most ten seconds of commits from a rollback, and was not built.
+One that is down with a commit unarchived still stops the records, even if that commit wrote only a temporary table. It no longer stops the other segments' files.
+
+| Design | Why not, or why |
+| --- | --- |
+| Records that owe one segment's share | No later moment could be restored either, since later commits may have read the missing one. Restore, followers, pruning and verify would all have to know of debts. |
+| One last record, up to the commit before | It saves at most ten seconds of commits from a rollback, and the log does not know a segment's first unarchived commit. |
+| Let each failed round write the other segments' shares | Each attempt would list and write all that has changed since the outage began. |
+| **The same, but each attempt begins where the last one ended** | No format changes. New files have their third copy at the next attempt, and the catch-up sends only the lost segment's. |
+
+The manifests of those attempts are of no use, and the round that succeeds deletes them, as after any failure. The hold grows as before, so a long outage still leaves a gap.
 
 ## Tests that changed
 
@@ -41,6 +49,6 @@ The tests of the rollback destroyed a segment just after a backup, and now met a
 ## How it is checked
 
     cargo test --workspace --test cluster third_copy::
-    python bench/robustness/faults --only 'damage_every_copy|destroy_both_copies'
+    python bench/robustness/faults --only 'damage_every_copy|destroy_both_copies|unarchived'
 
 Each of the five new faults has been dealt once beside clients, and broke no promise. A small segment whose copies were both destroyed was healthy again after 3 to 4 s.

@@ -6,7 +6,7 @@
 //!
 //! Invariant: a record is added only after one that this cluster's log knows, so the archive holds one history.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -54,6 +54,8 @@ pub(crate) struct Archiver {
     is_awaited: AtomicBool,
     /// The segments whose mirror last reached the archive when their primary could not.
     pub(crate) by_mirror: Mutex<BTreeSet<SegmentId>>,
+    /// For each segment, the commit through which its files have been sent ahead of the next record.
+    sent_ahead: Mutex<BTreeMap<SegmentId, CommitNumber>>,
     /// Why the last step of rebuilding a segment failed, if it did.
     pub(crate) rebuild_problem: Mutex<Option<String>>,
 }
@@ -367,14 +369,12 @@ impl Leader {
     ) -> Result<Vec<ManifestRef>> {
         let is_changed = |segment: &SegmentId| state.last_commit(*segment) > after.unwrap_or_default();
         let changed: Vec<_> = state.layout().segment_ids().filter(is_changed).collect();
-        // While one segment is down, the others would write manifests in vain at every attempt.
-        try_join_all(changed.iter().map(|segment| self.route(*segment))).await?;
         // A first failure only has the file fetched from the other copy.
         let has_failed = state.archive().is_some_and(|archive| archive.error.is_some());
         let damaged = &if has_failed { self.heartbeats.damaged(state) } else { Default::default() };
         // The hold keeps dropped storages on the segments, and a base that named them would keep them in the archive.
         let storages = &after.is_none().then(|| state.restorable_storages());
-        let write = |segment: SegmentId| async move {
+        let write = |segment: SegmentId, after: Option<CommitNumber>| async move {
             let is_on_both = |copies: &[(SegmentId, _)]| copies.iter().filter(|copy| copy.0 == segment).count() >= 2;
             let call = |route: &Route| ArchiveFiles {
                 location: location.to_owned(),
@@ -386,7 +386,21 @@ impl Leader {
             };
             self.call_either_copy(segment, call).await
         };
-        Ok(try_join_all(changed.into_iter().map(write)).await?.concat())
+        let Err(outage) = try_join_all(changed.iter().map(|segment| self.route(*segment))).await else {
+            self.archiver.sent_ahead.lock().clear();
+            return Ok(try_join_all(changed.into_iter().map(|segment| write(segment, after))).await?.concat());
+        };
+        // No record can be written, since later commits may have read the missing one. But the files of the other segments
+        // can have their third copy, and leave little to catch up with. The next record's round deletes these manifests.
+        let held_after = state.archive().and_then(|archive| Some(archive.hold.as_ref()?.after));
+        let send_ahead = |segment: SegmentId| async move {
+            let sent = self.archiver.sent_ahead.lock().get(&segment).copied().max(after).max(held_after);
+            if sent < Some(state.last_commit(segment)) && write(segment, sent).await.is_ok() {
+                self.archiver.sent_ahead.lock().insert(segment, state.commit());
+            }
+        };
+        join_all(changed.into_iter().filter(|segment| self.is_up(*segment)).map(send_ahead)).await;
+        Err(outage)
     }
 
     /// Has the files of long transactions sent as they are written. Otherwise the archive would fall far behind when a

@@ -92,3 +92,34 @@ async fn a_segment_whose_last_commit_is_archived_is_rebuilt_with_no_operator_and
     inspect(&cluster, "verify", &folder).await.unwrap();
     cluster.assert_nothing_panicked();
 }
+
+#[tokio::test]
+async fn a_segment_that_is_down_with_an_unarchived_commit_keeps_no_other_files_out_of_the_archive() {
+    let (cluster, folder) = start_with_folder(3).await;
+    let session = cluster.connect().await;
+    session.run("CREATE TABLE notes (id int, memo text) DISTRIBUTED BY (id)").await;
+    succeeds(&cluster, &["backup"]).await;
+    succeeds(&cluster, &["archive", "stop"]).await;
+    session.run("INSERT INTO notes SELECT generate_series(1, 30)").await;
+    let elsewhere = session.value("SELECT min(id) FROM notes WHERE gp_segment_id = 1").await;
+    let too_long_for_the_log =
+        session.value("SELECT string_agg(md5(n::text), '') FROM generate_series(1, 20000) n").await;
+    let status = cluster.await_health().await;
+    let supervisors = status.select(|process| process.role == Role::Host);
+    supervisors.pause();
+    status.copies_of(0).kill();
+    succeeds(&cluster, &["archive", "set", "--to", &folder]).await;
+    fails_with(&cluster, &["backup"], "segment 0").await;
+
+    session.run(&format!("INSERT INTO notes VALUES ({elsewhere}, '{too_long_for_the_log}')")).await;
+    let is_sent = |file: &Vec<u8>| {
+        files_in(format!("{folder}/files/1")).iter().any(|it| fs::read(it).ok().as_ref() == Some(file))
+    };
+    let primary = copy(&status, 1, Role::Primary);
+    eventually("the new file is in the archive", async || bytes_of(&primary).iter().any(is_sent).then_some(())).await;
+
+    supervisors.resume();
+    cluster.await_health().await;
+    succeeds(&cluster, &["backup"]).await;
+    inspect(&cluster, "verify", &folder).await.unwrap();
+}
