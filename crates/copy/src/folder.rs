@@ -67,7 +67,7 @@ impl LoadFolder {
             // The first step that leads outside is the fault, whatever lies beyond it.
             (1..steps.len()).try_for_each(|depth| resolve(&root, &steps[..depth].join("/")).map(drop))?;
         }
-        let Some(real) = found?.filter(|real| real.is_file()) else { return Ok(None) };
+        let Some(real) = if_of_kind(found?, &name, Metadata::is_file)? else { return Ok(None) };
         let metadata = real.metadata().map_err(|error| unreadable(&name, error))?;
         version_of(name, &metadata).map(Some)
     }
@@ -77,7 +77,7 @@ impl LoadFolder {
             return Err(SqlError::interrupted(format!("the reader of \"{}\" moved to another host", version.name)));
         }
         let (name, (_, root)) = (&version.name, self.root()?);
-        let path = resolve(&root, name)?.filter(|path| path.is_file()).ok_or_else(|| changed(name))?;
+        let path = if_of_kind(resolve(&root, name)?, name, Metadata::is_file)?.ok_or_else(|| changed(name))?;
         let file = File::open(path).map_err(|error| unreadable(name, error))?;
         let real = fs::read_link(format!("/proc/self/fd/{}", file.as_raw_fd()));
         if !is_inside(&root, &real.map_err(|error| unreadable(name, error))?) {
@@ -142,7 +142,7 @@ impl Walk<'_> {
         let glob = glob_of(step)?;
         let mut matches = Vec::new();
         for parent in parents {
-            let Some(directory) = resolve(&self.root, parent)?.filter(|path| path.is_dir()) else { continue };
+            let Some(directory) = if_of_kind(resolve(&self.root, parent)?, parent, Metadata::is_dir)? else { continue };
             if step.contains(['*', '?', '[']) {
                 let wanted = |entry: &str, is_hidden| is_match(&glob, entry, is_hidden);
                 matches.extend(self.entries(parent, &directory, wanted)?);
@@ -264,6 +264,15 @@ fn resolve(root: &Path, name: &str) -> Result<Option<PathBuf>> {
         Err(_) if path.is_symlink() => Err(outside(name)),
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
         Err(error) => Err(unreadable(name, error)),
+    }
+}
+
+/// Unlike `Path::is_dir`, it does not take an I/O error for a no. A load would then leave that directory's files out.
+fn if_of_kind(path: Option<PathBuf>, name: &str, is_of_kind: fn(&Metadata) -> bool) -> Result<Option<PathBuf>> {
+    match path.as_ref().map(fs::metadata) {
+        Some(Ok(metadata)) if is_of_kind(&metadata) => Ok(path),
+        Some(Err(error)) if error.kind() != io::ErrorKind::NotFound => Err(unreadable(name, error)),
+        _ => Ok(None),
     }
 }
 
