@@ -55,9 +55,12 @@ CURSOR_ROWS = 500_000
 # Its files are then larger than any of the ballast's.
 DOOMED_ROWS = 1_000_000
 JOINED_ROWS = 600_000
+JOINED = f"CREATE TABLE IF NOT EXISTS joined AS SELECT n, n * 31 % {JOINED_ROWS} AS k FROM generate_series(0::bigint, {JOINED_ROWS - 1}) n DISTRIBUTED BY (n)"
 # Each key meets one row of `x` and one of `y`, so the sum is twice that of all the numbers.
 LONG_JOIN = f"""SELECT count(*), sum(x.n + y.n) FROM joined f JOIN joined x ON x.k = f.n * 7919 % {JOINED_ROWS} JOIN joined y ON y.k = x.n * 104729 % {JOINED_ROWS}
     WHERE length(md5(repeat((f.n + x.n + y.n)::text, 2000))) = 32"""
+OPEN_TRANSACTIONS = 10
+LONG_WRITE = "CREATE TABLE built AS SELECT n FROM joined WHERE length(md5(repeat(n::text, 4000))) = 32"
 # A tenth of this is room for some loads, and for no stand-in.
 FULL_DISK_BYTES = 1200 << 20
 DISKS = ["same", "empty", "old", "damaged"]
@@ -66,7 +69,7 @@ OUTRIGHT = ["kill_process", "pause_process", "kill_host", "pause_host", "cut_hos
 # A soak is dealt these only when `--only` asks, so that its seeds go on dealing the faults on record in docs/promises.md.
 BEYOND_THE_SOAK = ["block_result_port", "lose_coordinator", "hang_load_folder", "hang_logs", "fail_again_after_a_minute"]
 BEYOND_THE_SOAK += ["block_results_of_one_host", "fail_new_connections", "die_in_a_move", "damage_the_last_copy"]
-BEYOND_THE_SOAK += ["fail_in_long_join", "stay_down", "lose_host_on_full_disks"]
+BEYOND_THE_SOAK += ["fail_in_long_join", "stay_down", "lose_host_on_full_disks", "depose_amid_work"]
 
 
 def deck(has_relays=False, has_racks=False, may_archive=False):
@@ -112,12 +115,14 @@ def deck(has_relays=False, has_racks=False, may_archive=False):
         "fail_in_long_join": [["rounds", "stage"], WHOSE, ["killed", "paused", "cut off"]],
         "stay_down": [WHOSE],
         "lose_host_on_full_disks": [WHOSE],
+        "depose_amid_work": [["killed", "paused", "cut off"]],
     }
     if has_relays:
         variants["relay_fails"] = [["select", "insert", "copy"], ["killed", "paused", "cut off", "cut from one"]]
     if may_archive:
         variants["damage_every_copy"] = [["a bad block", "a lost file", "a bad block in a rebuild"]]
         variants["destroy_both_copies"] = [["empty", "one is half built"]]
+        variants["outage_with_unarchived_commit"] = []
     if has_racks:
         variants["lose_rack"] = [WHOSE, ["killed", "paused", "cut off", "switch fails"]]
     # One that has no variants is dealt twice.
@@ -129,7 +134,7 @@ def needs_load_folder(plan):
 
 
 def needs_archive(plan: list[list[str]]) -> bool:
-    return any(name in ("damage_every_copy", "destroy_both_copies") for name, *_ in plan)
+    return any(name in ("damage_every_copy", "destroy_both_copies", "outage_with_unarchived_commit") for name, *_ in plan)
 
 
 def scribble_on(path, random):
@@ -562,6 +567,28 @@ class Fault:
                     shutil.rmtree(Path(copy["dir"], "files") if how != "empty" and copy is copies[0] else copy["dir"])
             self.rig.await_health()
 
+    def outage_with_unarchived_commit(self) -> None:
+        """Both copies are down with a commit that the archive lacks. Another segment's new file must get there meanwhile, and no gap result."""
+        self.is_multiple()
+        other = self.random.choice([segment for segment in self.rig.segments if segment != self.segment])
+        archived = self.rig.disk("archive") / "files" / str(other)
+        with psycopg.connect(self.rig.dsn, host=address(self.host("leader")), port=PORT, autocommit=True) as session:
+            session.execute("DROP TABLE IF EXISTS memos; CREATE TABLE memos (id int, memo bytea) DISTRIBUTED BY (id)")
+            self.back_up()
+            session.execute("INSERT INTO memos SELECT generate_series(1, 1000)")
+            [(key,)] = session.execute(f"SELECT min(id) FROM memos WHERE gp_segment_id = {other}")
+            with self.rig.held_down(*(self.hit(it) for it in self.processes if it["segment"] == self.segment)):
+                self.await_refusal()
+                self.line["missed"] = not wait_for(lambda: self.rig.status()["archive"].get("error"), 30, every=0.5)
+                memo = self.random.randbytes(1 << 18)
+                session.execute(f"INSERT INTO memos VALUES ({key}, '\\x{memo.hex()}')")
+                if not wait_for(lambda: any(memo[:64] in file.read_bytes() for file in archived.glob("*[0-9]")), PROMISED_RECOVERY, every=0.5):
+                    raise Stuck(f"segment {self.segment} is down, and keeps a file of segment {other} out of the archive")
+        self.rig.await_health()
+        self.back_up()
+        if self.rig.status()["archive"]["gaps"]:
+            raise Stuck("the outage left a gap in the archive")
+
     def lose_coordinator(self, whose, how, workload):
         host = self.hit_host(self.host(whose))
         links = [pair for other in HOSTS if other != host for pair in ((host, other), (other, host))]
@@ -631,8 +658,7 @@ class Fault:
         home = self.random.choice([it["host"] for it in self.processes if it["role"] == "standby" and it["host"] != victim])
         connect = lambda: psycopg.connect(self.rig.dsn, host=address(home), port=PORT, autocommit=True)
         with connect() as session, connect() as observer, ThreadPoolExecutor(1) as background:
-            rows = f"SELECT n, n * 31 % {JOINED_ROWS} AS k FROM generate_series(0::bigint, {JOINED_ROWS - 1}) n"
-            session.execute(f"CREATE TABLE IF NOT EXISTS joined AS {rows} DISTRIBUTED BY (n)")
+            session.execute(JOINED)
             session.execute(f"SET statement_timeout = '{3 * PROMISED_RECOVERY}s'")
             for switch in ("checkpoints", "spill", "mirrors"):
                 session.execute(f"SET ledgerline.force_{switch} = on")
@@ -648,6 +674,38 @@ class Fault:
             outcome = answer.exception() or answer.result()
             if outcome != (JOINED_ROWS, JOINED_ROWS * (JOINED_ROWS - 1)):
                 raise Stuck(f"a long join that lost a host gave {outcome!r}")
+
+    def depose_amid_work(self, how: str) -> None:
+        """The leader's host is lost beside open transactions and a long write on the standbys. All must commit, and keep their locks until then."""
+        standbys = itertools.cycle(it["host"] for it in self.processes if it["role"] == "standby")
+        with ExitStack() as stack:
+
+            def connect() -> psycopg.Connection:
+                options = f"-c statement_timeout={3 * PROMISED_RECOVERY}s"
+                return stack.enter_context(closing(psycopg.connect(self.rig.dsn, host=address(next(standbys)), port=PORT, autocommit=True, options=options)))
+
+            observer, builder, *writers = (connect() for _ in range(2 + OPEN_TRANSACTIONS))
+            observer.execute(f"{JOINED}; DROP TABLE IF EXISTS built, tallies; CREATE TABLE tallies (id int PRIMARY KEY, n int)")
+            observer.execute(f"INSERT INTO tallies SELECT generate_series(1, {OPEN_TRANSACTIONS}), 0; SET lock_timeout = 50")
+            for row, writer in enumerate(writers, 1):
+                writer.execute(f"BEGIN; UPDATE tallies SET n = n + 1 WHERE id = {row}; INSERT INTO tallies VALUES (-{row}, 1)")
+            built = stack.enter_context(ThreadPoolExecutor(1)).submit(builder.execute, LONG_WRITE)
+            is_running = f"SELECT FROM pg_stat_activity WHERE pid = {builder.info.backend_pid} AND query_state = 'running'"
+            wait_for(lambda: built.done() or observer.execute(is_running).rowcount, PROMISED_RECOVERY)
+            self.line |= {"at": now(), "missed": built.done()}
+            self.lose_hosts([self.host("leader")], how)
+            try:
+                built.result()
+                with suppress(psycopg.errors.LockNotAvailable):
+                    observer.execute(f"UPDATE tallies SET n = 0 WHERE id = {self.random.randint(1, OPEN_TRANSACTIONS)}")
+                    raise Stuck("a row lock did not outlast the leader")
+                for writer in writers:
+                    writer.execute("COMMIT")
+            except psycopg.Error as error:
+                raise Stuck(f"work on a standby did not outlast the leader: {error.sqlstate} {error}") from error
+            found = observer.execute("SELECT (SELECT sum(n) FROM tallies), (SELECT count(*) FROM built)").fetchone()
+            if found != (2 * OPEN_TRANSACTIONS, JOINED_ROWS):
+                raise Stuck(f"the work that outlasted the leader left {found}")
 
     def every_disk_slow(self):
         """No host is worse than another, so there is nothing to gain by an election."""

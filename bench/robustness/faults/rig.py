@@ -227,7 +227,7 @@ class Rig(Machines):
             sh(f"mount -o remount,size={size} tmpfs {disk} && fallocate -l {max(1, int(size * share_used) - used)} {disk}/filler")
         yield
         for disk in map(self.disk, self.names):
-            (disk / "filler").unlink()
+            (disk / "filler").unlink(missing_ok=True)
             sh(f"mount -o remount,size={DISK_SIZE} tmpfs {disk}")
 
     @contextmanager

@@ -10,7 +10,7 @@ from typing import Any
 
 import psycopg
 
-from .repertoire import OUTRIGHT, Fault
+from .repertoire import FULL_DISK_BYTES, OUTRIGHT, Fault
 from .rig import HOSTS, PORT, Rig, Stuck, address, wait_for
 from .trial import BALLAST, BALLAST_ROWS, conclude
 from .with_features import record_and_judge
@@ -48,6 +48,11 @@ class GrowthFault(Fault):
             self.command("rebalance")
 
         self.resize(add, fault, moves_mirrors_first=True)
+
+    def grow_when_full(self, *fault: str) -> None:
+        """The old hosts' disks are 90% full until every row has moved. No statement may get 53100."""
+        with self.rig.crowded_disks(0.9, FULL_DISK_BYTES):
+            self.grow(*fault)
 
     def shrink(self, *fault: str) -> None:
         """The host's disk is emptied as soon as the command returns."""
@@ -104,7 +109,7 @@ def with_resizes(plan: list[list[str]], random: Random) -> list[list[str]]:
     for card in plan:
         grows = added == 0 or (added < MAX_ADDED_HOSTS and random.random() < 0.5)
         added += 1 if grows else -1
-        cards.append(["grow" if grows else "shrink", *card])
+        cards.append(["shrink" if not grows else "grow" if cards else "grow_when_full", *card])
     return [*cards, ["check_ballast"]]
 
 
