@@ -9,7 +9,7 @@ use storage::{FileId, FileRecord, WorkUpdate, WriteSet, WriteSetPart};
 
 use crate::history::{ListChunks, ReadIndex};
 use crate::mirroring::{Mirror, MirrorPart, MirrorWork, Mirrored, Offer};
-use crate::peers::{ReadFile, ReadLog};
+use crate::peers::{ReadFile, ReadLog, VerifyFile};
 use crate::pressure::{MeasurePressure, Pressure};
 use crate::probes::{BandwidthProbe, Probe};
 use crate::salvage::TakeRemains;
@@ -32,6 +32,7 @@ model::formats! {
     call Offer { 0 => segment: SegmentId, 1 => file: Arc<FileRecord>, #[skippable(V6)] 2 => is_compaction: bool }
     #[since(V5)] call TakeRemains { 0 => segment: SegmentId, 1 => file: Arc<FileRecord> }
     call ReadFile { 0 => file: FileId, 1 => offset: u64, 2 => length: usize }
+    #[since(V6)] call VerifyFile { 0 => file: FileId }
     call ReadLog { 0 => segment: SegmentId, 1 => offset: u64, #[since(V2)] 2 => length: Option<usize> }
     #[since(V4)] call ListChunks { 0 => segment: SegmentId }
     #[since(V4)] call ReadIndex { 0 => segment: SegmentId, 1 => chunk: storage::ChunkId, 2 => offset: u64 }

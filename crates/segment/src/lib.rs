@@ -71,7 +71,7 @@ pub use storage::predates_first_release;
 pub use storage::{Identity, SET_ASIDE_FOLDER, last_scrub, measure_disk, watermark_in};
 
 use crate::mirroring::{Mirror, MirrorPart, MirrorWork, Offer};
-use crate::peers::{ReadFile, ReadLog};
+use crate::peers::{ReadFile, ReadLog, VerifyFile};
 use crate::pressure::MeasurePressure;
 use crate::probes::{BandwidthProbe, Probe};
 use crate::server::Server;
@@ -112,6 +112,7 @@ pub async fn run(settings: Settings) -> Result<Infallible> {
     answer(&network, &server, |server, call: MirrorWork| mirroring::follow_work(server, call));
     answer(&network, &server, |server, call: Offer| async move { mirroring::take_offer(&server, call) });
     answer(&network, &server, |server, call: ReadFile| peers::read_file(server.store.clone(), call));
+    answer(&network, &server, |server, call: VerifyFile| peers::verify_file(server.store.clone(), call));
     answer(&network, &server, |server, call: ReadLog| async move {
         server.check_shares_manifest()?;
         peers::read_log(server.store.clone(), call).await

@@ -15,7 +15,7 @@ use model::directory::Directory;
 use model::{Result, SegmentId, Site, SqlError};
 use parking_lot::Mutex;
 use protocol::{FailedDial, Member, Place, Replica};
-use storage::{FileId, Identity, OtherCopy, Store};
+use storage::{Condition, FileId, Identity, OtherCopy, Store};
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
@@ -46,6 +46,17 @@ impl Call for ReadFile {
     const TRAFFIC_CLASS: TrafficClass = TrafficClass::Files;
 }
 
+/// Tells a copy that it has supplied a bad block of this file. Its scrub might not find that for days.
+pub struct VerifyFile {
+    pub(crate) file: FileId,
+}
+
+impl Call for VerifyFile {
+    type Reply = ();
+    const NAME: &'static str = "verify_file";
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Files;
+}
+
 /// A chunk of the log, or less at its end.
 pub struct ReadLog {
     pub(crate) segment: SegmentId,
@@ -65,6 +76,20 @@ pub async fn read_file(store: Arc<Store>, call: ReadFile) -> Result<Bytes> {
         let mut bytes = vec![0; call.length.min(CHUNK_BYTES)];
         store.files().read_at(call.file, call.offset, &mut bytes)?;
         Ok(bytes.into())
+    })
+    .await
+}
+
+pub async fn verify_file(store: Arc<Store>, call: VerifyFile) -> Result<()> {
+    if !store.files().can_supply(call.file) {
+        return Ok(());
+    }
+    blocking(move || {
+        let mut trusted = [Condition::Sound, Condition::Unverified].into_iter().flat_map(|it| store.files_that_are(it));
+        if let Some(record) = trusted.find(|record| record.id == call.file) {
+            store.files().verify(&record);
+        }
+        Ok(())
     })
     .await
 }
@@ -263,6 +288,12 @@ impl Peers {
             // A copy that has salvaged this one's file has the same damage.
             if bytes.len() == length && expected.is_some_and(|checksum| !checksum.matches(&bytes)) {
                 bytes.clear();
+                if let Source::Copy(place) = source
+                    && let Ok(address) = self.address_of(place)
+                {
+                    let _or_its_scrub_finds_it =
+                        timeout(READ_SILENCE, self.network.call(&address, &VerifyFile { file })).await;
+                }
             }
         }
         if bytes.len() == length {

@@ -517,7 +517,7 @@ impl FileBytes for Reader {
             // Both copies are down, and nothing is known to be lost.
             Err(error) if error.state == SqlState::CANNOT_CONNECT_NOW && is_unreadable_here() => Err(error),
             _ => Err(SqlError::corrupted(format!("file {id} is damaged, and no other copy could supply it"))
-                .hint("`ledgerline status` shows which processes are down.")),
+                .hint("`ledgerline status` names the table, and shows which copies are damaged or down.")),
         }
     }
 }

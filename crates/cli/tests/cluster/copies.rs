@@ -88,6 +88,8 @@ async fn a_block_that_is_damaged_on_both_copies_is_an_error_and_never_a_wrong_ro
     let (cluster, session) = loaded_cluster(3).await;
     cluster.status().await.copies_of(0).0.iter().flat_map(data_files).for_each(|file| scribble_on(&file));
     assert!(session.error(CHECK).await.starts_with("XX001"));
+    let damaged = "SELECT count(*) FROM gp_segment_configuration WHERE content = 0 AND damaged_files > 0";
+    eventually("both copies know of their damage", async || (session.value(damaged).await == "2").then_some(())).await;
     session.run("TRUNCATE t").await;
     session.run(LOAD).await;
     assert_eq!(session.value(CHECK).await, after_loads(1));
