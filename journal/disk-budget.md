@@ -45,6 +45,8 @@ Only those in bold were built, so the others have reasons and no figures.
   To stop compaction at half of the reserve was rejected: a disk that something else had taken below that could never be emptied.
 - **Spills first stopped where loads do**, so a full cluster refused every query that spilled. Each process may now borrow half of the reserve.
   With compaction's floor instead, several large spills could have made history give way.
+- **The tests took three refused loads for full disks**, and one of them then failed by chance: its VACUUM had room after all. The files that a merge replaces stay for some seconds.
+  In eight runs the first refusal came after 112 to 134 loads, and with under 115 the whole table can be rewritten. They now load until the table has a size that cannot be.
 
 ## Figures
 

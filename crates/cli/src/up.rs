@@ -16,6 +16,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use archive::Archive;
+use coordinator::PlanRollback;
 use model::config::{COORDINATORS, ClusterConfig, FOUNDING_LAYOUT_VERSION};
 use model::{ByteSize, ClusterId, HostId};
 use protocol::{ClusterLayout, Host};
@@ -26,13 +27,14 @@ use crate::down::down;
 use crate::folder::{CONFIG_FILE, ClusterFolder, HostFolder, Process, names_in, read_config, write_config};
 use crate::host::{machine, told_to_stop};
 use crate::status::{State, Status};
-use crate::{founding, grow, maintenance, rebalance, secrets};
+use crate::{founding, grow, leader, maintenance, rebalance, secrets};
 
 const TIME_LIMIT: Duration = Duration::from_secs(120);
 /// Once the cluster takes writes, how much longer to wait for the processes that it can do without.
 const STRAGGLER_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a process that the cluster cannot do without may keep failing. A restart may cure it.
 const ERROR_TIMEOUT: Duration = Duration::from_secs(10);
+const ROLLBACK_PLAN_TIMEOUT: Duration = Duration::from_secs(5);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// For a cluster that exists, a flag that is left out means "as before".
@@ -301,6 +303,14 @@ async fn start_and_wait(
         let mut status = Status::of(cluster, &network).await;
         // It would ask for the `init` that this is running.
         status.error.take_if(|_| may_be_new);
+        let lacks_a_primary = status.leader.is_some() && !status.waiting.is_empty();
+        if lacks_a_primary && status.error.is_none() && began.elapsed() > STRAGGLER_TIMEOUT {
+            let plan = leader::request(&network, &cluster.config, &PlanRollback, ROLLBACK_PLAN_TIMEOUT).await;
+            status.error = plan.ok().filter(|plan| !plan.lost.is_empty()).map(|plan| {
+                let lost = protocol::name_segments(&plan.lost);
+                format!("the copies of {lost} cannot be rebuilt. See `ledgerline rollback --dir {}`.", dir.display())
+            });
+        }
         anyhow::Ok(Some(status))
     };
     let next_status = async || loop {
@@ -350,7 +360,9 @@ pub async fn wait_until_writable(dir: &Path, mut look: impl AsyncFnMut() -> Resu
         }
         if began.elapsed() > TIME_LIMIT {
             let dir = dir.display();
-            bail!("the cluster does not take writes; see `ledgerline status --dir {dir}` and the logs in {dir}/*/logs");
+            let advice = format!("see `ledgerline status --dir {dir}` and the logs in {dir}/*/logs");
+            let reasons: String = status.waiting.iter().map(|reason| format!("\n{reason}")).collect();
+            bail!("the cluster does not take writes; {advice}{reasons}");
         }
     }
 }

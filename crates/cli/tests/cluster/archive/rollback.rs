@@ -65,6 +65,7 @@ async fn a_cluster_goes_back_to_its_folder_and_no_older_snapshot_sees_the_empty_
     let writer = cluster.connect().await;
     writer.run("BEGIN; CREATE TABLE unfinished (a int)").await;
     destroy_a_segment(&cluster, &folder).await;
+    fails_with(&cluster, &["up", "--detach"], "cannot be rebuilt").await;
 
     // The segments that are whole must use the files that they have.
     fs::rename(format!("{folder}/files/1"), cluster.scratch("unneeded")).unwrap();
