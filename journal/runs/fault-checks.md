@@ -6,6 +6,37 @@
 
 A seed repeats a run only at that run's commit, since each new fault changes the deal.
 
+### f4c10c37
+
+These were run by the author of the changes, at this commit or a few before it, with unoptimised coordinators on a machine at a load of 100 to 180. None was repeated. **Nothing was lost, doubled or wrong, but `--growth` failed.**
+
+| `faults` | Seed | Faults | Worst seconds without reads, and commits | Outcome |
+| --- | ---: | ---: | ---: | --- |
+| `--close '--rows 2000000 --decks 25' --full-disks` | 1 | 4 | 1.8, 3.1 | passed: whole within 6.5 s of each return, and none of 2,437 answers wrong or failed |
+| `--maintenance --faults 2`, which had failed | 248310 | 9 | 2.6, 3.3 | passed |
+| `--maintenance --faults 3` | 7103 | 10 | 3.2, 4.8 | passed |
+| `--only 'depose_amid\|outage_with_un'` | 7101 | 6 | 2.0, 3.5 | passed |
+| `--only 'damage_every_copy\|destroy_both_copies\|damage_the_last'` | 7104 | 8 | 4.7, 4.5 | passed |
+| `--growth --faults 2`, the first on full disks | 7102 | 4 | 4.8, 4.9 | **failed**: twice a `FETCH 300` passed the client's 40 s |
+
+That is the open failure of P42 again, by all signs: the cursor that calls a sequence function for each row. In that minute other clients' medians were 1 to 15 s.
+Each `setval` is a round trip to the leader, even for a sequence that nobody else can see. Keeping that position on the session's coordinator until it is needed would mend it, and was not built.
+
+**Error codes.** Ten clients ran 33 kinds of statement while the host of the leader, of a standby and of neither was killed, paused, and given EIO for its file system calls.
+Beside 3,542 successes there were 61 of 40001, 9 lost connections, and one 55000, which led to [a bug that lost rows](../bugs/a-directory-that-gives-an-io-error-is-left-out-of-a-load.md).
+One disk that was wholly full for 2 or 12 s failed none of 4,179 small writes, and the longest took 3.2 s.
+
+**The runbook** was followed, by a model that had not written it, for full disks, a bad block with an archive and without, and a lost segment with and without a rollback. Each ended well. These were mended:
+
+| Stumble | Now |
+| --- | --- |
+| With a block bad on both copies, `status` named only the one that was read. The runbook then said to do nothing, until the scrub came by. | The reader has the other copy verify its file. |
+| The hint of XX001 spoke only of processes that are down, and the runbook did not say where a file goes back. | Both say. |
+| `up` waited two minutes for a destroyed segment, and gave no reason. | It names `rollback` after about 15 s. |
+| The query for the disks' room gave two rows for a host, and right after VACUUM showed less room than before. | It groups, and the page says to wait. |
+
+`rollback` counts the commits that it would lose, and does not name their tables, which the log does not know.
+
 ### d92c1cb6
 
 This is the first build in which transactions outlast the leader, the archive is a third copy, and answers are reused. A review that had written none of it ran one cluster for each row, on new seeds, and repeated none.
@@ -20,7 +51,7 @@ The first run shared a starved machine, at a load of 75 to 350. Those of `--feat
 | Release | `--only 'destroy_both_copies\|damage_every_copy a bad block in'` | 385116 | 4 | 0.6, 0.3 | passed |
 | With the review's fixes, and unoptimised coordinators | `--features`, with only the loss of the leader's host | 770421 | 4 | 2.0, 3.4 | passed |
 
-**The failed drain is the system's fault, and is an open bug.** In each of its seven pauses, a client held an exported snapshot and waited for an import that the pause held back.
+**The failed drain was the system's fault, and has [since been mended](../held-off-for-ever.md).** In each of its seven pauses, a client held an exported snapshot and waited for an import that the pause held back.
 No exporter was waiting for 20% of the time between pauses, so seven misses in a row have a chance of one in five. In the earlier build that share was 28%, and three of its pauses ran out in the same way.
 So the one pass does not show that the earlier build is better. The failed run never came to its moves and faults.
 Letting in the clients that began to wait after the last open transaction fell idle would probably end such a pause. That was not built.

@@ -105,7 +105,7 @@ class GrowthFault(Fault):
 
 def with_resizes(plan: list[list[str]], random: Random) -> list[list[str]]:
     added = 0
-    cards = []
+    cards: list[list[str]] = []
     for card in plan:
         grows = added == 0 or (added < MAX_ADDED_HOSTS and random.random() < 0.5)
         added += 1 if grows else -1
