@@ -23,7 +23,7 @@ That is the open failure of P42 again, by all signs: the cursor that calls a seq
 Each `setval` is a round trip to the leader, even for a sequence that nobody else can see. Keeping that position on the session's coordinator until it is needed would mend it, and was not built.
 
 **Error codes.** Ten clients ran 33 kinds of statement while the host of the leader, of a standby and of neither was killed, paused, and given EIO for its file system calls.
-Beside 3,542 successes there were 61 of 40001, 9 lost connections, and one 55000, which led to [a bug that lost rows](../bugs/a-directory-that-gives-an-io-error-is-left-out-of-a-load.md).
+One of those always named a missing snapshot, and got 42704. Beside that and 3,542 successes there were 61 of 40001, 9 lost connections, and one 55000, which led to [a bug that lost rows](../bugs/a-directory-that-gives-an-io-error-is-left-out-of-a-load.md).
 One disk that was wholly full for 2 or 12 s failed none of 4,179 small writes, and the longest took 3.2 s.
 
 **The runbook** was followed, by a model that had not written it, for full disks, a bad block with an archive and without, and a lost segment with and without a rollback. Each ended well. These were mended:
