@@ -199,7 +199,9 @@ impl Expr {
             Expr::Call { function, args, .. } => function.is_strict() && args.iter().any(null),
             Expr::Compare(_, left, right) => null(left) || null(right),
             Expr::And(parts) | Expr::Or(parts) | Expr::Coalesce(parts) => !parts.is_empty() && parts.iter().all(null),
-            Expr::Case { branches, otherwise } => branches.iter().all(|(_, then)| null(then)) && null(otherwise),
+            Expr::Case { branches, otherwise } => {
+                branches.iter().all(|(when, then)| null(when) || null(then)) && null(otherwise)
+            }
         }
     }
 }

@@ -58,6 +58,8 @@ pub enum Rule {
     ExistsToExtreme,
     /// Moves what a correlated subquery does row by row above its join, instead of computing it for a domain.
     LateralFlattening,
+    /// Repeats each row in place for a LATERAL list of rows, or an `unnest` of listed elements.
+    Unpivoting,
     /// Makes a subquery's correlated predicates the condition of a join, instead of computing it for a domain.
     PredicateLifting,
     /// Compares with only the least and greatest rows of a subquery, for ANY or ALL with an inequality.
@@ -84,6 +86,8 @@ pub enum Rule {
     GroupingSetReuse,
     /// Computes grouping sets that have one DISTINCT argument from a grouping by all of their keys and that argument.
     DistinctGroupingSetReuse,
+    /// Computes grouping sets with different keys from copies of their input, if that plan costs less.
+    GroupingSetSeparation,
     /// Puts a WITH query in the place of its only reference.
     CteInlining,
     /// Copies a WITH query that only filters, projects and unites a few tables to each of its references.
@@ -166,8 +170,8 @@ pub enum Rule {
     AveragePushdown,
     /// Aggregates below a join, or before the grouping keys are computed.
     EagerAggregation,
-    /// Aggregates below a join even if its arithmetic could fail, and runs the statement again without that if it does.
-    SpeculativeAggregation,
+    /// Aggregates or computes below a join even if the arithmetic could fail, and runs the statement again without that if it does.
+    SpeculativeArithmetic,
     /// Drops most duplicates from a subquery's rows before they move to a semi, anti or mark join.
     SemiJoinDeduplication,
     /// Sends all of one input of a hash join to every segment, so that the other need not move.
@@ -256,6 +260,8 @@ pub enum Rule {
     LateMaterialization,
     /// Computes short results from a long text where it is scanned, so that the text need not move.
     EarlyTextEvaluation,
+    /// Computes a costly expression of a dimension's columns before a join repeats its rows.
+    EvaluationBeforeRepeats,
     /// Drops rows that cannot be among the first few of their window partition, before they are sorted.
     PartitionTopN,
     /// Ranks each segment's rows, and moves only those that could pass a filter on the rank.
@@ -271,7 +277,7 @@ pub enum Rule {
     CommonKeyWindowSplit,
     /// Reads a percentile's common keys apart from the rest, so that only their rows are counted by value.
     CommonKeyGroupSplit,
-    /// Counts the rows with each value before a huge group's percentiles or mode are found.
+    /// Counts the rows with each value before percentiles or modes are found, if a group is huge or the values are few.
     WeightedPercentiles,
     /// Makes the values of a huge group that are far from its percentiles alike, so that they are counted together.
     PercentileCoarsening,

@@ -72,11 +72,13 @@ const PASSES: &[Pass] = passes! { |root, cx|
         *root = decorrelate::decorrelate(root.take(), cx.outputs, turns, cx.columns, cx.context, cx.options)?;
     };
     // These are good whatever the data.
+    unnest_without_arrays, None => rewrite::unnest_without_arrays(root, cx.rules);
     set_operations_as_joins, None => *root = rewrite::set_operations_as_joins(root.take(), cx.rules);
     sums_without_zeros, None => *root = rewrite::sums_without_zeros(root.take(), cx.columns, cx.rules);
     simplify, Drop => rewrite::simplify(root, cx.context);
     factor_sum_offsets, None => *root = rewrite::factor_sum_offsets(root.take(), cx.columns, cx.rules);
     shorten_arrays, None => *root = rewrite::shorten_arrays(root.take(), cx.columns, cx.rules);
+    separate_sets, None => *root = rewrite::separate_sets(root.take(), cx.columns, cx.offers, cx.rules);
     lower_aggregates, None => *root = rewrite::lower_aggregates(root.take(), cx.columns, cx.rules);
     inline_ctes, None => *root = rewrite::inline_ctes(root.take(), cx.columns, cx.offers, cx.rules);
     split_scales, None => rewrite::split_scales(root, cx.outputs, cx.columns, cx.context);

@@ -16,7 +16,7 @@ use crate::as_of::may_be_of_running_total;
 use crate::rewrite::writes;
 
 pub fn is_allowed(root: &Logical, has_outputs: bool, columns: &Columns, environment: &Environment) -> bool {
-    environment.rules().is_enabled(Rule::SpeculativeAggregation)
+    environment.rules().is_enabled(Rule::SpeculativeArithmetic)
         // A plan that replaces a failed one is the last, whichever speculation failed.
         && !environment.options.exact_subqueries
         && !columns.has_hidden_rows
@@ -48,10 +48,10 @@ pub fn suspects(error: &SqlError, root: &Logical, rules: &Rules) -> RuleSet {
     // A value may also name a unit that is not supported, misspell a path, or pass a limit.
     let may_be_of_value = error.state.is_caused_by_data()
         || ["0A", "42", "54"].iter().any(|class| error.state.as_str().starts_with(class));
-    let is_of_early_groups = may_be_of_value && rules.fired().contains(Rule::SpeculativeAggregation);
+    let is_of_early_arithmetic = may_be_of_value && rules.fired().contains(Rule::SpeculativeArithmetic);
     let suspicions = [
         (Rule::RunningAggregate, may_be_of_running_total(error, root, rules)),
-        (Rule::SpeculativeAggregation, is_of_early_groups),
+        (Rule::SpeculativeArithmetic, is_of_early_arithmetic),
     ];
     suspicions.into_iter().filter(|(_, is_suspect)| *is_suspect).map(|(rule, _)| rule).collect()
 }

@@ -27,7 +27,13 @@ pub fn rewritten_by_cost(query: Query, environment: &Environment) -> Result<Rewr
 
 fn is_worth_trials(root: &Logical, environment: &Environment) -> bool {
     let mut groupings = 0;
-    root.visit(&mut |node| groupings += usize::from(matches!(node, Logical::Aggregate { .. })));
+    root.visit(&mut |node| {
+        groupings += match node {
+            Logical::Aggregate { aggregates, .. } => aggregates.iter().filter(|(_, it)| it.distinct).count().max(1),
+            Logical::GroupingSets { sets, .. } => sets.len(),
+            _ => 0,
+        }
+    });
     let is_large = |node: &Logical| {
         let Logical::Scan(scan) = node else { return false };
         environment.statistics.get(&scan.table.id).is_some_and(|statistics| statistics.rows >= MIN_TABLE_ROWS)

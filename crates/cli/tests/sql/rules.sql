@@ -338,11 +338,24 @@ SELECT name, sum(amount) FROM fact JOIN dim ON d = dim.id GROUP BY name;
 -- The argument could fail for a row that the join removes.
 -- does not fire: eager_aggregation
 SELECT name, sum(1000 / d) FROM fact JOIN dim ON d = dim.id + 1 GROUP BY name;
--- fires: speculative_aggregation
+-- fires: speculative_arithmetic
 SELECT name, sum(1000 / (d + 1)) FROM fact JOIN dim ON d = dim.id GROUP BY name ORDER BY name;
 -- Rows could have been sent before the error, too late to run it again.
--- does not fire: speculative_aggregation
+-- does not fire: speculative_arithmetic
 SELECT name, sum(1000 / (d + 1)) FROM fact JOIN dim ON d = dim.id GROUP BY name;
+-- fires: evaluation_before_repeats
+SELECT count(DISTINCT upper(name) || tag) FROM fact JOIN dim ON d = dim.id;
+-- It is not NULL where the join finds no match.
+-- does not fire: evaluation_before_repeats
+SELECT count(DISTINCT concat(name, '!') || tag) FROM fact LEFT JOIN dim ON d = dim.id + 1;
+-- fires: unpivoting
+SELECT id, side, bound FROM dim, LATERAL (VALUES ('low', low), ('high', high)) v(side, bound);
+-- does not fire: unpivoting
+SELECT id, side FROM dim, LATERAL (VALUES ('low', low + random()), ('high', high)) v(side, bound) WHERE bound >= 0;
+-- fires: grouping_set_separation
+SELECT count(*), sum(n) FROM (SELECT count(*) n FROM long GROUP BY GROUPING SETS (id % 701, id % 709, id % 719)) t;
+-- does not fire: grouping_set_separation
+SELECT count(*), sum(n) FROM (SELECT count(*) n FROM long GROUP BY ROLLUP (id % 701, g)) t;
 -- fires: filter_cascade
 SELECT a, n FROM tiny JOIN (SELECT grp, max(k + high) AS n FROM fact JOIN dim ON d = dim.id GROUP BY grp) t ON grp = a WHERE b = 1;
 -- does not fire: filter_cascade

@@ -275,7 +275,8 @@ impl Decorrelator<'_> {
         if outer.is_exact || !self.turns.among(&outer.columns).is_empty() {
             return self.join_by_domain(left, kind, right, condition, &outer);
         }
-        if kind == JoinKind::Left && condition == Expr::TRUE && has_exactly_one_row(&right) {
+        let has_a_row = || has_exactly_one_row(&right) || is_correlated && rewrite::listed_rows(&right).is_some();
+        if kind == JoinKind::Left && condition == Expr::TRUE && has_a_row() {
             kind = JoinKind::Inner;
         }
         if !is_correlated {
@@ -301,6 +302,12 @@ impl Decorrelator<'_> {
             mut right if !outer.is_used_in(&right) && !is_evaluated_anew(&right) => {
                 self.rewrite(&mut right)?;
                 left.join(JoinKind::Inner, right, Expr::TRUE)
+            }
+            Logical::Values { .. } | Logical::UnionAll { .. }
+                if let Some(rows) = rewrite::listed_rows(&right)
+                    && rules.try_fire(Rule::Unpivoting) =>
+            {
+                rewrite::unpivot(left, right.outputs(), &rows, self.columns)
             }
             Logical::Project { input, mut exprs } if flattens() => {
                 exprs.retain(|(column, expr)| expr.as_column() != Some(*column));

@@ -316,6 +316,26 @@ impl Profile {
         self.rows = rows;
     }
 
+    /// Keeps only a range of a table's key, with the same stretch of each column that rises with it. Returns the share of
+    /// the table's rows that are left. If a filter has already picked fewer rows than that, they are taken to lie within it.
+    pub fn narrow_table(&mut self, key: ColumnId, used: (f64, f64)) -> f64 {
+        let ColumnProfile { range: Some((low, high)), origin, clustering, .. } = self.columns[&key] else { return 1.0 };
+        let [start, end] = [used.0, used.1].map(|bound| (bound - low) / (high - low));
+        let share = end - start;
+        let kept = if origin.rows <= share * origin.stored_rows { 1.0 } else { share };
+        for (id, column) in self.columns.iter_mut().filter(|(_, column)| column.origin.id == origin.id) {
+            let slice = if *id == key { share } else { (share + 2.0 - clustering - column.clustering).min(1.0) };
+            if let Some((low, high)) = column.range.filter(|_| slice <= 2.0 * share) {
+                column.range = Some((low + start * (high - low), low + (start + slice).min(1.0) * (high - low)));
+            }
+            column.origin.rows = (origin.rows * kept).max(1.0);
+            column.origin.stored_rows = (origin.stored_rows * share).max(1.0);
+            column.domain = (column.domain * slice).min(column.origin.stored_rows).max(1.0);
+            column.distinct = surviving(column.distinct, origin.rows, column.origin.rows).min(column.domain);
+        }
+        kept
+    }
+
     /// Replaces the estimate of the number of rows. If it was too low, so were the numbers of values that it limited.
     pub fn correct(&mut self, rows: f64) {
         let growth = (rows / self.rows).max(1.0);

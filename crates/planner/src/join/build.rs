@@ -85,7 +85,7 @@ fn path(planner: &mut Planner, search: &Search, candidate: &Candidate, may_trans
             };
             let grouped = grouped.made_by(Rule::EagerAggregation);
             match early_aggregation.is_speculative(search.graph, point) {
-                true => grouped.made_by(Rule::SpeculativeAggregation),
+                true => grouped.made_by(Rule::SpeculativeArithmetic),
                 false => grouped,
             }
         }

@@ -18,6 +18,7 @@ use super::flatten::{Flat, Leaf, Projections};
 use super::limits::Limit;
 use super::relation_set::{Set, is_within, members};
 use super::split::Split;
+use super::used_keys::used_keys;
 use crate::cost::{self, Volume};
 use crate::estimate::{ColumnProfile, Profile};
 use crate::feedback::{HotValues, ResultId};
@@ -162,6 +163,7 @@ impl Graph {
                     paths.drain(..).map(|path| if would_differ(&path) { planner.pin(path) } else { path }).collect();
             }
         }
+        conditions.iter().for_each(|(condition, owner)| graph.narrow_dimension(condition, *owner));
         graph.add_conditions(planner, conditions);
         graph.add_columns(outputs, wanted);
         if planner.rules().is_enabled(Rule::NullableKeyColocation) {
@@ -300,6 +302,15 @@ impl Graph {
             None => named,
         };
         Attachment { kind, requires, matched: 1.0 }
+    }
+
+    fn narrow_dimension(&mut self, condition: &Expr, owner: Option<usize>) {
+        let Some((key, used)) = used_keys(condition, &self.profile) else { return };
+        let relation = members(self.relations_of(&key.into())).next();
+        if let Some(relation) = relation.filter(|relation| owner.is_none_or(|owner| owner == *relation)) {
+            let rows = &mut self.relations[relation].rows;
+            *rows = (*rows * self.profile.narrow_table(key.id, used)).max(1.0);
+        }
     }
 
     fn add_conditions(&mut self, planner: &mut Planner, conditions: Vec<(Expr, Option<usize>)>) {

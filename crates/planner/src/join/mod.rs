@@ -24,6 +24,7 @@ mod search;
 mod split;
 mod transfer;
 mod unread;
+mod used_keys;
 
 use model::Result;
 use plan::logical::Logical;

@@ -90,8 +90,8 @@ impl Planner<'_> {
             self.definitions.truncate(earlier_definitions);
             self.interesting_keys.add(&keys);
             let rules = self.rules();
-            let expanded = expand_postponed(input, keys, aggregates, &dense, self.columns, rules);
-            return self.plan_towards(expanded, home);
+            let spellings = expand_postponed(input, keys, aggregates, &dense, self.columns, rules);
+            return self.plan_cheapest(spellings, home);
         }
         if let (Some(rows), None) = (repeatable, &first_groups)
             && let Some(split) = self.group_by_common_keys(rows, &paths[0], &grouping)?
@@ -121,7 +121,7 @@ impl Planner<'_> {
         if !may_be_single_stage(keys, aggregates, self.rules()) {
             return false;
         }
-        if self.environment.options.exaggeration % 2 == 1 {
+        if self.is_forced() {
             return true;
         }
         let local_rows = self.rows_per_site(input);
@@ -191,9 +191,10 @@ impl Planner<'_> {
         let is_decomposable = aggregates.iter().all(|(_, aggregate)| aggregate.is_decomposable());
         let is_worth_it = self.may_repeat(keys, grouping.input, input.rows) || local_rows <= ALWAYS_PARTIAL_ROWS;
         if !is_decomposable || !is_worth_it || !self.rules().is_enabled(Rule::PartialAggregation) {
-            let input = self.without_repeats(input, grouping);
+            let (input, rest) = self.without_repeats(input, grouping);
             let moved = self.bring_together(input, grouping, grouping.input, self.cluster.worker, input_width);
-            return moved.into_iter().map(|path| self.whole_groups(path, grouping, aggregates, input_width)).collect();
+            let grouped = moved.into_iter().map(|path| self.whole_groups(path, grouping, &rest.combining, input_width));
+            return grouped.map(|path| self.extend(path, &rest.repairs)).collect();
         }
         // Each site gives a row even for no input, so a count is never combined from nothing.
         let Combination { partial, combining, .. } = combine(aggregates, false, self.columns);
@@ -230,22 +231,28 @@ impl Planner<'_> {
         !keys.iter().any(is_nearly_unique)
     }
 
-    /// Has each site drop the rows that it has already seen, if every aggregate is DISTINCT.
-    fn without_repeats(&self, input: Path, grouping: &Grouping) -> Path {
+    /// Has each site combine the rows that its DISTINCT aggregates cannot tell apart, if the others are decomposable.
+    /// Also returns what is left to compute.
+    fn without_repeats(&mut self, input: Path, grouping: &Grouping) -> (Path, Combination) {
         let Grouping { keys, aggregates, input_width, .. } = *grouping;
-        let ignores_repeats = |(_, call): &(Column, Aggregate)| call.distinct && !call.exprs().any(Expr::is_volatile);
-        if aggregates.is_empty() || !aggregates.iter().all(ignores_repeats) {
-            return input;
+        let (folds, distinct): (Vec<_>, Vec<_>) = aggregates.iter().cloned().partition(|(_, it)| it.is_decomposable());
+        let read = &columns_of(distinct.iter().flat_map(|(_, call)| call.exprs())) | &ids(keys);
+        let columns = input.columns.iter().copied().filter(|column| read.contains(&column.id)).unique().collect_vec();
+        let suits = !distinct.is_empty()
+            && distinct.iter().all(|(_, call)| call.distinct)
+            && !aggregates.iter().flat_map(|(_, call)| call.exprs()).any(Expr::is_volatile)
+            && !columns.is_empty()
+            && columns.iter().all(|column| equal_means_same(column.ty))
+            && self.may_repeat(&columns, grouping.input, input.rows)
+            && self.rules().is_enabled(Rule::PartialAggregation);
+        if !suits {
+            return (input, Combination { partial: Vec::new(), combining: aggregates.to_vec(), repairs: Vec::new() });
         }
-        let read = &columns_of(aggregates.iter().flat_map(|(_, call)| call.exprs())) | &ids(keys);
-        let columns = input.columns.iter().copied().filter(|column| read.contains(&column.id)).collect_vec();
-        let groups = self.local_groups(&input, &columns, &grouping.input.group(&columns));
-        let reduces = self.may_repeat(&columns, grouping.input, input.rows);
-        let may_group = !columns.is_empty() && columns.iter().all(|column| equal_means_same(column.ty));
-        if !reduces || !may_group || !self.rules().is_enabled(Rule::PartialAggregation) {
-            return input;
-        }
-        self.partial_groups(input, columns, Vec::new(), input_width, groups).made_by(Rule::PartialAggregation)
+        let mut rest = combine(&folds, keys.is_empty(), self.columns);
+        rest.combining.extend(distinct);
+        let groups = self.local_groups(&input, &columns, &grouping.input.aggregate(&columns, &rest.partial));
+        let partial = self.partial_groups(input, columns, std::mem::take(&mut rest.partial), input_width, groups);
+        (partial.made_by(Rule::PartialAggregation), rest)
     }
 
     /// Gathers partial groups, and completes them. The last site gets each group from every hub, not every segment.

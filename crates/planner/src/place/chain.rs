@@ -36,9 +36,13 @@ impl Planner<'_> {
 
     /// What a step costs for each further byte in the rows of its input `below`.
     pub(super) fn byte_cost(&self, step: &Step, below: &Step) -> f64 {
-        let input = below.path.rows * self.share_of(below);
-        let output = step.path.rows * self.share_of(step);
-        let (held, copied) = match &step.path.operator {
+        self.byte_cost_between(step.path, below.path, below.position)
+    }
+
+    pub(super) fn byte_cost_between(&self, path: &Path, below: &Path, position: usize) -> f64 {
+        let input = self.rows_per_site(below);
+        let output = self.rows_per_site(path);
+        let (held, copied) = match &path.operator {
             Operator::Motion(_) => (0.0, 5.0 * input + 2.5 * output),
             // A top-N keeps a row until later ones displace it.
             Operator::Sort { limit: Some(_), .. } => (input.min(4.0 * output), 0.0),
@@ -46,7 +50,7 @@ impl Planner<'_> {
             | Operator::Window(_)
             | Operator::RangePartition(_)
             | Operator::PiecewiseWindow(_) => (input, 0.0),
-            Operator::Join(_) if below.position == 1 => (input, output),
+            Operator::Join(_) if position == 1 => (input, output),
             Operator::Join(_) | Operator::Filter(_) | Operator::PartitionTopN(_) | Operator::Series { .. } => {
                 (0.0, output)
             }

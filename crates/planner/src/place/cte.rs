@@ -69,6 +69,21 @@ impl Planner<'_> {
         Ok(Choices::only(profile, definition.before(body)))
     }
 
+    /// Plans each spelling of one result, and keeps the cheapest with its definitions.
+    pub(super) fn plan_cheapest(&mut self, spellings: Vec<Logical>, home: Sites) -> Result<Choices> {
+        let mut planned = Vec::new();
+        for spelling in spellings {
+            let earlier_definitions = self.definitions.len();
+            let choices = self.plan_towards(spelling, home)?;
+            let definitions = self.definitions.split_off(earlier_definitions);
+            let cost = choices.paths[0].cost + definitions.iter().map(|it| it.path.cost).sum::<f64>();
+            planned.push((cost, choices, definitions));
+        }
+        let (_, choices, definitions) = planned.into_iter().min_by(|a, b| a.0.total_cmp(&b.0)).expect("there is one");
+        self.definitions.extend(definitions);
+        Ok(choices)
+    }
+
     /// Whether it is plain that a column has no value in any row, as when rewriting has left nothing of its scan.
     pub(super) fn is_vacant(&self, plan: &Logical, id: ColumnId) -> bool {
         match plan {

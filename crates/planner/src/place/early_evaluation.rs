@@ -32,7 +32,7 @@ struct Text {
 impl Planner<'_> {
     /// The `fetched` columns are no longer scanned.
     pub(super) fn evaluate_texts_early(&mut self, root: &mut Path, fetched: &ColumnSet) {
-        let is_forced = self.environment.options.exaggeration % 2 == 1;
+        let is_forced = self.is_forced();
         let long = self.scanned_widths.iter().filter(|(_, width)| **width >= LONG_TEXT_BYTES || is_forced);
         let outputs = ids(self.outputs);
         let long = long.map(|(id, _)| *id).filter(|id| !fetched.contains(id) && !outputs.contains(id));
@@ -86,11 +86,7 @@ impl Planner<'_> {
             return None;
         }
 
-        let name = |part: Expr| {
-            let name = part.to_sql(&|id| self.columns.name(id).to_owned());
-            (self.columns.add(name, part.ty()), part)
-        };
-        let results = parts.into_iter().map(name).collect_vec();
+        let results = parts.into_iter().map(|part| (self.column_for(&part), part)).collect_vec();
         let mut path = self.extend(leaf.path.clone(), &results).made_by(Rule::EarlyTextEvaluation);
         let mut text = Text::new(scanned);
         for pair in steps.windows(2).rev() {

@@ -327,9 +327,7 @@ impl Planner<'_> {
         let unknown = ColumnProfile::unknown(series.column.ty, Origin::new(series.column.id, length));
         let range = range.map(|(start, stop)| (start.min(stop), start.max(stop)));
         profile.columns.insert(series.column.id, ColumnProfile { range, ..unknown });
-        for (column, _) in &series.elements {
-            profile.columns.insert(column.id, ColumnProfile::unknown(column.ty, Origin::new(column.id, profile.rows)));
-        }
+        series.elements.iter().for_each(|(column, _)| profile.add_computed(*column));
 
         let input = self.fit_to_evaluate(input, series.exprs());
         let has_segments = self.cluster.worker != Sites::Coordinator;

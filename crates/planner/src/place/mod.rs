@@ -9,6 +9,7 @@
 
 mod after_limit;
 mod aggregate;
+mod before_repeats;
 mod chain;
 mod common_keys;
 mod cte;
@@ -129,6 +130,9 @@ fn place_once(
     };
     let may_evaluate_early =
         environment.rules().is_enabled(Rule::EarlyTextEvaluation) && rewrite::contains(&root, &moves_rows);
+    let repeats_rows = rewrite::contains(&root, &|node| {
+        matches!(node, Logical::Join { .. } | Logical::Series { .. } | Logical::Window { .. })
+    });
     let worker = if touches_tables { Sites::One(environment.any_segment) } else { Sites::Coordinator };
     let mut planner = Planner {
         environment,
@@ -158,6 +162,9 @@ fn place_once(
     let deferred = planner.add_fetches(&mut path);
     if may_evaluate_early {
         planner.evaluate_texts_early(&mut path, &deferred);
+    }
+    if environment.rules().is_enabled(Rule::EvaluationBeforeRepeats) && repeats_rows {
+        planner.compute_before_repeats(&mut path);
     }
     Ok((path, deferred))
 }
@@ -300,6 +307,17 @@ impl<'a> Planner<'a> {
         let cost = self.rows_per_site(&path) * exprs.iter().map(|(_, expr)| self.expression_cost(expr)).sum::<f64>();
         let rows = path.rows;
         Path { locus, resident_row_ids: resident, ..path.then(Operator::Project(exprs), rows, cost) }
+    }
+
+    /// A new column for an expression's result, which EXPLAIN shows as that expression.
+    fn column_for(&mut self, expr: &Expr) -> Column {
+        let name = expr.to_sql(&|id| self.columns.name(id).to_owned());
+        self.columns.add(name, expr.ty())
+    }
+
+    /// Whether a test asks for each rewrite that is sound, whatever it costs.
+    fn is_forced(&self) -> bool {
+        self.environment.options.exaggeration % 2 == 1
     }
 
     fn expression_cost(&self, expr: &Expr) -> f64 {

@@ -14,12 +14,15 @@ use super::Planner;
 use super::aggregate::Grouping;
 use super::ranges::only_where;
 use crate::cost;
-use crate::estimate::{Profile, expected_distinct};
+use crate::estimate::{Profile, combinations, expected_distinct};
+use crate::locus::Sites;
 use crate::path::{Choices, Path};
 use crate::rewrite::{Combination, combine};
 
 /// So many finer groups fit in a partial aggregate.
 const FEW_VALUES: f64 = 20e3;
+/// Counting pays even for small groups if each site has so many rows for each finer group.
+const MIN_ROWS_FOR_EACH_VALUE: f64 = 16.0;
 /// About how many values a coarsened column has, apart from those near its percentiles.
 const COARSE_VALUES: f64 = 256.0;
 /// One segment selects the percentiles of so many numbers in less processor time than coarsening takes, and soon enough.
@@ -64,23 +67,27 @@ impl Planner<'_> {
         Ok(Some(Choices { profile: Profile { rows: grouping.output.rows, ..split.profile }, ..split }))
     }
 
-    /// The ways to group by weights, if the aggregates allow it and some group is huge.
+    /// The ways to group by weights, if the aggregates allow it, and some group is huge or the values are few.
     pub(super) fn by_weights(&mut self, input: &Path, grouping: &Grouping) -> Option<Vec<Path>> {
         let Grouping { keys, aggregates, .. } = *grouping;
         let (folds, ordered): (Vec<_>, Vec<_>) = aggregates.iter().cloned().partition(|(_, it)| it.is_decomposable());
         let values: Vec<Expr> = ordered.iter().map(|(_, aggregate)| value_of(aggregate)).collect::<Option<_>>()?;
         let key_profiles = keys.iter().map(|key| grouping.input.of(&(*key).into())).collect_vec();
         let largest_share: f64 = key_profiles.iter().map(|key| key.largest_share()).product();
+        let value_profiles = values.iter().unique().map(|value| grouping.input.of(value)).collect_vec();
+        let fine_groups = combinations(key_profiles.iter().chain(&value_profiles), grouping.input.rows);
+        let has_few_values = input.locus.sites == Sites::Spread
+            && fine_groups <= FEW_VALUES.min(self.rows_per_site(input) / MIN_ROWS_FOR_EACH_VALUE);
         let mut exprs = aggregates.iter().flat_map(|(_, aggregate)| aggregate.exprs());
         if !(1..=MAX_EXPRESSIONS).contains(&values.iter().unique().count())
             || !self.rules().is_enabled(Rule::WeightedPercentiles)
-            || !self.is_worth_cutting(input, largest_share)
+            || !(has_few_values || self.is_worth_cutting(input, largest_share))
             || exprs.any(|expr| expr.is_volatile() || expr.needs_coordinator())
         {
             return None;
         }
         let is_small = largest_share * input.rows < MAX_SELECTED_ROWS && self.environment.options.exaggeration == 0;
-        if is_small && can_be_selected(&ordered, &values) {
+        if is_small && !has_few_values && can_be_selected(&ordered, &values) {
             return None;
         }
 
@@ -91,7 +98,8 @@ impl Planner<'_> {
         let Combination { mut partial, mut combining, repairs } = combine(&folds, keys.is_empty(), self.columns);
         partial.push((weight, Aggregate::count_rows()));
         // The finer groups multiply, so each expression may have only its share of them.
-        let few_values = FEW_VALUES.powf(1.0 / values.iter().unique().count() as f64).max(COARSE_VALUES);
+        let share = if has_few_values { 1.0 } else { 1.0 / value_profiles.len() as f64 };
+        let few_values = FEW_VALUES.powf(share).max(COARSE_VALUES);
         for value in values.iter().unique() {
             let users = ordered.iter().zip(&values).filter(|(_, own)| *own == value).map(|(user, _)| user);
             let fractions = users.clone().map(|(_, aggregate)| ascending_fraction(aggregate)).collect();
@@ -127,7 +135,7 @@ impl Planner<'_> {
         // Coarsening does little for small groups, so only those that are about as large as the largest count.
         let largest_share: f64 = partition_by.iter().map(|key| profile.of(key).largest_share()).product();
         let fine_groups = expected_distinct(profile.of(value).distinct / largest_share, profile.rows);
-        let are_many = fine_groups > few_values || self.environment.options.exaggeration % 2 == 1;
+        let are_many = fine_groups > few_values || self.is_forced();
         let Some(fractions) = fractions.filter(|_| are_many && self.rules().is_enabled(Rule::PercentileCoarsening))
         else {
             let computed = [(column, value.clone())];

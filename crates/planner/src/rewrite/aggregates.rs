@@ -8,14 +8,14 @@
 
 use std::collections::HashMap;
 
-use expr::{Aggregate, AggregateFunction, Column, ColumnId, Expr, bitmaps, equal_means_same};
+use expr::{Aggregate, AggregateFunction, Column, ColumnId, Expr, Meaning, bitmaps, equal_means_same};
 use itertools::Itertools;
 use model::{Rule, Rules, Type, Value};
 use plan::Columns;
 use plan::logical::{CteId, Logical};
 
 use super::sums::Grouping;
-use super::{Offers, contains, ctes, map_inputs, prune};
+use super::{Offer, Offers, contains, ctes, map_inputs, prune};
 use crate::scalar::{any, ids, only_if, rename};
 
 type Aggregates = Vec<(Column, Aggregate)>;
@@ -170,11 +170,12 @@ pub fn may_be_single_stage(keys: &[Column], aggregates: &[(Column, Aggregate)], 
     let mut others = aggregates.iter().filter(needs_more).peekable();
     !keys.is_empty()
         && others.peek().is_some()
-        && others.all(|(_, aggregate)| distinct_argument(aggregate).is_some())
+        && others.all(|(_, aggregate)| distinct_argument(aggregate).is_some_and(|it| fields_of(&it).is_none()))
         && rules.is_enabled(Rule::SingleStageDistinct)
 }
 
-/// Expands a [postponed](is_postponed) grouping, and repeats the rewrites that would have followed.
+/// Expands a [postponed](is_postponed) grouping, and repeats the rewrites that would have followed. If it reads its input
+/// several times, there may be two spellings: one keeps the input's rows, and one makes them again.
 /// `dense` names the results of the counts that are worth computing by bitmaps.
 pub fn expand_postponed(
     input: Logical,
@@ -183,13 +184,20 @@ pub fn expand_postponed(
     dense: &[ColumnId],
     columns: &mut Columns,
     rules: &Rules,
-) -> Logical {
+) -> Vec<Logical> {
     let mut outputs = ids(&keys);
     outputs.extend(aggregates.iter().map(|(column, _)| column.id));
     let expanded = expand(input, keys, aggregates, dense, columns, rules);
-    let mut expanded = ctes::inline(expanded, columns, &mut Offers::default(), rules);
-    prune(&mut expanded, outputs, rules);
-    expanded
+    let mut offers = Offers::default();
+    let mut spellings = vec![ctes::inline(expanded.clone(), columns, &mut offers, rules)];
+    if let Logical::With { cte, .. } = expanded
+        && offers.made.contains(&Offer::CopyCte(cte))
+    {
+        offers.taken.push(Offer::CopyCte(cte));
+        spellings.push(ctes::inline(expanded, columns, &mut offers, &rules.unfired()));
+    }
+    spellings.iter_mut().for_each(|spelling| prune(spelling, outputs.clone(), rules));
+    spellings
 }
 
 fn expand(
@@ -241,7 +249,7 @@ struct Branch {
     by_bitmaps: bool,
 }
 
-fn group_twice(input: Logical, keys: Vec<Column>, branch: Branch, columns: &mut Columns) -> Logical {
+fn group_twice(mut input: Logical, keys: Vec<Column>, branch: Branch, columns: &mut Columns) -> Logical {
     let Branch { aggregates, by_bitmaps } = branch;
     let (decomposable, mut distinct): (Aggregates, Aggregates) =
         aggregates.iter().cloned().partition(|(_, aggregate)| aggregate.is_decomposable());
@@ -259,12 +267,20 @@ fn group_twice(input: Logical, keys: Vec<Column>, branch: Branch, columns: &mut 
         let filters: Option<Vec<Expr>> = distinct.iter().map(|(_, it)| it.filter.clone()).unique().collect();
         only_if(&filters.map_or(Expr::TRUE, any), distinct[0].1.args[0].clone())
     };
-    let (value, mut input) = as_column(argument, input, columns);
+    let fields = fields_of(&argument);
+    let mut fine_keys = Vec::new();
+    for part in fields.unwrap_or(std::slice::from_ref(&argument)) {
+        let column;
+        (column, input) = as_column(part.clone(), input, columns);
+        fine_keys.push(column);
+    }
+    let value = fine_keys[0];
+    // A row counts even if its fields are all NULL.
+    let counted = if fields.is_some() { Vec::new() } else { vec![value.into()] };
     let Combination { mut partial, mut combining, mut repairs } = combine(&decomposable, keys.is_empty(), columns);
-    let mut fine_key = value;
     if by_bitmaps {
-        fine_key = columns.add("word", value.ty);
-        input = input.extend(vec![(fine_key, bitmap_call(bitmaps::WORD, value.into()))]);
+        fine_keys[0] = columns.add("word", value.ty);
+        input = input.extend(vec![(fine_keys[0], bitmap_call(bitmaps::WORD, value.into()))]);
     }
     for (result, Aggregate { function, ty, filter, .. }) in distinct {
         let mut fine = Grouping { aggregates: &mut partial, columns };
@@ -279,11 +295,21 @@ fn group_twice(input: Logical, keys: Vec<Column>, branch: Branch, columns: &mut 
             let is_met =
                 |filter| fine.add("met", Aggregate::new(AggregateFunction::Max, vec![filter], Type::Bool), &None);
             let filter = filter.map(is_met);
-            combining.push((result, Aggregate { filter, ..Aggregate::new(function, vec![value.into()], ty) }));
+            combining.push((result, Aggregate { filter, ..Aggregate::new(function, counted.clone(), ty) }));
         }
     }
-    let fine_keys = keys.iter().copied().chain([fine_key]).unique().collect();
+    let fine_keys = keys.iter().copied().chain(fine_keys).unique().collect();
     input.aggregate(fine_keys, partial).aggregate(keys, combining).extend(repairs)
+}
+
+/// The fields of the row that is counted, as in `count(DISTINCT (a, b))`, if grouping by them tells the same rows apart.
+fn fields_of(argument: &Expr) -> Option<&[Expr]> {
+    let [row] = argument.children()[..] else { return None };
+    let fields = &row.arguments_of(Meaning::Row)?[1..];
+    let is_plain =
+        |ty: Type| !expr::needs_key(ty) && (ty.is_string() || ty == Type::Bool || ty.layout().width().is_some());
+    let suits = *argument == expr::key_of(row.clone()) && !fields.is_empty() && !row.is_volatile();
+    (suits && fields.iter().all(|field| is_plain(field.ty()))).then_some(fields)
 }
 
 /// A column that has the values of a DISTINCT argument, and the input with that column.
@@ -421,7 +447,7 @@ fn copy_aggregates(
 }
 
 /// An input of a union that gives these values, each in a new column like the one that it is paired with.
-fn union_input(
+pub(super) fn union_input(
     input: Logical,
     row: impl Iterator<Item = (Column, Expr)>,
     columns: &mut Columns,

@@ -57,7 +57,7 @@ pub fn inline(node: Logical, columns: &mut Columns, offers: &mut Offers, rules: 
     }
 }
 
-fn may_be_copied(definition: &Logical, scans: usize) -> bool {
+pub(super) fn may_be_copied(definition: &Logical, scans: usize) -> bool {
     let mut nodes = 0;
     definition.visit(&mut |_| nodes += 1);
     let names_rows = |node: &Logical| matches!(node, Logical::Scan(scan) if scan.columns.iter().any(|(_, source)| *source == ScanColumn::RowId));

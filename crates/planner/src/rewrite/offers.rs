@@ -6,6 +6,8 @@ use plan::logical::CteId;
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Offer {
     CopyCte(CteId),
+    /// Names the column that numbers the sets.
+    SeparateSets(ColumnId),
     /// Names the first output of the first of the groupings.
     MergeGroupings(ColumnId),
 }
