@@ -218,8 +218,9 @@ async fn shrink_after_work(coordinator: Arc<Coordinator>, warehouse: Arc<session
         tokio::time::sleep(SHRINK_CHECK_INTERVAL).await;
         let leadership = coordinator.leadership();
         let term = leadership.term();
-        let has_new_term = term.is_some() && std::mem::replace(&mut last_term, term) != term;
-        if has_new_term {
+        let has_new_term = term.is_some() && last_term != term;
+        // What was kept before the first look is of this very term.
+        if has_new_term && std::mem::replace(&mut last_term, term).is_some() {
             warehouse.forget_results();
         }
         has_led |= matches!(leadership, Leadership::Here(_));
