@@ -88,6 +88,8 @@ pub enum Rule {
     DistinctGroupingSetReuse,
     /// Computes grouping sets with different keys from copies of their input, if that plan costs less.
     GroupingSetSeparation,
+    /// Groups each input of a UNION ALL before the union, if that plan costs no more.
+    UnionInputGrouping,
     /// Puts a WITH query in the place of its only reference.
     CteInlining,
     /// Copies a WITH query that only filters, projects and unites a few tables to each of its references.

@@ -85,6 +85,7 @@ const PASSES: &[Pass] = passes! { |root, cx|
     strengthen_joins, None => rewrite::strengthen_joins(root, Vec::new(), cx.rules);
     merge_groupings, None => rewrite::merge_groupings(root, cx.columns, cx.offers, cx.rules);
     push_down, PushDown => *root = Pushdown { context: cx.context, has_subqueries: false }.normalise(root.take());
+    group_union_inputs, None => rewrite::group_union_inputs(root, cx.columns, cx.offers, cx.rules);
     remove_barriers, None => rewrite::remove_barriers(root, cx.rules);
     reveal_equalities, None => rewrite::reveal_equalities(root, cx.rules);
     prune, None => rewrite::prune(root, cx.outputs.clone(), cx.rules);

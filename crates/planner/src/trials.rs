@@ -1,7 +1,7 @@
 //! Decides by cost on the rewrites that help one statement and harm another.
 //!
 //! A pass *offers* such a rewrite wherever it is sound. The statement is planned without any, and then once for each offer,
-//! which is taken if that plan is clearly cheaper. Trials stop when the plan is too cheap to repay another.
+//! which is taken if that plan is cheap enough. Trials stop when the plan is too cheap to repay another.
 //!
 //! Invariant: trials ignore [`Feedback`], so every plan of a statement has the same offers taken and the same columns.
 
@@ -17,8 +17,6 @@ const MIN_TABLE_ROWS: f64 = 100_000.0;
 /// Each trial needs so many nanoseconds of the plan's cost, which is several times what it takes.
 const COST_PER_TRIAL: f64 = 5e6;
 const MAX_TRIALS: usize = 16;
-/// Estimates are rough, so a plan must cost no more than this share of the one that it replaces.
-const MAX_COST_SHARE: f64 = 0.6;
 
 pub fn rewritten_by_cost(query: Query, environment: &Environment) -> Result<Rewritten> {
     let taken = if is_worth_trials(&query.root, environment) { choose(&query, environment) } else { Vec::new() };
@@ -26,11 +24,12 @@ pub fn rewritten_by_cost(query: Query, environment: &Environment) -> Result<Rewr
 }
 
 fn is_worth_trials(root: &Logical, environment: &Environment) -> bool {
-    let mut groupings = 0;
+    let mut parts = 0;
     root.visit(&mut |node| {
-        groupings += match node {
+        parts += match node {
             Logical::Aggregate { aggregates, .. } => aggregates.iter().filter(|(_, it)| it.distinct).count().max(1),
             Logical::GroupingSets { sets, .. } => sets.len(),
+            Logical::UnionAll { .. } => 1,
             _ => 0,
         }
     });
@@ -38,10 +37,19 @@ fn is_worth_trials(root: &Logical, environment: &Environment) -> bool {
         let Logical::Scan(scan) = node else { return false };
         environment.statistics.get(&scan.table.id).is_some_and(|statistics| statistics.rows >= MIN_TABLE_ROWS)
     };
-    (groupings > 1 || contains(root, &|node| matches!(node, Logical::With { .. })))
+    (parts > 1 || contains(root, &|node| matches!(node, Logical::With { .. })))
         && (environment.options.exaggeration != 0 || contains(root, &is_large))
         && !root.is_volatile()
         && !contains(root, &|node| matches!(node, Logical::Recursive { .. }))
+}
+
+/// Estimates are rough, so a plan may cost only this share of the one that it replaces. It is less the more a wrong one could lose.
+fn max_cost_share(offer: Offer) -> f64 {
+    match offer {
+        Offer::CopyCte(_) | Offer::SeparateSets(_) | Offer::MergeGroupings(_) => 0.6,
+        // It saves grouping by long texts, which the costs underrate.
+        Offer::GroupUnionInputs(_) => 1.05,
+    }
 }
 
 fn choose(query: &Query, environment: &Environment) -> Vec<Offer> {
@@ -63,7 +71,7 @@ fn choose(query: &Query, environment: &Environment) -> Vec<Offer> {
             break;
         }
         let mut offers = Offers { made: Vec::new(), taken: [&taken[..], &[offer]].concat() };
-        if let Some(cost) = cost(rewrite(&mut offers)).filter(|cost| *cost <= MAX_COST_SHARE * least) {
+        if let Some(cost) = cost(rewrite(&mut offers)).filter(|cost| *cost <= max_cost_share(offer) * least) {
             least = cost;
             taken = offers.taken;
         }

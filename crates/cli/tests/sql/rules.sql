@@ -356,6 +356,10 @@ SELECT id, side FROM dim, LATERAL (VALUES ('low', low + random()), ('high', high
 SELECT count(*), sum(n) FROM (SELECT count(*) n FROM long GROUP BY GROUPING SETS (id % 701, id % 709, id % 719)) t;
 -- does not fire: grouping_set_separation
 SELECT count(*), sum(n) FROM (SELECT count(*) n FROM long GROUP BY ROLLUP (id % 701, g)) t;
+-- fires: union_input_grouping
+SELECT label, count(*) FROM (SELECT repeat(name, 9) || low AS label FROM long JOIN dim ON g = dim.id UNION ALL SELECT name FROM dim) t GROUP BY 1;
+-- does not fire: union_input_grouping
+SELECT g, count(*) FROM (SELECT g FROM long UNION ALL SELECT grp FROM dim) t GROUP BY 1;
 -- fires: filter_cascade
 SELECT a, n FROM tiny JOIN (SELECT grp, max(k + high) AS n FROM fact JOIN dim ON d = dim.id GROUP BY grp) t ON grp = a WHERE b = 1;
 -- does not fire: filter_cascade

@@ -134,6 +134,12 @@ impl Generator {
                 [Some(start), Some(stop), Some(step)]
                     if [start, stop, step].iter().all(|bound| bound.is_valid(row)) =>
                 {
+                    let (first, last) = (i128::from(start.value(row)), i128::from(stop.value(row)));
+                    let fits = last - first + 1 < (batch_rows - pending.rows.len()) as i128;
+                    if fits && step.value(row) == 1 && self.share.1 == 1 {
+                        pending.push_consecutive(row, first, (last - first + 1).max(0) as usize);
+                        continue;
+                    }
                     let value = |bound: &Int64Array| Value::Int(bound.value(row).into());
                     self.walk(value(start), value(stop), value(step))?
                 }
@@ -234,6 +240,11 @@ impl Generator {
 }
 
 impl Pending {
+    fn push_consecutive(&mut self, row: usize, first: i128, count: usize) {
+        self.rows.extend(std::iter::repeat_n(row as u32, count));
+        self.values.extend((0..count).map(|offset| first + offset as i128));
+    }
+
     /// Adds `count` values from `first` on.
     fn push(&mut self, row: usize, first: i128, count: usize, walk: &Walk) -> Result<()> {
         let before = self.rows.len();

@@ -238,12 +238,19 @@ impl Planner<'_> {
         let (folds, distinct): (Vec<_>, Vec<_>) = aggregates.iter().cloned().partition(|(_, it)| it.is_decomposable());
         let read = &columns_of(distinct.iter().flat_map(|(_, call)| call.exprs())) | &ids(keys);
         let columns = input.columns.iter().copied().filter(|column| read.contains(&column.id)).unique().collect_vec();
+        // Partial results are wider than their arguments, so with those the estimate must leave room for a gain.
+        let may_gain = || {
+            let groups = self.local_groups(&input, &columns, &grouping.input.group(&columns)).output.rows;
+            let is_guess = |column: &Column| grouping.input.of(&(*column).into()).is_computed;
+            2.0 * groups <= self.rows_per_site(&input) || columns.iter().any(is_guess) || self.is_forced()
+        };
         let suits = !distinct.is_empty()
             && distinct.iter().all(|(_, call)| call.distinct)
             && !aggregates.iter().flat_map(|(_, call)| call.exprs()).any(Expr::is_volatile)
             && !columns.is_empty()
             && columns.iter().all(|column| equal_means_same(column.ty))
             && self.may_repeat(&columns, grouping.input, input.rows)
+            && (folds.is_empty() || may_gain())
             && self.rules().is_enabled(Rule::PartialAggregation);
         if !suits {
             return (input, Combination { partial: Vec::new(), combining: aggregates.to_vec(), repairs: Vec::new() });

@@ -16,7 +16,7 @@ use super::Planner;
 use super::chain::is_null_extended_by;
 use crate::estimate::default_width;
 use crate::path::Path;
-use crate::scalar::{ids, size, substitute};
+use crate::scalar::{ids, size, substitute, uncast};
 
 /// A part that takes fewer nanoseconds costs about as much as carrying its result would.
 const MIN_COST: f64 = 20.0;
@@ -62,7 +62,7 @@ impl Planner<'_> {
     /// Moves the largest parts that gain by it. `moved` has the results of those that this operator has already lost.
     fn move_parts(&mut self, expr: &mut Expr, is_guarded: bool, input: &mut Path, moved: &mut Vec<(Column, Expr)>) {
         let cost = self.expression_cost(expr);
-        if cost < MIN_COST {
+        if cost < MIN_COST || uncast(expr).as_column().is_some() {
             return;
         }
         if let Some((result, _)) = moved.iter().find(|(_, part)| part == expr) {

@@ -66,7 +66,7 @@ impl Planner<'_> {
         };
         let mut common_rows = profile.clone();
         common_rows.filter(&is_among(key, &values));
-        let totals_rule = self.totals_rule(window, &common_rows);
+        let totals_rule = self.totals_rule(window, &common_rows, false);
         if totals_rule.is_none() && self.edge_rows(window).is_none()
             || !self.rules().try_fire(Rule::CommonKeyWindowSplit)
         {

@@ -22,19 +22,21 @@ use crate::scalar::{ids, rename};
 /// With fewer input rows than this, sorting them is quicker than starting another stage.
 const MIN_ROWS: f64 = 200e3;
 const MIN_PARTITION_ROWS: f64 = 64.0;
-/// Every segment gets all the totals.
+/// On each segment, which gets all the totals unless the partitions already lie together.
 const MAX_PARTITIONS: f64 = 64e3;
 
 impl Planner<'_> {
     /// The rule by which the window can be computed from totals, if there is one and it is enabled.
-    pub(super) fn totals_rule(&self, window: &Window, input: &Profile) -> Option<Rule> {
+    /// The partitions `lie_together` if each is stored on one segment.
+    pub(super) fn totals_rule(&self, window: &Window, input: &Profile, lie_together: bool) -> Option<Rule> {
         let (rule, keys) = if has_only_totals(window) {
             (Rule::WindowToAggregate, window.partition_by.clone())
         } else {
             (Rule::WindowOverPeerGroups, peer_group_keys(window)?.into_iter().map(Expr::from).collect())
         };
         let keys = keys.iter().map(|key| input.of(key)).collect_vec();
-        let are_few = combinations(&keys, input.rows) <= MAX_PARTITIONS.min(input.rows / MIN_PARTITION_ROWS);
+        let sites = if lie_together { self.cluster.segments } else { 1.0 };
+        let are_few = combinations(&keys, input.rows) <= (sites * MAX_PARTITIONS).min(input.rows / MIN_PARTITION_ROWS);
         let suits = are_few
             && input.rows >= MIN_ROWS
             && !self.is_in_recursion()

@@ -32,7 +32,10 @@ impl Planner<'_> {
         let outputs = input.outputs();
         let repeatable = is_cheap_to_repeat(&input).then(|| input.clone());
         let choices = self.plan(input)?;
-        if let Some(rule) = self.totals_rule(&window, &choices.profile) {
+        let terms = window.partition_by.iter().filter_map(|key| self.terms.find(key)).collect_vec();
+        let locus = choices.paths[0].locus;
+        let lie_together = repeatable.is_some() && locus.sites == Sites::Spread && locus.keeps_together(&terms);
+        if let Some(rule) = self.totals_rule(&window, &choices.profile, lie_together) {
             let input = repeatable.unwrap_or_else(|| self.spooled(choices, outputs));
             return self.window_by_totals(input, window, rule);
         }

@@ -22,6 +22,7 @@ mod set_operations;
 mod shared_groupings;
 mod sum_offsets;
 mod sums;
+mod union_groups;
 mod updates;
 mod window_totals;
 
@@ -50,6 +51,7 @@ pub use set_operations::as_joins as set_operations_as_joins;
 pub use shared_groupings::merge as merge_groupings;
 pub use sum_offsets::factor as factor_sum_offsets;
 pub use sums::without_zeros as sums_without_zeros;
+pub use union_groups::group_inputs as group_union_inputs;
 pub use updates::carry_only_changes;
 pub use window_totals::merge as merge_window_totals;
 

@@ -8,6 +8,8 @@ pub enum Offer {
     CopyCte(CteId),
     /// Names the column that numbers the sets.
     SeparateSets(ColumnId),
+    /// Names the first key of the grouping.
+    GroupUnionInputs(ColumnId),
     /// Names the first output of the first of the groupings.
     MergeGroupings(ColumnId),
 }

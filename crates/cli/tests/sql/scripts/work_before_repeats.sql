@@ -57,3 +57,10 @@ SELECT port, flag, tons, grouping(port, flag, tons), count(*), count(DISTINCT pa
 FROM visit GROUP BY GROUPING SETS ((port, flag), (tons), (flag), (), (tons), (flag, port, port)) ORDER BY 4, 1, 2, 3;
 SELECT name, flag, grouping(name, flag), sum(paid) FROM visit JOIN port ON port.id = port AND visit.id < 0
 GROUP BY GROUPING SETS (name, flag, ()) ORDER BY 3, 1, 2;
+
+-- The inputs of a union are grouped first.
+SELECT lower(name), kind, count(*), count(paid), avg(paid), max(tons) FILTER (WHERE paid > 1)
+FROM (SELECT name, 'in' AS kind, paid, tons FROM visit LEFT JOIN port ON port.id = port
+    UNION ALL SELECT name, NULL, fee, berths FROM port UNION ALL SELECT name, 'none', 1, 1 FROM port WHERE id > 99) t
+GROUP BY 1, 2 ORDER BY 1, 2;
+SELECT name, tons FROM visit JOIN port ON port.id = port UNION SELECT code, berths FROM port ORDER BY 1, 2;
