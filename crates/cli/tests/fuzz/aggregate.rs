@@ -35,10 +35,11 @@ impl Scope<'_> {
     fn grouping_sets(&self, mut keys: Vec<Column>) -> (Vec<Column>, String) {
         let all = list(&keys);
         let subset = || list(&keys.iter().filter(|_| self.dice.chance(50)).cloned().collect::<Vec<_>>());
-        let sets = match self.dice.below(4) {
+        let sets = match self.dice.below(5) {
             0 => format!("ROLLUP ({all})"),
             1 => format!("CUBE ({all})"),
             2 => format!("{}, ROLLUP ({all})", keys[0].sql),
+            3 => format!("GROUPING SETS ({all}, ({}))", subset()),
             _ => format!("GROUPING SETS (({}), ({all}), ({}))", subset(), subset()),
         };
         keys.iter_mut().for_each(|key| key.commonest = key.commonest.max(0.1));
@@ -75,6 +76,10 @@ impl Scope<'_> {
                         "right(md5(string_agg({distinct}{text}, ',' ORDER BY {text}{}){filter}), 3)",
                         self.direction()
                     )
+                }
+                (Integer, 19) => {
+                    let [a, b] = [Integer, local.kind()].map(|kind| local.without_subqueries().value(kind));
+                    format!("count(DISTINCT ({a}, {b})){filter}")
                 }
                 (Integer, 21) => {
                     let outer = self.with_columns(self.outer.clone()).without_subqueries().value(Integer);

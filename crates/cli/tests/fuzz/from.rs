@@ -137,6 +137,15 @@ impl Scope<'_> {
                 false => format!("generate_series(1, {last} % 4)"),
             };
             self.aliased(&Relation { sql, columns, rows: 3.0 }, Some("n"))
+        } else if self.dice.chance(15) {
+            let kind = self.dice.pick(&[Kind::Integer, Kind::Text, Kind::Money]);
+            let [a, b] = [(); 2].map(|()| self.over(left).without_subqueries().value(kind));
+            let sql = match self.dice.below(3) {
+                0 => format!("(VALUES ({a}), ({b}))"),
+                1 => format!("(SELECT {a} UNION ALL SELECT {b})"),
+                _ => format!("unnest(ARRAY[{a}, {b}])"),
+            };
+            self.aliased(&Relation { sql, columns: vec![Column::computed(String::new(), kind)], rows: 2.0 }, Some("n"))
         } else {
             self.aliased(&parenthesized(self.over(left).correlated().query(&self.kinds())), None)
         };
