@@ -59,5 +59,4 @@ The cascade was not timed by itself. In query 59 it removes four fifths of the s
 
 - A quotient is an unconstrained `numeric`, whose sum is most of what is left in the first two rows.
 - Repeats are not dropped before a join when only a correlation makes them many, as in an INTERSECT of names. No estimate can see that; a partial grouping that judges for itself could.
-- A calendar that is narrowed through another join is still underestimated 80-fold, which costs TPC-DS 72 five times DuckDB's time.
 - Merging takes only inner joins of tables, and nothing that can fail.
