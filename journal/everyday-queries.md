@@ -29,6 +29,7 @@ These are processor milliseconds of all processes, and single runs on a machine 
 | `mode_stats`; `above_pct` | 6,082; 452 | 1,253; 198 | 1,116; 514 | Few values are counted, even if no group is huge |
 | `max_over_filter` | 1,859 | 995 | 1,910 | More totals may replace a window, where its partitions lie together |
 | TPC-DS 72; 22 | 684; 465 | 439; 164 | 258; 741 | A calendar is estimated as the years that its facts use |
+| TPC-DS 95 | 184 | 107 | 135 | A run-time filter reaches every column that inner joins equate with its key |
 
 TPC-DS as a whole did not move beyond the noise: 21.9 s before, and 22.9 after.
 

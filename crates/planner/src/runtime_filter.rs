@@ -341,13 +341,39 @@ fn sources(node: &Node, column: Column, parts: usize) -> Vec<(usize, Column)> {
             }
             // The filter also applies to the other side's join key: a row that it drops there could only have matched
             // rows that it drops on this side.
+            let equals = equal_columns(&node.inputs[side], column);
             let partners = join.keys.iter().filter_map(|key| {
                 let operands = [widened_column(&key.probe)?, widened_column(&key.build)?];
                 let fits = operands[1 - side].ty.layout().usual_width() <= column.ty.layout().usual_width();
-                (operands[side] == column && fits).then_some((1 - side, operands[1 - side]))
+                (equals.contains(&operands[side]) && fits).then_some((1 - side, operands[1 - side]))
             });
             [(side, column)].into_iter().chain(partners).collect()
         }
         _ => Vec::new(),
     }
+}
+
+/// The columns that inner joins have equated with this one in each of a node's rows, itself among them. A join tests only
+/// one member of such a class, which need not be the one that a filter came by.
+fn equal_columns(node: &Node, column: Column) -> Vec<Column> {
+    let mut pairs = Vec::new();
+    let mut pending = vec![node];
+    while let Some(node) = pending.pop() {
+        match &node.operator {
+            Operator::Join(join) if join.kind == JoinKind::Inner => {
+                pairs.extend(join.keys.iter().filter_map(|key| key.probe.as_column().zip(key.build.as_column())));
+                pending.extend(&node.inputs);
+            }
+            Operator::Filter(_) | Operator::Motion(_) | Operator::Project(_) | Operator::Prefilter(_) => {
+                pending.extend(node.inputs.first());
+            }
+            _ => {}
+        }
+    }
+    let mut equals = vec![column];
+    while let Some(position) = pairs.iter().position(|(a, b)| equals.contains(a) != equals.contains(b)) {
+        let (a, b) = pairs.swap_remove(position);
+        equals.push(if equals.contains(&a) { b } else { a });
+    }
+    equals
 }

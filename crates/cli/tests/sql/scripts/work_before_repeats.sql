@@ -64,3 +64,7 @@ FROM (SELECT name, 'in' AS kind, paid, tons FROM visit LEFT JOIN port ON port.id
     UNION ALL SELECT name, NULL, fee, berths FROM port UNION ALL SELECT name, 'none', 1, 1 FROM port WHERE id > 99) t
 GROUP BY 1, 2 ORDER BY 1, 2;
 SELECT name, tons FROM visit JOIN port ON port.id = port UNION SELECT code, berths FROM port ORDER BY 1, 2;
+
+-- A filter passes from one member of a class of equal columns to the others.
+SELECT a.id, c.id, count(d.id) FROM visit a JOIN visit b ON a.id = b.id + 0 JOIN visit c ON c.id = a.id LEFT JOIN visit d ON d.tons = c.id
+WHERE c.id IN (SELECT berths FROM port) AND NOT EXISTS (SELECT FROM port WHERE port.id = a.id AND fee > 2) GROUP BY 1, 2 ORDER BY 1;
