@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """The close on uneven hosts: one machine plays the hosts, each pinned to cores of its own.
 
-It runs with all hosts well, with one on half its processor, with that one dead and its copies still being replaced, and
+It runs with all hosts well, with one on half its processor or a tenth, with that one dead and its copies still being replaced, and
 with it dead and the backfill done. Each is run with `mirror_reads` and `weighted_redistribution` off and on, alternately.
 `--switches` can also name either alone.
 
@@ -189,11 +189,11 @@ class Bench:
             return sum(seconds for key, seconds in used.items() if name in key)
 
         busy = " ".join(f"{used_by(host) / len(cores) / elapsed:.0%}" for host, cores in self.cores.items())
-        commits = [answer["ended"] - answer["began"] for answer in answers if answer["name"] == "post"]
+        commits = sorted(answer["ended"] - answer["began"] for answer in answers if answer["name"] == "post") or [0]
         print(
             f"{case:9}{switch:8}{rate:8.0f} an hour in {elapsed:.1f} s; {sum(used.values()):.0f} processor s, "
             f"{used_by('mirror') / sum(used.values()):.0%} on mirrors; read {read / 1e6:.0f} MB; "
-            f"slowest write {max(commits, default=0):.1f} s; hosts busy {busy}",
+            f"{len(commits)} writes, p95 {commits[len(commits) * 95 // 100]:.2f} s; hosts busy {busy}",
             flush=True,
         )
 
@@ -230,6 +230,9 @@ class Bench:
         if "half" in cases:
             with halved(pids_on(self.cluster, self.victim), self.cores[self.victim]):
                 self.alternate("half")
+        if "tenth" in cases:
+            with limited(pids_on(self.cluster, self.victim), len(self.cores[self.victim]) / 10):
+                self.alternate("tenth")
         if "dead" in cases:
             for switch in self.switches:
                 self.kill_victim()

@@ -30,7 +30,12 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 const REDIAL_INTERVAL: Duration = Duration::from_millis(100);
 /// A silent host without copies holds up the next call to the others, whose answers must stay fresh.
 const EMPTY_HOST_TIMEOUT: Duration = Duration::from_secs(1);
-const DECISION_INTERVAL: Duration = Duration::from_millis(50);
+/// A decision looks at every segment, so a large cluster's come less often, within these limits.
+const DECISION_INTERVAL_PER_SEGMENT: Duration = Duration::from_micros(1250);
+const DECISION_INTERVALS: [Duration; 2] = [Duration::from_millis(50), Duration::from_millis(250)];
+/// Waking a thread costs more than a heartbeat does, at both ends. So the hosts form this many groups, and the copies of a
+/// group are called together. With one group, its calls would hold up the statements of that moment.
+const CALL_GROUPS: u32 = 4;
 /// How long a new leader takes to find the copies of a cluster that is starting.
 const SETTLING_TIME: Duration = Duration::from_secs(4);
 
@@ -250,6 +255,12 @@ impl HeartbeatDriver {
     }
 }
 
+/// The time until a host's copies are next due to be called, which is at most [`HEARTBEAT`].
+fn until_next_call(now: Duration, host: HostId) -> Duration {
+    let phase = HEARTBEAT * (u32::from(host.0) % CALL_GROUPS) / CALL_GROUPS;
+    HEARTBEAT - Duration::from_nanos(((now + phase).as_nanos() % HEARTBEAT.as_nanos()) as u64)
+}
+
 /// The task that calls one copy, and the last news for which it was woken.
 struct Caller {
     _task: AbortOnDropHandle<()>,
@@ -340,7 +351,8 @@ impl Leader {
             if let Some(contact) = heartbeats.contacts.lock().get_mut(&(segment, place)) {
                 (contact.asked_at, contact.answered, contact.refused) = (Some(asked_at), answered, refused);
             }
-            let _due = timeout(if answered { HEARTBEAT } else { REDIAL_INTERVAL }, call_now.notified()).await;
+            let pause = if answered { until_next_call(heartbeats.now(), place.host) } else { REDIAL_INTERVAL };
+            let _due = timeout(pause, call_now.notified()).await;
         }
     }
 
@@ -369,11 +381,13 @@ impl Leader {
             let now = self.heartbeats.now();
             let detector = self.heartbeats.detector.lock();
             let hosts_of = |segment| {
-                let mirror = detector.readable_mirror(now, state, segment)?.place.host;
+                let mirror = detector.readable_mirror(now, state, segment).map(|mirror| mirror.place.host);
                 Some((segment, MemberHosts { primary: state.membership(segment).primary?.place.host, mirror }))
             };
-            let segments = state.layout().segment_ids().filter_map(hosts_of);
-            self.heartbeats.balancer.lock().adjust(&detector.host_loads(now), segments);
+            let segments: Vec<_> = state.layout().segment_ids().filter_map(hosts_of).collect();
+            let loads = detector.host_loads(now);
+            drop(detector);
+            self.heartbeats.balancer.lock().adjust(now, &loads, segments.into_iter());
         }
     }
 
@@ -381,7 +395,8 @@ impl Leader {
     pub(crate) async fn act_on_reports(&self) {
         let mut earlier_sorts = self.possible_sorts();
         loop {
-            sleep(DECISION_INTERVAL).await;
+            let interval = DECISION_INTERVAL_PER_SEGMENT * self.segments().into();
+            sleep(interval.clamp(DECISION_INTERVALS[0], DECISION_INTERVALS[1])).await;
             if self.has_met_unknown_commit() {
                 continue;
             }

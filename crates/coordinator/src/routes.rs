@@ -11,7 +11,7 @@ use futures::FutureExt;
 use model::call::Address;
 use model::{Epoch, HostId, OwnWrites, Result, SegmentId, SegmentStamp, Site, SqlError, Term, TxnId};
 use parking_lot::Mutex;
-use protocol::{Place, RouteTarget};
+use protocol::{Place, RouteTarget, RunningQuery};
 use tokio::time::Instant;
 
 use crate::Leader;
@@ -100,8 +100,10 @@ impl Leader {
         self.heartbeats.balancer.lock().choose_mirrors(segments, work)
     }
 
-    pub fn note_admission(&self, work: Duration) {
-        self.heartbeats.balancer.lock().note_admission(work);
+    /// Counts a query in the balance of reads, for as long as the result is kept.
+    pub fn note_query(&self, routes: &[Route], work: Duration) -> RunningQuery {
+        let hosts = routes.iter().map(|route| route.host).collect();
+        self.heartbeats.balancer.lock().note_query(self.heartbeats.now(), hosts, work)
     }
 
     /// The hosts that are to get more or less than their share of the work after a redistribution.

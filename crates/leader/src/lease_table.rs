@@ -48,7 +48,7 @@ pub(crate) type SharedTransaction = Arc<RwLock<Option<Transaction>>>;
 pub(crate) enum Leased {
     Session(SessionEntry),
     Transaction { id: TxnId, shared: SharedTransaction, _open: Arc<KeptOpen> },
-    Query { ticket: Ticket, _routes: Vec<Route> },
+    Query { ticket: Ticket, _routes: Vec<Route>, _running: protocol::RunningQuery },
     MemoryRetry { _permit: MemoryRetryPermit },
 }
 

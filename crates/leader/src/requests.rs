@@ -398,7 +398,6 @@ async fn admit(
         demand.concurrency = server.log.read(|state| state.catalog().roles().concurrency_of(demand.tenant?));
     };
     let (ticket, grant) = server.admission.admit(demand, refresh).await?;
-    leader.note_admission(demand.work);
     let prefers_mirror = match preference {
         ReadPreference::Primary => primaries,
         _ if let Some(mirrors) = mirrors => segments.iter().map(|it| mirrors.binary_search(it).is_ok()).collect(),
@@ -406,7 +405,8 @@ async fn admit(
         ReadPreference::Mirror => vec![true; segments.len()],
     };
     let routes = find_routes(server, table, segments, preference, txn, &prefers_mirror).await?;
-    table.keep(lease, Leased::Query { ticket, _routes: routes.clone() })?;
+    let _running = leader.note_query(&routes, demand.work);
+    table.keep(lease, Leased::Query { ticket, _routes: routes.clone(), _running })?;
     Ok((routes, grant))
 }
 

@@ -21,7 +21,8 @@ use crate::layout::{Plan, PlannedMove, Throttle, VersionedLayout};
 use crate::lineage::Lineage;
 use crate::membership::RouteTarget;
 use crate::messages::{
-    BackfillProgress, Compact, Declined, Heartbeat, LinkSpeed, LiveStorages, OpenTransactions, Prepare, Report, Vote,
+    BackfillProgress, Compact, Declined, Heartbeat, LinkSpeed, LiveStorages, OpenTransactions, Prepare, ProcessorUse,
+    Report, Vote,
 };
 use crate::outcomes::{Outcomes, TxnStatus};
 use crate::probes::ProbeTarget;
@@ -155,6 +156,7 @@ model::formats! {
         15 => is_network_busy: bool,
         16 => untidy: Vec<StorageId>,
         #[advisory(V2)] 51 => load: u32,
+        #[skippable(V6)] 21 => processors: Option<ProcessorUse>,
         #[advisory(V3)] 52 => disk_trouble: Option<Duration>,
         #[advisory(V3)] 53 => blocked: Vec<HostId>,
         #[skippable(V4)] 54 => failed_dials: Vec<FailedDial>,
@@ -169,6 +171,8 @@ model::formats! {
         #[skippable(V5)] 77 => owes_open_work: bool,
         #[skippable(V6)] 23 => space: Option<CopySpace>,
     }
+
+    struct ProcessorUse { 0 => used: u32, 1 => available: u32, 2 => workers: u32, 3 => machine_busy: u32 }
 
     struct CopySpace { 0 => disk: DiskSpace, 1 => stored_bytes: u64, 2 => missing_bytes: u64, 3 => history_bytes: u64 }
 

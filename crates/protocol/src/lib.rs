@@ -27,6 +27,7 @@ mod ended;
 mod failure_detector;
 mod format;
 mod history_calls;
+mod host_speeds;
 mod host_weights;
 mod layout;
 mod lineage;
@@ -51,6 +52,7 @@ pub use custody::{Claims, Custody};
 pub use dials::{CoordinatorReport, FailedDial, Peer};
 pub use failure_detector::{FAILING_DISK, FailureDetector, PROBE_SILENCE, Penalty, Restarts};
 pub use history_calls::{CloneStorages, Cloned, ReadPage, WritePage};
+pub use host_speeds::HostLoad;
 pub use host_weights::USUAL_WEIGHT;
 pub use layout::{
     Availability, ClusterLayout, FatalLoss, Host, Plan, PlannedMove, Throttle, VersionedLayout, name_segments,
@@ -58,12 +60,13 @@ pub use layout::{
 pub use lineage::{CopyAhead, TermRecord, Watermark};
 pub use membership::{Incarnation, Member, Membership, Place, RouteTarget};
 pub use messages::{
-    BackfillProgress, Compact, Declined, Heartbeat, LinkSpeed, LiveStorages, OpenTransactions, Prepare, Report, Vote,
+    BackfillProgress, Compact, Declined, Heartbeat, LinkSpeed, LiveStorages, OpenTransactions, Prepare, ProcessorUse,
+    Report, Vote,
 };
 pub use outage::Outage;
 pub use outcomes::TxnStatus;
 pub use probes::{ProbePlan, ProbeTarget};
-pub use read_balancer::{MemberHosts, ReadBalancer};
+pub use read_balancer::{MemberHosts, ReadBalancer, RunningQuery};
 pub use rejoin::{LogStatus, Rejoin};
 pub use replica::{CommitStore, Preparation, Readiness, Replica};
 pub use retention::{HistoryOrder, Retention};

@@ -149,6 +149,8 @@ pub struct Report {
     pub untidy: Vec<StorageId>,
     /// The mean number of query tasks that were lately running or ready to run, in thousandths.
     pub load: u32,
+    /// `None` if it had no such task, or is of a build that does not measure this.
+    pub processors: Option<ProcessorUse>,
     /// For how long its reads, writes, spills or trials have been stuck, very slow or failing, if they have.
     pub disk_trouble: Option<Duration>,
     /// The hosts to which its small packets get through, while large ones do not.
@@ -168,6 +170,18 @@ pub struct Report {
     pub backfill: Option<BackfillProgress>,
     /// It may be a second old. `None` from a build that does not measure it.
     pub space: Option<CopySpace>,
+}
+
+/// How a copy and its machine have lately used the processors on which it may run.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct ProcessorUse {
+    /// By the copy, in thousandths of a core.
+    pub used: u32,
+    /// The most that its affinity and its quota allow, in the same unit. A host's copies share that.
+    pub available: u32,
+    pub workers: u32,
+    /// The thousandths of their time for which those processors were not idle, whoever used them.
+    pub machine_busy: u32,
 }
 
 /// How far a copy is in fetching the files that it lacks.

@@ -1,87 +1,183 @@
-//! Decides which reads go to mirrors, so that a slow or overloaded host's work spreads over the cluster.
+//! Decides which reads go to mirrors, so that each host has work in proportion to its [speed](crate::host_speeds).
 //!
 //! Each segment links two hosts: its primary's and its mirror's. Each has a *mirror share*, the fraction of its reads
-//! that the mirror is to answer. The share rises while the primary's host is clearly the busier of the two, and falls
-//! otherwise. A host that takes on work becomes busier than its own neighbours and passes some on, so load diffuses
-//! along the chain of mirrors, and in an even cluster no share rises above zero.
+//! that the mirror is to answer. The shares are those with which all hosts would take equally long, and work passes along
+//! the chain of mirrors as far as that needs. A mirror costs a little more than a primary, so most shares are 0 or 1: few
+//! segments are read on both copies, and the page caches hold about what they did.
 //!
-//! A query must take one copy of each segment, so the shares are rounded for it. Each host's rounding error is carried
-//! to the next segment and the next query, which keeps the queries that run together from all overloading one host.
+//! A query must take one copy of each segment, so the other shares are rounded for it. The rounding makes up for that of
+//! the queries that are running, which keeps them from all overloading one host.
 //!
 //! Nothing here bears on safety. Whether a mirror may answer at all is decided by the failure detector and the copy.
 
 use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use model::{HostId, SegmentId};
 
+use crate::host_speeds::{HostLoad, HostSpeeds};
 use crate::host_weights::HostWeights;
 
-/// The imbalance at which a share holds steady. It keeps reads on the primaries, whose files are in the page cache,
-/// until their host has about a fifth more load.
-const LEAN_TO_PRIMARY: f64 = 0.1;
-/// Added to the load of each pair of hosts, so that differences between nearly idle hosts count for little.
-const NEGLIGIBLE_LOAD: f64 = 2.0;
-/// How far one adjustment moves a share, for each unit of imbalance.
-const GAIN: f64 = 0.1;
-/// A share may fall this far below zero, so that only a lasting imbalance moves any read, and noise does not.
-const LOWEST_SHARE: f64 = -0.2;
-/// A share takes effect only through new queries. If they are to do less than this on each segment, the next adjustment is
-/// smaller, or the shares would overshoot while long queries were still running where they began.
-const WORK_FOR_FULL_GAIN: Duration = Duration::from_millis(500);
-/// Estimates miss a short query's fixed costs, so it counts for this much at least.
-const MIN_QUERY_WORK: Duration = Duration::from_millis(50);
-/// Rounding errors cancel only between queries of like size, so each class of sizes has its own.
-const CLASS_RATIO: u128 = 4;
+/// No read moves until some host would take this many times as long as it need.
+const TOLERANCE: f64 = 1.08;
+/// A read moves only to a host that would finish sooner by this part of a query's time.
+const LEAN_TO_PRIMARY: f64 = 0.005;
+/// A host that is slower than this would hold up any query that gave it a job, and needs what it has for the writes.
+/// It gets its full part only at twice this speed.
+const MIN_USEFUL_SPEED: f64 = 0.2;
+/// What such a host counts as.
+const NEGLIGIBLE_SPEED: f64 = 0.001;
+/// Each adjustment goes on from the last, and passes over the segments so many times.
+const SWEEPS: usize = 100;
+const MAX_HOSTS_SEARCHED: usize = 16;
+/// A query gives a host at most so many jobs more or fewer for the sake of the others, which may end before it does.
+const MAX_MAKEUP_JOBS: f64 = 1.0;
+/// Queries that run together share the processors equally, unless they are shorter than this. The least is for fixed costs.
+const QUERY_WEIGHTS: [Duration; 2] = [Duration::from_millis(2), Duration::from_millis(100)];
+/// A query keeps its copies, so speeds are means over half of the oldest one's age, within these limits.
+const MEMORY: [Duration; 2] = [Duration::from_millis(1500), Duration::from_secs(8)];
 
-/// The hosts of a segment whose members can both answer.
+/// The hosts of a segment's members.
 #[derive(Clone, Copy, Debug)]
 pub struct MemberHosts {
     pub primary: HostId,
-    pub mirror: HostId,
+    /// `None` if it may not answer.
+    pub mirror: Option<HostId>,
 }
+
+/// A query counts as running until this is dropped.
+#[derive(Debug, Default)]
+pub struct RunningQuery(Arc<()>);
 
 #[derive(Debug, Default)]
 pub struct ReadBalancer {
-    shares: BTreeMap<SegmentId, Share>,
-    /// For each class of queries and each host, how many more jobs the host has been given than the shares call for.
-    excess_jobs: BTreeMap<(u32, HostId), f64>,
-    work_since_adjustment: Duration,
+    speeds: HostSpeeds,
     weights: HostWeights,
-    /// Weights also act through the queries that must stay on the primaries.
-    admitted_since_adjustment: Duration,
+    shares: BTreeMap<SegmentId, Share>,
+    /// What the shares give each host of a query on all segments.
+    due_jobs: PerHost,
+    running: Vec<Query>,
+    /// The weighted jobs of the queries that have ended since the last adjustment.
+    ended_jobs: PerHost,
+    adjusted_at: Duration,
 }
 
 #[derive(Clone, Copy, Debug)]
 struct Share {
-    hosts: MemberHosts,
+    primary: HostId,
+    mirror: HostId,
     fraction: f64,
 }
 
-impl ReadBalancer {
-    /// Moves each share toward the less loaded host. A segment that is not listed goes back to its primary at once.
-    ///
-    /// A host's load is the mean number of query tasks that are running or ready to run there.
-    pub fn adjust(&mut self, loads: &BTreeMap<HostId, f64>, segments: impl Iterator<Item = (SegmentId, MemberHosts)>) {
-        let gain_after =
-            |work: &mut Duration| GAIN * std::mem::take(work).div_duration_f64(WORK_FOR_FULL_GAIN).min(1.0);
-        self.weights.adjust(loads, gain_after(&mut self.admitted_since_adjustment));
-        let gain = gain_after(&mut self.work_since_adjustment);
-        let load_of = |host| loads.get(&host).copied().unwrap_or_default();
-        let adjusted = segments.map(|(segment, hosts)| {
-            let imbalance = imbalance(load_of(hosts.primary), load_of(hosts.mirror));
-            let old = self.shares.get(&segment).filter(|share| share.hosts.mirror == hosts.mirror);
-            let fraction = old.map_or(LOWEST_SHARE, |share| share.fraction) + gain * (imbalance - LEAN_TO_PRIMARY);
-            (segment, Share { hosts, fraction: fraction.clamp(LOWEST_SHARE, 1.0) })
-        });
-        self.shares = adjusted.collect();
-        if self.shares.values().all(|share| share.fraction <= 0.0) {
-            self.excess_jobs.clear();
-        }
+#[derive(Debug)]
+struct Query {
+    /// The host of each job.
+    hosts: Vec<HostId>,
+    weight: f64,
+    began: Duration,
+    lease: Weak<()>,
+}
+
+#[derive(Debug, Default)]
+struct PerHost(Vec<f64>);
+
+impl PerHost {
+    fn of(&self, host: HostId) -> f64 {
+        self.0.get(usize::from(host.0)).copied().unwrap_or_default()
     }
 
-    pub fn note_admission(&mut self, work: Duration) {
-        self.admitted_since_adjustment = self.admitted_since_adjustment.saturating_add(work.max(MIN_QUERY_WORK));
+    fn add(&mut self, host: HostId, amount: f64) {
+        let position = usize::from(host.0);
+        self.0.resize(self.0.len().max(position + 1), 0.0);
+        self.0[position] += amount;
+    }
+
+    fn add_jobs(&mut self, query: &Query, weight: f64) {
+        query.hosts.iter().for_each(|host| self.add(*host, weight));
+    }
+
+    fn shift(&mut self, from: HostId, to: HostId, amount: f64) {
+        self.add(from, -amount);
+        self.add(to, amount);
+    }
+
+    fn hosts(&self) -> impl Iterator<Item = HostId> + use<> {
+        (0..self.0.len() as u16).map(HostId)
+    }
+
+    fn total(&self) -> f64 {
+        self.0.iter().sum()
+    }
+}
+
+impl ReadBalancer {
+    /// Learns from the hosts' latest loads, and works out the shares again. A segment without a mirror goes back to its
+    /// primary at once.
+    pub fn adjust(
+        &mut self,
+        now: Duration,
+        loads: &BTreeMap<HostId, HostLoad>,
+        segments: impl Iterator<Item = (SegmentId, MemberHosts)>,
+    ) {
+        let elapsed = now.saturating_sub(std::mem::replace(&mut self.adjusted_at, now));
+        self.forget_ended_queries();
+        let mut jobs = std::mem::take(&mut self.ended_jobs);
+        self.running.iter().for_each(|query| jobs.add_jobs(query, query.weight));
+        let oldest = self.running.first().map_or(Duration::ZERO, |query| now.saturating_sub(query.began));
+        self.speeds.learn(loads, |host| jobs.of(host), elapsed, (oldest / 2).clamp(MEMORY[0], MEMORY[1]));
+        self.weights.adjust(&loads.iter().map(|(host, load)| (*host, load.tasks)).collect());
+        self.share_out(segments);
+    }
+
+    /// Minimises the sum over the hosts of jobs² / speed, one share at a time.
+    fn share_out(&mut self, segments: impl Iterator<Item = (SegmentId, MemberHosts)>) {
+        let mut jobs = PerHost::default();
+        let mut shares = BTreeMap::new();
+        for (segment, MemberHosts { primary, mirror }) in segments {
+            jobs.add(primary, 1.0);
+            let Some(mirror) = mirror else { continue };
+            jobs.add(mirror, 0.0);
+            let old = self.shares.get(&segment).filter(|old| (old.primary, old.mirror) == (primary, mirror));
+            shares.insert(segment, Share { primary, mirror, fraction: old.map_or(0.0, |old| old.fraction) });
+        }
+        let speeds = PerHost(jobs.hosts().map(|host| self.useful_speed(host)).collect());
+        let working = jobs.hosts().filter(|host| jobs.of(*host) > 0.0);
+        let even_time = jobs.total() / working.map(|host| speeds.of(host)).sum::<f64>();
+        if jobs.hosts().all(|host| jobs.of(host) / speeds.of(host) <= TOLERANCE * even_time) {
+            shares.clear();
+        }
+        shares.values().for_each(|share| jobs.shift(share.primary, share.mirror, share.fraction));
+        for _ in 0..SWEEPS {
+            for Share { primary, mirror, fraction } in shares.values_mut() {
+                let time = |host| jobs.of(host) / speeds.of(host);
+                let gap = time(*primary) - time(*mirror) - LEAN_TO_PRIMARY * even_time;
+                let best = (*fraction + gap / (1.0 / speeds.of(*primary) + 1.0 / speeds.of(*mirror))).clamp(0.0, 1.0);
+                jobs.shift(*primary, *mirror, best - std::mem::replace(fraction, best));
+            }
+        }
+        self.shares = shares;
+        self.due_jobs = jobs;
+    }
+
+    fn useful_speed(&self, host: HostId) -> f64 {
+        let speed = self.speeds.of(host);
+        (speed * (speed / MIN_USEFUL_SPEED - 1.0).min(1.0)).max(NEGLIGIBLE_SPEED)
+    }
+
+    /// Notes a query that is to do about so much `work` in a job on each of `hosts`, whether or not it could choose them.
+    pub fn note_query(&mut self, now: Duration, hosts: Vec<HostId>, work: Duration) -> RunningQuery {
+        self.weights.note_work(work);
+        self.forget_ended_queries();
+        let running = RunningQuery::default();
+        self.running.push(Query { hosts, weight: weight_of(work), began: now, lease: Arc::downgrade(&running.0) });
+        running
+    }
+
+    fn forget_ended_queries(&mut self) {
+        for query in self.running.extract_if(.., |query| query.lease.strong_count() == 0) {
+            self.ended_jobs.add_jobs(&query, query.weight);
+        }
     }
 
     /// The hosts whose weight is not [`crate::USUAL_WEIGHT`], in order.
@@ -92,114 +188,92 @@ impl ReadBalancer {
     /// Returns, for each of a query's segments, whether its mirror should answer. `work` is the query's estimated
     /// processor time on each.
     pub fn choose_mirrors(&mut self, segments: &[SegmentId], work: Duration) -> Vec<bool> {
-        self.work_since_adjustment = self.work_since_adjustment.saturating_add(work.max(MIN_QUERY_WORK));
-        let class = work.as_millis().max(1).ilog(CLASS_RATIO);
-        let choose = |segment| {
-            let Some(&Share { hosts, fraction }) = self.shares.get(segment).filter(|share| share.fraction > 0.0) else {
-                return false;
-            };
-            let excess_at = |host| self.excess_jobs.get(&(class, host)).copied().unwrap_or_default();
-            // This choice minimises the sum of the squares of the two hosts' errors.
-            let takes_mirror = fraction + (excess_at(hosts.primary) - excess_at(hosts.mirror)) / 2.0 > 0.5;
-            let error = f64::from(u8::from(takes_mirror)) - fraction;
-            *self.excess_jobs.entry((class, hosts.mirror)).or_default() += error;
-            *self.excess_jobs.entry((class, hosts.primary)).or_default() -= error;
-            takes_mirror
+        let share_of = |segment| self.shares.get(segment).copied();
+        let shares: Vec<_> = segments.iter().map(share_of).collect();
+        let mut on_mirror: Vec<_> = shares.iter().map(|share| share.is_some_and(|it| it.fraction > 0.5)).collect();
+        let undecided = || {
+            let shares = shares.iter().enumerate().filter_map(|(position, share)| Some((position, (*share)?)));
+            shares.filter(|(_, share)| share.fraction > 0.0 && share.fraction < 1.0)
         };
-        segments.iter().map(choose).collect()
+        if undecided().next().is_none() {
+            return on_mirror;
+        }
+        let mut jobs = self.jobs_to_make_up_for(weight_of(work));
+        self.due_jobs.hosts().for_each(|host| jobs.add(host, self.due_jobs.of(host)));
+        let mut movable = vec![Vec::new(); jobs.0.len()];
+        for (position, share) in undecided() {
+            jobs.shift(share.primary, share.mirror, f64::from(on_mirror[position]) - share.fraction);
+            movable[usize::from(share.primary.0)].push((position, false, share.mirror));
+            movable[usize::from(share.mirror.0)].push((position, true, share.primary));
+        }
+        let speeds = PerHost(jobs.hosts().map(|host| self.useful_speed(host)).collect());
+        let mut rounding = Rounding { jobs, speeds, movable, on_mirror: &mut on_mirror };
+        rounding.improve();
+        on_mirror
+    }
+
+    /// How many more jobs than are due the running queries have on each host, as a query of this weight counts them.
+    fn jobs_to_make_up_for(&mut self, weight: f64) -> PerHost {
+        self.forget_ended_queries();
+        let mut jobs = PerHost::default();
+        self.running.iter().for_each(|query| jobs.add_jobs(query, (query.weight / weight).min(1.0)));
+        let queries = jobs.total() / self.due_jobs.total();
+        let excess = |host| (jobs.of(host) - queries * self.due_jobs.of(host)).clamp(-MAX_MAKEUP_JOBS, MAX_MAKEUP_JOBS);
+        PerHost(self.due_jobs.hosts().map(excess).collect())
     }
 }
 
-/// From -1 to 1. It is positive if the first load is the greater.
-pub(crate) fn imbalance(load: f64, other: f64) -> f64 {
-    (load - other) / (load + other + NEGLIGIBLE_LOAD)
+/// One query's choice among the segments that may be read on either copy.
+struct Rounding<'a> {
+    jobs: PerHost,
+    speeds: PerHost,
+    /// For each host, such segments' positions, whether it has the mirror, and the other copy's host.
+    movable: Vec<Vec<(usize, bool, HostId)>>,
+    on_mirror: &'a mut [bool],
+}
+
+impl Rounding<'_> {
+    /// Relieves each host as far as it can, beginning with those that would finish last.
+    fn improve(&mut self) {
+        let mut hosts: Vec<_> = self.jobs.hosts().collect();
+        hosts.sort_by(|a, b| self.time_with(*b, 0.0).total_cmp(&self.time_with(*a, 0.0)));
+        for host in hosts {
+            while self.relieve(host) {}
+        }
+    }
+
+    fn time_with(&self, host: HostId, more_jobs: f64) -> f64 {
+        (self.jobs.of(host) + more_jobs) / self.speeds.of(host)
+    }
+
+    /// Finds the nearest host that could do one more job before `busy` finishes. Each host on the way passes one job on.
+    fn relieve(&mut self, busy: HostId) -> bool {
+        // Each host, with the entry from which it was reached and the segment that led from there.
+        let mut reached = vec![(busy, None)];
+        let mut next = 0;
+        while let Some(&(host, _)) = reached.get(next).filter(|_| next < MAX_HOSTS_SEARCHED) {
+            if self.time_with(host, 1.0) < self.time_with(busy, 0.0) {
+                while let (_, Some((from, position))) = reached[next] {
+                    self.on_mirror[position] ^= true;
+                    next = from;
+                }
+                self.jobs.shift(busy, host, 1.0);
+                return true;
+            }
+            for &(position, has_mirror, other) in &self.movable[usize::from(host.0)] {
+                if self.on_mirror[position] == has_mirror && reached.iter().all(|(host, _)| *host != other) {
+                    reached.push((other, Some((next, position))));
+                }
+            }
+            next += 1;
+        }
+        false
+    }
+}
+
+fn weight_of(work: Duration) -> f64 {
+    work.clamp(QUERY_WEIGHTS[0], QUERY_WEIGHTS[1]).as_secs_f64()
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::ClusterLayout;
-
-    /// Runs queries on hosts of these speeds, with four segments each. Returns the fraction of the ideal throughput that
-    /// the busiest host allows in the end, and the fraction of the jobs that mirrors then run.
-    fn settle(speeds: &[f64]) -> (f64, f64) {
-        const QUERIES: usize = 20;
-        let layout = ClusterLayout::regular(speeds.len() as u16, 4, 16);
-        let segments: Vec<_> = layout.segment_ids().collect();
-        let hosts_of = |segment| {
-            let [primary, mirror] = layout.homes(segment);
-            (segment, MemberHosts { primary: primary.host, mirror: mirror.host })
-        };
-        let mut balancer = ReadBalancer::default();
-        let mut outcomes = Vec::new();
-        for _ in 0..300 {
-            let mut busy = vec![0.0; speeds.len()];
-            let mut on_mirrors = 0.0;
-            for _ in 0..QUERIES {
-                for (segment, takes_mirror) in segments.iter().zip(balancer.choose_mirrors(&segments, Duration::ZERO)) {
-                    let host = usize::from(layout.homes(*segment)[usize::from(takes_mirror)].host.0);
-                    busy[host] += 1.0 / speeds[host];
-                    on_mirrors += f64::from(u8::from(takes_mirror));
-                }
-            }
-            // The busiest host sets the pace, and queues grow steeply as a host nears saturation.
-            let longest = busy.iter().copied().fold(0.0, f64::max);
-            let queue = |time: &f64| time / (1.05 * longest - time);
-            let loads = layout.host_ids().zip(busy.iter().map(queue)).collect();
-            balancer.adjust(&loads, layout.segment_ids().map(hosts_of));
-            let jobs = (QUERIES * segments.len()) as f64;
-            outcomes.push((jobs / speeds.iter().sum::<f64>() / longest, on_mirrors / jobs));
-        }
-        let last = &outcomes[outcomes.len() - 50..];
-        (last.iter().map(|it| it.0).sum::<f64>() / 50.0, last.iter().map(|it| it.1).sum::<f64>() / 50.0)
-    }
-
-    #[test]
-    fn an_even_cluster_reads_only_its_primaries() {
-        assert_eq!(settle(&[1.0; 8]), (1.0, 0.0));
-    }
-
-    #[test]
-    fn a_slow_hosts_work_spreads_beyond_its_neighbours() {
-        for hosts in [8, 48] {
-            let mut speeds = vec![1.0; hosts];
-            speeds[5] = 0.5;
-            let (efficiency, on_mirrors) = settle(&speeds);
-            // The four neighbours alone would take 0.44 more segments each, which allows 0.91 at 48 hosts.
-            assert!(efficiency > 0.92, "{efficiency} at {hosts} hosts");
-            assert!(on_mirrors < 0.2, "{on_mirrors} at {hosts} hosts");
-        }
-    }
-
-    #[test]
-    fn weights_follow_the_load_though_no_query_may_read_a_mirror() {
-        let loads = BTreeMap::from([(HostId(0), 50.0), (HostId(1), 1.0)]);
-        let mut balancer = ReadBalancer::default();
-        for _ in 0..100 {
-            balancer.note_admission(Duration::ZERO);
-            balancer.adjust(&loads, std::iter::empty());
-        }
-        assert!(matches!(balancer.weights()[..], [(_, ..100), (_, 101..)]), "{:?}", balancer.weights());
-    }
-
-    #[test]
-    fn a_few_long_queries_are_enough_to_relieve_a_host() {
-        let hosts = MemberHosts { primary: HostId(0), mirror: HostId(1) };
-        let loads = BTreeMap::from([(hosts.primary, 20.0), (hosts.mirror, 2.0)]);
-        let mut balancer = ReadBalancer::default();
-        let takes_mirror = |_: &usize| {
-            balancer.adjust(&loads, [(SegmentId(0), hosts)].into_iter());
-            balancer.choose_mirrors(&[SegmentId(0)], Duration::from_secs(5))[0]
-        };
-        assert!((0..10).find(takes_mirror).is_some());
-    }
-
-    #[test]
-    fn shares_do_not_move_while_no_query_starts() {
-        let hosts = MemberHosts { primary: HostId(0), mirror: HostId(1) };
-        let loads = BTreeMap::from([(hosts.primary, 50.0)]);
-        let mut balancer = ReadBalancer::default();
-        (0..100).for_each(|_| balancer.adjust(&loads, [(SegmentId(0), hosts)].into_iter()));
-        assert_eq!(balancer.choose_mirrors(&[SegmentId(0)], Duration::ZERO), [false]);
-    }
-}
+mod tests;

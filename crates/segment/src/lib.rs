@@ -40,6 +40,7 @@ mod orphans;
 mod peers;
 mod pressure;
 mod probes;
+mod processors;
 mod remains;
 mod restoring;
 mod row_names;
@@ -103,8 +104,8 @@ pub async fn run(settings: Settings) -> Result<Infallible> {
 
     let watched = executor.clone();
     answer(&network, &server, move |server, call: Heartbeat| {
-        let task_time = watched.task_time();
-        async move { server.follow(&call, task_time) }
+        let executor = watched.clone();
+        async move { server.follow(&call, &executor) }
     });
     answer(&network, &server, |server, call: Prepare| mirroring::prepare(server, call));
     answer(&network, &server, |server, call: Mirror| mirroring::mirror(server, call));

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
+use executor::Executor;
 use interconnect::Network;
 use model::directory::Directory;
 use model::{ByteSize, Epoch, Result, SegmentId, SqlError, StorageId, TxnId};
@@ -137,7 +138,7 @@ impl Server {
         }))
     }
 
-    pub fn follow(&self, heartbeat: &Heartbeat, task_time: Duration) -> Result<std::result::Result<Report, Declined>> {
+    pub fn follow(&self, heartbeat: &Heartbeat, executor: &Executor) -> Result<std::result::Result<Report, Declined>> {
         check_segment(self.segment, heartbeat.segment)?;
         model::version::activate(heartbeat.version)?;
         let mut followed = Ok(false);
@@ -184,6 +185,7 @@ impl Server {
         let has_other_doubts = awaits_scrub || self.store.has_damaged_log() || self.store.lacks_history();
         let disk = self.store.files().disk();
         let slowest_flush = disk.slowest_flush_lately();
+        let (load, processors) = self.load.lock().read(executor);
         Ok(Ok(Report {
             incarnation: replica.me().incarnation,
             epoch,
@@ -205,7 +207,8 @@ impl Server {
             is_disk_busy: disk::is_disk_busy(),
             has_separate_disk: self.has_separate_disk,
             untidy: if replica.tenure().is_some() { self.untidy.lock().clone() } else { Vec::new() },
-            load: self.load.lock().read(task_time),
+            load,
+            processors,
             disk_trouble: Some(disk::disk_trouble()).filter(|trouble| !trouble.is_zero()),
             blocked: self.blocked.hosts(),
             damaged: self.damaged.lock().clone(),

@@ -58,6 +58,10 @@ impl Executor {
         self.scheduler.resize(threads)
     }
 
+    pub fn workers(&self) -> usize {
+        self.scheduler.threads()
+    }
+
     /// Keeps some rows for the segment's other copy.
     pub fn copy_stage_rows(&self, rows: CopyStageRows) -> impl Future<Output = Result<()>> + use<> {
         let copies = self.stage_copies.clone();

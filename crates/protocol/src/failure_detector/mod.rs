@@ -39,6 +39,7 @@ use self::roles::{PRIMARY_SILENCE, Roles, Trouble};
 pub use self::sightings::FAILING_DISK;
 use self::sightings::{Sightings, has_working_disk, is_caught_up};
 use self::spares::Spares;
+use crate::host_speeds::HostLoad;
 use crate::timing::HEARTBEAT;
 use crate::{
     ClusterSpace, ClusterState, Command, CoordinatorReport, CopyAhead, Declined, Heartbeat, Member, OpenTransactions,
@@ -188,11 +189,11 @@ impl FailureDetector {
         (is_staying && is_well && has_all_history && is_caught_up(report, membership)).then_some(mirror)
     }
 
-    /// For each host that answers, the mean number of query tasks that were lately running or ready to run there.
-    pub fn host_loads(&self, now: Duration) -> BTreeMap<HostId, f64> {
-        let mut loads = BTreeMap::new();
+    /// For each host that answers, how busy its queries have lately kept it.
+    pub fn host_loads(&self, now: Duration) -> BTreeMap<HostId, HostLoad> {
+        let mut loads = BTreeMap::<_, HostLoad>::new();
         for (copy, report) in self.sightings.answers(now) {
-            *loads.entry(copy.place.host).or_default() += f64::from(report.load) / 1000.0;
+            loads.entry(copy.place.host).or_default().add(report.load, report.processors);
         }
         loads
     }

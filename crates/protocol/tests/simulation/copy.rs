@@ -287,6 +287,7 @@ impl Process {
             is_network_busy: context.busy_networks.contains(&here),
             untidy: Vec::new(),
             load: 0,
+            processors: None,
             disk_trouble: context.failing_disks.get(&here).map(|since| context.now - *since),
             damaged: Vec::new(),
             backfill: None,
