@@ -19,10 +19,13 @@ use futures::{FutureExt, Stream, StreamExt, TryStreamExt};
 use leader::{Admitted, Lease, ReadPreference, Route};
 use memory::{Account, Reservation};
 use model::catalog::ServiceTerms;
-use model::{Batch, QueryId, Result, Retry, Rule, RuleSet, SegmentId, Site, SqlError, SqlState, StatementNumber};
+use model::{
+    Batch, HostId, QueryId, Result, Retry, Rule, RuleSet, SegmentId, Site, SqlError, SqlState, StatementNumber,
+};
 use parking_lot::Mutex;
 use plan::logical::Logical;
 use plan::physical::{NodeId, Operator, Plan};
+use plan::{Grid, HostColumns};
 use planner::{Checkpointing, MirroredStages, NodeActuals, Planned};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::Instant;
@@ -389,6 +392,25 @@ impl Attempt<'_> {
         self.view.leader.weights(routes)
     }
 
+    /// See [`Job::hosts`]. A write's relays stay those of the grid, which keep its rows' order.
+    fn hosts(&self, query: QueryId, plan: &Plan, routes: &[Route]) -> Vec<HostId> {
+        if plan.bulk_motions().is_empty() || self.read_preference == ReadPreference::Primary {
+            return Vec::new();
+        }
+        let hosts: Vec<_> = match self.feigns_uneven_hosts && !Grid::is_large(plan.grid.segments()) {
+            true => [0, 1, 1, 2, 1]
+                .map(HostId)
+                .into_iter()
+                .cycle()
+                .skip(query.attempt as usize)
+                .take(routes.len())
+                .collect(),
+            false => routes.iter().map(|route| route.host).collect(),
+        };
+        let are_away = HostColumns::new(plan.grid, &hosts).is_some_and(|columns| !columns.are_at_home());
+        if are_away { hosts } else { Vec::new() }
+    }
+
     fn expected_work(&self, plan: &Plan, segments: usize) -> Duration {
         let estimate = Duration::from_nanos((plan.cost / segments as f64) as u64) + interpreting_time(plan);
         estimate.max(self.earlier_attempts.min_work)
@@ -414,6 +436,7 @@ impl Attempt<'_> {
             absent: Vec::new(),
             stage_mirroring: self.stage_mirroring(query, &plan, participants),
             weights: self.weights(query, &plan, &participants.routes),
+            hosts: self.hosts(query, &plan, &participants.routes),
             plan,
             plan_bytes,
             row_naming: self.view.row_naming.clone(),

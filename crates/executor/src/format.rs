@@ -31,6 +31,7 @@ model::formats! {
         #[since(V4)] 12 => row_naming: Option<Arc<RowNaming>>,
         #[advisory(V4)] 20 => terms: Option<ServiceTerms>,
         #[since(V4)] 30 => weights: Vec<u8>,
+        #[since(V6)] 17 => hosts: Vec<model::HostId>,
         #[since(V4)] 31 => stage_mirroring: Option<Arc<StageMirroring>>,
         #[skippable(V5)] 32 => sent_at: Option<i64>,
         #[since(V5)] 37 => absent: Vec<SegmentId>,

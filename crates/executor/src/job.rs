@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use model::call::Address;
 use model::catalog::ServiceTerms;
-use model::{Batch, ObjectId, QueryId, Result, RuleSet, SegmentId, Site, StorageId};
+use model::{Batch, HostId, ObjectId, QueryId, Result, RuleSet, SegmentId, Site, StorageId};
 use plan::physical::{Node, NodeId, NodeMetrics, NodeObservation, Operator, Plan};
 use tokio::sync::mpsc;
 
@@ -38,6 +38,8 @@ pub struct Job {
     pub tuning: Tuning,
     /// Each segment's share of the keys in [weightable motions](Plan::weightable_motions). Empty if the shares are equal.
     pub weights: Vec<u8>,
+    /// The host on which each segment answers, if the bulk motions are to follow those: see [`plan::HostColumns`].
+    pub hosts: Vec<HostId>,
     /// The segments, in order, that run no stage though the plan says that all do.
     pub absent: Vec<SegmentId>,
     pub stage_mirroring: Option<Arc<StageMirroring>>,
@@ -53,7 +55,7 @@ impl Job {
             return self;
         }
         let weights = (0..self.plan.grid.segments()).map(|it| u8::from(!absent.contains(&SegmentId(it)))).collect();
-        Job { absent: absent.to_vec(), weights, ..self }
+        Job { absent: absent.to_vec(), weights, hosts: Vec::new(), ..self }
     }
 }
 

@@ -31,6 +31,8 @@ pub struct Streams {
     allowance: usize,
     withheld: usize,
     has_standing_credit: bool,
+    /// For rows that leave this machine, and for those that do not.
+    compression: [Compression; 2],
 }
 
 pub(crate) struct Ends {
@@ -67,7 +69,13 @@ impl Network {
         });
         mailbox.state.lock().routes = routes.into_iter().collect();
         let ends = Ends { network: self.clone(), mailbox, budget, memory, motion_offset: 0.into() };
-        Streams { ends: Arc::new(ends), allowance, withheld: 0, has_standing_credit: false }
+        Streams {
+            ends: Arc::new(ends),
+            allowance,
+            withheld: 0,
+            has_standing_credit: false,
+            compression: [Compression::Tight, Compression::None],
+        }
     }
 }
 
@@ -94,12 +102,19 @@ impl Streams {
         Self { has_standing_credit: true, ..self }
     }
 
+    /// The same streams, which use [`Compression::Tightest`] between machines or, for tests, `everywhere`.
+    #[must_use]
+    pub fn with_tightest_rows(self, everywhere: bool) -> Self {
+        let within = if everywhere { Compression::Tightest } else { Compression::None };
+        Self { compression: [Compression::Tightest, within], ..self }
+    }
+
     /// Bytes are worth compressing only if they leave this machine.
     fn compression_for(&self, receivers: &[Site]) -> Compression {
         let state = self.ends.mailbox.state.lock();
         let machine = |site: &Site| Some(state.routes.get(site)?.rsplit_once(':')?.0);
         let here = machine(&self.ends.mailbox.here);
-        if receivers.iter().all(|receiver| machine(receiver) == here) { Compression::None } else { Compression::Tight }
+        self.compression[usize::from(receivers.iter().all(|receiver| machine(receiver) == here))]
     }
 
     /// Adds `offset` to the motion of each channel that is opened from now on. A channel can be used only once, so this is

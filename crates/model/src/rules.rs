@@ -385,6 +385,8 @@ pub enum Rule {
     StandingCredit,
     /// Lets a sender go on while spare memory holds its messages for a receiver that is behind.
     SendBacklog,
+    /// Sends integers that rise slowly or come in runs to other machines in fewer bits.
+    WireBlocks,
     /// Lets a long load send larger messages, and lets its senders drift apart, by a small part of its rows.
     LargeLoadMessages,
     /// Redistributes fewer keys to the segments of a busy host, where the rows are to meet no stored ones.

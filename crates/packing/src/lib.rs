@@ -6,6 +6,7 @@
 //! For the next process or the page cache they take 0, 1, 2 or 4 whole bytes. The caller adds the checksum.
 //! That is also how a [`NarrowBatch`] holds them, so one is packed by copying, and unpacked without a copy.
 
+mod blocks;
 mod identifiers;
 mod narrow;
 mod pages;
@@ -53,6 +54,8 @@ const HEADER_BYTES: usize = 64;
 /// How much work to spend on saving bytes.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Compression {
+    /// From cluster version 6: the same, and narrow integers go in [blocks] where that is shorter.
+    Tightest,
     Tight,
     /// Over loopback, copying is several times cheaper.
     None,
@@ -203,7 +206,7 @@ fn pack_integers<T: Integer>(values: &[T], compression: Compression, out: &mut V
     let (least, most) = range_of(values);
     let width = match u128::BITS - most.into().abs_diff(least.into()).leading_zeros() {
         33.. => VERBATIM,
-        needed if needed == 0 || compression == Compression::Tight => needed as u8,
+        needed if needed == 0 || compression != Compression::None => needed as u8,
         needed => needed.next_power_of_two().max(8) as u8,
     };
     out.push(width);
@@ -227,8 +230,11 @@ fn pack_integers<T: Integer>(values: &[T], compression: Compression, out: &mut V
 /// Writes what [`pack_integers`] would, though perhaps with a wider range.
 fn pack_distances(distances: &Distances, rows: usize, compression: Compression, out: &mut Vec<u8>) {
     let whole_bytes = 8 * distances.span.width;
-    let is_cut = compression == Compression::Tight && whole_bytes <= 32;
+    let is_cut = compression != Compression::None && whole_bytes <= 32;
     let width = if is_cut { bits::width_of(distances.span.limit) } else { whole_bytes };
+    if compression == Compression::Tightest && blocks::pack(distances, rows, width, out) {
+        return;
+    }
     out.push(if width > 32 { VERBATIM } else { width as u8 });
     out.extend(distances.span.base.to_le_bytes());
     if width == whole_bytes {
@@ -278,7 +284,7 @@ fn pack_strings<T: ByteArrayType<Offset = i32>>(
 }
 
 fn compress(bytes: &[u8], compression: Compression, out: &mut Vec<u8>) {
-    let compressed = (compression == Compression::Tight).then(|| lz4_flex::block::compress(bytes));
+    let compressed = (compression != Compression::None).then(|| lz4_flex::block::compress(bytes));
     // The reader knows how long the bytes are, and takes that length to mean that they are as they were.
     let stored = compressed.as_deref().filter(|compressed| compressed.len() < bytes.len()).unwrap_or(bytes);
     out.extend((stored.len() as u32).to_le_bytes());
@@ -378,6 +384,11 @@ impl<'a> Input<'a> {
 
     fn distances<T: Integer>(&mut self, rows: usize) -> Result<Distances> {
         let [bits] = self.fixed()?;
+        if bits == blocks::BLOCKS {
+            let mut distances = self.blocks(rows, size_of::<T>() == 8)?;
+            distances.span.base = T::wrap(distances.span.base).into();
+            return Ok(distances);
+        }
         let base = T::wrap(i128::from_le_bytes(self.fixed()?)).into();
         let limit = !u64::MAX.unbounded_shl(bits.into());
         let span = |width| Span { base, limit, width };

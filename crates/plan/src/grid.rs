@@ -13,7 +13,7 @@
 //!
 //! A small cluster is one column wide. Then every segment is its own relay, and a motion has one leg.
 //!
-//! A host has consecutive segments, unless a copy has moved or a mirror answers, which costs only time. What goes to
+//! A host has consecutive segments, unless a copy has moved or a mirror answers: see [`crate::HostColumns`]. What goes to
 //! everyone by the tree of [`Grid::parent`] goes to one segment of each host, which passes it on. And a motion may use
 //! the grid [`Grid::by_host`], whose columns are the hosts. Its first leg crosses the network, and its second does not:
 //!

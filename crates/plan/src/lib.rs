@@ -10,6 +10,7 @@ mod finite_recursion;
 mod format;
 mod grid;
 mod hazards;
+mod host_columns;
 mod host_routing;
 mod iceberg;
 mod location;
@@ -30,6 +31,7 @@ pub use copy::{
     RejectPolicy,
 };
 pub use grid::{Grid, MotionPeers};
+pub use host_columns::HostColumns;
 pub use iceberg::{IcebergField, IcebergFile, IcebergLocation, IcebergScan, PositionDeletes};
 pub use location::{Location, bucket_and_key};
 pub use order::{RowOrder, RowOrders};

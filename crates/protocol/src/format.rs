@@ -172,7 +172,7 @@ model::formats! {
         #[skippable(V6)] 23 => space: Option<CopySpace>,
     }
 
-    struct ProcessorUse { 0 => used: u32, 1 => available: u32, 2 => workers: u32, 3 => machine_busy: u32 }
+    struct ProcessorUse { 0 => used: u32, 1 => available: u32, 2 => workers: u32, 3 => machine_busy: u32, 4 => pool: u32 }
 
     struct CopySpace { 0 => disk: DiskSpace, 1 => stored_bytes: u64, 2 => missing_bytes: u64, 3 => history_bytes: u64 }
 

@@ -19,6 +19,12 @@ const SATURATED: f64 = 0.75;
 const FORGETTING: f64 = 30.0;
 /// The same while nothing is learned.
 const UNSATURATED_FORGETTING: f64 = 10.0;
+/// A host cannot be more than fully busy, so then its queue tells by how much it is behind. One that is so many times the
+/// median counts as this much more busy, and again for each time that it doubles.
+const USUAL_BACKLOG: f64 = 2.0;
+const BUSY_PER_DOUBLING: f64 = 0.08;
+/// A host that shares its processors counts as fully busy with so many times the median queue.
+const SHARED_BACKLOG: f64 = 4.0;
 const MIN_SPEED: f64 = 0.05;
 /// A copy that uses less of a core than this is only answering heartbeats.
 const ACTIVE_CORES: f64 = 0.02;
@@ -33,6 +39,7 @@ pub struct HostLoad {
     /// The worker threads of the copies that had work.
     workers: f64,
     machine_busy: f64,
+    pool: Option<u32>,
 }
 
 impl HostLoad {
@@ -41,6 +48,7 @@ impl HostLoad {
         let whole = |thousandths: u32| f64::from(thousandths) / 1000.0;
         self.tasks += whole(load);
         let Some(processors) = processors else { return };
+        self.pool = Some(processors.pool);
         self.used_cores += whole(processors.used);
         self.cores = self.cores.max(whole(processors.available));
         self.machine_busy = self.machine_busy.max(whole(processors.machine_busy));
@@ -57,6 +65,18 @@ impl HostLoad {
         }
         // Another program may fill whatever is left, and that holds up no query unless tasks are waiting.
         Some(self.machine_busy.max(self.used_cores / cores).min(self.tasks / cores).min(1.0))
+    }
+
+    /// The same, or over 1 if far more tasks wait here than on the median host.
+    ///
+    /// Hosts that share their processors are equally fast, so there only a far longer queue tells of anything.
+    fn pressure(self, median_tasks: f64, shares_processors: bool) -> Option<f64> {
+        if shares_processors {
+            return Some((self.tasks / (self.workers.max(1.0) + SHARED_BACKLOG * median_tasks)).min(1.0));
+        }
+        let busy = self.busy()?;
+        let backlog = self.tasks / (USUAL_BACKLOG * median_tasks.max(self.workers).max(1.0));
+        Some(if busy < SATURATED { busy } else { busy + BUSY_PER_DOUBLING * backlog.max(1.0).log2() })
     }
 }
 
@@ -77,7 +97,14 @@ impl HostSpeeds {
         elapsed: Duration,
         memory: Duration,
     ) {
-        let busy: Vec<_> = loads.iter().filter_map(|(host, load)| Some((*host, load.busy()?))).collect();
+        let mut queues: Vec<_> = loads.values().map(|load| load.tasks).collect();
+        queues.sort_by(f64::total_cmp);
+        let median = queues.get(queues.len().saturating_sub(1) / 2).copied().unwrap_or_default();
+        let mut pools: Vec<_> = loads.values().filter_map(|load| load.pool).collect();
+        pools.sort_unstable();
+        let is_shared = |pool| pools.get(pools.partition_point(|other| *other < pool) + 1) == Some(&pool);
+        let pressure = |load: &HostLoad| load.pressure(median, load.pool.is_some_and(is_shared));
+        let busy: Vec<_> = loads.iter().filter_map(|(host, load)| Some((*host, pressure(load)?))).collect();
         let all_jobs: f64 = busy.iter().map(|(host, _)| jobs(*host)).sum();
         if all_jobs <= 0.0 {
             return;
@@ -107,7 +134,7 @@ mod tests {
     /// Of a host with two copies, each of which reports these.
     fn busy(load: u32, used: u32, available: u32, machine_busy: u32) -> Option<f64> {
         let mut host = HostLoad::default();
-        (0..2).for_each(|_| host.add(load, Some(ProcessorUse { used, available, workers: 2, machine_busy })));
+        (0..2).for_each(|_| host.add(load, Some(ProcessorUse { used, available, workers: 2, machine_busy, pool: 0 })));
         host.busy()
     }
 
@@ -121,6 +148,26 @@ mod tests {
     #[test]
     fn another_program_does_not_count_while_no_task_waits() {
         assert_eq!(busy(250, 200, 2000, 1000), Some(0.25));
+    }
+
+    #[test]
+    fn among_hosts_that_share_their_processors_only_a_far_longer_queue_counts() {
+        let speed_with = |tasks: u32| {
+            let load = |tasks: u32| {
+                let mut host = HostLoad::default();
+                host.add(
+                    1000 * tasks,
+                    Some(ProcessorUse { used: 1000, available: 4000, workers: 2, machine_busy: 1000, pool: 7 }),
+                );
+                host
+            };
+            let loads = (0..).map(HostId).zip([tasks, 4, 4, 1].map(load)).collect();
+            let mut speeds = HostSpeeds::default();
+            speeds.learn(&loads, |_| 1.0, Duration::from_secs(1), Duration::from_secs(2));
+            speeds.of(HostId(0))
+        };
+        assert_eq!(speed_with(10), 1.0);
+        assert!(speed_with(40) < 0.8);
     }
 
     #[test]

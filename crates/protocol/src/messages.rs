@@ -179,8 +179,10 @@ pub struct ProcessorUse {
     pub used: u32,
     /// The most that its affinity and its quota allow, in the same unit. A host's copies share that.
     pub available: u32,
+    /// It is the same for the copies that draw on the same processors or quota, as the hosts that one machine plays do.
+    pub pool: u32,
     pub workers: u32,
-    /// The thousandths of their time for which those processors were not idle, whoever used them.
+    /// The thousandths of their time for which those processors were not idle, or the quota was used up, by whomever.
     pub machine_busy: u32,
 }
 

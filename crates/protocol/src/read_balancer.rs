@@ -16,6 +16,7 @@ use std::time::Duration;
 
 use model::{HostId, SegmentId};
 
+use crate::HEARTBEAT;
 use crate::host_speeds::{HostLoad, HostSpeeds};
 use crate::host_weights::HostWeights;
 
@@ -35,7 +36,10 @@ const MAX_HOSTS_SEARCHED: usize = 16;
 const MAX_MAKEUP_JOBS: f64 = 1.0;
 /// Queries that run together share the processors equally, unless they are shorter than this. The least is for fixed costs.
 const QUERY_WEIGHTS: [Duration; 2] = [Duration::from_millis(2), Duration::from_millis(100)];
-/// A query keeps its copies, so speeds are means over half of the oldest one's age, within these limits.
+/// On a busy cluster a query may well last this many times its work.
+const LIFE_PER_WORK: u32 = 50;
+/// A query keeps its copies, so speeds are means over this many times the longest one's work, within those limits.
+const MEMORY_PER_WORK: u32 = 8;
 const MEMORY: [Duration; 2] = [Duration::from_millis(1500), Duration::from_secs(8)];
 
 /// The hosts of a segment's members.
@@ -74,9 +78,17 @@ struct Share {
 struct Query {
     /// The host of each job.
     hosts: Vec<HostId>,
-    weight: f64,
+    work: Duration,
     began: Duration,
     lease: Weak<()>,
+}
+
+impl Query {
+    /// How much it has lately done in a job, against other queries. One that has waited long for a slow host has done little.
+    fn pace(&self, now: Duration) -> f64 {
+        let usual_life = HEARTBEAT.saturating_add(self.work.saturating_mul(LIFE_PER_WORK));
+        weight_of(self.work) / now.saturating_sub(self.began).div_duration_f64(usual_life).max(1.0)
+    }
 }
 
 #[derive(Debug, Default)]
@@ -123,9 +135,10 @@ impl ReadBalancer {
         let elapsed = now.saturating_sub(std::mem::replace(&mut self.adjusted_at, now));
         self.forget_ended_queries();
         let mut jobs = std::mem::take(&mut self.ended_jobs);
-        self.running.iter().for_each(|query| jobs.add_jobs(query, query.weight));
-        let oldest = self.running.first().map_or(Duration::ZERO, |query| now.saturating_sub(query.began));
-        self.speeds.learn(loads, |host| jobs.of(host), elapsed, (oldest / 2).clamp(MEMORY[0], MEMORY[1]));
+        self.running.iter().for_each(|query| jobs.add_jobs(query, query.pace(now)));
+        let longest = self.running.iter().map(|query| query.work).max().unwrap_or_default();
+        let memory = longest.saturating_mul(MEMORY_PER_WORK).clamp(MEMORY[0], MEMORY[1]);
+        self.speeds.learn(loads, |host| jobs.of(host), elapsed, memory);
         self.weights.adjust(&loads.iter().map(|(host, load)| (*host, load.tasks)).collect());
         self.share_out(segments);
     }
@@ -170,13 +183,13 @@ impl ReadBalancer {
         self.weights.note_work(work);
         self.forget_ended_queries();
         let running = RunningQuery::default();
-        self.running.push(Query { hosts, weight: weight_of(work), began: now, lease: Arc::downgrade(&running.0) });
+        self.running.push(Query { hosts, work, began: now, lease: Arc::downgrade(&running.0) });
         running
     }
 
     fn forget_ended_queries(&mut self) {
         for query in self.running.extract_if(.., |query| query.lease.strong_count() == 0) {
-            self.ended_jobs.add_jobs(&query, query.weight);
+            self.ended_jobs.add_jobs(&query, query.pace(self.adjusted_at));
         }
     }
 
@@ -216,7 +229,7 @@ impl ReadBalancer {
     fn jobs_to_make_up_for(&mut self, weight: f64) -> PerHost {
         self.forget_ended_queries();
         let mut jobs = PerHost::default();
-        self.running.iter().for_each(|query| jobs.add_jobs(query, (query.weight / weight).min(1.0)));
+        self.running.iter().for_each(|query| jobs.add_jobs(query, (weight_of(query.work) / weight).min(1.0)));
         let queries = jobs.total() / self.due_jobs.total();
         let excess = |host| (jobs.of(host) - queries * self.due_jobs.of(host)).clamp(-MAX_MAKEUP_JOBS, MAX_MAKEUP_JOBS);
         PerHost(self.due_jobs.hosts().map(excess).collect())

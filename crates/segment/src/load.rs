@@ -8,24 +8,33 @@ use std::time::{Duration, Instant};
 use executor::Executor;
 use protocol::ProcessorUse;
 
-use crate::processors::{self, Ticks};
+use crate::processors::{self, Quota, Ticks};
 
 /// Just under the interval of the heartbeats. Those that commits add in between repeat the last figure.
 const MIN_SAMPLE: Duration = Duration::from_millis(400);
 
 pub struct LoadGauge {
+    /// The address of the host, which tells its machine.
+    address: String,
     sampled_at: Instant,
     task_time: Duration,
     own_time: Duration,
     /// An idle copy spares itself the reading.
-    ticks: Option<Ticks>,
+    machine: Option<(Ticks, Option<Quota>)>,
     latest: (u32, Option<ProcessorUse>),
 }
 
 impl LoadGauge {
-    pub fn new() -> LoadGauge {
+    pub fn new(address: String) -> LoadGauge {
         let own_time = processors::own_time();
-        LoadGauge { sampled_at: Instant::now(), task_time: Duration::ZERO, own_time, ticks: None, latest: (0, None) }
+        LoadGauge {
+            address,
+            sampled_at: Instant::now(),
+            task_time: Duration::ZERO,
+            own_time,
+            machine: None,
+            latest: (0, None),
+        }
     }
 
     /// Returns the load in thousandths of a task and, unless that is zero, the use of the processors.
@@ -40,13 +49,28 @@ impl LoadGauge {
         let own_time = processors::own_time();
         let load = rate(task_time, self.task_time);
         let ticks = (load > 0).then(Ticks::now);
-        let processors = ticks.map(|ticks| ProcessorUse {
-            used: rate(own_time, self.own_time),
-            available: thousandths(processors::quota().unwrap_or(f64::MAX).min(ticks.processors.into())),
-            workers: executor.workers() as u32,
-            machine_busy: self.ticks.map_or(0, |earlier| thousandths(ticks.busy_since(earlier))),
+        let binding_quota = |ticks: Ticks| Quota::now().filter(|quota| quota.cores < ticks.processors.into());
+        let machine = ticks.map(|ticks| (ticks, binding_quota(ticks)));
+        let processors = machine.map(|(ticks, quota)| {
+            let busy_since = |(earlier_ticks, earlier_quota): (Ticks, Option<Quota>)| {
+                let exhausted =
+                    quota.zip(earlier_quota).map_or(0, |(now, earlier)| rate(now.exhausted, earlier.exhausted));
+                thousandths(ticks.busy_since(earlier_ticks)).max(exhausted)
+            };
+            ProcessorUse {
+                used: rate(own_time, self.own_time),
+                available: thousandths(quota.map_or(ticks.processors.into(), |quota| quota.cores)),
+                pool: model::xxh3::hash(
+                    self.address.as_bytes(),
+                    quota.map_or(ticks.first_processor, |quota| quota.group),
+                ) as u32,
+                workers: executor.workers() as u32,
+                machine_busy: self.machine.map_or(0, busy_since),
+            }
         });
-        *self = LoadGauge { sampled_at: Instant::now(), task_time, own_time, ticks, latest: (load, processors) };
+        let address = std::mem::take(&mut self.address);
+        *self =
+            LoadGauge { address, sampled_at: Instant::now(), task_time, own_time, machine, latest: (load, processors) };
         self.latest
     }
 }

@@ -113,7 +113,7 @@ impl Server {
             probes,
             blocked: BlockedLinks::default(),
             traffic,
-            load: Mutex::new(LoadGauge::new()),
+            load: Mutex::new(LoadGauge::new(config.host(place.host).address.to_string())),
             lags,
             no_manifest_in: Mutex::default(),
             stalls,

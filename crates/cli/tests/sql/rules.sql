@@ -827,6 +827,11 @@ SET ledgerline.grid_width = 2;
 SET ledgerline.grid_host_size = 2;
 -- fires: host_routing
 SELECT count(*), sum(n) FROM (SELECT row_number() OVER (PARTITION BY id % 70001 ORDER BY id) * g AS n FROM long) numbered;
+SET ledgerline.grid_width = 2;
+SET ledgerline.grid_host_size = 2;
+SET ledgerline.force_mirrors = on;
+-- fires: routing_by_size
+SELECT count(*), sum(n) FROM (SELECT row_number() OVER (PARTITION BY id % 70001 ORDER BY id) * g AS n FROM long) numbered;
 CREATE TABLE moved_long (id bigint) DISTRIBUTED BY (id);
 SET ledgerline.grid_width = 2;
 SET ledgerline.grid_host_size = 2;
@@ -849,6 +854,11 @@ SELECT count(*) FROM generate_series(1, 3);
 SELECT max(r) FROM (SELECT row_number() OVER (PARTITION BY k + d) AS r FROM fact) s;
 -- does not fire: send_backlog
 SELECT count(*) FROM long;
+SET ledgerline.force_spill = on;
+-- fires: wire_blocks
+SELECT count(*), sum(n), sum(low) FROM (SELECT row_number() OVER (PARTITION BY id % 3 ORDER BY id) AS n, id / 900 AS low FROM long) s;
+-- does not fire: wire_blocks
+SELECT count(*) FROM generate_series(1, 3);
 SET ledgerline.exaggeration = 7;
 -- fires: named_keys
 SELECT count(*), max(k + low) FROM fact JOIN dim ON d = dim.id;

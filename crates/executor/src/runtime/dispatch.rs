@@ -64,7 +64,12 @@ impl Job {
         if calls.is_empty() {
             return Ok(JobCalls(Vec::new()));
         }
-        let are_in_contact = self.plan.contacts();
+        let by_plan = self.plan.contacts();
+        let columns = plan::HostColumns::new(self.plan.grid, &self.hosts);
+        let are_in_contact = |segment, site| {
+            by_plan(segment, site)
+                || matches!((&columns, site), (Some(columns), Site::Segment(other)) if columns.are_neighbours(segment, other))
+        };
         let job_call = |((segment, stamp), onward): (Recipient, Vec<Recipient>)| {
             let served = || onward.iter().map(|(other, _)| *other).chain([segment]);
             let is_needed = |site: Site| served().any(|segment| are_in_contact(segment, site));

@@ -10,8 +10,8 @@ use memory::{Account, Broker, Interest};
 use model::catalog::ServiceTerms;
 use model::{QueryId, Result, Rule, Site};
 use parking_lot::Mutex;
-use plan::Grid;
 use plan::physical::{NodeId, NodeObservation, Plan};
+use plan::{Grid, HostColumns};
 
 use crate::job::{Job, JobReport, MIN_SHORT_WORK, Role, is_write};
 use crate::rowset::weights::Weights;
@@ -160,6 +160,9 @@ impl Executor {
         if here != Site::Coordinator && rules.try_fire(Rule::StandingCredit) {
             streams = streams.with_standing_credit();
         }
+        if here != Site::Coordinator && rules.try_fire(Rule::WireBlocks) {
+            streams = streams.with_tightest_rows(tuning.force_spill);
+        }
         if Grid::is_large(plan.grid.segments()) {
             self.network.keep_query_connections_warm();
         }
@@ -188,6 +191,7 @@ impl Executor {
             weighted_motions,
             motions_by_host: plan.motions_by_host(),
             bulk_motions: plan.bulk_motions(),
+            host_columns: HostColumns::new(plan.grid, &job.hosts),
             seen_keys: Mutex::default(),
             streams,
             tasks: self.scheduler.admit(memory.clone()).while_wanted(interest.wanted()),

@@ -9,8 +9,8 @@ use interconnect::{Leg, Streams};
 use memory::Account;
 use model::{MotionId, Result, SegmentId, Site, SqlError};
 use parking_lot::Mutex;
-use plan::Grid;
-use plan::physical::{Motion, Node, NodeId, NodeMetrics};
+use plan::physical::{Gang, Motion, Node, NodeId, NodeMetrics};
+use plan::{Grid, HostColumns, MotionPeers};
 
 use crate::job::Tuning;
 use crate::operator::Setup;
@@ -44,6 +44,8 @@ pub struct SiteContext {
     pub motions_by_host: BTreeSet<MotionId>,
     /// See [`plan::physical::Plan::bulk_motions`].
     pub bulk_motions: BTreeSet<MotionId>,
+    /// See [`crate::Job::hosts`].
+    pub host_columns: Option<HostColumns>,
     /// The hot keys that joins have seen, by the motion that exchanges them.
     pub seen_keys: Mutex<BTreeMap<MotionId, Arc<SeenKeys>>>,
     pub streams: Streams,
@@ -81,6 +83,19 @@ impl SiteContext {
         self.grid.by_host().filter(|_| self.motions_by_host.contains(&motion.id)).unwrap_or(self.grid)
     }
 
+    /// The columns that a motion uses in place of its grid's, if any.
+    pub fn columns_of(&self, motion: &Motion) -> Option<&HostColumns> {
+        self.host_columns.as_ref().filter(|_| self.bulk_motions.contains(&motion.id) && motion.senders == Gang::All)
+    }
+
+    /// This site's part in a motion to `receivers`.
+    pub fn peers_of(&self, motion: &Motion, receivers: Gang) -> MotionPeers {
+        match self.columns_of(motion) {
+            Some(columns) => columns.peers(self.here),
+            None => self.grid_of(motion).peers(motion.senders, receivers, self.here),
+        }
+    }
+
     /// The weights by which the motion `node` divides its keys, unless it does so evenly.
     pub fn weights_of(&self, node: &Node) -> Option<Arc<Weights>> {
         let (weights, motions) = self.weighted_motions.as_ref()?;
@@ -100,6 +115,10 @@ impl SiteContext {
         }
         // A site that is behind the others holds their first rows before its query has the memory for them.
         let early = interconnect::allowance(self.tuning.motion_buffer_bytes, senders);
+        // Only the receiver need know what is added later, so that can go by its own senders.
+        let own_senders = self.columns_of(motion).map(|columns| columns.peers(self.here));
+        let senders =
+            own_senders.map_or(senders, |it| if is_first { it.relays_from } else { it.hears_from }.len().max(1));
         self.streams.with_allowance(early).rising_to(self.tuning.bulk_allowances(is_first) / senders)
     }
 

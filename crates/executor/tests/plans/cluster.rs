@@ -84,6 +84,7 @@ impl Cluster {
             sent_at: None,
             terms: None,
             weights: Vec::new(),
+            hosts: Vec::new(),
             absent: Vec::new(),
             stage_mirroring: None,
             plan_bytes: 0,

@@ -76,10 +76,10 @@ impl Model {
     }
 
     fn report(&mut self, busy: impl Iterator<Item = f64>) {
-        let load = |busy: f64| {
+        let load = |(busy, pool): (f64, u32)| {
             let used = (1000.0 * busy) as u32;
             let mut load = HostLoad::default();
-            load.add(4 * used, Some(ProcessorUse { used, available: 1000, workers: 2, machine_busy: used }));
+            load.add(4 * used, Some(ProcessorUse { used, available: 1000, workers: 2, machine_busy: used, pool }));
             load
         };
         let hosts_of = |segment| {
@@ -87,7 +87,7 @@ impl Model {
             (segment, MemberHosts { primary: primary.host, mirror: Some(mirror.host) })
         };
         self.now += HEARTBEAT;
-        let loads = self.layout.host_ids().zip(busy.map(load)).collect();
+        let loads = self.layout.host_ids().zip(busy.zip(0..).map(load)).collect();
         self.balancer.adjust(self.now, &loads, self.layout.segment_ids().map(hosts_of));
     }
 }

@@ -20,6 +20,9 @@ use crate::operator::Writer;
 use crate::rowset::columns::position;
 use crate::worker::site::SiteContext;
 
+/// So many keys are looked up before the new ones among them are added.
+const STRIDE: usize = 256;
+
 /// Clones write to the same bitmap.
 #[derive(Clone)]
 pub struct NamedKeys(Arc<Bitmap>);
@@ -58,14 +61,20 @@ impl NamedKeys {
 impl Bitmap {
     /// The value beneath a NULL only lets one more key through.
     fn insert<T: Copy + Into<i64>>(&self, keys: &[T]) {
-        let outside = self.words.len() as u64 - 1;
-        for &key in keys {
-            let key: i64 = key.into();
-            let word = &self.words[((key >> 6).wrapping_sub(self.first_word) as u64).min(outside) as usize];
-            let bit = 1 << (key & 63);
-            // Most keys repeat, and a write would take the line from the other workers' caches.
-            if word.load(Relaxed) & bit == 0 {
-                word.fetch_or(bit, Relaxed);
+        let (words, first_word) = (&self.words[..], self.first_word);
+        let outside = words.len() as u64 - 1;
+        let word_of = |key: i64| &words[((key >> 6).wrapping_sub(first_word) as u64).min(outside) as usize];
+        let mut new_keys = [0; STRIDE];
+        for stride in keys.chunks(STRIDE) {
+            // Most keys repeat. A branch or a locked write for each new one would keep the looks from overlapping.
+            let mut count = 0;
+            for &key in stride {
+                let key: i64 = key.into();
+                new_keys[count % STRIDE] = key;
+                count += (!word_of(key).load(Relaxed) >> (key & 63) & 1) as usize;
+            }
+            for &key in &new_keys[..count] {
+                word_of(key).fetch_or(1 << (key & 63), Relaxed);
             }
         }
     }

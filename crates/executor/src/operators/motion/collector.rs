@@ -47,7 +47,8 @@ impl Collectors {
         // Rows that are handed over wait for the slowest member, and are mixed with the others' rows.
         let may_wait = local.unhurried_motions.contains(&node.id) && !local.loading.contains(&node.id);
         let may_be_small = node.inputs[0].estimated_rows <= MAX_EXPECTED_ROWS * f64::from(grid.segments());
-        let is_used = grid.has_relays() && is_all_to_all && may_wait && may_be_small;
+        let is_used =
+            grid.has_relays() && local.columns_of(motion).is_none() && is_all_to_all && may_wait && may_be_small;
         (is_used && local.context.rules.try_fire(Rule::MotionCollectors)).then_some(Self {
             grid,
             leg,

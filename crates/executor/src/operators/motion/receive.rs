@@ -53,7 +53,7 @@ pub fn receive_messages(
 fn last_leg(local: &SiteContext, motion: &Motion, receivers: Gang) -> (Leg, Vec<Site>) {
     let grid = local.grid_of(motion);
     let leg = if grid.is_relayed(motion.senders, receivers) { Leg::Second } else { Leg::First };
-    (leg, local.present_among(grid.peers(motion.senders, receivers, local.here).hears_from))
+    (leg, local.present_among(local.peers_of(motion, receivers).hears_from))
 }
 
 /// The rows of one leg, with all the columns that they were sent with.

@@ -12,8 +12,8 @@ use expr::ColumnId;
 use model::distribution::segments_of;
 use model::{Batch, Result, SegmentId, Site, SqlError};
 use packing::NarrowBatch;
-use plan::Grid;
 use plan::physical::{HotKeys, Node, Routing};
+use plan::{Grid, HostColumns};
 
 use crate::rowset::columns::position;
 use crate::rowset::oversize;
@@ -69,12 +69,17 @@ enum Hot {
 const EVERY_ROW: i16 = -1;
 
 impl Router {
-    pub fn new(destination: Destination, sent: Vec<usize>, grid: Grid) -> Self {
+    pub fn new(destination: Destination, sent: Vec<usize>, grid: Grid, columns: Option<&HostColumns>) -> Self {
         if !grid.has_relays() {
             return Router::Direct { destination, sent };
         }
-        let way = |segment| (grid.column(segment), (grid.row(segment) * destination.partitions()) as i16);
-        let ways = (0..grid.segments()).map(SegmentId).map(way).chain([(grid.width(), EVERY_ROW)]).collect();
+        let way = |segment: SegmentId| {
+            let place = columns.map(|columns| columns.places()[usize::from(segment.0)]);
+            let (column, row) = place.unwrap_or((grid.column(segment), grid.row(segment)));
+            (column, (row * destination.partitions()) as i16)
+        };
+        let width = columns.map_or(grid.width(), HostColumns::width);
+        let ways = (0..grid.segments()).map(SegmentId).map(way).chain([(width, EVERY_ROW)]).collect();
         Router::ToRelay { destination, sent, ways }
     }
 

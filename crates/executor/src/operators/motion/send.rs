@@ -118,18 +118,18 @@ pub async fn send(
         Some(destination) => {
             let is_partitioned = local.partitioned_motions.contains(&node.id);
             let destination = if is_partitioned { destination.partitioned() } else { destination };
-            let router = Arc::new(Router::new(destination, sent, grid));
+            let router = Arc::new(Router::new(destination, sent, grid, local.columns_of(motion)));
             workers.into_iter().map(|rows| Payload::Rows(router.clone(), rows)).collect()
         }
         None => rowwise::select(workers, &sent).into_iter().map(Payload::Batches).collect(),
     };
-    let stops = local.present_among(grid.peers(motion.senders, receivers, local.here).sends_to);
+    let stops = local.present_among(local.peers_of(motion, receivers).sends_to);
     send_leg(local, node, motion, (Leg::First, &stops), workers).await
 }
 
 /// Passes on the rows of the senders for which this site is a relay, if there are any.
 pub async fn relay(local: &SiteContext, node: &Node, motion: &Motion, receivers: Gang) -> Result<()> {
-    let MotionPeers { relays_from, relays_to, .. } = local.grid_of(motion).peers(motion.senders, receivers, local.here);
+    let MotionPeers { relays_from, relays_to, .. } = local.peers_of(motion, receivers);
     if relays_from.is_empty() {
         return Ok(());
     }

@@ -6,6 +6,7 @@
 //! pieces that hold a percentile.
 
 pub mod coarsen;
+mod directory;
 pub mod partition;
 mod sample;
 mod splitters;

@@ -13,6 +13,7 @@ use arrow::datatypes::Int64Type;
 use model::distribution::hash_rows;
 use model::{Batch, Result, Rules, Type};
 
+use super::directory::Directory;
 use crate::operators::sort::sorted_positions;
 use crate::rowset::key::{Key, KeyValues, Order, compare_rows};
 
@@ -64,9 +65,9 @@ impl KeyColumns {
         compare_rows(&left.0[which.clone()], left.1, &right.0[which.clone()], right.1, &self.order[which])
     }
 
-    /// Numbers that never fall as the rows of a partition rise.
-    fn scores(&self, keys: &[Key], rows: usize) -> Vec<i64> {
-        self.sort_keys().next().map_or_else(|| vec![0; rows], |first| keys[first].scores(self.order[first]))
+    /// Numbers that never fall as the sort key at this `position` rises.
+    fn scores(&self, keys: &[Key], position: usize, rows: usize) -> Vec<i64> {
+        self.sort_keys().nth(position).map_or_else(|| vec![0; rows], |key| keys[key].scores(self.order[key]))
     }
 }
 
@@ -132,7 +133,10 @@ fn partitions(keys: &[Key], rows: usize, columns: &KeyColumns) -> Vec<Range<usiz
 pub struct Splitters {
     columns: Vec<ArrayRef>,
     keys: Vec<Key>,
-    scores: Vec<i64>,
+    /// For each partition that is cut, its splitters' scores by the first sort key.
+    directories: Vec<Directory>,
+    /// Each splitter's score by the second.
+    second_scores: Vec<i64>,
     /// The splitters of each partition that is cut.
     partitions: Vec<Range<usize>>,
     /// Those partitions' hashes in order, each with the partition's number.
@@ -148,8 +152,9 @@ impl Splitters {
         let hashes = columns.hashes(splitters)?;
         let mut by_hash: Vec<_> = partitions.iter().map(|rows| hashes[rows.start]).zip(0..).collect();
         by_hash.sort_unstable();
-        let scores = columns.scores(&keys, splitters.rows());
-        Ok(Self { columns: splitters.columns().to_vec(), keys, scores, partitions, by_hash })
+        let [scores, second_scores] = [0, 1].map(|position| columns.scores(&keys, position, splitters.rows()));
+        let directories = partitions.iter().map(|rows| Directory::new(&scores[rows.clone()])).collect();
+        Ok(Self { columns: splitters.columns().to_vec(), keys, directories, second_scores, partitions, by_hash })
     }
 
     /// Each splitter's value in a column of the keys.
@@ -158,7 +163,7 @@ impl Splitters {
     }
 
     pub fn pieces(&self) -> usize {
-        self.scores.len() + self.partitions.len()
+        self.second_scores.len() + self.partitions.len()
     }
 
     /// For each partition that is cut, the numbers of its pieces, and its splitters.
@@ -180,30 +185,29 @@ impl Splitters {
             return Ok(pieces);
         }
         let keys = Key::of_batch(batch, &columns.order)?;
-        let scores = columns.scores(&keys, batch.rows());
-        let mut searches = self.searches(hashes, &scores);
+        let scores = columns.scores(&keys, 0, batch.rows());
+        let mut searches = self.searches(hashes);
         for key in columns.partition() {
             keep_equal(&mut searches, &self.keys[key], &keys[key], columns.order[key]);
         }
-        // All rows take each step of a binary search together, so that none waits for its own last step.
-        let max_splitters = self.partitions.iter().map(Range::len).max().unwrap_or(0);
-        for step in (0..=max_splitters.ilog2()).rev().map(|bit| 1 << bit) {
-            for search in &mut searches {
-                let next = search.end.min(search.after + step);
-                let is_before = self.scores[next as usize - 1] < search.score;
-                search.after = std::hint::select_unpredictable(is_before, next, search.after);
-            }
-        }
         // A splitter with a score of its own can cut at that score, whatever the later keys are.
         let may_round = columns.sort_keys().len() > 1;
-        for search in searches {
-            let row = search.row as usize;
-            let mut after = search.after as usize;
-            let rest = &self.scores[after..search.end as usize];
-            if may_round && rest.get(1) != Some(&search.score) {
-                after += usize::from(rest.first() == Some(&search.score));
-            } else if rest.first() == Some(&search.score) {
-                let tied = after..after + rest.partition_point(|&score| score == search.score);
+        let first = columns.sort_keys().start;
+        let may_use_second = may_round && is_scored_exactly(&self.keys[first]) && is_scored_exactly(&keys[first]);
+        let second_scores = may_use_second.then(|| columns.scores(&keys, 1, batch.rows()));
+        for Search { row, partition, first } in searches {
+            let (row, partition, first) = (row as usize, partition as usize, first as usize);
+            let tied = self.directories[partition].equal_range(scores[row]);
+            let mut tied = first + tied.start..first + tied.end;
+            let mut is_settled = tied.len() <= usize::from(may_round);
+            if let Some(scores) = second_scores.as_ref().filter(|_| !is_settled) {
+                let less = tied.start + self.second_scores[tied.clone()].partition_point(|score| *score < scores[row]);
+                if less == tied.end || self.second_scores[less] != scores[row] {
+                    (tied.end, is_settled) = (less, true);
+                }
+            }
+            let mut after = tied.end;
+            if !is_settled {
                 let compare = |splitter| columns.compare(columns.sort_keys(), (&self.keys, splitter), (&keys, row));
                 after = partition_point(tied.clone(), |splitter| compare(splitter).is_le());
                 if may_part_peers && after > tied.start && compare(after - 1).is_eq() {
@@ -211,21 +215,21 @@ impl Splitters {
                     after -= row % (after - first_equal + 1);
                 }
             }
-            pieces[row] = PieceId::new(search.partition as usize, after + search.partition as usize);
+            pieces[row] = PieceId::new(partition, after + partition);
         }
         Ok(pieces)
     }
 
     /// Starts a search for each row whose hash is that of a partition that is cut. There is no branch to mispredict.
     /// Of two partitions with one hash, the second is never found, and so stays whole.
-    fn searches(&self, hashes: &[u64], scores: &[i64]) -> Vec<Search> {
+    fn searches(&self, hashes: &[u64]) -> Vec<Search> {
         let mut searches = vec![Search::default(); hashes.len()];
         let mut found = 0;
-        for ((&hash, &score), row) in hashes.iter().zip(scores).zip(0..) {
+        for (&hash, row) in hashes.iter().zip(0..) {
             let place = self.by_hash.partition_point(|&(other, _)| other < hash).min(self.by_hash.len() - 1);
             let (partition_hash, partition) = self.by_hash[place];
-            let Range { start, end } = self.partitions[partition];
-            searches[found] = Search { row, partition: partition as u32, score, after: start as u32, end: end as u32 };
+            searches[found] =
+                Search { row, partition: partition as u16, first: self.partitions[partition].start as u16 };
             found += usize::from(partition_hash == hash);
         }
         searches.truncate(found);
@@ -237,14 +241,17 @@ impl Splitters {
 #[derive(Clone, Copy, Default)]
 struct Search {
     row: u32,
-    partition: u32,
-    score: i64,
-    /// The splitters that it is not yet known to come after. At first they are all of its partition's.
-    after: u32,
-    end: u32,
+    partition: u16,
+    /// That partition's first splitter.
+    first: u16,
 }
 
-/// Drops the searches, not yet begun, of the rows that differ from their partition in this key.
+/// Whether equal scores mean equal values.
+fn is_scored_exactly(key: &Key) -> bool {
+    matches!(key, Key { values: KeyValues::KeyWords(words), nulls: None } if words.len() == 1)
+}
+
+/// Drops the searches of the rows that differ from their partition in this key.
 fn keep_equal(searches: &mut Vec<Search>, splitters: &Key, rows: &Key, order: Order) {
     match (splitters, rows) {
         (
@@ -252,11 +259,11 @@ fn keep_equal(searches: &mut Vec<Search>, splitters: &Key, rows: &Key, order: Or
             Key { values: KeyValues::KeyWords(rows), nulls: None },
         ) => {
             for (splitters, rows) in splitters.iter().zip(rows) {
-                searches.retain(|search| splitters[search.after as usize] == rows[search.row as usize]);
+                searches.retain(|search| splitters[search.first as usize] == rows[search.row as usize]);
             }
         }
         _ => {
-            searches.retain(|search| splitters.compare(search.after as usize, rows, search.row as usize, order).is_eq())
+            searches.retain(|search| splitters.compare(search.first as usize, rows, search.row as usize, order).is_eq())
         }
     }
 }
