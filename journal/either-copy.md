@@ -26,6 +26,8 @@ over all the hosts, and the placement did not need to change. With one segment a
 
 ## The signal
 
+This signal and the policy below have been replaced by [the hosts' speeds](hosts-by-their-speeds.md), because they took some 80 long queries to settle. The load still sets the [weights](uneven-hosts.md#weights).
+
 A host's load is the mean number of query tasks that are running or ready to run there, by the clock on the wall. The scheduler adds up each task's time
 from ready to done, and the heartbeat's reply carries the rate. That costs no message, and no clock reading that was not already made.
 

@@ -132,6 +132,30 @@ One run of each build, in seconds alone. The second has changes to the scans and
 The sampled host's idle share in the load of `payment` fell from 72% to 32%. The likely cause, which was not isolated: its rows come from a grouping, which is silent between one part and the next.
 While receivers kept their senders within a message of each other, all 192 waited out the silence of each.
 
+## Mirrors, blocks and splitters
+
+These were measured as above, but with 48 million events and on overloaded cores, so only bytes and profiles count. The bytes include some 10 MB of probes. All answers were the same in both builds.
+
+**A mirror is not on its neighbours' host**, so a row whose relay or receiver was a mirror crossed twice. With [a quarter of the jobs on mirrors](hosts-by-their-speeds.md), that would add a third to the bytes.
+A bulk motion's column is now the segments that answer on one host, however many. Renumbering the grid's columns of four was reckoned to leave two fifths of the extra crossings. Broadcasts, plans and loads still go by the grid.
+
+**Rows keep their order on the way to each receiver**, so stored keys rise slowly, and a parent's columns come in runs. `wire_blocks` writes a run's value once, and values in blocks of 64 with their own least and width.
+That also ends the jump from 32 bits to 64. A sample of 256 rows decides, and the coding took about 0.5% of a profile. Deltas would save perhaps two more bits, but fail wherever the order starts again. They were not built.
+
+| MB between hosts | Before | With blocks | All on mirrors: before | With both |
+| --- | ---: | ---: | ---: | ---: |
+| `rebate_threshold` | 64 | 42 | 96 | 46 |
+| `narrow_rows` | 270 | 217 | 496 | 241 |
+| `groups` | 197 | 169 | 319 | 171 |
+| `large_band` | 236 | 197 | 431 | 222 |
+| `cut_window` | 293 | 148 | | |
+| `series_groups`, whose keys have no order; with and without the rule | 422 | 425 | | |
+
+The difference between the second and the last column is what mirrors still cost. On 48 hosts, `series_groups` sent 502 MB from the primaries and 478 from the mirrors, and peaked at 82 MiB.
+
+**Finding a row's piece** among 2,048 splitters took about 60 ns at full size, and 2% of the close. A directory of buckets now replaces most of the binary search, and the second key's scores settle most ties.
+In `cut_median` and `cut_window` that took 1,620 samples against 3,170. **Named keys** are now looked up without a branch, which saved only 9% of their time: they wait for the bitmap's cache lines.
+
 ## Reckoned, and not built
 
 | Design | Why not |
@@ -140,7 +164,7 @@ While receivers kept their senders within a message of each other, all 192 waite
 | Sending straight to all 192 | Messages of 40 KB need a buffer of 16 MiB. It should win where a segment has gigabytes. |
 | A look-up join, with each segment's own keys | It would spare `dozen_joins` its last motion, perhaps 4% of a deck. But the planner cannot see that 179 million rows name only 27 million consignees. |
 | A packed table of the named contracts | Three million rows and their bands take about 85 MB on every segment. |
-| Runs and deltas on the wire | They would save a quarter of the bytes, or 1 to 2% of a deck. |
+| Hashing again at the relay, in place of a byte for each row's partition | About 0.5% of a deck. |
 | One motion for several DISTINCTs | Once the shippers are packed, only the consignees' branch of `customer_reach` moves every row. |
 | Costs by route | The model charges 133 ns for a row of 16 bytes, and the large run's plans suggest 100 to 200. |
 

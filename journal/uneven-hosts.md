@@ -48,5 +48,5 @@ At first they did nothing at all. Weights moved only as queries asked for mirror
 - While the page cache was short, no query read a mirror, and a site's cache is always short. That had been reasoned and [never measured](reading-less.md). The exception is gone.
   The load counts only tasks that are ready to run, so hosts that wait for their disks have little, and move nothing.
 
-A mirror is on another host than its segment's neighbours, so rows that are routed by host cross the network again to reach it. Even so the close did **1,610 queries an hour with mirror reads and 1,105 without**, in one run of each on the same 48 VMs, and sent no more bytes.
+The shares still settled too slowly, and now come from [the hosts' speeds](hosts-by-their-speeds.md). Before that change, the close did **1,610 queries an hour with mirror reads and 1,105 without**, in one run of each on the same 48 VMs, and sent no more bytes.
 The median host idled 29% instead of 46%. On an even cluster from disk, a query read 73 to 82 MB with them and 76 to 80 without.

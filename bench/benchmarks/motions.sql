@@ -10,6 +10,10 @@ SELECT count(*), sum(e.weight_kg) FROM shipment_event e JOIN shipment s ON s.shi
 WHERE s.lane_id = 7 OR e.weight_kg < s.weight_kg;
 -- name: groups
 SELECT count(*), sum(scans) FROM (SELECT event_id + carrier_id, count(*) AS scans FROM shipment_event GROUP BY 1) g;
+-- name: cut_median
+SELECT event_type_id % 4, percentile_cont(0.5) WITHIN GROUP (ORDER BY CAST(weight_kg AS double precision)) FROM shipment_event GROUP BY 1 ORDER BY 1;
+-- name: cut_window
+SELECT max(n), sum(n % 7) FROM (SELECT sum(event_type_id) OVER (ORDER BY event_date, event_id) AS n FROM shipment_event) s;
 -- name: setup
 -- The shippers and contracts of a cluster that is far larger, and facts that name 3% of those shippers.
 CREATE TABLE IF NOT EXISTS account AS
