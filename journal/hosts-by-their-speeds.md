@@ -42,9 +42,9 @@ so cores kept busy are better evidence than rates. The coordinator was not optim
 | Queue lengths | 117 | 115 | 93 | 65 to 77% |
 | Speeds, as first built | 141 | 130 | **64** | 87 to 89% |
 | With stalls and backlogs allowed for | 112 | 109 | 99 | 85 to 88% |
-FINALROW
+| With quotas and shared processors too | 129 | 120 | 124 | 86 to 91% |
 
-Each is one run. The writer made only three or four transactions in each, and its slowest took 6 to 9 s in all three cases of the third row.
+Each is one run. The writer made only three or four transactions in each, and its slowest took 6 to 9 s in all cases of the last two rows.
 
 With six clients of long queries, and quotas from 0.35 to 1 core that sum to 4.6, queue lengths kept 3.72 cores busy in both of two runs. Speeds kept 3.85, and **4.31** once a used-up quota counted as busy.
 That was 38,600 queries an hour against 33,200 and 29,300. Nothing here has run on separate machines.
