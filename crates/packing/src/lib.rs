@@ -54,7 +54,7 @@ const HEADER_BYTES: usize = 64;
 /// How much work to spend on saving bytes.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Compression {
-    /// From cluster version 6: the same, and narrow integers go in [blocks] where that is shorter.
+    /// From cluster version 6: the same, and narrow integers go in blocks where that is shorter.
     Tightest,
     Tight,
     /// Over loopback, copying is several times cheaper.
