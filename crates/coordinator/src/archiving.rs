@@ -217,6 +217,7 @@ impl Leader {
             if (!is_due || Instant::now() < retry_at) && backups.is_empty() {
                 continue;
             }
+            pause_points::reach("archive").await;
             let began = Instant::now();
             let wants_base = backups.iter().any(|(backup, _)| backup.is_full);
             let outcome = tokio::select! {

@@ -144,10 +144,19 @@ impl<'a> Follower<'a> {
                 }
             }
             if is_keepalive || self.batch.is_empty() {
-                let archived =
-                    self.leader.archive().map(|(archive, _)| archive.last.map(|it| it.through).unwrap_or_default());
-                self.confirmations.take(archived, Instant::now()).inspect(|lsn| stream.confirm(*lsn));
+                pause_points::reach("confirm").await;
+                self.confirm(&stream);
+                pause_points::reach("confirmed").await;
             }
+        }
+    }
+
+    /// A rollback takes positions back while commit numbers go on, so the archive can pass a commit whose position it lacks.
+    /// The archive is therefore believed only if, after it was asked, the catalog still has this try's progress.
+    fn confirm(&mut self, stream: &Stream) {
+        let archived = self.leader.archive().map(|(archive, _)| archive.last.map(|it| it.through).unwrap_or_default());
+        if self.leader.latest_catalog().progress_of(self.subscription.id) == self.progress {
+            self.confirmations.take(archived, Instant::now()).inspect(|lsn| stream.confirm(*lsn));
         }
     }
 

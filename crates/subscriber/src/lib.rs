@@ -56,6 +56,7 @@ pub async fn run_subscriptions(warehouse: Arc<Warehouse>) {
     let mut workers = HashMap::<ObjectId, Running>::new();
     loop {
         tokio::time::sleep(POLL_INTERVAL).await;
+        pause_points::reach("subscriptions").await;
         let leader = match warehouse.coordinator().leadership() {
             Leadership::Here(_) => warehouse.leader().await.ok().filter(|leader| !leader.is_read_only()),
             _ => None,
