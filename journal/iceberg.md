@@ -25,7 +25,7 @@ Files that were made to be large showed no crash, on a coordinator with a cap of
 | --- | --- |
 | A block that inflates to 400 MB, or says that it will to 4 GB | 53200. The second is now refused before anything is allocated. |
 | A schema of 100 records, each of which holds the last by its name, within 100 arrays | 53200, after taking all 727 MiB that were spare. No schema of Iceberg's names a record twice, so that is now refused. The guess that it would overflow the stack was wrong. |
-| An array of 2³¹ values of the type `null`, in six bytes | 22P04, but only after 13 s of one thread, and that is for each record. **It is not mended.** |
+| An array of 2³¹ values of the type `null`, in six bytes | 22P04, but only after 13 s of one thread for each record. No schema of Iceberg's has an array of values that take no bytes, so that is now refused, and a length is bounded by its block. |
 
 `fuzz/` has a target, `avro_file`, which has run only as a test and not under libFuzzer.
 
@@ -63,7 +63,22 @@ Metadata has absolute paths. If a table is named by a file in its own `metadata`
 
 `iceberg_tables.py` has Spark 3.5 with Iceberg 1.9.2, and pyiceberg, write tables and read them back. The tables and those rows take 120 KB, so the tests need neither program.
 They have columns that were renamed, swapped, widened, dropped and added again, three partition specs, position deletes of both granularities, vectors, equality deletes, a default, a name mapping and a rollback.
-Each of 28 conditions must give the writer's rows, and prune or not as stated. The REST catalog is the test's own: **no real catalog has been tried**, nor a table that Flink or Trino wrote.
+Each of 28 conditions must give the writer's rows, and prune or not as stated. The REST catalog there is the test's own.
+
+`bench/robustness/iceberg_catalog.py` runs Apache Iceberg 1.9.2's own REST server, with Spark 3.5 as its writer. Spark makes random changes: inserts, deletes, updates and merges on read, columns that are added, dropped,
+widened or renamed, partition fields, rewrites of files and manifests, and a move to version 3. After each, the whole table and a condition on each column must give Spark's rows.
+Three seeds, of 50, 18 and 24 changes, showed no difference, and nothing had to be mended. They had six renames between them.
+
+It then pauses a primary, starts a SELECT or an INSERT, has Spark commit another snapshot, and kills that primary's host, which is the leader's or another. All four ran twice, and gave the first snapshot's rows.
+Three earlier forms of that check were wrong:
+
+| It | Why it showed nothing |
+| --- | --- |
+| Killed a host between two fetches of a cursor | A query that reads files is not resumed once it has sent rows. It gives 40001. |
+| Held an upsert at a row lock | One that reads files waits before it is planned, and so rightly read the later snapshot. |
+| Paused the primary before an INSERT into a new table | The same, since it waited for that table's statistics. |
+
+That server asks for no token and has no prefix. **No catalog with OAuth has been tried**, nor a table that Flink or Trino wrote.
 
 ## PARTITION_BY
 

@@ -63,12 +63,25 @@ fn decompress(stored: Vec<u8>, codec: Option<CompressionCodec>) -> Outcome<Vec<u
     }
 }
 
-/// Fails if a type refers to a record by its name, as none of Iceberg's does. A short chain of those can fill the memory.
+/// Whether a value of this type, or of this field, is written as nothing.
+fn takes_no_bytes(ty: &Json) -> bool {
+    match ty {
+        Json::Object(_) if ty["type"] == "record" => ty["fields"].as_array().into_iter().flatten().all(takes_no_bytes),
+        Json::Object(_) => takes_no_bytes(&ty["type"]),
+        _ => ty == "null",
+    }
+}
+
+/// Fails if a type refers to a record by its name, or has an array of values that take no bytes, as none of Iceberg's does.
+/// A short chain of the first can fill the memory, and six bytes can hold billions of the second.
 fn check_is_tree<'a>(ty: &'a Json, records: &mut HashSet<&'a str>) -> Outcome<()> {
     let last_part = |name: &'a str| name.rsplit('.').next().unwrap_or(name);
     match ty {
         Json::String(name) if records.contains(last_part(name)) => Err("Its schema uses a record twice.".into()),
         Json::Array(types) => types.iter().try_for_each(|ty| check_is_tree(ty, records)),
+        Json::Object(parts) if parts.get("items").is_some_and(takes_no_bytes) || ty["size"] == 0 => {
+            Err("Its schema has an array of values that take no room.".into())
+        }
         Json::Object(parts) => {
             let mut inner = ["type", "fields", "items", "values"].into_iter().filter_map(|key| parts.get(key));
             inner.try_for_each(|ty| check_is_tree(ty, records))?;
@@ -143,5 +156,24 @@ impl<'a> AvroFile<'a> {
             }
         }
         Err("A count is too long.".into())
+    }
+}
+
+#[test]
+fn an_array_is_refused_if_its_length_is_not_bounded_by_its_bytes() {
+    let is_allowed = |items: &str| {
+        let array = format!(r#"{{"type": "array", "items": {items}}}"#);
+        let schema =
+            format!(r#"{{"type": "record", "name": "r", "fields": [{{"name": "a", "type": ["null", {array}]}}]}}"#);
+        check_is_tree(&serde_json::from_str(&schema).unwrap(), &mut HashSet::new()).is_ok()
+    };
+    let record = |ty: &str| format!(r#"{{"type": "record", "name": "i", "fields": [{{"name": "f", "type": {ty}}}]}}"#);
+    let empty = r#"{"type": "record", "name": "e", "fields": []}"#;
+    let fixed = r#"{"type": "fixed", "name": "z", "size": 0}"#;
+    for items in [r#""null""#, r#"{"type": "null"}"#, empty, fixed, &record(r#""null""#), &record(empty)] {
+        assert!(!is_allowed(items), "{items}");
+    }
+    for items in [r#""int""#, r#"["null"]"#, &record(r#""long""#)] {
+        assert!(is_allowed(items), "{items}");
     }
 }
