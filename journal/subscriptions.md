@@ -53,6 +53,18 @@ and confirms only if that still has its own progress. The test holds the supervi
 A subscription names the one cluster that may use or drop its slot. A promotion passes that on in its own commit, and a restore does not.
 Disabling subscriptions in a restore would not have been enough, since the natural thing to do in a clone is to drop them, and that drops the slot.
 
+## A slot that nobody knows of
+
+CREATE made its slot and then committed. A failover between the two left a slot that held the publisher's log for ever, and that only the next CREATE would name.
+
+| Option | Why it lost or won |
+| --- | --- |
+| Take over a slot of that name at the next try | It may be another subscriber's, and there may be no next try. |
+| Commit first, and make the slot afterwards | Making one waits for the publisher's open transactions, so every cancel would leave a subscription behind. |
+| **Make a temporary slot, commit the subscription disabled, copy the slot, and commit again** | The long wait leaves nothing. After it, whatever is left is a subscription, and DROP removes both. It needs a second slot for a moment. |
+
+Two other known issues stay, since neither is ours to mend. PostgreSQL 15 cannot decode a change under a publication that was made after it. And two copies of one cluster's folders differ in nothing by which one could know that it is the copy.
+
 ## Applying changes
 
 | Option | Why it lost or won |

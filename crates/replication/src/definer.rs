@@ -1,7 +1,8 @@
 //! What CREATE, ALTER and DROP SUBSCRIPTION ask of the source, and change in the catalog.
 //!
-//! A slot is made last and dropped first, since the source cannot take part in the commit. If a CREATE then fails to
-//! commit, its slot is left over and the next try names it. If a DROP does, the subscription stops, and can be dropped again.
+//! The source cannot take part in a commit, and a slot that nobody knows of would fill its disk. So a CREATE commits the
+//! subscription, disabled, before its [`NewSlot`] becomes lasting, and a DROP drops the slot first. If either is cut
+//! short, the subscription is there to be dropped.
 //!
 //! Invariant: only the subscription's own site drops its slot, and no other becomes that while the slot is in use.
 
@@ -30,8 +31,32 @@ pub struct Definer<'a> {
     pub is_alone: Result<()>,
 }
 
-/// The changes to the catalog, and the notices for the client.
-type Defined = (Vec<CatalogChange>, Vec<SqlError>);
+#[derive(Default)]
+pub struct Defined {
+    pub changes: Vec<CatalogChange>,
+    pub notices: Vec<SqlError>,
+    /// It is to be kept once `changes` are committed.
+    pub new_slot: Option<NewSlot>,
+}
+
+/// A temporary slot, which ends with its connection.
+pub struct NewSlot {
+    source: Source,
+    temporary: String,
+    name: String,
+    subscription: Arc<Subscription>,
+    is_to_be_enabled: bool,
+}
+
+impl NewSlot {
+    /// Makes the subscription's own slot from it. Returns what remains to be committed.
+    pub async fn keep(mut self) -> Result<Defined> {
+        self.source.copy_slot(&self.temporary, &self.name).await?;
+        let enabled = self.is_to_be_enabled.then(|| self.subscription.altered(|it| it.is_enabled = true).1);
+        let notices = vec![notice(format!("created replication slot \"{}\" on publisher", self.name))];
+        Ok(Defined { changes: Vec::from_iter(enabled), notices, new_slot: None })
+    }
+}
 
 /// The table here that takes the rows of the source's table with this name.
 pub fn local_table(catalog: &Catalog, name: &QualifiedName) -> Result<ObjectId> {
@@ -98,7 +123,7 @@ impl Definer<'_> {
                 let vouched =
                     new.advance(&before, Progress { last: None, followed_from, failure: None, ..before.clone() });
                 let altered = CatalogChange::ReplaceSubscription { old: Some(old), new: Some(Arc::new(new)) };
-                return Ok((vec![altered, vouched], Vec::new()));
+                return Ok(Defined { changes: vec![altered, vouched], ..Defined::default() });
             }
             Action::Skip(lsn) => {
                 let position = self.position(&old);
@@ -119,7 +144,8 @@ impl Definer<'_> {
                 self.await_position(&old, source.end_of_log().await?.lsn).await;
             }
         }
-        Ok((vec![CatalogChange::ReplaceSubscription { old: Some(old), new: Some(Arc::new(new)) }], Vec::new()))
+        let altered = CatalogChange::ReplaceSubscription { old: Some(old), new: Some(Arc::new(new)) };
+        Ok(Defined { changes: vec![altered], ..Defined::default() })
     }
 
     fn position(&self, subscription: &Subscription) -> Lsn {
@@ -146,13 +172,17 @@ impl Definer<'_> {
         }
         let mut notices = Vec::new();
         let mut position = None;
+        let mut temporary_slot = None;
         if connects {
             let mut source = Source::connect(&new, self.memory).await?;
             let end = self.list_tables(&mut source, &mut new, Refresh { copies_data }).await?;
             let start = match &new.slot {
                 Some(slot) if creates_slot => {
-                    notices.push(notice(format!("created replication slot \"{slot}\" on publisher")));
-                    Some(source.create_slot(slot).await.map_err(|error| with_hint_for_slot(error, slot))?)
+                    source.check_slot_name(slot).await?;
+                    let (temporary, start) = source.create_temporary_slot("nothing").await?;
+                    source.check_has_free_slot().await?;
+                    temporary_slot = Some((source, temporary, slot.clone()));
+                    Some(start)
                 }
                 Some(slot) => free_slot(&mut source, slot).await?,
                 None => None,
@@ -164,7 +194,17 @@ impl Definer<'_> {
             notices.push(SqlError::new(SqlState::WARNING, message));
         }
         let start = new.advance(&Progress::default(), Progress { position, ..Progress::default() });
-        Ok((vec![CatalogChange::ReplaceSubscription { old: None, new: Some(Arc::new(new)) }, start], notices))
+        let is_to_be_enabled = new.is_enabled;
+        let subscription = Arc::new(Subscription { is_enabled: new.is_enabled && temporary_slot.is_none(), ..new });
+        let changes = vec![CatalogChange::ReplaceSubscription { old: None, new: Some(subscription.clone()) }, start];
+        let new_slot = temporary_slot.map(|(source, temporary, name)| NewSlot {
+            source,
+            temporary,
+            name,
+            subscription,
+            is_to_be_enabled,
+        });
+        Ok(Defined { changes, notices, new_slot })
     }
 
     /// A table stays as it is if it is the same one on both sides. Returns the end of the source's log.
@@ -240,7 +280,11 @@ impl Definer<'_> {
             };
             notices.push(notice(format!("{outcome} replication slot \"{slot}\" on publisher")));
         }
-        Ok((vec![CatalogChange::ReplaceSubscription { old: Some(old), new: None }], notices))
+        Ok(Defined {
+            changes: vec![CatalogChange::ReplaceSubscription { old: Some(old), new: None }],
+            notices,
+            new_slot: None,
+        })
     }
 }
 
@@ -253,13 +297,6 @@ async fn free_slot(source: &mut Source, name: &str) -> Result<Option<Lsn>> {
         }
         slot => Ok(slot.map(|slot| slot.confirmed)),
     }
-}
-
-fn with_hint_for_slot(error: SqlError, slot: &str) -> SqlError {
-    if error.state != SqlState::DUPLICATE_OBJECT {
-        return error;
-    }
-    error.hint(format!("Give another slot_name, or run pg_drop_replication_slot('{slot}') there if it is left over."))
 }
 
 fn with_publications(subscription: &Subscription, names: Vec<String>) -> Result<Vec<String>> {

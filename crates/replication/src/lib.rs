@@ -20,7 +20,7 @@ mod source;
 mod stream;
 mod tls;
 
-pub use definer::{Definer, local_table};
+pub use definer::{Defined, Definer, NewSlot, local_table};
 pub use source::{PublishedTable, Source, quoted, quoted_name};
 pub use stream::Stream;
 

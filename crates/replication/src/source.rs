@@ -94,10 +94,46 @@ impl Source {
         self.connection.query(&sql).await?.pop().map(slot).transpose()
     }
 
-    /// It waits for the source's open writes, and returns the position from which the slot has changes.
-    pub(crate) async fn create_slot(&mut self, name: &str) -> Result<Lsn> {
-        let sql = format!("CREATE_REPLICATION_SLOT {} LOGICAL pgoutput (SNAPSHOT 'nothing')", quoted(name));
-        lsn(&self.row(&sql).await?, 1)
+    /// Fails unless a new slot could have this name.
+    pub(crate) async fn check_slot_name(&mut self, name: &str) -> Result<()> {
+        let is_allowed = |byte: u8| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'_');
+        if name.is_empty() || name.len() > model::MAX_NAME_BYTES || !name.bytes().all(is_allowed) {
+            return Err(SqlError::new(
+                SqlState::INVALID_NAME,
+                format!("replication slot name \"{name}\" is not valid"),
+            )
+            .hint("Give a slot_name of up to 63 lower case letters, numbers and underscores."));
+        }
+        let taken = format!("SELECT 1 FROM pg_replication_slots WHERE slot_name = {}", literal(name));
+        if self.connection.query(&taken).await?.is_empty() {
+            return Ok(());
+        }
+        Err(SqlError::new(SqlState::DUPLICATE_OBJECT, format!("replication slot \"{name}\" already exists")).hint(
+            format!("Give another slot_name, or run pg_drop_replication_slot('{name}') there if nobody needs it."),
+        ))
+    }
+
+    /// It waits for the source's open writes. Returns the slot's name, and the position from which it has changes.
+    pub(crate) async fn create_temporary_slot(&mut self, snapshot: &str) -> Result<(String, Lsn)> {
+        let name = format!("ledgerline_{:x}", rand::random::<u64>());
+        let sql = format!("CREATE_REPLICATION_SLOT {name} TEMPORARY LOGICAL pgoutput (SNAPSHOT '{snapshot}')");
+        Ok((name, lsn(&self.row(&sql).await?, 1)?))
+    }
+
+    /// Fails unless the source has room for one more slot.
+    pub(crate) async fn check_has_free_slot(&mut self) -> Result<()> {
+        let sql = "SELECT count(*) < current_setting('max_replication_slots')::int FROM pg_replication_slots";
+        if text(&self.row(sql).await?, 0)? == "t" {
+            return Ok(());
+        }
+        Err(SqlError::new(SqlState::CONFIGURATION_LIMIT_EXCEEDED, "all replication slots are in use")
+            .hint("A subscription needs two while it begins. Raise max_replication_slots at the publisher."))
+    }
+
+    /// Makes a lasting slot that stands where another does.
+    pub(crate) async fn copy_slot(&mut self, from: &str, to: &str) -> Result<()> {
+        let sql = format!("SELECT pg_copy_logical_replication_slot({}, {}, false)", literal(from), literal(to));
+        self.connection.query(&sql).await.map(drop)
     }
 
     /// Ends the connection that is using the slot, if any. Returns whether there was such a slot.
@@ -152,8 +188,7 @@ impl Source {
     /// Begins a transaction that sees just those that finished before the position which is returned.
     pub async fn take_snapshot(&mut self) -> Result<Lsn> {
         self.connection.query("BEGIN READ ONLY ISOLATION LEVEL REPEATABLE READ").await?;
-        let slot = format!("ledgerline_copy_{:x}", rand::random::<u64>());
-        lsn(&self.row(&format!("CREATE_REPLICATION_SLOT {slot} TEMPORARY LOGICAL pgoutput (SNAPSHOT 'use')")).await?, 1)
+        Ok(self.create_temporary_slot("use").await?.1)
     }
 
     /// A table that is truncated or rewritten looks empty to an older snapshot. This keeps that from happening to these.

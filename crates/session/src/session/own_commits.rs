@@ -3,6 +3,7 @@
 //! | Statement | Commits | When it may not |
 //! |---|---|---|
 //! | COPY with FILE_LOG | the transaction, at each round | 25001 |
+//! | CREATE SUBSCRIPTION that makes a slot | the definition, before the slot is lasting | 25001 |
 //! | DISCARD ALL | the drop of the temporary tables | 25001 |
 //! | CALL, DO | the transaction, at each COMMIT | 2D000 |
 //! | VACUUM | compactions, which no query can see | 25001 |

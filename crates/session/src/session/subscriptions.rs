@@ -2,13 +2,20 @@
 
 use dispatch::ReadView;
 use model::catalog::{Catalog, CatalogChange};
-use model::{Result, RoleId};
+use model::{Result, RoleId, SqlError, SqlState};
+use replication::{Defined, NewSlot};
 use sql::{Parsed, SubscriptionStatement};
 
 use super::Session;
 use super::statements::done;
 use crate::copy_in::CopySource;
 use crate::outcome::Outcome;
+
+fn left_unfinished(cause: SqlError) -> SqlError {
+    SqlError::new(SqlState::TRANSACTION_RESOLUTION_UNKNOWN, "the subscription was created, but may be unfinished")
+        .detail(format!("It failed with: {cause}."))
+        .hint("If it is disabled, drop it and create it again.")
+}
 
 impl Session {
     pub(super) async fn define_subscription(
@@ -26,11 +33,34 @@ impl Session {
             memory: &self.memory,
             is_alone: self.check_may_commit(tag),
         };
-        let (changes, notices) = definer.run(statement).await?;
+        let defined = definer.run(statement).await?;
+        if let Some(slot) = self.adopt_definition(defined).await? {
+            self.commit_undisturbed().await?;
+            let finish = async {
+                let rest = slot.keep().await?;
+                pause_points::reach("slot").await;
+                self.begin_statement(None)?;
+                self.adopt_definition(rest).await?;
+                self.commit_undisturbed().await
+            };
+            finish.await.map_err(left_unfinished)?;
+            self.begin_statement(None)?;
+        }
+        done(tag)
+    }
+
+    async fn adopt_definition(&mut self, Defined { changes, notices, new_slot }: Defined) -> Result<Option<NewSlot>> {
         self.notices.extend(notices);
         let view = self.open_transaction().view().await?;
-        self.change_catalog(&view, changes)?;
-        done(tag)
+        self.change_catalog(&view, changes).map(|()| new_slot)
+    }
+
+    /// A cancel must not abandon a commit halfway.
+    async fn commit_undisturbed(&mut self) -> Result<()> {
+        self.guard.defer_interruptions(true);
+        let outcome = Box::pin(self.commit()).await;
+        self.guard.defer_interruptions(false);
+        outcome
     }
 
     /// Has the open transaction treat foreign keys [as a replica's](dispatch::PendingChecks::is_replica).

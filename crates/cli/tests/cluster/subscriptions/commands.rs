@@ -1,8 +1,9 @@
 //! CREATE, ALTER and DROP SUBSCRIPTION, who may run them, and what they show.
 
-use testbed::{Publisher, Session, dumps, eventually};
+use testbed::{Cluster, PausePoints, Publisher, Role, Session, dumps, eventually};
 
 use super::rig::{MARKS, Pair};
+use crate::LEDGERLINE;
 
 const SLOTS: &str = "SELECT slot_name FROM pg_replication_slots WHERE NOT temporary";
 
@@ -31,6 +32,7 @@ async fn a_subscription_is_altered_and_dropped_as_in_postgresql() {
         (create.replace("verify-full", "disable"), "28000"),
         (pair.create("WITH (connect = false, enabled)"), "42601"),
         (pair.create("WITH (slot_name = NONE)"), "42601"),
+        (pair.create("WITH (slot_name = 'S')"), "42602"),
         (pair.create("WITH (colour = red)"), "42601"),
         (pair.create("WITH (two_phase)"), "0A000"),
         (format!("SELECT 1; {create}"), "25001"),
@@ -107,6 +109,42 @@ async fn a_subscription_is_altered_and_dropped_as_in_postgresql() {
     super::rig::catch_up(there, &other).await;
     assert_eq!(&here.error("DROP DATABASE other WITH (FORCE)").await[..5], "55006");
     pair.cluster.assert_nothing_panicked();
+}
+
+#[tokio::test]
+async fn a_create_that_is_cut_short_leaves_no_slot_that_a_drop_would_not_remove() {
+    let mut cluster = Cluster::reserve(LEDGERLINE, 3, 1).await;
+    let points = PausePoints::of(&mut cluster);
+    cluster.up().await;
+    let pair = Pair::around(cluster).await;
+    let Pair { there, here, cluster, .. } = &pair;
+    pair.on_both(MARKS).await;
+    there.run("CREATE PUBLICATION p FOR ALL TABLES").await;
+    let create = pair.create("");
+    points.hold("slot");
+    let kill = async {
+        let pid = points.await_arrival("slot").await;
+        cluster.status().await.select(|it| it.role != Role::Host && it.pid == Some(pid)).kill();
+    };
+    assert!(tokio::join!(here.try_rows(&create), kill).0.is_err());
+    points.release("slot");
+
+    cluster.await_health().await;
+    let pair = Pair { here: pair.cluster.connect().await, ..pair };
+    let Pair { there, here, .. } = &pair;
+    assert_eq!(there.rows(SLOTS).await, ["s"]);
+    assert_eq!(here.value("SELECT state FROM pg_stat_subscription").await, "disabled");
+    here.run("DROP SUBSCRIPTION s").await;
+    assert!(there.rows(SLOTS).await.is_empty());
+    here.run(&create).await;
+    pair.catch_up().await;
+    assert_eq!(
+        &here
+            .error(&create.replace("SUBSCRIPTION s", "SUBSCRIPTION t").replace(" p ", " p WITH (slot_name = s)"))
+            .await[..5],
+        "42710"
+    );
+    assert_eq!(here.rows("SELECT subname FROM pg_subscription").await, ["s"]);
 }
 
 #[tokio::test]
