@@ -75,7 +75,7 @@ Those three were timed only together, and took 16% off the coordinators' time.
 They are now skipped only for a call whose result varies. In two alternating runs of the development build by JDBC, that took 9 and 11% off the coordinators' time for UPDATEs of distinct keys, and 7 and 12% off the segments'.
 For skewed MERGEs it took off 12 and 25%, and 3 and 15%.
 
-A release build from before that, and before the three changes of the last section, gave these, once each on a shared machine. **The target is met only by psycopg, and only for some kinds.**
+A release build from before that, and before the three changes of the last section, gave these, once each on a shared machine.
 
 | Rows a second, with distinct; fourfold; skewed keys | psycopg | JDBC |
 | --- | --- | --- |
@@ -85,7 +85,58 @@ A release build from before that, and before the three changes of the last secti
 | MERGE | 18,100; 14,900; 12,300 | 10,800; 8,200; 7,500 |
 
 The machine was busier for the last two rows. A run of the first two beside the whole test suite gave only 2,600 to 4,700.
-A row costs the coordinators 35 to 108 µs and the segments 39 to 264, and the profile is flat. A fold has up to seven stages, against one, since its recursion runs on one segment.
+A row costs the coordinators 35 to 108 µs and the segments 39 to 264, and the profile is flat. A fold then had up to seven stages, against one, since its recursion ran on one segment.
+
+## A quicker feed
+
+Of the 57 ms that JDBC took for 1,000 UPDATEs, its four feeds were 34, the commit 6, and the driver and its messages 16. So a feed must take under 7 ms. It took 8.5, an upsert's 11, and a skewed MERGE's 16.
+
+| Change | What it removes |
+| --- | --- |
+| A fold runs on each row's own segment (`local_recursion`) | Five of a MERGE's seven stages. The key is carried through the recursion, so the planner knows that the last versions lie with their rows, and new rows on their segments. |
+| No exchange about an empty build side, if the probe side is a few rows that others read too | A barrier among all segments in each fold |
+| A recursion compiles its step's expressions once | 9% of all processes' time for skewed MERGEs, all of it on the longest chain's segment |
+| A MERGE's keys are not checked again if nobody has written the table since its snapshot | A second query. The feed has inserted only where its search found nothing. A policy, a partition or NULLS NOT DISTINCT keeps the check. |
+| Integers and short texts are read without making a column of each, and [a message copies no future](small-statements.md) | A tenth of the session's time |
+| The plan is kept | See below |
+
+### Keeping the plan
+
+A feed is still bound each time, since its keys choose its partitions and whether it folds. That also leaves DDL, grants and policies nothing to invalidate: they are in the tree.
+Its arrays are then blanked and their lengths rounded, and the tree is compared with the session's last four, along with the settings, the members' epoch and the logarithm of each table's size.
+The planner is given only the blank tree, so a plan cannot depend on the values. A retry plans anew.
+
+A tree that reads the clock keeps its plan for one transaction, since `now()` is folded. At first *every* tree seemed to, because the call that fails a feed is not immutable. That showed as exactly three hits in four by JDBC.
+
+### Results
+
+These are beside a release build from before the arrays, with 300,000 rows, alternately and once each on a busy machine. The new builds have the coordinators' crates at level 2 without link-time optimisation, some at level 1, and none was a release build.
+The first has all but the kept plan and the compiled step. The second has those too, but with the fault about the clock.
+
+| Rows a second | Release | First | Release | Second |
+| --- | ---: | ---: | ---: | ---: |
+| JDBC: UPDATE, distinct | 15,800 | 16,700 | 14,700 | 16,900 |
+| DELETE | 19,700 | 20,600 | 18,700 | 19,000 |
+| Upsert | 12,600 | 13,600 | 11,400 | 12,500 |
+| MERGE | 10,300 | 14,100 | 12,300 | 14,600 |
+| JDBC: UPDATE, skewed | 11,800 | 14,100 | 10,900 | 14,700 |
+| DELETE | 15,200 | 17,900 | 13,500 | 18,200 |
+| Upsert | 8,600 | 11,000 | 8,300 | 13,700 |
+| MERGE | 7,600 | 11,000 | 8,100 | 12,200 |
+| psycopg: UPDATE, skewed | 17,400 | 21,900 | 18,000 | 24,600 |
+| DELETE | 21,700 | 27,500 | 22,200 | 28,400 |
+| Upsert | 13,300 | 17,600 | 13,500 | 19,000 |
+| MERGE | 12,400 | 17,500 | 13,500 | 21,100 |
+
+**JDBC still misses the target**, and psycopg does for skewed upserts. Two changes have switches, and were timed by themselves on the second build, with skewed keys by JDBC:
+
+| Rows a second | UPDATE | MERGE |
+| --- | ---: | ---: |
+| With both, in two runs | 17,200 and 16,600 | 14,000 and 13,600 |
+| Without the kept plan, which then served three feeds in four | 16,800 | 12,500 |
+| Without `local_recursion` | 15,000 | 11,500 |
+
+The others were timed only together. The mended test of the clock, which should let psycopg's one feed in each transaction use a kept plan, has not been timed.
 
 ## How it was checked
 
@@ -96,6 +147,6 @@ Four sessions raced 48 batches of UPDATEs, upserts and MERGEs over 138 keys, wit
 
 ## What is left
 
-- JDBC needs a quicker statement: the plan is encoded anew for each segment, and the locks and the commit are further round trips.
-- A fold could run on each row's own segment, if the table is distributed by the key.
+- JDBC needs a quicker statement still. Of a session's time for upserts, binding is 18%, sending the job 16%, and locking the rows 9%. An upsert binds each row's values apart, and the plan is encoded anew for each segment.
+- Each segment decodes the plan and compiles its expressions for each feed, which is about a sixth of its time. It could keep them too.
 - RETURNING is not gathered, nor are different statements that alternate.

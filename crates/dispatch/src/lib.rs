@@ -8,6 +8,7 @@
 //! | `attempt` | admits one plan, sends it to the sites and waits for them |
 //! | `probes` | looks for empty inputs beside a slow query, so that it can be run again without some joins |
 //! | `replanning` | watches a query's true sizes, so that it can be run again with a better plan |
+//! | `kept_plans` | spares a batch of writes the planning that an earlier one has done |
 //! | `kept_stages` | knows which finished stages the segments have copied, for the next attempt |
 //! | `handover` | has the other copy of a lagging segment go on with its scan |
 //! | `replay`, `kept_pieces` | keeps a client's COPY data, so that a round of the load can be run again |
@@ -39,6 +40,7 @@ mod iceberg;
 mod join_steps;
 mod kept;
 mod kept_pieces;
+mod kept_plans;
 mod kept_stages;
 mod on_demand;
 mod outlet;
@@ -66,6 +68,7 @@ pub use copy_values::CopyValues;
 pub use dispatcher::Dispatcher;
 pub use iceberg::IcebergSnapshots;
 pub use kept::Reuse;
+pub use kept_plans::KeptPlans;
 pub use on_demand::{changes_state, may_be_of_row};
 pub use outlet::Resumption;
 pub use pending_checks::{PendingChecks, UnconfirmedForeignKey, UnconfirmedKeys};

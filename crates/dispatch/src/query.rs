@@ -39,6 +39,7 @@ use crate::copy_files;
 use crate::dispatcher::Dispatcher;
 use crate::handover::Handovers;
 use crate::kept::Reuse;
+use crate::kept_plans::KeptPlans;
 use crate::kept_stages::KeptStages;
 use crate::outlet::Resumption;
 use crate::probes::SmallerPlan;
@@ -81,6 +82,8 @@ pub struct Dispatch {
     pub force_mirrors: bool,
     pub resumption: Resumption,
     pub reuse: Reuse,
+    /// Set for a batch of writes.
+    pub kept_plans: Option<Arc<KeptPlans>>,
     /// It fails, instead of running a plan that is expected to cost more.
     pub max_cost: Option<f64>,
     /// Whether its reader may stop before its last row.
@@ -323,7 +326,14 @@ impl Dispatch {
         if !history.revisions.is_empty() {
             self.context.rules.record(Rule::Replanning);
         }
-        let (mut planned, memory) = self.plan_in(&self.context, options, rewritten, &history.feedback).await?;
+        let from_kept = match self.kept_plans.as_ref().filter(|_| rewritten.is_none() && history.revisions.is_empty()) {
+            Some(kept) => Box::pin(self.plan_with_kept(kept, options)).await?,
+            None => None,
+        };
+        let (mut planned, memory) = match from_kept {
+            Some(planned) => planned,
+            None => self.plan_in(&self.context, options, rewritten, &history.feedback).await?,
+        };
         if self.max_cost.is_some_and(|max_cost| planned.plan.cost > max_cost) {
             return Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, "the plan would cost too much"));
         }

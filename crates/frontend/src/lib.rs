@@ -12,6 +12,7 @@ mod conversation;
 mod forward;
 mod liveness;
 mod oids;
+mod parameters;
 mod results;
 mod sql_port;
 mod startup;

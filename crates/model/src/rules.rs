@@ -230,6 +230,8 @@ pub enum Rule {
     CatalogLookup,
     /// Shares a long `generate_series` between the segments.
     ParallelSeries,
+    /// Has each segment run a recursion for its own rows, if its step joins them only to constants.
+    LocalRecursion,
     /// Aggregates each segment's rows before they move.
     PartialAggregation,
     /// Groups long texts by their SHA-256, if only the number of distinct ones is wanted.
@@ -383,6 +385,8 @@ pub enum Rule {
     RoutingBySize,
     /// Has a receiver lend spare memory to senders that keep asking for room, and return their credit with its own rows.
     StandingCredit,
+    /// Does the coordinator's share in the query's own task, if that only passes a few rows on.
+    RootInPlace,
     /// Lets a sender go on while spare memory holds its messages for a receiver that is behind.
     SendBacklog,
     /// Lets a long load send larger messages, and lets its senders drift apart, by a small part of its rows.

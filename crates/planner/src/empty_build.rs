@@ -4,6 +4,8 @@
 //! are phases of their own, on other sites too, and would all run first. So for such a join the sites tell each other
 //! whether they have any build rows. CTEs that only its probe side reads are moved there, to be skipped with it.
 
+use std::collections::HashSet;
+
 use model::{Result, Rule, Rules};
 use plan::Flow;
 use plan::logical::CteId;
@@ -17,7 +19,8 @@ const MAX_HELD_ROWS: f64 = 10_000.0;
 pub fn mark(root: &mut Node, motions: &mut MotionIds, rules: &Rules) -> Result<()> {
     // The news travels along the tree of all segments, so each must have a part in the statement.
     if rules.is_enabled(Rule::ProbeSideSkipping) && contains(root, &runs_on_all_segments) {
-        mark_joins(root, motions)?;
+        let shared = shared_ctes(root);
+        mark_joins(root, &shared, motions)?;
         sink_ctes(root, rules);
     }
     Ok(())
@@ -44,7 +47,30 @@ fn is_computed_beforehand(operator: &Operator) -> bool {
     matches!(operator.properties().flow, Flow::Breaker(_)) || matches!(operator, Operator::CteScan { .. })
 }
 
-fn mark_joins(node: &mut Node, motions: &mut MotionIds) -> Result<()> {
+/// A probe side that only reads a few kept rows costs less than the exchange, if others need those rows too.
+fn is_shared_and_few(probe: &Node, shared: &HashSet<CteId>) -> bool {
+    match probe.operator {
+        Operator::Filter(_) | Operator::Project(_) => is_shared_and_few(&probe.inputs[0], shared),
+        Operator::CteScan { cte, .. } => shared.contains(&cte) && probe.estimated_rows <= MAX_HELD_ROWS,
+        _ => false,
+    }
+}
+
+/// The CTEs that have several scans.
+fn shared_ctes(root: &Node) -> HashSet<CteId> {
+    let mut scanned = HashSet::new();
+    let mut shared = HashSet::new();
+    root.visit(&mut |node| {
+        if let Operator::CteScan { cte, .. } = node.operator
+            && !scanned.insert(cte)
+        {
+            shared.insert(cte);
+        }
+    });
+    shared
+}
+
+fn mark_joins(node: &mut Node, shared: &HashSet<CteId>, motions: &mut MotionIds) -> Result<()> {
     if runs_in_rounds(&node.operator) {
         return Ok(());
     }
@@ -52,11 +78,11 @@ fn mark_joins(node: &mut Node, motions: &mut MotionIds) -> Result<()> {
         && !join.kind.keeps_unmatched_probe_rows()
     {
         let probe = &node.inputs[0];
-        if contains(probe, &is_computed_beforehand) && !contains(probe, &writes) {
+        if contains(probe, &is_computed_beforehand) && !contains(probe, &writes) && !is_shared_and_few(probe, shared) {
             join.emptiness_exchange = Some(motions.take()?);
         }
     }
-    node.inputs.iter_mut().try_for_each(|input| mark_joins(input, motions))
+    node.inputs.iter_mut().try_for_each(|input| mark_joins(input, shared, motions))
 }
 
 /// The CTEs stand at the top of a plan, each above those that read it. The lowest is moved first.

@@ -9,6 +9,7 @@ use plan::physical::Plan;
 use crate::MirroredStages;
 use crate::feedback::Trace;
 
+#[derive(Clone)]
 pub struct Planned {
     pub plan: Plan,
     pub columns: Columns,

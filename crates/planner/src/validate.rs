@@ -112,11 +112,11 @@ impl Validator {
                 self.spools.insert(*cte, (*sites, ids(&node.inputs[0].columns)));
                 Ok(())
             }
-            Operator::Recursive { cte, columns, .. } => {
+            Operator::Recursive { cte, columns, distinct } => {
                 self.spools.insert(*cte, (gang, ids(columns)));
                 let mut moves = false;
                 node.inputs[1].visit(&mut |node| moves |= matches!(node.operator, Operator::Motion(_)));
-                require(gang != Gang::All && !moves, "a recursion stays on one site")
+                require((gang != Gang::All || !distinct) && !moves, "a row of a recursion stays on one site")
             }
             Operator::CteScan { cte, columns } => {
                 let is_kept = self.spools.get(cte).is_some_and(|(sites, kept)| {

@@ -5,10 +5,11 @@
 //!
 //! The `ledgerline.*` switches can make a query cost the others far more than it need, so only a superuser sets them.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use memory::Global;
 use model::catalog::{Catalog, Moment, Role};
 use model::units::{KILOBYTES, MILLISECONDS};
 use model::{Result, Rule, RuleSet, SqlError, SqlState};
@@ -147,6 +148,7 @@ const DEFINITIONS: &[Definition] = &[
     setting("ledgerline.force_resumption", "off", Kind::Bool),
     setting("ledgerline.force_retries", "off", Kind::Bool),
     setting("ledgerline.batch_inserts", "on", Kind::Bool),
+    setting("ledgerline.kept_plans", "on", Kind::Bool),
     setting("ledgerline.row_locks", "on", Kind::Bool),
     setting("ledgerline.force_spill", "off", Kind::Bool),
     setting("ledgerline.grid_host_size", "0", Kind::Integer(0, u16::MAX as i64)),
@@ -197,7 +199,10 @@ fn is_ignored_hint(name: &str) -> bool {
 }
 
 fn definition(name: &str) -> Option<&'static Definition> {
-    DEFINITIONS.iter().find(|definition| definition.name.eq_ignore_ascii_case(name))
+    /// A statement reads some sixty settings, by their names in lower case.
+    static BY_NAME: Global<HashMap<String, &Definition>> =
+        Global::new(|| DEFINITIONS.iter().map(|it| (it.name.to_ascii_lowercase(), it)).collect());
+    BY_NAME.get(name).or_else(|| BY_NAME.get(&name.to_ascii_lowercase())).copied()
 }
 
 const MAX_BYTES: usize = 64 << 10;
@@ -225,7 +230,7 @@ type PinnedMoment = Arc<OnceLock<Moment>>;
 /// Three layers, by lower-case name. A transaction keeps a clone, to go back to if it is rolled back.
 #[derive(Clone, Default)]
 pub(crate) struct Settings {
-    startup: BTreeMap<String, String>,
+    startup: Arc<BTreeMap<String, String>>,
     session: BTreeMap<String, String>,
     /// SET LOCAL, until the transaction ends.
     local: BTreeMap<String, String>,
@@ -273,7 +278,7 @@ impl Settings {
         // As in PostgreSQL, a role that has gone, or may no longer be taken, keeps nobody from logging in.
         let own = Identity::of(role);
         let login = own.with_role(startup.remove("role").as_deref(), roles).unwrap_or(own);
-        Ok(Self { startup, identity: login.clone(), login, ..Self::default() })
+        Ok(Self { startup: Arc::new(startup), identity: login.clone(), login, ..Self::default() })
     }
 
     pub(crate) fn identity(&self) -> &Identity {
@@ -397,7 +402,7 @@ impl Settings {
         if name == "in_hot_standby" && self.is_standby.as_ref().is_some_and(|is_standby| is_standby()) {
             return Ok("on");
         }
-        let set = [&self.local, &self.session, &self.startup].into_iter().find_map(|layer| layer.get(name));
+        let set = [&self.local, &self.session, &*self.startup].into_iter().find_map(|layer| layer.get(name));
         let set = self.identity().show(name).or(set.map(String::as_str));
         // asyncpg reads `jit` before it looks up a type, and bears no 0A000.
         let value = set.or_else(|| Some(definition(name)?.default)).or((name == "jit").then_some("off"));
@@ -435,7 +440,7 @@ impl Settings {
                 Kind::Kilobytes if let Some(kilobytes) = KILOBYTES.parse(value) => kilobytes.to_string(),
                 _ => value.to_owned(),
             };
-            let layers = [(&self.local, "session"), (&self.session, "session"), (&self.startup, "client")];
+            let layers = [(&self.local, "session"), (&self.session, "session"), (&*self.startup, "client")];
             let source =
                 layers.into_iter().find(|(layer, _)| layer.contains_key(&key)).map_or("default", |found| found.1);
             let after_reset = plain(self.startup.get(&key).map_or(default, String::as_str));

@@ -206,6 +206,8 @@ pub struct Target {
     pub keys: Vec<ObjectId>,
     /// Those of them that ON CONFLICT keeps by itself, if it has the latest snapshot. It holds the table's key lock.
     pub arbiters: Vec<ObjectId>,
+    /// Those of `keys` in which no new row equals another, or one that the statement can see.
+    pub searched_keys: Vec<ObjectId>,
     /// The keys that ON CONFLICT goes by, hints included.
     pub conflict_keys: Vec<ObjectId>,
     /// Those of their values that are known before the statement runs.

@@ -284,6 +284,13 @@ impl Scope<'_> {
                 )
             }
             51..=55 => scope.modelled(&outer, &other, &few),
+            _ if dice.chance(15) => format!(
+                "* FROM (WITH RECURSIVE r (x, y, n) AS (SELECT {id}, {}, 0 FROM {from} WHERE {id} < 20 UNION ALL \
+                 SELECT {}, next FROM r JOIN (VALUES (0, 1), (0, 2), (1, 2)) step (n, next) USING (n)) \
+                 SELECT DISTINCT a.x, b.y FROM r a JOIN r b ON a.x = b.x AND a.n > b.n) rounds",
+                key(),
+                dice.pick(&["x, y", "x, x", "y, x"]),
+            ),
             _ if self.repeats == 1.0 && dice.chance(50) => self.many_partitions(&outer),
             _ if dice.chance(50) => {
                 let copy = format!("{} ON {other_id} = {id} AND {} % 3 > 0", other.sql, other.columns[1].sql);

@@ -274,6 +274,61 @@ async fn a_batch_of_keyed_writes_is_run_as_few_statements_though_its_keys_repeat
 }
 
 #[tokio::test]
+async fn a_kept_plan_follows_its_values_settings_definitions_rights_and_the_clock() {
+    let (cluster, postgres) = tokio::join!(Cluster::start(LEDGERLINE, 3, 1), Postgres::start());
+    let (mut ours, mut reference) = tokio::join!(Wire::connect(cluster.port(), ""), Wire::connect(postgres.port(), ""));
+    let table = "SET timezone = 'UTC'; CREATE TABLE t (id int PRIMARY KEY, n int, day text, at timestamptz);
+        INSERT INTO t SELECT generate_series(0, 400, 2), 0; CREATE ROLE clerk; GRANT ALL ON t TO clerk";
+    tokio::join!(ours.query(table), reference.query(table));
+    let statements = [
+        "UPDATE t SET n = n + $2, day = timestamptz '2027-01-01 20:00+00'::date::text WHERE id = $1",
+        "UPDATE t SET n = $2, at = now() WHERE id = $1",
+        "MERGE INTO t USING (VALUES ($1, $2)) s (id, n) ON t.id = s.id WHEN MATCHED THEN UPDATE SET n = t.n + s.n \
+         WHEN NOT MATCHED THEN INSERT (id, n) VALUES (s.id, s.n)",
+    ];
+    let changes = [
+        ["SET timezone = 'Asia/Tokyo'"; 2],
+        ["ALTER TABLE t SET DISTRIBUTED BY (n)", "SELECT"],
+        ["ALTER TABLE t ADD extra int DEFAULT 7, ALTER n TYPE bigint"; 2],
+        ["ALTER TABLE t ADD CHECK (n < 5000 OR id <> 4) NOT VALID; UPDATE t SET n = 4999 WHERE id = 4"; 2],
+        ["ALTER TABLE t ENABLE ROW LEVEL SECURITY; CREATE POLICY p ON t USING (id <> 4); SET ROLE clerk"; 2],
+        ["RESET ROLE; REVOKE UPDATE ON t FROM clerk; SET ROLE clerk"; 2],
+    ];
+    let contents = "SELECT id, n, day, dense_rank() OVER (ORDER BY at) FROM t ORDER BY id";
+    for (round, [own, theirs]) in (0..).zip([["SELECT"; 2]; 2].into_iter().chain(changes)) {
+        for (wire, change) in [(&mut ours, own), (&mut reference, theirs)] {
+            let replies = wire.query(change).await;
+            assert!(!replies.iter().any(|reply| matches!(reply, Reply::Error { .. })), "{replies:?}");
+        }
+        for sql in statements {
+            let rows = rows(20 + round, |n| [4 + n % 18 * (round + 1), n + 1]);
+            for messages in [[batch(sql, &rows, false), vec![SYNC]].concat(), vec![query(contents)]] {
+                let (found, expected) =
+                    tokio::join!(exchange(&mut ours, &messages), exchange(&mut reference, &messages));
+                let without_descriptions = |mut replies: Vec<Reply>| {
+                    replies.retain(|it| matches!(it, Reply::Row(_) | Reply::Complete(_) | Reply::Error { .. }));
+                    replies
+                };
+                assert_eq!(without_descriptions(found), without_descriptions(expected), "{sql}, after {own}");
+            }
+        }
+    }
+
+    // A slow machine may cut a batch anywhere, but not each of these in a new way.
+    ours.query("RESET ROLE").await;
+    for _ in 0..12 {
+        exchange(
+            &mut ours,
+            &[batch("DELETE FROM t WHERE id = $1 AND n < $2", &rows(6, |n| [n, 0]), false), vec![SYNC]].concat(),
+        )
+        .await;
+    }
+    let replies = ours.query("SELECT count(*) > 0 FROM gp_query_history WHERE plan LIKE 'Reused: the plan%'").await;
+    assert!(replies.contains(&Reply::Row(vec![Some(b"t".to_vec())])), "{replies:?}");
+    cluster.assert_nothing_panicked();
+}
+
+#[tokio::test]
 async fn a_batch_locks_only_the_partitions_and_rows_that_its_statements_would() {
     let cluster = Cluster::start(LEDGERLINE, 3, 1).await;
     let (mut wire, other) = tokio::join!(Wire::connect(cluster.port(), ""), cluster.connect());

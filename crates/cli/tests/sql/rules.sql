@@ -528,6 +528,15 @@ WITH c AS (SELECT k, max(v) AS v FROM fact GROUP BY k) SELECT max(x.v + y.v) FRO
 
 -- Placement of other operators.
 
+-- fires: local_recursion
+WITH RECURSIVE r (id, other, n) AS (SELECT id, grp, 0 FROM dim UNION ALL SELECT id, other + 1, next FROM r JOIN (VALUES (0, 1), (1, 2), (1, 5), (2, 3)) step (n, next) USING (n))
+    SELECT count(*), sum(a.n * b.other) FROM r a JOIN r b USING (id);
+-- fires: local_recursion
+WITH RECURSIVE r (id, other, n) AS (SELECT id, grp, 0 FROM dim UNION ALL SELECT other, id, next FROM r JOIN (VALUES (0, 1), (1, 2), (1, 5), (2, 3)) step (n, next) USING (n))
+    SELECT count(*), sum(a.n * b.other) FROM r a JOIN r b USING (id);
+-- does not fire: local_recursion
+WITH RECURSIVE r (id, other, n) AS (SELECT id, grp, 0 FROM dim UNION  SELECT other, id % 3, next FROM r JOIN (VALUES (0, 1), (1, 2), (1, 5), (2, 3)) step (n, next) USING (n))
+    SELECT count(*), sum(a.n * b.other) FROM r a JOIN r b USING (id);
 -- fires: direct_dispatch
 SELECT * FROM dim WHERE id = 7;
 -- does not fire: direct_dispatch
@@ -845,6 +854,10 @@ WITH moved AS (INSERT INTO moved_long SELECT k + 1 FROM fact RETURNING id) SELEC
 SELECT count(DISTINCT k) FROM fact;
 -- does not fire: standing_credit
 SELECT count(*) FROM generate_series(1, 3);
+-- fires: root_in_place
+SELECT name FROM dim WHERE id = 7;
+-- does not fire: root_in_place
+SELECT md5(n::text) FROM generate_series(1, 3) n;
 -- fires: send_backlog
 SELECT max(r) FROM (SELECT row_number() OVER (PARTITION BY k + d) AS r FROM fact) s;
 -- does not fire: send_backlog

@@ -42,6 +42,7 @@ impl Dispatch {
             is_measured: _,
             is_read_on_demand: _,
             reuse: _,
+            kept_plans: _,
             max_cost: _,
             memory: _,
             _query_memory,

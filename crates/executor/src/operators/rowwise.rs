@@ -24,8 +24,10 @@ pub fn select(workers: Vec<Rows>, positions: &[usize]) -> Vec<Rows> {
     workers.into_iter().map(select).collect()
 }
 
-fn evaluate_all(workers: Vec<Rows>, step: impl Fn(&Batch) -> Result<Batch> + Send + Sync + 'static) -> Vec<Rows> {
-    let step = Arc::new(step);
+/// A filter or a projection, with its expressions compiled.
+pub type Compiled = Arc<dyn Fn(&Batch) -> Result<Batch> + Send + Sync>;
+
+pub fn evaluate_all(workers: Vec<Rows>, step: Compiled) -> Vec<Rows> {
     let worker = |mut rows: Rows| {
         let step = step.clone();
         stream::generate(|output| async move {
@@ -89,11 +91,11 @@ fn batch_of_values(columns: &[Column], wanted: &[usize], rows: &[Vec<Expr>], con
     Ok(Batch::new(wanted.iter().map(column).collect::<Result<_>>()?, rows.len()))
 }
 
-pub fn filter(node: &Node, predicate: &Expr, context: &Context, input: Vec<Rows>) -> Result<Vec<Rows>> {
+pub fn filter(node: &Node, predicate: &Expr, context: &Context) -> Result<Compiled> {
     let available = node.inputs[0].column_ids();
     let predicate = Evaluator::new(predicate, &available, context)?;
     let outputs = positions(&node.columns, &available)?;
-    Ok(evaluate_all(input, move |batch| keep(batch.project(&outputs), predicate.select(batch)?)))
+    Ok(Arc::new(move |batch: &Batch| keep(batch.project(&outputs), predicate.select(batch)?)))
 }
 
 /// How a projection makes one of its columns.
@@ -105,7 +107,7 @@ enum ColumnSource {
     Computed(usize),
 }
 
-pub fn project(node: &Node, exprs: &[(Column, Expr)], context: &Context, input: Vec<Rows>) -> Result<Vec<Rows>> {
+pub fn project(node: &Node, exprs: &[(Column, Expr)], context: &Context) -> Result<Compiled> {
     let available = node.inputs[0].column_ids();
     let mut is_passed = vec![false; available.len()];
     let mut computed = Vec::new();
@@ -126,7 +128,7 @@ pub fn project(node: &Node, exprs: &[(Column, Expr)], context: &Context, input: 
     };
     let columns = node.columns.iter().map(compile).collect::<Result<Vec<_>>>()?;
     let computed = EvaluatorList::new(&computed, &available, context)?;
-    Ok(evaluate_all(input, move |batch| {
+    Ok(Arc::new(move |batch: &Batch| {
         let evaluation = computed.on(batch);
         let mut size_check = BatchSizeCheck::default();
         let make = |made: &ColumnSource| match made {

@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use expr::{Context, Sleep};
+use futures::FutureExt;
 use interconnect::Network;
 use memory::{Account, Broker, Interest};
 use model::catalog::ServiceTerms;
@@ -21,7 +22,7 @@ use crate::runtime::progress::{JobProgress, Jobs, ListJobs};
 use crate::runtime::run::{Run, results_closed};
 use crate::runtime::sequences::SequenceClient;
 use crate::runtime::stage_mirroring::Mirrorer;
-use crate::runtime::{partitioned, phases};
+use crate::runtime::{light_root, partitioned, phases};
 use crate::stage_copies::{CopyStageRows, StageCopies};
 use crate::worker::scheduler::Scheduler;
 use crate::worker::site::SiteContext;
@@ -143,6 +144,8 @@ impl Executor {
         // The job may arrive before the heartbeat that tells of a raise, and may use functions of the new version.
         model::version::activate(context.rules.version())?;
         let rules = context.rules.unfired();
+        let is_in_place = here == Site::Coordinator && light_root::is_light(&plan) && rules.try_fire(Rule::RootInPlace);
+        let max_workers = if is_in_place { 1 } else { max_workers };
         let loading = crate::job::loading(&plan.root);
         let buffer_bytes = tuning.motion_buffer_bytes;
         let partitioned_motions = partitioned::motions(&plan, &rules, &tuning);
@@ -203,10 +206,14 @@ impl Executor {
         let mut listed = self.jobs.add(query, run.clone(), plan.clone());
         let whole_plan = run.clone().run_plan(plan.clone());
         let tables = run.local.tables.clone();
-        let work = run.local.tasks.spawn(async move {
+        let work = async move {
             whole_plan.await?;
             tables.map_or(Ok(()), |tables| tables.end_plan())
-        });
+        };
+        let work = match is_in_place {
+            true => run.local.tasks.in_place(work).left_future(),
+            false => run.local.tasks.spawn(work).right_future(),
+        };
         let unwanted = async {
             match results {
                 Some(results) => results.closed().await,

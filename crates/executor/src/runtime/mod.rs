@@ -10,6 +10,7 @@ mod clustered;
 mod collective;
 pub mod dispatch;
 pub mod executor;
+mod light_root;
 pub mod memory_need;
 pub mod observation;
 mod pacing;

@@ -95,8 +95,8 @@ impl Run {
                 }
                 Ok(workers)
             }
-            Operator::Filter(predicate) => rowwise::filter(node, predicate, context, self.paced(node, input(0)?)),
-            Operator::Project(exprs) => rowwise::project(node, exprs, context, self.paced(node, input(0)?)),
+            Operator::Filter(predicate) => self.evaluate(node, input(0)?, || rowwise::filter(node, predicate, context)),
+            Operator::Project(exprs) => self.evaluate(node, input(0)?, || rowwise::project(node, exprs, context)),
             Operator::Limit { offset, limit } => {
                 let progress = limit::Progress::new(*offset, *limit);
                 let paced = limit.and_then(|_| limit::node_to_pace(node));
@@ -200,6 +200,20 @@ impl Run {
                 write::insert(node, write::Target::new(&self.local)?, &setup, spawner, input(0)?)
             }
         }
+    }
+
+    fn evaluate(
+        &self,
+        node: &Node,
+        input: Vec<Rows>,
+        compile: impl FnOnce() -> Result<rowwise::Compiled>,
+    ) -> Result<Vec<Rows>> {
+        let kept = self.compiled.lock().get(&node.id).cloned().flatten();
+        let compiled = kept.map_or_else(compile, Ok)?;
+        if let Some(kept) = self.compiled.lock().get_mut(&node.id) {
+            *kept = Some(compiled.clone());
+        }
+        Ok(rowwise::evaluate_all(self.paced(node, input), compiled))
     }
 
     fn take_prepared(&self, node: &Node) -> Result<Prepared> {

@@ -64,6 +64,7 @@ impl Step {
     fn new(run: &Run, plan: Node, cte: CteId, gang: Gang) -> Self {
         let mut constant = HashMap::new();
         plan.visit(&mut |node| constant.extend(run.prepared.lock().remove_entry(&node.id)));
+        plan.visit(&mut |node| _ = run.compiled.lock().entry(node.id).or_default());
         Self { plan, cte, gang, constant, settled: HashSet::new() }
     }
 

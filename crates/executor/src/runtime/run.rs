@@ -62,6 +62,8 @@ pub struct Run {
     pub filters: Mutex<HashMap<RuntimeFilterId, join::ReadyFilter>>,
     /// A limit leaves its progress here for the node that it paces, which is opened next.
     pub paces: Mutex<HashMap<NodeId, Vec<limit::Progress>>>,
+    /// The nodes that a recursion opens in each round, and their expressions once those have been compiled.
+    pub compiled: Mutex<HashMap<NodeId, Option<crate::operators::rowwise::Compiled>>>,
     pub phases_done: AtomicUsize,
     /// Each scan that has been opened, with the number of rows that it had to read.
     pub scans: Mutex<HashMap<NodeId, (Weak<columnar::Scan>, u64)>>,
@@ -103,6 +105,7 @@ impl Run {
             prepared: Mutex::default(),
             filters: Mutex::default(),
             paces: Mutex::default(),
+            compiled: Mutex::default(),
             phases_done: AtomicUsize::new(0),
             scans: Mutex::default(),
             began: Instant::now(),

@@ -350,6 +350,17 @@ pub struct Spawner {
     pub wanted: Wanted,
 }
 
+fn despite_panics<T>(memory: Account, work: impl Future<Output = Result<T>>) -> impl Future<Output = Result<T>> {
+    AssertUnwindSafe(work).catch_unwind().map(move |outcome| {
+        let outcome = outcome.unwrap_or_else(|panic| {
+            let text = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref().copied());
+            Err(SqlError::internal(format!("the executor failed: {}", text.unwrap_or("no reason was given"))))
+        });
+        // A refused allocation unwinds one task, and may make the query's others fail in any way.
+        outcome.map_err(|error| memory.cancellation().unwrap_or(error))
+    })
+}
+
 impl Spawner {
     /// Its tasks then stop even in the middle of a batch, once nobody waits for them.
     pub fn while_wanted(self, wanted: Wanted) -> Self {
@@ -362,19 +373,13 @@ impl Spawner {
         let memory = self.memory.clone();
         let workers = Workers { pool: self.pool.clone(), usage: self.usage.clone() };
         let wanted = self.wanted.clone();
-        let work = std::future::poll_fn(move |context| {
-            let check = || wanted.check();
-            memory.preemptible(&workers, || memory::watching(&check, || memory.step(|| work.poll_unpin(context))))
-        });
-        let memory = self.memory.clone();
-        let guarded = AssertUnwindSafe(work).catch_unwind().map(move |outcome| {
-            let outcome = outcome.unwrap_or_else(|panic| {
-                let text = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref().copied());
-                Err(SqlError::internal(format!("the executor failed: {}", text.unwrap_or("no reason was given"))))
-            });
-            // A refused allocation unwinds one task, and may make the query's others fail in any way.
-            outcome.map_err(|error| memory.cancellation().unwrap_or(error))
-        });
+        let guarded = despite_panics(
+            self.memory.clone(),
+            std::future::poll_fn(move |context| {
+                let check = || wanted.check();
+                memory.preemptible(&workers, || memory::watching(&check, || memory.step(|| work.poll_unpin(context))))
+            }),
+        );
         let pool = self.pool.clone();
         let schedule = WithInfo(move |task, info| memory::charge_to_process(|| pool.enqueue(task, info)));
         let builder = async_task::Builder::new().metadata(self.usage.clone());
@@ -382,6 +387,13 @@ impl Spawner {
         let (runnable, task) = memory::sharing_state(|| builder.spawn(|_| guarded, schedule));
         runnable.schedule();
         task
+    }
+
+    /// Like [`Self::spawn`], but the caller's own task does the work. It must be far shorter than waking a thread.
+    pub fn in_place<T, F: Future<Output = Result<T>>>(&self, work: F) -> impl Future<Output = Result<T>> + use<T, F> {
+        let mut work = Box::pin(work);
+        let memory = self.memory.clone();
+        despite_panics(memory.clone(), std::future::poll_fn(move |context| memory.step(|| work.poll_unpin(context))))
     }
 
     /// The processor time that the query's tasks have had in this process, in slices that have ended.

@@ -8,11 +8,11 @@ mod live_notices;
 
 use std::collections::HashMap;
 use std::panic::AssertUnwindSafe;
-use std::pin::pin;
+use std::pin::{Pin, pin};
 use std::time::Duration;
 
 use coordinator::ClientLease;
-use expr::{Format, ValueReader};
+use expr::Format;
 use futures::FutureExt;
 use model::{Result, SqlError, SqlState, Type, Value};
 use pgwire::messages::PgWireFrontendMessage as Request;
@@ -24,8 +24,8 @@ use session::{ENTRY_BYTES, Outcome, Portal, Progress, Session, Status, Tag};
 use self::feed::{Feed, GATHERING_TIMEOUT};
 use self::live_notices::SharedWire;
 use crate::oids;
+use crate::parameters::ParameterReader;
 use crate::results::{copy_out, formats, send_description, send_rows};
-use crate::transcoding::Transcoding;
 use crate::wire::{Received, Wire, protocol_violation};
 
 /// How long a client is given to make room for the error that ends its session.
@@ -41,8 +41,6 @@ pub struct Conversation {
     /// As in PostgreSQL, this limits only the wait that follows a ReadyForQuery.
     idle_timeout: Option<Duration>,
     feed: Feed,
-    /// For reading values that no setting affects.
-    plain_context: expr::Context,
 }
 
 impl Conversation {
@@ -56,7 +54,6 @@ impl Conversation {
             is_skipping_to_sync: false,
             idle_timeout: None,
             feed: Feed::default(),
-            plain_context: expr::Context::default(),
         }
     }
 
@@ -85,7 +82,7 @@ impl Conversation {
             };
             let request = received.iter().flatten().find_map(|received| received.request.as_ref().ok());
             if !self.feed.is_empty() && !request.is_some_and(|request| self.continues_feed(request)) {
-                let outcome = despite_bugs(self.run_feed()).await;
+                let outcome = despite_bugs(pin!(self.run_feed())).await;
                 self.report(outcome, false).await?;
             }
             match received {
@@ -110,10 +107,13 @@ impl Conversation {
         if self.is_skipping_to_sync && received.kind != b'S' {
             return Ok(());
         }
-        let mut outcome = despite_bugs(async { self.answer(admitted.and(received.request)?).await }).await;
+        let mut outcome = match admitted.and(received.request) {
+            Ok(request) => despite_bugs(pin!(self.answer(request))).await,
+            Err(error) => Err(error),
+        };
         // The statements that were put off came first, and so would an error of theirs.
         if outcome.is_err() {
-            outcome = despite_bugs(self.run_feed()).await.and(outcome);
+            outcome = despite_bugs(pin!(self.run_feed())).await.and(outcome);
         }
         self.report(outcome, ends_exchange).await?;
         if ends_exchange {
@@ -269,21 +269,12 @@ impl Conversation {
         let bytes = ENTRY_BYTES + name.len() + value_bytes + start.bytes();
         let account = self.session.memory();
         let mut _memory = if name.is_empty() { account.require(bytes) } else { account.keep(bytes) }?;
-        let mut parameters = Vec::new();
-        // To make the session's context, and to find its time zone for each value, is a large part of a batch's Bind.
-        let is_plain = |ty: &Type| ty.is_exact_number() || matches!(ty, Type::Bool | Type::Text | Type::Varchar(_));
-        let own_context = (!prepared.parameter_types.iter().all(is_plain)).then(|| self.session.next_context());
-        let transcoding = Transcoding::From(self.session.client_encoding());
+        let mut parameters = Vec::with_capacity(given);
+        let mut reader = ParameterReader::new(&self.session);
         for ((bytes, &ty), format) in
             bind.parameters.iter().zip(&prepared.parameter_types).zip(formats(&bind.parameter_format_codes, given)?)
         {
-            let context = own_context.as_ref().filter(|_| !is_plain(&ty)).unwrap_or(&self.plain_context);
-            let value = self.session.memory().guarded(|| {
-                let mut reader = ValueReader::new(ty, format, context)?;
-                reader
-                    .push(bytes.as_ref().map(|bytes| transcoding.value(bytes, ty, format)).transpose()?.as_deref())?;
-                Ok(Value::from_array(&reader.finish(), 0))
-            })?;
+            let value = reader.read(bytes.as_deref(), ty, format)?;
             // A value may be far longer than its spelling.
             let growth = value.heap_bytes().saturating_sub(2 * bytes.as_ref().map_or(0, |bytes| bytes.len()));
             _memory.require(_memory.size() + growth)?;
@@ -412,7 +403,8 @@ impl Conversation {
     }
 }
 
-async fn despite_bugs(work: impl Future<Output = Result<()>>) -> Result<()> {
+/// A statement's future takes tens of kilobytes. Taken by value, it would be copied twice for each message.
+async fn despite_bugs(work: Pin<&mut impl Future<Output = Result<()>>>) -> Result<()> {
     let outcome = AssertUnwindSafe(work).catch_unwind().await;
     outcome.unwrap_or_else(|_| Err(SqlError::internal("the statement met a bug in Ledgerline")))
 }

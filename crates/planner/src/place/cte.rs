@@ -4,7 +4,8 @@
 //! top of the plan and run before whatever reads them: no stage ever waits on another for a shared result.
 //!
 //! A recursion runs on one site, which is the coordinator if its step calls a function that only that has. Whatever its
-//! step reads besides the last round is brought there once, beforehand.
+//! step reads besides the last round is brought there once, beforehand. But if the step [follows each row](super::local_recursion)
+//! by itself, every segment runs the recursion for its own rows.
 
 use std::rc::Rc;
 
@@ -13,7 +14,7 @@ use model::{Result, Type, Value};
 use plan::logical::{CteId, Logical};
 use plan::physical::{Gang, Operator};
 
-use super::Planner;
+use super::{Planner, local_recursion};
 use crate::cost::{self, Volume};
 use crate::estimate::Profile;
 use crate::locus::{Locus, Sites};
@@ -55,6 +56,7 @@ impl Planner<'_> {
         let changes = self.changes(&definition);
         let possible_row_ids = columns.iter().filter(|column| column.ty == Type::Int8);
         let vacant = possible_row_ids.map(|column| column.id).filter(|id| self.is_vacant(&definition, *id)).collect();
+        self.kept_recursions.extend(local_recursion::read_to_its_end(&definition));
         let (profile, mut path) = self.plan(definition)?.into_best();
         if path.locus.sites == Sites::Anywhere {
             path = self.pin(path);
@@ -164,8 +166,21 @@ impl Planner<'_> {
     ) -> Result<Choices> {
         let (seed_profile, seed) = self.plan(seed)?.into_best();
         let worker = self.cluster.worker;
-        let site = if asks_coordinator_in_each_round(&step) { Sites::Coordinator } else { worker };
+        let is_local = !distinct && self.may_recur_locally(cte, &seed, &step);
+        let site = match is_local {
+            true => Sites::Spread,
+            false if asks_coordinator_in_each_round(&step) => Sites::Coordinator,
+            false => worker,
+        };
         let seed = self.gather(seed, site, seed_profile.width());
+        let locus = match is_local {
+            true => {
+                let is_kept =
+                    |at: &usize| local_recursion::source_of(&step, cte, step_columns[*at].id) == Some(columns[*at].id);
+                seed.locus.renamed((0..columns.len()).filter(is_kept).map(|at| (columns[at].id, seed_columns[at].id)))
+            }
+            false => site.into(),
+        };
         let round = Profile::unknown(&columns, seed.rows * ROUNDS);
         self.spools.insert(
             cte,
@@ -175,7 +190,7 @@ impl Planner<'_> {
         let depth = self.changing.len();
         self.changing.push(cte);
         self.lift_unchanging(&mut step, site)?;
-        self.cluster.worker = site;
+        self.cluster.worker = if is_local { worker } else { site };
         let (_, step) = self.plan(step)?.into_best();
         let step = self.pin(step);
         self.changing.truncate(depth);
@@ -184,7 +199,7 @@ impl Planner<'_> {
         let profile = Profile::unknown(&columns, seed.rows + step.rows * ROUNDS);
         let operator = Operator::Recursive { cte, columns, distinct };
         let cost = step.cost * ROUNDS;
-        let path = Path::new(operator, vec![Rc::new(seed), Rc::new(step)], site.into(), profile.rows, cost);
+        let path = Path::new(operator, vec![Rc::new(seed), Rc::new(step)], locus, profile.rows, cost);
         Ok(Choices::only(profile, Path { input_columns: vec![seed_columns, step_columns], ..path }))
     }
 
@@ -217,7 +232,11 @@ impl Planner<'_> {
         let cte = self.columns.add_cte();
         let columns = part.outputs();
         let (profile, path) = self.plan(part)?.into_best();
-        let path = self.gather(path, site, profile.width());
+        let path = match site {
+            Sites::Spread if path.locus.sites.has_copies() => path.at(Sites::Replicated),
+            Sites::Spread => self.broadcast(path, profile.width()),
+            _ => self.gather(path, site, profile.width()),
+        };
         let definition = self.define(cte, columns, profile, path);
         self.definitions.push(definition);
         let columns = node.outputs().into_iter().map(|column| (column, renamed[&column.id].id)).collect();

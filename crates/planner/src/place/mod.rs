@@ -20,6 +20,7 @@ mod first_groups;
 mod interesting_keys;
 mod join_tree;
 mod leaves;
+mod local_recursion;
 mod motion;
 mod order;
 mod percentiles;
@@ -63,6 +64,8 @@ pub struct Planner<'a> {
     definitions: Vec<cte::Definition>,
     /// The CTEs whose rows change with each round of a recursion that is being planned.
     changing: Vec<CteId>,
+    /// The recursions whose rows are all kept before any is read.
+    kept_recursions: Vec<CteId>,
     /// Whether rows are deleted from a narrow replicated table, so that some copies of a replicated result are wrong.
     has_partial_copies: bool,
     /// The mean size of each column of the scans that have been placed.
@@ -142,6 +145,7 @@ fn place_once(
         limited_series: ColumnSet::new(),
         definitions: Vec::new(),
         changing: Vec::new(),
+        kept_recursions: Vec::new(),
         has_partial_copies,
         scanned_widths: HashMap::new(),
         outputs,

@@ -39,6 +39,7 @@ impl Session {
         self.assignments = Assignments::default();
         self.portal_view = None;
         self.portal_names = None;
+        self.feeding_with = None;
         self.cursors.fail_fetch();
         self.abandon_routines();
         match &mut self.transaction {

@@ -1,6 +1,7 @@
 //! The path from a query string to a statement that is bound, locked and has its snapshot.
 
 use std::collections::HashSet;
+use std::pin::pin;
 use std::sync::Arc;
 
 use dispatch::{ReadView, Rows};
@@ -67,7 +68,7 @@ impl Session {
         let statement = script.statements.pop();
         // It is recorded now only if it fails.
         statement.iter().for_each(|statement| self.begin_recording(statement, 1));
-        self.guard().run(self.prepare_parsed(name, statement, types)).await?;
+        self.guard().run(pin!(self.prepare_parsed(name, statement, types))).await?;
         self.recording = None;
         Ok(())
     }
@@ -128,7 +129,7 @@ impl Session {
             _ if parsed.is_call() => Box::pin(self.call_for_client(parsed, parameters)).await,
             _ => match parsed.file_log() {
                 Some(log) => Box::pin(self.load_with_file_log(parsed, log, client)).await,
-                None => self.guard().run(self.execute_unguarded(parsed, parameters, client)).await,
+                None => self.guard().run(pin!(self.execute_unguarded(parsed, parameters, client))).await,
             },
         };
         if let Some(open) = self.transaction.as_mut().filter(|_| !discards_all) {

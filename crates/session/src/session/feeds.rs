@@ -59,7 +59,10 @@ impl Session {
         let statement = prepared.statement.as_ref().expect("a feed has a statement").as_feed(portals.len());
         let parameters: Vec<_> = portals.iter().flat_map(|portal| portal.parameters.iter().cloned()).collect();
         let before = self.before_attempt();
-        let outcome = match self.execute(&statement, &parameters, &mut NoClient).await {
+        self.feeding_with = self.settings.is_on("ledgerline.kept_plans").then(|| self.kept_plans.clone());
+        let outcome = self.execute(&statement, &parameters, &mut NoClient).await;
+        self.feeding_with = None;
+        let outcome = match outcome {
             Ok(outcome) => self.tags_of(outcome, portals.len()).await,
             Err(error) => Err(error),
         };

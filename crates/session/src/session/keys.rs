@@ -19,7 +19,7 @@ use dispatch::{Delivery, Fields, PendingChecks, ReadView, UnconfirmedKeys};
 use itertools::Itertools;
 use leader::{Grant, Wait};
 use model::catalog::{CatalogChange, Distribution, Index, Table, Timing};
-use model::{LockMode, ObjectId, Result, Rule, SegmentId, Since, SqlError, SqlState, StatementNumber};
+use model::{CommitNumber, LockMode, ObjectId, Result, Rule, SegmentId, Since, SqlError, SqlState, StatementNumber};
 use plan::logical::Recent;
 use sql::{Assertion, Target};
 
@@ -82,8 +82,14 @@ impl Session {
     }
 
     /// Call once a statement's writes are part of its transaction. It inserted about `rows` into this table. Returns
-    /// whether [`Rule::IncrementalKeyCheck`] fired.
-    pub(super) async fn check_keys(&mut self, target: &Target, written: &Written, rows: u64) -> Result<bool> {
+    /// whether [`Rule::IncrementalKeyCheck`] fired. `read_at` is the commit of its snapshot.
+    pub(super) async fn check_keys(
+        &mut self,
+        target: &Target,
+        written: &Written,
+        rows: u64,
+        read_at: CommitNumber,
+    ) -> Result<bool> {
         let &Target { ref table, root, ref keys, ref arbiters, deletes, .. } = target;
         let work = &mut self.open_transaction().work;
         if deletes && work.pending_checks.keys.contains_key(&root) {
@@ -121,9 +127,12 @@ impl Session {
         for key in table.enforced_keys().filter(|key| keys.contains(&key.id)).sorted_by_key(|key| !is_conflict_key(key))
         {
             let is_arbiter = arbiters.contains(&key.id);
+            // The check would read the very rows that the statement has searched.
+            let is_unchanged = |storage| view.snapshot.state().version_of(storage) <= read_at;
+            let is_searched = target.searched_keys.contains(&key.id) && table.storages().all(is_unchanged);
             if view.work.pending_checks.is_deferred(key.id, key.timing()) {
                 has_deferred = true;
-            } else if !is_arbiter || had_fixed_snapshot || !self.checks_incrementally() {
+            } else if !is_searched && (!is_arbiter || had_fixed_snapshot) || !self.checks_incrementally() {
                 let whole = view.catalog.root_table(root).filter(|root| root.spans_partitions(key));
                 let on = only_segment.filter(|_| is_local(table, key));
                 let outcome = self.check_key(whole.unwrap_or(table), key, Some(new_rows), on, &view).await;

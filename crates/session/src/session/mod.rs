@@ -72,7 +72,7 @@ mod unneeded_calls;
 use std::net::SocketAddr;
 use std::sync::{Arc, Weak};
 
-use dispatch::{CurrentValues, OwnSequences, ReadView};
+use dispatch::{CurrentValues, KeptPlans, OwnSequences, ReadView};
 use leader::{LeaderHandle, Seat};
 use memory::{Account, Reservation};
 use model::{Result, RoleId, SqlError, TxnId};
@@ -132,6 +132,9 @@ pub struct Session {
     transaction: Option<Transaction>,
     advisory: AdvisoryLocks,
     pub prepared: PreparedStatements,
+    kept_plans: Arc<KeptPlans>,
+    /// The same, while a feed that may use them runs.
+    feeding_with: Option<Arc<KeptPlans>>,
     pub cursors: Cursors,
     /// The view that the running portal took at its Bind, until its statement is bound.
     portal_view: Option<ReadView>,
@@ -200,6 +203,8 @@ impl Session {
             transaction: None,
             advisory: AdvisoryLocks::default(),
             prepared: PreparedStatements::default(),
+            kept_plans: Arc::default(),
+            feeding_with: None,
             cursors: Cursors::default(),
             portal_view: None,
             portal_names: None,

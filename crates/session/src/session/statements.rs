@@ -92,6 +92,7 @@ impl Session {
             is_measured: self.settings.is_on("ledgerline.measured_work"),
             resumption: self.settings.resumption(),
             reuse: self.settings.reuse(),
+            kept_plans: self.feeding_with.clone(),
             max_cost: None,
             sequence_user: SequenceUser {
                 role: self.current_role(),
@@ -242,6 +243,7 @@ impl Session {
         view.row_naming = self.row_naming(&targets, &view, locking);
         let before = targets.iter().any(|target| !target.orphans.is_empty()).then(|| view.clone());
         let may_see_keys = targets.iter().all(|target| view.may_read(self.current_role(), target.table.id));
+        let read_at = view.snapshot.commit();
         let mut dispatch = self.dispatch(query, view);
         // The rows must outlast a primary while their keys are checked.
         let is_checked = may_miss_conflicts || before.is_some() || targets.iter().any(Target::has_checks);
@@ -265,7 +267,7 @@ impl Session {
             self.open_transaction().record_write(&written, target.table.storages().collect(), changed);
             agenda.add(target, &written, changed);
             self.record_transitions(&transitions, &written, changed);
-            if Box::pin(self.check_keys(target, &written, changed)).await? {
+            if Box::pin(self.check_keys(target, &written, changed, read_at)).await? {
                 finished.reports.iter_mut().for_each(|(_, report)| report.fired.insert(Rule::IncrementalKeyCheck));
             }
             if may_miss_conflicts {
@@ -296,6 +298,7 @@ impl Session {
         let transitions = transition_storages(&query);
         let mut agenda = Agenda::new(&view);
         let row_naming = self.row_naming(&targets, &view, &Locking::default());
+        let read_at = view.snapshot.commit();
         let mut dispatch = self.dispatch(query, ReadView { row_naming, ..view });
         let gathered_bytes = self.settings.load_round_bytes() * u64::from(table.segments);
         let mut round_bytes = u64::MAX;
@@ -328,7 +331,7 @@ impl Session {
         self.open_transaction().record_write(&written, table.storages().collect(), written.rows);
         self.record_transitions(&transitions, &written, written.rows);
         for target in &targets {
-            Box::pin(self.check_keys(target, &written, written.rows)).await?;
+            Box::pin(self.check_keys(target, &written, written.rows, read_at)).await?;
             agenda.add(target, &written, written.rows);
         }
         Box::pin(self.enforce_foreign_keys(agenda)).await?;

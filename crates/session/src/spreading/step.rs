@@ -159,6 +159,7 @@ impl<'a> Step<'a> {
             is_read_on_demand: false,
             resumption: Resumption::Off,
             reuse: dispatch::Reuse::default(),
+            kept_plans: None,
             max_cost: None,
             sequence_user: SequenceUser {
                 role: RoleId::BOOTSTRAP,

@@ -32,7 +32,8 @@ const MAX_VERSIONS: usize = 1 << 20;
 
 /// The columns of a version, or their values.
 struct Version<T> {
-    /// The first statement of its chain, and the address of the stored row if a key may have several.
+    /// The first statement of its chain, and the address of the stored row if a key may have several. Otherwise the key
+    /// comes first, by which the planner knows that a version is on its row's segment.
     origin: Vec<T>,
     /// The statement that is still to come, or NULL.
     next: T,
@@ -84,6 +85,18 @@ fn only_if(condition: Expr, value: Column) -> Expr {
 }
 
 impl Step {
+    /// Takes a new row's key from the columns by which it was searched for, so that the row is known to be on its segment.
+    fn with_given_key(&self, mut row: Vec<Column>, given: &[Column]) -> Vec<Column> {
+        for (part, given) in self.key.iter().zip(given) {
+            let equals_are_alike = matches!(given.ty, Type::Int2 | Type::Int4 | Type::Int8 | Type::Text | Type::Uuid);
+            let position = self.old.iter().position(|old| part.stored.as_column() == Some(*old) && old.ty == given.ty);
+            if let Some(position) = position.filter(|_| equals_are_alike) {
+                row[position] = *given;
+            }
+        }
+        row
+    }
+
     /// The positions of the columns that these or the change read, or that it writes.
     fn carried(&self, others: BTreeSet<ColumnId>) -> Vec<usize> {
         let values = self.change.effects.iter().flat_map(|(_, values)| values.values());
@@ -122,10 +135,12 @@ impl Binder<'_> {
         let stored = columns_of(&stored.fields);
         let found = step.find(heads, &head[1..], scan, &stored)?;
         let found_cte = self.columns.add_cte();
-        let shared = [&[head[0], address.segment_id, address.row_id], &stored[..]].concat();
-        let origin_width = if is_unique { 1 } else { 3 };
+        let key = if is_unique { &head[1..] } else { &[] };
+        let shared = [key, &[head[0], address.segment_id, address.row_id], &stored[..]].concat();
+        let origin_width = key.len() + if is_unique { 1 } else { 3 };
 
-        let (mut seed, first) = self.read_shared(found_cte, &shared);
+        let (mut seed, keyed_first) = self.read_shared(found_cte, &shared);
+        let first = &keyed_first[key.len()..];
         if !is_unique {
             let most = statements.count().max(MAX_VERSIONS / chains.longest);
             let number;
@@ -135,7 +150,7 @@ impl Binder<'_> {
         }
         let exists = not(is_null(first[2].into()));
         let values = Version {
-            origin: exprs(&first[..origin_width]),
+            origin: exprs(&keyed_first[..origin_width]),
             next: first[0].into(),
             counts_for: Expr::null(Type::Int8),
             exists: exists.clone(),
@@ -179,9 +194,10 @@ impl Binder<'_> {
         let last = versions.map(|column| self.columns.add_like(*column));
         let lasts = last.read(versions_cte, &versions);
         let lasts = lasts.filter(Expr::And(vec![is_null(last.next.into()), last.is_changed.into()]));
-        let (originals, original) = self.read_shared(found_cte, &shared);
+        let (originals, keyed_original) = self.read_shared(found_cte, &shared);
+        let (given, original) = keyed_original.split_at(key.len());
         let same = |(a, b): (&Column, &Column)| expr::compare(CompareOp::NotDistinct, (*a).into(), (*b).into());
-        let is_same = Expr::all(original.iter().zip(&last.origin).map(same).try_collect()?);
+        let is_same = Expr::all(keyed_original.iter().zip(&last.origin).map(same).try_collect()?);
         let uncounted = self.columns.add_like(ordinal);
         let was_found = not(is_null(original[2].into()));
         let mut new = original[3..].to_vec();
@@ -198,7 +214,7 @@ impl Binder<'_> {
             ]),
             address: RowAddress { segment_id: original[1], row_id: original[2] },
             old: original[3..].to_vec(),
-            inserted: new.clone(),
+            inserted: step.with_given_key(new.clone(), given),
             new,
             ordinal: uncounted,
         };

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use expr::{Aggregate, Column, CompareOp, Expr};
 use itertools::Itertools;
-use model::catalog::{PolicyCommand, ReferentialAction, Table};
+use model::catalog::{Index, PolicyCommand, ReferentialAction, Table};
 use model::{ColumnNumber, ObjectId, Result, SqlError, Type};
 use plan::logical::{JoinKind, Logical};
 
@@ -138,6 +138,11 @@ impl Step {
             row[*position] = own.unwrap_or(row[*position]);
         }
         row
+    }
+
+    /// Whether rows that are equal in these columns have the same statements.
+    fn is_within_chain(&self, columns: &[ColumnNumber]) -> bool {
+        self.fixed.len() == self.key.len() && self.fixed.iter().all(|number| columns.contains(number))
     }
 
     pub fn is_of_unique_key(&self, position: usize) -> bool {
@@ -284,6 +289,7 @@ impl Binder<'_> {
         if step.has(Effect::Insert) && proposed.is_none() {
             let matched_by = if is_by_key { MatchedBy::Key } else { MatchedBy::Columns(step.fixed.clone()) };
             self.target_of(&step.table).matched_by = Some(matched_by);
+            self.target_of(&step.table).searched_keys = self.searched_keys(&step);
         }
         let proposed = proposed.map(|proposed| proposed.plan);
         let chains = statements.chains(&step.key);
@@ -297,6 +303,16 @@ impl Binder<'_> {
         // One statement may change any number of rows, so the segments count them.
         let count = self.columns.add("count", Type::Int8);
         Ok((plan.aggregate(vec![ordinal], vec![(count, Aggregate::count_rows())]), vec![ordinal, count]))
+    }
+
+    /// The keys that a new row cannot break, since it is inserted only where the search has found no row with its values.
+    fn searched_keys(&mut self, step: &Step) -> Vec<ObjectId> {
+        let table = &step.table;
+        let is_whole = self.catalog.root_table(table.id).is_none_or(|root| root.id == table.id);
+        let sees_all_rows = is_whole && self.guarded(table.id).is_none();
+        let nulls_differ = |index: &Index| index.key.as_ref().is_some_and(|key| !key.nulls_are_equal);
+        let is_searched = |key: &&Index| sees_all_rows && nulls_differ(key) && step.is_within_chain(&key.columns);
+        table.enforced_keys().filter(is_searched).map(|key| key.id).collect()
     }
 
     /// For statements that all have different keys.
@@ -425,10 +441,7 @@ impl Binder<'_> {
         if !step.has(Effect::Delete) {
             return Ok(());
         }
-        let is_within_chain = |columns: &[ColumnNumber]| {
-            step.fixed.len() == step.key.len() && step.fixed.iter().all(|number| columns.contains(number))
-        };
-        let may_take_freed_key = step.table.enforced_keys().any(|key| !is_within_chain(&key.columns));
+        let may_take_freed_key = step.table.enforced_keys().any(|key| !step.is_within_chain(&key.columns));
         refuse(step.has(Effect::Insert) && may_take_freed_key, "freeing and taking keys in a feed")?;
 
         let root = |id: ObjectId| self.catalog.root_table(id).map_or(id, |root| root.id);

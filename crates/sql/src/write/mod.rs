@@ -266,6 +266,7 @@ impl Binder<'_> {
                 root,
                 keys: Vec::new(),
                 arbiters: Vec::new(),
+                searched_keys: Vec::new(),
                 conflict_keys: Vec::new(),
                 proposed: Vec::new(),
                 recorded_keys: None,
