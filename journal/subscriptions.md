@@ -110,7 +110,7 @@ The applier's profile is flat, with `NetChanges::add` at 8% and `write_cell` at 
 
 The first copy of 1,000,000 rows took 0.6 s. A table that is far larger than the page cache has not been tried.
 Tables are written one after another. On a development build and a busy machine, a transaction that updated, deleted and inserted in each of 300 tables
-took 18 to 25 s to arrive.
+took 18 to 25 s to arrive. With the coordinators optimised it took 11 to 15 s, so that is still open.
 
 A wrong first version asked for 64 KiB of free buffer before each read. A decoded value keeps its buffer alive, so each small transaction would have
 held a buffer of its own, and only its few hundred bytes would have been counted. A buffer is now filled before the next is made.
