@@ -285,7 +285,7 @@ impl Scope<'_> {
             }
             51..=55 => scope.modelled(&outer, &other, &few),
             _ if dice.chance(15) => format!(
-                "* FROM (WITH RECURSIVE r (x, y, n) AS (SELECT {id}, {}, 0 FROM {from} WHERE {id} < 20 UNION ALL \
+                "* FROM (WITH RECURSIVE r (x, y, n) AS (SELECT {id}::int8, {}::int8, 0 FROM {from} WHERE {id} < 20 UNION ALL \
                  SELECT {}, next FROM r JOIN (VALUES (0, 1), (0, 2), (1, 2)) step (n, next) USING (n)) \
                  SELECT DISTINCT a.x, b.y FROM r a JOIN r b ON a.x = b.x AND a.n > b.n) rounds",
                 key(),
