@@ -3,7 +3,7 @@
 use std::fmt;
 use std::sync::Arc;
 
-use model::catalog::{Run, SequenceOperation};
+use model::catalog::{Enums, Run, SequenceOperation};
 use model::tid::{Tid, TidAliases};
 use model::{ObjectId, Result, Rules};
 
@@ -25,6 +25,8 @@ pub struct Context {
     pub interval_style: Option<IntervalStyle>,
     /// What the short `tid`s that the client has been shown stand for.
     pub tid_aliases: Option<TidAliases>,
+    /// Those whose values may be read from text.
+    pub enums: Option<Enums>,
     /// Microseconds since 1970 UTC.
     pub transaction_start: i64,
     pub statement_start: i64,
@@ -71,6 +73,7 @@ pub(crate) struct Clock {
     pub quotes_all_identifiers: bool,
     pub interval_style: Option<IntervalStyle>,
     pub tid_aliases: Option<TidAliases>,
+    pub enums: Option<Enums>,
     pub rules: Rules,
     pub sleep: Option<Arc<Sleep>>,
     pub transaction_start: i64,
@@ -92,6 +95,7 @@ impl Clock {
             zone,
             interval_style: context.interval_style,
             tid_aliases: context.tid_aliases.clone(),
+            enums: context.enums.clone(),
             is_day_first,
             quotes_all_identifiers,
             rules,

@@ -49,6 +49,7 @@ model::formats! {
         3 => rules: Rules,
         #[since(V2)] 4 => is_day_first: bool,
         #[advisory(V3)] 5 => quotes_all_identifiers: bool,
+        #[since(V6)] 6 => enums: Option<model::catalog::Enums>,
         #[since(V4)] 47 => interval_style: Option<IntervalStyle>,
         #[since(V4)] 48 => tid_aliases: Option<TidAliases>; system, sleep, sequences, clock_correction, forbids_date_order
     }

@@ -3,7 +3,8 @@
 //! Only the binder knows the fields of a [`Type::Record`], so a value begins with a heading that gives their types and names.
 //! The fields follow, each as an [array](crate::array) of one element. No record is ever stored.
 
-use model::{Result, RowShape, Type, Value};
+use model::oids::ANY_ENUM;
+use model::{ObjectId, Result, RowShape, Type, Value};
 
 use crate::Expr;
 use crate::array::{self, Elements};
@@ -16,7 +17,9 @@ pub(crate) const ANY_RECORD: Type = Type::Record(RowShape::ANY);
 pub fn record_heading<'a>(fields: impl IntoIterator<Item = (&'a str, Type)>) -> Expr {
     let mut entries = Vec::new();
     for (name, ty) in fields {
-        entries.extend((ty.oid() as u16).to_be_bytes());
+        // An enum's values say all that is needed of them.
+        let oid = ty.enum_id().map_or(ty.oid() as u16, |_| ANY_ENUM + u16::from(ty.element().is_some()));
+        entries.extend(oid.to_be_bytes());
         entries.extend(name.bytes().chain([0]));
     }
     Expr::Literal(Value::Bytes([&(entries.len() as u32).to_be_bytes()[..], &entries].concat()), Type::Bytea)
@@ -46,7 +49,12 @@ pub(crate) fn fields(record: &[u8]) -> impl Iterator<Item = Field<'_>> {
         let (oid, rest) = heading.split_first_chunk()?;
         let name = &rest[..memchr::memchr(0, rest)?];
         heading = &rest[name.len() + 1..];
-        let ty = Type::from_oid(u16::from_be_bytes(*oid).into())?;
+        let any_enum = Type::Enum(ObjectId(ANY_ENUM.into()));
+        let ty = match u16::from_be_bytes(*oid) {
+            ANY_ENUM => any_enum,
+            oid if oid == ANY_ENUM + 1 => any_enum.array()?,
+            oid => Type::from_oid(oid.into())?,
+        };
         let element = Elements::like(values, ty).next()?;
         values = &values[element.len()..];
         Some(Field { name, ty, element })

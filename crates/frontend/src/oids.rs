@@ -10,7 +10,7 @@ pub fn oid(ty: Type) -> u32 {
 
 /// Zero asks the server to infer the type.
 pub fn parameter_type(oid: u32) -> Result<Type> {
-    Type::from_oid(oid)
+    Type::from_oid_or_enum(oid)
         .or((oid == 0).then_some(Type::Unknown))
         .ok_or_else(|| SqlError::unsupported(format_args!("a parameter of the type with oid {oid}")))
 }

@@ -40,7 +40,7 @@ impl Transcoding {
     }
 
     pub fn value(self, bytes: &[u8], ty: Type, format: Format) -> Result<Cow<'_, [u8]>> {
-        if !self.is_needed() || format == Format::Text || ty.layout() == Layout::Text {
+        if !self.is_needed() || format == Format::Text || ty.layout() == Layout::Text || matches!(ty, Type::Enum(_)) {
             return self.text(bytes);
         }
         let mut parts = Parts { transcoding: self, rest: bytes, converted: Vec::new() };

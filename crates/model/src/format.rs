@@ -159,6 +159,7 @@ crate::formats! {
         30 => Xid,
         31 => Xid8,
         #[since(V4)] 47 => Tid,
+        #[since(V6)] 48 => Enum(0 => id: ObjectId),
         32 => AclItem,
         33 => NodeTree,
         34 => AnyArray,

@@ -1,6 +1,12 @@
 //! PostgreSQL's numbers for types, and the one integer, the modifier, in which it gives a length or a precision.
 
-use crate::{Registry, RowShape, Type};
+use crate::catalog::{FIRST_ID, LAST_ID};
+use crate::{ObjectId, Registry, RowShape, Type};
+
+/// A user's type has its object's id as its oid, and so has a relation's row type. That of their arrays is greater by this.
+pub const ARRAY_OFFSET: u32 = LAST_ID + 1;
+/// PostgreSQL's `anyenum`.
+pub const ANY_ENUM: u16 = 3500;
 
 /// A row of `pg_type`, for a type that is not an array.
 pub struct KnownType {
@@ -65,7 +71,7 @@ const NO_MODIFIER: i32 = -1;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Element {
     pub(crate) oid: u16,
-    /// For a record, the number of its shape.
+    /// For a record, the number of its shape. For an enum, its id.
     pub(crate) modifier: i32,
 }
 
@@ -80,6 +86,7 @@ impl Element {
     pub fn ty(self) -> Type {
         match Type::from_oid(self.oid.into()) {
             Some(Type::Record(_)) => Type::Record(RowShape { number: self.modifier }),
+            None if self.oid == ANY_ENUM => Type::Enum(ObjectId(self.modifier as u32)),
             ty => ty.unwrap_or(Type::Unknown).with_modifier(self.modifier),
         }
     }
@@ -102,6 +109,9 @@ impl Type {
 
     /// The type of arrays of this, if there is one.
     pub fn array(self) -> Option<Type> {
+        if let Type::Enum(id) = self {
+            return Some(Type::Array(Element { oid: ANY_ENUM, modifier: id.0 as i32 }));
+        }
         let known = self.known().filter(|known| known.array_oid != 0)?;
         let modifier = match self {
             Type::Numbered(_) => return None,
@@ -121,6 +131,8 @@ impl Type {
 
     pub fn oid(self) -> u32 {
         match self {
+            Type::Enum(id) => id.0,
+            _ if let Some(id) = self.enum_id() => id.0.wrapping_add(ARRAY_OFFSET),
             Type::Array(element) | Type::ZeroBasedArray(element) => {
                 element.ty().known().map_or(0, |known| known.array_oid)
             }
@@ -132,6 +144,16 @@ impl Type {
         TYPES.iter().find_map(|known| match oid {
             _ if oid == known.oid => Some(known.ty),
             1.. if oid == known.array_oid => Some(Type::Array(Element::plain(known.oid as u16))),
+            _ => None,
+        })
+    }
+
+    /// The same, taking any oid that a user's object could have for an enum's. Only a catalog can tell whether it is.
+    pub fn from_oid_or_enum(oid: u32) -> Option<Type> {
+        let of_user = Some(Type::Enum(ObjectId(oid % ARRAY_OFFSET))).filter(|_| oid % ARRAY_OFFSET >= FIRST_ID);
+        Type::from_oid(oid).or(match oid / ARRAY_OFFSET {
+            0 => of_user,
+            1 => of_user.and_then(Type::array),
             _ => None,
         })
     }
@@ -172,7 +194,7 @@ impl Type {
     pub fn size(self) -> i16 {
         match self {
             Type::Bool | Type::InternalChar => 1,
-            Type::Oid | Type::Xid | Type::Reg(_) | Type::Void => 4,
+            Type::Oid | Type::Xid | Type::Reg(_) | Type::Void | Type::Enum(_) => 4,
             Type::Tid => 6,
             Type::AclItem => 12,
             Type::Uuid => 16,

@@ -7,7 +7,7 @@ use std::fmt;
 
 use arrow::datatypes::{ArrowPrimitiveType, DataType, Decimal128Type, IntervalUnit};
 
-use crate::Element;
+use crate::{Element, ObjectId};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Type {
@@ -78,6 +78,8 @@ pub enum Type {
     AclItem,
     /// `pg_node_tree`: a stored expression, held as SQL text.
     NodeTree,
+    /// One of a user's enums. A value is its [label](crate::catalog::Label)'s key, a zero, and its text.
+    Enum(ObjectId),
     /// `anyarray` as the type of a catalog's column: an array whose type varies by row, held as its text.
     AnyArray,
 }
@@ -145,7 +147,7 @@ impl Type {
             Type::Name | Type::InternalChar | Type::Json | Type::Jsonb | Type::Void => Layout::Text,
             Type::Xid | Type::Xid8 => Layout::I64,
             Type::AclItem | Type::NodeTree | Type::AnyArray => Layout::Text,
-            Type::Uuid | Type::Bytea | Type::Tid | Type::Reg(_) => Layout::Bytes,
+            Type::Uuid | Type::Bytea | Type::Tid | Type::Reg(_) | Type::Enum(_) => Layout::Bytes,
             Type::Array(_) | Type::Int2Vector | Type::OidVector | Type::Numbered(_) => Layout::Bytes,
             Type::ZeroBasedArray(_) | Type::Record(_) => Layout::Bytes,
         }
@@ -188,6 +190,11 @@ impl Type {
             Type::ZeroBasedArray(element) => Type::Array(element),
             other => other,
         }
+    }
+
+    /// The enum that it is, or is an array of.
+    pub fn enum_id(self) -> Option<ObjectId> {
+        if let Type::Enum(id) = self.element().unwrap_or(self) { Some(id) } else { None }
     }
 
     /// Whether it is a record, or an array of them.
@@ -285,6 +292,7 @@ impl fmt::Display for Type {
             Type::Reg(Registry::Namespace) => "regnamespace",
             Type::Reg(Registry::Role) => "regrole",
             Type::Array(element) | Type::ZeroBasedArray(element) => return write!(f, "{}[]", element.ty()),
+            Type::Enum(id) => return write!(f, "{}{id}", crate::catalog::TYPE_PLACEHOLDER),
             Type::Int2Vector => "int2vector",
             Type::OidVector => "oidvector",
             Type::Numbered(_) | Type::Record(_) => "record",

@@ -374,6 +374,7 @@ impl<'p> Compiler<'_, 'p> {
         let default = declaration.default.as_ref().map(|default| self.value(default)).transpose()?;
         let (mut content, types) = declaration.kind.empty_variable(&self.variables, self.environment)?;
         let values = match &mut content {
+            Content::Scalar(_) if types.iter().any(|ty| ty.has_constraints(self.environment)) => return Err(unfit()),
             _ if matches!(declaration.kind, Declared::Cursor(_)) => return Err(unfit()),
             Content::Scalar(value) => vec![value],
             Content::Record(fields) => fields.iter_mut().flatten().map(|(_, value)| value).collect(),

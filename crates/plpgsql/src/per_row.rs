@@ -158,7 +158,7 @@ impl System for Routines {
                 FunctionId::ROUTINE,
                 [Value::Int(id), element, Value::Text(collation), Value::Bytes(zero_based), arguments @ ..],
             ) => {
-                let element = element.as_int().and_then(|oid| Type::from_oid(oid as u32));
+                let element = element.as_int().and_then(|oid| Type::from_oid_or_enum(oid as u32));
                 self.interpret(
                     ObjectId(*id as u32),
                     element,

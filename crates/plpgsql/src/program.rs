@@ -60,7 +60,7 @@ impl Declared {
             (Content::Record(Some(fields)), types)
         };
         Ok(match self {
-            Declared::Type(text, as_name) => match (DeclaredType::parse(text), as_name) {
+            Declared::Type(text, as_name) => match (DeclaredType::parse(text, environment), as_name) {
                 (Err(_), Some(table)) if let Ok(columns) = sql::column_types(environment, table) => row(columns),
                 (declared, _) => scalar(declared.map_err(|error| sql::refuse_row_type(environment, error))?),
             },

@@ -57,8 +57,9 @@ pub(crate) fn note_freed_and_met_keys(
 }
 
 /// Whether the new values of a key are locked. Those of a deferrable one may repeat until COMMIT, and so wait for nobody.
+/// Those of a partial one may repeat for good.
 pub(crate) fn is_locked_by_value(key: &Index) -> bool {
-    key.timing() == Timing::Immediate
+    key.timing() == Timing::Immediate && key.predicate.is_none()
 }
 
 /// Names the rows that are deleted from a table or from some of its partitions, and no others.

@@ -4,10 +4,13 @@ use std::sync::Arc;
 
 use expr::{Aggregate, AggregateFunction, Coercion, Column, CompareOp, Expr};
 use itertools::Itertools;
-use model::catalog::{Index, Table, TableColumn};
+use model::catalog::{Catalog, Index, Table, TableColumn};
 use model::{Result, SegmentId, SqlError, SqlState, Type, Value};
 use plan::Columns;
 use plan::logical::{JoinKind, Logical, Query, Recent, Scan, ScanColumn};
+
+use crate::binder::Binder;
+use crate::{InMemory, Parameters};
 
 /// So many characters of each of a key's values are shown.
 const MAX_SHOWN: i64 = 200;
@@ -59,6 +62,7 @@ impl Assertion {
     /// That no two rows are equal in a key. With `among`, only the values that those rows have are looked for, which
     /// costs as much as joining them to the table. With `on`, only those segments' rows are looked at.
     pub fn unique(
+        catalog: &Catalog,
         table: &Arc<Table>,
         key: &Index,
         among: Option<Recent>,
@@ -66,9 +70,9 @@ impl Assertion {
     ) -> Result<Assertion> {
         let stored = of_key(table, key, &table.columns);
         let mut columns = Columns::default();
-        let (mut plan, values) = scan(table, &stored, None, on, &mut columns)?;
+        let (mut plan, values) = scan_of_key(catalog, table, key, None, on, &mut columns)?;
         if among.is_some() {
-            let (new_rows, new_values) = scan(table, &stored, among, on, &mut columns)?;
+            let (new_rows, new_values) = scan_of_key(catalog, table, key, among, on, &mut columns)?;
             plan = plan.join(JoinKind::Semi, new_rows, conflict(key, &values, &new_values)?);
         } else {
             plan = plan.filter(can_conflict(key, &values));
@@ -121,6 +125,30 @@ impl Assertion {
         let mut values = row.iter().map(|value| if let Value::Text(text) = value { text.as_str() } else { "null" });
         self.error.detail(format!("Key ({})=({}) {}.", self.shown.join(", "), values.join(", "), self.fault))
     }
+}
+
+/// The rows among which a key holds, and their values in its columns.
+fn scan_of_key(
+    catalog: &Catalog,
+    table: &Arc<Table>,
+    key: &Index,
+    recent: Option<Recent>,
+    on: Option<&[SegmentId]>,
+    names: &mut Columns,
+) -> Result<(Logical, Vec<Column>)> {
+    let Some(predicate) = &key.predicate else {
+        return scan(table, &of_key(table, key, &table.columns), recent, on, names);
+    };
+    let (plan, row) = scan(table, &table.columns, recent, on, names)?;
+    // A predicate is immutable and calls only built-in functions, so it needs nothing of a session.
+    let environment = InMemory::for_checking(catalog.clone());
+    let mut binder = Binder::new(&environment, Parameters::Values(&[]));
+    binder.columns = std::mem::take(names);
+    let source = binder.row_of(table, &row);
+    let condition = binder.check_condition(table, predicate, source)?;
+    let plan = binder.filter(plan, condition)?;
+    *names = binder.columns;
+    Ok((plan, of_key(table, key, &row)))
 }
 
 pub(crate) fn scan(

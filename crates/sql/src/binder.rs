@@ -61,6 +61,8 @@ pub(crate) struct Binder<'a> {
     pub views: Vec<Arc<View>>,
     /// The tables whose policies are being bound, outermost first. Those `views` are within the last.
     pub policies: Vec<Guarded>,
+    /// Set for the statements within a CREATE SCHEMA: its name, which leads the search path, and its owner, who runs them.
+    pub new_schema: Option<(String, model::RoleId)>,
     pub usage: Usage,
     pub calls: Calls,
     pub writes: Writes,
@@ -139,6 +141,7 @@ impl<'a> Binder<'a> {
             may_be_unneeded: false,
             views: Vec::new(),
             policies: Vec::new(),
+            new_schema: None,
             usage: Usage::default(),
             calls: Calls::default(),
             writes: Writes::default(),
@@ -168,7 +171,13 @@ impl<'a> Binder<'a> {
     pub fn for_stored_text(&self) -> Binder<'a> {
         let binder = Binder::new(self.environment, Parameters::Values(&[]));
         let calls = Calls { frame: self.calls.frame.clone(), ..Calls::default() };
-        Binder { catalog: self.catalog.clone(), is_only_checked: true, calls, ..binder }
+        Binder {
+            catalog: self.catalog.clone(),
+            is_only_checked: true,
+            calls,
+            new_schema: self.new_schema.clone(),
+            ..binder
+        }
     }
 
     /// The same, for text that is only checked.

@@ -164,8 +164,11 @@ pub(crate) struct LaterCalls {
     pub unanswered: usize,
     /// Whether one has done so in an expression, and not only in FROM.
     pub has_unanswered_value: bool,
-    /// How many effects had been made before the pending call.
+    /// How many effects had been made before the pending call, or are made among the later ones.
     pub effects_made: usize,
+    /// How many of the latter there are, and those of them that no call has followed yet.
+    pub draws: u16,
+    pub unfollowed_draws: Vec<(CallKey, plan::logical::Query)>,
     /// Whether a call so far has been left for another binding.
     pub has_gap: bool,
     pub is_open: bool,

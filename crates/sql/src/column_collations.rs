@@ -39,8 +39,13 @@ impl Binder<'_> {
         else {
             return Ok(columns.iter().map(|column| column.collation.unwrap_or_default()).collect());
         };
-        let view =
-            View { id: relation.id(), name: relation.name().clone(), columns: columns.to_vec(), query: query.clone() };
+        let view = View {
+            id: relation.id(),
+            name: relation.name().clone(),
+            columns: columns.to_vec(),
+            query: query.clone(),
+            is_composite: false,
+        };
         let mut binder = self.describing();
         binder.collations.sought = [&self.collations.sought[..], &[view.id]].concat();
         // No function's body has a part in the collation of its result.

@@ -12,6 +12,7 @@ use crate::invocation::{CallResult, EarlierValues, ExprSite};
 use crate::partition_command::PartitionCommand;
 use crate::policy_command::PolicyStatement;
 use crate::routine_command::{CreateRoutine, RoutineAlteration, RoutineName};
+use crate::type_command::{TypeCommand, TypeReference};
 use crate::variables::Variables;
 use crate::{KeyChanges, Statement, Validation, ast};
 
@@ -59,6 +60,19 @@ pub(crate) enum Command {
         name: Option<String>,
         owner: RoleName,
         if_not_exists: bool,
+        /// The statements within it, in the order in which to run them.
+        elements: Vec<Command>,
+    },
+    RenameSchema {
+        old: String,
+        new: String,
+    },
+    Type(Box<TypeCommand>),
+    Prepare(Box<crate::type_command::Prepare>),
+    /// DROP ... IF EXISTS of a kind of which there are none, with a notice for each name.
+    DropNothing {
+        tag: &'static str,
+        notices: Vec<String>,
     },
     GiveSchema {
         name: String,
@@ -110,6 +124,7 @@ pub(crate) enum Command {
         columns: Vec<String>,
         key: Option<Key>,
         method: IndexMethod,
+        predicate: Option<ast::Expr>,
     },
     CreateSequence {
         name: Name,
@@ -183,6 +198,11 @@ pub(crate) enum Commented {
         table: Name,
     },
     Role(String),
+    Type(TypeReference),
+    DomainConstraint {
+        name: String,
+        domain: TypeReference,
+    },
     Routine(RoutineName),
     Database(String),
 }
@@ -273,17 +293,21 @@ pub(crate) struct Including {
     pub comments: bool,
     pub defaults: bool,
     pub constraints: bool,
+    pub generated: bool,
     pub identity: bool,
     pub indexes: bool,
 }
 
 pub(crate) struct ColumnDefinition {
     pub name: String,
+    /// Set if its type is not built in. `ty` and `second_digits` then mean nothing.
+    pub user_type: Option<ast::TypeName>,
     pub ty: Type,
     pub second_digits: Option<u8>,
     pub collation: model::Collation,
     pub not_null: bool,
     pub default: Option<ast::Expr>,
+    pub generated: Option<ast::Expr>,
     pub sequence: Option<ColumnSequence>,
     pub constraints: Vec<ConstraintDefinition>,
 }
@@ -383,10 +407,13 @@ pub(crate) enum Alteration {
     SetNotNull(String),
     SetType {
         column: String,
-        ty: Type,
-        second_digits: Option<u8>,
-        collation: model::Collation,
+        /// Only its type and collation count.
+        definition: ColumnDefinition,
         using: Option<ast::Expr>,
+    },
+    DropExpression {
+        column: String,
+        if_exists: bool,
     },
     AddIdentity(String, ColumnSequence),
     SetIdentity(String, ColumnSequence),

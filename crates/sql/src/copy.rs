@@ -25,7 +25,7 @@ impl Definer<'_> {
             CopyRows::IntoTable(table, columns) => return self.copy_in(table, columns, copy),
             CopyRows::OutOfQuery(query) => self.query(query)?,
             CopyRows::OutOfTable(name, columns) => {
-                let positions = column_positions(&*self.any_table(name)?, columns)?;
+                let positions = copied_positions(&*self.any_table(name)?, columns)?;
                 let (plan, source) = self.read_relation(name, None)?;
                 self.use_columns(positions.iter().map(|position| source.fields[*position].column));
                 Rows::new(plan, positions.into_iter().map(|position| source.fields[position].clone()).collect())
@@ -45,7 +45,7 @@ impl Definer<'_> {
         self.refuse_writing_to_system(name)?;
         let table = self.table(name)?;
         self.lock(table.id, LockMode::Append);
-        let positions = column_positions(&table, names)?;
+        let positions = copied_positions(&table, names)?;
         self.require_on_positions(&table, Privileges::INSERT, positions.iter().copied());
         if self.guarded(table.id).is_some() {
             self.deny(
@@ -138,6 +138,20 @@ impl Definer<'_> {
             }
         }
         Ok(Some(line))
+    }
+}
+
+/// A generated column is neither loaded nor unloaded.
+fn copied_positions(table: &Table, names: &[String]) -> Result<Vec<usize>> {
+    let mut positions = column_positions(table, names)?;
+    let generated = positions.extract_if(.., |position| table.columns[*position].generated.is_some()).collect_vec();
+    match generated.first().filter(|_| !names.is_empty()) {
+        Some(&position) => {
+            let message = format!("column \"{}\" is a generated column", table.columns[position].name);
+            Err(model::SqlError::new(model::SqlState::INVALID_COLUMN_REFERENCE, message)
+                .detail("Generated columns cannot be used in COPY."))
+        }
+        None => Ok(positions),
     }
 }
 

@@ -70,6 +70,15 @@ impl Bound {
 }
 
 pub fn bind(parsed: &Parsed, environment: &dyn Environment, parameters: Parameters) -> Result<Bound> {
+    if let Parameters::Types(declared) = parameters
+        && declared.iter().any(|ty| ty.enum_id().is_some())
+    {
+        let resolve = |ty: &Type| crate::user_types::parameter_type(environment.catalog(), *ty);
+        let types = declared.iter().map(resolve).collect::<Result<Vec<_>>>()?;
+        if types != declared {
+            return bind(parsed, environment, Parameters::Types(&types));
+        }
+    }
     let first = Attempt::new(parsed, Definer::new(environment, parameters));
     let Parameters::Types(given) = parameters else { return first.bound };
     let mut types = first.bound.as_ref().map(|bound| bound.parameter_types.clone()).ok();
@@ -118,7 +127,7 @@ impl Definer<'_> {
 
     fn into_bound(self, parsed: &Parsed, statement: Result<Statement>) -> Result<Bound> {
         let Definer { mut binder, continued_sequences, dropped_at_commit, vacancy, .. } = self;
-        let mut statement = statement.map_err(|error| binder.refuse_row_type(error))?;
+        let mut statement = statement.map_err(|error| binder.with_type_names(binder.refuse_row_type(error)))?;
         binder.check_volatile_reads(&statement)?;
         binder.settle_pending_from_item(&statement);
         if let Some(denial) = binder.denial.take().filter(|_| !binder.is_describing()) {
@@ -126,6 +135,7 @@ impl Definer<'_> {
         }
         if let Some(query) = statement.query_mut() {
             check_depth(&query.root, 0)?;
+            binder.read_enum_literals(&mut query.root)?;
             binder.sequence_uses.check_order(query)?;
         }
         if let Statement::Query(query) | Statement::Write(Write { verb: WriteVerb::Select, query, .. }) = &mut statement
@@ -238,16 +248,23 @@ impl Definer<'_> {
                 }
                 Statement::Lock
             }
-            Command::CreateSchema { name, owner, if_not_exists } => {
-                self.create_schema(name.as_deref(), owner, *if_not_exists)?
+            Command::CreateSchema { name, owner, if_not_exists, elements } => {
+                self.create_schema(name.as_deref(), owner, *if_not_exists, elements)?
+            }
+            Command::RenameSchema { old, new } => self.rename_schema(old, new)?,
+            Command::Type(command) => self.type_command(command)?,
+            Command::Prepare(prepare) => self.prepare(prepare)?,
+            Command::DropNothing { tag, notices } => {
+                notices.iter().for_each(|notice| self.notice(SqlState::SUCCESSFUL_COMPLETION, notice.clone()));
+                Statement::Define { tag, changes: Vec::new() }
             }
             Command::GiveSchema { name, owner } => self.give_schema(name, owner)?,
             Command::CreateTable(create) => self.create_table(create)?,
             Command::CloneTable(command) => self.clone_table(command)?,
             Command::Undrop(name) => self.undrop_table(name)?,
             Command::Partition(command) => self.partition_command(command)?,
-            Command::CreateIndex { name, if_not_exists, table, columns, key, method } => {
-                self.create_index(name.as_deref(), *if_not_exists, table, columns, *key, *method)?
+            Command::CreateIndex { name, if_not_exists, table, columns, key, method, predicate } => {
+                self.create_index(name.as_deref(), *if_not_exists, table, columns, (*key, *method), predicate.as_ref())?
             }
             Command::CreateSequence { name, temporary, if_not_exists, clauses } => {
                 self.create_sequence(name, *temporary, *if_not_exists, clauses)?

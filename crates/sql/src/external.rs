@@ -332,6 +332,8 @@ impl Binder<'_> {
             not_null: false,
             default: None,
             missing: Value::Null,
+            domain: None,
+            generated: None,
         };
         let name = QualifiedName { schema: String::new(), name: String::new() };
         Table {

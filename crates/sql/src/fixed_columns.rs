@@ -41,6 +41,6 @@ pub(crate) fn fixed_columns(table: &Table, target: &Source, on: &Expr) -> Vec<Co
 }
 
 pub(crate) fn includes_a_key(table: &Table, columns: &[ColumnNumber]) -> bool {
-    let mut keys = table.enforced_keys().filter(|key| key.timing() == Timing::Immediate);
+    let mut keys = table.enforced_keys().filter(|key| key.timing() == Timing::Immediate && key.predicate.is_none());
     keys.any(|key| key.columns.iter().all(|column| columns.contains(column)))
 }

@@ -33,7 +33,9 @@ impl InMemory {
 
     /// For text that is bound, and never run.
     pub(crate) fn for_checking(catalog: Catalog) -> Self {
-        Self { catalog, has_session_names: true, ..Self::default() }
+        let mut environment = Self { catalog, has_session_names: true, ..Self::default() };
+        environment.context.enums = environment.catalog.enums();
+        environment
     }
 
     /// Applies the catalog changes of some statements. No rows are kept.

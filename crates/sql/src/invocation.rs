@@ -63,8 +63,6 @@ pub struct Invocation {
     pub uses_times: bool,
     /// Whether it can be given up in the middle of a statement, and leave nothing behind.
     pub may_be_abandoned: bool,
-    /// Whether the plan could make it instead, for each row that needs it.
-    pub may_be_left_to_rows: bool,
     /// Whether its notices are dropped, since no row may need the call and they could quote a hidden value.
     pub is_silent: bool,
     /// Whether the statement has read a WITH query that writes, by the time that it makes the call.
@@ -77,6 +75,9 @@ pub struct Invocation {
     pub earlier_effect: Option<EarlierEffect>,
     /// The same holds for these, which come before that effect.
     pub earlier_values: Option<EarlierValues>,
+    /// For a later call, the calls of `nextval` between it and the one before. Each query gives one result. Among the
+    /// arguments of this call and the following, parameter `n` stands for the `n`th result of them all.
+    pub earlier_draws: Vec<(CallKey, Query)>,
 }
 
 /// The expressions to the left of a call that depend on a setting which it may change.
@@ -149,6 +150,8 @@ pub struct CallKey(pub(crate) Key);
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum Key {
     MadeOnce(NodeId),
+    /// A call of `nextval`.
+    Draw(ExprSite),
     /// It stands for all equal calls.
     Shared(ObjectId, Vec<Expr>, Repeats),
 }

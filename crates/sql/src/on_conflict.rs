@@ -59,7 +59,8 @@ fn arbiters<'t>(table: &'t Table, arbiter: &Arbiter) -> Result<Vec<&'t Index>> {
             let numbers = names.iter().map(number).collect::<Result<std::collections::BTreeSet<_>>>()?;
             let keys = table.keys().filter(|key| key.columns.iter().sorted().dedup().eq(&numbers));
             let message = "there is no unique or exclusion constraint matching the ON CONFLICT specification";
-            let key = keys.max_by_key(|key| (key.timing() != Timing::Immediate, key.nulls_are_equal()));
+            let key = keys
+                .max_by_key(|key| (key.predicate.is_none(), key.timing() != Timing::Immediate, key.nulls_are_equal()));
             vec![key.ok_or_else(|| SqlError::new(SqlState::INVALID_COLUMN_REFERENCE, message))?]
         }
         Arbiter::Constraint(name) => match table.constraints().find(|constraint| constraint.name() == name) {
@@ -74,6 +75,10 @@ fn arbiters<'t>(table: &'t Table, arbiter: &Arbiter) -> Result<Vec<&'t Index>> {
             }
         },
     };
+    if let Some(partial) = named.iter().find(|key| key.predicate.is_some()) {
+        return Err(SqlError::unsupported(format!("ON CONFLICT with the partial index \"{}\"", partial.name))
+            .hint("Name another key, or use MERGE."));
+    }
     if let Some(hint) = named.iter().find(|key| *arbiter != Arbiter::Any && !table.enforces(key)) {
         return Err(SqlError::unsupported(format!(
             "ON CONFLICT with the key \"{}\", which is not enforced,",

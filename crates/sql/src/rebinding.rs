@@ -35,6 +35,11 @@ impl Binder<'_> {
             for column in table.columns.iter().filter(|column| column.default.as_ref().is_some_and(is_retyped)) {
                 binder.default_of(column).map_err(|error| misfit("the default of column", &column.name, error))?;
             }
+            for column in &table.columns {
+                let Some(generated) = column.generated.as_ref().filter(|it| is_retyped(it)) else { continue };
+                let bound = binder.generated_value(&table, column, generated, row.clone());
+                bound.map_err(|error| misfit("generated column", &column.name, error))?;
+            }
             for check in relation.checks().iter().filter(|check| is_retyped(&check.condition)) {
                 let bound = binder.check_condition(&table, &check.condition, row.clone());
                 bound.map_err(|error| misfit("constraint", &check.name, error))?;

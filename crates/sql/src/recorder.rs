@@ -47,6 +47,8 @@ pub(crate) struct Recorded {
     pub used_windows: HashMap<NodeId, Vec<String>>,
     /// The function that each call means, and the type to cast each argument to.
     pub routines: HashMap<NodeId, (ObjectId, Vec<Option<Type>>)>,
+    /// The domain or enum that each name in a cast means.
+    pub types: HashMap<String, ObjectId>,
     pub constants: HashMap<NodeId, (Value, Type)>,
     /// The literals that the expression around them may yet give a type.
     pub untyped: Vec<Untyped>,

@@ -201,6 +201,10 @@ impl Binder<'_> {
     }
 
     pub fn read_stored(&mut self, relation: &Relation, alias: Option<&str>) -> Result<(Logical, Source)> {
+        if relation.is_composite() {
+            let message = format!("\"{}\" is a composite type", relation.name().name);
+            return Err(SqlError::new(SqlState::WRONG_OBJECT_TYPE, message));
+        }
         self.require_on_columns(relation.id(), Privileges::SELECT, &[]);
         self.usage.relations.push((relation.id(), self.reader()));
         self.require_name_in_old_view(relation);

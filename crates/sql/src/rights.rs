@@ -162,10 +162,10 @@ impl Binder<'_> {
     }
 
     /// Whoever owns a schema may also drop anything in it.
-    pub fn require_may_drop(&self, relation: &Relation) -> Result<()> {
-        let schema = self.catalog.schema_id(&relation.name().schema);
+    pub fn require_may_drop(&self, object: ObjectId) -> Result<()> {
+        let schema = self.catalog.name_of(object).and_then(|name| self.catalog.schema_id(&name.schema));
         let owns_schema = schema.is_some_and(|schema| self.catalog.owns(self.user(), schema));
-        if owns_schema { Ok(()) } else { self.require_owner(relation.id()) }
+        if owns_schema { Ok(()) } else { self.require_owner(object) }
     }
 
     pub fn require_member_of(&self, role: RoleId) -> Result<()> {

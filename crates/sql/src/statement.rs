@@ -321,6 +321,8 @@ pub struct Validation {
     /// The table by whose columns the check is written. `rows` has columns of the same names.
     pub(crate) checked: Arc<Table>,
     pub(crate) check: CheckConstraint,
+    /// Set if the check is a domain's, whose error is not that of a table's.
+    pub(crate) error: Option<model::SqlError>,
     /// Set if only these of the rows are looked at.
     pub(crate) among: Option<plan::logical::Recent>,
 }

@@ -1,15 +1,13 @@
 //! From the names of types to [`Type`]s.
 
 use expr::Collation;
-use model::catalog::LAST_ID;
 use model::oids::TYPES;
-use model::{Result, SqlError, SqlState, Type};
+use model::{ObjectId, Result, SqlError, SqlState, Type};
 
 use crate::ast;
 use crate::refusal::refuse;
 
-/// A relation's row type has the relation's oid. The oid of the type for arrays of those rows is greater by this.
-pub const ROW_ARRAY_OFFSET: u32 = LAST_ID + 1;
+pub use model::oids::ARRAY_OFFSET as ROW_ARRAY_OFFSET;
 
 const ALL_SECOND_DIGITS: u8 = 6;
 const MAX_TEXT_LENGTH: u64 = 10_485_760;
@@ -24,12 +22,15 @@ pub(crate) struct NamedType {
     pub ty: Type,
     /// For a time: the digits of a second to round to, if they were given.
     pub second_digits: Option<u8>,
+    /// If it is one, `ty` is its base type.
+    pub domain: Option<ObjectId>,
 }
 
 impl NamedType {
-    fn into_array(self) -> Result<Self> {
+    pub fn into_array(self) -> Result<Self> {
+        refuse(self.domain.is_some(), "an array of a domain")?;
         refuse(rounded_digits(self.second_digits).is_some(), "an array of times with a precision")?;
-        Ok(Self { ty: expr::array_type(self.ty)?, second_digits: None })
+        Ok(Self { ty: expr::array_type(self.ty)?, second_digits: None, domain: None })
     }
 }
 
@@ -49,6 +50,11 @@ pub(crate) fn missing_type(error: &SqlError) -> Option<&str> {
     name.filter(|_| error.state == SqlState::UNDEFINED_OBJECT)
 }
 
+/// Whether the name hides a user's type.
+pub fn is_built_in_type(name: &str) -> bool {
+    !by_name(name, &[]).is_err_and(|error| missing_type(&error).is_some())
+}
+
 const QUOTED_DOT_HINT: &str = "A dot within quotes is part of the name.";
 const SOUGHT_IN: &str = "It was sought in the schema ";
 
@@ -58,6 +64,14 @@ pub(crate) fn schema_of_missing_type(error: &SqlError) -> Option<&str> {
     match error.hint.as_deref() {
         Some(QUOTED_DOT_HINT) => error.detail.as_deref()?.strip_prefix(SOUGHT_IN)?.strip_suffix('.'),
         _ => name.split_once('.').filter(|(_, own)| !own.contains('.')).map(|(schema, _)| schema),
+    }
+}
+
+/// `None` if it may be a user's, which only the binder can find.
+pub(crate) fn resolve_if_built_in(written: &ast::TypeName) -> Result<Option<NamedType>> {
+    match resolve(written) {
+        Err(error) if missing_type(&error).is_some() => Ok(None),
+        named => named.map(Some),
     }
 }
 
@@ -130,7 +144,7 @@ pub(crate) fn by_name(name: &str, modifiers: &[u64]) -> Result<NamedType> {
         }
         _ => return Err(SqlError::new(SqlState::UNDEFINED_OBJECT, format!("type \"{name}\" does not exist"))),
     };
-    Ok(NamedType { ty, second_digits })
+    Ok(NamedType { ty, second_digits, domain: None })
 }
 
 pub(crate) fn check_collation(name: &[String]) -> Result<()> {

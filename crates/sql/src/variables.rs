@@ -14,6 +14,8 @@ pub struct DeclaredType {
     pub second_digits: Option<u8>,
     /// The collation of the column that it comes from. Any other variable has that of the call.
     pub collation: Option<Collation>,
+    /// If it is of one, `ty` is that domain's base type.
+    pub domain: Option<model::ObjectId>,
 }
 
 #[derive(Clone, Default)]

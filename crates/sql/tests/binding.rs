@@ -121,8 +121,7 @@ fn what_changes_no_answer_is_accepted() {
 fn what_would_be_ignored_is_refused() {
     for sql in [
         "CREATE TABLE t (a int, EXCLUDE (a WITH =))",
-        "CREATE TABLE t (a int GENERATED ALWAYS AS (1) STORED)",
-        "CREATE UNIQUE INDEX ON load (id) WHERE id > 0",
+        "CREATE UNIQUE INDEX ON load ((id + 1))",
         "CREATE TABLE t (a text COLLATE \"en_US\")",
         "CREATE TEMP TABLE t (a int) ON COMMIT DELETE ROWS",
         "SELECT * FROM load FOR UPDATE SKIP LOCKED",

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use bytes::{Bytes, BytesMut};
 use itertools::Itertools;
-use model::catalog::{Catalog, Distribution, Identity, QualifiedName, TableColumn, changed_meanwhile};
+use model::catalog::{Catalog, Distribution, Identity, QualifiedName, TableColumn, changed_meanwhile, with_type_names};
 use model::{ObjectId, Result, RoleId, SqlError, SqlState};
 use plan::CopyOptions;
 use replication::pgoutput::{Cell, Relation, Tuple};
@@ -69,11 +69,14 @@ impl Mapping {
             numbers.iter().map(|number| found.iter().position(|column| column.number == *number)).collect()
         };
         let hashed_by = if let Distribution::Hashed(numbers) = &table.distribution { positions(numbers) } else { None };
-        let mut keys = table.enforced_keys().filter_map(|key| positions(&key.columns));
+        let mut keys =
+            table.enforced_keys().filter(|key| key.predicate.is_none()).filter_map(|key| positions(&key.columns));
         let key = keys.find(|key| key.iter().all(|&column| found[column].not_null));
         let map = |column: &&TableColumn| MappedColumn {
             name: quoted(&column.name),
-            ty: system::spell_type(column.ty, Some(column.ty.modifier())),
+            ty: with_type_names(&system::spell_type(column.ty, Some(column.ty.modifier())), |id| {
+                catalog.name_of(id).map(quoted_name)
+            }),
             is_generated: matches!(table.identity(column.number), Some((_, Identity::Always))),
         };
         Ok(Mapping { columns: found.iter().map(map).collect(), name, owner: access.owner, hashed_by, key })

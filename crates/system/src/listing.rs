@@ -85,12 +85,15 @@ fn as_view(heading: &Heading) -> Relation {
         not_null: false,
         default: None,
         missing: Value::Null,
+        domain: None,
+        generated: None,
     };
     Relation::View(Arc::new(View {
         id: heading.id,
         name: QualifiedName { schema: heading.schema.to_owned(), name: heading.name.to_owned() },
         columns: (1..).zip(heading.columns).map(column).collect(),
         query: Default::default(),
+        is_composite: false,
     }))
 }
 
@@ -101,7 +104,7 @@ pub(crate) fn is_table(relation: &Relation) -> bool {
 
 /// Whether PostgreSQL would call it a view.
 pub(crate) fn is_view(relation: &Relation) -> bool {
-    matches!(relation, Relation::View(_)) && !is_table(relation)
+    matches!(relation, Relation::View(view) if !view.is_composite) && !is_table(relation)
 }
 
 /// A view, if it is a user's. The system's have no query.

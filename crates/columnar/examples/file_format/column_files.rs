@@ -107,6 +107,8 @@ fn plan(query: &Query) -> plan::physical::Scan {
             not_null: false,
             default: None,
             missing: Value::Null,
+            domain: None,
+            generated: None,
         };
         (column(position), ScanColumn::Stored(stored))
     };

@@ -153,6 +153,8 @@ pub fn stored(number: usize, ty: Type, missing: Value) -> (Type, ScanColumn) {
             ty,
             second_digits: None,
             collation: None,
+            domain: None,
+            generated: None,
             not_null: false,
             default: None,
             missing,

@@ -201,6 +201,7 @@ fn needs_no_room(catalog: &Catalog, change: &CatalogChange) -> bool {
         | CatalogChange::ReplaceResourceGroup { new: None, .. }
         | CatalogChange::ReplaceSubscription { new: None, .. }
         | CatalogChange::AdvanceSubscription { .. }
+        | CatalogChange::DropType(_)
         | CatalogChange::DropRoutine(_) => true,
         _ => false,
     }
@@ -216,6 +217,7 @@ fn creates(change: &CatalogChange) -> bool {
             | CatalogChange::ReplaceResourceGroup { old: None, .. }
             | CatalogChange::ReplaceSubscription { old: None, .. }
             | CatalogChange::CreateRoutine(..)
+            | CatalogChange::CreateType(..)
     )
 }
 

@@ -44,7 +44,7 @@ pub fn check(from: &DataType, to: Type, leaf: Leaf) -> Result<()> {
         DataType::Time64(_) if to == Type::Interval => true,
         DataType::Time32(_) | DataType::Time64(_) => to == Type::Time,
         DataType::Timestamp(_, zone) => to == if zone.is_some() { Type::TimestampTz } else { Type::Timestamp },
-        DataType::Utf8View if matches!(to, Type::Name | Type::Oid | Type::InternalChar) => true,
+        DataType::Utf8View if matches!(to, Type::Name | Type::Oid | Type::InternalChar | Type::Enum(_)) => true,
         DataType::Utf8View => is_text || matches!(to, Type::Uuid | Type::Interval | Type::Json | Type::Jsonb),
         // Some writers do not mark their strings as such.
         DataType::BinaryView => is_text || is_bytes,

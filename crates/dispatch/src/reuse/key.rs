@@ -124,6 +124,7 @@ impl<'a> Hasher<'a> {
             forbids_date_order,
             rules,
             tid_aliases,
+            enums,
             // An expression that may read one of these has no key, or has had the value folded into it.
             transaction_start: _,
             statement_start: _,
@@ -135,6 +136,7 @@ impl<'a> Hasher<'a> {
         self.add(time_zone)?;
         self.list(&[*is_day_first, *quotes_all_identifiers, *forbids_date_order])?;
         self.add(interval_style)?;
+        self.add(enums)?;
         self.add(&rules.disabled().union(RULES_OF_SESSION.into_iter().collect()))?;
         tid_aliases.is_none().then_some(())
     }

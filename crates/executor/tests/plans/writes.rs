@@ -35,6 +35,8 @@ pub fn scan_of(table: TableRef, filter: Option<RuntimeFilterId>) -> Node {
         ty: Type::Int8,
         second_digits: None,
         collation: None,
+        domain: None,
+        generated: None,
         not_null: false,
         default: None,
         missing,

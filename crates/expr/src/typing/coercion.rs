@@ -146,7 +146,7 @@ fn depends_on_session(value: &Value, from: Type, to: Type) -> bool {
     let to = to.element().unwrap_or(to);
     let is_datetime = matches!(to, Type::Date | Type::Time | Type::Timestamp);
     matches!(from, Type::TimestampTz | Type::Numbered(_) | Type::Record(_))
-        || matches!(to, Type::TimestampTz | Type::Reg(_))
+        || matches!(to, Type::TimestampTz | Type::Reg(_) | Type::Enum(_))
         || from == Type::Interval && to.layout() == model::Layout::Text
         || to == Type::Tid
         || is_datetime && matches!(value, Value::Text(text) if mentions_present(text))

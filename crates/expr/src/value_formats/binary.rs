@@ -78,6 +78,8 @@ pub fn read(bytes: &[u8], ty: Type) -> Result<Cell<'_>> {
         Type::Tid => Tid::from_bytes(bytes).to_bytes().to_vec().into(),
         Type::Uuid if bytes.len() != 16 => return Err(malformed(ty)),
         Type::Uuid | Type::Bytea => bytes.into(),
+        // It has no key yet, and is good only for being read again as text.
+        Type::Enum(_) => [&[0], ValueReader::check_encoding(bytes)?.as_bytes()].concat().into(),
     })
 }
 
@@ -104,7 +106,7 @@ pub fn write(cell: &Cell, ty: Type, out: &mut Vec<u8>) {
     match (cell, ty) {
         (Cell::Text(text), Type::InternalChar) => out.push(text.bytes().next().unwrap_or(0)),
         (Cell::Text(text), Type::Jsonb) => out.extend([JSONB_VERSION].iter().chain(text.as_bytes())),
-        (Cell::Null | Cell::Text(_), _) => text::write(cell, ty, Style::DEFAULT, out),
+        (Cell::Null | Cell::Text(_), _) | (_, Type::Enum(_)) => text::write(cell, ty, Style::DEFAULT, out),
         (&Cell::Bool(value), _) => out.push(value.into()),
         (&Cell::Int(value), Type::Int2) => out.extend((value as i16).to_be_bytes()),
         (&Cell::Int(days), Type::Date) if time::is_finite_date(days) => {

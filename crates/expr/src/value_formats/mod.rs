@@ -102,8 +102,10 @@ impl ValueReader {
         match (value, self.format) {
             (None, _) => self.builder.push_null(),
             (Some(bytes), Format::Text) => self.push_checked_text(Self::check_encoding(bytes)?),
-            // Reading their text expands the `tid`s that are short, in an array too.
-            (Some(bytes), Format::Binary) if self.ty.element().unwrap_or(self.ty) == Type::Tid => {
+            // Reading their text expands the `tid`s that are short and gives labels their keys, in an array too.
+            (Some(bytes), Format::Binary)
+                if matches!(self.ty.element().unwrap_or(self.ty), Type::Tid | Type::Enum(_)) =>
+            {
                 self.push_checked_text(&text::to_string(&binary::read(bytes, self.ty)?, self.ty, self.clock.style()))
             }
             (Some(bytes), Format::Binary) => self.builder.push(&binary::read(bytes, self.ty)?),

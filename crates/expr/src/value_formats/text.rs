@@ -2,6 +2,7 @@
 
 use std::num::IntErrorKind;
 
+use model::catalog::{Enums, Label};
 use model::tid::Tid;
 use model::{Result, SqlError, Type};
 
@@ -27,6 +28,7 @@ pub fn read<'a>(text: &'a str, ty: Type, clock: &Clock) -> Result<Cell<'a>> {
         Type::Xid | Type::Xid8 => read_xid(text, ty)?.into(),
         Type::Tid => clock.expand_tid(Tid::parse(text).ok_or_else(|| invalid_syntax(ty, text))?)?.into(),
         Type::Oid => read_oid(text)?.into(),
+        Type::Enum(id) => Enums::read(clock.enums.as_ref(), id, text)?.into(),
         Type::Reg(_) => match reg::reg_number(text) {
             Some(oid) => reg::nameless(oid).into(),
             None => return Err(SqlError::unsupported(format_args!("giving a {ty} by its name here"))),
@@ -188,6 +190,7 @@ pub fn write(cell: &Cell, ty: Type, style: Style, out: &mut Vec<u8>) {
             out.extend_from_slice(&spelled);
         }
         (Cell::Bytes(bytes), Type::Tid) => out.extend_from_slice(Tid::from_bytes(bytes).to_string().as_bytes()),
+        (Cell::Bytes(bytes), Type::Enum(_)) => out.extend_from_slice(Label::text_in(bytes)),
         (Cell::Bytes(bytes), Type::Reg(_)) => out.extend_from_slice(reg::parts(bytes).1),
         (Cell::Bytes(bytes), Type::Numbered(_) | Type::Record(_)) => array::write_record_text(bytes, ty, style, out),
         (Cell::Bytes(bytes), _) if ty.element().is_some() => array::write_text(bytes, ty, style, out),

@@ -278,12 +278,20 @@ impl Conversation {
             bind.parameters.iter().zip(&prepared.parameter_types).zip(formats(&bind.parameter_format_codes, given)?)
         {
             let context = own_context.as_ref().filter(|_| !is_plain(&ty)).unwrap_or(&self.plain_context);
-            let value = self.session.memory().guarded(|| {
-                let mut reader = ValueReader::new(ty, format, context)?;
-                reader
-                    .push(bytes.as_ref().map(|bytes| transcoding.value(bytes, ty, format)).transpose()?.as_deref())?;
-                Ok(Value::from_array(&reader.finish(), 0))
-            })?;
+            let read = |session: &session::Session, context: &expr::Context| {
+                session.memory().guarded(|| {
+                    let mut reader = ValueReader::new(ty, format, context)?;
+                    reader.push(
+                        bytes.as_ref().map(|bytes| transcoding.value(bytes, ty, format)).transpose()?.as_deref(),
+                    )?;
+                    Ok(Value::from_array(&reader.finish(), 0))
+                })
+            };
+            let value = if ty.enum_id().is_some() {
+                Box::pin(self.session.read_enum(read)).await
+            } else {
+                read(&self.session, context)
+            }?;
             // A value may be far longer than its spelling.
             let growth = value.heap_bytes().saturating_sub(2 * bytes.as_ref().map_or(0, |bytes| bytes.len()));
             _memory.require(_memory.size() + growth)?;

@@ -68,6 +68,8 @@ pub enum ObjectClass {
     Relation,
     Routine,
     Sequence,
+    /// A domain or an enum.
+    Type,
 }
 
 impl ObjectClass {
@@ -78,6 +80,7 @@ impl ObjectClass {
             ObjectClass::Relation => "relation",
             ObjectClass::Routine => "function",
             ObjectClass::Sequence => "sequence",
+            ObjectClass::Type => "type",
         }
     }
 
@@ -89,6 +92,7 @@ impl ObjectClass {
             ObjectClass::Schema => Privileges::USAGE | Privileges::CREATE,
             ObjectClass::Relation => Privileges::all() - of_database - Privileges::USAGE - Privileges::EXECUTE,
             ObjectClass::Routine => Privileges::EXECUTE,
+            ObjectClass::Type => Privileges::USAGE,
             ObjectClass::Sequence => Privileges::USAGE | Privileges::SELECT | Privileges::UPDATE,
         }
     }
@@ -105,8 +109,8 @@ impl Grants {
         if class == ObjectClass::Database {
             grants.grant(RoleId::PUBLIC, Privileges::TEMPORARY | Privileges::CONNECT);
         }
-        if class == ObjectClass::Routine {
-            grants.grant(RoleId::PUBLIC, Privileges::EXECUTE);
+        if matches!(class, ObjectClass::Routine | ObjectClass::Type) {
+            grants.grant(RoleId::PUBLIC, class.privileges());
         }
         grants.grant(owner, class.privileges());
         grants

@@ -95,6 +95,7 @@ impl Catalog {
             }
             Subject::Object(object, Part::Constraint(id)) => {
                 self.get(object).is_some_and(|relation| relation.constraints().any(|constraint| constraint.id() == id))
+                    || self.user_type(object).is_some_and(|ty| ty.checks().iter().any(|check| check.id == id))
                     || self.root_table(object).is_some_and(|table| table.keys().any(|key| key.id == id))
             }
         }

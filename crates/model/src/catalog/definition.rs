@@ -61,6 +61,8 @@ pub enum Term {
     Constant(Value, Type),
     /// The present name of a function that a user has defined.
     Routine(ObjectId),
+    /// The same of a domain or an enum.
+    Type(ObjectId),
 }
 
 impl Definition {
@@ -80,13 +82,22 @@ impl Definition {
         self.terms.iter().filter_map(|term| if let Term::Routine(id) = term { Some(*id) } else { None })
     }
 
+    /// The domains and enums that it names, or has constants of.
+    pub fn types(&self) -> impl Iterator<Item = ObjectId> {
+        self.terms.iter().filter_map(|term| match term {
+            Term::Type(id) => Some(*id),
+            Term::Constant(_, ty) => ty.enum_id(),
+            _ => None,
+        })
+    }
+
     pub fn entry(&self, index: RangeIndex) -> Option<&RangeEntry> {
         self.range_table.get(index.0 as usize)
     }
 
-    /// All the relations, schemas and routines that it names.
+    /// All the relations, schemas, routines and types that it names.
     pub fn objects(&self) -> impl Iterator<Item = ObjectId> {
-        self.relations().chain(self.schemas()).chain(self.routines())
+        self.relations().chain(self.schemas()).chain(self.routines()).chain(self.types())
     }
 
     /// The columns that it reads, each with its relation.

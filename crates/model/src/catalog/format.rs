@@ -30,6 +30,7 @@ use crate::catalog::spreading::Spreading;
 use crate::catalog::subscriptions::{
     Conninfo, Failure, FailureKind, LastTransaction, Lsn, Progress, SourcePosition, SubscribedTable, Subscription,
 };
+use crate::catalog::user_types::{Domain, Enums, Label, TypeKind, UserType};
 use crate::catalog::{
     Catalog, CatalogChange, CheckConstraint, Distribution, Index, Materialized, QualifiedName, Relation, Renumbering,
     Table, TableColumn, View,
@@ -40,7 +41,7 @@ use crate::{ClusterId, Collation, ColumnNumber, IcuLocale, ObjectId, RoleId, Sql
 
 crate::formats! {
     custom Privileges {}
-    enum ObjectClass { 0 => Database, 1 => Schema, 2 => Relation, #[since(V2)] 3 => Sequence, #[since(V2)] 4 => Routine }
+    enum ObjectClass { 0 => Database, 1 => Schema, 2 => Relation, #[since(V2)] 3 => Sequence, #[since(V2)] 4 => Routine, #[since(V6)] 5 => Type }
     newtype Grants(Vec<(RoleId, Privileges)>)
 
     struct Access {
@@ -120,6 +121,7 @@ crate::formats! {
         7 => Column(0 => range_index: Option<RangeIndex>, 1 => column_number: ColumnNumber),
         8 => Constant(0 => value: Value, 1 => ty: Type),
         #[since(V2)] 9 => Routine(0 => object_id: ObjectId),
+        #[since(V6)] 10 => Type(0 => object_id: ObjectId),
     }
 
     struct Table {
@@ -173,6 +175,7 @@ crate::formats! {
         3 => is_clustered: bool,
         4 => key: Option<Key>,
         #[since(V5)] 5 => method: Option<IndexMethod>,
+        #[since(V6)] 6 => predicate: Option<Definition>,
     }
 
     enum IndexMethod { 0 => Btree, 1 => Hash, 2 => Gist, 3 => Gin, 4 => Spgist, 5 => Brin }
@@ -252,7 +255,15 @@ crate::formats! {
         5 => default: Option<Definition>,
         6 => missing: Value,
         #[since(V6)] 7 => collation: Option<Collation>,
+        #[since(V6)] 8 => domain: Option<ObjectId>,
+        #[since(V6)] 9 => generated: Option<Definition>,
     }
+
+    struct UserType { 0 => id: ObjectId, 1 => name: QualifiedName, 2 => kind: TypeKind }
+    enum TypeKind { 0 => Domain(0 => domain: Box<Domain>), 1 => Enum(0 => labels: Vec<Label>) }
+    struct Domain { 0 => value: TableColumn, 1 => checks: Vec<CheckConstraint> }
+    struct Label { 0 => text: String, 1 => key: Vec<u8> }
+    newtype Enums(OrdMap<ObjectId, Arc<UserType>>)
 
     struct CheckConstraint {
         0 => id: ObjectId,
@@ -273,6 +284,7 @@ crate::formats! {
         1 => name: QualifiedName,
         2 => columns: Vec<TableColumn>,
         3 => query: Definition,
+        #[since(V6)] 4 => is_composite: bool,
     }
 
     struct QualifiedName { 0 => schema: String, 1 => name: String }
@@ -299,6 +311,9 @@ crate::formats! {
         #[since(V2)] 90 => CreateRoutine(0 => routine: Arc<Routine>, 1 => access: Access),
         #[since(V2)] 91 => ReplaceRoutine { 0 => old: Arc<Routine>, 1 => new: Arc<Routine> },
         #[since(V2)] 92 => DropRoutine(0 => object_id: ObjectId),
+        #[since(V6)] 93 => CreateType(0 => ty: Arc<UserType>, 1 => access: Access),
+        #[since(V6)] 94 => ReplaceType { 0 => old: Arc<UserType>, 1 => new: Arc<UserType> },
+        #[since(V6)] 95 => DropType(0 => object_id: ObjectId),
         #[since(V2)] 140 => Repartition(0 => change: Repartition),
         #[since(V2)] 155 => SetCounter(0 => counter: Counter, 1 => position: Option<Position>),
         #[since(V4)] 180 => CreateDatabase(0 => database: Arc<Database>, 1 => access: Access),
@@ -333,7 +348,7 @@ crate::formats! {
     }
 
     enum ParameterMode { 0 => In, 1 => Out, 2 => InOut, 3 => Table }
-    enum SignatureType { 0 => Exact(0 => ty: Type), 1 => AnyElement, 2 => AnyArray }
+    enum SignatureType { 0 => Exact(0 => ty: Type), 1 => AnyElement, 2 => AnyArray, #[since(V6)] 3 => Domain(0 => id: ObjectId, 1 => base: Type) }
     enum Returns { 0 => Value(0 => ty: SignatureType), 1 => Outputs, 2 => Row(0 => object_id: ObjectId) }
     enum Language { 0 => Sql, 1 => PlPgSql }
     enum Volatility { 0 => Immutable, 1 => Stable, 2 => Volatile }
@@ -352,6 +367,8 @@ crate::formats! {
         #[since(V2)] 10 => routine_names: OrdMap<String, Vec<ObjectId>>,
         #[since(V4)] 13 => databases: OrdMap<ObjectId, Arc<Database>>,
         #[since(V4)] 14 => namespaces: OrdMap<ObjectId, Namespace>,
+        #[since(V6)] 16 => types: OrdMap<ObjectId, Arc<UserType>>,
+        #[since(V6)] 17 => type_names: OrdMap<(Option<ObjectId>, QualifiedName), ObjectId>,
         #[since(V6)] 18 => subscriptions: OrdMap<ObjectId, Arc<Subscription>>,
         #[since(V6)] 19 => progress: OrdMap<ObjectId, Progress>;
         scope

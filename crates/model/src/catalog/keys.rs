@@ -144,8 +144,14 @@ impl Index {
 
     /// Whether rows that keep this key also keep another.
     pub fn implies(&self, other: &Index) -> bool {
-        self.columns.iter().all(|column| other.columns.contains(column))
+        self.predicate.is_none()
+            && self.columns.iter().all(|column| other.columns.contains(column))
             && (self.nulls_are_equal() || !other.nulls_are_equal())
+    }
+
+    /// Whether a change of this column can change what the key asks of a row.
+    pub fn depends_on(&self, column: ColumnNumber) -> bool {
+        self.columns.contains(&column) || self.predicate.as_ref().is_some_and(|it| it.checks_column(column))
     }
 
     pub fn nulls_are_equal(&self) -> bool {
@@ -203,7 +209,7 @@ impl Table {
         let is_over = |key: &&Index| {
             key.columns.iter().all(|it| columns.contains(it)) && columns.iter().all(|it| key.columns.contains(it))
         };
-        let mut keys: Vec<_> = self.keys().filter(is_over).collect();
+        let mut keys: Vec<_> = self.keys().filter(|key| key.predicate.is_none()).filter(is_over).collect();
         keys.sort_by_key(|key| (key.timing() != Timing::Immediate, !self.enforces(key)));
         keys
     }

@@ -37,6 +37,7 @@ mod storage_hints;
 mod subscriptions;
 mod table_copy;
 mod translation;
+mod user_types;
 
 use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;
@@ -51,7 +52,7 @@ pub use file_logs::FileLogOf;
 pub use index_method::IndexMethod;
 pub use keys::{Constraint, ForeignKey, ForeignKeyOptions, Key, KeyKind, ReferentialAction, Timing};
 pub use named_partitions::{NamedPartition, Repartition};
-pub use numbering::{LAST_ID, Numbering};
+pub use numbering::{FIRST_ID, LAST_ID, Numbering};
 pub use own_columns::OwnColumns;
 pub use partitions::{
     Bounds, Branch, LoadAfterRestore, Member, Partition, PartitionIndex, Partitioning, RangeBound, Split, Strategy,
@@ -72,6 +73,10 @@ pub use subscriptions::{
 };
 pub use table_copy::CopiedTable;
 pub use translation::Translation;
+pub use user_types::{
+    DOMAIN_VALUE, Domain, Enums, Label, TYPE_PLACEHOLDER, TypeKind, UserType, type_exists, type_is_gone,
+    with_type_names,
+};
 
 use imbl::OrdMap;
 
@@ -165,6 +170,7 @@ impl Table {
         let key = self.partitioning.key_columns();
         partitions::require(key.iter().all(exists), "the partition key needs a column that is gone")?;
         self.check_keys_include(&key)?;
+        self.check_generated_columns(&key)?;
         partitions::require(
             (1..=self.segments).contains(&self.home_segments()),
             "a table must lie on at least one segment",
@@ -173,6 +179,27 @@ impl Table {
         partitions::require(!(is_replicated && self.is_moving()), "the rows of a replicated table cannot be moving")?;
         partitions::require(is_replicated || !self.is_copying(), "only a replicated table can have partial copies")?;
         PartitionIndex::new(&self.partitioning).map(drop)
+    }
+
+    /// Neither the partition key nor a foreign key's action may have a say in one.
+    fn check_generated_columns(&self, partition_key: &[ColumnNumber]) -> Result<()> {
+        for column in self.columns.iter().filter(|column| column.generated.is_some()) {
+            if partition_key.contains(&column.number) {
+                let message = "cannot use generated column in partition key";
+                return Err(SqlError::new(SqlState::INVALID_OBJECT_DEFINITION, message));
+            }
+            let sets_it = |foreign: &ForeignKey| {
+                let ForeignKeyOptions { on_update, on_delete, .. } = foreign.options;
+                let sets =
+                    on_update.changes_rows() || on_delete.changes_rows() && on_delete != ReferentialAction::Cascade;
+                sets && foreign.columns.contains(&column.number)
+            };
+            if self.foreign_keys.iter().any(sets_it) {
+                let message = "invalid action for foreign key constraint containing generated column";
+                return Err(SqlError::new(SqlState::SYNTAX_ERROR, message));
+            }
+        }
+        Ok(())
     }
 }
 
@@ -189,6 +216,33 @@ pub struct TableColumn {
     pub missing: Value,
     /// `None` for its database's, or if its type has none.
     pub collation: Option<crate::Collation>,
+    /// If it was declared with one, `ty` is that domain's base type.
+    pub domain: Option<ObjectId>,
+    /// What computes it from the row's other columns, whenever those are written. It then has no default.
+    pub generated: Option<Definition>,
+}
+
+impl TableColumn {
+    /// One with nothing but a name and a type.
+    pub fn new(number: ColumnNumber, name: impl Into<String>, ty: Type) -> Self {
+        Self {
+            number,
+            name: name.into(),
+            ty,
+            second_digits: None,
+            not_null: false,
+            default: None,
+            missing: Value::Null,
+            collation: None,
+            domain: None,
+            generated: None,
+        }
+    }
+
+    /// Its default, or what generates it. PostgreSQL's catalogs do not tell the two apart.
+    pub fn expression(&self) -> Option<&Definition> {
+        self.default.as_ref().or(self.generated.as_ref())
+    }
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -220,6 +274,8 @@ pub struct Index {
     pub key: Option<Key>,
     /// Unset for the default.
     pub method: Option<IndexMethod>,
+    /// The WHERE of a partial index. Its key then holds only among the rows that pass, and so names no row.
+    pub predicate: Option<Definition>,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -242,6 +298,8 @@ pub struct View {
     /// Numbered by position, since a view can only gain more at the end.
     pub columns: Vec<TableColumn>,
     pub query: Definition,
+    /// Whether it is no view but a composite type, which has columns and no query.
+    pub is_composite: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -333,8 +391,13 @@ impl Relation {
             Relation::Table(_) if self.is_materialized_view() => "materialized view",
             Relation::Table(_) | Relation::Partition(_) => "table",
             Relation::Sequence(_) => "sequence",
+            Relation::View(view) if view.is_composite => "type",
             Relation::View(_) => "view",
         }
+    }
+
+    pub fn is_composite(&self) -> bool {
+        matches!(self, Relation::View(view) if view.is_composite)
     }
 
     pub fn is_materialized_view(&self) -> bool {
@@ -345,7 +408,7 @@ impl Relation {
     pub fn query(&self) -> Option<&Definition> {
         match self {
             Relation::Table(table) => table.materialized.as_ref().map(|materialized| &materialized.query),
-            Relation::View(view) => Some(&view.query),
+            Relation::View(view) => Some(&view.query).filter(|_| !view.is_composite),
             Relation::Partition(_) | Relation::Sequence(_) => None,
         }
     }
@@ -358,13 +421,14 @@ impl Relation {
         }
     }
 
-    /// Its query, defaults and checks.
+    /// Its query, defaults, generation expressions, checks and predicates.
     pub fn definitions(&self) -> impl Iterator<Item = &Definition> {
         let own = self.as_partition().and_then(|partition| partition.own.as_ref());
         let own_defaults = own.into_iter().flat_map(|own| &own.defaults).flat_map(|(_, default)| default);
-        let defaults = self.as_table().into_iter().flat_map(|table| &table.columns).flat_map(|column| &column.default);
+        let defaults = self.as_table().into_iter().flat_map(|table| &table.columns).filter_map(TableColumn::expression);
+        let predicates = self.indexes().iter().flat_map(|index| &index.predicate);
         let checks = self.checks().iter().map(|check| &check.condition);
-        self.query().into_iter().chain(defaults).chain(checks).chain(own_defaults)
+        self.query().into_iter().chain(defaults).chain(checks).chain(own_defaults).chain(predicates)
     }
 
     /// The schemas that its query, defaults and checks name as a `regnamespace`.
@@ -428,6 +492,12 @@ pub enum CatalogChange {
         new: Arc<Routine>,
     },
     DropRoutine(ObjectId),
+    CreateType(Arc<UserType>, Access),
+    ReplaceType {
+        old: Arc<UserType>,
+        new: Arc<UserType>,
+    },
+    DropType(ObjectId),
     /// The leader commits these by themselves, outside any client's transaction.
     SetCounter(Counter, Option<Position>),
     CreateDatabase(Arc<Database>, Access),
@@ -471,6 +541,9 @@ pub struct Catalog {
     routines: OrdMap<ObjectId, Arc<Routine>>,
     /// Names without their schemas.
     routine_names: OrdMap<String, Vec<ObjectId>>,
+    types: OrdMap<ObjectId, Arc<UserType>>,
+    /// Each with its database, as that is stored.
+    type_names: OrdMap<(Option<ObjectId>, QualifiedName), ObjectId>,
     counters: OrdMap<Counter, Position>,
     databases: OrdMap<ObjectId, Arc<Database>>,
     namespaces: OrdMap<ObjectId, Namespace>,
@@ -495,6 +568,8 @@ impl Default for Catalog {
             newest: Newest::default(),
             routines: OrdMap::new(),
             routine_names: OrdMap::new(),
+            types: OrdMap::new(),
+            type_names: OrdMap::new(),
             counters: OrdMap::new(),
             databases: OrdMap::new(),
             namespaces: OrdMap::new(),
@@ -580,12 +655,26 @@ impl Catalog {
         all.filter(|(scope, _)| self.scope.is_none() || scope.database == self.stored_database())
     }
 
+    /// That of a relation, a routine or a type.
+    pub fn name_of(&self, object: ObjectId) -> Option<&QualifiedName> {
+        let of_type = || Some(&self.user_type(object)?.name);
+        self.get(object).map(Relation::name).or_else(|| Some(&self.routine(object)?.name)).or_else(of_type)
+    }
+
+    /// The relations, routines and types, which are what a schema holds.
+    pub fn schema_members(&self) -> impl Iterator<Item = (ObjectId, &QualifiedName)> {
+        let relations = self.relations().map(|relation| (relation.id(), relation.name()));
+        let routines = self.routines().map(|routine| (routine.id, &routine.name));
+        relations.chain(routines).chain(self.user_types().map(|ty| (ty.id, &ty.name)))
+    }
+
     /// An object as messages name it, such as `table events`.
     pub fn describe(&self, object: ObjectId) -> String {
         match (self.get(object), self.schemas().find(|(_, id)| *id == object)) {
             (Some(relation), _) => format!("{} {}", relation.noun(), relation.name().name),
             (_, Some((name, _))) => format!("schema {name}"),
             _ if let Some(routine) = self.routine(object) => format!("{} {}", routine.noun(), routine.name.name),
+            _ if let Some(ty) = self.user_type(object) => format!("type {}", ty.name.name),
             _ if let Some(database) = self.database(object) => format!("database {}", database.name),
             _ => "the database".to_owned(),
         }
@@ -640,13 +729,15 @@ impl Catalog {
             },
             CatalogChange::DropSchema { name, database } => {
                 let id = self.schemas_mut(*database)?.remove(name).ok_or_else(|| no_such_schema(name))?;
-                self.access.remove(&id);
-                self.forget_orphaned_comments(id);
-                self.defaults =
-                    self.defaults.clone().into_iter().filter(|(scope, _)| scope.schema != Some(id)).collect();
+                // A schema is renamed by being created under its new name, and dropped under its old.
+                if !self.schemas_mut(*database)?.values().any(|other| *other == id) {
+                    self.access.remove(&id);
+                    self.forget_orphaned_comments(id);
+                    self.defaults =
+                        self.defaults.clone().into_iter().filter(|(scope, _)| scope.schema != Some(id)).collect();
+                }
                 let within = self.within(database.unwrap_or(DATABASE));
-                let routines = within.routines().map(|routine| &routine.name);
-                let member = within.relations().map(Relation::name).chain(routines).find(|it| it.schema == *name);
+                let member = within.schema_members().map(|(_, name)| name).find(|it| it.schema == *name);
                 member.map_or(Ok(()), |member| Err(still_needed(&format!("schema {name}"), member)))
             }
             CatalogChange::Create(relation, access) => {
@@ -691,6 +782,9 @@ impl Catalog {
             }
             CatalogChange::ReplaceRoutine { .. } => Err(routine_changed_meanwhile()),
             CatalogChange::DropRoutine(id) => self.drop_routine(*id),
+            CatalogChange::CreateType(ty, access) => self.set_access(ty.id, access).and(self.insert_type(ty)),
+            CatalogChange::ReplaceType { old, new } => self.replace_type(old, new),
+            CatalogChange::DropType(id) => self.drop_type(*id),
             CatalogChange::SetCounter(counter, position) => {
                 self.set_counter(*counter, *position);
                 Ok(())
@@ -790,6 +884,7 @@ impl Catalog {
         if relation.called_routines().any(|id| self.routine(id).is_none()) {
             return Err(routine_changed_meanwhile());
         }
+        self.check_types_of(relation)?;
         relation.as_table().map_or(Ok(()), |table| table.validate())?;
         self.relations.put(relation);
         Ok(())

@@ -14,7 +14,7 @@ use super::{Catalog, CatalogChange, Constraint};
 use crate::{ObjectId, Result, RoleId, SqlError, SqlState};
 
 /// Those below are the system's.
-pub(super) const FIRST_ID: u32 = 16_384;
+pub const FIRST_ID: u32 = 16_384;
 /// Many clients read an `oid` as a signed number, and the upper half of those is for arrays of the relations' row types.
 pub const LAST_ID: u32 = i32::MAX as u32 / 2;
 
@@ -33,6 +33,9 @@ impl Newest {
                 self.object = parts.fold(self.object.max(new.id()), Ord::max);
             }
             CatalogChange::CreateRoutine(routine, _) => self.object = self.object.max(routine.id),
+            CatalogChange::CreateType(new, _) | CatalogChange::ReplaceType { new, .. } => {
+                self.object = new.checks().iter().map(|check| check.id).fold(self.object.max(new.id), Ord::max);
+            }
             CatalogChange::CreateDatabase(database, _) => self.object = self.object.max(database.id),
             CatalogChange::ReplaceSubscription { new: Some(new), .. } => self.object = self.object.max(new.id),
             CatalogChange::CreateRole(role) => self.role = self.role.max(role.id),

@@ -123,6 +123,7 @@ impl Catalog {
             match change {
                 CatalogChange::Create(new, access) => {
                     premises.extend(in_schema(new.name()));
+                    premises.extend(new.used_types().map(Premise::Exists).filter(|premise| self.holds(premise)));
                     let definitions = new.definitions().chain(access.definitions());
                     premises.extend(definitions.flat_map(|definition| self.premises_of_new(definition)));
                 }
@@ -135,6 +136,10 @@ impl Catalog {
                 CatalogChange::CreateRoutine(new, _) | CatalogChange::ReplaceRoutine { new, .. } => {
                     premises.extend(in_schema(&new.name));
                     premises.extend(new.used_objects().map(Premise::Exists));
+                }
+                CatalogChange::CreateType(new, _) | CatalogChange::ReplaceType { new, .. } => {
+                    premises.extend(in_schema(&new.name));
+                    premises.extend(new.used_objects().map(Premise::Exists).filter(|premise| self.holds(premise)));
                 }
                 CatalogChange::ReplaceAccess { object, old, new } => {
                     let added = new.definitions().filter(|added| old.definitions().all(|kept| kept != *added));
@@ -156,7 +161,7 @@ impl Catalog {
     /// The objects about which these changes may make a premise untrue.
     fn disturbed(&self, changes: &[CatalogChange]) -> BTreeSet<ObjectId> {
         let disturbs = |change: &CatalogChange| match change {
-            CatalogChange::Drop(id) | CatalogChange::DropRoutine(id) => Some(*id),
+            CatalogChange::Drop(id) | CatalogChange::DropRoutine(id) | CatalogChange::DropType(id) => Some(*id),
             CatalogChange::DropSchema { name, database } => self.schema_in(*database, name),
             CatalogChange::Replace { old: Relation::Table(old), new } => {
                 let is_alike = new
@@ -206,13 +211,11 @@ impl Catalog {
                 }
             }
         }
-        for routine in after.routines() {
-            let mut used = routine.used_objects().map(Premise::Exists);
-            if let Some(premise) = used.find(|premise| self.holds(premise) && !after.holds(premise)) {
-                return Err(broken(premise, &routine.name));
-            }
-        }
-        Ok(())
+        let of_routines = after.routines().flat_map(|it| it.used_objects().map(|used| (used, &it.name)));
+        let of_types = after.user_types().flat_map(|it| it.used_objects().map(|used| (used, &it.name)));
+        let mut uses = of_routines.chain(of_types).map(|(used, user)| (Premise::Exists(used), user));
+        let lost = uses.find(|(premise, _)| self.holds(premise) && !after.holds(premise));
+        lost.map_or(Ok(()), |(premise, user)| Err(broken(premise, user)))
     }
 
     fn is_in_cycle(&self, view: ObjectId) -> bool {

@@ -6,7 +6,9 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
-use super::{Catalog, CatalogChange, Definition, NamedPartition, Policy, Relation, Table, View};
+use super::{
+    Catalog, CatalogChange, Definition, NamedPartition, Policy, Relation, Table, TableColumn, TypeKind, UserType, View,
+};
 use crate::ObjectId;
 
 #[derive(Default)]
@@ -19,7 +21,7 @@ pub struct Removal {
 }
 
 impl Catalog {
-    /// Removes these relations and routines. For a schema, it removes only what names that as a `regnamespace`.
+    /// Removes these relations, routines and types, but no column that has such a type. For a schema, it removes only what names that as a `regnamespace`.
     pub fn removal(&self, named: impl IntoIterator<Item = ObjectId>) -> Removal {
         let mut removal = Removal { gone: named.into_iter().collect(), ..Removal::default() };
         if removal.gone.is_empty() {
@@ -27,6 +29,7 @@ impl Catalog {
         }
         self.add_dependents(&mut removal);
         self.remove_expressions(&mut removal);
+        self.remove_from_domains(&mut removal);
         self.remove_policies(&mut removal);
         self.remove_views(&mut removal);
         let Removal { changes, gone, .. } = &mut removal;
@@ -40,6 +43,8 @@ impl Catalog {
         changes.extend(others.map(|relation| CatalogChange::Drop(relation.id())));
         let routines = gone.iter().filter(|id| self.routine(**id).is_some());
         changes.extend(routines.map(|id| CatalogChange::DropRoutine(*id)));
+        let types = gone.iter().filter(|id| self.user_type(**id).is_some());
+        changes.extend(types.map(|id| CatalogChange::DropType(*id)));
         removal
     }
 
@@ -47,7 +52,11 @@ impl Catalog {
         let mut users: HashMap<ObjectId, Vec<ObjectId>> = HashMap::new();
         for view in self.relations() {
             let used = view.query().into_iter().flat_map(Definition::objects);
-            used.for_each(|used| users.entry(used).or_default().push(view.id()));
+            let types = view.query().into_iter().flat_map(|_| view.columns()).filter_map(TableColumn::user_type);
+            used.chain(types).for_each(|used| users.entry(used).or_default().push(view.id()));
+        }
+        for ty in self.user_types() {
+            ty.base_types().for_each(|used| users.entry(used).or_default().push(ty.id));
         }
         for routine in self.routines() {
             routine.used_objects().for_each(|used| users.entry(used).or_default().push(routine.id));
@@ -84,6 +93,7 @@ impl Catalog {
                 Relation::Table(table) => {
                     let mut table = Table::clone(table);
                     table.checks.retain_mut(|check| !is_broken(&mut check.condition));
+                    table.indexes.retain_mut(|index| !index.predicate.as_mut().is_some_and(is_broken));
                     table.columns.iter_mut().for_each(|column| drop(column.default.take_if(is_broken)));
                     Relation::Table(Arc::new(table))
                 }
@@ -98,6 +108,21 @@ impl Catalog {
             };
             casualties.push((format!("a default or check of table {}", old.name().name), cause));
             changes.push(CatalogChange::Replace { old: old.clone(), new });
+        }
+    }
+
+    /// The same for the domains that stay.
+    fn remove_from_domains(&self, Removal { changes, casualties, gone }: &mut Removal) {
+        let lacks = |definition: &Definition| definition.objects().find(|id| gone.contains(id));
+        for old in self.user_types().filter(|ty| !gone.contains(&ty.id)) {
+            let Some(cause) = old.definitions().find_map(lacks) else { continue };
+            let mut new = UserType::clone(old);
+            if let TypeKind::Domain(domain) = &mut new.kind {
+                domain.checks.retain(|check| lacks(&check.condition).is_none());
+                domain.value.default.take_if(|default| lacks(default).is_some());
+            }
+            casualties.push((format!("a default or check of type {}", old.name.name), cause));
+            changes.push(CatalogChange::ReplaceType { old: old.clone(), new: Arc::new(new) });
         }
     }
 
@@ -155,7 +180,7 @@ mod tests {
     fn view(id: u32, reads: &[u32]) -> Relation {
         let query = Definition { dependencies: reads.iter().copied().map(ObjectId).collect(), ..Definition::default() };
         let name = QualifiedName { schema: DEFAULT_SCHEMA.to_owned(), name: format!("v{id}") };
-        Relation::View(Arc::new(View { id: ObjectId(id), name, columns: Vec::new(), query }))
+        Relation::View(Arc::new(View { id: ObjectId(id), name, columns: Vec::new(), query, is_composite: false }))
     }
 
     fn create(view: Relation) -> CatalogChange {

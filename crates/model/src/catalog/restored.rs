@@ -16,6 +16,7 @@ impl Catalog {
     pub fn is_empty(&self) -> bool {
         self.relations.is_empty()
             && self.routines.is_empty()
+            && self.types.is_empty()
             && self.namespaces.is_empty()
             && self.subscriptions.is_empty()
             && self.schemas.keys().all(|schema| schema == DEFAULT_SCHEMA)

@@ -53,6 +53,8 @@ pub enum ParameterMode {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum SignatureType {
     Exact(Type),
+    /// With its base type.
+    Domain(ObjectId, Type),
     /// Each call chooses one type for all of these, and the array of that type for each `AnyArray`.
     AnyElement,
     AnyArray,
@@ -98,7 +100,7 @@ impl SignatureType {
             SqlError::new(SqlState::DATATYPE_MISMATCH, message)
         };
         match self {
-            SignatureType::Exact(ty) => Ok(ty),
+            SignatureType::Exact(ty) | SignatureType::Domain(_, ty) => Ok(ty),
             SignatureType::AnyElement => element.ok_or_else(undetermined),
             SignatureType::AnyArray => {
                 element.ok_or_else(undetermined)?.array().ok_or_else(|| SqlError::unsupported("an array of this type"))
@@ -107,13 +109,22 @@ impl SignatureType {
     }
 
     pub fn is_polymorphic(self) -> bool {
-        !matches!(self, SignatureType::Exact(_))
+        matches!(self, SignatureType::AnyElement | SignatureType::AnyArray)
+    }
+
+    pub fn domain(self) -> Option<ObjectId> {
+        if let SignatureType::Domain(id, _) = self { Some(id) } else { None }
+    }
+
+    fn user_type(self) -> Option<ObjectId> {
+        self.domain().or_else(|| self.given(None).ok()?.enum_id())
     }
 
     pub fn oid(self) -> u32 {
         const ANY_ELEMENT: u32 = 2283;
         match self {
             SignatureType::Exact(ty) => ty.oid(),
+            SignatureType::Domain(id, _) => id.0,
             SignatureType::AnyElement => ANY_ELEMENT,
             SignatureType::AnyArray => Type::AnyArray.oid(),
         }
@@ -124,6 +135,7 @@ impl std::fmt::Display for SignatureType {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         match self {
             SignatureType::Exact(ty) => ty.fmt(f),
+            SignatureType::Domain(id, _) => write!(f, "{}{id}", super::TYPE_PLACEHOLDER),
             SignatureType::AnyElement => f.write_str("anyelement"),
             SignatureType::AnyArray => f.write_str("anyarray"),
         }
@@ -148,10 +160,12 @@ impl Routine {
         if let Returns::Row(relation) = self.returns { Some(relation) } else { None }
     }
 
-    /// Its row type, and whatever its parameters' defaults name.
+    /// Its row type, the users' types in its signature, and whatever its parameters' defaults name.
     pub fn used_objects(&self) -> impl Iterator<Item = ObjectId> {
         let defaults = self.parameters.iter().flat_map(|parameter| &parameter.default);
-        self.row_type().into_iter().chain(defaults.flat_map(super::Definition::objects))
+        let returned = if let Returns::Value(ty) = self.returns { Some(ty) } else { None };
+        let types = self.parameters.iter().map(|it| it.ty).chain(returned).filter_map(SignatureType::user_type);
+        self.row_type().into_iter().chain(types).chain(defaults.flat_map(super::Definition::objects))
     }
 
     pub fn noun(&self) -> &'static str {

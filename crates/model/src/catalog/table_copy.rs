@@ -199,6 +199,7 @@ impl TableCopy<'_> {
         for index in &mut table.indexes {
             index.id = self.object(index.id)?;
             index.name = self.free_name(&table.name.sibling(&index.name)).name;
+            index.predicate.iter_mut().try_for_each(|predicate| self.rewrite(predicate))?;
         }
         table.name = self.name.clone();
         // Its checks and policies must go on meaning what they did.
@@ -217,7 +218,48 @@ impl TableCopy<'_> {
             *id = self.object(*id)?;
         }
         self.rewrite_checks(&mut table.checks)?;
-        table.columns.iter_mut().flat_map(|column| &mut column.default).try_for_each(|default| self.rewrite(default))
+        for column in &mut table.columns {
+            column.default.iter_mut().chain(&mut column.generated).try_for_each(|it| self.rewrite(it))?;
+            column.ty = self.ty(column.ty)?;
+            column.domain = column.domain.map(|domain| self.domain(domain)).transpose()?;
+        }
+        Ok(())
+    }
+
+    /// The target's enum must hold each value as the source's did.
+    fn ty(&self, ty: Type) -> Result<Type> {
+        let Some(old) = ty.enum_id().and_then(|id| self.source.user_type(id)) else { return Ok(ty) };
+        let new = self.target.user_type(self.object(old.id)?).filter(|new| new.as_domain().is_none());
+        let new = new.filter(|new| old.labels().iter().all(|label| new.labels().contains(label)));
+        let lacking = || self.lacks(&format!("type {} with its labels, added in the same order", old.name.name));
+        let element = new.ok_or_else(lacking)?.base();
+        Ok(element.array().filter(|_| ty.element().is_some()).unwrap_or(element))
+    }
+
+    /// The rows are not read, so the target's domain must ask nothing of them that the source's did not.
+    fn domain(&mut self, old: ObjectId) -> Result<ObjectId> {
+        let (source, target) = (self.source, self.target);
+        let new = self.object(old)?;
+        let mut kept = Vec::new();
+        for check in source.domains(Some(old)).flat_map(|(ty, _)| ty.checks()).filter(|it| !it.is_unvalidated) {
+            let mut condition = check.condition.clone();
+            kept.extend(self.rewrite(&mut condition).is_ok().then_some(condition));
+        }
+        let base = |catalog: &Catalog, id| {
+            catalog.domains(Some(id)).next().map(|(_, it)| (it.value.ty, it.value.second_digits))
+        };
+        let old_base = base(source, old).map(|(ty, digits)| self.ty(ty).map(|ty| (ty, digits))).transpose()?;
+        let is_not_null = |catalog: &Catalog, id| catalog.domains(Some(id)).any(|(_, it)| it.value.not_null);
+        let mut checks = target.domains(Some(new)).flat_map(|(ty, _)| ty.checks());
+        if base(target, new) == old_base
+            && (is_not_null(source, old) || !is_not_null(target, new))
+            && checks.all(|check| check.is_unvalidated || kept.contains(&check.condition))
+        {
+            return Ok(new);
+        }
+        let problem = format!("table \"{}\" may not fit {} as that is now", self.table.name.name, target.describe(new));
+        Err(SqlError::new(SqlState::DATATYPE_MISMATCH, problem)
+            .hint("Give the domain the base type that it had, and drop its newer constraints until the table is back."))
     }
 
     fn rewrite_checks(&mut self, checks: &mut [CheckConstraint]) -> Result<()> {
@@ -244,7 +286,7 @@ impl TableCopy<'_> {
         }
         for term in Arc::make_mut(&mut definition.terms) {
             match term {
-                Term::Routine(id) => *id = self.object(*id)?,
+                Term::Routine(id) | Term::Type(id) => *id = self.object(*id)?,
                 Term::Constant(Value::Int(oid), Type::Reg(Registry::Role)) => {
                     let role = RoleId(*oid as u32);
                     *oid = self
@@ -255,6 +297,7 @@ impl TableCopy<'_> {
                         .into();
                 }
                 Term::Constant(Value::Int(oid), Type::Reg(_)) => *oid = self.object(ObjectId(*oid as u32))?.0.into(),
+                Term::Constant(_, ty) => *ty = self.ty(*ty)?,
                 _ => {}
             }
         }
@@ -342,6 +385,8 @@ impl TableCopy<'_> {
         } else if let Some(routine) = self.source.routine(id) {
             let mut namesakes = self.target.routines_named(&routine.name.name);
             namesakes.find(|it| it.name == routine.name && it.input_types().eq(routine.input_types())).map(|it| it.id)
+        } else if let Some(ty) = self.source.user_type(id) {
+            self.target.user_type_named(&ty.name).map(|it| it.id)
         } else if let Some((schema, _)) = self.source.schemas().find(|(_, schema)| *schema == id) {
             self.target.schema_id(schema)
         } else {

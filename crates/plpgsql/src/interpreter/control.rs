@@ -142,9 +142,16 @@ impl Interpreter<'_> {
         let evaluator = self.evaluator().await?;
         let (content, types) = kind.empty_variable(&self.frame.variables, &*evaluator)?;
         let query = if let Declared::Cursor(query) = kind { query.clone() } else { None };
-        let slot = Slot { types, is_not_null: *is_not_null, query, ..Slot::default() };
+        let guard = match (&content, &types[..]) {
+            (sql::Content::Scalar(_), [ty]) => evaluator.guarded(|_| ty.guard(&*evaluator))?,
+            _ => None,
+        };
+        // A domain may forbid NULL, and then its variable needs a default.
+        let value = value.or(guard.as_ref().map(|_| (Value::Null, Type::Text)));
+        let is_checked = *is_not_null || guard.is_some();
+        let slot = Slot { types, is_not_null: *is_not_null, guard, query, ..Slot::default() };
         let position = self.frame.declare(name, label, content, slot);
-        if let Some(value) = value.filter(|value| !value.0.is_null() || *is_not_null) {
+        if let Some(value) = value.filter(|value| !value.0.is_null() || is_checked) {
             evaluator.guarded(|context| self.frame.assign(std::slice::from_ref(name), value, context))?;
         }
         self.frame.slots[position].is_constant = *is_constant;

@@ -19,6 +19,8 @@ pub(super) struct Slot {
     pub types: Vec<DeclaredType>,
     pub is_constant: bool,
     pub is_not_null: bool,
+    /// What checks each value of a scalar whose domain has constraints.
+    pub guard: Option<Arc<expr::program::Program>>,
     /// The query of a bound cursor.
     pub query: Option<Parsed>,
     pub cursor: Option<Cursor>,
@@ -145,6 +147,9 @@ impl Frame {
         let mut declared = declared.unwrap_or(DeclaredType::plain(ty.unconstrained()));
         declared.ty = declared.ty.with_subscripts_of(value.1);
         let value = Expr::Literal(convert(value, declared, context)?, declared.ty);
+        if let Some(program) = slot.guard.clone() {
+            expr::evaluate_constant(&Expr::Program { program, args: vec![value.clone()] }, context)?;
+        }
         let Some(field) = field else { return self.put(position, Content::Scalar(value)) };
         let mut fields = self.variables.fields(position)?.to_vec();
         fields[field].1 = value;

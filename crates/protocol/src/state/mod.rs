@@ -590,6 +590,8 @@ mod tests {
             not_null: false,
             default: None,
             missing: Value::Null,
+            domain: None,
+            generated: None,
         };
         let partition =
             |&value: &u64| Partition::unnamed(Bounds::List(vec![Value::Int(value.into())]), StorageId(value));

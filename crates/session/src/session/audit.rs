@@ -128,8 +128,7 @@ fn objects_of(change: &CatalogChange, all_changes: &[CatalogChange], catalog: &C
     let roles = catalog.roles();
     let spell = |name: &QualifiedName| format!("{}.{}", name.schema, name.name);
     let name_of = |id: ObjectId| {
-        let named = catalog.get(id).map(|relation| relation.name()).or_else(|| Some(&catalog.routine(id)?.name));
-        let name = named.map(spell).or_else(|| Some(format!("database {}", catalog.database(id)?.name)));
+        let name = catalog.name_of(id).map(spell).or_else(|| Some(format!("database {}", catalog.database(id)?.name)));
         name.or_else(|| Some(catalog.schemas().find(|(_, schema)| *schema == id)?.0.to_owned()))
     };
     // Default privileges give a new object its first grants.
@@ -153,13 +152,18 @@ fn objects_of(change: &CatalogChange, all_changes: &[CatalogChange], catalog: &C
         CatalogChange::CreateSchema { name, access, .. } => created(name.clone(), access),
         CatalogChange::Create(relation, access) => created(spell(relation.name()), access),
         CatalogChange::CreateRoutine(routine, access) => created(spell(&routine.name), access),
+        CatalogChange::CreateType(ty, access) => created(spell(&ty.name), access),
+        CatalogChange::ReplaceType { new, .. } => vec![spell(&new.name)],
         CatalogChange::DropSchema { name, .. } => vec![name.clone()],
         CatalogChange::Replace { new, .. } => vec![spell(new.name())],
         CatalogChange::ReplaceRoutine { new, .. } => vec![spell(&new.name)],
         // It only dates the drop of a partition, which is named by itself.
         CatalogChange::Repartition(change) if change.lost_rows_at.is_some() && change.removed.is_empty() => Vec::new(),
         CatalogChange::Repartition(change) => vec![name_of(change.table)?],
-        CatalogChange::Drop(id) | CatalogChange::DropRoutine(id) | CatalogChange::DropDatabase(id) => {
+        CatalogChange::Drop(id)
+        | CatalogChange::DropRoutine(id)
+        | CatalogChange::DropType(id)
+        | CatalogChange::DropDatabase(id) => {
             vec![name_of(*id)?]
         }
         CatalogChange::ReplaceRole { old, new } if old.member_of != new.member_of => memberships(new),

@@ -33,6 +33,7 @@ impl Session {
         let defines = !only_uses_rows(&bound.statement);
         if bound.locks.iter().any(|lock| is_changed(*lock, defines, then, now))
             || used.iter().any(is_replaced_view)
+            || used.iter().any(|id| then.user_type(*id) != now.user_type(*id))
             || may_call_changed_routine(&used, &view.catalog, then, now)
         {
             return Err(changed_meanwhile());

@@ -612,7 +612,7 @@ impl Session {
         if let Some(calls) = &view.defining_calls {
             registry = registry.amid_calls(calls.before_each.clone(), self.system_snapshot(latest));
         }
-        expr::Context { system: Some(Arc::new(registry)), ..self.context().clone() }
+        expr::Context { system: Some(Arc::new(registry)), enums: latest.catalog.enums(), ..self.context().clone() }
     }
 
     fn system_snapshot(&self, view: &ReadView) -> Snapshot {

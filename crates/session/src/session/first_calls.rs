@@ -4,9 +4,10 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use dispatch::{DefiningCalls, ReadView};
+use expr::Expr;
 use memory::Reservation;
 use model::catalog::Volatility;
-use model::{LockMode, ObjectId, Result, SqlError};
+use model::{LockMode, ObjectId, Result, SqlError, Value};
 use sql::{Bound, CallResult, Invocation, Parsed, Statement};
 
 use super::Session;
@@ -72,7 +73,9 @@ impl Session {
         let definitions = self.open_transaction().work.catalog.len();
         let mut later = std::mem::take(&mut bound.later_calls).into_iter();
         let mut next = Some((None, first));
-        while let Some((key, call)) = next {
+        let mut drawn = Vec::new();
+        while let Some((key, mut call)) = next {
+            Box::pin(self.make_earlier_draws(&mut call, &mut drawn, called)).await?;
             let is_final = call.is_made_once && call.callee.routine.volatility == Volatility::Volatile;
             let locks_before = bound.has_volatile_reads.then(|| self.open_transaction().locks());
             let earlier_reads = (call.may_miss_change && call.earlier_effect.is_none())
@@ -127,6 +130,26 @@ impl Session {
             next = later.next().filter(|_| is_current).map(|(key, call)| (Some(key), call));
         }
         Ok(view)
+    }
+
+    /// Adds their results to those that were `drawn` since the last binding, and puts all in the call's arguments.
+    async fn make_earlier_draws(
+        &mut self,
+        call: &mut Invocation,
+        drawn: &mut Vec<Value>,
+        called: &mut Called,
+    ) -> Result<()> {
+        for (key, query) in std::mem::take(&mut call.earlier_draws) {
+            let result = self.only_row(query, &called.view).await?.remove(0);
+            called.parsed.add_result(Some(key), CallResult::Effect(0, result.clone()));
+            drawn.push(result);
+        }
+        let mut result_of = |part: &Expr| match *part {
+            Expr::Parameter(number, ty) => Some(Expr::Literal(drawn.get(usize::from(number) - 1)?.clone(), ty)),
+            _ => None,
+        };
+        call.arguments.root.exprs_mut().into_iter().for_each(|argument| argument.replace(&mut result_of));
+        Ok(())
     }
 
     async fn note_defining_call(&mut self, called: &mut Called) -> Result<()> {

@@ -40,7 +40,7 @@ impl Session {
         let table = &target.table;
         for key in table.keys().filter(|key| !table.enforces(key) && target.conflict_keys.contains(&key.id)) {
             let view = self.open_transaction().latest_view().await?;
-            let assertion = Assertion::unique(table, key, Some(new_rows), None)?;
+            let assertion = Assertion::unique(&view.catalog, table, key, Some(new_rows), None)?;
             self.assert(assertion, false, &view).await.map_err(as_unseen_conflict)?;
         }
         Ok(())

@@ -292,7 +292,8 @@ impl Session {
             let statistics = self.warehouse.dispatcher.statistics.of(table, view).await;
             among.take_if(|_| statistics.is_some_and(|statistics| rows as f64 * MOSTLY_NEW >= statistics.rows));
         }
-        let assertion = Assertion::unique(table, key, among.filter(|_| self.checks_incrementally()), on.as_deref())?;
+        let assertion =
+            Assertion::unique(&view.catalog, table, key, among.filter(|_| self.checks_incrementally()), on.as_deref())?;
         let may_show = view.may_read(self.current_role(), table.id);
         self.assert(assertion, may_show, view).await
     }

@@ -31,6 +31,7 @@ mod computed_ahead;
 mod control;
 mod databases;
 mod definitions;
+mod enums;
 mod environment;
 mod error_logs;
 mod execute;
@@ -127,6 +128,8 @@ pub struct Session {
     settings_read_early: Vec<String>,
     setting_reads: crate::system_views::pg_settings::SettingReads,
     computed_ahead: computed_ahead::ComputedAhead,
+    /// As of the last time that a parameter was not among them.
+    committed_enums: Option<model::catalog::Enums>,
     layout_change: PendingLayoutChange,
     history_requests: PendingHistoryRequests,
     transaction: Option<Transaction>,
@@ -195,6 +198,7 @@ impl Session {
             settings_read_early: Vec::new(),
             setting_reads: Default::default(),
             computed_ahead: Default::default(),
+            committed_enums: None,
             layout_change: PendingLayoutChange::default(),
             history_requests: PendingHistoryRequests::default(),
             transaction: None,

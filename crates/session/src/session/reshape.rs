@@ -45,7 +45,8 @@ impl Session {
             return Ok(through);
         }
         if !(assertions.is_empty() && validations.is_empty() && keys.is_empty()) {
-            self.pending_checks().validated_storages.extend(table.storages());
+            let checked = validations.iter().map(sql::Validation::table).chain([table]);
+            self.pending_checks().validated_storages.extend(checked.flat_map(|table| table.storages()));
         }
         let mut new_rows = after.map(|after| Recent { since: Since::Commit(after), estimated_rows: LATE_ROWS });
         for (mut assertion, scan) in assertions.iter().cloned() {

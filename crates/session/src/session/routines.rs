@@ -195,7 +195,7 @@ impl Session {
         self.only_row(query, view).await
     }
 
-    async fn only_row(&mut self, query: Query, view: &ReadView) -> Result<Vec<Value>> {
+    pub(super) async fn only_row(&mut self, query: Query, view: &ReadView) -> Result<Vec<Value>> {
         let fields = dispatch::fields(&query);
         let dispatch = self.dispatch(query, view.clone());
         let mut rows = Box::pin(self.run_query(dispatch, &Delivery::Keep)).await?.take_rows(fields);

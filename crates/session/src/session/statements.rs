@@ -77,6 +77,7 @@ impl Session {
             disabled.insert(Rule::ColumnPatches);
         }
         let mut context = expr::Context { rules: Rules::without(disabled), ..self.context_at(&view) };
+        context.enums = context.enums.and_then(|all| super::enums::read_by(&query, &all));
         context.tid_aliases.take_if(|_| !super::tids::reads_tids(&query));
         let record = self.record_query(view.leader.next_query_id());
         self.update_own_sequences();

@@ -7,6 +7,7 @@
 
 pub(crate) mod advisory_functions;
 mod cluster;
+mod databases;
 pub(crate) mod history;
 pub(crate) mod layout;
 mod locks;
@@ -59,6 +60,7 @@ pub(crate) struct Live {
 pub(crate) const MODULES: &[Module<Live>] = &[
     pg_settings::MODULE,
     SESSIONS,
+    databases::MODULE,
     locks::MODULE,
     QUERIES,
     CLUSTER,

@@ -129,7 +129,7 @@ impl Watcher {
         self.view.catalog.database_named(name).ok().map(|database| database.id)
     }
 
-    async fn sessions(&self) -> &[SessionStatus] {
+    pub(super) async fn sessions(&self) -> &[SessionStatus] {
         self.sessions.get_or_init(|| self.monitor.all_sessions()).await
     }
 

@@ -19,6 +19,7 @@ use crate::define::Definer;
 use crate::refusal::refuse;
 use crate::relation::{no_such_relation, wrong_kind};
 use crate::syntax::{Alteration, ColumnDefinition, ConstraintRule, ObjectKind, SequenceClauses, ast, syntax_error};
+use crate::type_name::NamedType;
 
 fn column_exists(table: &Table, name: &str) -> SqlError {
     SqlError::new(
@@ -62,6 +63,7 @@ pub(super) fn pass_of(action: &Alteration) -> Pass {
             Pass::Drop
         }
         Alteration::DropNotNull(_) | Alteration::SetDefault { default: None, .. } => Pass::Drop,
+        Alteration::DropExpression { .. } => Pass::Drop,
         Alteration::SetType { .. } => Pass::SetType,
         Alteration::AddColumn { .. } => Pass::AddColumn,
         Alteration::SetNotNull(_) => Pass::SetNotNull,
@@ -102,6 +104,12 @@ fn position_unless_identity(table: &Table, name: &str) -> Result<usize> {
     }
 }
 
+pub(super) fn check_is_not_generated(table: &Table, position: usize) -> Result<()> {
+    let column = &table.columns[position];
+    let message = || format!("column \"{}\" of relation \"{}\" is a generated column", column.name, table.name.name);
+    if column.generated.is_some() { Err(syntax_error(message())) } else { Ok(()) }
+}
+
 impl Definer<'_> {
     pub fn alter(
         &mut self,
@@ -122,7 +130,7 @@ impl Definer<'_> {
             return Ok(self.defined(tag));
         };
         self.require_owner(old.id())?;
-        if kind != ObjectKind::Table && kind.noun() != old.noun() {
+        if kind != ObjectKind::Table && kind.noun() != old.noun() || old.is_composite() {
             return Err(wrong_kind(old.name(), kind.noun()));
         }
         if old.is_materialized_view() && !actions.iter().all(keeps_the_columns) {
@@ -130,20 +138,12 @@ impl Definer<'_> {
         }
         let new = match &old {
             Relation::Table(old) => {
-                let mut table = Table::clone(old);
-                let mut rows = RowChanges::default();
                 if only {
                     actions.iter().try_for_each(|action| self.check_may_leave_partitions(old, action))?;
                 } else if actions.iter().any(alters_partitions) {
                     self.catalog.descendants(old.id).into_iter().try_for_each(|id| self.require_owner(id))?;
                 }
-                self.alter_in_passes(&mut table, actions, &mut rows)?;
-                self.check_external(&table)?;
-                self.follow_with_partitions(old, &table, actions, only)?;
-                self.unvalidate_copies(old.id, &Vec::from_iter(rows.computed.keys().copied()))?;
-                self.follow_with_copies(old.id, &old.checks, &table.checks)?;
-                self.drop_views_grouping_by_key(old, &table, actions)?;
-                return self.reshape(tag, old.clone(), table, &rows, &dropped_with_cascade(old, actions));
+                return self.alter_rows_and_columns(tag, old, actions, only);
             }
             Relation::Sequence(old) => {
                 let mut sequence = Sequence::clone(old);
@@ -164,6 +164,25 @@ impl Definer<'_> {
         self.replace(old.clone(), new.clone())?;
         self.rename_partitions_after(new.id(), &old.name().name, &new.name().name)?;
         Ok(self.defined(tag))
+    }
+
+    /// The caller has seen to the rights.
+    pub(super) fn alter_rows_and_columns(
+        &mut self,
+        tag: &'static str,
+        old: &Arc<Table>,
+        actions: &[Alteration],
+        only: bool,
+    ) -> Result<Statement> {
+        let mut table = Table::clone(old);
+        let mut rows = RowChanges::default();
+        self.alter_in_passes(&mut table, actions, &mut rows)?;
+        self.check_external(&table)?;
+        self.follow_with_partitions(old, &table, actions, only)?;
+        self.unvalidate_copies(old.id, &Vec::from_iter(rows.computed.keys().copied()))?;
+        self.follow_with_copies(old.id, &old.checks, &table.checks)?;
+        self.drop_views_grouping_by_key(old, &table, actions)?;
+        self.reshape(tag, old.clone(), table, &rows, &dropped_with_cascade(old, actions))
     }
 
     pub(super) fn skip_or_fail(&mut self, skip: bool, error: SqlError) -> Result<()> {
@@ -286,6 +305,7 @@ impl Definer<'_> {
             }
             Alteration::SetDefault { column, default } => {
                 let position = position_unless_identity(table, column)?;
+                check_is_not_generated(table, position)?;
                 table.columns[position].default = self.define_default(&table.columns[position], default.as_ref())?;
             }
             Alteration::ClusterOn(index) => self.cluster_on(table, index.as_deref())?,
@@ -301,14 +321,18 @@ impl Definer<'_> {
                 let position = column_position(table, column)?;
                 table.columns[position].not_null = true;
             }
-            Alteration::SetType { column, ty, second_digits, collation, using } => {
-                self.set_type(
-                    table,
-                    column_position(table, column)?,
-                    (*ty, *second_digits, *collation),
-                    using.as_ref(),
-                    rows,
-                )?;
+            Alteration::SetType { column, definition, using } => {
+                self.set_type(table, column_position(table, column)?, definition, using.as_ref(), rows)?;
+            }
+            Alteration::DropExpression { column, if_exists } => {
+                let position = column_position(table, column)?;
+                if table.columns[position].generated.take().is_none() {
+                    let message = format!(
+                        "column \"{column}\" of relation \"{}\" is not a stored generated column",
+                        table.name.name
+                    );
+                    self.skip_or_fail(*if_exists, SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message))?;
+                }
             }
             Alteration::AddIdentity(column, sequence) => {
                 self.add_sequence(table, column_position(table, column)?, sequence)?
@@ -360,7 +384,7 @@ impl Definer<'_> {
         self.add_column(table, definition)?;
         let position = table.columns.len() - 1;
         let default = self.default_in(table, &table.columns[position])?;
-        if default.is_volatile() || self.deferred.any_in(&default) {
+        if default.is_volatile() || definition.generated.is_some() || self.deferred.any_in(&default) {
             rows.computed.insert(table.columns[position].number, None);
             rows.first_values.insert(table.columns[position].number, default);
         } else {
@@ -373,11 +397,20 @@ impl Definer<'_> {
         &mut self,
         table: &mut Table,
         position: usize,
-        (ty, second_digits, collation): (Type, Option<u8>, model::Collation),
+        definition: &ColumnDefinition,
         using: Option<&'s ast::Expr>,
         rows: &mut RowChanges<'s>,
     ) -> Result<()> {
         let old = table.columns[position].clone();
+        let NamedType { ty, second_digits, domain } = self.type_of_column(definition)?;
+        let mut generated = table.columns.iter().flat_map(|column| &column.generated);
+        let is_involved = old.generated.is_some() || generated.any(|it| it.checks_column(old.number));
+        refuse(is_involved, "altering the type of a generated column, or of one that it uses,")?;
+        let mut predicates = table.indexes.iter().flat_map(|index| &index.predicate);
+        refuse(
+            predicates.any(|it| it.checks_column(old.number)),
+            "altering the type of a column that an index's predicate uses",
+        )?;
         let stored = self.catalog.get(table.id).and_then(|it| it.columns().iter().find(|it| it.number == old.number));
         let is_untouched = stored.is_some_and(|stored| stored.ty == old.ty) && !rows.computed.contains_key(&old.number);
         refuse(!is_untouched, "altering the type of a column that the same statement has added or altered")?;
@@ -388,8 +421,8 @@ impl Definer<'_> {
         )?;
         check_column_type(ty)?;
         let column = &mut table.columns[position];
-        (column.ty, column.second_digits) = (ty, second_digits);
-        column.collation = crate::column_collations::as_stored(collation)?;
+        (column.ty, column.second_digits, column.domain) = (ty, second_digits, domain);
+        column.collation = crate::column_collations::as_stored(definition.collation)?;
         // Its checks may now say otherwise.
         let locale = self.catalog.locale();
         let has_new_collation = old.collation.unwrap_or(locale) != column.collation.unwrap_or(locale);
@@ -419,8 +452,12 @@ impl Definer<'_> {
     }
 
     fn drop_column(&mut self, table: &mut Table, name: &str, cascade: bool) -> Result<()> {
-        let position = column_position(table, name)?;
-        let number = table.columns[position].number;
+        let number = table.columns[column_position(table, name)?].number;
+        let reads_it = |column: &&TableColumn| column.generated.as_ref().is_some_and(|it| it.checks_column(number));
+        for generated in table.columns.iter().filter(reads_it).map(|column| column.name.clone()).collect_vec() {
+            self.cascade_to(&format!("column {generated} of table {}", table.name.name), cascade)?;
+            self.drop_column(table, &generated, cascade)?;
+        }
         self.drop_column_of_partitions(table, name, number)?;
 
         let users = self.views_reading(table, number);
@@ -442,7 +479,7 @@ impl Definer<'_> {
         table.foreign_keys.retain(|foreign| !refers_to_it(foreign) && !foreign.columns.contains(&number));
         table.sequences.retain(|owned| owned.column != number);
         table.checks.retain(|check| !check.condition.checks_column(number));
-        table.indexes.retain(|index| !index.columns.contains(&number));
+        table.indexes.retain(|index| !index.depends_on(number));
         // The rows stay where they are, and nothing says any longer where that is.
         if matches!(&table.distribution, Distribution::Hashed(keys) if keys.contains(&number)) {
             table.distribution = Distribution::Random;
@@ -450,7 +487,7 @@ impl Definer<'_> {
         if let Some(external) = &mut table.external {
             external.follow_column(name, None);
         }
-        table.columns.remove(position);
+        table.columns.retain(|column| column.number != number);
         Ok(())
     }
 }

@@ -34,7 +34,9 @@ impl Definer<'_> {
             Subject::Role(_) => return Err(SqlError::denied("must have CREATEROLE privilege")),
         }
         self.change(CatalogChange::Comment(subject, (!text.is_empty()).then(|| text.into())))?;
-        if let (Subject::Object(id, Part::Constraint(constraint)), "") = (subject, text) {
+        if let (Subject::Object(id, Part::Constraint(constraint)), "") = (subject, text)
+            && self.catalog.get(id).is_some()
+        {
             self.drop_copy_of_check(id, constraint)?;
         }
         Ok(self.defined("COMMENT"))
@@ -48,6 +50,17 @@ impl Definer<'_> {
         Ok(match commented {
             Commented::Database(name) => Subject::Object(self.catalog.database_named(name)?.id, Part::Whole),
             Commented::Routine(name) => Subject::Object(self.find_routine(name)?.id, Part::Whole),
+            Commented::Type(reference) => Subject::Object(self.referenced_type(reference)?, Part::Whole),
+            Commented::DomainConstraint { name, domain } => {
+                let id = self.referenced_type(domain)?;
+                let found =
+                    self.catalog.user_type(id).and_then(|ty| ty.checks().iter().find(|check| check.name == *name));
+                let message = || format!("constraint \"{name}\" for domain {} does not exist", domain.name.join("."));
+                Subject::Object(
+                    id,
+                    Part::Constraint(found.ok_or_else(|| SqlError::new(SqlState::UNDEFINED_OBJECT, message()))?.id),
+                )
+            }
             Commented::Role(name) => Subject::Role(self.catalog.roles().named(name)?.id),
             Commented::Object(ObjectKind::Schema, name) => {
                 Subject::Object(self.catalog.schema_id(&name[0]).ok_or_else(|| no_such_schema(&name[0]))?, Part::Whole)

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use model::catalog::{Access, CatalogChange, DATABASE, DEFAULT_SCHEMA, Database, ObjectClass, Relation};
+use model::catalog::{Access, CatalogChange, DATABASE, DEFAULT_SCHEMA, Database, ObjectClass};
 use model::version::{self, FormatVersion};
 use model::{Collation, LockMode, Result, SqlError, SqlState};
 
@@ -85,8 +85,7 @@ impl Definer<'_> {
         self.vacancy = Some(Vacancy { database: name.to_owned(), is_forced });
         self.lock(id, LockMode::Exclusive);
         self.catalog = self.catalog.within(id);
-        let routines = self.catalog.routines().map(|routine| routine.id);
-        self.drop_relations(self.catalog.relations().map(Relation::id).chain(routines).collect(), true)?;
+        self.drop_relations(self.catalog.schema_members().map(|(id, _)| id).collect(), true)?;
         self.drop_schemas(self.catalog.schemas().map(|(name, _)| name.to_owned()).collect(), true)?;
         self.catalog = self.catalog.within(current);
         self.change(CatalogChange::DropDatabase(id))

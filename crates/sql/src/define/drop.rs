@@ -26,11 +26,8 @@ impl Definer<'_> {
             match kind {
                 ObjectKind::Schema if self.catalog.has_schema(&spelling) => {
                     self.require_owner(self.schema(&spelling)?)?;
-                    let members =
-                        self.catalog.relations().filter(|relation| cascade && relation.name().schema == spelling);
-                    relations.extend(members.map(|relation| relation.id()));
-                    let members = self.catalog.routines().filter(|routine| cascade && routine.name.schema == spelling);
-                    relations.extend(members.map(|routine| routine.id));
+                    let members = self.catalog.schema_members().filter(|(_, name)| cascade && name.schema == spelling);
+                    relations.extend(members.map(|(id, _)| id));
                     schemas.push(spelling);
                 }
                 _ if kind != ObjectKind::Schema
@@ -39,7 +36,7 @@ impl Definer<'_> {
                     if relation.noun() != kind.noun() {
                         return Err(wrong_kind(relation.name(), kind.noun()));
                     }
-                    self.require_may_drop(&relation)?;
+                    self.require_may_drop(relation.id())?;
                     relations.push(relation.id());
                 }
                 _ => {
@@ -88,19 +85,31 @@ impl Definer<'_> {
         Ok(())
     }
 
-    /// Drops relations or routines, and whatever depends on them.
+    /// The same, with the object that it depends on.
+    pub(super) fn cascade_from(&mut self, cause: ObjectId, dependent: &str, cascade: bool) -> Result<()> {
+        if !cascade {
+            let cause = self.catalog.describe(cause);
+            let message = format!("cannot drop {cause} because other objects depend on it");
+            return Err(SqlError::new(SqlState::DEPENDENT_OBJECTS_STILL_EXIST, message)
+                .detail(format!("{dependent} depends on {cause}"))
+                .hint("Use DROP ... CASCADE to drop the dependent objects too."));
+        }
+        self.cascade_to(dependent, cascade)
+    }
+
+    /// Drops relations, routines or types, and whatever depends on them.
     pub(super) fn drop_relations(&mut self, named: Vec<ObjectId>, cascade: bool) -> Result<()> {
-        let Removal { changes, casualties, gone } = self.catalog.removal(named);
+        let mut removal = self.catalog.removal(named.iter().copied());
+        let may_be_needed =
+            |id: &ObjectId| self.catalog.user_type(*id).is_some() || self.catalog.routine(*id).is_some();
+        if removal.gone.iter().any(may_be_needed) {
+            while self.drop_column_that_needs(&removal.gone, cascade)? {}
+            removal = self.catalog.removal(named);
+        }
+        let Removal { changes, casualties, gone } = removal;
         self.check_logs_go_with_tables(&gone, "drop")?;
         for (dependent, cause) in casualties {
-            if !cascade {
-                let cause = self.catalog.describe(cause);
-                let message = format!("cannot drop {cause} because other objects depend on it");
-                return Err(SqlError::new(SqlState::DEPENDENT_OBJECTS_STILL_EXIST, message)
-                    .detail(format!("{dependent} depends on {cause}"))
-                    .hint("Use DROP ... CASCADE to drop the dependent objects too."));
-            }
-            self.cascade_to(&dependent, cascade)?;
+            self.cascade_from(cause, &dependent, cascade)?;
         }
         // As in PostgreSQL, an enforced foreign key depends on each partition of the table that it refers to.
         let enforced = self.catalog.tables().flat_map(|table| &table.foreign_keys).filter(|it| it.is_enforced);

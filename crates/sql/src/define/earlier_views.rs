@@ -50,7 +50,13 @@ impl Definer<'_> {
     /// A view's query as this build records it. There is none if an earlier change has broken the view.
     fn restated(&self, view: &Relation) -> Result<Option<Definition>> {
         let Some(query) = view.query().cloned() else { return Ok(None) };
-        let view = View { id: view.id(), name: view.name().clone(), columns: view.columns().to_vec(), query };
+        let view = View {
+            id: view.id(),
+            name: view.name().clone(),
+            columns: view.columns().to_vec(),
+            query,
+            is_composite: false,
+        };
         match self.define_again(Arc::new(view)) {
             Err(error) if matches!(&error.state.as_str()[..2], "0A" | "22" | "3F" | "42") => Ok(None),
             outcome => outcome.map(Some),

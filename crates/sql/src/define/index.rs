@@ -23,8 +23,8 @@ impl Definer<'_> {
         if_not_exists: bool,
         table: &[String],
         columns: &[String],
-        key: Option<Key>,
-        method: IndexMethod,
+        (key, method): (Option<Key>, IndexMethod),
+        predicate: Option<&crate::ast::Expr>,
     ) -> Result<Statement> {
         let old = self.table(table)?;
         self.require_owner(old.id)?;
@@ -48,8 +48,15 @@ impl Definer<'_> {
             return Ok(self.defined("CREATE INDEX"));
         }
         let mut new = Table::clone(&old);
+        let is_partial_key = key.is_some() && predicate.is_some();
+        crate::refusal::refuse(
+            is_partial_key && old.partitioning.is_declared(),
+            "a partial unique index on a partitioned table",
+        )?;
+        let predicate = predicate.map(|predicate| self.define_predicate(&old, predicate)).transpose()?;
         self.add_index(&mut new, name, numbers, key)?;
         let added = new.indexes.last_mut().expect("an index was just added");
+        added.predicate = predicate;
         added.method = (method != IndexMethod::default()).then_some(method);
         self.reshape("CREATE INDEX", old, new, &RowChanges::default(), &[])
     }
@@ -137,7 +144,7 @@ impl Definer<'_> {
             }
             let mut new = Table::clone(&old);
             let old = Relation::Table(old);
-            self.require_may_drop(&old)?;
+            self.require_may_drop(old.id())?;
             self.drop_foreign_keys_relying_on(&mut new, &found.name, cascade)?;
             new.indexes.retain(|index| index.name != found.name);
             self.replace(old, Relation::Table(Arc::new(new)))?;

@@ -16,7 +16,7 @@ use crate::syntax::{ConstraintDefinition, ConstraintRule, Name};
 
 /// As in Greenplum: the columns that the keys share, beginning with the primary key. A key that shares none is left out.
 pub(super) fn distribution_for_keys(table: &Table) -> Option<Distribution> {
-    let mut keys = table.keys().sorted_by_key(|index| !index.is_primary());
+    let mut keys = table.keys().filter(|key| key.predicate.is_none()).sorted_by_key(|index| !index.is_primary());
     let mut shared = keys.next()?.columns.iter().copied().unique().collect_vec();
     for key in keys {
         if shared.iter().any(|column| key.columns.contains(column)) {
@@ -191,7 +191,15 @@ impl Definer<'_> {
         };
         let name = name.map_or_else(derived, str::to_owned);
         self.require_may_name(&table.name.sibling(&name))?;
-        table.indexes.push(Index { id: self.fresh_object(), name, columns, is_clustered: false, key, method: None });
+        table.indexes.push(Index {
+            id: self.fresh_object(),
+            name,
+            columns,
+            is_clustered: false,
+            key,
+            method: None,
+            predicate: None,
+        });
         Ok(())
     }
 
@@ -260,7 +268,10 @@ impl Definer<'_> {
 fn promote_index(table: &mut Table, name: Option<&str>, index: &str, key: Key) -> Result<()> {
     let missing = || SqlError::new(SqlState::UNDEFINED_OBJECT, format!("index \"{index}\" does not exist"));
     let position = table.indexes.iter().position(|other| other.name == index).ok_or_else(missing)?;
-    let Index { columns, key: old, .. } = table.indexes[position].clone();
+    let Index { columns, key: old, predicate, .. } = table.indexes[position].clone();
+    if predicate.is_some() {
+        return Err(SqlError::new(SqlState::WRONG_OBJECT_TYPE, format!("\"{index}\" is a partial index")));
+    }
     let not_unique = || SqlError::new(SqlState::WRONG_OBJECT_TYPE, format!("\"{index}\" is not a unique index"));
     let old = old.ok_or_else(not_unique)?;
     if old.kind != KeyKind::Index {

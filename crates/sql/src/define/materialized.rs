@@ -99,7 +99,8 @@ impl Definer<'_> {
     fn fill(&mut self, table: Arc<Table>, verb: WriteVerb) -> Result<Statement> {
         let query =
             table.materialized.as_ref().ok_or_else(|| wrong_kind(&table.name, "materialized view"))?.query.clone();
-        let view = View { id: table.id, name: table.name.clone(), columns: table.columns.clone(), query };
+        let view =
+            View { id: table.id, name: table.name.clone(), columns: table.columns.clone(), query, is_composite: false };
         let (plan, fields) = self.expand_view(&Arc::new(view))?;
         self.store_all(plan, &fields, table, verb)
     }

@@ -7,11 +7,13 @@ mod alter;
 mod clone;
 mod comment;
 mod databases;
+mod domains;
 mod drop;
 mod earlier_views;
 mod external;
 mod file_logs;
 mod foreign_keys;
+mod generated;
 mod grants;
 mod index;
 pub(crate) mod inherited_keys;
@@ -25,9 +27,11 @@ mod reshape;
 mod resource_groups;
 mod roles;
 mod routine;
+mod schemas;
 mod sequence;
 mod subscriptions;
 mod table;
+mod types;
 mod view;
 
 use std::ops::{Deref, DerefMut};
@@ -41,7 +45,6 @@ use model::{LockMode, ObjectId, Result, RoleId, SqlError, SqlState};
 use crate::binder::{Binder, is_reserved};
 use crate::parameters::Parameters;
 use crate::query::Rows;
-use crate::syntax::RoleName;
 use crate::{Environment, Statement, Vacancy, Write, WriteVerb};
 
 /// The schemas that PostgreSQL always has, and that are not in the catalog.
@@ -85,7 +88,10 @@ impl<'a> Definer<'a> {
     fn change(&mut self, mut change: CatalogChange) -> Result<()> {
         match &change {
             CatalogChange::Replace { old, .. } => self.lock(old.id(), LockMode::Exclusive),
-            CatalogChange::Drop(id) | CatalogChange::DropRoutine(id) => self.lock(*id, LockMode::Exclusive),
+            CatalogChange::Drop(id) | CatalogChange::DropRoutine(id) | CatalogChange::DropType(id) => {
+                self.lock(*id, LockMode::Exclusive)
+            }
+            CatalogChange::ReplaceType { old, .. } => self.lock(old.id, LockMode::Exclusive),
             CatalogChange::DropSchema { name, .. } if let Some(id) = self.catalog.schema_id(name) => {
                 self.lock(id, LockMode::Exclusive);
             }
@@ -101,6 +107,19 @@ impl<'a> Definer<'a> {
         match &change {
             CatalogChange::Create(new, _) | CatalogChange::Replace { new, .. } => {
                 new.named_schemas().for_each(|schema| self.lock(schema, LockMode::Append));
+                let kept = if let CatalogChange::Replace { old, .. } = &change {
+                    old.used_types().collect()
+                } else {
+                    Vec::new()
+                };
+                new.used_types().filter(|ty| !kept.contains(ty)).for_each(|ty| self.lock_type_for_use(ty));
+            }
+            CatalogChange::CreateType(new, _) | CatalogChange::ReplaceType { new, .. } => {
+                self.catalog
+                    .schema_id(&new.name.schema)
+                    .into_iter()
+                    .for_each(|schema| self.lock(schema, LockMode::Append));
+                new.base_types().for_each(|ty| self.lock_type_for_use(ty));
             }
             CatalogChange::CreateRoutine(new, _) | CatalogChange::ReplaceRoutine { new, .. }
                 if let Some(schema) = self.catalog.schema_id(&new.name.schema) =>
@@ -118,6 +137,22 @@ impl<'a> Definer<'a> {
             *partition = with_columns.clone();
         }
         self.changes.push(change);
+        Ok(())
+    }
+
+    /// ALTER DOMAIN must wait for a new column of its domain to commit, or it would not check that column's values.
+    fn lock_type_for_use(&mut self, ty: ObjectId) {
+        let domains = Vec::from_iter(self.catalog.domains(Some(ty)).map(|(domain, _)| domain.id));
+        domains.into_iter().chain([ty]).for_each(|id| self.lock(id, LockMode::Append));
+    }
+
+    /// Makes the changes of what would be a statement by itself a part of this one. It must have no rows to see to.
+    fn include(&mut self, statement: Statement) -> Result<()> {
+        self.changes = match statement {
+            Statement::Define { changes, .. } => changes,
+            Statement::Reshape(reshape) => reshape.changes,
+            _ => return Err(SqlError::internal("a part of a statement is no definition")),
+        };
         Ok(())
     }
 
@@ -185,7 +220,6 @@ impl<'a> Definer<'a> {
             Some(schema) => schema,
             None if temporary => temp_schema.clone(),
             None => (self
-                .environment
                 .search_path()
                 .into_iter()
                 .find(|schema| *schema == temp_schema || self.catalog.has_schema(schema)))
@@ -211,24 +245,6 @@ impl<'a> Definer<'a> {
             self.change(CatalogChange::CreateSchema { name: temp_schema, id: self.fresh_object(), access })?;
         }
         Ok(QualifiedName { schema, name })
-    }
-
-    pub fn create_schema(&mut self, name: Option<&str>, owner: &RoleName, if_not_exists: bool) -> Result<Statement> {
-        let owner = self.role(owner)?;
-        let name = &name.map_or_else(|| self.catalog.roles().name_of(owner), str::to_owned);
-        self.require(self.catalog.current_database(), Privileges::CREATE)?;
-        self.require_member_of(owner)?;
-        if is_reserved(name) {
-            return Err(SqlError::new(SqlState::RESERVED_NAME, format!("unacceptable schema name \"{name}\""))
-                .detail("The name is reserved for system schemas."));
-        }
-        if if_not_exists && self.catalog.has_schema(name) {
-            self.notice(SqlState::DUPLICATE_SCHEMA, format!("schema \"{name}\" already exists, skipping"));
-        } else {
-            let access = self.catalog.access_of_new(ObjectClass::Schema, owner, None);
-            self.change(CatalogChange::CreateSchema { name: name.to_owned(), id: self.fresh_object(), access })?;
-        }
-        Ok(self.defined("CREATE SCHEMA"))
     }
 }
 

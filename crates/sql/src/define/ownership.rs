@@ -4,7 +4,7 @@
 //! only to a role that the giver could become anyway, and only under its lock: otherwise the old owner could replace
 //! a view's text in a transaction that commits after the view has changed hands.
 
-use model::catalog::{ObjectClass, Privileges, Relation};
+use model::catalog::{ObjectClass, Privileges};
 use model::{LockMode, ObjectId, Result, RoleId, SqlError, SqlState};
 
 use super::grants::Edit;
@@ -76,14 +76,10 @@ impl Definer<'_> {
         let roles = self.former_owners(roles, "drop")?;
         let schemas = self.catalog.schemas().filter(|(_, id)| self.is_owned_by(*id, &roles));
         let schemas: Vec<_> = schemas.map(|(name, _)| name.to_owned()).collect();
-        let is_dropped = |relation: &&Relation| {
-            self.is_owned_by(relation.id(), &roles) || cascade && schemas.contains(&relation.name().schema)
-        };
-        let relations = self.catalog.relations().filter(is_dropped).map(Relation::id);
-        let routines = self.catalog.routines();
-        let routines =
-            routines.filter(|it| self.is_owned_by(it.id, &roles) || cascade && schemas.contains(&it.name.schema));
-        self.drop_relations(relations.chain(routines.map(|routine| routine.id)).collect(), cascade)?;
+        let members = self.catalog.schema_members();
+        let dropped =
+            members.filter(|(id, name)| self.is_owned_by(*id, &roles) || cascade && schemas.contains(&name.schema));
+        self.drop_relations(dropped.map(|(id, _)| id).collect(), cascade)?;
         self.drop_schemas(schemas, cascade)?;
 
         self.remove_from_policies(&roles)?;

@@ -75,7 +75,9 @@ fn let_new_key_choose(old: &Table, new: &mut Table) {
     let Some(chosen) = distribution_for_keys(new).filter(|_| new.has_default_distribution) else { return };
     let is_local = |key: &&Index| new.distribution.keeps_together(&key.columns);
     let is_declared_hint = |index: &Index| index.key.is_some_and(|key| key.is_enforced == Some(false));
-    let may_choose = |key: &&Index| !is_local(key) && !is_declared_hint(key) && old.keys().all(|it| it.id != key.id);
+    let may_choose = |key: &&Index| {
+        key.predicate.is_none() && !is_local(key) && !is_declared_hint(key) && old.keys().all(|it| it.id != key.id)
+    };
     let is_kept = |key: &Index| chosen.keeps_together(&key.columns);
     if new.keys().filter(may_choose).any(is_kept) && new.keys().filter(is_local).all(is_kept) {
         new.distribution = chosen;
@@ -213,7 +215,15 @@ impl Definer<'_> {
             });
             given.push(value?);
         }
-        let mut plan = self.store_moved(Logical::Scan(scan.clone()), &Arc::new(new.clone()), given)?;
+        let mut plan = Logical::Scan(scan.clone());
+        let is_new = |position: usize| rows.first_values.contains_key(&new.columns[position].number);
+        if new.columns.iter().enumerate().any(|(position, column)| column.generated.is_some() && is_new(position)) {
+            let (row, mut values) =
+                self.project(plan, new.columns.iter().map(|column| column.name.as_str()).zip(given))?;
+            plan = self.with_generated(row, new, &mut values, is_new)?;
+            given = values.into_iter().map(Expr::from).collect();
+        }
+        let mut plan = self.store_moved(plan, &Arc::new(new.clone()), given)?;
         // Only USING can turn a value into NULL.
         if let Logical::Insert { values, checks, .. } = &mut plan
             && rows.computed.values().any(Option::is_some)
@@ -251,6 +261,12 @@ impl Definer<'_> {
         let is_due = |check: &&CheckConstraint| !check.is_unvalidated && (sees_new_values(check) || !was_valid(check));
         let mut validations: Vec<_> =
             new.checks.iter().filter(is_due).map(|check| self.validation(new, new, new.id, check)).collect();
+        for column in new.columns.iter().filter(|column| column.domain.is_some()) {
+            let had_domain = old.columns.iter().any(|it| it.number == column.number && it.domain == column.domain);
+            validations.extend(
+                self.domain_validations(new, column, |_| !had_domain || rows.computed.contains_key(&column.number)),
+            );
+        }
         for partition in self.catalog.descendants(new.id).into_iter().filter_map(|id| self.catalog.get(id)) {
             for check in partition.checks().iter().filter(|check| !check.is_unvalidated && sees_new_values(check)) {
                 if self.catalog.original_check(partition.id(), check).is_some_and(|original| !original.is_unvalidated) {

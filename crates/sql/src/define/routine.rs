@@ -9,13 +9,13 @@ use model::catalog::{
 };
 use model::{LockMode, Result, SqlError, SqlState};
 
+use crate::Statement;
 use crate::define::Definer;
 use crate::refusal::refuse;
 use crate::relation::no_such_relation;
 use crate::routine::{as_column, callee_of};
 use crate::routine_command::*;
 use crate::syntax::{RoleName, ast, parse, syntax_error};
-use crate::{Statement, type_name};
 
 /// Every coordinator keeps all bodies in memory.
 const MAX_BODY_BYTES: usize = 512 << 10;
@@ -91,7 +91,7 @@ impl Definer<'_> {
                     return Err(invalid("only input parameters can have default values"));
                 }
                 (Some(ast::Expr { kind: ast::ExprKind::Literal(ast::Literal::Null), .. }), _) => {}
-                (Some(default), SignatureType::Exact(ty)) => {
+                (Some(default), SignatureType::Exact(ty) | SignatureType::Domain(_, ty)) => {
                     new.default = self.define_default(&as_column(&new, ty), Some(default))?;
                 }
                 (Some(_), _) => return Err(SqlError::unsupported("a default for a polymorphic parameter")),
@@ -130,7 +130,7 @@ impl Definer<'_> {
     /// The table or view whose name is used as a type.
     fn named_row(&self, written: &WrittenType) -> Result<Option<Relation>> {
         match written {
-            WrittenType::Named(named) if !named.is_array && type_name::resolve(named).is_err() => {
+            WrittenType::Named(named) if !named.is_array && self.named_type(named).is_err() => {
                 self.find_relation(&named.name.split('.').map(str::to_owned).collect_vec())
             }
             _ => Ok(None),
@@ -140,25 +140,33 @@ impl Definer<'_> {
     /// As in PostgreSQL, a length or a precision is dropped.
     fn signature_type(&self, written: &WrittenType) -> Result<SignatureType> {
         refuse(self.named_row(written)?.is_some(), "a row as a parameter")?;
-        let ty = match written {
+        let (ty, domain) = match written {
             WrittenType::Named(named) => match named.name.as_str() {
                 "anyelement" => return Ok(SignatureType::AnyElement),
                 "anyarray" => return Ok(SignatureType::AnyArray),
                 name @ ("record" | "trigger" | "event_trigger" | "refcursor" | "internal" | "cstring") => {
                     return Err(SqlError::unsupported(format!("a function that takes or returns {name}")));
                 }
-                name if name.starts_with("any") => return Err(SqlError::unsupported(format!("type {name}"))),
-                _ => type_name::resolve(named)?.ty,
+                name if name.starts_with("any") && self.named_type(named).is_err() => {
+                    return Err(SqlError::unsupported(format!("type {name}")));
+                }
+                _ => self.named_type(named).map(|named| (named.ty, named.domain))?,
             },
             WrittenType::OfColumn(name) => {
                 let (column, table) = name.split_last().ok_or_else(|| syntax_error("improper %TYPE reference"))?;
                 let relation = self.find_relation(table)?.ok_or_else(|| no_such_relation(table))?;
                 let missing =
                     || SqlError::new(SqlState::UNDEFINED_COLUMN, format!("column \"{column}\" does not exist"));
-                relation.columns().iter().find(|it| it.name == *column).ok_or_else(missing)?.ty
+                relation
+                    .columns()
+                    .iter()
+                    .find(|it| it.name == *column)
+                    .map(|it| (it.ty, it.domain))
+                    .ok_or_else(missing)?
             }
         };
-        Ok(SignatureType::Exact(ty.unconstrained()))
+        let ty = ty.unconstrained();
+        Ok(domain.map_or(SignatureType::Exact(ty), |domain| SignatureType::Domain(domain, ty)))
     }
 
     fn apply_options(&self, routine: &mut Routine, options: &[RoutineOption]) -> Result<()> {

@@ -204,7 +204,7 @@ impl Definer<'_> {
         let problem = match table.identity(column.number) {
             _ if !column.not_null => Some("must be declared NOT NULL before identity can be added"),
             Some(_) => Some("is already an identity column"),
-            None => column.default.as_ref().map(|_| "already has a default value"),
+            None => column.expression().map(|_| "already has a default value"),
         };
         problem.map_or(Ok(()), |problem| Err(not_in_state(table, position, problem)))?;
         let is_taken = |name: &str| self.catalog.is_name_taken(&table.name.sibling(name));

@@ -22,6 +22,7 @@ use crate::syntax::{
     ColumnDefinition, ColumnSequence, CreateTable, DistributedBy, Including, Name, SequenceClauses, TableContent,
     TableElement, syntax_error,
 };
+use crate::type_name::NamedType;
 use crate::{Statement, WriteVerb};
 
 const MAX_COLUMNS: u16 = 1600;
@@ -35,11 +36,13 @@ pub(super) fn plain_column(
 ) -> ColumnDefinition {
     ColumnDefinition {
         name,
+        user_type: None,
         ty,
         second_digits,
         collation: collation.unwrap_or_default(),
         not_null: false,
         default: None,
+        generated: None,
         sequence: None,
         constraints: Vec::new(),
     }
@@ -215,10 +218,12 @@ impl Definer<'_> {
         table.spreading = self.environment.pins_new_tables().then_some(model::catalog::Spreading::Pinned);
         let mut constraints = Vec::new();
         let mut defaults = Vec::new();
+        let mut generated = Vec::new();
         for element in elements {
             match element {
                 TableElement::Column(column) => {
                     defaults.extend(column.default.as_ref().map(|default| (table.columns.len(), default)));
+                    generated.extend(column.generated.as_ref().map(|value| (table.columns.len(), value)));
                     self.add_column_with(&mut table, column, None)?;
                     constraints.extend(&column.constraints);
                 }
@@ -237,6 +242,7 @@ impl Definer<'_> {
             return Err(SqlError::unsupported("a table without columns"));
         }
         check_distinct_columns(table.columns.iter().map(|column| &column.name))?;
+        self.set_generated(&mut table, &generated)?;
         self.add_first_constraints(&mut table, constraints)?;
         Ok(table)
     }
@@ -288,6 +294,7 @@ impl Definer<'_> {
             )?;
             let copy = table.columns.last_mut().expect("a column was added");
             copy.not_null = column.not_null;
+            copy.domain = column.domain;
             if is_staging {
                 copy.missing = column.missing.clone();
             }
@@ -304,6 +311,11 @@ impl Definer<'_> {
         }
         // A partition's columns may be in an order of its own.
         table.next_column = table.columns.iter().map(|column| column.number.next()).fold(table.next_column, Ord::max);
+        for column in model.columns.iter().filter(|_| including.generated) {
+            let copy = table.columns.iter_mut().find(|copy| copy.number == numbers[&column.number]);
+            copy.expect("it was added").generated =
+                column.generated.as_ref().map(|it| it.renumbered(|number| numbers[&number]));
+        }
         let checks = if including.constraints { self.checks_of(model.id) } else { Vec::new() };
         // A partition's own check may have the name of one that it inherits. It comes last, and is given another.
         let named = checks.iter().unique_by(|check| &check.name).map(|check| (check, Some(check.name.as_str())));
@@ -317,12 +329,16 @@ impl Definer<'_> {
             let is_hint = !model.enforces(index);
             let key = index.key.map(|key| model::catalog::Key { is_enforced: is_hint.then_some(false), ..key });
             self.add_index(table, None, index.columns.iter().map(|number| numbers[number]).collect(), key)?;
+            let predicate = index.predicate.as_ref().map(|it| it.renumbered(|number| numbers[&number]));
+            table.indexes.last_mut().expect("an index was added").predicate = predicate;
         }
         Ok(())
     }
 
     pub(super) fn add_column(&mut self, table: &mut Table, definition: &ColumnDefinition) -> Result<()> {
-        self.add_column_with(table, definition, definition.default.as_ref())
+        self.add_column_with(table, definition, definition.default.as_ref())?;
+        let position = table.columns.len() - 1;
+        definition.generated.as_ref().map_or(Ok(()), |value| self.set_generated(table, &[(position, value)]))
     }
 
     fn add_column_with(
@@ -331,7 +347,8 @@ impl Definer<'_> {
         definition: &ColumnDefinition,
         default: Option<&crate::ast::Expr>,
     ) -> Result<()> {
-        let &ColumnDefinition { ref name, ty, second_digits, collation, not_null, ref sequence, .. } = definition;
+        let &ColumnDefinition { ref name, collation, not_null, ref sequence, .. } = definition;
+        let NamedType { ty, second_digits, domain } = self.type_of_column(definition)?;
         check_column_type(ty)?;
         check_column_name(name)?;
         if table.next_column.0 > MAX_COLUMNS {
@@ -341,10 +358,9 @@ impl Definer<'_> {
             ));
         }
         let number = table.next_column;
-        let name = name.clone();
         let collation = crate::column_collations::as_stored(collation)?;
         let mut column =
-            TableColumn { number, name, ty, second_digits, collation, not_null, default: None, missing: Value::Null };
+            TableColumn { second_digits, collation, not_null, domain, ..TableColumn::new(number, name, ty) };
         column.default = self.define_default(&column, default)?;
         table.columns.push(column);
         table.next_column = number.next();

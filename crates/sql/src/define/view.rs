@@ -19,7 +19,7 @@ impl Definer<'_> {
         let CreateView { name, temporary, replace, options, column_names, query } = create;
         let mut candidates = self.candidates(name).ok().filter(|_| *replace).into_iter().flatten();
         let replaced = match candidates.find_map(|name| self.catalog.find(&name)) {
-            Some(Relation::View(old)) => Some(&**old),
+            Some(Relation::View(old)) if !old.is_composite => Some(&**old),
             _ => None,
         };
         let (query, binder, mut fields) = self.define_query(query, column_names, replaced)?;
@@ -43,6 +43,8 @@ impl Definer<'_> {
                 not_null: false,
                 default: None,
                 missing: Value::Null,
+                domain: None,
+                generated: None,
             }
         };
         let columns = (1..=u16::MAX).zip(&fields).map(column).collect();
@@ -56,7 +58,7 @@ impl Definer<'_> {
                 .filter_map(|entry| self.catalog.get(entry.relation))
                 .any(|relation| relation.name().schema == temp_schema);
         let name = self.place(name, is_temporary)?;
-        let view = |id| Arc::new(View { id, name: name.clone(), columns, query });
+        let view = |id| Arc::new(View { id, name: name.clone(), columns, query, is_composite: false });
         match self.catalog.find(&name).filter(|_| *replace).cloned() {
             None => {
                 let new = view(self.fresh_object());
@@ -64,7 +66,7 @@ impl Definer<'_> {
                 self.checking_view().expand_view(&new)?;
                 self.create_relation(Relation::View(new))?;
             }
-            Some(Relation::View(old)) => {
+            Some(Relation::View(old)) if !old.is_composite => {
                 self.require_owner(old.id)?;
                 let new = view(old.id);
                 self.check_replacement(&old, &fields)?;

@@ -75,6 +75,8 @@ impl Transition {
                 ty,
                 second_digits: None,
                 collation: None,
+                domain: None,
+                generated: None,
                 not_null: false,
                 default: None,
                 missing,

@@ -260,6 +260,9 @@ impl Binder<'_> {
         let (Parameters::Values(all), Some(feed)) = (self.parameters, &self.writes.feed) else {
             return Err(SqlError::internal("a feed has no values"));
         };
+        let is_generated = keyed.table.columns.iter().any(|column| column.generated.is_some());
+        let has_partial_key = keyed.table.keys().any(|key| key.predicate.is_some());
+        refuse(is_generated || has_partial_key, "a feed of changes to this table")?;
         let mut statements = Statements::new(all, feed.rows, &mut self.columns)?;
         let mut changes = Vec::new();
         for signature in &statements.signatures {

@@ -65,9 +65,10 @@ impl Binder<'_> {
         };
         let mut values = Vec::new();
         let mut modifiers = Vec::new();
-        for (key, NamedType { ty: to, second_digits }, collation) in columns {
+        for (key, NamedType { ty: to, second_digits, domain }, collation) in columns {
             let args = vec![self.copy_of(&object)?, Expr::Literal(Value::Text(key.clone()), Type::Text)];
             let value = round_time(expr::call_as(&format!("({ty}_to_record)"), args, to)?, second_digits)?;
+            let value = self.within_domain(value, domain)?;
             modifiers.push(Some((to, second_digits)));
             values.push((key, self.under_collation(value, collation)));
         }
@@ -97,7 +98,11 @@ impl Binder<'_> {
         refuse(self.recorder.is_on(), &format!("{name} in a view"))?;
         let columns = relation.own_columns();
         let columns = columns.iter().zip(self.collations_of_columns(&relation)?).map(|(column, collation)| {
-            (column.name.clone(), NamedType { ty: column.ty, second_digits: column.second_digits }, collation)
+            (
+                column.name.clone(),
+                NamedType { ty: column.ty, second_digits: column.second_digits, domain: column.domain },
+                collation,
+            )
         });
         Ok((columns.collect(), std::slice::from_ref(json)))
     }

@@ -12,7 +12,7 @@ use model::{Result, Value};
 
 use crate::binder::Binder;
 use crate::calls::GuardedEffects;
-use crate::invocation::{CallResult, EarlierEffect};
+use crate::invocation::{CallResult, EarlierEffect, ExprSite};
 use crate::syntax::ast;
 
 pub(super) fn uses_sequence(name: &str) -> bool {
@@ -36,7 +36,8 @@ impl Binder<'_> {
             if call.name == "set_config" {
                 self.forget_shared_results();
             }
-            return self.as_earlier_effect(value);
+            let site = self.calls.later.certain.contains(&call.id()).then(|| ExprSite::Written(call.id()));
+            return self.as_earlier_effect(value, site);
         }
         if call.name != "current_setting" {
             self.calls.guarded_effects.others += 1;
@@ -58,7 +59,7 @@ impl Binder<'_> {
             return Ok(value);
         }
         self.calls.guarded_effects = before;
-        let result = self.as_earlier_effect(value.clone())?;
+        let result = self.as_earlier_effect(value.clone(), None)?;
         Ok(if result == value { value } else { self.result_under_collation(result, self.collations.of(&value)) })
     }
 
@@ -79,7 +80,8 @@ impl Binder<'_> {
     }
 
     /// Takes a value that is computed exactly once. Returns its result, if it has been computed.
-    pub fn as_earlier_effect(&mut self, value: Expr) -> Result<Expr> {
+    /// `site` is given if every binding meets it, whatever the calls give.
+    pub(crate) fn as_earlier_effect(&mut self, value: Expr, site: Option<ExprSite>) -> Result<Expr> {
         if !self.calls.are_made_first || self.recorder.is_on() || !self.needs_no_row(&value) {
             return Ok(value);
         }
@@ -89,6 +91,9 @@ impl Binder<'_> {
         let is_its_own = |result: &mut CallResult| matches!(result, CallResult::Effect(made, _) if *made == number);
         if let Some(CallResult::Effect(_, result)) = self.calls.results.pop_if(is_its_own) {
             return Ok(Expr::Literal(result, value.ty()));
+        }
+        if let Some(drawn) = site.map(|site| self.later_draw(site, &value)).transpose()?.flatten() {
+            return Ok(drawn);
         }
         if self.calls.first_effect.is_none() && self.calls.pending.is_none() && !self.is_describing() {
             // The statement needs the subqueries too, if no interpreted call follows.

@@ -366,9 +366,6 @@ impl Binder<'_> {
             uses_times: may_miss_change && self.works_with_times(call)?,
             repeats: self.repeats_of(call),
             callee: callee.clone(),
-            may_be_left_to_rows: may_be_abandoned
-                && self.other_moment.is_none()
-                && self.only_evaluates(&callee.routine)?,
             is_for_rows: self.calls.calling_row != CallingRow::None
                 && self.levels.iter().any(|it| !it.sources.is_empty()),
             is_in_default: self.is_call_of_default(call),
@@ -382,6 +379,7 @@ impl Binder<'_> {
             is_unneeded: false,
             earlier_effect: None,
             earlier_values: None,
+            earlier_draws: Vec::new(),
         })
     }
 

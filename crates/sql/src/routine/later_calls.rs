@@ -2,14 +2,14 @@
 //!
 //! After the pending call, binding goes on with NULLs for results. A call that it then meets can be made at once too, unless
 //! its arguments wait for such a result. Its own result is kept under a [`CallKey`], since the next binding may meet other
-//! calls before it.
+//! calls before it. A call of `nextval` among them, a *draw*, is made in its turn, and a parameter stands for its result.
 //!
 //! Invariant: a call is made before one to its left only if it merely computes, and the other computes too or uses a sequence.
 //! None is asked for after one that may change a setting.
 
 use std::sync::Arc;
 
-use expr::Expr;
+use expr::{Expr, Meaning};
 use model::Result;
 use model::catalog::Routine;
 use plan::Columns;
@@ -19,11 +19,28 @@ use super::earlier_effects::{uses_sequence, uses_session_state};
 use super::lookup::Call;
 use crate::binder::Binder;
 use crate::calls::{Conduct, LaterCalls};
-use crate::invocation::{CallKey, CallResult, Invocation, Key};
+use crate::invocation::{CallKey, CallResult, ExprSite, Invocation, Key};
 use crate::node_id::NodeId;
 
 /// A statement with fewer calls is simply bound again after each.
 const MIN_CALLS: usize = 8;
+
+/// Whether it is one call of `nextval` for a known sequence, and nothing else.
+fn is_draw(value: &Expr) -> bool {
+    match value {
+        Expr::Cast { input, .. } => is_draw(input),
+        _ => matches!(
+            value.arguments_of(Meaning::NextValue).or(value.arguments_of(Meaning::NextIdentity)),
+            Some([Expr::Literal(..)])
+        ),
+    }
+}
+
+fn has_draw(argument: &Expr) -> bool {
+    let mut is_found = false;
+    argument.visit(&mut |part| is_found |= matches!(part, Expr::Parameter(..)));
+    is_found
+}
 
 impl Binder<'_> {
     pub(super) fn begin_later_calls(&mut self, parsed: &crate::Parsed) {
@@ -36,7 +53,8 @@ impl Binder<'_> {
 
     /// A count that grows whenever something is bound whose result the session has yet to give.
     pub(super) fn awaited_results(&self) -> usize {
-        self.calls.later.unanswered + if self.calls.pending.is_some() { self.calls.effects } else { 0 }
+        self.calls.later.unanswered
+            + if self.calls.pending.is_some() { self.calls.effects - self.calls.later.effects_made } else { 0 }
     }
 
     /// Binds a call in an expression. `awaited` is what [`Self::awaited_results`] gave before its arguments were bound.
@@ -61,13 +79,34 @@ impl Binder<'_> {
         let node = later.ready.take().filter(|_| later.is_open || !later.results.is_empty())?;
         match call.is_made_once {
             true => later.certain.contains(&node).then_some(CallKey(Key::MadeOnce(node))),
-            false if later.follows_volatile || is_its_own => None,
+            false if later.follows_volatile || is_its_own || call.arguments.iter().any(has_draw) => None,
             false => Some(CallKey(Key::Shared(call.callee.routine.id, call.arguments.clone(), repeats))),
         }
     }
 
     pub(super) fn later_result(&self, key: Option<&CallKey>) -> Option<CallResult> {
         self.calls.later.results.get(key?).cloned()
+    }
+
+    /// Takes an effect that has just been counted. Gives its result, or what stands for that, if it is a draw among the later calls.
+    pub(super) fn later_draw(&mut self, site: ExprSite, value: &Expr) -> Result<Option<Expr>> {
+        let key = CallKey(Key::Draw(site));
+        let later = &self.calls.later;
+        let is_next = later.is_open && !later.has_gap && self.calls.effects == later.effects_made + 1;
+        let may_be_made =
+            is_next && self.calls.pending.is_some() && self.calls.inlining.is_empty() && later.draws < u16::MAX;
+        let result = match later.results.get(&key) {
+            Some(CallResult::Effect(_, result)) => Expr::Literal(result.clone(), value.ty()),
+            _ if may_be_made && self.writes.feed.is_none() && is_draw(value) => {
+                let query = self.query_of_constants(std::slice::from_ref(value))?;
+                self.calls.later.unfollowed_draws.push((key, query));
+                self.calls.later.draws += 1;
+                Expr::Parameter(self.calls.later.draws, value.ty())
+            }
+            _ => return Ok(None),
+        };
+        self.calls.later.effects_made += 1;
+        Ok(Some(result))
     }
 
     pub(super) fn note_pending(&mut self, pending: &Invocation) -> Result<()> {
@@ -104,15 +143,21 @@ impl Binder<'_> {
         let Some(key) = key.filter(|_| is_in_order && call.arguments.iter().all(is_plain)) else {
             return self.leave_for_next_binding(call);
         };
-        // With a copy of the statement's columns, each would take room in proportion to the whole statement.
+        let arguments = self.query_of_constants(&call.arguments)?;
+        let earlier_draws = std::mem::take(&mut self.calls.later.unfollowed_draws);
+        let invocation = Invocation { earlier_draws, ..self.invocation_with(call, arguments)? };
+        self.calls.later.wanted.push((key, invocation));
+        Ok(())
+    }
+
+    /// With a copy of the statement's columns, each would take room in proportion to the whole statement.
+    fn query_of_constants(&self, values: &[Expr]) -> Result<Query> {
         let mut columns = Columns::default();
-        let values = call.arguments.iter().map(|value| (columns.add("argument", value.ty()), value.clone()));
+        let values = values.iter().map(|value| (columns.add("argument", value.ty()), value.clone()));
         let mut root = Logical::unit().project(values.collect());
         self.prepared_literals.read_in_plan(&mut root)?;
         let outputs = root.outputs().into_iter().map(|column| (String::new(), column)).collect();
-        let invocation = self.invocation_with(call, Query { root, outputs, columns })?;
-        self.calls.later.wanted.push((key, invocation));
-        Ok(())
+        Ok(Query { root, outputs, columns })
     }
 
     fn leave_for_next_binding(&mut self, call: &Call) -> Result<()> {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use expr::{Coercion, Expr};
 use itertools::Itertools;
 use model::catalog::{Catalog, Parameter, Privileges, Returns, Routine, SignatureType, TableColumn};
-use model::{ColumnNumber, Registry, Result, SqlError, SqlState, Type, Value};
+use model::{ColumnNumber, Registry, Result, SqlError, SqlState, Type};
 
 use super::borrowed::is_borrowed;
 use crate::Environment;
@@ -47,21 +47,22 @@ struct Candidate {
 
 impl DeclaredType {
     pub fn plain(ty: Type) -> Self {
-        Self { ty, second_digits: None, collation: None }
+        Self { ty, second_digits: None, collation: None, domain: None }
     }
 
     /// That of a query's column.
     pub fn of_column(ty: Type, modifier: Option<plan::Modifier>, collation: Collation) -> Self {
         let (ty, second_digits) = modifier.unwrap_or((ty.unconstrained(), None));
-        Self { ty, second_digits, collation: Some(collation) }
+        Self { ty, second_digits, collation: Some(collation), domain: None }
     }
 
-    pub fn parse(text: &str) -> Result<Self> {
-        crate::syntax::parse_named_type(text).map(|named| Self {
-            ty: named.ty,
-            second_digits: named.second_digits,
-            collation: None,
-        })
+    pub fn parse(text: &str, environment: &dyn Environment) -> Result<Self> {
+        let written = crate::syntax::parse_type_name(text)?;
+        let named = match crate::type_name::resolve_if_built_in(&written)? {
+            Some(built_in) => built_in,
+            None => Binder::new(environment, Parameters::Values(&[])).named_type(&written)?,
+        };
+        Ok(Self { ty: named.ty, second_digits: named.second_digits, collation: None, domain: named.domain })
     }
 
     /// Casts as an assignment does.
@@ -75,7 +76,10 @@ pub fn column_types(environment: &dyn Environment, name: &[String]) -> Result<Ve
     let binder = Binder::new(environment, Parameters::Values(&[]));
     let relation = binder.find_relation(name)?.ok_or_else(|| no_such_relation(name))?;
     let declared = |(it, collation): (&TableColumn, Collation)| {
-        (it.name.clone(), DeclaredType { ty: it.ty, second_digits: it.second_digits, collation: Some(collation) })
+        (
+            it.name.clone(),
+            DeclaredType { ty: it.ty, second_digits: it.second_digits, collation: Some(collation), domain: it.domain },
+        )
     };
     Ok(relation.own_columns().iter().zip(binder.collations_of_columns(&relation)?).map(declared).collect())
 }
@@ -102,16 +106,7 @@ pub fn callee_of(catalog: &Catalog, routine: &Arc<Routine>, element: Option<Type
 
 /// A parameter as a column, so that its default is stored and bound as a column's is.
 pub(crate) fn as_column(parameter: &Parameter, ty: Type) -> TableColumn {
-    TableColumn {
-        number: ColumnNumber(0),
-        name: parameter.name.clone(),
-        ty,
-        second_digits: None,
-        collation: None,
-        not_null: false,
-        default: parameter.default.clone(),
-        missing: Value::Null,
-    }
+    TableColumn { default: parameter.default.clone(), ..TableColumn::new(ColumnNumber(0), &parameter.name, ty) }
 }
 
 impl Candidate {
@@ -131,8 +126,12 @@ impl Candidate {
         let mut element = None;
         for (&position, ty) in positions.iter().zip(types).filter(|(_, ty)| **ty != Type::Unknown) {
             let chosen = match routine.parameters[position].ty {
-                SignatureType::Exact(parameter) if expr::is_passable(*ty, parameter) => continue,
-                SignatureType::Exact(_) => return None,
+                SignatureType::Exact(parameter) | SignatureType::Domain(_, parameter) => {
+                    match expr::is_passable(*ty, parameter) {
+                        true => continue,
+                        false => return None,
+                    }
+                }
                 SignatureType::AnyElement => ty.unconstrained(),
                 SignatureType::AnyArray => ty.element()?.unconstrained(),
             };
@@ -146,7 +145,7 @@ impl Candidate {
     /// The type that it wants for an argument, which is `Unknown` if it is polymorphic.
     fn wanted(&self, argument: usize) -> Type {
         match self.routine.parameters[self.positions[argument]].ty {
-            SignatureType::Exact(ty) => ty,
+            SignatureType::Exact(ty) | SignatureType::Domain(_, ty) => ty,
             SignatureType::AnyElement | SignatureType::AnyArray => Type::Unknown,
         }
     }
@@ -275,7 +274,7 @@ fn beats_built_in(
 impl Binder<'_> {
     /// The routines that a name may mean, each with the position of its schema in the search path.
     pub fn candidate_routines(&self, name: &str) -> Result<Vec<(Arc<Routine>, usize)>> {
-        if let Some(id) = crate::stored::pinned_routine(name).filter(|_| self.is_in_stored_text()) {
+        if let Some(id) = crate::stored::pinned_object(name).filter(|_| self.is_in_stored_text()) {
             return Ok(self.catalog.routine(id).map(|routine| (routine.clone(), 0)).into_iter().collect());
         }
         let parts: Vec<_> = name.split('.').collect();
@@ -424,7 +423,7 @@ impl Binder<'_> {
                     None => self.default_of(&as_column(parameter, ty))?,
                 };
                 self.record_operand(&mut value)?;
-                arguments.push(value);
+                arguments.push(self.within_domain(value, parameter.ty.domain())?);
             }
         }
         let collation = self.collations.of_arguments(&arguments);

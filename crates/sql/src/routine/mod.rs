@@ -28,7 +28,7 @@ pub use borrowed::is_borrowed;
 use expr::{Column, Expr};
 pub(crate) use lookup::as_column;
 pub use lookup::{callee_of, column_types, refuse_row_type};
-use model::catalog::{Returns, Volatility};
+use model::catalog::{Relation, Returns, Routine, Volatility};
 use model::{ObjectId, Result, SqlError, SqlState};
 use plan::logical::Logical;
 
@@ -144,7 +144,37 @@ impl Binder<'_> {
     }
 
     fn value_of_call(&mut self, call: lookup::Call) -> Result<Expr> {
-        self.noting_volatility(call, Self::value_of_body)
+        let domain = self.domains_of_result(&call.callee.routine)?.pop().flatten();
+        let value = self.noting_volatility(call, Self::value_of_body)?;
+        self.within_domain(value, domain)
+    }
+
+    /// One for each column of its result.
+    fn domains_of_result(&self, routine: &Routine) -> Result<Vec<Option<ObjectId>>> {
+        Ok(match routine.returns {
+            Returns::Value(ty) => vec![ty.domain()],
+            Returns::Outputs => routine.outputs().map(|output| output.ty.domain()).collect(),
+            // A table's rows have been checked, and a composite type's have not.
+            Returns::Row(id) => {
+                let is_composite = self.catalog.get(id).is_some_and(Relation::is_composite);
+                self.catalog.row_columns(id)?.iter().map(|column| column.domain.filter(|_| is_composite)).collect()
+            }
+        })
+    }
+
+    fn within_domains(
+        &mut self,
+        plan: Logical,
+        columns: &mut [Column],
+        domains: Vec<Option<ObjectId>>,
+    ) -> Result<Logical> {
+        let mut checked = Vec::new();
+        for (column, domain) in columns.iter_mut().zip(domains).filter(|(_, domain)| domain.is_some()) {
+            let value = self.within_domain((*column).into(), domain)?;
+            *column = self.columns.add_like(*column);
+            checked.push((*column, value));
+        }
+        Ok(if checked.is_empty() { plan } else { plan.extend(checked) })
     }
 
     fn value_of_body(&mut self, call: lookup::Call) -> Result<Expr> {
@@ -217,11 +247,13 @@ impl Binder<'_> {
                 let named = |(name, _): &(String, _)| if name.is_empty() { value_name } else { name }.to_owned();
                 let names = call.callee.columns.iter().map(named).collect();
                 let row_type = call.callee.routine.row_type();
+                let domains = self.domains_of_result(&call.callee.routine)?;
                 let collation = self.collations_of_result(&call.callee)?;
                 let (plan, mut columns) = self.noting_volatility(call, |binder, call| {
                     let inlined = if with_ordinality { None } else { binder.inline_rows(&call)? };
                     inlined.map_or_else(|| binder.interpreted_rows(call), Ok)
                 })?;
+                let plan = self.within_domains(plan, &mut columns, domains)?;
                 let plan = self.as_declared(plan, &mut columns, row_type)?;
                 columns.iter().zip(collation).for_each(|(column, it)| self.give_collation(*column, it));
                 (plan, columns, names)

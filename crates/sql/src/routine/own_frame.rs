@@ -87,11 +87,15 @@ impl Binder<'_> {
 
     /// The role whose rights what is being bound has.
     pub fn user(&self) -> RoleId {
-        self.calls.frame.as_ref().map_or_else(|| self.environment.current_role(), |frame| frame.role)
+        let role =
+            self.calls.frame.as_ref().map(|frame| frame.role).or(self.new_schema.as_ref().map(|(_, owner)| *owner));
+        role.unwrap_or_else(|| self.environment.current_role())
     }
 
     pub fn search_path(&self) -> Vec<String> {
-        self.calls.frame.as_ref().map_or_else(|| self.environment.search_path(), |frame| frame.search_path.clone())
+        let of_statement =
+            || self.new_schema.iter().map(|(name, _)| name.clone()).chain(self.environment.search_path()).collect();
+        self.calls.frame.as_ref().map_or_else(of_statement, |frame| frame.search_path.clone())
     }
 
     /// Takes each call and each expression as it is bound.

@@ -9,7 +9,6 @@ use crate::binder::Binder;
 use crate::refusal::refuse;
 use crate::scope::unqualified_fields;
 use crate::syntax::ast;
-use crate::type_name;
 
 /// Those abbreviations of Snowflake's that PostgreSQL lacks.
 const ABBREVIATIONS: [(&str, &str); 8] = [
@@ -25,7 +24,8 @@ const ABBREVIATIONS: [(&str, &str); 8] = [
 
 impl Binder<'_> {
     pub(super) fn try_cast(&mut self, operand: &ast::Expr, written: &ast::TypeName) -> Result<Expr> {
-        let target = type_name::resolve(written)?;
+        let target = self.type_of_cast(written)?;
+        refuse(target.domain.is_some(), "TRY_CAST to a domain")?;
         let value = resolve_unknown(self.scalar(operand)?)?;
         let is_plain = |ty: Type| !ty.has_records() && !matches!(ty.element().unwrap_or(ty), Type::Reg(_));
         refuse(!is_plain(value.ty()) || !is_plain(target.ty), "TRY_CAST of a row or of an object's name")?;

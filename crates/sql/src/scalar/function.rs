@@ -228,12 +228,27 @@ impl Binder<'_> {
         expr::call("make_interval", args).map(Some)
     }
 
+    /// That of a relation's row, of an enum, or of a table's column that is of a domain.
+    fn oid_of_users_type(&self, value: &Expr) -> Option<u32> {
+        let domain = || {
+            let (relation, number) = self.columns.origins.get(&value.as_column()?.id)?;
+            self.catalog.get(*relation)?.attributes().iter().find(|column| column.number == *number)?.domain
+        };
+        let of_enum = value.ty().enum_id().map(|_| value.ty().oid());
+        self.shapes.row_type_oid(value.ty()).or_else(|| Some(domain()?.0)).or(of_enum)
+    }
+
     pub fn scalar_function(&mut self, name: &str, mut args: Vec<Expr>) -> Result<Expr> {
         self.modifiers.note_call(name, &args);
         self.modifiers.stable_values += usize::from(name == "pg_typeof");
         match (name, args.as_slice()) {
             ("coalesce", [_, ..]) => return self.without_sets("COALESCE", Expr::Coalesce(unify("COALESCE", args)?)),
-            ("pg_typeof", [arg]) if let Some(oid) = self.shapes.row_type_oid(arg.ty()) => {
+            _ if name.starts_with("enum_")
+                && let Some(value) = self.enum_function(name, &args)? =>
+            {
+                return Ok(value);
+            }
+            ("pg_typeof", [arg]) if let Some(oid) = self.oid_of_users_type(arg) => {
                 return expr::coerce(
                     Expr::Literal(Value::Int(oid.into()), Type::Oid),
                     Type::Reg(Registry::Type),

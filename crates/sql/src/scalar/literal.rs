@@ -38,7 +38,7 @@ impl Binder<'_> {
             refuse(!matches!(row.ty(), Type::Record(_)), &format!("a cast of {} to record", row.ty()))?;
             return Ok(row);
         }
-        let target = type_name::resolve(written).map_err(|error| match self.row_type(written) {
+        let target = self.type_of_cast(written).map_err(|error| match self.row_type(written) {
             Some(_) => SqlError::unsupported("a cast to a table's row type"),
             None => error,
         })?;
@@ -72,6 +72,7 @@ impl Binder<'_> {
         {
             return Ok(Expr::Literal(value, target.ty));
         }
+        let cast = self.within_domain(cast, target.domain)?;
         Ok(self.collations.keeping(of_name, cast))
     }
 

@@ -100,6 +100,10 @@ pub(super) fn spell_type_name(ast::TypeName { name, modifiers, is_array, .. }: &
     if *is_array { spelling + "[]" } else { spelling }
 }
 
+pub(super) fn brackets_if(is_array: bool) -> &'static str {
+    if is_array { "[]" } else { "" }
+}
+
 fn not_if(negated: bool) -> &'static str {
     if negated { " NOT" } else { "" }
 }
@@ -109,9 +113,30 @@ impl Writer {
     pub fn default_value(&mut self, default: &Expr, ty: Type) -> Result<()> {
         self.expr(default)?;
         if matches!(&default.kind, ExprKind::Literal(Literal::Text(_) | Literal::Null)) && !self.is_constant(default) {
-            self.sql(&format!("::{}", spell_type(ty.unconstrained())?));
+            self.sql("::");
+            self.ty(ty.unconstrained())?;
         }
         Ok(())
+    }
+
+    fn ty(&mut self, ty: Type) -> Result<()> {
+        match ty.enum_id() {
+            Some(id) => self.user_type(id, ty.element().is_some()),
+            None => self.sql(&spell_type(ty)?),
+        }
+        Ok(())
+    }
+
+    fn type_name(&mut self, written: &ast::TypeName) {
+        match self.recorded.types.get(&written.name) {
+            Some(&id) => self.user_type(id, written.is_array),
+            None => self.sql(&spell_type_name(written)),
+        }
+    }
+
+    fn user_type(&mut self, id: ObjectId, is_array: bool) {
+        self.term(Term::Type(id));
+        self.sql_if(is_array, "[]");
     }
 
     pub fn check(&mut self, condition: &Expr, columns: impl Iterator<Item = (ColumnId, ColumnNumber)>) -> Result<()> {
@@ -165,7 +190,9 @@ impl Writer {
             // It is a word that stands for a unit of time.
             ExprKind::Column(name) if self.is_constant(node) => self.sql(&quote_text(&name[0])),
             ExprKind::TryCast(operand, target) => {
-                self.between("TRY_CAST(", &format!(" AS {})", spell_type_name(target)), |w| w.expr(operand))?;
+                self.between("TRY_CAST(", " AS ", |w| w.expr(operand))?;
+                self.type_name(target);
+                self.sql(")");
             }
             ExprKind::Column(name) => return self.column(node, name),
             ExprKind::Star(_) => {
@@ -342,20 +369,26 @@ impl Writer {
     fn cast(&mut self, operand: &Expr, target: &ast::TypeName) -> Result<()> {
         match operand {
             _ if target.name == "record" && matches!(&operand.kind, ExprKind::Star(_)) => self.node(operand),
-            // The constant has this type already. A qualified name is a domain's, which may imply modifiers.
-            _ if self.is_constant(operand) && target.modifiers.is_empty() && !target.name.contains('.') => {
+            // The constant has this type already.
+            _ if self.is_constant(operand) && target.modifiers.is_empty() && !self.is_domain(target) => {
                 self.node(operand)
             }
-            _ => self.cast_to(operand, &spell_type_name(target)),
+            _ => self.before_cast(operand).map(|()| self.type_name(target)),
         }
     }
 
-    fn cast_to(&mut self, operand: &Expr, ty: &str) -> Result<()> {
+    fn is_domain(&self, written: &ast::TypeName) -> bool {
+        let of_user = self.recorded.types.get(&written.name).and_then(|id| self.catalog.user_type(*id));
+        of_user.map_or(written.name.contains('.'), |ty| ty.as_domain().is_some())
+    }
+
+    /// Writes all of a cast but its type.
+    fn before_cast(&mut self, operand: &Expr) -> Result<()> {
         match &operand.kind {
             ExprKind::Literal(Literal::Number(digits)) if digits.starts_with('-') => self.sql(&format!("({digits})")),
             _ => self.operand(operand, Precedence::Atom)?,
         }
-        self.sql(&format!("::{ty}"));
+        self.sql("::");
         Ok(())
     }
 
@@ -434,7 +467,7 @@ impl Writer {
                 self.argument(value, cast)
             }
             (_, Some(ty)) if self.recorded.constants.get(&argument.id()).is_none_or(|(_, own)| *own != ty) => {
-                self.cast_to(argument, &spell_type(ty)?)
+                self.before_cast(argument).and_then(|()| self.ty(ty))
             }
             _ => self.expr(argument),
         }

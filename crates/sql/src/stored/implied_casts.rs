@@ -12,7 +12,7 @@ use model::catalog::{Definition, Table};
 use model::oids::TYPES;
 use model::{Result, Type};
 
-use super::{exact_sql, pinned_routine};
+use super::{exact_sql, pinned_object};
 use crate::ast::{Access, Expr, ExprKind, Literal, QuantifiedSet, TypeName};
 use crate::binder::Binder;
 use crate::recorder::Recorded;
@@ -122,7 +122,7 @@ impl Binder<'_> {
                 // Its first argument is a keyword.
                 ("extract", _) => {}
                 (name, [operand]) if self.is_idle_call(name, operand)? => *node = operand.clone(),
-                (name, args) if pinned_routine(name).is_none() => {
+                (name, args) if pinned_object(name).is_none() => {
                     self.cast_arguments(name, args.iter_mut().collect())?
                 }
                 _ => self.cast_for_routine(node)?,

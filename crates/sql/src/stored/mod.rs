@@ -17,8 +17,9 @@ mod writer;
 
 use std::sync::Arc;
 
+use expr::system::FunctionId;
 use expr::{Coercion, Expr};
-use model::catalog::{Catalog, Definition, Relation, Table, TableColumn, View, changed_meanwhile};
+use model::catalog::{Catalog, Definition, Relation, Table, TableColumn, View, Volatility, changed_meanwhile};
 use model::{ObjectId, Registry, Result, Type};
 pub use print::{Printer, Reader};
 use writer::Writer;
@@ -45,17 +46,17 @@ impl Reader for Exact {
         "UTC"
     }
 
-    fn routine_qualifier(&self, routine: ObjectId) -> Option<String> {
-        Some(format!("{ROUTINE_BY_ID}{}", routine.0))
+    fn qualifier(&self, object: ObjectId) -> Option<String> {
+        Some(format!("{BY_ID}{}", object.0))
     }
 }
 
-/// Stored text qualifies a function by this and its id, so that no later overload can take the call. No schema has such a name.
-const ROUTINE_BY_ID: &str = "pg_routine_";
+/// Stored text qualifies a function or a type by this and its id, so that no later overload can take the call. No schema has such a name.
+const BY_ID: &str = "pg_routine_";
 
-/// The function that a call in stored text means.
-pub(crate) fn pinned_routine(name: &str) -> Option<ObjectId> {
-    name.strip_prefix(ROUTINE_BY_ID)?.split_once('.')?.0.parse().ok().map(ObjectId)
+/// The function or type that a name in stored text means.
+pub(crate) fn pinned_object(name: &str) -> Option<ObjectId> {
+    name.strip_prefix(BY_ID)?.split_once('.')?.0.parse().ok().map(ObjectId)
 }
 
 /// It is the pretty form, in which a long sum does not nest too deeply for the grammar.
@@ -132,7 +133,7 @@ impl<'a> Binder<'a> {
     /// As in PostgreSQL, DEFAULT NULL is the same as no default unless the type has a length or a precision.
     pub fn define_default(&self, column: &TableColumn, default: Option<&ast::Expr>) -> Result<Option<Definition>> {
         let has_digits = column.second_digits.is_some() && column.ty != Type::Interval;
-        let keeps_null = has_digits || column.ty != column.ty.unconstrained();
+        let keeps_null = has_digits || column.domain.is_some() || column.ty != column.ty.unconstrained();
         let is_null = |default: &ast::Expr| default.kind == ast::ExprKind::Literal(ast::Literal::Null);
         let Some(default) = default.filter(|default| keeps_null || !is_null(default)) else {
             return Ok(None);
@@ -152,6 +153,59 @@ impl<'a> Binder<'a> {
         };
         let (values, mut binder) = self.define(bind, |_| true)?;
         binder.recorded_check(table, condition, &values)
+    }
+
+    /// What generates a column of a table.
+    pub fn define_generated(&self, table: &Table, column: &TableColumn, value: &ast::Expr) -> Result<Definition> {
+        let mut binder = self.recording();
+        let values: Vec<_> = table.columns.iter().map(|it| binder.columns.add(&it.name, it.ty)).collect();
+        let row = binder.row_of(table, &values);
+        binder.record_literals(|binder| binder.value_from_row(value, column, row))?;
+        binder.recorded_check(table, value, &values)
+    }
+
+    pub fn generated_value(
+        &mut self,
+        table: &Table,
+        column: &TableColumn,
+        definition: &Definition,
+        row: Source,
+    ) -> Result<Expr> {
+        self.value_from_row(&parse_expr(&exact_sql(&self.catalog, definition, &table.columns)?)?, column, row)
+    }
+
+    fn value_from_row(&mut self, value: &ast::Expr, column: &TableColumn, row: Source) -> Result<Expr> {
+        let level = Level { sources: vec![row], clause: Clause::Check, ..Level::default() };
+        self.in_level(level, |binder| assign(binder.scalar(value)?, column, "default expression"))
+    }
+
+    /// Whether what `bind` makes of a definition depends on nothing but a row of the table.
+    pub fn is_immutable(
+        &self,
+        table: &Table,
+        definition: &Definition,
+        bind: impl FnOnce(&mut Self, Source) -> Result<Expr>,
+    ) -> Result<bool> {
+        let mut binder = self.describing();
+        let values: Vec<_> = table.columns.iter().map(|it| binder.columns.add(&it.name, it.ty)).collect();
+        let row = binder.row_of(table, &values);
+        let mut value = bind(&mut binder, row)?;
+        // A user's function is believed, and a domain's constraints change no value.
+        let mut is_replaced = true;
+        while std::mem::take(&mut is_replaced) {
+            value.replace(&mut |part| {
+                let is_routine =
+                    matches!(part, Expr::SystemFunctionCall { function, .. } if function.id == FunctionId::ROUTINE);
+                let is_believed = is_routine || matches!(part, Expr::Program { .. });
+                let is_done = is_believed && part.children().into_iter().all(Expr::is_immutable);
+                is_replaced |= is_done;
+                is_done.then(|| Expr::null(part.ty()))
+            });
+        }
+        let mut routines = definition.routines().filter_map(|id| self.catalog.routine(id));
+        Ok(routines.all(|it| it.volatility == Volatility::Immutable)
+            && value.is_immutable()
+            && binder.modifiers.stable_values == 0)
     }
 
     /// Writes a check that has been bound with these values for the table's columns.
@@ -190,7 +244,8 @@ impl<'a> Binder<'a> {
     }
 
     pub fn default_of(&mut self, column: &TableColumn) -> Result<Expr> {
-        let Some(definition) = &column.default else { return Ok(Expr::null(column.ty)) };
+        let of_domain = || self.catalog.domains(column.domain).next()?.1.value.default.as_ref();
+        let Some(definition) = column.default.as_ref().or_else(of_domain) else { return Ok(Expr::null(column.ty)) };
         let default = parse_expr(&exact_sql(&self.catalog, definition, &[])?)?;
         let value = self.in_either_reading(|binder| binder.default_value(&default, column), |_| true)?;
         // As in PostgreSQL, a literal that does not fit the column fails the statement even if it has no rows.

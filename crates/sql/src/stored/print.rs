@@ -3,14 +3,14 @@
 use std::collections::{HashMap, HashSet};
 
 use expr::{Coercion, Context, Expr, quote_identifier};
-use model::catalog::{Catalog, Definition, RangeIndex, Relation, TableColumn, Term};
+use model::catalog::{Catalog, DOMAIN_VALUE, Definition, RangeIndex, Relation, TableColumn, Term};
 use model::{ObjectId, Registry, Result, SqlError, SqlState, Type, Value};
 
-use super::expression::{quote_text, spell_type};
+use super::expression::{brackets_if, quote_text, spell_type};
 
 /// The session that will read the text.
 pub trait Reader {
-    /// Whether the name of a relation or a function finds it without its schema.
+    /// Whether the name of a relation, a function or a type finds it without its schema.
     fn is_on_search_path(&self, relation: ObjectId) -> bool;
     /// Whether a call of this name may find a user's function before the built-in one.
     fn hides_built_in(&self, _function: &str) -> bool {
@@ -19,8 +19,8 @@ pub trait Reader {
     /// Without a name, a `regclass` or one of its kin is printed as its number.
     fn object_name(&self, registry: Registry, object: ObjectId) -> Option<String>;
     fn time_zone(&self) -> &str;
-    /// What to qualify a function's name by, in place of its schema.
-    fn routine_qualifier(&self, _routine: ObjectId) -> Option<String> {
+    /// What to qualify the name of a function or a type by, in place of its schema.
+    fn qualifier(&self, _object: ObjectId) -> Option<String> {
         None
     }
 }
@@ -120,28 +120,35 @@ impl Printer<'_> {
                     }
                 }
                 Term::Qualifier(index) => sql += &format!("{}.", quote_identifier(&item(index)?.1)),
+                Term::Column(None, DOMAIN_VALUE) => sql += "VALUE",
                 Term::Column(index, number) => {
                     let columns = if let Some(index) = index { item(index)?.0.columns() } else { checked };
                     let column = columns.iter().find(|column| column.number == *number).ok_or_else(dangling)?;
                     sql += &quote_identifier(&column.name);
                     last_column = Some(&column.name);
                 }
-                Term::Routine(id) => {
-                    let name = &self.catalog.routine(*id).ok_or_else(dangling)?.name;
-                    if let Some(qualifier) = self.reader.routine_qualifier(*id) {
-                        sql += &format!("{qualifier}.");
-                    } else if !self.reader.is_on_search_path(*id) {
-                        sql += &format!("{}.", quote_identifier(&name.schema));
-                    }
-                    sql += &quote_identifier(&name.name);
-                }
+                Term::Routine(id) | Term::Type(id) => sql += &self.name(*id)?,
                 Term::Constant(Value::Int(oid), Type::Reg(registry)) => {
                     sql += &self.object(*registry, ObjectId(*oid as u32));
                 }
-                Term::Constant(value, ty) => sql += &constant(value, *ty, self.reader.time_zone())?,
+                Term::Constant(value, ty) => {
+                    let name = match ty.enum_id() {
+                        Some(id) => self.name(id)? + brackets_if(ty.element().is_some()),
+                        None => spell_type(*ty)?,
+                    };
+                    sql += &format!("{}::{name}", constant(value, *ty, self.reader.time_zone())?);
+                }
             }
         }
         Ok(sql)
+    }
+
+    /// That of a function or a type.
+    fn name(&self, object: ObjectId) -> Result<String> {
+        let name = self.catalog.name_of(object).ok_or_else(dangling)?;
+        let schema = || (!self.reader.is_on_search_path(object)).then(|| quote_identifier(&name.schema));
+        let qualifier = self.reader.qualifier(object).or_else(schema);
+        Ok(qualifier.map_or_else(String::new, |it| it + ".") + &quote_identifier(&name.name))
     }
 
     /// The relation of each entry of the range table, and a name for it that no other FROM item has.
@@ -168,7 +175,7 @@ fn constant(value: &Value, ty: Type, time_zone: &str) -> Result<String> {
     let context = Context { time_zone: time_zone.to_owned(), ..Context::default() };
     let spelled = expr::coerce(Expr::Literal(value.clone(), ty), Type::Text, Coercion::Explicit)?;
     match expr::evaluate_constant(&spelled, &context)? {
-        Value::Text(text) => Ok(format!("{}::{}", quote_text(&text), spell_type(ty)?)),
+        Value::Text(text) => Ok(quote_text(&text)),
         _ => Err(SqlError::internal("a stored constant is NULL")),
     }
 }

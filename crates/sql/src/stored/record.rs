@@ -25,7 +25,7 @@ fn session_literal(expr: &Expr) -> Option<(&str, Type)> {
     let Expr::Cast { input, to, .. } = expr else { return None };
     let text = untyped_text(input)?;
     let is_of_session = match to.element().unwrap_or(*to) {
-        Type::Date | Type::Time | Type::Timestamp | Type::TimestampTz => true,
+        Type::Date | Type::Time | Type::Timestamp | Type::TimestampTz | Type::Enum(_) => true,
         Type::Reg(registry) => is_stored_by_oid(registry),
         _ => false,
     };

@@ -150,10 +150,10 @@ pub fn parse_name(text: &str) -> Result<Vec<String>> {
 
 /// Parses the name of a type that was given as a string.
 pub fn parse_type(text: &str) -> Result<model::Type> {
-    parse_named_type(text).map(|named| named.ty)
+    Ok(crate::type_name::resolve(&*parse_type_name(text)?)?.ty)
 }
 
-pub(crate) fn parse_named_type(text: &str) -> Result<crate::type_name::NamedType> {
+pub(crate) fn parse_type_name(text: &str) -> Result<Box<ast::TypeName>> {
     const MAX_BYTES: usize = 256;
     let invalid = || syntax_error(format!("invalid type name \"{text}\""));
     if text.len() > MAX_BYTES {
@@ -164,7 +164,7 @@ pub(crate) fn parse_named_type(text: &str) -> Result<crate::type_name::NamedType
         return Err(invalid());
     }
     match parse_expr(&format!("CAST(NULL AS {text}\n)"))?.kind {
-        ast::ExprKind::Cast(_, name) => crate::type_name::resolve(&name),
+        ast::ExprKind::Cast(_, name) => Ok(name),
         _ => Err(invalid()),
     }
 }

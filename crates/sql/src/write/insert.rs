@@ -45,8 +45,11 @@ fn reads_setting(default: &Expr) -> bool {
 /// Whether a value that an INSERT gives for a column is stored. If not, the column gets its default.
 fn takes_value(table: &Table, position: usize, overriding: Option<Overriding>) -> Result<bool> {
     let column = &table.columns[position];
-    if overriding.is_none() && is_always_generated(table, position) {
+    if column.generated.is_some() || overriding.is_none() && is_always_generated(table, position) {
         let message = format!("cannot insert a non-DEFAULT value into column \"{}\"", column.name);
+        if column.generated.is_some() {
+            return Err(generated_always(message, column));
+        }
         return Err(generated_always(message, column).hint("Use OVERRIDING SYSTEM VALUE to override."));
     }
     Ok(overriding != Some(Overriding::UserValue) || table.identity(column.number).is_none())
@@ -96,8 +99,13 @@ impl Binder<'_> {
                     self.set_feed_row(|| FeedRow::At(repeat));
                     positions.clone_from(&written);
                     rows.extend(if takes_defaults {
-                        let first_row = changes_settings.then_some(rows.len());
-                        self.rows_with_their_defaults(table, columns, &mut positions, values, first_row)?
+                        self.rows_with_their_defaults(
+                            table,
+                            columns,
+                            &mut positions,
+                            values,
+                            (rows.len(), changes_settings),
+                        )?
                     } else {
                         self.value_rows(values, |binder, n, value| match early.remove(&positions[n]) {
                             Some(bound) => Ok(bound),
@@ -149,6 +157,7 @@ impl Binder<'_> {
             self.project(plan, row.chain(order.iter().map(|key| ("ordinal", key.expr.clone()))))?;
         let ordinals = values.split_off(table.columns.len());
         order.iter_mut().zip(ordinals).for_each(|(key, ordinal)| key.expr = ordinal.into());
+        let plan = self.with_generated(plan, table, &mut values, |_| true)?;
         Ok(NewRows { plan, values, order })
     }
 
@@ -251,7 +260,7 @@ impl Binder<'_> {
             for position in 0..end {
                 let default = ast::ExprKind::Default.into();
                 let written = written.get(&position).copied().unwrap_or(&default);
-                bound.insert(position, binder.value_in_turn(table, (Some(0), position), columns.overriding, written)?);
+                bound.insert(position, binder.value_in_turn(table, (0, position), true, columns.overriding, written)?);
             }
             Ok(bound)
         })
@@ -260,30 +269,37 @@ impl Binder<'_> {
     /// Binds several rows of VALUES, each followed by the defaults that it takes from sequences, as PostgreSQL computes
     /// them. The columns of those are added to `positions`.
     ///
-    /// If the rows may change settings, `first_row` is the number of the first, and the defaults that depend on one follow too.
+    /// `first_row` is the number of the first. If the rows may change settings, the defaults that depend on one follow too.
     fn rows_with_their_defaults(
         &mut self,
         table: &Table,
         columns: &ast::InsertColumns,
         positions: &mut Vec<usize>,
         values: &[Vec<ast::Expr>],
-        first_row: Option<usize>,
+        (first_row, changes_settings): (usize, bool),
     ) -> Result<Vec<Vec<Expr>>> {
         let mut omitted = Vec::new();
         for position in (0..table.columns.len()).filter(|position| !positions.contains(position)) {
             let stable_values = self.modifiers.stable_values;
             let default = self.default_in(table, &table.columns[position])?;
             let follows_settings =
-                first_row.is_some() && (reads_setting(&default) || self.may_follow_settings(&default, stable_values));
+                changes_settings && (reads_setting(&default) || self.may_follow_settings(&default, stable_values));
             omitted.extend((follows_settings || takes_default_in_turn(table, position, &default)).then_some(position));
         }
         let mut defaults = Vec::new();
         let mut rows = self.value_rows(values, |binder, n, value| {
-            let row = first_row.map(|first| first + defaults.len());
-            let value = binder.value_in_turn(table, (row, positions[n]), columns.overriding, value)?;
+            let row = first_row + defaults.len();
+            let value =
+                binder.value_in_turn(table, (row, positions[n]), changes_settings, columns.overriding, value)?;
             if n + 1 == positions.len() {
                 let default = |position: &usize| {
-                    binder.value_in_turn(table, (row, *position), None, &ast::ExprKind::Default.into())
+                    binder.value_in_turn(
+                        table,
+                        (row, *position),
+                        changes_settings,
+                        None,
+                        &ast::ExprKind::Default.into(),
+                    )
                 };
                 defaults.push(omitted.iter().map(default).collect::<Result<Vec<_>>>()?);
             }
@@ -295,25 +311,25 @@ impl Binder<'_> {
     }
 
     /// A value of VALUES. If it is a default that moves a sequence, it is computed before the interpreted calls that follow.
-    /// So is one that depends on a setting which they may change, if the number of its row is given.
+    /// So is one that depends on a setting which they may change.
     fn value_in_turn(
         &mut self,
         table: &Table,
-        (row, position): (Option<usize>, usize),
+        (row, position): (usize, usize),
+        changes_settings: bool,
         overriding: Option<Overriding>,
         written: &ast::Expr,
     ) -> Result<Expr> {
         let is_default = written.kind == ast::ExprKind::Default;
+        let site = ExprSite::Default { row, position };
         let bind = |binder: &mut Self| {
             let value = binder.inserted_value(table, position, overriding, written)?;
-            let is_in_turn = takes_default_in_turn(table, position, &value) || row.is_some() && reads_setting(&value);
+            let is_in_turn =
+                takes_default_in_turn(table, position, &value) || changes_settings && reads_setting(&value);
             let is_effect = is_default && is_in_turn && !binder.writes.has_any_in_with;
-            if is_effect { binder.as_earlier_effect(value) } else { Ok(value) }
+            if is_effect { binder.as_earlier_effect(value, Some(site)) } else { Ok(value) }
         };
-        match row.filter(|_| is_default) {
-            Some(row) => self.by_settings_of(ExprSite::Default { row, position }, bind),
-            None => bind(self),
-        }
+        if is_default && changes_settings { self.by_settings_of(site, bind) } else { bind(self) }
     }
 
     /// A value for each column, given those at some positions.

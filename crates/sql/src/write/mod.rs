@@ -2,6 +2,7 @@
 //!
 //! [`insert`] makes an INSERT's rows, [`update`] finds the rows to change or delete, and [`store`] checks and stores both kinds.
 
+mod generated;
 mod insert;
 mod store;
 mod update;
@@ -73,6 +74,7 @@ impl Binder<'_> {
         let alias = alias.as_ref();
         let is_plain_insert = matches!(action, ast::WriteAction::Insert { on_conflict: None, .. });
         let table = match self.find_relation(name)?.ok_or_else(|| no_such_relation(name).at(*position))? {
+            ty if ty.is_composite() => return Err(crate::relation::wrong_kind(ty.name(), "table")),
             Relation::View(_) => return Err(SqlError::unsupported("writing to a view")),
             Relation::Table(table) if table.external.is_some() && is_plain_insert => table,
             _ if *only => without_partitions(&self.table(name)?),

@@ -32,7 +32,8 @@ impl Binder<'_> {
     /// Notes that the statement stores new values in some of a table's columns.
     pub(super) fn note_new_values(&mut self, table: &Arc<Table>, is_new: impl Fn(&ColumnNumber) -> bool) {
         let keys = &mut self.target_of(table).keys;
-        for key in table.enforced_keys().filter(|key| key.columns.iter().any(&is_new)) {
+        let new = table.columns.iter().map(|column| column.number).filter(is_new).collect_vec();
+        for key in table.enforced_keys().filter(|key| new.iter().any(|column| key.depends_on(*column))) {
             keys.extend((!keys.contains(&key.id)).then_some(key.id));
         }
     }
@@ -50,10 +51,16 @@ impl Binder<'_> {
     }
 
     pub fn store_rows(&mut self, rows: NewRows, table: &Arc<Table>) -> Result<NewRows> {
-        Ok(NewRows { plan: self.store(rows.plan, table, rows.values.clone())?.0, ..rows })
+        Ok(NewRows { plan: self.store_complete(rows.plan, table, rows.values.clone())?.0, ..rows })
     }
 
-    pub fn store(&mut self, plan: Logical, table: &Arc<Table>, values: Vec<Column>) -> Result<(Logical, Source)> {
+    pub fn store(&mut self, plan: Logical, table: &Arc<Table>, mut values: Vec<Column>) -> Result<(Logical, Source)> {
+        let plan = self.with_generated(plan, table, &mut values, |_| true)?;
+        self.store_complete(plan, table, values)
+    }
+
+    /// For rows whose generated columns have been computed.
+    fn store_complete(&mut self, plan: Logical, table: &Arc<Table>, values: Vec<Column>) -> Result<(Logical, Source)> {
         self.note_new_values(table, |_| true);
         let (plan, row) = self.checked_insert(plan, table, values.clone(), &[])?;
         Ok((self.track_references(plan, table, None, &values)?, row))
@@ -127,10 +134,11 @@ impl Binder<'_> {
         checks
     }
 
-    /// NOT NULL and CHECK, for a row with these values. `old` is the row that it replaces, if any.
+    /// Domains, NOT NULL and CHECK, for a row with these values. `old` is the row that it replaces, if any.
     pub fn row_checks(&mut self, table: &Table, values: &[Column], old: &[Column]) -> Result<Vec<Check>> {
         let relation = &table.name.name;
-        let mut checks = Self::null_checks(table, values);
+        let mut checks = self.domain_checks(table, values, old)?;
+        checks.extend(Self::null_checks(table, values));
         for check in table.checks.iter().sorted_by_key(|check| &check.name) {
             let message = format!("new row for relation \"{relation}\" violates check constraint \"{}\"", check.name);
             let stable_values = self.modifiers.stable_values;

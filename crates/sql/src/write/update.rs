@@ -12,6 +12,7 @@ use model::catalog::{Distribution, PolicyCommand, Privileges, Table};
 use model::{ColumnNumber, LockMode, Result, SqlError, Type};
 use plan::logical::{Logical, ScanColumn};
 
+use super::generated::add_affected;
 use super::value::{assign, generated_always, is_always_generated};
 use crate::binder::Binder;
 use crate::branches::Branch;
@@ -124,8 +125,9 @@ impl Binder<'_> {
         mut found: Found,
         table: &Arc<Table>,
         mut values: Vec<Column>,
-        assigned: BTreeMap<usize, Expr>,
+        mut assigned: BTreeMap<usize, Expr>,
     ) -> Result<(Logical, Source)> {
+        add_affected(table, &mut assigned);
         let is_new = |number: &ColumnNumber| assigned.keys().any(|position| table.columns[*position].number == *number);
         let may_move = table.partitioning.key_columns().iter().any(is_new);
         if may_move {
@@ -148,7 +150,10 @@ impl Binder<'_> {
         found.plan = self.attach(found.plan, early)?;
         let deleted = self.delete_rows(found);
         let deleted = self.attach(deleted, late)?;
-        let (plan, row) = self.checked_insert(deleted.extend(computed), table, values.clone(), &old)?;
+        let is_assigned = values.iter().zip(&old).map(|(new, old)| new != old).collect_vec();
+        let plan =
+            self.with_generated(deleted.extend(computed), table, &mut values, |position| is_assigned[position])?;
+        let (plan, row) = self.checked_insert(plan, table, values.clone(), &old)?;
         let plan = self.track_references(plan, table, Some(&old), &values)?;
         Ok((self.track_removed_keys(plan, table, &old, Some(&values))?, row))
     }
@@ -179,6 +184,7 @@ impl Binder<'_> {
         }
         self.require_on_positions(table, Privileges::UPDATE, assigned.keys().copied());
         self.require_select_if_target_is_read(table);
+        add_affected(table, &mut assigned);
         Ok(assigned)
     }
 

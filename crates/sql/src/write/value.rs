@@ -10,10 +10,14 @@ use crate::scope::Clause;
 use crate::syntax::ast;
 
 pub(super) fn is_always_generated(table: &Table, position: usize) -> bool {
-    matches!(table.identity(table.columns[position].number), Some((_, Identity::Always)))
+    let column = &table.columns[position];
+    column.generated.is_some() || matches!(table.identity(column.number), Some((_, Identity::Always)))
 }
 
 pub(super) fn generated_always(message: String, column: &TableColumn) -> SqlError {
+    if column.generated.is_some() {
+        return super::generated::is_generated(message, column);
+    }
     SqlError::new(SqlState::GENERATED_ALWAYS, message)
         .detail(format!("Column \"{}\" is an identity column defined as GENERATED ALWAYS.", column.name))
 }
@@ -32,6 +36,8 @@ impl Binder<'_> {
     pub(super) fn assigned(&mut self, value: &ast::Expr, table: &Table, column: &TableColumn) -> Result<Expr> {
         if value.kind == ast::ExprKind::Default {
             self.default_in(table, column)
+        } else if column.generated.is_some() {
+            Err(generated_always(format!("column \"{}\" can only be updated to DEFAULT", column.name), column))
         } else {
             assign(self.scalar(value)?, column, "expression").map_err(|error| value.blame_value(error))
         }

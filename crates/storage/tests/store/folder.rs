@@ -214,6 +214,8 @@ pub fn patch(statement: &Arc<Statement>, new_value: impl Fn(i64) -> Option<i64>)
         not_null: false,
         default: None,
         missing: Value::Null,
+        domain: None,
+        generated: None,
     }];
     for (position, file) in (0..).zip(statement.files(TABLE).unwrap().iter()) {
         let all = rows_of([VisibleFile { deleted: Default::default(), ..file.clone() }].into()).unwrap();

@@ -4,6 +4,7 @@
 
 mod absent;
 mod constraints;
+mod domains;
 mod privileges;
 mod relations;
 mod routines;
@@ -13,7 +14,7 @@ use model::catalog::{Privileges, Relation};
 use crate::{Module, Snapshot};
 
 pub(crate) const MODULES: &[Module<Snapshot>] =
-    &[absent::MODULE, constraints::MODULE, privileges::MODULE, relations::MODULE, routines::MODULE];
+    &[absent::MODULE, constraints::MODULE, domains::MODULE, privileges::MODULE, relations::MODULE, routines::MODULE];
 
 type System = crate::Relation<Snapshot>;
 
@@ -32,6 +33,7 @@ impl Snapshot {
         self.relations().filter(move |relation| {
             !self.is_others_temp_schema(&relation.name().schema)
                 && !relation.is_materialized_view()
+                && !relation.is_composite()
                 && self.has_any(privileges, relation, None)
         })
     }

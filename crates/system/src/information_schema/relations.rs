@@ -123,24 +123,40 @@ const VIEW_TABLE_USAGE: System = relation!(information_schema.view_table_usage(1
     }
 );
 
-fn maximum_length(ty: Type) -> Option<u32> {
+pub(super) fn data_type(ty: Type) -> String {
+    match ty {
+        _ if ty.element().is_some() => "ARRAY".to_owned(),
+        Type::Enum(_) => "USER-DEFINED".to_owned(),
+        _ => spell_type(ty, None),
+    }
+}
+
+pub(super) fn underlying_type(snapshot: &Snapshot, ty: Type) -> model::catalog::QualifiedName {
+    match ty.enum_id().and_then(|id| snapshot.catalog.name_of(id)) {
+        Some(name) if ty.element().is_some() => name.sibling(&format!("_{}", name.name)),
+        Some(name) => name.clone(),
+        None => model::catalog::QualifiedName { schema: PG_CATALOG.0.to_owned(), name: type_name(ty) },
+    }
+}
+
+pub(super) fn maximum_length(ty: Type) -> Option<u32> {
     if let Type::Varchar(length) | Type::Char(length) = ty { length } else { None }
 }
 
-fn octet_length(ty: Type) -> Option<u32> {
+pub(super) fn octet_length(ty: Type) -> Option<u32> {
     const UNLIMITED: u32 = 1 << 30;
     let has_one = matches!(ty, Type::Text | Type::Varchar(_) | Type::Char(_));
     has_one.then(|| maximum_length(ty).map_or(UNLIMITED, |length| length * char::MAX.len_utf8() as u32))
 }
 
 #[derive(Default)]
-struct Digits {
-    precision: Option<u8>,
-    radix: Option<u8>,
-    scale: Option<u8>,
+pub(super) struct Digits {
+    pub precision: Option<u8>,
+    pub radix: Option<u8>,
+    pub scale: Option<u8>,
 }
 
-fn digits(ty: Type) -> Digits {
+pub(super) fn digits(ty: Type) -> Digits {
     let binary = |bits, scale| Digits { precision: Some(bits), radix: Some(2), scale };
     match ty {
         Type::Int2 => binary(16, Some(0)),
@@ -156,7 +172,7 @@ fn digits(ty: Type) -> Digits {
     }
 }
 
-fn second_digits(ty: Type, declared: Option<u8>) -> Option<u8> {
+pub(super) fn second_digits(ty: Type, declared: Option<u8>) -> Option<u8> {
     match ty {
         Type::Date => Some(0),
         Type::Time | Type::Timestamp | Type::TimestampTz | Type::Interval => declared.or(Some(6)),
@@ -197,8 +213,9 @@ const COLUMNS: System = relation!(information_schema.columns(13007), |snapshot|
         column_name: Name = &column.name,
         ordinal_position: Int4 = column.number,
         column_default: Varchar(None) = column.default.as_ref().and_then(|default| expression(snapshot, relation, default, false)),
-        is_nullable: Varchar(None) = yes_or_no(!column.not_null),
-        data_type: Varchar(None) = column.ty.element().map_or_else(|| spell_type(column.ty, None), |_| "ARRAY".into()),
+        is_nullable: Varchar(None) =
+            yes_or_no(!column.not_null && snapshot.catalog.domains(column.domain).next().is_none_or(|(_, it)| !it.value.not_null)),
+        data_type: Varchar(None) = data_type(column.ty),
         character_maximum_length: Int4 = maximum_length(column.ty),
         character_octet_length: Int4 = octet_length(column.ty),
         numeric_precision: Int4 = digits(column.ty).precision,
@@ -213,12 +230,12 @@ const COLUMNS: System = relation!(information_schema.columns(13007), |snapshot|
         collation_catalog: Name = collation_name(column).map(|_| &snapshot.asker.database),
         collation_schema: Name = collation_name(column).map(|_| PG_CATALOG.0),
         collation_name: Name = collation_name(column),
-        domain_catalog: Name = NULL,
-        domain_schema: Name = NULL,
-        domain_name: Name = NULL,
+        domain_catalog: Name = column.domain.map(|_| &snapshot.asker.database),
+        domain_schema: Name = column.domain.and_then(|id| snapshot.catalog.name_of(id)).map(|name| &name.schema),
+        domain_name: Name = column.domain.and_then(|id| snapshot.catalog.name_of(id)).map(|name| &name.name),
         udt_catalog: Name = &snapshot.asker.database,
-        udt_schema: Name = PG_CATALOG.0,
-        udt_name: Name = type_name(column.ty),
+        udt_schema: Name = underlying_type(snapshot, column.ty).schema,
+        udt_name: Name = underlying_type(snapshot, column.ty).name,
         scope_catalog: Name = NULL,
         scope_schema: Name = NULL,
         scope_name: Name = NULL,
@@ -233,8 +250,8 @@ const COLUMNS: System = relation!(information_schema.columns(13007), |snapshot|
         identity_maximum: Varchar(None) = identity(snapshot, relation, column).map(|(_, it)| it.max.to_string()),
         identity_minimum: Varchar(None) = identity(snapshot, relation, column).map(|(_, it)| it.min.to_string()),
         identity_cycle: Varchar(None) = yes_or_no(identity(snapshot, relation, column).is_some_and(|(_, it)| it.cycles)),
-        is_generated: Varchar(None) = "NEVER",
-        generation_expression: Varchar(None) = NULL,
+        is_generated: Varchar(None) = if column.generated.is_some() { "ALWAYS" } else { "NEVER" },
+        generation_expression: Varchar(None) = column.generated.as_ref().and_then(|it| expression(snapshot, relation, it, false)),
         is_updatable: Varchar(None) = yes_or_no(relation.is_table_or_partition()),
     }
 );

@@ -23,7 +23,8 @@ fn parameters(snapshot: &Snapshot) -> impl Iterator<Item = (&Routine, &Parameter
 fn data_type(snapshot: &Snapshot, oid: u32) -> Option<String> {
     match Type::from_oid(oid) {
         Some(ty) if ty.element().is_some() => Some("ARRAY".to_owned()),
-        _ if snapshot.row_type(oid).is_some() => Some("USER-DEFINED".to_owned()),
+        _ if let Some((_, true)) = snapshot.user_type(oid) => Some("ARRAY".to_owned()),
+        _ if snapshot.row_type(oid).is_some() || snapshot.user_type(oid).is_some() => Some("USER-DEFINED".to_owned()),
         _ => spell_type_with_oid(snapshot, oid, None),
     }
 }

@@ -23,9 +23,6 @@ pub const MODULE: Module<Snapshot> = Module {
             oid: Oid, conname: Name, connamespace: Oid, conowner: Oid, conforencoding: Int4, contoencoding: Int4,
             conproc: Reg(Registry::Proc), condefault: Bool,
         }
-        pg_catalog.pg_enum(3501) {
-            oid: Oid, enumtypid: Oid, enumsortorder: Float4, enumlabel: Name,
-        }
         pg_catalog.pg_event_trigger(3466) {
             oid: Oid, evtname: Name, evtevent: Name, evtowner: Oid, evtfoid: Oid, evtenabled: InternalChar,
             evttags: TEXT_ARRAY,

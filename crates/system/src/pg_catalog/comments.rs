@@ -60,6 +60,12 @@ impl Address {
                 let column = snapshot.catalog.get(object).map_or(number, |relation| relation.attribute_number(number));
                 Address { catalog: &PG_CLASS, object, column }
             }
+            Subject::Object(id, Part::Whole)
+                if snapshot.catalog.user_type(id).is_some()
+                    || snapshot.catalog.get(id).is_some_and(|it| it.is_composite()) =>
+            {
+                whole(&super::types::PG_TYPE, id)
+            }
             Subject::Object(id, Part::Whole) if snapshot.catalog.get(id).is_some() => whole(&PG_CLASS, id),
             Subject::Object(id, Part::Whole) if snapshot.catalog.routine(id).is_some() => whole(&PG_PROC, id),
             Subject::Object(id, Part::Whole) => whole(&PG_NAMESPACE, id),
@@ -86,7 +92,9 @@ fn comments(snapshot: &Snapshot, shared: bool) -> impl Iterator<Item = (Address,
 /// The arguments are an oid, and perhaps the name of the catalog that lists it.
 fn description(snapshot: &Snapshot, args: Args, shared: bool) -> Result<Value> {
     let id = args.object(0);
-    let constraint = snapshot.constraint_subject(id);
+    let of_domain = || snapshot.domain_checks().find(|(_, check)| check.id == id).map(|(ty, _)| ty.id);
+    let constraint =
+        snapshot.constraint_subject(id).or_else(|| Some(Subject::Object(of_domain()?, Part::Constraint(id))));
     let may_be_policy = args.values.len() == 2 && args.text(1) == PG_POLICY.heading.name;
     let policy = may_be_policy.then(|| snapshot.catalog.policies().find(|(_, policy)| policy.id == id)).flatten();
     let policy = policy.map(|(table, _)| Subject::Object(table, Part::Policy(id)));

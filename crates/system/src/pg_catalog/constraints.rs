@@ -2,7 +2,9 @@
 
 use expr::quote_identifier;
 use model::Type::{self, Bool, Oid, Text};
-use model::catalog::{CheckConstraint, Constraint, ForeignKey, Index, KeyKind, ReferentialAction, Relation, Timing};
+use model::catalog::{
+    CheckConstraint, Constraint, ForeignKey, Index, KeyKind, ReferentialAction, Relation, Timing, UserType,
+};
 use model::{ColumnNumber, Result, Value};
 
 use super::{NO_OID, expression};
@@ -52,11 +54,19 @@ pub fn referenced_key<'a>(snapshot: &'a Snapshot, foreign: &ForeignKey) -> Optio
     Some((table, table.as_table()?.key_for(foreign)?))
 }
 
+/// Each has its table, or else its domain.
+fn all_constraints(
+    snapshot: &Snapshot,
+) -> impl Iterator<Item = (Option<&Relation>, Option<&UserType>, Constraint<'_>)> {
+    let of_tables = snapshot.constraints().map(|(table, constraint)| (Some(table), None, constraint));
+    of_tables.chain(snapshot.domain_checks().map(|(domain, check)| (None, Some(domain), Constraint::Check(check))))
+}
+
 pub const PG_CONSTRAINT: System = relation!(pg_catalog.pg_constraint(2606), |snapshot|
-    for &(table, constraint) in snapshot.constraints() => {
+    for &(table, domain, constraint) in all_constraints(snapshot) => {
         oid: Oid = constraint.id(),
         conname: Name = constraint.name(),
-        connamespace: Oid = snapshot.schema_of(table),
+        connamespace: Oid = table.map(Relation::name).or(domain.map(|it| &it.name)).and_then(|it| snapshot.schema_id(&it.schema)),
         contype: InternalChar = match constraint {
             Constraint::Check(_) => 'c',
             Constraint::Key(_, key) if key.kind == KeyKind::Primary => 'p',
@@ -70,8 +80,8 @@ pub const PG_CONSTRAINT: System = relation!(pg_catalog.pg_constraint(2606), |sna
             Constraint::Key(..) => true,
             Constraint::Foreign(foreign) => !foreign.is_unvalidated,
         },
-        conrelid: Oid = table.id(),
-        contypid: Oid = NO_OID,
+        conrelid: Oid = table.map_or(NO_OID, |table| table.id().0),
+        contypid: Oid = domain.map_or(NO_OID, |domain| domain.id.0),
         conindid: Oid = match constraint {
             Constraint::Check(_) => NO_OID,
             Constraint::Key(index, _) => index.id.0,
@@ -85,9 +95,10 @@ pub const PG_CONSTRAINT: System = relation!(pg_catalog.pg_constraint(2606), |sna
             as_foreign(constraint).map_or(' ', |foreign| if foreign.options.is_match_full { 'f' } else { 's' }),
         // A partition's copy of an inherited check is local too, or `pg_dump` would not restore its comment.
         conislocal: Bool = true,
-        coninhcount: Int4 = i32::from(is_inherited(snapshot, table, constraint)),
+        coninhcount: Int4 = i32::from(table.is_some_and(|table| is_inherited(snapshot, table, constraint))),
         connoinherit: Bool = !matches!(constraint, Constraint::Check(check) if !check.is_uninherited),
-        conkey: INT2_ARRAY = numbers(shown_numbers(snapshot, table.id(), &constraint.columns(table.columns()))),
+        conkey: INT2_ARRAY =
+            table.and_then(|table| numbers(shown_numbers(snapshot, table.id(), &constraint.columns(table.columns())))),
         confkey: INT2_ARRAY = as_foreign(constraint)
             .and_then(|foreign| numbers(shown_numbers(snapshot, foreign.table, &foreign.referenced))),
         conpfeqop: OID_ARRAY = NULL,
@@ -96,7 +107,8 @@ pub const PG_CONSTRAINT: System = relation!(pg_catalog.pg_constraint(2606), |sna
         confdelsetcols: INT2_ARRAY = as_foreign(constraint).and_then(|foreign| numbers(foreign.set_on_delete.clone())),
         conexclop: OID_ARRAY = NULL,
         conbin: NodeTree = match constraint {
-            Constraint::Check(check) => expression(snapshot, table, &check.condition, false),
+            Constraint::Check(check) if let Some(table) = table => expression(snapshot, table, &check.condition, false),
+            Constraint::Check(check) => snapshot.domain_expression(&check.condition, false),
             _ => None,
         },
     }
@@ -125,13 +137,21 @@ fn definition(snapshot: &Snapshot, args: Args) -> Result<Value> {
         let enforcement = if is_enforced(table, constraint) { "" } else { " NOT ENFORCED" };
         Some(rule + timing + enforcement + if is_unvalidated { " NOT VALID" } else { "" })
     };
-    Ok(snapshot.constraint(args.object(0)).and_then(spell).into_value())
+    let of_domain = || {
+        let (_, check) = snapshot.domain_checks().find(|(_, check)| check.id == args.object(0))?;
+        Some(format!("CHECK {}", clause(check, &snapshot.domain_expression(&check.condition, args.is_true(1))?)))
+    };
+    Ok(snapshot.constraint(args.object(0)).map_or_else(of_domain, spell).into_value())
 }
 
 pub fn check_clause(snapshot: &Snapshot, table: &Relation, check: &CheckConstraint, is_pretty: bool) -> Option<String> {
+    Some(clause(check, &expression(snapshot, table, &check.condition, is_pretty)?))
+}
+
+fn clause(check: &CheckConstraint, condition: &str) -> String {
     let validity = if check.is_unvalidated { " NOT VALID" } else { "" };
     let inheritance = if check.is_uninherited { " NO INHERIT" } else { "" };
-    Some(format!("({}){inheritance}{validity}", expression(snapshot, table, &check.condition, is_pretty)?))
+    format!("({condition}){inheritance}{validity}")
 }
 
 fn foreign_key(snapshot: &Snapshot, table: &Relation, foreign: &ForeignKey) -> Option<String> {

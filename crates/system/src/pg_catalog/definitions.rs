@@ -51,6 +51,7 @@ impl sql::Reader for Snapshot {
     fn is_on_search_path(&self, object: ObjectId) -> bool {
         match self.catalog.routine(object) {
             Some(routine) => self.is_routine_visible(routine),
+            None if let Some(ty) = self.catalog.user_type(object) => self.is_type_visible(ty),
             None => self.relation(object).is_some_and(|relation| self.is_visible(relation)),
         }
     }
@@ -87,7 +88,8 @@ pub fn view_definition(snapshot: &Snapshot, relation: &Relation, is_pretty: bool
 fn respelled(snapshot: &Snapshot, args: Args) -> Result<Value> {
     let pretty = snapshot.catalog.get(args.object(1)).filter(|_| args.is_true(2)).and_then(|table| {
         let columns = table.own_columns();
-        let defaults = columns.iter().flat_map(|column| &column.default);
+        let defaults = columns.iter().filter_map(|column| column.expression());
+        let defaults = defaults.chain(table.indexes().iter().flat_map(|index| &index.predicate));
         let mut definitions = defaults.chain(table.checks().iter().map(|check| &check.condition));
         let given = definitions.find(|it| expression(snapshot, table, it, false).into_value() == args.values[0])?;
         expression(snapshot, table, given, true)

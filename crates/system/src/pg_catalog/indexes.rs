@@ -40,7 +40,7 @@ const PG_INDEX: System = relation!(pg_catalog.pg_index(2610), |snapshot|
         indclass: OidVector = array(Type::OidVector, index.columns.iter().map(|_| NO_OID)),
         indoption: Int2Vector = array(Type::Int2Vector, index.columns.iter().map(|_| 0)),
         indexprs: NodeTree = NULL,
-        indpred: NodeTree = NULL,
+        indpred: NodeTree = predicate(snapshot, table, index, false),
     }
 );
 
@@ -50,7 +50,7 @@ const PG_INDEXES: System = relation!(pg_catalog.pg_indexes(12043), |snapshot|
         tablename: Name = &table.name().name,
         indexname: Name = &index.name,
         tablespace: Name = NULL,
-        indexdef: Text = statement(table, index, qualified(table)),
+        indexdef: Text = statement(snapshot, table, index, false),
     }
 );
 
@@ -58,21 +58,27 @@ const PG_INDEXES: System = relation!(pg_catalog.pg_indexes(12043), |snapshot|
 fn index_definition(snapshot: &Snapshot, args: Args) -> Result<Value> {
     let Some((table, index)) = snapshot.index(args.object(0)) else { return Ok(NULL) };
     let spelling = match args.values.get(1).and_then(Value::as_int) {
-        None | Some(0) if args.is_true(2) => statement(table, index, snapshot.spell_relation(table)),
-        None | Some(0) => statement(table, index, qualified(table)),
+        None | Some(0) if args.is_true(2) => statement(snapshot, table, index, true),
+        None | Some(0) => statement(snapshot, table, index, false),
         Some(wanted) => (1..).zip(column_names(table, index)).find(|(at, _)| *at == wanted).unwrap_or_default().1,
     };
     Ok(spelling.into_value())
 }
 
-fn statement(table: &Relation, index: &Index, table_name: String) -> String {
+fn predicate(snapshot: &Snapshot, table: &Relation, index: &Index, is_pretty: bool) -> Option<String> {
+    super::expression(snapshot, table, index.predicate.as_ref()?, is_pretty)
+}
+
+fn statement(snapshot: &Snapshot, table: &Relation, index: &Index, is_pretty: bool) -> String {
+    let table_name = if is_pretty { snapshot.spell_relation(table) } else { qualified(table) };
+    let predicate = predicate(snapshot, table, index, is_pretty).map_or_else(String::new, |it| format!(" WHERE {it}"));
     let columns = column_names(table, index).collect::<Vec<_>>().join(", ");
     let unique = if index.key.is_some() { " UNIQUE" } else { "" };
     let nulls = if index.nulls_are_equal() { " NULLS NOT DISTINCT" } else { "" };
     let options = if super::constraints::is_hint(table, index) { " WITH (enforced='false')" } else { "" };
     let method = index.method.unwrap_or_default().name();
     format!(
-        "CREATE{unique} INDEX {} ON {table_name} USING {method} ({columns}){nulls}{options}",
+        "CREATE{unique} INDEX {} ON {table_name} USING {method} ({columns}){nulls}{options}{predicate}",
         quote_identifier(&index.name)
     )
 }

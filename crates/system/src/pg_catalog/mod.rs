@@ -25,6 +25,7 @@ mod sequences;
 mod server;
 pub(crate) mod types;
 mod usage;
+mod user_types;
 
 pub(crate) use constraints::{check_clause, is_enforced, referenced_key};
 pub(crate) use database::collation_name;
@@ -59,6 +60,7 @@ pub(crate) const MODULES: &[Module<Snapshot>] = &[
     types::MODULE,
     usage::MODULE,
     usage::UNTRACKED,
+    user_types::MODULE,
 ];
 
 /// For a column that names no object.

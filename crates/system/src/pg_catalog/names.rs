@@ -114,6 +114,17 @@ impl Snapshot {
         Some(RowType { is_array: element.is_some(), ..self.row_type(relation.id().0)? })
     }
 
+    /// The oid of a domain or an enum, or of an enum's arrays.
+    fn find_user_type(&self, text: &str) -> Option<u32> {
+        let element = text.trim_end().strip_suffix("[]");
+        let ty = match &split(element.unwrap_or(text)).ok()?[..] {
+            [name] => self.user_type_in(self.search_path(true), name)?,
+            [schema, name] if self.may_use(schema)? => self.user_type_in([schema.as_str()].into_iter(), name)?,
+            _ => return None,
+        };
+        Some(ty.id.0 + element.map_or(0, |_| model::oids::ARRAY_OFFSET)).filter(|oid| self.user_type(*oid).is_some())
+    }
+
     /// The id and the input types of each function that a name finds. One hides those of later schemas that take the same.
     fn routines_named(&self, parts: &[String]) -> Vec<(ObjectId, Vec<u32>)> {
         let (schemas, name): (Vec<&str>, _) = match parts {
@@ -162,7 +173,9 @@ impl Snapshot {
         let oid = |ty: &str| match ty.trim() {
             "anyelement" => Ok(SignatureType::AnyElement.oid()),
             "anyarray" => Ok(SignatureType::AnyArray.oid()),
-            _ => Ok(in_signature(sql::parse_type(ty)?.unconstrained()).0),
+            _ => sql::parse_type(ty)
+                .map(|ty| in_signature(ty.unconstrained()).0)
+                .or_else(|error| self.find_user_type(ty).ok_or(error)),
         };
         let types = list.split(',').filter(|_| !list.trim().is_empty()).map(oid).collect::<Result<Vec<_>>>()?;
         Ok(self.routines_named(&split(name)?).into_iter().find(|(_, inputs)| *inputs == types).map(|(id, _)| id))
@@ -189,7 +202,11 @@ impl Snapshot {
             }
             Registry::Type => {
                 let built_in = pseudo_type_named(text).map_or_else(|| sql::parse_type(text).map(Type::oid), Ok);
-                return built_in.or_else(|error| self.find_row_type(text).map(RowType::oid).ok_or(error)).map(ObjectId);
+                return built_in
+                    .or_else(|error| {
+                        self.find_user_type(text).or_else(|| self.find_row_type(text).map(RowType::oid)).ok_or(error)
+                    })
+                    .map(ObjectId);
             }
             Registry::Proc => (text.to_owned(), self.find_only_routine(text)?),
             Registry::Procedure => (text.to_owned(), self.find_overload(text)?),
@@ -215,7 +232,7 @@ impl Snapshot {
                 spell_name(&routine.name, matches!(found[..], [(only, _)] if only == id))
             }
             Registry::Procedure if let Some(routine) = self.catalog.routine(id) => {
-                let types: Vec<_> = routine.input_types().map(|ty| ty.to_string()).collect();
+                let types: Vec<_> = routine.input_types().map(|ty| self.with_type_names(ty)).collect();
                 format!("{}({})", spell_name(&routine.name, self.is_routine_visible(routine)), types.join(","))
             }
             Registry::Proc => {

@@ -50,7 +50,10 @@ pub const MODULE: Module<Snapshot> = Module {
         .uses_search_path(),
         function("pg_type_is_visible", &[Oid], Bool, |snapshot: &Snapshot, args| {
             let oid = args.object(0).0;
-            let is_visible = |_| snapshot.row_type(oid).is_none_or(|row| row.is_visible(snapshot));
+            let is_visible = |_| {
+                snapshot.row_type(oid).is_none_or(|row| row.is_visible(snapshot))
+                    && snapshot.user_type(oid).is_none_or(|(ty, _)| snapshot.is_type_visible(ty))
+            };
             Ok(spell_type_with_oid(snapshot, oid, None).map(is_visible).into_value())
         })
         .uses_search_path(),

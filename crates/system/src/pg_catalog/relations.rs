@@ -11,7 +11,7 @@ use super::constraints::PG_CONSTRAINT;
 use super::database::TABLE_ACCESS_METHOD;
 use super::partitions::{has_partitions, is_partitioned, partition_bound};
 use super::routines::PG_PROC;
-use super::types::Traits;
+use super::types::{PG_TYPE, Traits};
 use crate::extents::Extent;
 use crate::listing::{is_table, is_view};
 use crate::pg_catalog::{expression, view_definition};
@@ -85,6 +85,7 @@ pub const PG_CLASS: System = relation!(pg_catalog.pg_class(1259), |snapshot|
         relkind: InternalChar = match relation {
             _ if index.is_some() => 'i',
             _ if relation.is_materialized_view() => 'm',
+            _ if relation.is_composite() => 'c',
             Relation::Sequence(_) => 'S',
             Relation::Table(table) if table.external.is_some() => 'f',
             _ if is_partitioned(snapshot, relation) => 'p',
@@ -139,8 +140,12 @@ fn is_populated(relation: &Relation) -> bool {
     relation.as_table().and_then(|table| table.materialized.as_ref()).is_none_or(|view| view.is_populated)
 }
 
-fn modifier(column: &TableColumn) -> i32 {
-    column.second_digits.map_or(column.ty.modifier(), i32::from)
+pub(super) fn modifier(column: &TableColumn) -> i32 {
+    if column.domain.is_some() { -1 } else { column.second_digits.map_or(column.ty.modifier(), i32::from) }
+}
+
+pub(super) fn declared_oid(column: &TableColumn) -> u32 {
+    column.domain.map_or(column.ty.oid(), |domain| domain.0)
 }
 
 /// It counts those that were dropped.
@@ -164,6 +169,8 @@ fn attributes(relation: &Relation) -> impl Iterator<Item = (&Relation, Cow<'_, T
             not_null: false,
             default: None,
             missing: NULL,
+            domain: None,
+            generated: None,
         };
         (relation, live.next_if(|column| column.number == number).unwrap_or_else(|| Cow::Owned(dropped())))
     })
@@ -187,7 +194,14 @@ fn all_attributes(snapshot: &Snapshot) -> impl Iterator<Item = (&Relation, Optio
     let of_indexes = snapshot.indexes().flat_map(|(table, index)| {
         let indexed = index.columns.iter().filter_map(|number| table.columns().iter().find(|it| it.number == *number));
         (1..).map(ColumnNumber).zip(indexed).map(move |(number, column)| {
-            let own = TableColumn { number, not_null: false, default: None, missing: NULL, ..column.clone() };
+            let own = TableColumn {
+                number,
+                not_null: false,
+                default: None,
+                generated: None,
+                missing: NULL,
+                ..column.clone()
+            };
             (table, Some(index), Cow::Owned(own))
         })
     });
@@ -198,7 +212,7 @@ const PG_ATTRIBUTE: System = relation!(pg_catalog.pg_attribute(1249), |snapshot|
     for (relation, index, column) in all_attributes(snapshot) => {
         attrelid: Oid = index.map_or(relation.id(), |index| index.id),
         attname: Name = &column.name,
-        atttypid: Oid = if is_dropped(column) { NO_OID } else { column.ty.oid() },
+        atttypid: Oid = if is_dropped(column) { NO_OID } else { declared_oid(column) },
         attstattarget: Int4 = if is_dropped(column) { 0 } else { -1 },
         attlen: Int2 = column.ty.size(),
         attnum: Int2 = column.number,
@@ -210,14 +224,14 @@ const PG_ATTRIBUTE: System = relation!(pg_catalog.pg_attribute(1249), |snapshot|
         attstorage: InternalChar = Traits::of(column.ty).storage,
         attcompression: InternalChar = "",
         attnotnull: Bool = column.not_null,
-        atthasdef: Bool = column.default.is_some(),
+        atthasdef: Bool = column.expression().is_some(),
         atthasmissing: Bool = !column.missing.is_null(),
         attidentity: InternalChar = match identity_of(relation, column).filter(|_| index.is_none()) {
             Some((_, Identity::Always)) => "a",
             Some((_, Identity::ByDefault)) => "d",
             None => "",
         },
-        attgenerated: InternalChar = "",
+        attgenerated: InternalChar = if column.generated.is_some() { "s" } else { "" },
         attisdropped: Bool = is_dropped(column),
         attislocal: Bool = relation.as_partition().is_none(),
         attinhcount: Int4 = i32::from(relation.as_partition().is_some()),
@@ -235,11 +249,11 @@ fn default_id(table: ObjectId, column: &TableColumn) -> u32 {
 }
 
 const PG_ATTRDEF: System = relation!(pg_catalog.pg_attrdef(2604), |snapshot|
-    for (table, column) in columns(snapshot.catalog.relations()).filter(|(_, column)| column.default.is_some()) => {
+    for (table, column) in columns(snapshot.catalog.relations()).filter(|(_, column)| column.expression().is_some()) => {
         oid: Oid = default_id(table.id(), column),
         adrelid: Oid = table.id(),
         adnum: Int2 = column.number,
-        adbin: NodeTree = column.default.as_ref().and_then(|default| expression(snapshot, table, default, false)),
+        adbin: NodeTree = column.expression().and_then(|default| expression(snapshot, table, default, false)),
     }
 );
 
@@ -285,8 +299,7 @@ fn dependencies(snapshot: &Snapshot, relation: &Relation) -> Vec<(Address, Addre
         found.push((class(owned.sequence), (own.0, own.1, relation.attribute_number(owned.column).0), kind));
     }
     // `pg_dump` puts a default after the sequences that it names.
-    for (column, default) in relation.attributes().iter().filter_map(|column| Some((column, column.default.as_ref()?)))
-    {
+    for (column, default) in relation.attributes().iter().filter_map(|column| Some((column, column.expression()?))) {
         let address = (PG_ATTRDEF.heading.id, Some(ObjectId(default_id(relation.id(), column))), 0);
         found.push((address, (own.0, own.1, column.number.0), 'a'));
         found.extend(default.relations().map(|id| (address, class(id), 'n')));
@@ -300,9 +313,20 @@ fn dependencies(snapshot: &Snapshot, relation: &Relation) -> Vec<(Address, Addre
         let address = (super::policies::PG_POLICY.heading.id, Some(policy.id), 0);
         found.push((address, own, 'a'));
         found.extend(policy.definitions().flat_map(|it| it.relations()).map(|id| (address, class(id), 'n')));
+        found.extend(
+            policy
+                .definitions()
+                .flat_map(|it| it.types())
+                .filter_map(|id| Some((address, address_of(snapshot, id)?, 'n'))),
+        );
     }
     let log = relation.as_table().and_then(|table| table.external.as_ref()?.log());
     found.extend(log.filter(|log| snapshot.catalog.get(*log).is_some()).map(|log| (own, class(log), 'n')));
+    found.extend(relation.used_types().map(|id| (own, (PG_TYPE.heading.id, Some(id), 0), 'n')));
+    if relation.is_composite() {
+        let ty = (PG_TYPE.heading.id, Some(relation.id()), 0);
+        found.extend([(own, ty, 'i'), (ty, (PG_NAMESPACE.heading.id, snapshot.schema_of(relation), 0), 'n')]);
+    }
     let caller = if relation.query().is_some() { rule } else { own };
     found.extend(relation.called_routines().map(|id| (caller, (PG_PROC.heading.id, Some(id), 0), 'n')));
     if let Some(query) = relation.query() {
@@ -320,12 +344,18 @@ fn dependencies(snapshot: &Snapshot, relation: &Relation) -> Vec<(Address, Addre
 
 /// `pg_dump` puts a function after the table whose rows it returns, and after what its defaults name.
 fn routine_dependencies(snapshot: &Snapshot, routine: &Routine) -> Vec<(Address, Address, char)> {
-    let catalog_of = |id| match snapshot.catalog.get(id) {
-        Some(_) => Some(PG_CLASS.heading.id),
-        None => snapshot.catalog.routine(id).map(|_| PG_PROC.heading.id),
-    };
     let own = (PG_PROC.heading.id, Some(routine.id), 0);
-    routine.used_objects().filter_map(|id| Some((own, (catalog_of(id)?, Some(id), 0), 'n'))).collect()
+    routine.used_objects().filter_map(|id| Some((own, address_of(snapshot, id)?, 'n'))).collect()
+}
+
+/// That of a relation, a routine or a type.
+pub(super) fn address_of(snapshot: &Snapshot, id: ObjectId) -> Option<Address> {
+    let listed_in = match snapshot.catalog.get(id) {
+        Some(relation) if !relation.is_composite() => &PG_CLASS,
+        _ if snapshot.catalog.routine(id).is_some() => &PG_PROC,
+        _ => snapshot.catalog.name_of(id).map(|_| &PG_TYPE)?,
+    };
+    Some((listed_in.heading.id, Some(id), 0))
 }
 
 fn all_dependencies(snapshot: &Snapshot) -> impl Iterator<Item = (Address, Address, char)> {
@@ -337,7 +367,8 @@ fn all_dependencies(snapshot: &Snapshot) -> impl Iterator<Item = (Address, Addre
         [(constraint(shown), (PG_CLASS.heading.id, Some(partition), 0), 'a'), (constraint(shown), constraint(key), 'n')]
     });
     let of_keys = of_keys.chain(order_of_keys(snapshot));
-    of_relations.chain(of_keys).chain(of_routines).chain(super::external::extension_members(snapshot))
+    let of_types = snapshot.catalog.user_types().flat_map(|each| super::user_types::dependencies(snapshot, each));
+    of_relations.chain(of_keys).chain(of_routines).chain(of_types).chain(super::external::extension_members(snapshot))
 }
 
 /// A partition's names for like keys are numbered in its table's order. So where a dump uses such a name, it must keep that order.

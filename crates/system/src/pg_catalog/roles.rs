@@ -127,6 +127,7 @@ const PG_DEFAULT_ACL: System = relation!(pg_catalog.pg_default_acl(826), |snapsh
         defaclobjtype: InternalChar = match scope.class {
             ObjectClass::Schema => 'n',
             ObjectClass::Routine => 'f',
+            ObjectClass::Type => 'T',
             ObjectClass::Sequence => 'S',
             _ => 'r',
         },

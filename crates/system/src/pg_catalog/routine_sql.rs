@@ -16,13 +16,13 @@ pub fn default(snapshot: &Snapshot, parameter: &Parameter) -> Option<String> {
     let printer = sql::Printer { catalog: &snapshot.catalog, reader: snapshot, is_pretty: false };
     match &parameter.default {
         Some(default) => printer.print(default, &[]).ok(),
-        None => parameter.is_optional.then(|| format!("NULL::{}", parameter.ty)),
+        None => parameter.is_optional.then(|| format!("NULL::{}", snapshot.with_type_names(parameter.ty))),
     }
 }
 
-fn named(parameter: &Parameter) -> String {
+fn named(snapshot: &Snapshot, parameter: &Parameter) -> String {
     let name = if parameter.name.is_empty() { String::new() } else { quote_identifier(&parameter.name) + " " };
-    format!("{name}{}", parameter.ty)
+    format!("{name}{}", snapshot.with_type_names(parameter.ty))
 }
 
 pub fn parameters(snapshot: &Snapshot, routine: &Routine, listed: Listed) -> String {
@@ -35,7 +35,11 @@ pub fn parameters(snapshot: &Snapshot, routine: &Routine, listed: Listed) -> Str
             ParameterMode::Table => return None,
         };
         let default = default(snapshot, parameter).filter(|_| listed == Listed::WithDefaults);
-        Some(format!("{mode}{}{}", named(parameter), default.map_or(String::new(), |it| format!(" DEFAULT {it}"))))
+        Some(format!(
+            "{mode}{}{}",
+            named(snapshot, parameter),
+            default.map_or(String::new(), |it| format!(" DEFAULT {it}"))
+        ))
     };
     Vec::from_iter(routine.parameters.iter().filter_map(spell)).join(", ")
 }
@@ -45,10 +49,10 @@ pub fn result(snapshot: &Snapshot, routine: &Routine) -> Option<String> {
     let ty = match (routine.returns, Vec::from_iter(routine.outputs()).as_slice()) {
         _ if routine.is_procedure => return None,
         (Returns::Outputs, columns @ [Parameter { mode: ParameterMode::Table, .. }, ..]) => {
-            return Some(format!("TABLE({})", Vec::from_iter(columns.iter().copied().map(named)).join(", ")));
+            return Some(format!("TABLE({})", Vec::from_iter(columns.iter().map(|it| named(snapshot, it))).join(", ")));
         }
-        (Returns::Value(ty), _) => ty.to_string(),
-        (Returns::Outputs, [only]) => only.ty.to_string(),
+        (Returns::Value(ty), _) => snapshot.with_type_names(ty),
+        (Returns::Outputs, [only]) => snapshot.with_type_names(only.ty),
         (Returns::Outputs, _) => "record".to_owned(),
         (Returns::Row(relation), _) => snapshot.spell_relation(snapshot.relation(relation)?),
     };

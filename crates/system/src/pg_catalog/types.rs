@@ -1,6 +1,7 @@
 //! Types, and how their names are spelled.
 
 use expr::system::Signature;
+use model::catalog::{Domain, UserType};
 use model::oids::TYPES;
 use model::{Element, Registry, Result, RoleId, RowShape, SqlError, Type, Value};
 
@@ -37,15 +38,30 @@ struct Listed<'a> {
     /// For a row type, `record`, and for an array of one, `record[]`.
     ty: Type,
     row: Option<RowType<'a>>,
+    /// The domain or enum that it is, or is an array of. For a domain, `ty` is its base type.
+    user: Option<&'a UserType>,
+}
+
+fn domain(user: Option<&UserType>) -> Option<&Domain> {
+    user?.as_domain()
 }
 
 fn all_types(snapshot: &Snapshot) -> impl Iterator<Item = Listed<'_>> {
     let of_relations = snapshot.row_types().map(|(row, name)| {
         let record = Type::Record(RowShape::ANY);
         let ty = record.array().filter(|_| row.is_array).unwrap_or(record);
-        Listed { oid: row.oid(), name, ty, row: Some(row) }
+        Listed { oid: row.oid(), name, ty, row: Some(row), user: None }
     });
-    built_in_types().map(|(oid, name, ty)| Listed { oid, name, ty, row: None }).chain(of_relations)
+    let of_users = snapshot.catalog.user_types().flat_map(|user| {
+        let listed = |oid, name, ty| Listed { oid, name, ty, row: None, user: Some(user) };
+        let array = user.base().array().filter(|_| user.as_domain().is_none());
+        let array = array.map(|ty| listed(ty.oid(), format!("_{}", user.name.name), ty));
+        [listed(user.id.0, user.name.name.clone(), user.base())].into_iter().chain(array)
+    });
+    built_in_types()
+        .map(|(oid, name, ty)| Listed { oid, name, ty, row: None, user: None })
+        .chain(of_relations)
+        .chain(of_users)
 }
 
 /// With the oid and name that each is listed by.
@@ -86,6 +102,7 @@ pub fn spell_type_with_oid(snapshot: &Snapshot, oid: u32, modifier: Option<i32>)
     Type::from_oid(oid)
         .map(|ty| spell_type(ty, modifier))
         .or_else(pseudo)
+        .or_else(|| snapshot.user_type(oid).and(Type::from_oid_or_enum(oid)).map(|ty| snapshot.with_type_names(ty)))
         .or_else(|| Some(snapshot.row_type(oid)?.spell(snapshot)))
 }
 
@@ -143,6 +160,7 @@ impl Traits {
             _ if ty.is_exact_number() => 'N',
             Type::Void | Type::Numbered(_) | Type::Record(_) | Type::AnyArray => 'P',
             Type::Text | Type::Varchar(_) | Type::Char(_) | Type::Name => 'S',
+            Type::Enum(_) => 'E',
             Type::Interval => 'T',
             Type::Unknown => 'X',
             Type::InternalChar | Type::NodeTree => 'Z',
@@ -171,6 +189,7 @@ impl Traits {
     }
 }
 
+const DOMAIN_IN: u32 = 2597;
 const CONVERSIONS: [&str; 4] = ["in", "out", "recv", "send"];
 
 /// PostgreSQL's function for one of the [`CONVERSIONS`]. Clients tell arrays, and even types, by these names.
@@ -200,6 +219,10 @@ pub fn type_routines() -> impl Iterator<Item = (String, Signature)> {
 }
 
 fn conversion(snapshot: &Snapshot, ty: Type, conversion: &str) -> Option<Value> {
+    if let Type::Enum(_) = ty {
+        let (oid, _) = [3506, 3507, 3532, 3533].into_iter().zip(CONVERSIONS).find(|(_, it)| *it == conversion)?;
+        return Some(expr::reg_value(oid, &format!("enum_{conversion}")));
+    }
     let name = conversion_name(ty, conversion);
     snapshot.listing.routines().find(|routine| routine.name == name).map(|found| expr::reg_value(found.id.0, &name))
 }
@@ -208,35 +231,41 @@ pub fn no_routine() -> Value {
     expr::reg_value(NO_OID, "-")
 }
 
-const PG_TYPE: crate::Relation<Snapshot> = relation!(pg_catalog.pg_type(1247), |snapshot|
-    for &Listed { oid, ref name, ty, row } in all_types(snapshot) => {
+pub(super) const PG_TYPE: crate::Relation<Snapshot> = relation!(pg_catalog.pg_type(1247), |snapshot|
+    for &Listed { oid, ref name, ty, row, user } in all_types(snapshot) => {
         oid: Oid = oid,
         typname: Name = name,
-        typnamespace: Oid = row.map_or(Some(PG_CATALOG.1), |row| snapshot.schema_of(row.relation)),
-        typowner: Oid = row.map_or(RoleId::BOOTSTRAP, |row| snapshot.owner(row.relation.id())),
+        typnamespace: Oid = (row.map(|row| row.relation.name()).or(user.map(|user| &user.name)))
+            .map_or(Some(PG_CATALOG.1), |name| snapshot.schema_id(&name.schema)),
+        typowner: Oid =
+            row.map(|row| row.relation.id()).or(user.map(|user| user.id)).map_or(RoleId::BOOTSTRAP, |id| snapshot.owner(id)),
         typlen: Int2 = if ty == Type::Unknown { -2 } else { ty.size() },
         typbyval: Bool = Traits::of(ty).is_by_value,
         typtype: InternalChar = match Traits::of(ty).category {
+            _ if domain(user).is_some() => 'd',
+            'E' => 'e',
             'P' if row.is_some() => 'c',
             'P' | 'X' => 'p',
             _ => 'b',
         },
         typcategory: InternalChar = if row.is_some_and(|row| !row.is_array) { 'C' } else { Traits::of(ty).category },
-        typispreferred: Bool =
-            matches!(ty, Type::Bool | Type::Text | Type::Oid | Type::Float8 | Type::TimestampTz | Type::Interval),
+        typispreferred: Bool = user.is_none()
+            && matches!(ty, Type::Bool | Type::Text | Type::Oid | Type::Float8 | Type::TimestampTz | Type::Interval),
         typisdefined: Bool = true,
         typdelim: InternalChar = ',',
         typrelid: Oid = row.filter(|row| !row.is_array).map_or(NO_OID, |row| row.relation.id().0),
         typsubscript: Reg(Registry::Proc) = no_routine(),
         typelem: Oid = match row {
+            _ if domain(user).is_some() => NO_OID,
             Some(row) if row.is_array => RowType { is_array: false, ..row }.oid(),
             _ => ty.element().or((ty == Type::Name).then_some(Type::InternalChar)).map_or(NO_OID, Type::oid),
         },
         typarray: Oid = match row {
+            _ if domain(user).is_some() => NO_OID,
             Some(row) if !row.is_array => RowType { is_array: true, ..row }.oid(),
             _ => ty.array().map_or(NO_OID, Type::oid),
         },
-        typinput: Reg(Registry::Proc) = conversion(snapshot, ty, "in"),
+        typinput: Reg(Registry::Proc) = domain(user).map(|_| expr::reg_value(DOMAIN_IN, "domain_in")).or_else(|| conversion(snapshot, ty, "in")),
         typoutput: Reg(Registry::Proc) = conversion(snapshot, ty, "out"),
         typreceive: Reg(Registry::Proc) = conversion(snapshot, ty, "recv"),
         typsend: Reg(Registry::Proc) = conversion(snapshot, ty, "send"),
@@ -245,13 +274,13 @@ const PG_TYPE: crate::Relation<Snapshot> = relation!(pg_catalog.pg_type(1247), |
         typanalyze: Reg(Registry::Proc) = no_routine(),
         typalign: InternalChar = Traits::of(ty).alignment,
         typstorage: InternalChar = Traits::of(ty).storage,
-        typnotnull: Bool = false,
-        typbasetype: Oid = NO_OID,
-        typtypmod: Int4 = -1,
-        typndims: Int4 = 0,
+        typnotnull: Bool = domain(user).is_some_and(|domain| domain.value.not_null),
+        typbasetype: Oid = domain(user).map_or(NO_OID, |domain| super::relations::declared_oid(&domain.value)),
+        typtypmod: Int4 = domain(user).map_or(-1, |domain| super::relations::modifier(&domain.value)),
+        typndims: Int4 = i32::from(domain(user).is_some() && ty.element().is_some()),
         typcollation: Oid = Traits::of(ty).collation,
-        typdefaultbin: NodeTree = NULL,
-        typdefault: Text = NULL,
+        typdefaultbin: NodeTree = user.and_then(|user| snapshot.domain_default(user)),
+        typdefault: Text = user.and_then(|user| snapshot.domain_default(user)),
         typacl: ACL = NULL,
     }
 );

@@ -89,7 +89,7 @@ pub const MODULE: Module<Snapshot> = Module {
     functions: &[],
 };
 
-/// Nothing is counted for a function or for a whole database.
+/// No calls of functions are counted, and no conflicts with recovery.
 pub const UNTRACKED: Module<Snapshot> = Module {
     relations: empty_relations! {
         pg_catalog.pg_stat_user_functions(12406) {
@@ -98,14 +98,6 @@ pub const UNTRACKED: Module<Snapshot> = Module {
         pg_catalog.pg_stat_database_conflicts(12407) {
             datid: Oid, datname: Name, confl_tablespace: Int8, confl_lock: Int8, confl_snapshot: Int8,
             confl_bufferpin: Int8, confl_deadlock: Int8,
-        }
-        pg_catalog.pg_stat_database(12408) {
-            datid: Oid, datname: Name, numbackends: Int4, xact_commit: Int8, xact_rollback: Int8, blks_read: Int8,
-            blks_hit: Int8, tup_returned: Int8, tup_fetched: Int8, tup_inserted: Int8, tup_updated: Int8,
-            tup_deleted: Int8, conflicts: Int8, temp_files: Int8, temp_bytes: Int8, deadlocks: Int8,
-            checksum_failures: Int8, checksum_last_failure: TimestampTz, blk_read_time: Float8, blk_write_time: Float8,
-            session_time: Float8, active_time: Float8, idle_in_transaction_time: Float8, sessions: Int8,
-            sessions_abandoned: Int8, sessions_fatal: Int8, sessions_killed: Int8, stats_reset: TimestampTz,
         }
     },
     functions: &[],

@@ -11,8 +11,6 @@ CREATE TABLE u (x integer DEFAULT 'a');
 CREATE TABLE u (x integer CHECK (y > 0));
 CREATE TABLE u (x integer DEFAULT (SELECT 1));
 CREATE TABLE u (select integer);
--- expect: 0A000
-CREATE UNIQUE INDEX ON t (id) WHERE id > 0;
 CREATE INDEX ON t (id DESC, n);
 CREATE INDEX ON t (nothing);
 INSERT INTO t VALUES (1), (2);

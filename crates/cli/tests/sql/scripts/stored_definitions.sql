@@ -142,7 +142,6 @@ TABLE typed_by_default;
 -- A regnamespace is stored as its oid, and a regproc as its name. A regrole cannot be stored.
 CREATE SCHEMA stored_before;
 CREATE VIEW placing AS SELECT 'stored_before'::regnamespace::text AS place, 'now'::regproc::text AS routine, 'abs(int)'::regprocedure::text AS overload;
--- expect: 0A000
 ALTER SCHEMA stored_before RENAME TO stored_after;
 TABLE placing;
 CREATE VIEW owning AS SELECT '10'::regrole::text;

@@ -404,7 +404,8 @@ fn matching_columns(
             return mismatch(format!("child table is missing column \"{name}\""));
         };
         // An earlier build stored `timestamp(6)` as `timestamp`.
-        if (own.ty, rounded_digits(own.second_digits)) != (column.ty, rounded_digits(column.second_digits)) {
+        let type_of = |column: &TableColumn| (column.ty, rounded_digits(column.second_digits), column.domain);
+        if type_of(own) != type_of(column) {
             return mismatch(format!("child table \"{own_name}\" has different type for column \"{name}\""));
         }
         // Before cluster version 6, COLLATE "C" was not kept.
@@ -417,6 +418,12 @@ fn matching_columns(
             return mismatch(format!("column \"{name}\" in child table must be marked NOT NULL"));
         }
         numbers.insert(own.number, column.number);
+    }
+    for own in &table.columns {
+        let inherited = root.columns.iter().find(|column| column.name == own.name).and_then(|it| it.generated.as_ref());
+        if own.generated.as_ref().map(|it| it.renumbered(|number| numbers[&number])).as_ref() != inherited {
+            return mismatch(format!("column \"{}\" in child table has a conflicting generation expression", own.name));
+        }
     }
     Ok(numbers)
 }

@@ -67,9 +67,9 @@ impl Definer<'_> {
             if root.spans_partitions(key) {
                 // The last check of a writer to another partition would not take these rows for new ones.
                 self.lock(root.id, LockMode::ShareRow);
-                edit.assertions.push(Assertion::unique(&root, key, None, None)?);
+                edit.assertions.push(Assertion::unique(&self.catalog, &root, key, None, None)?);
             } else if edit.moves.is_none() && !source.enforced_keys().any(|own| renumbered(own).implies(key)) {
-                edit.assertions.push(Assertion::unique(&partition, key, None, None)?);
+                edit.assertions.push(Assertion::unique(&self.catalog, &partition, key, None, None)?);
             }
         }
         for foreign in root.foreign_keys.iter().filter(|foreign| foreign.is_enforced) {

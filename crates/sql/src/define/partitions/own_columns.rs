@@ -112,7 +112,9 @@ impl Definer<'_> {
         only: bool,
     ) -> Result<()> {
         let table = self.partition_as_table(partition.id)?;
-        let default = self.define_default(&table.columns[column_position(&table, column)?], default)?;
+        let position = column_position(&table, column)?;
+        crate::define::alter::check_is_not_generated(&table, position)?;
+        let default = self.define_default(&table.columns[position], default)?;
         let with_default = |partition: &NamedPartition| {
             let mut columns = columns_with(partition.own.as_deref(), &partition.columns);
             columns.iter_mut().filter(|own| own.name == column).for_each(|own| own.default.clone_from(&default));

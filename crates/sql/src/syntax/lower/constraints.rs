@@ -54,7 +54,6 @@ impl Lowering<'_> {
             ConstrType::ConstrExclusion => {
                 return Err(SqlError::unsupported("EXCLUDE").hint("Leave the constraint out."));
             }
-            ConstrType::ConstrGenerated => return Err(SqlError::unsupported("a generated column")),
             _ => return Err(SqlError::unsupported("this form of constraint")),
         };
         Ok(ConstraintDefinition { name: non_empty(&given.conname), rule, position: self.position_at(given.location) })

@@ -13,14 +13,14 @@ use super::{
 };
 use crate::ast::Query;
 use crate::command::{
-    Alteration, ColumnDefinition, Command, CreateTable, CreateView, Including, ObjectKind, RoleCommand, RoleName,
-    TableContent, TableElement,
+    Alteration, ColumnDefinition, Command, CreateTable, CreateView, Including, ObjectKind, RoleCommand, TableContent,
+    TableElement,
 };
 use crate::database_command::DatabaseAction;
 use crate::refusal::refuse;
 use crate::routine_command::RoutineAlteration;
 use crate::syntax::syntax_error;
-use crate::type_name::{NamedType, check_collatable, check_collation, column_collation, resolve};
+use crate::type_name::{check_collatable, check_collation, column_collation, resolve_if_built_in};
 
 impl Lowering<'_> {
     pub(super) fn object_kind(&self, kind: ObjectType) -> Result<ObjectKind> {
@@ -139,6 +139,7 @@ impl Lowering<'_> {
         const LIKE_COMMENTS: u32 = 1;
         const LIKE_CONSTRAINTS: u32 = 1 << 2;
         const LIKE_DEFAULTS: u32 = 1 << 3;
+        const LIKE_GENERATED: u32 = 1 << 4;
         const LIKE_IDENTITY: u32 = 1 << 5;
         const LIKE_INDEXES: u32 = 1 << 6;
         Ok(match kind(element)? {
@@ -149,6 +150,7 @@ impl Lowering<'_> {
                     comments: like.options & LIKE_COMMENTS != 0,
                     defaults: like.options & LIKE_DEFAULTS != 0,
                     constraints: like.options & LIKE_CONSTRAINTS != 0,
+                    generated: like.options & LIKE_GENERATED != 0,
                     identity: like.options & LIKE_IDENTITY != 0,
                     indexes: like.options & LIKE_INDEXES != 0,
                 };
@@ -159,14 +161,16 @@ impl Lowering<'_> {
         })
     }
 
-    fn column_definition(&mut self, definition: &raw::ColumnDef) -> Result<ColumnDefinition> {
+    pub(super) fn column_definition(&mut self, definition: &raw::ColumnDef) -> Result<ColumnDefinition> {
         refuse(!definition.compression.is_empty(), "COMPRESSION")?;
         refuse(!definition.storage_name.is_empty(), "STORAGE")?;
         refuse(!definition.fdwoptions.is_empty(), "OPTIONS")?;
         let name = definition.colname.clone();
         let mut written = self.located_type(required(&definition.type_name)?)?;
         let sequence = sequences::take_serial(&mut written)?;
-        let NamedType { ty, second_digits } = resolve(&written)?;
+        let built_in = resolve_if_built_in(&written)?;
+        let (ty, second_digits) =
+            built_in.as_ref().map_or((model::Type::Unknown, None), |it| (it.ty, it.second_digits));
         let mut collation = model::Collation::Default;
         if let Some(collate) = &definition.coll_clause {
             let name = strings(&collate.collname)?;
@@ -177,11 +181,13 @@ impl Lowering<'_> {
         let constraints = Vec::new();
         let mut column = ColumnDefinition {
             name,
+            user_type: built_in.is_none().then_some(written),
             ty,
             second_digits,
             collation,
             not_null: false,
             default: None,
+            generated: None,
             sequence,
             constraints,
         };
@@ -194,12 +200,14 @@ impl Lowering<'_> {
             match constraint.contype() {
                 ConstrType::ConstrNotnull => column.not_null = true,
                 ConstrType::ConstrNull => nullable = true,
-                ConstrType::ConstrDefault | ConstrType::ConstrIdentity
-                    if column.default.is_some() || column.sequence.is_some() =>
+                ConstrType::ConstrDefault | ConstrType::ConstrIdentity | ConstrType::ConstrGenerated
+                    if column.default.is_some() || column.sequence.is_some() || column.generated.is_some() =>
                 {
                     return conflict("multiple default values specified");
                 }
                 ConstrType::ConstrDefault => column.default = Some(self.expr(required(&constraint.raw_expr)?)?),
+                // One that is VIRTUAL is stored all the same.
+                ConstrType::ConstrGenerated => column.generated = Some(self.expr(required(&constraint.raw_expr)?)?),
                 ConstrType::ConstrIdentity => column.sequence = Some(sequences::identity(constraint)?),
                 clause @ (ConstrType::ConstrAttrDeferrable
                 | ConstrType::ConstrAttrNotDeferrable
@@ -215,6 +223,37 @@ impl Lowering<'_> {
         }
         column.not_null |= column.sequence.is_some();
         Ok(column)
+    }
+
+    /// Only one over plain columns. Its method and its orders are not kept, since every index is a Bloom filter.
+    pub(super) fn create_index(&mut self, index: &raw::IndexStmt) -> Result<Command> {
+        let is_hint = !self.extensions.key_hints.is_empty();
+        refuse(!index.index_including_params.is_empty(), "CREATE INDEX ... INCLUDE")?;
+        let has_other_options =
+            super::options(&index.options)?.iter().any(|(name, _)| *name != "enforced" || !index.unique);
+        refuse(has_other_options, "CREATE INDEX ... WITH")?;
+        let is_enforced = (is_hint || has_hint_option(&index.options)?).then_some(false);
+        refuse(!index.table_space.is_empty(), "CREATE INDEX ... TABLESPACE")?;
+        let column = |node: &Node| {
+            non_empty(&contents!(node, IndexElem)?.name)
+                .ok_or_else(|| SqlError::unsupported("an index on an expression"))
+        };
+        let columns = index.index_params.iter().map(column).collect::<Result<_>>()?;
+        let key = Key {
+            kind: KeyKind::Index,
+            nulls_are_equal: index.nulls_not_distinct,
+            timing: Timing::Immediate,
+            is_enforced,
+        };
+        Ok(Command::CreateIndex {
+            name: non_empty(&index.idxname),
+            if_not_exists: index.if_not_exists,
+            table: relation_name(required(&index.relation)?),
+            columns,
+            key: index.unique.then_some(key),
+            method: index.access_method.parse().unwrap_or_default(),
+            predicate: self.optional_expr(&index.where_clause)?,
+        })
     }
 
     pub(super) fn alter_table(&mut self, alter: &raw::AlterTableStmt) -> Result<Command> {
@@ -270,13 +309,15 @@ impl Lowering<'_> {
             AlterTableType::AtSetNotNull => Alteration::SetNotNull(name),
             AlterTableType::AtAlterColumnType => {
                 let definition = contents!(required(&action.def)?, ColumnDef)?;
-                let ColumnDefinition { ty, second_digits, collation, sequence, .. } =
-                    self.column_definition(definition)?;
-                if sequence.is_some() {
+                let using = self.optional_expr(&definition.raw_default)?;
+                let definition = self.column_definition(definition)?;
+                if definition.sequence.is_some() {
                     return Err(SqlError::new(model::SqlState::UNDEFINED_OBJECT, "type \"serial\" does not exist"));
                 }
-                let using = self.optional_expr(&definition.raw_default)?;
-                Alteration::SetType { column: name, ty, second_digits, collation, using }
+                Alteration::SetType { column: name, definition, using }
+            }
+            AlterTableType::AtDropExpression => {
+                Alteration::DropExpression { column: name, if_exists: action.missing_ok }
             }
             AlterTableType::AtAddIdentity => {
                 Alteration::AddIdentity(name, sequences::identity(contents!(required(&action.def)?, Constraint)?)?)
@@ -328,7 +369,7 @@ impl Lowering<'_> {
                 let name = routine_name(kind, required(&rename.object)?)?;
                 return Ok(Command::AlterRoutine(name, RoutineAlteration::Rename(new)));
             }
-            ObjectType::ObjectSchema => return Err(SqlError::unsupported("ALTER SCHEMA ... RENAME")),
+            ObjectType::ObjectSchema => return Ok(Command::RenameSchema { old, new }),
             ObjectType::ObjectTabconstraint => (ObjectType::ObjectTable, Alteration::RenameConstraint { old, new }),
             ObjectType::ObjectColumn => (rename.relation_type(), Alteration::RenameColumn { old, new }),
             kind => (kind, Alteration::Rename(new)),
@@ -390,35 +431,4 @@ fn is_temporary(relation: &raw::RangeVar) -> bool {
 fn check_storage(access_method: &str, tablespace: &str) -> Result<()> {
     refuse(!["", "heap", "ao_row", "ao_column"].contains(&access_method), "this access method")?;
     refuse(!tablespace.is_empty(), "CREATE TABLE ... TABLESPACE")
-}
-
-pub(super) fn create_schema(schema: &raw::CreateSchemaStmt) -> Result<Command> {
-    refuse(!schema.schema_elts.is_empty(), "CREATE SCHEMA with statements inside it")?;
-    let owner = schema.authrole.as_ref().map_or(Ok(RoleName::CurrentUser), role_name)?;
-    Ok(Command::CreateSchema { name: non_empty(&schema.schemaname), owner, if_not_exists: schema.if_not_exists })
-}
-
-/// Only one over plain columns. Its method and its orders are not kept, since every index is a Bloom filter.
-pub(super) fn create_index(index: &raw::IndexStmt, is_hint: bool) -> Result<Command> {
-    refuse(!index.index_including_params.is_empty(), "CREATE INDEX ... INCLUDE")?;
-    let has_other_options =
-        super::options(&index.options)?.iter().any(|(name, _)| *name != "enforced" || !index.unique);
-    refuse(has_other_options, "CREATE INDEX ... WITH")?;
-    let is_enforced = (is_hint || has_hint_option(&index.options)?).then_some(false);
-    refuse(!index.table_space.is_empty(), "CREATE INDEX ... TABLESPACE")?;
-    refuse(index.where_clause.is_some(), "CREATE INDEX ... WHERE")?;
-    let column = |node: &Node| {
-        non_empty(&contents!(node, IndexElem)?.name).ok_or_else(|| SqlError::unsupported("an index on an expression"))
-    };
-    let columns = index.index_params.iter().map(column).collect::<Result<_>>()?;
-    let key =
-        Key { kind: KeyKind::Index, nulls_are_equal: index.nulls_not_distinct, timing: Timing::Immediate, is_enforced };
-    Ok(Command::CreateIndex {
-        name: non_empty(&index.idxname),
-        if_not_exists: index.if_not_exists,
-        table: relation_name(required(&index.relation)?),
-        columns,
-        key: index.unique.then_some(key),
-        method: index.access_method.parse().unwrap_or_default(),
-    })
 }

@@ -24,6 +24,7 @@ pub(super) fn on_objects(statement: &raw::GrantStmt) -> Result<GrantCommand> {
         }
         (ObjectClass::Relation, relations) => Granted::Relations(relation_names(relations)?),
         (ObjectClass::Sequence, sequences) => Granted::Sequences(relation_names(sequences)?),
+        (ObjectClass::Type, _) => return Err(SqlError::unsupported("a privilege on a type")),
         (ObjectClass::Schema, schemas) => Granted::Schemas(strings(schemas)?),
         (ObjectClass::Database, databases) => Granted::Databases(strings(databases)?),
     };

@@ -4,6 +4,7 @@
 //!
 //! Invariant: a node or a field that could change an answer is either carried over or refused with 0A000.
 
+mod absent_kinds;
 mod constraints;
 mod databases;
 mod definition;
@@ -15,9 +16,11 @@ mod policies;
 mod query;
 mod roles;
 mod routines;
+mod schemas;
 mod sequences;
 mod session;
 mod subscriptions;
+mod types;
 mod utility;
 mod write;
 
@@ -94,7 +97,7 @@ impl Lowering<'_> {
             Kind::UnlistenStmt(_) => Ok(session(Statement::Unlisten)),
             Kind::ClosePortalStmt(close) => Ok(session(Statement::Close(non_empty(&close.portalname)))),
             Kind::DeallocateStmt(deallocate) => Ok(session(Statement::Deallocate(non_empty(&deallocate.name)))),
-            Kind::PrepareStmt(prepare) => self.prepare(prepare).map(session),
+            Kind::PrepareStmt(prepare) => self.prepare(prepare),
             Kind::ExecuteStmt(execute) => {
                 Ok(Command::Execute { name: execute.name.clone(), arguments: self.exprs(&execute.params)? })
             }
@@ -127,16 +130,18 @@ impl Lowering<'_> {
             Kind::AlterFunctionStmt(alter) => routines::alter(alter),
             Kind::CallStmt(call) => self.call_procedure(call),
             Kind::DoStmt(block) => routines::anonymous_block(block),
-            Kind::IndexStmt(index) => definition::create_index(index, !self.extensions.key_hints.is_empty()),
+            Kind::IndexStmt(index) => self.create_index(index),
             Kind::CreateSeqStmt(create) => sequences::create(create),
             Kind::AlterSeqStmt(alter) => sequences::alter(alter),
-            Kind::CreateSchemaStmt(schema) => definition::create_schema(schema),
+            Kind::CreateSchemaStmt(schema) => self.create_schema(schema),
             Kind::AlterTableStmt(alter) if let Some(command) = self.attach_or_detach(alter)? => Ok(command),
             Kind::AlterTableStmt(alter) => self.alter_table(alter),
             node if let Some(command) = subscriptions::statement(node)? => Ok(command),
+            node if let Some(command) = self.type_statement(node)? => Ok(command),
             Kind::RenameStmt(rename) => self.rename(rename),
             Kind::AlterObjectSchemaStmt(alter) => self.set_schema(alter),
             Kind::AlterOwnerStmt(alter) => self.set_owner(alter),
+            Kind::DropStmt(drop) if let Some(command) = absent_kinds::drop_if_exists(drop)? => Ok(command),
             Kind::DropStmt(drop) => self.drop_objects(drop),
 
             Kind::CreatedbStmt(create) => databases::create(create),

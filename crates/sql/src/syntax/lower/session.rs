@@ -5,19 +5,26 @@ use model::{Interval, Result, SqlError, SqlState, Value};
 
 use super::expression::type_name;
 use super::{Kind, Lowering, contents, malformed, options, required, value_text};
-use crate::command::Parsed;
+use crate::command::{Command, Parsed};
 use crate::interval_fields::interval_with_fields;
 use crate::refusal::refuse;
-use crate::type_name::resolve;
+use crate::type_command::Prepare;
+use crate::type_name::resolve_if_built_in;
 use crate::{Discard, Fetch, Isolation, Statement, TransactionMode};
 
 impl Lowering<'_> {
-    pub(super) fn prepare(&mut self, prepare: &raw::PrepareStmt) -> Result<Statement> {
-        let parameter_type = |node: &Node| Ok(resolve(&type_name(contents!(node, TypeName)?)?)?.ty);
-        Ok(Statement::Prepare {
-            name: prepare.name.clone(),
-            parameter_types: prepare.argtypes.iter().map(parameter_type).collect::<Result<_>>()?,
-            statement: Parsed::new(self.command(required(&prepare.query)?)?),
+    pub(super) fn prepare(&mut self, prepare: &raw::PrepareStmt) -> Result<Command> {
+        let written = |node: &Node| type_name(contents!(node, TypeName)?);
+        let parameter_types = prepare.argtypes.iter().map(written).collect::<Result<Vec<_>>>()?;
+        let built_in = parameter_types.iter().map(|it| Ok(resolve_if_built_in(it)?.map(|named| named.ty)));
+        let built_in = built_in.collect::<Result<Option<_>>>()?;
+        let name = prepare.name.clone();
+        let statement = Parsed::new(self.command(required(&prepare.query)?)?);
+        Ok(match built_in {
+            Some(parameter_types) => {
+                Command::Session(Box::new(Statement::Prepare { name, parameter_types, statement }))
+            }
+            None => Command::Prepare(Box::new(Prepare { name, parameter_types, statement })),
         })
     }
 }

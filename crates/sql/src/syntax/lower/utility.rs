@@ -88,6 +88,9 @@ impl Lowering<'_> {
                 let mut table = strings(items(object))?;
                 Commented::Policy { name: table.pop().ok_or_else(malformed)?, table }
             }
+            kind if super::types::is_type(kind) || kind == ObjectType::ObjectDomconstraint => {
+                super::types::commented(kind, object)?
+            }
             ObjectType::ObjectRole => Commented::Role(string(object)?),
             ObjectType::ObjectDatabase => Commented::Database(string(object)?),
             kind if super::routines::is_routine(kind) => {

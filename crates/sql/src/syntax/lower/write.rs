@@ -28,7 +28,7 @@ impl Lowering<'_> {
         )
     }
 
-    /// No index is partial, so a condition on the arbiter can rule none out.
+    /// No partial index can be an arbiter, so a condition on the arbiter can rule none out.
     fn on_conflict(&mut self, clause: &raw::OnConflictClause) -> Result<OnConflict> {
         let position = self.position_at(clause.infer.as_ref().map_or(clause.location, |infer| infer.location));
         let column = |node: &Node| {

@@ -1,0 +1,49 @@
+//! Computes a row's generated columns from its others, on its way to the table.
+
+use std::collections::BTreeMap;
+
+use expr::{Column, Expr};
+use model::catalog::{Table, TableColumn};
+use model::{Result, SqlError, SqlState};
+use plan::logical::Logical;
+
+use crate::binder::Binder;
+
+pub(super) fn is_generated(message: String, column: &TableColumn) -> SqlError {
+    SqlError::new(SqlState::GENERATED_ALWAYS, message)
+        .detail(format!("Column \"{}\" is a generated column.", column.name))
+}
+
+/// Adds to an update's assignments the generated columns that they affect. NULL stands for each, until it is computed.
+pub(super) fn add_affected(table: &Table, assigned: &mut BTreeMap<usize, Expr>) {
+    for (position, column) in table.columns.iter().enumerate() {
+        let Some(generated) = &column.generated else { continue };
+        if assigned.keys().any(|input| generated.checks_column(table.columns[*input].number)) {
+            assigned.insert(position, Expr::null(column.ty));
+        }
+    }
+}
+
+impl Binder<'_> {
+    /// Replaces the values of a row's generated columns, at the positions that are due.
+    pub fn with_generated(
+        &mut self,
+        plan: Logical,
+        table: &Table,
+        values: &mut [Column],
+        is_due: impl Fn(usize) -> bool,
+    ) -> Result<Logical> {
+        let mut computed = Vec::new();
+        for (position, column) in table.columns.iter().enumerate().filter(|(position, _)| is_due(*position)) {
+            let Some(definition) = &column.generated else { continue };
+            let row = self.row_of(table, values);
+            let value = self.generated_value(table, column, definition, row)?;
+            values[position] = self.columns.add(&column.name, column.ty);
+            computed.push((values[position], value));
+        }
+        if computed.is_empty() {
+            return Ok(plan);
+        }
+        Ok(self.attach(plan, computed.iter().map(|(_, value)| value))?.extend(computed))
+    }
+}
