@@ -9,13 +9,14 @@ FLAGS = re.IGNORECASE | re.DOTALL
 NAME = r'(?:"[^"]+"|\w+)(?:\.(?:"[^"]+"|\w+))*'
 LIST = r"\((?:[^()]|\([^()]*\))*\)"
 CREATE = r"create\s+(?:or\s+replace\s+)?(?:(?:global|local|temp|temporary|unlogged|recursive|unique|materialized)\s+)*"
-KINDS = "table|view|schema|sequence|index|function|procedure"
+KINDS = "table|view|schema|sequence|index|function|procedure|domain"
 TRANSACTION_CONTROL = r"begin|start|commit|end|rollback|abort|savepoint|release|set\s+transaction"
 
-# Nothing else is sent to either server. That leaves out triggers, types, extensions, LOAD, ALTER SYSTEM and roles.
+# Nothing else is sent to either server. That leaves out triggers, base types, ranges, extensions, LOAD, ALTER SYSTEM and roles.
 RUN = re.compile(
     rf"""\(|(?:select|with|values|table|insert|update|delete|merge|truncate|copy|analyze|vacuum|set|reset|show|discard|lock
         |prepare(?!\s+transaction)|execute|deallocate|declare|fetch|move|close|do|call|refresh|{TRANSACTION_CONTROL}
+        |create\s+type\s+{NAME}\s+as\s*(?:enum|\(\s*\w+)|(?:drop|alter|comment\s+on)\s+type
         |(?:{CREATE}|(?:drop|alter|comment\s+on)\s+(?:materialized\s+)?)(?:{KINDS}|column|routine))\b""",
     FLAGS | re.VERBOSE,
 )

@@ -14,6 +14,7 @@ use crate::query::Rows;
 use crate::scalar::round_time;
 use crate::scope::{Clause, Level};
 use crate::syntax::{Copy, CopyRows, OptionValue};
+use crate::write::refuse_generated;
 use crate::{Statement, WriteVerb};
 
 impl Definer<'_> {
@@ -108,6 +109,7 @@ impl Definer<'_> {
             Some(condition) => {
                 let level = Level { sources: vec![self.row_of(&table, &row)], ..Level::default() };
                 let condition = self.in_level(level, |binder| binder.condition(Clause::CopyWhere, condition))?;
+                refuse_generated(&table, &row, &condition)?;
                 self.filter(plan, condition)?
             }
             None => plan,

@@ -47,7 +47,9 @@ impl OutputNames {
 
 fn fallback_name(item: &ast::Expr) -> Option<String> {
     match &item.kind {
-        ast::ExprKind::Cast(_, target) | ast::ExprKind::TryCast(_, target) => Some(target.name.clone()),
+        ast::ExprKind::Cast(_, target) | ast::ExprKind::TryCast(_, target) => {
+            target.name.rsplit('.').next().map(str::to_owned)
+        }
         ast::ExprKind::Collate(operand, _) | ast::ExprKind::Access(operand, _) => fallback_name(operand),
         ast::ExprKind::Case { .. } => Some("case".to_owned()),
         _ => None,

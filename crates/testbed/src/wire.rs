@@ -5,6 +5,8 @@ use model::RuleSet;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 
+const FIRST_USER_OID: u32 = 16384;
+
 pub struct Wire(BufReader<TcpStream>);
 
 /// A message from the server, without what may differ between two correct servers.
@@ -102,7 +104,8 @@ fn decode(kind: char, mut body: &[u8]) -> Option<Reply> {
             let count = body.get_u16();
             let mut columns = Vec::new();
             for _ in 0..count {
-                columns.push((string(body), (&body[6..]).get_u32()));
+                // The users' types have other ids in each server.
+                columns.push((string(body), (&body[6..]).get_u32().min(FIRST_USER_OID)));
                 body.advance(18);
             }
             Reply::Columns(columns)

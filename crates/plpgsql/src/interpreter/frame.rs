@@ -156,6 +156,13 @@ impl Frame {
         self.put(position, Content::Record(Some(fields)))
     }
 
+    /// The value of a variable that a domain constrains.
+    pub fn guarded_value(&self, name: &[String]) -> Result<Option<Typed>> {
+        let (position, rest) = self.find(name)?;
+        let is_guarded = self.slots[position].guard.is_some();
+        is_guarded.then(|| Ok(literal_of(self.variables.value(position, rest)?))).transpose()
+    }
+
     /// Changes an array where it is. The value has the type of its elements.
     pub fn assign_element(&mut self, name: &[String], subscript: i64, value: &Value) -> Result<()> {
         let (position, rest) = self.find(name)?;

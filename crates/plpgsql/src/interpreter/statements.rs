@@ -130,7 +130,14 @@ impl Interpreter<'_> {
         let ty = self.frame.variables.value(position, rest)?.ty();
         let element = ty.element().ok_or_else(|| SqlError::unsupported(format!("assigning to a subscript of {ty}")))?;
         let value = self.value_as(value, element).await?;
-        self.memory().guarded(|| self.frame.assign_element(target, index as i64, &value))
+        let before = self.frame.guarded_value(target)?;
+        self.memory().guarded(|| self.frame.assign_element(target, index as i64, &value))?;
+        let Some((before, after)) = before.zip(self.frame.guarded_value(target)?) else { return Ok(()) };
+        let checked = self.assign(target, after).await;
+        if checked.is_err() {
+            self.assign(target, before).await?;
+        }
+        checked
     }
 
     async fn returned_row(&mut self, Returned { value, name }: &Returned) -> Result<Row> {

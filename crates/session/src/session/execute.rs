@@ -156,7 +156,7 @@ impl Session {
             let (mut statement, mut view) = self.resolve_locking(parsed, parameters, &mut locking).await?;
             if let Statement::Execute { name, arguments } = statement {
                 let prepared = self.prepared.get(&name)?;
-                let arguments = self.coerce_arguments(&name, &prepared.parameter_types, arguments)?;
+                let arguments = self.coerce_arguments(&name, &prepared.parameter_types, arguments, view.as_ref())?;
                 let Some(parsed) = &prepared.statement else { return Ok(Outcome::Done(String::new())) };
                 (statement, view) = self.resolve_locking(parsed, &arguments, &mut locking).await?;
                 check_result_type(prepared.fields.as_ref(), self.fields_of(&statement).as_ref())?;
@@ -560,14 +560,16 @@ impl Session {
         name: &str,
         types: &[Type],
         arguments: Vec<(Value, Type)>,
+        view: Option<&ReadView>,
     ) -> Result<Vec<(Value, Type)>> {
         if types.len() != arguments.len() {
             let message = format!("wrong number of parameters for prepared statement \"{name}\"");
             return Err(SqlError::new(SqlState::SYNTAX_ERROR, message));
         }
+        let context = expr::Context { enums: view.and_then(|view| view.catalog.enums()), ..self.context.clone() };
         let coerce = |((value, from), &to)| {
             let coerced = expr::coerce(expr::Expr::Literal(value, from), to, expr::Coercion::Assignment)?;
-            Ok((self.memory.guarded(|| expr::evaluate_constant(&coerced, &self.context))?, coerced.ty()))
+            Ok((self.memory.guarded(|| expr::evaluate_constant(&coerced, &context))?, coerced.ty()))
         };
         arguments.into_iter().zip(types).map(coerce).collect()
     }

@@ -119,6 +119,10 @@ impl Definer<'_> {
             (Some(ty), _) => Ok(ty.id),
             (None, _) => match self.find_relation(name)? {
                 Some(composite) if composite.is_composite() && !is_domain => Ok(composite.id()),
+                Some(other) if !is_domain => Err(SqlError::new(
+                    SqlState::DEPENDENT_OBJECTS_STILL_EXIST,
+                    format!("type {0} belongs to relation {0}: alter or drop that instead", other.name().name),
+                )),
                 Some(other) => Err(wrong_kind(other.name(), wanted)),
                 None => Err(SqlError::new(
                     SqlState::UNDEFINED_OBJECT,

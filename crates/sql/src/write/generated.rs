@@ -24,6 +24,16 @@ pub(super) fn add_affected(table: &Table, assigned: &mut BTreeMap<usize, Expr>) 
     }
 }
 
+/// COPY filters its rows before their generated columns are computed.
+pub(crate) fn refuse_generated(table: &Table, row: &[Column], condition: &Expr) -> Result<()> {
+    let read = condition.columns();
+    if table.columns.iter().zip(row).any(|(column, value)| column.generated.is_some() && read.contains(&value.id)) {
+        let message = "generated columns are not supported in COPY FROM WHERE conditions";
+        return Err(SqlError::new(SqlState::INVALID_COLUMN_REFERENCE, message));
+    }
+    Ok(())
+}
+
 impl Binder<'_> {
     /// Replaces the values of a row's generated columns, at the positions that are due.
     pub fn with_generated(

@@ -25,6 +25,7 @@ use crate::scope::{Clause, Field, Level, columns_of};
 use crate::syntax::ast;
 use crate::syntax::ast::MergeAction;
 use crate::{Statement, Target, Write, WriteVerb};
+pub(crate) use generated::refuse_generated;
 pub(crate) use insert::NewRows;
 pub(crate) use update::{Found, RowAddress, reads};
 pub(crate) use value::assign;

@@ -2,6 +2,7 @@
 
 use super::relations::{data_type, digits, maximum_length, octet_length, second_digits, underlying_type};
 use super::{System, yes_or_no};
+use crate::pg_catalog::spell_type;
 use crate::{Module, NULL, Snapshot, relation};
 
 pub const MODULE: Module<Snapshot> = Module { relations: &[DOMAINS, DOMAIN_CONSTRAINTS], functions: &[] };
@@ -11,7 +12,10 @@ const DOMAINS: System = relation!(information_schema.domains(13101), |snapshot|
         domain_catalog: Name = &snapshot.asker.database,
         domain_schema: Name = &domain.name.schema,
         domain_name: Name = &domain.name.name,
-        data_type: Varchar(None) = data_type(value.ty),
+        data_type: Varchar(None) = match value.ty.enum_id() {
+            Some(_) => data_type(value.ty),
+            None => spell_type(value.ty, None),
+        },
         character_maximum_length: Int4 = maximum_length(value.ty),
         character_octet_length: Int4 = octet_length(value.ty),
         character_set_catalog: Name = NULL,

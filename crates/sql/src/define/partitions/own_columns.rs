@@ -30,6 +30,7 @@ impl Definer<'_> {
             Alteration::DropColumn { name, .. } if has(name) => "drop a column from",
             Alteration::RenameColumn { old, .. } if has(old) => "rename a column of",
             Alteration::SetType { column, .. } if has(column) => "change the type of a column of",
+            Alteration::DropExpression { column, .. } if has(column) => "remove an expression from",
             Alteration::DropNotNull(column) if has(column) => "remove a constraint from",
             Alteration::DropConstraint { name, .. } if table.checks.iter().any(|check| check.name == *name) => {
                 "remove a constraint from"
