@@ -45,6 +45,10 @@ Each leaves every test passing.
 Steps 1 to 6 remove the walls and delete nothing, so the code is larger than it was. Step 7 is next. Its obstacle is that binding reads some results:
 a LIMIT, a window's offset, the scale of a numeric, and the modifiers of a new table's columns. Those few need a second binding still.
 
+Without step 7, `nextval` was added to the later calls: it is drawn in its turn, and a parameter stands for it in the next call's arguments.
+In a development build, 120 and 480 rows of `label(nextval(...))` then took 1.4 and 5.0 s of the coordinator's CPU, against 0.3 and 1.1 s for constants.
+That is linear, but each draw is a query, so the known issue's 10,000 rows still miss their 30 s. Step 7 would delete this too.
+
 ## Notices
 
 Some are taken back, when a call is only being tried or a write runs again. So a scope says whether it is *provisional*, and any other publishes at each

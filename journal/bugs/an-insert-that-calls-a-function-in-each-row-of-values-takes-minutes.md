@@ -5,5 +5,5 @@
 - **Cause.** The session made one call, and then bound the whole statement again.
 - **Fix.** After eight calls, a binding also asks for all the later ones whose arguments are known (`crates/sql/src/routine/later_calls.rs`). Nested calls take a binding for each level. Effects keep their order.
 - **Cost.** In such a statement, calls that only compute may be made before some to their left, so their notices may come in another order.
-- **Left.** A binding is still needed for each call that may change a setting, has a subquery or `nextval` in its arguments, stands in an inlined body, or has effects and follows a call that had to wait.
+- **Left.** A binding is still needed for each call that may change a setting, has a subquery in its arguments, stands in an inlined body, or has effects and follows a call that had to wait.
 - **Test.** The reproduction of this name, and `many_calls.sql`.

@@ -493,7 +493,7 @@ def brackets(client):
 def answer_of(client, sql, data):
     """A write that returns no rows answers with those of its table, unless they are many."""
     answer = client.ask(sql, data)
-    answer.columns = [(name, oid if oid < FIRST_USER_OID else type_name(client, oid)) for name, oid in answer.columns]
+    answer.columns = with_type_names(client, answer.columns)
     table = portable.written_table(sql)
     if table and not answer.error and not answer.columns:
         if re.match(r"(?i)create\s+table\s+pg_\w+\s", sql):
@@ -510,9 +510,13 @@ def answer_of(client, sql, data):
         if contents.error:
             return contents
         answer.is_of_written_table = True
-        answer.columns = contents.columns
+        answer.columns = with_type_names(client, contents.columns)
         answer.rows = contents.rows if len(contents.rows) <= most else []
     return answer
+
+
+def with_type_names(client, columns):
+    return [(name, oid if oid < FIRST_USER_OID else type_name(client, oid)) for name, oid in columns]
 
 
 def type_name(client, oid):

@@ -12,7 +12,7 @@ CREATE = r"create\s+(?:or\s+replace\s+)?(?:(?:global|local|temp|temporary|unlogg
 KINDS = "table|view|schema|sequence|index|function|procedure|domain"
 TRANSACTION_CONTROL = r"begin|start|commit|end|rollback|abort|savepoint|release|set\s+transaction"
 
-# Nothing else is sent to either server. That leaves out triggers, base types, ranges, extensions, LOAD, ALTER SYSTEM and roles.
+# Nothing else is sent to either server. That leaves out triggers, base types, extensions, LOAD, ALTER SYSTEM and roles.
 RUN = re.compile(
     rf"""\(|(?:select|with|values|table|insert|update|delete|merge|truncate|copy|analyze|vacuum|set|reset|show|discard|lock
         |prepare(?!\s+transaction)|execute|deallocate|declare|fetch|move|close|do|call|refresh|{TRANSACTION_CONTROL}

@@ -67,6 +67,12 @@ id! {
     /// A schema, table, view or constraint, whatever its name is at the moment. Clients know it as an `oid`.
     ObjectId(u32)
 }
+
+/// The objects below are the system's.
+pub const FIRST_ID: u32 = 16_384;
+/// Many clients read an `oid` as a signed number, and the upper half of those is for arrays of the relations' row types.
+pub const LAST_ID: u32 = i32::MAX as u32 / 2;
+
 id! {
     /// A user or group, whatever its name is at the moment. Never reused, so a new role inherits nothing from an old one.
     RoleId(u32)

@@ -51,7 +51,7 @@ pub use numeric::Numeric;
 pub use oids::Element;
 pub use rules::{Rule, RuleSet, Rules};
 pub use snapshot::{OwnWrites, PastReads, SegmentStamp, Since};
-pub use types::{Layout, Registry, RowShape, Type};
+pub use types::{Layout, Registry, RowShape, TYPE_PLACEHOLDER, Type};
 pub use value::{Interval, Value};
 
 /// PostgreSQL cuts a name to this length.

@@ -1,7 +1,6 @@
 //! PostgreSQL's numbers for types, and the one integer, the modifier, in which it gives a length or a precision.
 
-use crate::catalog::{FIRST_ID, LAST_ID};
-use crate::{ObjectId, Registry, RowShape, Type};
+use crate::{FIRST_ID, LAST_ID, ObjectId, Registry, RowShape, Type};
 
 /// A user's type has its object's id as its oid, and so has a relation's row type. That of their arrays is greater by this.
 pub const ARRAY_OFFSET: u32 = LAST_ID + 1;

@@ -9,6 +9,9 @@ use arrow::datatypes::{ArrowPrimitiveType, DataType, Decimal128Type, IntervalUni
 
 use crate::{Element, ObjectId};
 
+/// Shown with its id in place of a type's name, by whatever has no catalog, until a catalog supplies the name.
+pub const TYPE_PLACEHOLDER: &str = "type#";
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Type {
     /// A quoted literal, NULL or parameter that has not met its context yet. No finished plan holds one.
@@ -292,7 +295,7 @@ impl fmt::Display for Type {
             Type::Reg(Registry::Namespace) => "regnamespace",
             Type::Reg(Registry::Role) => "regrole",
             Type::Array(element) | Type::ZeroBasedArray(element) => return write!(f, "{}[]", element.ty()),
-            Type::Enum(id) => return write!(f, "{}{id}", crate::catalog::TYPE_PLACEHOLDER),
+            Type::Enum(id) => return write!(f, "{TYPE_PLACEHOLDER}{id}"),
             Type::Int2Vector => "int2vector",
             Type::OidVector => "oidvector",
             Type::Numbered(_) | Type::Record(_) => "record",

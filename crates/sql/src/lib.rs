@@ -87,6 +87,7 @@ mod syntax;
 mod system_state;
 mod type_command;
 mod type_name;
+mod unique_keys;
 mod user_types;
 mod validation;
 mod variables;

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use model::catalog::{Catalog, TYPE_PLACEHOLDER, UserType};
-use model::{Result, SqlError, Type};
+use model::catalog::{Catalog, UserType};
+use model::{Result, SqlError, TYPE_PLACEHOLDER, Type};
 
 use crate::binder::Binder;
 use crate::refusal::refuse;

@@ -52,7 +52,7 @@ pub use file_logs::FileLogOf;
 pub use index_method::IndexMethod;
 pub use keys::{Constraint, ForeignKey, ForeignKeyOptions, Key, KeyKind, ReferentialAction, Timing};
 pub use named_partitions::{NamedPartition, Repartition};
-pub use numbering::{FIRST_ID, LAST_ID, Numbering};
+pub use numbering::Numbering;
 pub use own_columns::OwnColumns;
 pub use partitions::{
     Bounds, Branch, LoadAfterRestore, Member, Partition, PartitionIndex, Partitioning, RangeBound, Split, Strategy,
@@ -74,8 +74,7 @@ pub use subscriptions::{
 pub use table_copy::CopiedTable;
 pub use translation::Translation;
 pub use user_types::{
-    DOMAIN_VALUE, Domain, Enums, Label, TYPE_PLACEHOLDER, TypeKind, UserType, type_exists, type_is_gone,
-    with_type_names,
+    DOMAIN_VALUE, Domain, Enums, Label, TypeKind, UserType, type_exists, type_is_gone, with_type_names,
 };
 
 use imbl::OrdMap;

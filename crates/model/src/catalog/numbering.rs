@@ -11,12 +11,7 @@
 use std::sync::{Mutex, PoisonError};
 
 use super::{Catalog, CatalogChange, Constraint};
-use crate::{ObjectId, Result, RoleId, SqlError, SqlState};
-
-/// Those below are the system's.
-pub const FIRST_ID: u32 = 16_384;
-/// Many clients read an `oid` as a signed number, and the upper half of those is for arrays of the relations' row types.
-pub const LAST_ID: u32 = i32::MAX as u32 / 2;
+use crate::{FIRST_ID, LAST_ID, ObjectId, Result, RoleId, SqlError, SqlState};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub(super) struct Newest {

@@ -135,7 +135,7 @@ impl std::fmt::Display for SignatureType {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         match self {
             SignatureType::Exact(ty) => ty.fmt(f),
-            SignatureType::Domain(id, _) => write!(f, "{}{id}", super::TYPE_PLACEHOLDER),
+            SignatureType::Domain(id, _) => write!(f, "{}{id}", crate::types::TYPE_PLACEHOLDER),
             SignatureType::AnyElement => f.write_str("anyelement"),
             SignatureType::AnyArray => f.write_str("anyarray"),
         }

@@ -10,7 +10,6 @@
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::sync::Arc;
 
-use super::numbering::FIRST_ID;
 use super::{Access, Catalog, CatalogChange, CheckConstraint, Definition, Grants, Part, QualifiedName, Relation};
 use super::{RangeIndex, Renumbering, Routine, Subject, Table, TableColumn, Term};
 use crate::{ColumnNumber, MAX_NAME_BYTES, ObjectId, Registry, Result, RoleId, SqlError, SqlState, Type, Value};
@@ -377,7 +376,7 @@ impl TableCopy<'_> {
 
     /// The id in the target of an object that is copied or lives on, or else of the one that has the same name and kind there.
     fn object(&self, id: ObjectId) -> Result<ObjectId> {
-        if let Some(new) = self.ids.get(&id).copied().or((id.0 < FIRST_ID || self.lives_on(id)).then_some(id)) {
+        if let Some(new) = self.ids.get(&id).copied().or((id.0 < crate::FIRST_ID || self.lives_on(id)).then_some(id)) {
             return Ok(new);
         }
         let found = if let Some(relation) = self.source.get(id) {

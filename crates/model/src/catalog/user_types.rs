@@ -10,10 +10,9 @@ use std::sync::Arc;
 use imbl::OrdMap;
 
 use super::{Catalog, CheckConstraint, Definition, QualifiedName, Relation, TableColumn, no_such_schema, still_needed};
+use crate::types::TYPE_PLACEHOLDER;
 use crate::{ColumnNumber, ObjectId, Result, SqlError, SqlState, Type};
 
-/// Shown with its id in place of a type's name, by whatever has no catalog. See [`with_type_names`].
-pub const TYPE_PLACEHOLDER: &str = "type#";
 /// The column that stands for VALUE in a domain's checks. No table has it.
 pub const DOMAIN_VALUE: ColumnNumber = ColumnNumber(0);
 

@@ -123,7 +123,7 @@ const VIEW_TABLE_USAGE: System = relation!(information_schema.view_table_usage(1
     }
 );
 
-pub(super) fn data_type(ty: Type) -> String {
+fn data_type(ty: Type) -> String {
     match ty {
         _ if ty.element().is_some() => "ARRAY".to_owned(),
         Type::Enum(_) => "USER-DEFINED".to_owned(),

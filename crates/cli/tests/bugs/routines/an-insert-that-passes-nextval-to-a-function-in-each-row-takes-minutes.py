@@ -1,7 +1,7 @@
-"""Each row of a long VALUES passes `nextval` to a PL/pgSQL function. The INSERT's time grows with the square of its rows, and PostgreSQL's does not.
+"""Each row of a long VALUES passes `nextval` to a PL/pgSQL function. The INSERT takes minutes, and PostgreSQL's does not.
 
 Promise: no query hangs. By docs/functions.md, such a call costs "what its statements cost".
-Cause: a call whose argument waits for an effect needs a binding of the whole statement for itself. See crates/sql/src/routine/later_calls.rs.
+Cause: each `nextval` among the calls is a query of its own. See crates/sql/src/routine/later_calls.rs.
 Control: the same function of constants.
 """
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use model::catalog::{NamedPartition, OwnColumns, Relation, Table, TableColumn};
-use model::{LockMode, ObjectId, Result};
+use model::{LockMode, ObjectId, Result, SqlError};
 
 use super::invalid_definition;
 use crate::column_names::column_position;
@@ -30,7 +30,9 @@ impl Definer<'_> {
             Alteration::DropColumn { name, .. } if has(name) => "drop a column from",
             Alteration::RenameColumn { old, .. } if has(old) => "rename a column of",
             Alteration::SetType { column, .. } if has(column) => "change the type of a column of",
-            Alteration::DropExpression { column, .. } if has(column) => "remove an expression from",
+            Alteration::DropExpression { column, .. } if has(column) => {
+                return Err(SqlError::unsupported("DROP EXPRESSION of only a partitioned table"));
+            }
             Alteration::DropNotNull(column) if has(column) => "remove a constraint from",
             Alteration::DropConstraint { name, .. } if table.checks.iter().any(|check| check.name == *name) => {
                 "remove a constraint from"
