@@ -17,7 +17,7 @@ fn with_base(ty: &UserType) -> Option<(&UserType, &TableColumn, Type)> {
 }
 
 const DOMAINS: System = relation!(information_schema.domains(13101), |snapshot|
-    for &(domain, value, base) in snapshot.catalog.user_types().filter_map(with_base) => {
+    for &(domain, value, base) in snapshot.catalog.user_types().filter_map(|ty| with_base(ty)) => {
         domain_catalog: Name = &snapshot.asker.database,
         domain_schema: Name = &domain.name.schema,
         domain_name: Name = &domain.name.name,

@@ -113,3 +113,13 @@ DROP FUNCTION is_even;
 CREATE TABLE listed (places code[]);
 -- expect: 0A000
 CREATE DOMAIN sorted AS text COLLATE "C";
+
+-- An element that breaks its array's domain is not assigned.
+CREATE DOMAIN rising AS integer[] CHECK (VALUE[1] < VALUE[2]);
+CREATE FUNCTION with_second(second integer) RETURNS integer[] LANGUAGE plpgsql AS $$
+DECLARE pair rising := '{1,2}';
+BEGIN
+    BEGIN pair[2] := second; EXCEPTION WHEN check_violation THEN NULL; END;
+    RETURN pair;
+END $$;
+SELECT with_second(3), with_second(0);

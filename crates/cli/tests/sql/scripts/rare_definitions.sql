@@ -17,7 +17,7 @@ DROP INDEX on_part;
 -- expect: 0A000
 CREATE TABLE nested (whom twice);
 -- expect: 0A000
-ALTER TABLE staged ADD everyone twice[];
+ALTER TABLE whole ADD everyone twice[];
 -- expect: 0A000
 DO $$ DECLARE everyone twice[]; BEGIN END $$;
 CREATE TABLE nested (whom no_such_type);
