@@ -60,7 +60,9 @@ ALTER TABLE parcel ADD COLUMN extra needed;
 ALTER TABLE parcel ADD COLUMN extra weight DEFAULT 0;
 ALTER TABLE parcel ADD COLUMN extra weight;
 ALTER TABLE parcel ADD COLUMN other code DEFAULT NULL;
-ALTER TABLE parcel ALTER COLUMN id TYPE light;
+CREATE TABLE heavy (id integer, kilos integer);
+INSERT INTO heavy VALUES (1, 11);
+ALTER TABLE heavy ALTER COLUMN kilos TYPE light;
 ALTER TABLE parcel ALTER COLUMN id TYPE needed;
 ALTER TABLE parcel ALTER COLUMN small TYPE numeric(7, 2);
 UPDATE parcel SET small = 50;
@@ -103,7 +105,7 @@ DROP DOMAIN codes;
 DROP DOMAIN IF EXISTS codes;
 DROP DOMAIN parcel;
 SELECT * FROM parcel ORDER BY id;
-CREATE FUNCTION is_even(n integer) RETURNS boolean LANGUAGE plpgsql IMMUTABLE AS $$ BEGIN RETURN n % 2 = 0; END $$;
+CREATE FUNCTION is_even(n integer) RETURNS boolean LANGUAGE sql IMMUTABLE AS 'SELECT n % 2 = 0';
 CREATE DOMAIN even AS integer CHECK (is_even(VALUE));
 SELECT 2::even;
 SELECT 3::even;
@@ -116,10 +118,11 @@ CREATE DOMAIN sorted AS text COLLATE "C";
 
 -- An element that breaks its array's domain is not assigned.
 CREATE DOMAIN rising AS integer[] CHECK (VALUE[1] < VALUE[2]);
-CREATE FUNCTION with_second(second integer) RETURNS integer[] LANGUAGE plpgsql AS $$
+CREATE TABLE assigned (id integer, pair integer[]);
+DO $$
 DECLARE pair rising := '{1,2}';
 BEGIN
-    BEGIN pair[2] := second; EXCEPTION WHEN check_violation THEN NULL; END;
-    RETURN pair;
+    pair[2] := 3;
+    BEGIN pair[2] := 0; EXCEPTION WHEN check_violation THEN INSERT INTO assigned VALUES (1, pair); END;
 END $$;
-SELECT with_second(3), with_second(0);
+SELECT * FROM assigned;
