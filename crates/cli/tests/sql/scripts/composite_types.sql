@@ -12,12 +12,13 @@ DECLARE result tally;
 BEGIN result.name := 'made'; result.total := 1.239; result.parts := parts; RETURN result; END $$;
 SELECT * FROM tallies(0) ORDER BY name;
 SELECT n, t.name FROM generate_series(3, 4) n, tallies(n) t ORDER BY 1, 2;
-SELECT * FROM made(2);
+CREATE TABLE kept AS SELECT * FROM made(2);
 SELECT * FROM made(0);
 CREATE VIEW large AS SELECT name, total FROM tallies(4);
 ALTER TYPE tally RENAME TO summary;
 TABLE large;
-SELECT * FROM json_populate_record(NULL::summary, '{"name": "j", "parts": 3}');
+INSERT INTO kept SELECT * FROM json_populate_record(NULL::summary, '{"name": "j", "parts": 3}');
+SELECT * FROM kept ORDER BY name;
 SELECT * FROM summary;
 INSERT INTO summary VALUES ('a');
 DROP VIEW summary;
@@ -26,7 +27,7 @@ ALTER TABLE summary RENAME TO other;
 DROP TYPE summary;
 DROP TYPE sale;
 COMMENT ON TYPE summary IS 'By name';
-SELECT typtype, relkind, obj_description(pg_type.oid, 'pg_type'), pg_get_function_result('tallies'::regproc)
+SELECT typtype, relkind, obj_description(pg_type.oid, 'pg_type'), pg_get_function_result((SELECT oid FROM pg_proc WHERE proname = 'tallies' AND pronamespace = current_schema::regnamespace))
     FROM pg_type JOIN pg_class ON pg_class.oid = typrelid WHERE pg_type.oid = 'summary'::regtype;
 SELECT table_name::text FROM information_schema.tables WHERE table_schema = current_schema ORDER BY 1;
 SELECT viewname FROM pg_views WHERE schemaname = current_schema;
