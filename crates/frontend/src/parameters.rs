@@ -10,28 +10,39 @@ use crate::transcoding::Transcoding;
 const SHORT_TEXT_BYTES: usize = 1 << 10;
 
 /// Reads one Bind's parameters.
-pub struct ParameterReader<'a> {
-    session: &'a Session,
+pub struct ParameterReader {
     transcoding: Transcoding,
     /// It is made for the first value that needs it.
     context: Option<Context>,
 }
 
-impl<'a> ParameterReader<'a> {
-    pub fn new(session: &'a Session) -> Self {
-        Self { session, transcoding: Transcoding::From(session.client_encoding()), context: None }
+impl ParameterReader {
+    pub fn new(session: &Session) -> Self {
+        Self { transcoding: Transcoding::From(session.client_encoding()), context: None }
     }
 
-    pub fn read(&mut self, bytes: Option<&[u8]>, ty: Type, format: Format) -> Result<Value> {
+    pub async fn read(
+        &mut self,
+        session: &mut Session,
+        bytes: Option<&[u8]>,
+        ty: Type,
+        format: Format,
+    ) -> Result<Value> {
         let is_utf8 = !self.transcoding.is_needed();
         if let Some(value) = bytes.filter(|_| is_utf8).and_then(|bytes| plain_value(bytes, ty, format)) {
             return Ok(value);
         }
-        let context = self.context.get_or_insert_with(|| self.session.next_context());
-        self.session.memory().guarded(|| {
-            let bytes = bytes.map(|bytes| self.transcoding.value(bytes, ty, format)).transpose()?;
-            any_value(bytes.as_deref(), ty, format, context)
-        })
+        let transcoding = self.transcoding;
+        let read = |session: &Session, context: &Context| {
+            session.memory().guarded(|| {
+                let bytes = bytes.map(|bytes| transcoding.value(bytes, ty, format)).transpose()?;
+                any_value(bytes.as_deref(), ty, format, context)
+            })
+        };
+        if ty.enum_id().is_some() {
+            return Box::pin(session.read_enum(read)).await;
+        }
+        read(session, self.context.get_or_insert_with(|| session.next_context()))
     }
 }
 

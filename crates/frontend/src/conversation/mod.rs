@@ -274,7 +274,7 @@ impl Conversation {
         for ((bytes, &ty), format) in
             bind.parameters.iter().zip(&prepared.parameter_types).zip(formats(&bind.parameter_format_codes, given)?)
         {
-            let value = reader.read(bytes.as_deref(), ty, format)?;
+            let value = reader.read(&mut self.session, bytes.as_deref(), ty, format).await?;
             // A value may be far longer than its spelling.
             let growth = value.heap_bytes().saturating_sub(2 * bytes.as_ref().map_or(0, |bytes| bytes.len()));
             _memory.require(_memory.size() + growth)?;
