@@ -5,6 +5,7 @@ pub mod bucket_queue;
 pub mod buckets;
 pub mod coalesce;
 pub mod columns;
+pub mod hash_index;
 pub mod interner;
 pub mod key;
 pub mod oversize;
