@@ -5,7 +5,6 @@ pub mod bucket_queue;
 pub mod buckets;
 pub mod coalesce;
 pub mod columns;
-pub mod hash_index;
 pub mod interner;
 pub mod key;
 pub mod oversize;
