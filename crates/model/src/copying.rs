@@ -360,7 +360,8 @@ pub fn join_nulls<'a>(
     Some(NullBuffer::new(valid.finish())).filter(|nulls| nulls.null_count() > 0)
 }
 
-pub(crate) fn check_length(bytes: usize) -> Result<()> {
+/// Fails if one array could not hold so many bytes of strings.
+pub fn check_length(bytes: usize) -> Result<()> {
     match i32::try_from(bytes) {
         Ok(_) => Ok(()),
         Err(_) => Err(SqlError::new(SqlState::OUT_OF_MEMORY, "a batch is too large")),

@@ -317,6 +317,8 @@ pub enum Rule {
     BitmapSemiJoin,
     /// Finds dense integer join keys by position instead of by hash.
     PerfectHashJoin,
+    /// Looks each value of a dictionary up in a join's table once, instead of once for each row.
+    DictionaryJoinKeys,
     /// Splits a large join into partitions whose tables fit in the cache, instead of holding as much of it as memory allows.
     PartitionedHashJoin,
     /// Lays out a build side that is probed often in the order of its keys.

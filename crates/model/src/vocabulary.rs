@@ -30,7 +30,7 @@ pub fn is_worth_keeping(values: &ArrayRef, rows: usize) -> bool {
 pub struct Vocabulary {
     values: Option<DictionaryValues>,
     /// Empty until a second dictionary comes.
-    numbers: HashMap<Box<str>, u32>,
+    numbers: HashMap<Box<str>, u32, foldhash::fast::RandomState>,
     /// The last dictionary, and the number here of each of its values.
     last: Option<(ArrayRef, Vec<u32>)>,
 }
@@ -66,6 +66,7 @@ impl Vocabulary {
         if self.numbers.is_empty() {
             self.numbers.extend(each(&known).map(Box::from).zip(0..));
         }
+        self.numbers.reserve(words.len().saturating_sub(self.numbers.len()));
         let mut new = Vec::new();
         let number = |word| {
             self.numbers.get(word).copied().unwrap_or_else(|| {

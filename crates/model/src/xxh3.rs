@@ -26,13 +26,38 @@ const SECRET: [u64; 7] = [
 /// The hash of each row of text or bytes, with the seed 0. A NULL row gets any.
 pub fn hash_strings(array: &dyn Array) -> Vec<u64> {
     let Some(text) = TextDictionary::of(array) else {
-        return FlatStrings::of(array).iter().map(|string| hash(string, 0)).collect();
+        return hash_flat(FlatStrings::of(array));
     };
     if text.values().len() < text.rows() {
         return look_up(&hash_strings(text.values()), text.keys().values(), |hash| hash);
     }
     let values = text.values().as_string::<i32>();
     text.keys().values().iter().map(|&key| hash(values.value(key as usize).as_bytes(), 0)).collect()
+}
+
+/// Keys mostly have lengths in one range. Each range then has a loop in which the compiler knows that, and tests nothing.
+fn hash_flat(strings: FlatStrings) -> Vec<u64> {
+    #[inline(never)]
+    unsafe fn hash_all<const LEAST: usize, const MOST: usize>(strings: FlatStrings) -> Vec<u64> {
+        let mut hashes = vec![0; strings.offsets().len() - 1];
+        for (result, string) in hashes.iter_mut().zip(strings.iter()) {
+            // SAFETY: the caller has measured every string.
+            unsafe { std::hint::assert_unchecked(string.len() >= LEAST && string.len() <= MOST) };
+            *result = hash(string, 0);
+        }
+        hashes
+    }
+    let lengths = strings.offsets().iter().zip(&strings.offsets()[1..]).map(|(start, end)| end - start);
+    let range = lengths.fold((i32::MAX, 0), |(least, most), length| (least.min(length), most.max(length)));
+    // SAFETY: each loop is given only lengths in its range.
+    unsafe {
+        match range {
+            (4.., ..=8) => hash_all::<4, 8>(strings),
+            (9.., ..=16) => hash_all::<9, 16>(strings),
+            (17.., ..=32) => hash_all::<17, 32>(strings),
+            _ => hash_all::<0, { usize::MAX }>(strings),
+        }
+    }
 }
 
 #[inline(always)]
@@ -85,6 +110,16 @@ fn by_library(bytes: &[u8], seed: u64) -> u64 {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_array_hashes_as_its_strings_do_whatever_the_range_of_their_lengths() {
+        let bytes: Vec<u8> = (0..40).collect();
+        for (least, most) in (0..36).flat_map(|least| (least..36).map(move |most| (least, most))) {
+            let strings: Vec<&[u8]> = (least..=most).map(|length| &bytes[length % 3..][..length]).collect();
+            let expected: Vec<u64> = strings.iter().map(|string| xxh3_64_with_seed(string, 0)).collect();
+            assert_eq!(hash_strings(&arrow::array::BinaryArray::from(strings)), expected);
+        }
+    }
 
     #[test]
     fn every_length_and_seed_hashes_as_in_the_library() {

@@ -40,8 +40,8 @@ const MAX_ROWS: usize = 1 << 26;
 
 /// In place of a layout: keys, and then the strings that they stand for.
 const DICTIONARY: u8 = 0xfe;
-/// In place of a layout, from cluster version 3: the entries of numerics, some of which are long.
-const LONG_NUMERICS: u8 = 0xfc;
+/// In place of a layout, from cluster version 3: the entries of numerics. Earlier builds send short ones packed instead.
+const NUMERIC_ENTRIES: u8 = 0xfc;
 /// In place of a layout, from cluster version 4: the length of some identifiers' strings, and then sixteen bytes for each.
 const IDENTIFIERS: u8 = 0xfb;
 /// Before the first column, from cluster version 2: the rows are sorted by partition, and each partition's end follows.
@@ -125,8 +125,7 @@ fn pack_dictionary(values: &StringArray, compression: Compression, out: &mut Vec
 
 fn pack_flat(column: &ArrayRef, compression: Compression, out: &mut Vec<u8>) {
     let layout = Layout::of(column);
-    let has_long_numerics = layout == Layout::Numeric && numeric::column::long_bytes(column) > 0;
-    pack_header(if has_long_numerics { LONG_NUMERICS } else { code_of(layout) }, column.nulls(), out);
+    pack_header(if layout == Layout::Numeric { NUMERIC_ENTRIES } else { code_of(layout) }, column.nulls(), out);
     match layout {
         Layout::Bool => pack_bits(column.as_boolean().values(), out),
         Layout::I16 => pack_integers(column.as_primitive::<Int16Type>().values(), compression, out),
@@ -135,10 +134,7 @@ fn pack_flat(column: &ArrayRef, compression: Compression, out: &mut Vec<u8>) {
         Layout::I128 => pack_integers(column.as_primitive::<Decimal128Type>().values(), compression, out),
         Layout::F32 => out.extend_from_slice(column.as_primitive::<Float32Type>().values().inner()),
         Layout::F64 => out.extend_from_slice(column.as_primitive::<Float64Type>().values().inner()),
-        Layout::Numeric => match numeric::column::pack(column) {
-            Some(packed) => compress(packed.to_byte_slice(), compression, out),
-            None => pack_strings(&numeric::column::entries(column), Compression::None, out),
-        },
+        Layout::Numeric => pack_strings(&numeric::column::entries(column), compression, out),
         Layout::Interval => {
             compress(column.as_primitive::<IntervalMonthDayNanoType>().values().inner(), compression, out)
         }
@@ -344,7 +340,7 @@ impl<'a> Input<'a> {
             let bytes = self.bytes(rows * identifiers::WIDTH, true)?;
             return Ok(NarrowColumn(Form::Identifiers(Identifiers { spelling, nulls, bytes })));
         }
-        if code == LONG_NUMERICS {
+        if code == NUMERIC_ENTRIES {
             return Ok(numeric::column::of_entries(self.strings(rows, nulls, self.is_to_be_stored)?).into());
         }
         let layout = *LAYOUTS.get(usize::from(code)).ok_or_else(malformed)?;

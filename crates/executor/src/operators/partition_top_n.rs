@@ -10,10 +10,11 @@
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, Int32Array, Int64Array};
-use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::{Int32Type, Int64Type};
 use expr::SortKey;
 use memory::Reservation;
+use model::copying::look_up;
+use model::masks::mask_of;
 use model::{Batch, Layout, Result, Type};
 use parking_lot::Mutex;
 use plan::physical::{Node, PartitionTopN};
@@ -97,17 +98,19 @@ impl TopNTable {
             self.partitions.assign(keys, &mut ids)?;
         }
         self.best.resize(self.partitions.count().max(1) * self.last_rank, i64::MAX);
-        for (&id, &score) in ids.iter().zip(scores) {
-            match &mut self.best[id as usize * self.last_rank..][..self.last_rank] {
-                [only] => *only = score.min(*only),
-                best if score < best[best.len() - 1] => {
+        let (all, last_rank) = (&mut self.best[..], self.last_rank);
+        if last_rank == 1 {
+            ids.iter().zip(scores).for_each(|(&id, &score)| all[id as usize] = score.min(all[id as usize]));
+        } else {
+            for (&id, &score) in ids.iter().zip(scores) {
+                let best = &mut all[id as usize * last_rank..][..last_rank];
+                if score < best[last_rank - 1] {
                     let place = best.partition_point(|&better| better < score);
                     if !self.is_dense || best[place] != score {
-                        best.copy_within(place..best.len() - 1, place + 1);
+                        best.copy_within(place..last_rank - 1, place + 1);
                         best[place] = score;
                     }
                 }
-                _ => {}
             }
         }
         let bytes = self.partitions.held_bytes() + 2 * size_of_val(self.best.as_slice());
@@ -120,11 +123,13 @@ impl TopNTable {
         let [.., ids, scores] = rows.columns() else { unreachable!("rows that wait have been entered") };
         let ids = ids.as_primitive::<Int32Type>().values();
         let scores = scores.as_primitive::<Int64Type>().values();
-        let has_chance = {
+        let cutoffs = {
             let Self { best, last_rank, .. } = &*top_n_table.lock();
-            BooleanBuffer::collect_bool(ids.len(), |row| scores[row] <= best[(ids[row] as usize + 1) * last_rank - 1])
+            let lasts: Vec<u32> = ids.iter().map(|&id| (id as u32 + 1) * *last_rank as u32 - 1).collect();
+            look_up(best, &lasts, |score| score)
         };
-        keep(rows, has_chance)
+        let has_chance: Vec<bool> = scores.iter().zip(cutoffs).map(|(&score, cutoff)| score <= cutoff).collect();
+        keep(rows, mask_of(&has_chance, |has_chance| has_chance))
     }
 }
 

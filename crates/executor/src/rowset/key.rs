@@ -162,11 +162,7 @@ impl Key {
         let pairs = rows - 1;
         let differs = match &self.values {
             KeyValues::KeyWords(key_words) => {
-                let changes = |key_word: &KeyWord| {
-                    let before = &key_word[..pairs];
-                    let after = &key_word[1..=pairs];
-                    BooleanBuffer::collect_bool(pairs, |row| before[row] != after[row])
-                };
+                let changes = |key_word: &KeyWord| masks::run_starts(&key_word[..rows]).slice(1, pairs);
                 key_words[1..].iter().fold(changes(&key_words[0]), |differs, key_word| &differs | &changes(key_word))
             }
             KeyValues::Bytes(bytes) if are_all_equal(bytes) => BooleanBuffer::new_unset(pairs),
@@ -240,7 +236,7 @@ pub fn numeric_keys(array: &ArrayRef) -> BinaryArray {
 }
 
 /// A dictionary's values are hashed once, if that is less work.
-fn hash_strings(array: &ArrayRef, hasher: TextHasher) -> Vec<u64> {
+pub fn hash_strings(array: &ArrayRef, hasher: TextHasher) -> Vec<u64> {
     let Some(text) = TextDictionary::of(array) else {
         let strings = FlatStrings::of(array);
         return hasher.hash_all(strings.bytes(), strings.spans(), longest_string(strings.offsets()));

@@ -17,6 +17,7 @@ pub mod samples;
 pub mod scatter;
 pub mod short_text;
 pub mod spool;
+pub mod tag_table;
 pub mod tags;
 pub mod tape;
 pub mod weights;

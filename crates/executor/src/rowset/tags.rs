@@ -65,11 +65,7 @@ pub struct Strings {
 }
 
 impl Strings {
-    pub fn suits(array: &ArrayRef) -> bool {
-        matches!(Layout::of(array), Layout::Text | Layout::Bytes | Layout::Numeric)
-    }
-
-    /// Returns `None` unless it [suits](Self::suits) the array.
+    /// Returns `None` for a layout that has key words.
     pub fn of(array: &ArrayRef) -> Option<Self> {
         let text = TextDictionary::of(array);
         let values = match Layout::of(array) {
@@ -82,6 +78,15 @@ impl Strings {
 
     pub fn values(&self) -> &BinaryArray {
         &self.values
+    }
+
+    pub fn is_flat(&self) -> bool {
+        self.positions.is_none()
+    }
+
+    /// Where these rows are among the values.
+    pub fn positions_of(&self, rows: &[u32]) -> Vec<u32> {
+        self.positions.as_ref().map_or_else(|| rows.to_vec(), |positions| look_up(positions, rows, |position| position))
     }
 
     /// Where a row's string is among the bytes of the values.

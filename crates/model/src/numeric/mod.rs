@@ -43,6 +43,20 @@ pub(crate) const SHORT_DIGITS: u8 = 38;
 /// The least magnitude that a short mantissa cannot have.
 const TOO_LONG: u128 = POWERS_OF_TEN[SHORT_DIGITS as usize] as u128;
 
+/// The integer with these bytes, from the low one up. Two loads that may overlap read any but the shortest.
+#[inline(always)]
+fn signed(bytes: &[u8]) -> i128 {
+    if let (8..=16, Some(&low), Some(&high)) = (bytes.len(), bytes.first_chunk(), bytes.last_chunk()) {
+        return i128::from(i64::from_le_bytes(high)) << (8 * (bytes.len() - 8)) | i128::from(u64::from_le_bytes(low));
+    }
+    if let (4..8, Some(&low), Some(&high)) = (bytes.len(), bytes.first_chunk(), bytes.last_chunk()) {
+        let high = i64::from(i32::from_le_bytes(high)) << (8 * (bytes.len() - 4));
+        return (high | i64::from(u32::from_le_bytes(low))).into();
+    }
+    let Some((&top, lower)) = bytes.split_last() else { return 0 };
+    lower.iter().rfold(i128::from(top as i8), |high, &byte| high << 8 | i128::from(byte))
+}
+
 impl Numeric {
     /// The bytes of a short value's [packed](Numeric::pack) form.
     pub const PACKED_BYTES: usize = size_of::<i256>();
@@ -126,6 +140,15 @@ impl Numeric {
     pub fn trimmed(mut self) -> Self {
         if let Some(long) = &self.long {
             return long.trimmed().into();
+        }
+        // Dividing 128 bits takes a call.
+        if let Ok(mut narrow) = i64::try_from(self.mantissa) {
+            while self.scale > 0 && narrow % 10 == 0 {
+                narrow /= 10;
+                self.scale -= 1;
+            }
+            self.mantissa = narrow.into();
+            return self;
         }
         while self.scale > 0 && self.mantissa % 10 == 0 {
             self.mantissa /= 10;
@@ -222,10 +245,7 @@ impl Numeric {
                 let scale = u16::from_le_bytes([low, high]).into();
                 Long { units: BigInt::from_signed_bytes_le(units), scale }.into()
             }
-            [header, ref lower @ .., top] => {
-                let mantissa = lower.iter().rfold(i128::from(top as i8), |high, &byte| high << 8 | i128::from(byte));
-                Self::with_header(mantissa, header)
-            }
+            [header, ref mantissa @ ..] if !mantissa.is_empty() => Self::with_header(signed(mantissa), header),
             _ => Self::new(0, 0),
         }
     }

@@ -3,8 +3,11 @@
 use arrow::array::ArrayRef;
 use arrow::buffer::{BooleanBuffer, NullBuffer};
 use model::Result;
+use model::copying::positions_of;
+use model::masks::mask_of;
 
 use super::fold::{Fold, FoldUser, Signature};
+use super::narrow_sums::{ExactSum, NarrowSums};
 use super::records::{Field, Records, Strided};
 use crate::rowset::key::nulls_of;
 
@@ -38,9 +41,12 @@ impl Accumulators {
             type Output = Box<dyn Accumulator>;
 
             fn build<F: Fold>(self, fold: F) -> Self::Output {
-                let field = self.0.and_then(|records| records.add_field(fold.empty()));
-                let storage = field.map_or(Storage::Own(Vec::new()), Storage::Shared);
+                let storage = Storage::new(self.0, fold.empty());
                 Box::new(States { fold, storage, groups: 0, has_value: None, heap_bytes: 0 })
+            }
+
+            fn build_sum<F: ExactSum>(self, fold: F) -> Self::Output {
+                Box::new(NarrowSums::new(fold, Storage::new(self.0, 0)))
             }
         }
         let mut records = Records::default();
@@ -94,7 +100,7 @@ impl Accumulators {
 }
 
 /// One of the [`Accumulators`], which have made a record for every group before they call it.
-trait Accumulator: Send {
+pub(super) trait Accumulator: Send {
     fn update(
         &mut self,
         records: &mut Records,
@@ -121,17 +127,66 @@ pub fn counted_rows(values: Option<&ArrayRef>, filter: Option<&BooleanBuffer>) -
     }
 }
 
-enum Storage<T> {
+/// The result for each of so many rows, as if each were a group.
+pub(super) fn fold_each_row<F: Fold>(
+    fold: &F,
+    rows: usize,
+    values: Option<&ArrayRef>,
+    filter: Option<&BooleanBuffer>,
+) -> Result<ArrayRef> {
+    let counted = counted_rows(values, filter);
+    let values = &fold.values(values);
+    let state_of = |row: usize| {
+        let mut state = fold.empty();
+        fold.add(&mut state, values, row);
+        state
+    };
+    let Some(counted) = counted else { return fold.finish((0..rows).map(state_of).collect(), None) };
+    let mut states = vec![fold.empty(); rows];
+    positions_of(&counted).into_iter().for_each(|row| states[row as usize] = state_of(row as usize));
+    let nulls = Some(NullBuffer::new(counted)).filter(|nulls| F::NULL_IF_EMPTY && nulls.null_count() > 0);
+    fold.finish(states, nulls)
+}
+
+pub(super) enum Storage<T> {
     Shared(Field),
     Own(Vec<T>),
 }
 
-impl<T: 'static> Storage<T> {
-    fn states<'a>(&'a mut self, records: &'a mut Records) -> Strided<'a, T> {
+impl<T: Clone + Send + 'static> Storage<T> {
+    /// A field of the records, if there are any and they can hold it.
+    fn new(records: Option<&mut Records>, empty: T) -> Self {
+        records.and_then(|records| records.add_field(empty)).map_or(Self::Own(Vec::new()), Self::Shared)
+    }
+
+    pub fn states<'a>(&'a mut self, records: &'a mut Records) -> Strided<'a, T> {
         match self {
             Self::Shared(field) => records.column(*field),
             Self::Own(states) => states.as_mut_slice().into(),
         }
+    }
+
+    pub fn grow(&mut self, groups: usize, empty: impl FnMut() -> T) {
+        if let Self::Own(states) = self {
+            states.resize_with(groups, empty);
+        }
+    }
+
+    /// The states of all of so many groups.
+    pub fn take(&mut self, records: &mut Records, groups: usize) -> Vec<T> {
+        match self {
+            Self::Own(states) => std::mem::take(states),
+            Self::Shared(field) => {
+                let states = records.column::<T>(*field);
+                assert!(groups <= states.count(), "every group has a record");
+                (0..groups).map(move |group| states[group].clone()).collect()
+            }
+        }
+    }
+
+    /// What a group takes besides its part of the records.
+    pub fn own_bytes(&self) -> usize {
+        if let Self::Own(_) = self { size_of::<T>() } else { 0 }
     }
 }
 
@@ -153,14 +208,13 @@ impl<F: Fold> States<F> {
 
     fn grow(&mut self, groups: usize) {
         self.groups = groups;
-        if let Storage::Own(states) = &mut self.storage {
-            states.resize(groups, self.fold.empty());
-        }
+        self.storage.grow(groups, || self.fold.empty());
         if let Some(has_value) = &mut self.has_value {
             has_value.resize(groups, false);
         }
     }
 
+    #[inline(never)]
     fn add_to_groups(
         &mut self,
         records: &mut Records,
@@ -170,18 +224,15 @@ impl<F: Fold> States<F> {
         let fold = &self.fold;
         let mut states = self.storage.states(records);
         let mut heap_bytes = self.heap_bytes;
-        let mut add = |row, id: u32| {
+        let mut has_value = self.has_value.as_deref_mut();
+        for (row, id) in rows_and_ids {
             let state = &mut states[id as usize];
             heap_bytes -= F::heap_bytes(state);
             fold.add(state, values, row);
             heap_bytes += F::heap_bytes(state);
-        };
-        match self.has_value.as_deref_mut() {
-            None => rows_and_ids.for_each(|(row, id)| add(row, id)),
-            Some(has_value) => rows_and_ids.for_each(|(row, id)| {
+            if let Some(has_value) = &mut has_value {
                 has_value[id as usize] = true;
-                add(row, id);
-            }),
+            }
         }
         self.heap_bytes = heap_bytes;
     }
@@ -257,10 +308,13 @@ impl<F: Fold> Accumulator for States<F> {
             (Membership::Each(ids), None) if self.has_value.is_none() => self.add_every_row(records, values, ids),
             (Membership::Each(ids), None) => self.add_to_groups(records, values, ids.iter().copied().enumerate()),
             (Membership::Each(ids), Some(counted)) => {
-                self.add_to_groups(records, values, counted.set_indices().map(|row| (row, ids[row])))
+                let rows = positions_of(&counted);
+                self.add_to_groups(records, values, rows.iter().map(|&row| (row as usize, ids[row as usize])))
             }
             (Membership::One(id), None) => self.add_to_one_group(records, values, id, 0..rows),
-            (Membership::One(id), Some(counted)) => self.add_to_one_group(records, values, id, counted.set_indices()),
+            (Membership::One(id), Some(counted)) => {
+                self.add_to_one_group(records, values, id, positions_of(&counted).into_iter().map(|row| row as usize))
+            }
         }
     }
 
@@ -271,35 +325,17 @@ impl<F: Fold> Accumulator for States<F> {
         }
         self.groups = 0;
         self.heap_bytes = 0;
-        let nulls = self.has_value.take().map(NullBuffer::from).filter(|nulls| nulls.null_count() > 0);
-        let states = match &mut self.storage {
-            Storage::Own(states) => std::mem::take(states),
-            Storage::Shared(field) => {
-                let states = records.column::<F::State>(*field);
-                (0..groups).map(|group| states[group].clone()).collect()
-            }
-        };
-        self.fold.finish(states, nulls)
+        let nulls = self.has_value.take().map(|has_value| NullBuffer::new(mask_of(&has_value, |has| has)));
+        let nulls = nulls.filter(|nulls| nulls.null_count() > 0);
+        self.fold.finish(self.storage.take(records, groups), nulls)
     }
 
     fn of_each_row(&self, rows: usize, values: Option<&ArrayRef>, filter: Option<&BooleanBuffer>) -> Result<ArrayRef> {
-        let counted = counted_rows(values, filter);
-        let values = &self.fold.values(values);
-        let state_of = |row: usize| {
-            let mut state = self.fold.empty();
-            self.fold.add(&mut state, values, row);
-            state
-        };
-        let Some(counted) = counted else { return self.fold.finish((0..rows).map(state_of).collect(), None) };
-        let mut states = vec![self.fold.empty(); rows];
-        counted.set_indices().for_each(|row| states[row] = state_of(row));
-        let nulls = Some(NullBuffer::new(counted)).filter(|nulls| F::NULL_IF_EMPTY && nulls.null_count() > 0);
-        self.fold.finish(states, nulls)
+        fold_each_row(&self.fold, rows, values, filter)
     }
 
     fn bytes_per_group(&self) -> usize {
-        let own = if let Storage::Own(_) = self.storage { size_of::<F::State>() } else { 0 };
-        own + usize::from(self.has_value.is_some())
+        self.storage.own_bytes() + usize::from(self.has_value.is_some())
     }
 
     fn heap_bytes(&self) -> usize {

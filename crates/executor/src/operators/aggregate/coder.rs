@@ -2,12 +2,12 @@
 //!
 //! A string becomes its number in an [`Interner`]. Most text arrives as positions in a dictionary, a file's or a
 //! join's, so each position is looked up once and remembered. Any other value becomes its key words, and one more
-//! that says whether it is NULL.
+//! that says whether it is NULL. A key whose strings seldom repeat may be left [uncoded](super::uncoded).
 
 use std::sync::Arc;
 
 use arrow::array::*;
-use arrow::buffer::{BooleanBuffer, NullBuffer, ScalarBuffer};
+use arrow::buffer::{NullBuffer, ScalarBuffer};
 use arrow::datatypes::*;
 use memory::{Account, Reservation};
 use model::batch::flat_bytes;
@@ -17,6 +17,7 @@ use model::masks::{self, with_nulls_filled};
 use model::{Layout, Result};
 
 use super::fold::strings_as;
+use super::uncoded::UncodedStrings;
 use crate::rowset::interner::Interner;
 use crate::rowset::key::{as_bytes, fill_nulls, first_valid, key_word_count, key_words, nulls_of, numeric_keys};
 use crate::rowset::may_hold;
@@ -26,6 +27,7 @@ const KEPT_INTERNER_BYTES: usize = 32 << 10;
 /// A dictionary this small is interned whole, in the hope that its positions can then stand for codes.
 const SMALL_DICTIONARY: usize = 64;
 const MIN_MEMO_BYTES: usize = 16 << 10;
+const MAX_GROUPS_PER_STRING: usize = 4;
 
 /// One integer for each row, no wider than it came.
 pub enum Codes {
@@ -58,7 +60,7 @@ impl Coder {
                 let interner = Interner::default();
                 let memo = Memo::default();
                 let reservation = memory.reservation();
-                Self::Strings(Box::new(StringCoder { layout, interner, memo, reservation }))
+                Self::Strings(Box::new(StringCoder { layout, interner, memo, reservation, uncoded: None }))
             }
             _ => Self::Fixed { layout, fillers: Vec::new() },
         }
@@ -72,12 +74,32 @@ impl Coder {
         }
     }
 
-    pub fn strings(&self) -> usize {
-        if let Self::Strings(strings) = self { strings.interner.codes() - 1 } else { 0 }
+    /// Whether it has a string for every so many of these groups, or has left its strings uncoded.
+    pub fn has_distinct_strings(&self, groups: usize) -> bool {
+        let Self::Strings(strings) = self else { return false };
+        strings.uncoded.is_some() || (strings.interner.codes() - 1) * MAX_GROUPS_PER_STRING >= groups
+    }
+
+    /// Has a key of strings, which has no groups now, keep them once for each group. It expects so many.
+    pub fn leave_uncoded(&mut self, groups: usize) {
+        if let Self::Strings(strings) = self {
+            strings.interner = Interner::default();
+            strings.memo = Memo::default();
+            strings.uncoded = Some(UncodedStrings::expecting(groups));
+        }
+    }
+
+    pub fn uncoded(&self) -> Option<&UncodedStrings> {
+        if let Self::Strings(strings) = self { strings.uncoded.as_ref() } else { None }
+    }
+
+    pub fn uncoded_mut(&mut self) -> Option<&mut UncodedStrings> {
+        if let Self::Strings(strings) = self { strings.uncoded.as_mut() } else { None }
     }
 
     pub fn heap_bytes(&self) -> usize {
-        if let Self::Strings(strings) = self { strings.interner.held_bytes() } else { 0 }
+        let Self::Strings(strings) = self else { return 0 };
+        strings.uncoded.as_ref().map_or_else(|| strings.interner.held_bytes(), UncodedStrings::held_bytes)
     }
 
     pub fn encode(&mut self, array: &ArrayRef, codes: &mut Vec<Codes>) -> Result<()> {
@@ -117,11 +139,12 @@ impl Coder {
     }
 
     /// Gives the key for each group if it [`is_reversible`]. `codes(n)` is the groups' `n`th column of codes.
-    /// Afterwards the same value may get other codes.
+    /// Afterwards the same value may get other codes, and no key is left uncoded.
     pub fn decode(&mut self, codes: impl Fn(usize) -> Vec<i64>) -> Result<Option<ArrayRef>> {
         let (layout, had_nulls) = match self {
             Self::Strings(strings) if strings.layout == Layout::Numeric => {
                 strings.interner = Interner::default();
+                strings.uncoded = None;
                 return Ok(None);
             }
             Self::Strings(strings) => return strings.decode(&codes(0)).map(Some),
@@ -132,7 +155,7 @@ impl Coder {
         }
         let values = codes(0);
         let flags = if had_nulls { codes(1) } else { Vec::new() };
-        let nulls = nulls_where(flags.len(), |group| flags[group] == 1);
+        let nulls = nulls_where(&flags, 1);
         Ok(Some(match layout {
             Layout::Bool => Arc::new(BooleanArray::new(values.iter().map(|&value| value == 1).collect(), nulls)),
             Layout::I16 => Arc::new(Int16Array::new(values.iter().map(|&value| value as i16).collect(), nulls)),
@@ -142,8 +165,8 @@ impl Coder {
     }
 }
 
-fn nulls_where(rows: usize, is_null: impl Fn(usize) -> bool) -> Option<NullBuffer> {
-    Some(NullBuffer::new(BooleanBuffer::collect_bool(rows, |row| !is_null(row)))).filter(|nulls| nulls.null_count() > 0)
+fn nulls_where(codes: &[i64], null: i64) -> Option<NullBuffer> {
+    Some(NullBuffer::new(masks::mask_of(codes, |code| code != null))).filter(|nulls| nulls.null_count() > 0)
 }
 
 pub struct StringCoder {
@@ -151,6 +174,8 @@ pub struct StringCoder {
     interner: Interner,
     memo: Memo,
     reservation: Reservation,
+    /// If present, it takes the place of the interner.
+    uncoded: Option<UncodedStrings>,
 }
 
 /// What is known of the last dictionary.
@@ -167,6 +192,10 @@ struct Memo {
 
 impl StringCoder {
     fn encode(&mut self, array: &ArrayRef) -> Result<Codes> {
+        if let Some(uncoded) = &mut self.uncoded {
+            let strings = if self.layout == Layout::Numeric { &(Arc::new(numeric_keys(array)) as _) } else { array };
+            return Ok(Codes::Narrow(uncoded.hash(strings).into()));
+        }
         let Some(dictionary) = TextDictionary::of(array) else {
             let strings = if self.layout == Layout::Numeric { numeric_keys(array) } else { as_bytes(array) };
             return Ok(Codes::Wide(self.interner.intern_all(&strings).into()));
@@ -220,13 +249,16 @@ impl StringCoder {
     }
 
     fn decode(&mut self, codes: &[i64]) -> Result<ArrayRef> {
+        let nulls = nulls_where(codes, 0);
+        if let Some(uncoded) = self.uncoded.take() {
+            return strings_as(self.layout, uncoded.finish(nulls));
+        }
         let interner = if self.interner.held_bytes() <= KEPT_INTERNER_BYTES {
             self.interner.clone()
         } else {
             self.memo = Memo::default();
             self.interner.restart()
         };
-        let nulls = nulls_where(codes.len(), |group| codes[group] == 0);
         let keys = UInt32Array::new(codes.iter().map(|&code| code as u32).collect(), nulls);
         let values = strings_as(self.layout, interner.into_values())?;
         Ok(match self.layout {

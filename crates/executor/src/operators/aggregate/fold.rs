@@ -16,6 +16,7 @@ use expr::{Aggregate, AggregateFunction, Expr};
 use model::dictionary::TextDictionary;
 use model::{Interval, Layout, Numeric, Result, SqlError, SqlState, Type, numeric};
 
+use super::narrow_sums::ExactSum;
 use super::sum::{
     DecimalSum, FloatSum, IntegerSum, IntervalSum, MomentsSum, NumericSum, OrderedRealSum, PowerSumsSum, WideningSum,
 };
@@ -44,9 +45,13 @@ pub trait Fold: Send + 'static {
 }
 
 /// Something that is built around a fold, whichever that is.
-pub trait FoldUser {
+pub trait FoldUser: Sized {
     type Output;
     fn build<F: Fold>(self, fold: F) -> Self::Output;
+
+    fn build_sum<F: ExactSum>(self, fold: F) -> Self::Output {
+        self.build(fold)
+    }
 }
 
 /// What decides how an aggregate is computed.
@@ -135,11 +140,11 @@ impl Signature {
         }
         Ok(match (function, argument) {
             (Count, _) => user.build(Counter),
-            (Sum, Some(Layout::I16)) => user.build(IntegerSum::<Int16Type>::into(result)),
-            (Sum, Some(Layout::I32)) => user.build(IntegerSum::<Int32Type>::into(result)),
-            (Sum, Some(Layout::I64)) => user.build(IntegerSum::<Int64Type>::into(result)),
-            (Sum, Some(Layout::I128)) if result == Layout::Numeric => user.build(WideningSum(scale)),
-            (Sum, Some(Layout::I128)) => user.build(DecimalSum(result)),
+            (Sum, Some(Layout::I16)) => user.build_sum(IntegerSum::<Int16Type>::into(result)),
+            (Sum, Some(Layout::I32)) => user.build_sum(IntegerSum::<Int32Type>::into(result)),
+            (Sum, Some(Layout::I64)) => user.build_sum(IntegerSum::<Int64Type>::into(result)),
+            (Sum, Some(Layout::I128)) if result == Layout::Numeric => user.build_sum(WideningSum(scale)),
+            (Sum, Some(Layout::I128)) => user.build_sum(DecimalSum(result)),
             (Sum, Some(Layout::F32)) if is_ordered && result == Layout::F32 => user.build(OrderedRealSum),
             (Sum, Some(Layout::F32)) => user.build(FloatSum::<Float32Type>::into(result)),
             (Sum, Some(Layout::F64)) => user.build(FloatSum::<Float64Type>::into(result)),
@@ -275,7 +280,7 @@ impl<T: ArrowPrimitiveType, C: Fn(T::Native, T::Native) -> T::Native + Send + 's
         }
         // An identity under a NULL would widen the column's range, which packing and grouping go by.
         if let Some(nulls) = &nulls {
-            (!nulls.inner()).set_indices().for_each(|group| states[group] = T::Native::ZERO);
+            model::masks::fill_unless(&mut states, nulls.inner(), T::Native::ZERO);
         }
         Ok(Arc::new(PrimitiveArray::<T>::new(states.into(), nulls)))
     }

@@ -2,12 +2,15 @@
 //!
 //! Every key is first [coded](super::coder) as integers. Each of those gets a *field*, just wide enough for the
 //! range seen so far, and the fields are packed into as few 64-bit words as will hold them, nearly always one.
-//! If that word is short it indexes an array, and nothing is hashed or compared. Otherwise it goes through an
-//! open-addressed table. A value outside its field widens the field, and the groups are packed again; since
+//! If that word is short it indexes an array, and nothing is hashed or compared. Otherwise it goes through a
+//! [`TagTable`], as itself or as a hash. A value outside its field widens the field, and the groups are packed again; since
 //! ranges at least double, that is rare. A field counts in the [`Stride`] that its values have in common, so the starts
 //! of months take the bits of days, and not of microseconds.
 //!
-//! Invariant: two rows have the same words exactly when their keys are not distinct.
+//! Invariant: two rows have the same words, and the same [uncoded](super::uncoded) strings, exactly when their keys are
+//! not distinct.
+
+use std::borrow::Cow;
 
 use arrow::array::ArrayRef;
 use model::copying::{look_up, positions_of};
@@ -15,13 +18,14 @@ use model::masks::{mask_of, run_starts};
 use model::{Layout, Result, Rule, Rules};
 
 use super::coder::{Coder, Codes};
+use super::uncoded::UncodedStrings;
 use crate::operator::Setup;
 use crate::rowset::key::{bits_for, range_of};
-use crate::rowset::{mix, prefetch};
+use crate::rowset::mix;
+use crate::rowset::tag_table::{TAG_BITS, TagTable, tag_of_hash};
 
 /// An array of this many slots is used however few of them are filled.
 const DIRECT_SLOTS: usize = 1 << 16;
-const LOOKAHEAD: usize = 16;
 const VACANT: u32 = u32::MAX;
 /// Packing no more groups than this again is cheap enough to keep fields as narrow as they can be.
 const FEW_GROUPS: usize = 2048;
@@ -174,19 +178,25 @@ impl Field {
     }
 }
 
+/// Finds a group by its words.
+enum Index {
+    /// It is made when it is next needed.
+    None,
+    /// For each value of the one word, its group or [`VACANT`], which is greater than any.
+    Direct(Vec<u32>),
+    Hashed(TagTable),
+}
+
 pub struct Groups {
     coders: Vec<Coder>,
     fields: Vec<Field>,
     /// For each word, its value in each group.
     words: Vec<Vec<u64>>,
-    /// A group's number, or [`VACANT`], which is greater than any. Their count is a power of two.
-    slots: Vec<u32>,
-    /// Whether a group's slot is its one word, and not a hash.
-    is_direct: bool,
+    index: Index,
     /// For each word, its value in each row of the current batch.
     packed: Vec<Vec<u64>>,
     /// How many groups to make slots for at once, so as not to make them again and again.
-    pub expected: usize,
+    expected: usize,
     rules: Rules,
 }
 
@@ -199,8 +209,7 @@ impl Groups {
             coders,
             fields,
             words: vec![Vec::new()],
-            slots: Vec::new(),
-            is_direct: true,
+            index: Index::None,
             packed: Vec::new(),
             expected: 0,
             rules: setup.context.rules.clone(),
@@ -211,15 +220,23 @@ impl Groups {
         self.words[0].len()
     }
 
-    /// The number of strings in the key that has the most.
-    pub fn max_strings(&self) -> usize {
-        self.coders.iter().map(Coder::strings).max().unwrap_or(0)
+    /// For each key, whether its strings seldom repeat.
+    pub fn distinct_keys(&self) -> Vec<bool> {
+        self.coders.iter().map(|coder| coder.has_distinct_strings(self.count())).collect()
+    }
+
+    pub fn has_uncoded_keys(&self) -> bool {
+        self.coders.iter().any(|coder| coder.uncoded().is_some())
     }
 
     /// What it holds, with room for its vectors to double.
     pub fn held_bytes(&self) -> usize {
-        let slots = 4 * self.slots.len();
-        slots + 16 * self.words.len() * self.count() + self.string_bytes() * 3 / 2
+        let index = match &self.index {
+            Index::None => 0,
+            Index::Direct(slots) => size_of_val(slots.as_slice()),
+            Index::Hashed(table) => table.held_bytes(),
+        };
+        index + 16 * self.words.len() * self.count() + self.string_bytes() * 3 / 2
     }
 
     pub fn string_bytes(&self) -> usize {
@@ -232,10 +249,10 @@ impl Groups {
         self.coders.iter_mut().zip(keys).try_for_each(|(coder, key)| coder.encode(key, &mut codes))?;
         let rows = keys[0].len();
         *ids = Vec::with_capacity(rows);
-        if self.is_direct && !self.slots.is_empty() {
+        if let Index::Direct(slots) = &mut self.index {
             ids.resize(rows, 0);
             if self.fields.iter().zip(&codes).all(|(field, codes)| field.pack_narrowly(codes, ids)) {
-                self.find_directly(ids);
+                find_directly(slots, &mut self.words[0], ids);
                 return Ok(());
             }
             ids.clear();
@@ -246,35 +263,33 @@ impl Groups {
             let misfits = self.pack(&codes, rows);
             assert!(misfits.is_empty(), "a widened field holds the codes that it was widened for");
         }
-        if self.slots.is_empty()
-            || !self.is_direct && self.slots.len() < (3 * self.count()).max(self.count() + rows + rows / 2)
-        {
-            self.index(rows);
+        self.index(rows);
+        if let Index::Direct(slots) = &mut self.index {
+            ids.extend(self.packed[0].iter().map(|&word| word as u32));
+            find_directly(slots, &mut self.words[0], ids);
+            return Ok(());
         }
-        match self.words.len() {
-            1 if self.is_direct => {
-                ids.extend(self.packed[0].iter().map(|&word| word as u32));
-                self.find_directly(ids);
-            }
-            1 if are_alike(&self.packed[0]) && self.rules.try_fire(Rule::SingleGroupBatches) => {
-                self.packed[0].truncate(1);
-                self.find_by_one_word(ids);
-                ids.resize(rows, ids[0]);
-            }
-            1 if has_runs(&self.packed[0]) && self.rules.try_fire(Rule::GroupKeyRuns) => {
-                let runs = collapse_runs(&mut self.packed[0]);
-                self.find_by_one_word(ids);
-                *ids = look_up(ids, &runs, |id| id);
-            }
-            1 => self.find_by_one_word(ids),
-            _ => self.find_by_many_words(ids),
+        let is_one_word = self.words.len() == 1 && !self.has_uncoded_keys();
+        if is_one_word && are_alike(&self.packed[0]) && self.rules.try_fire(Rule::SingleGroupBatches) {
+            self.packed[0].truncate(1);
+            self.find_by_tags(ids)?;
+            ids.resize(rows, ids[0]);
+        } else if is_one_word && has_runs(&self.packed[0]) && self.rules.try_fire(Rule::GroupKeyRuns) {
+            let runs = collapse_runs(&mut self.packed[0]);
+            self.find_by_tags(ids)?;
+            *ids = look_up(ids, &runs, |id| id);
+        } else {
+            self.find_by_tags(ids)?;
         }
+        self.coders.iter_mut().filter_map(Coder::uncoded_mut).for_each(UncodedStrings::let_go);
         Ok(())
     }
 
     /// Returns each key of each group, if it [can](super::coder::is_reversible), and forgets the groups.
-    pub fn finish(&mut self) -> Result<Vec<Option<ArrayRef>>> {
-        self.slots = Vec::new();
+    /// It then expects so many groups, and leaves the keys that are marked in `uncoded` so.
+    pub fn finish(&mut self, expected: usize, uncoded: &[bool]) -> Result<Vec<Option<ArrayRef>>> {
+        self.index = Index::None;
+        let codes_alike = self.coders.iter().map(|coder| coder.uncoded().is_some()).eq(uncoded.iter().copied());
         let mut fields = &self.fields[..];
         let decode = |coder: &mut Coder| {
             let own = fields.split_off(..coder.counts_from_zero().len()).expect("each coder has its fields");
@@ -282,6 +297,15 @@ impl Groups {
         };
         let keys = self.coders.iter_mut().map(decode).collect();
         self.words.fill(Vec::new());
+        if !codes_alike {
+            let narrowed = |field: &Field| Field { counts_from_zero: field.counts_from_zero, ..Field::default() };
+            self.fields = self.fields.iter().map(narrowed).collect();
+            self.words.truncate(1);
+        }
+        self.expected = expected;
+        for (coder, _) in self.coders.iter_mut().zip(uncoded).filter(|(_, is_uncoded)| **is_uncoded) {
+            coder.leave_uncoded(expected);
+        }
         keys
     }
 
@@ -331,7 +355,7 @@ impl Groups {
             field.shift = used_bits[field.word] % u64::BITS;
             used_bits[field.word] += field.bits;
         }
-        self.slots = Vec::new();
+        self.index = Index::None;
         let mut words = vec![vec![0; groups]; used_bits.len()];
         for (old, new) in before.iter().zip(&self.fields).filter(|(_, new)| new.bits > 0) {
             new.pack(&old.unpack(&self.words), &mut words[new.word]);
@@ -339,108 +363,130 @@ impl Groups {
         self.words = words;
     }
 
-    /// Makes slots for the groups that there are, and for so many more.
+    fn bits(&self) -> u32 {
+        self.fields.iter().map(|field| field.bits).sum()
+    }
+
+    /// Sees that there is an index. Each time that a table would grow for so many more groups, an array may take its place.
     fn index(&mut self, more: usize) {
+        match &self.index {
+            Index::Direct(_) => return,
+            Index::Hashed(table) if table.has_room_for(more) => return,
+            _ => {}
+        }
         let hashed_slots = (3 * self.count().max(self.expected) + 2 * more).next_power_of_two();
-        let bits: u32 = self.fields.iter().map(|field| field.bits).sum();
-        self.is_direct =
-            bits <= DIRECT_SLOTS.max(2 * hashed_slots).ilog2() && self.rules.try_fire(Rule::PerfectHashGrouping);
-        self.slots = Vec::new();
-        self.slots = vec![VACANT; if self.is_direct { 1 << bits } else { hashed_slots }];
-        let mask = self.slots.len() - 1;
-        let home =
-            |group: usize| if self.is_direct { self.words[0][group] as usize } else { hash(&self.words, group) & mask };
-        let groups = self.words[0].len();
-        for group in 0..groups {
-            prefetch(&self.slots, home((group + LOOKAHEAD).min(groups - 1)));
-            let mut slot = home(group);
-            while self.slots[slot] != VACANT {
-                slot = (slot + 1) & mask;
-            }
-            self.slots[slot] = group as u32;
+        if self.bits() <= DIRECT_SLOTS.max(2 * hashed_slots).ilog2()
+            && !self.has_uncoded_keys()
+            && self.rules.try_fire(Rule::PerfectHashGrouping)
+        {
+            self.index = Index::None;
+            let mut slots = vec![VACANT; 1 << self.bits()];
+            self.words[0].iter().zip(0..).for_each(|(&word, group)| slots[word as usize] = group);
+            self.index = Index::Direct(slots);
+        } else if let Index::None = self.index {
+            let mut table = TagTable::expecting(self.expected.max(self.count() + more));
+            table.add_all(&tags_of(&self.words, self.bits()));
+            self.index = Index::Hashed(table);
+        }
+        if self.count() == 0 {
+            self.words.iter_mut().for_each(|words| words.reserve(self.expected + self.expected / 8));
         }
     }
 
-    /// Replaces each row's word by its group.
-    fn find_directly(&mut self, ids: &mut Vec<u32>) {
-        let slots = &mut self.slots[..];
-        let words = &mut self.words[0];
-        let found = look_up(slots, ids, |group| group);
-        let packed = std::mem::replace(ids, found);
-        if ids.iter().fold(false, |any, &id| any | (id == VACANT)) {
-            let misses = positions_of(&mask_of(ids, |id| id == VACANT));
-            let mut groups = words.len();
-            words.resize(groups + misses.len(), 0);
-            for row in misses {
-                let word = packed[row as usize];
-                words[groups] = word.into();
-                let id = slots[word as usize].min(groups as u32);
-                slots[word as usize] = id;
-                groups += usize::from(id as usize == groups);
-                ids[row as usize] = id;
-            }
-            words.truncate(groups);
+    fn find_by_tags(&mut self, ids: &mut Vec<u32>) -> Result<()> {
+        let (bits, before) = (self.bits(), self.count());
+        let Self { index: Index::Hashed(table), coders, words, packed, .. } = self else {
+            unreachable!("a table has been made")
+        };
+        let tags = tags_of(packed, bits);
+        let firsts = table.number(&tags, ids);
+        add_groups(&firsts, packed, words, coders)?;
+        let is_exact = bits <= TAG_BITS && coders.iter().all(|coder| coder.uncoded().is_none());
+        if is_exact || firsts.len() == ids.len() {
+            return Ok(());
         }
-    }
 
-    /// The first two passes load each row's first slot, and check it. They have no branch, so their cache misses overlap.
-    fn find_by_one_word(&mut self, ids: &mut Vec<u32>) {
-        let packed = &self.packed[0];
-        let slots = &mut self.slots[..];
-        let words = &mut self.words[0];
-        let mask = slots.len() - 1;
-        ids.extend(packed.iter().map(|&word| slots[spread(word) & mask]));
-        let mut misses = vec![0u32; ids.len()];
-        let mut count = 0;
-        let known = if words.is_empty() { &[0][..] } else { &words[..] };
-        for (row, (&id, &word)) in (0..).zip(ids.iter().zip(packed)) {
-            misses[count] = row;
-            count += usize::from((id == VACANT) | (known[(id as usize).min(known.len() - 1)] != word));
+        let mut unequal = Vec::new();
+        for (words, packed) in words.iter().zip(&*packed).filter(|_| bits > TAG_BITS) {
+            let mut differences = look_up(words, ids, |word| word);
+            differences.iter_mut().zip(packed).for_each(|(difference, word)| *difference ^= word);
+            unequal.extend(positions_of(&mask_of(&differences, |difference| difference != 0)));
         }
-        misses.truncate(count);
-        // Each word is written as the next group's before it is sought, so a vacant slot can be taken for that group's.
-        // Then only a collision takes a branch, and it does not matter how new keys and repeated ones are mixed.
+        let mut repeats = None;
+        for strings in coders.iter().filter_map(Coder::uncoded) {
+            strings.find_unequal(repeats.get_or_insert_with(|| repeating_rows(ids, before)), ids, &mut unequal);
+        }
+        unequal.sort_unstable();
+        unequal.dedup();
+        for row in unequal {
+            let has_keys = |group: u32| {
+                words.iter().zip(&*packed).all(|(words, packed)| words[group as usize] == packed[row as usize])
+                    && coders.iter().filter_map(Coder::uncoded).all(|strings| strings.equals(row, group))
+            };
+            let id = table.find_or_add(tags[row as usize], has_keys);
+            ids[row as usize] = id;
+            if id as usize == words[0].len() {
+                add_groups(&[row], packed, words, coders)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// The tag of each row or group, whose fields have so many bits in all. Only a short word is its own.
+fn tags_of(words: &[Vec<u64>], bits: u32) -> Cow<'_, [u64]> {
+    if bits <= TAG_BITS {
+        return Cow::Borrowed(&words[0]);
+    }
+    let mut tags = vec![0; words[0].len()];
+    for words in words {
+        tags.iter_mut().zip(words).for_each(|(tag, word)| *tag = mix(*tag ^ word));
+    }
+    // With so few bits, the unit tests' keys often collide.
+    let unused_bits = if cfg!(test) { TAG_BITS - 16 } else { 0 };
+    tags.iter_mut().for_each(|tag| *tag = tag_of_hash(*tag) >> unused_bits);
+    Cow::Owned(tags)
+}
+
+/// Makes these rows, which ascend, the next groups.
+fn add_groups(rows: &[u32], packed: &[Vec<u64>], words: &mut [Vec<u64>], coders: &mut [Coder]) -> Result<()> {
+    for (words, packed) in words.iter_mut().zip(packed) {
+        let packed = &packed[..];
+        words.extend(rows.iter().map(move |&row| packed[row as usize]));
+    }
+    coders.iter_mut().filter_map(Coder::uncoded_mut).try_for_each(|strings| strings.keep(rows))
+}
+
+/// The rows that did not begin a group, if there were so many groups `before` them.
+fn repeating_rows(ids: &[u32], before: usize) -> Vec<u32> {
+    let mut rows = vec![0; ids.len()];
+    let mut next = before;
+    for (row, &id) in ids.iter().enumerate() {
+        rows[row + before - next] = row as u32;
+        next += usize::from(id as usize == next);
+    }
+    rows.truncate(ids.len() + before - next);
+    rows
+}
+
+/// Replaces each row's word by its group.
+fn find_directly(slots: &mut [u32], words: &mut Vec<u64>, ids: &mut Vec<u32>) {
+    let found = look_up(slots, ids, |group| group);
+    let packed = std::mem::replace(ids, found);
+    if ids.iter().fold(false, |any, &id| any | (id == VACANT)) {
+        let misses = positions_of(&mask_of(ids, |id| id == VACANT));
         let mut groups = words.len();
         words.resize(groups + misses.len(), 0);
+        let (ids, new_words) = (&mut ids[..], &mut words[..]);
         for row in misses {
             let word = packed[row as usize];
-            words[groups] = word;
-            let mut slot = spread(word) & mask;
-            let mut id = slots[slot].min(groups as u32);
-            while words[id as usize] != word {
-                slot = (slot + 1) & mask;
-                id = slots[slot].min(groups as u32);
-            }
-            slots[slot] = id;
+            new_words[groups] = word.into();
+            let id = slots[word as usize].min(groups as u32);
+            slots[word as usize] = id;
             groups += usize::from(id as usize == groups);
             ids[row as usize] = id;
         }
         words.truncate(groups);
-    }
-
-    fn find_by_many_words(&mut self, ids: &mut Vec<u32>) {
-        let packed = &self.packed[..];
-        let slots = &mut self.slots[..];
-        let words = &mut self.words[..];
-        let mask = slots.len() - 1;
-        let first_slots: Vec<u32> = (0..packed[0].len()).map(|row| (hash(packed, row) & mask) as u32).collect();
-        ids.extend(first_slots.iter().map(|&slot| slots[slot as usize]));
-        for (row, (id, slot)) in ids.iter_mut().zip(first_slots).enumerate() {
-            let mut slot = slot as usize;
-            let is_row = |id: u32| words.iter().zip(packed).all(|(groups, rows)| groups[id as usize] == rows[row]);
-            if *id == VACANT {
-                *id = slots[slot];
-            }
-            while *id != VACANT && !is_row(*id) {
-                slot = (slot + 1) & mask;
-                *id = slots[slot];
-            }
-            if *id == VACANT {
-                *id = words[0].len() as u32;
-                slots[slot] = *id;
-                words.iter_mut().zip(packed).for_each(|(groups, rows)| groups.push(rows[row]));
-            }
-        }
     }
 }
 
@@ -482,16 +528,6 @@ fn collapse_runs(words: &mut Vec<u64>) -> Vec<u32> {
     runs.truncate(words.len());
     *words = look_up(words, &positions_of(&starts), |word| word);
     runs
-}
-
-#[inline(always)]
-fn spread(word: u64) -> usize {
-    mix(word) as usize
-}
-
-#[inline(always)]
-fn hash(words: &[Vec<u64>], index: usize) -> usize {
-    words.iter().fold(0, |hash, words| spread(hash as u64 ^ words[index]))
 }
 
 #[cfg(test)]

@@ -17,7 +17,7 @@ pub(crate) mod fold;
 mod groups;
 mod hashed;
 mod holistic;
-mod key_rows;
+mod narrow_sums;
 mod narrowing;
 mod partial;
 mod percentiles;
@@ -30,6 +30,7 @@ mod sum;
 mod table;
 #[cfg(test)]
 mod tests;
+mod uncoded;
 
 use std::sync::Arc;
 

@@ -8,6 +8,7 @@ use arrow::array::{Array, ArrayRef, AsArray, Float64Array, Int32Array, Int64Arra
 use arrow::buffer::ScalarBuffer;
 use arrow::datatypes::Float64Type;
 use expr::{Aggregate, AggregateFunction};
+use model::copying::positions_of;
 use model::{Layout, Result};
 
 use super::holistic::{interpolate, percentile_place};
@@ -111,9 +112,10 @@ fn flip_negative(bits: i64) -> i64 {
     bits ^ (bits >> 63 & i64::MAX)
 }
 
-pub fn for_each_value(values: &ArrayRef, visit: impl FnMut(usize)) {
+#[inline(always)]
+pub fn for_each_value(values: &ArrayRef, mut visit: impl FnMut(usize)) {
     match values.nulls() {
-        Some(nulls) => nulls.valid_indices().for_each(visit),
+        Some(nulls) => positions_of(nulls.inner()).into_iter().for_each(|row| visit(row as usize)),
         None => (0..values.len()).for_each(visit),
     }
 }

@@ -11,6 +11,7 @@ use expr::{Moments, PowerSums};
 use model::{Interval, Layout, Numeric, Result, SqlError, SqlState, numeric};
 
 use super::fold::{Fold, out_of_range, primitives};
+use super::narrow_sums::ExactSum;
 
 /// The least magnitude that 38 digits cannot hold.
 const TOO_LARGE: u128 = 10u128.pow(38);
@@ -74,6 +75,18 @@ impl<T: ArrowPrimitiveType<Native: Into<i128>>> Fold for IntegerSum<T> {
     fn finish(&self, states: Vec<i128>, nulls: Option<NullBuffer>) -> Result<ArrayRef> {
         finish_exact(states, self.0, nulls)
     }
+}
+
+impl<T: ArrowPrimitiveType<Native: Into<i128>>> ExactSum for IntegerSum<T> {
+    type Units = T::Native;
+}
+
+impl ExactSum for DecimalSum {
+    type Units = i128;
+}
+
+impl ExactSum for WideningSum {
+    type Units = i128;
 }
 
 pub struct DecimalSum(pub Layout);

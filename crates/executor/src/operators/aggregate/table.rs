@@ -17,7 +17,6 @@ use super::coder::is_reversible;
 use super::conditional::{self, GroupsWithConstant};
 use super::fold::Signature;
 use super::groups::{Groups, are_alike};
-use super::key_rows::KeyRows;
 use super::selection::Percentile;
 use crate::operator::{Footprint, Setup};
 use crate::rowset::{block, may_hold};
@@ -27,9 +26,8 @@ pub const MIN_TABLE_BYTES: usize = 384 << 10;
 /// Text offsets have 31 bits, and a table this large has long since left the cache.
 const MAX_TABLE_BYTES: usize = 256 << 20;
 
-/// Keys are no longer coded after a table that had this many groups, and in some key a string for every few of them.
+/// A key is no longer coded after a table that had this many groups, and in that key a string for every few of them.
 const MIN_UNCODED_GROUPS: usize = 256;
-const MAX_GROUPS_PER_STRING: usize = 4;
 /// Coding costs more for each group and less for each row, so it pays where groups have more rows than this.
 const MAX_ROWS_PER_UNCODED_GROUP: usize = 6;
 
@@ -89,8 +87,6 @@ impl AggregateSpec {
 pub struct Table {
     keys: usize,
     groups: Groups,
-    /// Takes the place of `groups`, once a drain has shown that coding the keys does not pay.
-    key_rows: Option<KeyRows>,
     /// The aggregates, and after them a call that picks a value from each group for each of `original_keys`.
     calls: Vec<Call>,
     accumulators: Accumulators,
@@ -135,7 +131,6 @@ impl Table {
             given: vec![GroupsWithConstant::default(); calls.len()],
             calls,
             original_keys,
-            key_rows: None,
             rules: setup.context.rules.clone(),
             ids: Vec::new(),
             rows: 0,
@@ -153,11 +148,7 @@ impl Table {
     }
 
     pub fn groups(&self) -> usize {
-        match &self.key_rows {
-            _ if self.keys == 0 => 1,
-            Some(key_rows) => key_rows.count(),
-            None => self.groups.count(),
-        }
+        if self.keys == 0 { 1 } else { self.groups.count() }
     }
 
     pub fn footprint(&self) -> Footprint {
@@ -171,7 +162,7 @@ impl Table {
 
     /// Whether it has left its keys uncoded, and would code them after a drain.
     pub fn would_rather_code(&self) -> bool {
-        self.key_rows.is_some() && self.has_large_groups()
+        self.groups.has_uncoded_keys() && self.has_large_groups()
     }
 
     fn has_large_groups(&self) -> bool {
@@ -207,10 +198,8 @@ impl Table {
     pub fn update(&mut self, batch: &Batch) -> Result<()> {
         let keys = &batch.columns()[..self.keys];
         self.rows += batch.rows();
-        match &mut self.key_rows {
-            _ if keys.is_empty() => {}
-            Some(key_rows) => key_rows.assign(&Batch::new(keys.to_vec(), batch.rows()), &mut self.ids)?,
-            None => self.groups.assign(keys, &mut self.ids)?,
+        if !keys.is_empty() {
+            self.groups.assign(keys, &mut self.ids)?;
         }
         let groups = self.groups();
         let ids = match groups {
@@ -264,33 +253,16 @@ impl Table {
         let mut results = self.accumulators.finish(groups)?;
         self.given.fill(GroupsWithConstant::default());
         let originals = results.split_off(results.len() - self.original_keys.len());
-        let (chunks, has_distinct_strings) = match &mut self.key_rows {
-            Some(key_rows) => (key_rows.finish(), true),
-            None => {
-                let has_distinct_strings = self.groups.max_strings() * MAX_GROUPS_PER_STRING >= groups;
-                let mut keys = self.groups.finish()?;
-                self.original_keys.iter().zip(originals).for_each(|(&key, original)| keys[key] = Some(original));
-                (vec![Batch::new(keys.into_iter().flatten().collect(), groups)], has_distinct_strings)
-            }
-        };
         let expected = if self.is_short_of_memory { groups / 2 } else { groups };
-        let leaves_keys_uncoded =
-            has_distinct_strings && has_many_small_groups && self.rules.try_fire(Rule::UncodedGroupKeys);
-        self.groups.expected = expected;
-        self.accumulators.expect(expected);
-        self.key_rows = leaves_keys_uncoded.then(|| KeyRows::expecting(expected));
-
-        let results = Batch::new(results, groups);
-        let mut output = VecDeque::new();
-        let mut done = 0;
-        for keys in chunks {
-            let rows = keys.rows();
-            let columns = [keys.into_columns(), results.slice(done, rows).into_columns()].concat();
-            output.extend(block::pieces(&Batch::new(columns, rows), BATCH_BYTES / 2));
-            done += rows;
+        let mut uncoded = self.groups.distinct_keys();
+        if !(has_many_small_groups && uncoded.contains(&true) && self.rules.try_fire(Rule::UncodedGroupKeys)) {
+            uncoded.fill(false);
         }
-        assert_eq!(done, groups, "every group has its keys");
-        Ok(output)
+        let mut keys = self.groups.finish(expected, &uncoded)?;
+        self.accumulators.expect(expected);
+        self.original_keys.iter().zip(originals).for_each(|(&key, original)| keys[key] = Some(original));
+        let columns = keys.into_iter().flatten().chain(results).collect();
+        Ok(block::pieces(&Batch::new(columns, groups), BATCH_BYTES / 2).into())
     }
 
     /// What an empty table would give for this batch if no two rows had the same keys.
@@ -307,14 +279,14 @@ impl Table {
 
     /// About what the strings among its keys and states take.
     pub fn string_bytes(&self) -> usize {
-        let keys = self.key_rows.as_ref().map_or_else(|| self.groups.string_bytes(), KeyRows::held_bytes);
+        let keys = if self.groups.has_uncoded_keys() { self.groups.held_bytes() } else { self.groups.string_bytes() };
         keys + self.accumulators.heap_bytes()
     }
 
     /// States count twice: a vector doubles as it grows, and is copied as it is finished.
     pub fn held_bytes(&self) -> usize {
         let states = self.accumulators.bytes_per_group() * self.groups() + self.accumulators.heap_bytes();
-        let keys = self.key_rows.as_ref().map_or_else(|| self.groups.held_bytes(), KeyRows::held_bytes);
+        let keys = self.groups.held_bytes();
         (keys + (2 * states).max(self.accumulators.record_bytes())).next_multiple_of(16 << 10)
     }
 }

@@ -9,15 +9,16 @@
 use std::ops::Range;
 
 use arrow::array::{Array, ArrayRef, AsArray, downcast_primitive_array};
-use arrow::buffer::NullBuffer;
-use arrow::datatypes::{ArrowNativeType, ArrowPrimitiveType, Int16Type, Int32Type, Int64Type, ToByteSlice};
+use arrow::datatypes::{
+    ArrowNativeType, ArrowPrimitiveType, Decimal128Type, Int16Type, Int32Type, Int64Type, ToByteSlice,
+};
 use model::Layout;
-use model::copying::positions_of;
 use model::dictionary::TextDictionary;
+use model::masks::{fill_nulls, mask_of, take_bits};
 
 use super::index::Index;
 use super::perfect_hash::PerfectHash;
-use crate::rowset::key::{hash_comparable_keys, same_bytes};
+use crate::rowset::key::{hash_comparable_keys, nulls_of, same_bytes};
 use crate::rowset::{CACHED_ROWS, prefetch, short_text};
 
 /// Above every real code.
@@ -137,11 +138,13 @@ impl Coding {
         groups: &mut Vec<u32>,
     ) {
         if let (Coding::Packed { digits, .. }, [key]) = (self, keys)
-            && key.null_count() == 0
+            && (key.null_count() == 0 || !nulls_equal[0])
             && !matches!(index, Index::Hashed(_))
         {
             let digit = digits[0].clone();
-            return with_integers!(key, values => index.find_by_position(values.map(move |it| digit.offset(it)), groups));
+            let start = groups.len();
+            with_integers!(key, values => index.find_by_position(values.map(move |it| digit.offset(it)), groups));
+            return fill_nulls(&mut groups[start..], key.nulls(), NONE);
         }
         self.encode(keys, nulls_equal, rows, codes);
         index.find(codes, groups);
@@ -150,17 +153,20 @@ impl Coding {
     pub fn encode(&self, keys: &[ArrayRef], nulls_equal: &[bool], rows: usize, codes: &mut Vec<u64>) {
         codes.clear();
         match self {
-            Coding::Packed { digits, .. } => match (digits.as_slice(), keys) {
-                ([digit], [key]) if key.null_count() == 0 => {
-                    with_integers!(key, values => codes.extend(values.map(|value| digit.offset(value))));
-                }
-                _ => {
-                    codes.resize(rows, 0);
-                    for ((digit, key), &nulls_equal) in digits.iter().zip(keys).zip(nulls_equal) {
-                        digit.add(key, nulls_equal, codes);
+            Coding::Packed { digits, .. } => {
+                let mut keys = digits.iter().zip(keys).zip(nulls_equal);
+                let Some(((digit, key), &nulls_equal)) = keys.next() else { return codes.resize(rows, 0) };
+                // The first digit's weight is one.
+                digit.offsets(key, nulls_equal, codes);
+                let mut offsets = Vec::new();
+                for ((digit, key), &nulls_equal) in keys {
+                    digit.offsets(key, nulls_equal, &mut offsets);
+                    for (code, &offset) in codes.iter_mut().zip(&offsets) {
+                        let sum = code.wrapping_add(offset.wrapping_mul(digit.weight));
+                        *code = if (*code == NO_CODE) | (offset == NO_CODE) { NO_CODE } else { sum };
                     }
                 }
-            },
+            }
             Coding::Hashed { seed } => {
                 *codes = hash_comparable_keys(keys, *seed, rows);
                 codes.iter_mut().for_each(|code| *code >>= 1);
@@ -180,44 +186,32 @@ impl Digit {
         if offset < self.values { offset } else { NO_CODE }
     }
 
-    fn add(&self, key: &ArrayRef, nulls_equal: bool, codes: &mut [u64]) {
-        let add = |code: &mut u64, offset: u64| {
-            *code = if *code == NO_CODE || offset == NO_CODE { NO_CODE } else { *code + offset * self.weight };
-        };
-        let null = if nulls_equal { self.values } else { NO_CODE };
-        match key.nulls() {
-            None => {
-                with_integers!(key, values => codes.iter_mut().zip(values).for_each(|(c, v)| add(c, self.offset(v))))
-            }
-            Some(nulls) => with_integers!(key, values => {
-                for ((code, value), is_valid) in codes.iter_mut().zip(values).zip(nulls) {
-                    add(code, if is_valid { self.offset(value) } else { null });
-                }
-            }),
-        }
+    /// Sets `offsets` to those of the rows.
+    fn offsets(&self, key: &ArrayRef, nulls_equal: bool, offsets: &mut Vec<u64>) {
+        let digit = self.clone();
+        offsets.clear();
+        with_integers!(key, values => offsets.extend(values.map(move |value| digit.offset(value))));
+        fill_nulls(offsets, key.nulls(), if nulls_equal { self.values } else { NO_CODE });
     }
 }
 
 fn exclude_nulls(keys: &[ArrayRef], nulls_equal: &[bool], codes: &mut [u64]) {
     for (key, _) in keys.iter().zip(nulls_equal).filter(|(_, nulls_equal)| !**nulls_equal) {
-        null_rows(key.nulls()).for_each(|row| codes[row] = NO_CODE);
+        fill_nulls(codes, key.nulls(), NO_CODE);
     }
-}
-
-fn null_rows(nulls: Option<&NullBuffer>) -> impl Iterator<Item = usize> {
-    nulls.map_or(Vec::new(), |nulls| positions_of(&!nulls.inner())).into_iter().map(|row| row as usize)
 }
 
 /// Sets `partners[row]` to [`NONE`] unless that row of `build` has the same keys as `row` of `probe`.
 /// NULL equals NULL here: a NULL that matches nothing was given no code, and so has no partner.
 pub fn drop_unequal(probe: &[ArrayRef], build: &[ArrayRef], partners: &mut [u32]) {
     for (probe, build) in probe.iter().zip(build) {
-        if probe.null_count() + build.null_count() == 0 && drop_unequal_numbers(probe, build, partners).is_some() {
+        let pairs_nulls = pairs_nulls(probe, build, partners);
+        if !pairs_nulls && drop_unequal_numbers(probe, build, partners).is_some() {
             continue;
         }
         let left = Bytes::of(probe);
         let right = Bytes::of(build);
-        if probe.null_count() + build.null_count() == 0 && drop_unequal_strings(&left, &right, partners).is_some() {
+        if !pairs_nulls && drop_unequal_strings(&left, &right, partners).is_some() {
             continue;
         }
         let left_nulls = probe.nulls();
@@ -243,7 +237,14 @@ pub fn drop_unequal(probe: &[ArrayRef], build: &[ArrayRef], partners: &mut [u32]
     }
 }
 
-/// The same for one key without NULLs, if it is of strings.
+/// Whether either row of some pair is NULL. That is rare, unless NULL matches NULL.
+fn pairs_nulls(probe: &ArrayRef, build: &ArrayRef, partners: &[u32]) -> bool {
+    let valid_partners = nulls_of(build).map(|nulls| take_bits(nulls.inner(), partners));
+    let mut valid = nulls_of(probe).map(|nulls| nulls.inner().clone()).into_iter().chain(valid_partners);
+    valid.any(|valid| (&mask_of(partners, |partner| partner != NONE) & &!&valid).count_set_bits() > 0)
+}
+
+/// The same for one key whose pairs have no NULLs, if it is of strings.
 fn drop_unequal_strings(probe: &Bytes, build: &Bytes, partners: &mut [u32]) -> Option<()> {
     let Entries::Variable { data: left, offsets: left_offsets } = probe.entries else { return None };
     let Entries::Variable { data: right, offsets: right_offsets } = build.entries else { return None };
@@ -275,7 +276,7 @@ fn span_of(offsets: &[i32], entry: usize) -> Range<usize> {
     offsets[entry].as_usize()..offsets[entry + 1].as_usize()
 }
 
-/// The same for one key without NULLs, if it can be done without looking at bytes: for integers and small dictionaries.
+/// The same for such a key, if it can be done without looking at bytes: for integers and small dictionaries.
 fn drop_unequal_numbers(probe: &ArrayRef, build: &ArrayRef, partners: &mut [u32]) -> Option<()> {
     fn keep_if<T: Copy>(own: &[T], others: &[T], partners: &mut [u32], are_equal: impl Fn(T, T) -> bool) {
         let Some(last) = others.len().checked_sub(1) else { return };
@@ -289,6 +290,7 @@ fn drop_unequal_numbers(probe: &ArrayRef, build: &ArrayRef, partners: &mut [u32]
     match Layout::of(probe) {
         Layout::I32 => integers::<Int32Type>(probe, build, partners),
         Layout::I64 => integers::<Int64Type>(probe, build, partners),
+        Layout::I128 => integers::<Decimal128Type>(probe, build, partners),
         _ => {
             let probe = TextDictionary::of(probe)?;
             let build = TextDictionary::of(build)?;

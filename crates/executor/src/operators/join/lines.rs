@@ -8,10 +8,10 @@
 use std::hint::select_unpredictable;
 
 use super::keys::{NO_CODE, NONE};
-use crate::rowset::prefetch;
+use crate::rowset::{CACHED_ROWS, prefetch};
 
 const WAYS: usize = 5;
-const LOOKAHEAD: usize = 16;
+const LOOKAHEAD: usize = 32;
 
 #[derive(Clone, Copy)]
 #[repr(C, align(64))]
@@ -74,18 +74,28 @@ impl Lines {
     pub fn find(&self, codes: &[u64], groups: &mut Vec<u32>) {
         let homes = self.homes(codes);
         let lines = &self.0[..];
-        groups.extend(codes.iter().zip(&homes).zip(&homes[LOOKAHEAD..]).map(move |((&code, &home), &ahead)| {
+        let start = groups.len();
+        groups.resize(start + codes.len(), NONE);
+        let groups = &mut groups[start..];
+        // A few codes may be in later lines. They wait until those have been asked for too, and take no branch meanwhile.
+        let mut elsewhere = vec![0u32; codes.len()];
+        let mut count = 0;
+        let rows = groups.iter_mut().zip(codes).zip(homes.iter().zip(&homes[LOOKAHEAD..]));
+        for (row, ((group, &code), (&home, &ahead))) in rows.enumerate() {
             prefetch(lines, ahead as usize);
             let line = &lines[home as usize];
-            let found = line.group_of(code);
-            // One test of both, since whether a code is found cannot be predicted.
-            let is_elsewhere = u64::from(found) + u64::from(line.has_overflowed) > u64::from(NONE);
-            if is_elsewhere { self.find_after(home as usize, code) } else { found }
-        }));
+            *group = line.group_of(code);
+            elsewhere[count] = row as u32;
+            count += usize::from((*group == NONE) & line.has_overflowed);
+        }
+        for rows in elsewhere[..count].chunks(CACHED_ROWS) {
+            rows.iter().for_each(|&row| prefetch(lines, homes[row as usize] as usize + 1));
+            for &row in rows {
+                groups[row as usize] = self.find_after(homes[row as usize] as usize, codes[row as usize]);
+            }
+        }
     }
 
-    #[cold]
-    #[inline(never)]
     fn find_after(&self, mut place: usize, code: u64) -> u32 {
         loop {
             place = if place + 1 == self.0.len() { 0 } else { place + 1 };

@@ -21,6 +21,7 @@ mod gatherer;
 mod index;
 mod key_set;
 mod keys;
+mod known_values;
 mod lines;
 mod named_keys;
 mod narrow_limits;

@@ -24,6 +24,7 @@ use plan::physical::JoinKind;
 use super::band::Bounds;
 use super::disjunction::{ArmLookups, without_repeats};
 use super::keys::NONE;
+use super::known_values::KnownValues;
 use super::pairs::{Candidates, Pairs, Unmatched};
 use super::spec::{JoinOutput, JoinSpec};
 use super::table::{Members, Table};
@@ -40,6 +41,7 @@ pub struct Prober<'a> {
     spec: &'a JoinSpec,
     table: &'a Table,
     codes: Vec<u64>,
+    known: KnownValues,
     /// The join's residual, unless it is known to be true of this batch's candidates.
     residual: Option<&'a (Evaluator, Vec<JoinOutput>)>,
     /// For each row of the last batch, if the kind of join needs to know.
@@ -56,6 +58,7 @@ impl<'a> Prober<'a> {
             spec,
             table,
             codes: Vec::new(),
+            known: KnownValues::new(memory),
             residual: None,
             matched: Vec::new(),
             may_look_up: spec.rules.is_enabled(Rule::DisjointBandLookup),
@@ -82,8 +85,7 @@ impl<'a> Prober<'a> {
             output.emit(self.assemble(&self.spec.outputs, batch, &unpaired)?).await;
             return Ok(());
         }
-        let mut groups = Vec::with_capacity(batch.rows());
-        self.table.find(self.spec, batch, &mut self.codes, &mut groups);
+        let mut groups = self.table.find(self.spec, batch, &mut self.codes, &mut self.known)?;
         if self.spec.tracks_probe_rows() {
             self.matched.clear();
             self.matched.extend(earlier.into_iter().flatten());
@@ -146,7 +148,7 @@ impl<'a> Prober<'a> {
     }
 
     pub fn matched(&self) -> BooleanBuffer {
-        BooleanBuffer::collect_bool(self.matched.len(), |row| self.matched[row])
+        mask_of(&self.matched, |matched| matched)
     }
 
     /// Whether each probe row is output once, and as it is, whether it matches or not.
@@ -166,7 +168,7 @@ impl<'a> Prober<'a> {
 
     /// A left join in which each row has one partner or [`NONE`]: its own columns pass on untouched.
     fn pad_in_place(&self, batch: &Batch, mut partners: Vec<u32>) -> Result<Batch> {
-        let has_partner = NullBuffer::new(BooleanBuffer::collect_bool(partners.len(), |row| partners[row] != NONE));
+        let has_partner = NullBuffer::new(mask_of(&partners, |partner| partner != NONE));
         partners.iter_mut().for_each(|partner| *partner = if *partner == NONE { 0 } else { *partner });
         let build = UInt32Array::new(partners.into(), (has_partner.null_count() > 0).then_some(has_partner));
         self.assemble(&self.spec.outputs, batch, &Pairs { probe: None, build })
@@ -326,12 +328,9 @@ impl<'a> Prober<'a> {
         if count == holds.len() {
             return Ok(pairs);
         }
-        let mut probe = Vec::with_capacity(count);
-        let mut build = Vec::with_capacity(count);
-        for pair in holds.set_indices() {
-            probe.push(pairs.probe_row(pair));
-            build.push(pairs.build.value(pair));
-        }
+        let kept = positions_of(&holds);
+        let build = look_up(pairs.build.values(), &kept, |row| row);
+        let probe = pairs.probe.as_ref().map(|rows| look_up(rows.values(), &kept, |row| row)).unwrap_or(kept);
         Ok(Pairs { probe: Some(probe.into()), build: build.into() })
     }
 

@@ -8,7 +8,6 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use arrow::array::{Array, ArrayRef, UInt32Array, new_empty_array};
 use memory::Reservation;
-use model::copying::look_up;
 use model::dictionary::TextDictionary;
 use model::vocabulary::MAX_WORDS;
 use model::{Batch, Result, Rule};
@@ -19,6 +18,7 @@ use super::disjunction::{ArmIndexes, Disjunction};
 use super::index::Index;
 use super::key_set::KeySet;
 use super::keys::{self, Coding, Extent, NONE};
+use super::known_values::KnownValues;
 use super::spec::JoinSpec;
 use crate::operators::rowwise::usual_batches;
 use crate::rowset::block::offsets;
@@ -273,7 +273,8 @@ pub fn members_by_group(group_of: &[u32], groups: usize) -> (Vec<u32>, Vec<u32>)
 impl Members {
     fn new(group_of: &[u32], groups: usize, one_is_enough: bool) -> Self {
         let members = || group_of.iter().zip(0u32..).filter(|(group, _)| **group != NONE);
-        if members().all(|(&group, row)| group == row) {
+        let is_in_place = |(&group, row): (&u32, u32)| (group == row) | (group == NONE);
+        if group_of.iter().zip(0..).fold(true, |all, member| all & is_in_place(member)) {
             return Members::Identity;
         }
         if one_is_enough || members().count() == groups {
@@ -321,6 +322,9 @@ impl Members {
     }
 
     fn mixes_keys(&self, mut group_of: Vec<u32>, keys: &[ArrayRef]) -> bool {
+        if matches!(self, Members::Identity) {
+            return false;
+        }
         self.pick_one(&mut group_of);
         group_of
             .iter_mut()
@@ -370,28 +374,35 @@ impl Table {
         self.columns.iter().map(|column| column.value_bytes(row as usize)).sum()
     }
 
-    /// Sets `groups` to the group of each row of an arranged probe batch, or [`NONE`]. `codes` is scratch space.
-    pub fn find(&self, spec: &JoinSpec, batch: &Batch, codes: &mut Vec<u64>, groups: &mut Vec<u32>) {
+    /// The group of each row of an arranged probe batch, or [`NONE`]. `codes` is scratch space.
+    pub fn find(
+        &self,
+        spec: &JoinSpec,
+        batch: &Batch,
+        codes: &mut Vec<u64>,
+        known: &mut KnownValues,
+    ) -> Result<Vec<u32>> {
         let keys = spec.probe.keys_of(batch);
-        let only_text = if let [key] = &keys[..] { TextDictionary::of(key) } else { None };
-        // Each of a small dictionary's values is looked up once.
-        let Some(text) =
-            only_text.filter(|text| text.keys().null_count() == 0 && text.values().len() * 2 < text.rows())
-        else {
-            return self.find_keys(spec, &keys, batch.rows(), codes, groups);
-        };
-        self.find_keys(spec, std::slice::from_ref(text.values()), text.values().len(), codes, groups);
-        *groups = look_up(groups, text.keys().values(), |group| group);
+        if let [key] = &keys[..]
+            && let Some(text) = TextDictionary::of(key)
+            && let Some(groups) = known
+                .groups_of(text, spec, |text| self.find_keys(spec, std::slice::from_ref(text), text.len(), codes))?
+        {
+            return Ok(groups);
+        }
+        Ok(self.find_keys(spec, &keys, batch.rows(), codes))
     }
 
-    fn find_keys(&self, spec: &JoinSpec, keys: &[ArrayRef], rows: usize, codes: &mut Vec<u64>, groups: &mut Vec<u32>) {
-        groups.clear();
-        self.coding.find(&self.index, keys, &spec.nulls_equal, rows, codes, groups);
-        if !self.keys.is_empty() {
-            let mut partners = groups.clone();
-            self.members.pick_one(&mut partners);
-            keys::drop_unequal(keys, &self.keys, &mut partners);
-            groups.iter_mut().zip(partners).for_each(|(group, row)| *group = if row == NONE { NONE } else { *group });
+    fn find_keys(&self, spec: &JoinSpec, keys: &[ArrayRef], rows: usize, codes: &mut Vec<u64>) -> Vec<u32> {
+        let mut groups = Vec::with_capacity(rows);
+        self.coding.find(&self.index, keys, &spec.nulls_equal, rows, codes, &mut groups);
+        if self.keys.is_empty() {
+            return groups;
         }
+        let mut partners = groups.clone();
+        self.members.pick_one(&mut partners);
+        keys::drop_unequal(keys, &self.keys, &mut partners);
+        groups.iter_mut().zip(partners).for_each(|(group, row)| *group = if row == NONE { NONE } else { *group });
+        groups
     }
 }
