@@ -108,7 +108,7 @@ pub fn sharing_state<T: 'static>(rows: BoxStream<'static, T>) -> BoxStream<'stat
 }
 
 /// Shares one stream between several workers, so that what follows it runs in parallel.
-pub fn spread(input: Rows, workers: usize) -> Vec<Rows> {
+pub fn spread<T: Send + 'static>(input: BoxStream<'static, T>, workers: usize) -> Vec<BoxStream<'static, T>> {
     let input = Arc::new(tokio::sync::Mutex::new(input.fuse()));
     let share = || {
         stream::unfold(input.clone(), |input| async move {

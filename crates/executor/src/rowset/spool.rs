@@ -1,22 +1,29 @@
 //! Rows that are written once and read many times: a shared `WITH`, or one round of a recursion.
 //!
 //! The first rows stay in memory for as long as the broker lends it, and the rest go to a spill file. They are read in the
-//! order in which they were written.
+//! order in which they were written. Beyond the first few megabytes they are held [narrow](NarrowBatch), so two or three
+//! times as many fit.
 
 use std::sync::Arc;
 
 use arrow::array::ArrayRef;
 use expr::ColumnId;
+use futures::StreamExt;
 use memory::{Account, Reservation};
 use model::batch::flat_bytes;
 use model::dictionary::TextDictionary;
 use model::{Batch, Result};
+use packing::{NarrowBatch, NarrowColumn};
 use parking_lot::Mutex;
-use spill::{SpillFile, SpillWriter, Spills};
+use spill::{SpillFile, SpillReader, SpillWriter, Spills};
 
 use crate::operator::Writer;
 use crate::rowset::columns::position;
-use crate::stream::{self, Rows};
+use crate::stream::{self, Messages, Rows};
+
+/// Nothing is narrowed until a spool holds so much or has spilled, nor ever a batch with fewer rows than that.
+const WIDE_BYTES: usize = 2 << 20;
+const MIN_NARROWED_ROWS: usize = 256;
 
 /// A copy of a batch that keeps alive little more than its own rows. Only small dictionaries stay.
 pub fn compact(batch: &Batch) -> Result<Batch> {
@@ -51,7 +58,7 @@ pub struct Spool {
     rows: usize,
     /// The first rows are in `batches`, or in this file once their memory has been given back.
     evicted: Option<SpillFile>,
-    batches: Vec<Batch>,
+    batches: Vec<NarrowBatch>,
     held: Reservation,
     file: Option<SpillFile>,
 }
@@ -76,13 +83,36 @@ impl SpoolWriter {
     }
 }
 
+/// A batch as a spool holds it, and the memory that it takes.
+fn as_held(batch: &Batch, may_narrow: bool) -> Result<(NarrowBatch, usize)> {
+    let is_large = may_narrow && batch.rows() >= MIN_NARROWED_ROWS;
+    let mut bytes = 0;
+    let mut columns = Vec::new();
+    for column in batch.flatten_sparse()?.into_columns() {
+        let narrow = (is_large && TextDictionary::of(&column).is_none()).then(|| NarrowColumn::of(&column)).flatten();
+        columns.push(if let Some(narrow) = narrow {
+            bytes += NarrowBatch::new(vec![narrow.clone()], batch.rows()).held_bytes();
+            narrow
+        } else {
+            let column = compact_column(column)?;
+            bytes += Batch::new(vec![column.clone()], batch.rows()).held_bytes();
+            column.into()
+        });
+    }
+    Ok((NarrowBatch::new(columns, batch.rows()), bytes))
+}
+
 impl Writer for SpoolWriter {
     fn push(&mut self, batch: Batch) -> Result<()> {
-        let batch = compact(&batch)?;
+        let may_narrow = {
+            let Filling { spool, file, .. } = &*self.0.lock();
+            file.is_some() || spool.held.size() >= WIDE_BYTES
+        };
+        let (batch, batch_bytes) = as_held(&batch, may_narrow)?;
         let Filling { spool, memory, file, max_held_bytes } = &mut *self.0.lock();
         spool.rows += batch.rows();
         let must_yield = spool.held.should_yield();
-        let bytes = spool.held.size() + batch.held_bytes();
+        let bytes = spool.held.size() + batch_bytes;
         if file.is_none() && !must_yield && bytes <= *max_held_bytes && spool.held.try_resize(bytes) {
             spool.batches.push(batch);
             return Ok(());
@@ -90,7 +120,7 @@ impl Writer for SpoolWriter {
         if must_yield && !spool.batches.is_empty() {
             // Later rows may be in the other file already.
             let mut evicted = memory.spill()?;
-            spool.batches.drain(..).try_for_each(|batch| evicted.write(&batch))?;
+            spool.batches.drain(..).try_for_each(|batch| evicted.write_narrow(&batch))?;
             spool.evicted = Some(evicted.finish());
             spool.held = memory.reservation();
         }
@@ -98,7 +128,7 @@ impl Writer for SpoolWriter {
             Some(file) => file,
             None => file.insert(memory.spill()?),
         };
-        file.write(&batch)
+        file.write_narrow(&batch)
     }
 
     fn finish(self: Box<Self>) -> Result<()> {
@@ -112,18 +142,28 @@ impl Spool {
     }
 
     pub fn batches(self: &Arc<Self>) -> Box<dyn Iterator<Item = Result<Batch>> + Send> {
-        let spool = self.clone();
-        let in_memory = (0..self.batches.len()).map(move |number| Ok(spool.batches[number].clone()));
-        let read = |file: &Option<SpillFile>| file.as_ref().map(SpillFile::reader).into_iter().flatten();
-        Box::new(read(&self.evicted).chain(in_memory).chain(read(&self.file)))
+        Box::new(self.held_batches().map(|batch| batch?.widen()))
     }
 
-    /// One pass over these columns, shared between `workers`.
+    fn held_batches(self: &Arc<Self>) -> impl Iterator<Item = Result<NarrowBatch>> + Send + use<> {
+        let spool = self.clone();
+        let in_memory = (0..self.batches.len()).map(move |number| Ok(spool.batches[number].clone()));
+        let read = |file: Option<SpillReader>| file.into_iter().flatten().map(|batch| batch.map(NarrowBatch::from));
+        let [first, last] = [&self.evicted, &self.file].map(|file| file.as_ref().map(SpillFile::reader));
+        read(first).chain(in_memory).chain(read(last))
+    }
+
+    /// One pass over these columns, shared between `workers`. Each widens what it has taken.
     pub fn read(self: &Arc<Self>, columns: &[ColumnId], workers: usize) -> Result<Vec<Rows>> {
         let positions = columns.iter().map(|id| position(*id, &self.columns)).collect::<Result<Vec<_>>>()?;
-        let mut batches = self.batches();
-        let rows = stream::pull(move || Ok(batches.next().transpose()?.map(|batch| batch.project(&positions))));
-        Ok(stream::spread(rows, workers))
+        let widened = |batches: Messages| {
+            let positions = positions.clone();
+            batches.map(move |batch| batch?.project(&positions).widen()).boxed()
+        };
+        Ok(stream::spread(futures::stream::iter(self.held_batches()).boxed(), workers)
+            .into_iter()
+            .map(widened)
+            .collect())
     }
 }
 
@@ -142,7 +182,9 @@ mod tests {
         let broker = Broker::unguarded(16 * MIB, std::env::temp_dir());
         let memory = broker.account(MIB, false);
         let mut writer = SpoolWriter::new(vec![ColumnId(0)], &memory).holding_at_most(8 * MIB);
-        let batch = |number| Batch::new(vec![Arc::new(Int64Array::from_value(number, 8192))], 8192);
+        let batch = |number| {
+            Batch::new(vec![Arc::new(Int64Array::from_iter_values((0..8192).map(|row| row << 40 | number)))], 8192)
+        };
         (0..200).for_each(|number| writer.push(batch(number)).unwrap());
         assert!(memory.held_bytes() > MIB && writer.0.lock().file.is_some());
 
@@ -150,7 +192,8 @@ mod tests {
         writer.push(batch(200)).unwrap();
         assert!(writer.0.lock().spool.batches.is_empty());
 
-        let number_of = |batch: Result<Batch>| batch.unwrap().column(0).as_primitive::<Int64Type>().value(0);
+        let number_of =
+            |batch: Result<Batch>| batch.unwrap().column(0).as_primitive::<Int64Type>().value(0) % (1 << 40);
         let mut numbers: Vec<_> = writer.into_spool().batches().map(number_of).collect();
         numbers.dedup();
         assert_eq!(numbers, Vec::from_iter(0..=200));

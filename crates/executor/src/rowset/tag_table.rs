@@ -167,6 +167,18 @@ impl TagTable {
     }
 }
 
+/// The rows that were not the first with their tag, given their numbers and how many tags there were `before` them.
+pub fn repeating_rows(numbers: &[u32], before: usize) -> Vec<u32> {
+    let mut rows = vec![0; numbers.len()];
+    let mut next = before;
+    for (row, &number) in numbers.iter().enumerate() {
+        rows[row + before - next] = row as u32;
+        next += usize::from(number as usize == next);
+    }
+    rows.truncate(numbers.len() + before - next);
+    rows
+}
+
 #[inline(always)]
 fn number_in(entry: u64) -> u32 {
     (entry & NUMBERS) as u32

@@ -14,7 +14,7 @@ use crate::context::Clock;
 use crate::errors::out_of_range;
 use crate::json::{Kind, Node};
 use crate::numeric::digits::{self, EXACT_FLOAT_INTEGER, EXACT_FLOAT_SCALE};
-use crate::numeric::{self, Rounding, divide_rounding, pow10, product};
+use crate::numeric::{self, Rounding, divide_rounding, pow10, product, quotient};
 use crate::padding::without_padding;
 use crate::time::{self, DAY};
 use crate::value_formats::{fit_text, internal_char, text};
@@ -328,13 +328,41 @@ fn rounder(places: u8) -> impl Fn(i64) -> i64 {
     }
 }
 
+/// Rounds `Numeric`s of any scales, as quotients are, to a `Decimal`. It declines long ones, and results of over 18 digits.
+pub(super) fn round_numerics(arg: &Datum, to: Type, rounding: Rounding) -> Option<ArrayRef> {
+    let Type::Decimal { precision, scale: new_scale } = to else { return None };
+    let limit = pow10(precision.min(Type::NARROW_PRECISION)) as u64;
+    let entries = column::entries(arg.array());
+    let mut results = vec![0i64; entries.len()];
+    for (row, result) in results.iter_mut().enumerate().filter(|(row, _)| entries.is_valid(*row)) {
+        let (mantissa, scale) = model::Numeric::read(entries.value(row)).short()?;
+        let magnitude = match scale.checked_sub(new_scale) {
+            Some(places) => {
+                let unit = pow10(places) as u128;
+                let bias = match rounding {
+                    Rounding::Nearest => unit / 2,
+                    _ if rounding.is_away(mantissa < 0) => unit - 1,
+                    _ => 0,
+                };
+                // Without the twos that they have in common, both nearly always fit in 64 bits.
+                quotient((mantissa.unsigned_abs() + bias) >> places, unit >> places)
+            }
+            None => mantissa.unsigned_abs().checked_mul(pow10(new_scale - scale) as u128)?,
+        };
+        let magnitude = u64::try_from(magnitude).ok().filter(|&magnitude| magnitude < limit)? as i64;
+        *result = if mantissa < 0 { -magnitude } else { magnitude };
+    }
+    resize(&Datum::rows(array_of(results, entries.nulls().cloned())), to.layout())
+}
+
 /// From one exact number to another.
 pub fn convert_exact(arg: &Datum, from: Type, to: Type) -> Option<ArrayRef> {
     if from == to {
         return Some(arg.array().clone());
     }
     let is_rounded = fixed_scale_of(to).is_some_and(|new_scale| Some(new_scale) < fixed_scale_of(from));
-    let (arg, from) = &if from == Type::Numeric || is_rounded { narrowed(arg, from)? } else { (arg.clone(), from) };
+    let narrow = if from == Type::Numeric || is_rounded { narrowed(arg, from) } else { Some((arg.clone(), from)) };
+    let Some((arg, from)) = &narrow else { return round_numerics(arg, to, Rounding::Nearest) };
     let from = *from;
     let scale = fixed_scale_of(from)?;
     let limit = if let Type::Decimal { precision, .. } = to { pow10(precision) } else { i64::MAX.into() };
@@ -384,4 +412,37 @@ pub fn convert_exact(arg: &Datum, from: Type, to: Type) -> Option<ArrayRef> {
         (true, false) => map(&units, |units| checked(Some(divide_rounding(units, factor)))),
     };
     resize(&Datum::rows(rescaled?), to.layout())
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::prelude::*;
+
+    use super::*;
+
+    #[test]
+    fn numerics_of_any_scale_are_rounded_together_as_they_are_one_by_one() {
+        let random = &mut StdRng::seed_from_u64(0);
+        let mut answered = 0;
+        for _ in 0..50_000 {
+            let mantissa = match random.random_bool(0.3) {
+                true => {
+                    random.random_range(-9..=9) * pow10(random.random_range(0..37_u32)) + random.random_range(-1..=1)
+                }
+                false => random.random::<i128>() >> random.random_range(2..128),
+            };
+            let value = model::Numeric::new(mantissa, random.random_range(0..=38));
+            let (precision, scale) = (random.random_range(9..=38), random.random_range(0..=8));
+            let to = Type::Decimal { precision, scale };
+            let way = *[Rounding::Nearest, Rounding::TowardsZero, Rounding::Down, Rounding::Up].choose(random).unwrap();
+            if let Some(rounded) = round_numerics(&Datum::rows(column::of_values([None, Some(value.clone())])), to, way)
+            {
+                let expected = numeric::to_units(&numeric::round(&value, scale.into(), way).unwrap(), precision, scale);
+                let units = View::new(&rounded, to, false).numeric(1).short().unwrap().0;
+                assert_eq!((rounded.is_null(0), Ok(units)), (true, expected), "{value:?} to {to}");
+                answered += 1;
+            }
+        }
+        assert!(answered > 20_000);
+    }
 }

@@ -174,6 +174,13 @@ fn round_each(call: &Call, args: &[Datum], rounding: Rounding) -> Option<ArrayRe
         };
         return cast::resize(&Datum::rows(wholes?), call.ty.layout());
     }
+    let has_places = call.ty != Numeric && args.get(1).is_none_or(|places| values::<i32>(places)[0] >= 0);
+    if call.argument_types[0] == Numeric
+        && has_places
+        && let Some(rounded) = cast::round_numerics(&args[0], call.ty, rounding)
+    {
+        return Some(rounded);
+    }
     by_numerics(call, args, |args, row| {
         round(&args[0].numeric(row), args.get(1).map_or(0, |places| places.int(row)), rounding)
     })

@@ -17,8 +17,8 @@ use crate::Expr;
 use crate::byte_search::find_byte;
 use crate::value_formats::text;
 use crate::vector::Datum;
-use crate::vector::cell::{Builder, Cell, View, Written, append, check_size, text_of};
-use crate::vector::loops::array_of;
+use crate::vector::cell::{Builder, Cell, View, Written, append, check_size, text_of, text_of_parts};
+use crate::vector::loops::{array_of, either_null};
 
 pub const FUNCTIONS: &[Overload] =
     &[
@@ -221,7 +221,11 @@ pub fn build_text(args: &[Datum], mut push: impl FnMut(usize, &mut Builder) -> R
 
 fn concatenate_all(call: &Call, args: &[Datum]) -> Option<ArrayRef> {
     let [a, b] = &call.views(args)[..] else { return None };
-    build_text(args, |row, results| results.write(|out| write_all([a.text(row), b.text(row)], out)))
+    let rows = args.iter().map(|arg| arg.array().len()).max()?;
+    let nulls = either_null(&args[0], &args[1]);
+    let mut parts: Vec<[&str; 2]> = (0..rows).map(|row| [a.text(row), b.text(row)]).collect();
+    model::masks::fill_nulls(&mut parts, nulls.as_ref(), [""; 2]);
+    text_of_parts(&parts, nulls).ok()
 }
 
 /// Handles positions that are the same for all rows.

@@ -87,7 +87,7 @@ pub(crate) fn product(a: i128, b: i128) -> Option<i128> {
 
 /// As `/`, but one instruction when both fit in 64 bits.
 #[inline]
-fn quotient(dividend: u128, divisor: u128) -> u128 {
+pub(crate) fn quotient(dividend: u128, divisor: u128) -> u128 {
     match (u64::try_from(dividend), u64::try_from(divisor)) {
         (Ok(dividend), Ok(divisor)) => (dividend / divisor).into(),
         _ => dividend / divisor,
@@ -280,7 +280,7 @@ pub(crate) enum Rounding {
 
 impl Rounding {
     /// Whether any digit that is dropped moves a value of this sign away from zero.
-    fn is_away(self, is_negative: bool) -> bool {
+    pub fn is_away(self, is_negative: bool) -> bool {
         matches!((self, is_negative), (Rounding::Down, true) | (Rounding::Up, false))
     }
 }

@@ -45,14 +45,47 @@ pub fn append(out: &mut Vec<u8>, bytes: impl AsRef<[u8]>) -> Result<()> {
 
 /// Copies these strings into an array.
 pub fn text_of(strings: &[&str], nulls: Option<NullBuffer>) -> Result<ArrayRef> {
-    let total = strings.iter().map(|string| string.len()).sum();
+    text_of_parts(strings.as_chunks::<1>().0, nulls)
+}
+
+/// The same for strings that are each some parts end to end.
+pub fn text_of_parts<const PARTS: usize>(rows: &[[&str; PARTS]], nulls: Option<NullBuffer>) -> Result<ArrayRef> {
+    let total = rows.as_flattened().iter().map(|part| part.len()).sum();
     check_size(total)?;
-    let mut bytes = Vec::with_capacity(total);
-    strings.iter().for_each(|string| bytes.extend_from_slice(string.as_bytes()));
-    let offsets = OffsetBuffer::from_lengths(strings.iter().map(|string| string.len()));
-    assert!(nulls.as_ref().is_none_or(|nulls| nulls.len() == strings.len()), "each string is NULL or is not");
-    // SAFETY: each pair of offsets marks off one whole `str`.
-    Ok(Arc::new(unsafe { StringArray::new_unchecked(offsets, bytes.into(), nulls) }))
+    let mut bytes = vec![0; total];
+    let mut offsets = vec![0; rows.len() + 1];
+    let mut end = 0;
+    for (parts, offset) in rows.iter().zip(&mut offsets[1..]) {
+        for part in parts {
+            copy_short(part.as_bytes(), &mut bytes[end..][..part.len()]);
+            end += part.len();
+        }
+        *offset = end as i32;
+    }
+    assert!(nulls.as_ref().is_none_or(|nulls| nulls.len() == rows.len()), "each string is NULL or is not");
+    // SAFETY: the offsets ascend from zero, and each pair of them marks off whole `str`s.
+    Ok(Arc::new(unsafe {
+        StringArray::new_unchecked(OffsetBuffer::new_unchecked(offsets.into()), bytes.into(), nulls)
+    }))
+}
+
+/// Copies between slices of one length. Up to 32 bytes that takes no call, but two moves that may overlap.
+#[inline(always)]
+fn copy_short(from: &[u8], to: &mut [u8]) {
+    #[inline(always)]
+    fn both_ends<const N: usize>(from: &[u8], to: &mut [u8]) {
+        let rest = from.len() - N;
+        to[..N].copy_from_slice(&from[..N]);
+        to[rest..][..N].copy_from_slice(&from[rest..][..N]);
+    }
+    match from.len() {
+        0 => {}
+        length @ 1..4 => [0, length / 2, length - 1].into_iter().for_each(|at| to[at] = from[at]),
+        4..8 => both_ends::<4>(from, to),
+        8..16 => both_ends::<8>(from, to),
+        16..=32 => both_ends::<16>(from, to),
+        _ => to.copy_from_slice(from),
+    }
 }
 
 /// What became of a row whose text or array is written in place.

@@ -6,12 +6,13 @@ use std::sync::Arc;
 use arrow::array::{Array, AsArray, BooleanArray};
 use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::IntervalMonthDayNano;
-use model::{Interval, Layout, Type};
+use model::{Interval, Layout, Numeric, Type};
 
 use super::Datum;
 use super::cell::View;
 use super::loops::{Native, either_null, test_pairs, values};
 use crate::CompareOp;
+use crate::numeric::mantissa_at;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Test {
@@ -50,7 +51,7 @@ fn run(test: Test, a: &Datum, b: &Datum, rows: usize) -> BooleanBuffer {
         Layout::Numeric => {
             let [left, right] = [a, b].map(|side| View::new(side.array(), Type::Numeric, side.is_scalar()));
             let wanted = if test == Test::Equal { Ordering::Equal } else { Ordering::Less };
-            valid_rows_where(a, b, rows, |row| left.numeric(row).compare(&right.numeric(row)) == wanted)
+            valid_rows_where(a, b, rows, |row| order_of(&left.numeric(row), &right.numeric(row)) == wanted)
         }
         Layout::Interval => by_row(test, a, b, rows, |a: IntervalMonthDayNano, b| {
             Interval::unpack(a).comparable().cmp(&Interval::unpack(b).comparable())
@@ -59,6 +60,14 @@ fn run(test: Test, a: &Datum, b: &Datum, rows: usize) -> BooleanBuffer {
         Layout::Bool => &a.rows_that_are(false, rows) & &b.rows_that_are(true, rows),
         Layout::Text | Layout::Bytes => strings(test, a, b, rows),
     }
+}
+
+/// Numerics can nearly always be brought to one scale within 128 bits.
+#[inline(always)]
+fn order_of(a: &Numeric, b: &Numeric) -> Ordering {
+    let scale = u8::try_from(a.scale().max(b.scale())).ok();
+    let aligned = scale.and_then(|scale| mantissa_at(a, scale).zip(mantissa_at(b, scale)));
+    aligned.map_or_else(|| a.compare(b), |(a, b)| a.cmp(&b))
 }
 
 fn ordered<T: Native + Ord>(test: Test, a: &Datum, b: &Datum) -> BooleanBuffer {

@@ -22,7 +22,7 @@ use super::uncoded::UncodedStrings;
 use crate::operator::Setup;
 use crate::rowset::key::{bits_for, range_of};
 use crate::rowset::mix;
-use crate::rowset::tag_table::{TAG_BITS, TagTable, tag_of_hash};
+use crate::rowset::tag_table::{TAG_BITS, TagTable, repeating_rows, tag_of_hash};
 
 /// An array of this many slots is used however few of them are filled.
 const DIRECT_SLOTS: usize = 1 << 16;
@@ -455,18 +455,6 @@ fn add_groups(rows: &[u32], packed: &[Vec<u64>], words: &mut [Vec<u64>], coders:
         words.extend(rows.iter().map(move |&row| packed[row as usize]));
     }
     coders.iter_mut().filter_map(Coder::uncoded_mut).try_for_each(|strings| strings.keep(rows))
-}
-
-/// The rows that did not begin a group, if there were so many groups `before` them.
-fn repeating_rows(ids: &[u32], before: usize) -> Vec<u32> {
-    let mut rows = vec![0; ids.len()];
-    let mut next = before;
-    for (row, &id) in ids.iter().enumerate() {
-        rows[row + before - next] = row as u32;
-        next += usize::from(id as usize == next);
-    }
-    rows.truncate(ids.len() + before - next);
-    rows
 }
 
 /// Replaces each row's word by its group.

@@ -196,6 +196,26 @@ fn a_key_is_output_as_its_own_group_spelled_it() {
 }
 
 #[test]
+fn sums_are_exact_on_either_side_of_what_one_word_holds() {
+    let wide = Type::Decimal { precision: 38, scale: 0 };
+    let edges = [0, 1, -1, (1 << 61) - 1, (1 << 62) - 1, 1 << 62, -(1 << 62), -(1 << 62) - 1, i64::MAX, i64::MIN];
+    for (argument, factor) in [(Type::Int8, 1), (wide, 1), (wide, 3)] {
+        let random = &mut StdRng::seed_from_u64(0);
+        for groups in [1, 5, 4000] {
+            let row = |_| {
+                let value = Value::Int(i128::from(*edges.choose(random).unwrap()) * factor);
+                vec![Value::Int(random.random_range(0..groups)), if random.random() { value } else { Value::Null }]
+            };
+            let sample = Sample::of_rows(&[Type::Int4, argument], (0..9000).map(row));
+            let sums = [Aggregate::new(Sum, vec![sample.columns[1].into()], wide), Aggregate::count_rows()];
+            for sums in [&sums[..1], &sums] {
+                assert_eq!(aggregated(&sample, 1, sums, &setup(1 << 30, 2)).unwrap(), expected(&sample, 1, sums));
+            }
+        }
+    }
+}
+
+#[test]
 fn sums_that_overflow_fail_and_never_wrap() {
     let decimal = Type::Decimal { precision: 38, scale: 0 };
     let largest = 10i128.pow(38) - 1;
