@@ -771,6 +771,10 @@ SELECT count(*) FROM fact WHERE EXISTS (SELECT 1 FROM dim WHERE low = k AND grp 
 SELECT max(k + low) FROM fact JOIN dim ON d = dim.id;
 -- does not fire: perfect_hash_join
 SELECT max(x.k + y.d) FROM fact x JOIN fact y USING (v);
+-- fires: dictionary_join_keys
+SELECT count(*), max(k + low) FROM fact LEFT JOIN dim ON tag = replace(name, 'name', 'tag');
+-- does not fire: dictionary_join_keys
+SELECT count(*), max(k + low) FROM fact LEFT JOIN dim ON tag = replace(name, 'name', 'tag') AND d = grp;
 SET ledgerline.force_spill = on;
 -- fires: partitioned_hash_join
 SELECT count(*), sum(x.k), max(y.tag) FROM fact x FULL JOIN fact y ON y.v = x.v + 1000000007;
