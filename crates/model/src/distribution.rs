@@ -34,6 +34,7 @@ fn hash_first_column(array: &ArrayRef, ty: Type) -> Option<Vec<u64>> {
     }
     let mut hashes = match ty.layout() {
         _ if matches!(ty, Type::Decimal { scale: 1.., .. }) => return None,
+        Layout::I16 => integers::<Int16Type>(array),
         Layout::I32 => integers::<Int32Type>(array),
         Layout::I64 => integers::<Int64Type>(array),
         Layout::Text | Layout::Bytes => xxh3::hash_strings(array),
@@ -121,18 +122,25 @@ fn last_jump(hash: u64, octaves: u32) -> (u32, u32) {
 
 fn hash_column(array: &ArrayRef, ty: Type, hashes: &mut [u64]) -> Result<()> {
     let scale = if let Type::Decimal { scale, .. } = ty { scale } else { 0 };
-    let number = |mantissa: i128, seed| hash_number(Numeric::new(mantissa, scale), seed);
+    let narrow = |units: i64, seed| hash_decimal(units, scale, seed);
+    let wide = |units: i128, seed| match i64::try_from(units) {
+        Ok(units) => hash_decimal(units, scale, seed),
+        Err(_) => hash_number(Numeric::new(units, scale), seed),
+    };
     let float = |value: f64, seed| xxh3_64_with_seed(&value.to_le_bytes(), seed);
     match ty.layout() {
-        Layout::Bool => mix(array.as_boolean(), hashes, |v, seed| number(v.into(), seed)),
+        Layout::Bool => mix(array.as_boolean(), hashes, |v, seed| hash_integer(v.into(), seed)),
+        Layout::I16 if scale == 0 => {
+            mix(array.as_primitive::<Int16Type>(), hashes, |v, seed| hash_integer(v.into(), seed))
+        }
         Layout::I32 if scale == 0 => {
             mix(array.as_primitive::<Int32Type>(), hashes, |v, seed| hash_integer(v.into(), seed))
         }
         Layout::I64 if scale == 0 => mix(array.as_primitive::<Int64Type>(), hashes, hash_integer),
-        Layout::I16 => mix(array.as_primitive::<Int16Type>(), hashes, |v, seed| number(v.into(), seed)),
-        Layout::I32 => mix(array.as_primitive::<Int32Type>(), hashes, |v, seed| number(v.into(), seed)),
-        Layout::I64 => mix(array.as_primitive::<Int64Type>(), hashes, |v, seed| number(v.into(), seed)),
-        Layout::I128 | Layout::Interval => mix(comparable(array).as_primitive::<Decimal128Type>(), hashes, number),
+        Layout::I16 => mix(array.as_primitive::<Int16Type>(), hashes, |v, seed| narrow(v.into(), seed)),
+        Layout::I32 => mix(array.as_primitive::<Int32Type>(), hashes, |v, seed| narrow(v.into(), seed)),
+        Layout::I64 => mix(array.as_primitive::<Int64Type>(), hashes, narrow),
+        Layout::I128 | Layout::Interval => mix(comparable(array).as_primitive::<Decimal128Type>(), hashes, wide),
         Layout::F32 => mix(comparable(array).as_primitive::<Float32Type>(), hashes, |v, seed| float(v.into(), seed)),
         Layout::F64 => mix(comparable(array).as_primitive::<Float64Type>(), hashes, float),
         Layout::Numeric => {
@@ -161,6 +169,23 @@ fn mix<A: arrow::array::ArrayAccessor>(array: A, hashes: &mut [u64], hash: impl 
     }
 }
 
+/// What [`hash_number`] makes of so many units, without dividing 128 bits.
+#[inline(always)]
+fn hash_decimal(mut units: i64, mut scale: u8, seed: u64) -> u64 {
+    while scale > 0 && units % 10 == 0 {
+        units /= 10;
+        scale -= 1;
+    }
+    if scale == 0 { hash_integer(units, seed) } else { hash_mantissa(units.into(), scale, seed) }
+}
+
+#[inline(always)]
+fn hash_mantissa(mantissa: i128, scale: u8, seed: u64) -> u64 {
+    let mut bytes = [scale; 17];
+    bytes[..16].copy_from_slice(&mantissa.to_le_bytes());
+    xxh3::hash(&bytes, seed)
+}
+
 #[inline(always)]
 fn hash_number(number: Numeric, seed: u64) -> u64 {
     let number = number.trimmed();
@@ -170,12 +195,8 @@ fn hash_number(number: Numeric, seed: u64) -> u64 {
         return xxh3_64_with_seed(&entry, seed);
     };
     match i64::try_from(mantissa) {
-        Ok(whole) if scale == 0 => xxh3_64_with_seed(&whole.to_le_bytes(), seed),
-        _ => {
-            let mut bytes = [scale; 17];
-            bytes[..16].copy_from_slice(&mantissa.to_le_bytes());
-            xxh3_64_with_seed(&bytes, seed)
-        }
+        Ok(whole) if scale == 0 => hash_integer(whole, seed),
+        _ => hash_mantissa(mantissa, scale, seed),
     }
 }
 
@@ -197,6 +218,18 @@ mod tests {
         let long = Numeric::new(-42, 0).long().at_scale(60);
         assert_eq!(hash(Value::Numeric(long.into()), Type::Numeric), expected);
         assert_ne!(hash(Value::Int(-42), Type::Decimal { precision: 9, scale: 2 }), expected);
+    }
+
+    #[test]
+    fn a_decimal_hashes_as_its_shortest_mantissa_and_scale_are_spelled() {
+        let spelled =
+            |mantissa: i128, scale: u8| xxh3_64_with_seed(&[&mantissa.to_le_bytes()[..], &[scale]].concat(), 0);
+        for (units, mantissa, scale) in [(-1250, -125, 2), (7, 7, 3), (i64::MIN.into(), i64::MIN.into(), 3)] {
+            assert_eq!(hash(Value::Int(units), Type::Decimal { precision: 30, scale: 3 }), spelled(mantissa, scale));
+            assert_eq!(hash(Value::Numeric(Numeric::new(units, 3)), Type::Numeric), spelled(mantissa, scale));
+        }
+        assert_eq!(hash(Value::Int(-1250), Type::Decimal { precision: 9, scale: 3 }), spelled(-125, 2));
+        assert_eq!(hash(Value::Bool(true), Type::Bool), hash(Value::Int(1), Type::Int8));
     }
 
     #[test]

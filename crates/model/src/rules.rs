@@ -349,7 +349,7 @@ pub enum Rule {
     GroupKeyRuns,
     /// Folds an aggregate of a CASE for only the rows that meet its condition.
     ConditionalAggregates,
-    /// Hashes and keeps the keys of many groups as they came, once their strings have proved to be mostly distinct.
+    /// Keeps a key's strings once for each group, instead of numbering them, once they have proved to be mostly distinct.
     UncodedGroupKeys,
     /// Lets rows pass a partial aggregation for a while, after it has hardly reduced them.
     PartialAggregationBypass,

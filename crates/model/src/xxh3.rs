@@ -37,6 +37,8 @@ pub fn hash_strings(array: &dyn Array) -> Vec<u64> {
 
 /// Keys mostly have lengths in one range. Each range then has a loop in which the compiler knows that, and tests nothing.
 fn hash_flat(strings: FlatStrings) -> Vec<u64> {
+    /// # Safety
+    /// Every length is in the range.
     #[inline(never)]
     unsafe fn hash_all<const LEAST: usize, const MOST: usize>(strings: FlatStrings) -> Vec<u64> {
         let mut hashes = vec![0; strings.offsets().len() - 1];

@@ -773,6 +773,11 @@ SELECT max(k + low) FROM fact JOIN dim ON d = dim.id;
 SELECT max(x.k + y.d) FROM fact x JOIN fact y USING (v);
 -- fires: dictionary_join_keys
 SELECT count(*), max(k + low) FROM fact LEFT JOIN dim ON tag = replace(name, 'name', 'tag');
+CREATE TABLE labelled (id int, label text) DISTRIBUTED BY (id);
+INSERT INTO labelled SELECT n, CASE WHEN n % 9 > 0 THEN 'name ' || n * 7919::bigint % 3001 END FROM generate_series(1, 200000) n;
+ANALYZE labelled;
+-- fires: dictionary_join_keys
+SELECT count(*), count(low), sum(labelled.id::bigint * low) FROM labelled LEFT JOIN dim ON label = name;
 -- does not fire: dictionary_join_keys
 SELECT count(*), max(k + low) FROM fact LEFT JOIN dim ON tag = replace(name, 'name', 'tag') AND d = grp;
 SET ledgerline.force_spill = on;

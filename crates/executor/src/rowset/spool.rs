@@ -182,8 +182,8 @@ mod tests {
         let broker = Broker::unguarded(16 * MIB, std::env::temp_dir());
         let memory = broker.account(MIB, false);
         let mut writer = SpoolWriter::new(vec![ColumnId(0)], &memory).holding_at_most(8 * MIB);
-        let batch = |number| {
-            Batch::new(vec![Arc::new(Int64Array::from_iter_values((0..8192).map(|row| row << 40 | number)))], 8192)
+        let batch = |number: i64| {
+            Batch::new(vec![Arc::new(Int64Array::from_iter_values((0..8192).map(|row: i64| row << 40 | number)))], 8192)
         };
         (0..200).for_each(|number| writer.push(batch(number)).unwrap());
         assert!(memory.held_bytes() > MIB && writer.0.lock().file.is_some());

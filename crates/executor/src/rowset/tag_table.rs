@@ -152,7 +152,7 @@ impl TagTable {
         if self.has_room_for(more) {
             return;
         }
-        let slots = (self.expected * 5 / 2).max(4 * self.count) + 2 * more;
+        let slots = (3 * self.expected).max(4 * self.count) + 2 * more;
         let mut old = std::mem::replace(&mut self.slots, vec![VACANT; slots]);
         let mut used = 0;
         for slot in 0..old.len() {

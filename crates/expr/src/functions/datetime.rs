@@ -195,17 +195,27 @@ fn shift_timestamps(call: &Call, args: &[Datum], sign: i64) -> Option<ArrayRef> 
         TimestampTz if call.clock.zone.fixed_offset() != Some(0) => return None,
         _ => args[0].clone(),
     };
-    if values::<IntervalMonthDayNano>(&args[1]).iter().any(|&by| model::Interval::unpack(by).months != 0) {
+    let plus_months = |day: i64, months: i32| Civil::of(day).plus_months(sign * i64::from(months)).days();
+    let intervals = values::<IntervalMonthDayNano>(&args[1]);
+    let has_months = intervals.iter().any(|&by| model::Interval::unpack(by).months != 0);
+    if has_months
+        && let &[by] = intervals
+        && let months = model::Interval::unpack(by).months
+        && months.unsigned_abs() <= NEAR_MONTHS
+        && let Some(days) = few_days(values(&timestamps), NEAR)
+    {
+        let origin = days.start() * DAY;
+        let shifts: Vec<i64> = days.map(|day| (plus_months(day, months) - day) * DAY).collect();
+        let shifted = |at: i64| (at + shifts[((at - origin) as u64 / DAY as u64) as usize], false);
+        timestamps = timestamps.with_array(map(&timestamps, shifted)?);
+    } else if has_months {
         timestamps =
             Datum::rows(zip(
                 &timestamps,
                 &args[1],
                 |at: i64, by: IntervalMonthDayNano| match model::Interval::unpack(by).months {
                     months if at.unsigned_abs() > NEAR || months.unsigned_abs() > NEAR_MONTHS => (0, true),
-                    months => {
-                        let date = Civil::of(at.div_euclid(DAY)).plus_months(sign * i64::from(months));
-                        (date.days() * DAY + at.rem_euclid(DAY), false)
-                    }
+                    months => (plus_months(at.div_euclid(DAY), months) * DAY + at.rem_euclid(DAY), false),
                 },
             )?);
     }
@@ -216,6 +226,15 @@ fn shift_timestamps(call: &Call, args: &[Datum], sign: i64) -> Option<ArrayRef> 
             || by.days.unsigned_abs() > (NEAR / DAY as u64) as u32;
         (at.wrapping_add(length.wrapping_mul(sign)), is_far)
     })
+}
+
+/// The days that the timestamps span, if they have several rows each and none is further than `near` from zero.
+fn few_days(timestamps: &[i64], near: u64) -> Option<std::ops::RangeInclusive<i64>> {
+    let (first, last) =
+        timestamps.iter().fold((i64::MAX, i64::MIN), |(first, last), &at| (first.min(at), last.max(at)));
+    let days = first.div_euclid(DAY)..=last.div_euclid(DAY);
+    let is_near = first.unsigned_abs().max(last.unsigned_abs()) <= near;
+    (is_near && 2 * (days.end() - days.start() + 1) <= timestamps.len() as i64).then_some(days)
 }
 
 fn elapsed(_: &Call, args: &[Datum]) -> Option<ArrayRef> {

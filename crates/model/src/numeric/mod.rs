@@ -141,15 +141,6 @@ impl Numeric {
         if let Some(long) = &self.long {
             return long.trimmed().into();
         }
-        // Dividing 128 bits takes a call.
-        if let Ok(mut narrow) = i64::try_from(self.mantissa) {
-            while self.scale > 0 && narrow % 10 == 0 {
-                narrow /= 10;
-                self.scale -= 1;
-            }
-            self.mantissa = narrow.into();
-            return self;
-        }
         while self.scale > 0 && self.mantissa % 10 == 0 {
             self.mantissa /= 10;
             self.scale -= 1;
@@ -238,16 +229,18 @@ impl Numeric {
     }
 
     /// Reads what [`Numeric::write`] wrote. Other bytes, such as those beneath a NULL, give any scale and mantissa.
-    #[inline]
+    #[inline(always)]
     pub fn read(entry: &[u8]) -> Self {
         match *entry {
-            [Self::LONG_HEADER, low, high, ref units @ ..] => {
-                let scale = u16::from_le_bytes([low, high]).into();
-                Long { units: BigInt::from_signed_bytes_le(units), scale }.into()
-            }
+            [Self::LONG_HEADER, low, high, ref units @ ..] => Self::read_long(u16::from_le_bytes([low, high]), units),
             [header, ref mantissa @ ..] if !mantissa.is_empty() => Self::with_header(signed(mantissa), header),
             _ => Self::new(0, 0),
         }
+    }
+
+    #[cold]
+    fn read_long(scale: u16, units: &[u8]) -> Self {
+        Long { units: BigInt::from_signed_bytes_le(units), scale: scale.into() }.into()
     }
 
     /// Appends bytes that equate and order as SQL does.

@@ -384,7 +384,7 @@ impl Groups {
             self.words[0].iter().zip(0..).for_each(|(&word, group)| slots[word as usize] = group);
             self.index = Index::Direct(slots);
         } else if let Index::None = self.index {
-            let mut table = TagTable::expecting(self.expected.max(self.count() + more));
+            let mut table = TagTable::expecting(self.expected);
             table.add_all(&tags_of(&self.words, self.bits()));
             self.index = Index::Hashed(table);
         }
