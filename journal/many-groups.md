@@ -50,7 +50,7 @@ comparison of costs with the counting form, which stays for the ALL forms and fo
 
 `many_aggregates`, with 200,000 groups, did not change. Its table is probably too large for its share of memory.
 
-**Uncoded keys.** Once a table's strings have proved mostly distinct, the next hashes whole rows and keeps its keys in the arrays that they came in.
+**Uncoded keys.** Once a table's strings have proved mostly distinct, the next kept its keys in the arrays that they came in. It now [copies only those strings](tag-tables.md), beside its other keys' codes.
 Against coding them, DISTINCT over 20 texts took 9.9 against 12.1, and over four columns 6.4 against 6.8. One text or one URL gained nothing.
 
 **The table in front of the buckets stops at 65,536 groups.** At 125,000 groups a row cost 45 ns to find and 30 to update, since every

@@ -963,6 +963,11 @@ SELECT sum(step) FROM (SELECT id - lag(id) OVER (PARTITION BY d ORDER BY v) AS s
 
 -- fires: vectorized_kernels
 SELECT id + low FROM dim;
+-- fires: vectorized_kernels
+SELECT sum(extract(epoch FROM at + interval '1 month 1 hour')), sum(extract(epoch FROM at - interval '13 months')),
+    sum(round((amount - 100) / (d + 1), 2)), sum(floor((amount - 100) / 7)), count(*) FILTER (WHERE amount > v / 3.0 / id / 4000000),
+    sum(length(tag || nullif(repeat('x', id % 40), 'x') || k))
+FROM fact;
 -- does not fire: vectorized_kernels
 SELECT id << grp FROM dim;
 -- fires: common_subexpressions
