@@ -34,31 +34,46 @@ A slot had a group's number, and the key was elsewhere. So a search was two depe
 **Wrong guess:** that mispredicted collisions were the cost. Buckets of eight that are compared in one vector have almost none, and lost: they run more instructions, and keep the second load.
 
 `rowset/tag_table.rs` is the last two columns. It takes two passes while it is small and few keys are new. A tag has 38 bits, so most packed keys are their own, and a wider one is hashed and then checked.
-It replaced five tables: those for keys of one word, of several, and uncoded, the interner's, and that of DISTINCT. A slot takes 8 bytes, where most took 4.
+It replaced the three tables for keys of one word, of several, and uncoded. A slot takes 8 bytes, where two of those took 4.
 
 A key whose strings seldom repeat is now one more field, which holds their hash (`aggregate/uncoded.rs`). The other keys stay coded beside it. Before, every key of such a grouping became 16 bytes for each row and each group.
 
 ## What each change gave
 
-Each is a query that the change dominates, in processor milliseconds, alone. The changes were built together, so no figure is of one by itself.
+Each is a query that the change dominates, in processor milliseconds, alone. There were two runs, with the best of two or three times in each.
+The changes were built together, so no figure is of one by itself. Queries that none of them touches moved by up to 5%.
 
-| Change | Query | Before | After |
+| Change | Query | First run | Second run |
 | --- | --- | ---: | ---: |
-| Tags, for integers | `last_click`; `receivables_aging`; `active_customers` | 388; 163; 143 | 321; 147; 139 |
-| Uncoded strings as a field | `distinct_paths`; `visitors_by_page`; `subledger_to_ledger` | 473; 263; 394 | 356; 224; 343 |
-| Tags in the interner | `best_products`; `above_average` | 328; 196 | 319; 182 |
-| Tags for DISTINCT, which had such a table of its own | `postings_per_order` | 608 | **650** |
-| An exact sum is one word until it overflows (`aggregate/narrow_sums.rs`) | `top_customers`; `history_by_industry` | 157; 225 | 142; 225 |
-| A join remembers the groups of a dictionary's values (`dictionary_join_keys`) | `category_views` | 137 | 103 |
-| Numerics travel as their entries, not as 32 bytes each, and are read by two loads | `sum((a - b) / 2)` of 6 million rows in 500,000 groups | 1,155 | 673 |
-| Quotients of mixed scales are rounded in one loop | `floor(a / 3)` and `round(a * b / c, 2)`, 6 million rows | 763 | 458 |
-| They are compared in 128 bits | `a > b * 1000 / c` | 454 | 365 |
-| `\|\|` measures a batch first, and copies short parts without a call | Four of them, 2 million rows | 138 | 113 |
-| A spool holds integers narrow after its first 2 MiB | A WITH query of 6 million rows, read twice | 113 | 95 |
-| NULL join keys take no branch; overflowed lines are searched in a second pass | `clicks_by_plan`; `contra_accounts` | 109; 707 | 104; 669 |
-| Text is hashed by a loop for its range of lengths; a vocabulary has a quicker hash | `margin_audit`; `settled_exactly` | 446; 203 | 418; 170 |
-@MORE@
-Dividing 64 bits inside `Numeric::trimmed` made `double_postings` slower, at 286 ms against 248: it was no longer inlined. The distribution hash now does without a `Numeric` for `smallint` and decimals.
+| Tags, for integers | `last_click` | 388 to 321 | 361 to 356 |
+| | `receivables_aging` | 163 to 147 | 180 to 175 |
+| Uncoded strings as a field | `distinct_paths` | 473 to 356 | 557 to 399 |
+| | `subledger_to_ledger` | 394 to 343 | 413 to 366 |
+| An exact sum is one word until it overflows (`aggregate/narrow_sums.rs`) | `top_customers` | 157 to 142 | 197 to 178 |
+| | `history_by_industry`, with few groups | 225 to 225 | 236 to 232 |
+| A join remembers the groups of a dictionary's values (`dictionary_join_keys`) | `category_views` | 137 to 103 | 156 to 124 |
+| Numerics travel as their entries, not as 32 bytes each, and are read by two loads | `sum((a - b) / 2)` of 6 million rows in 500,000 groups | 1,155 to 673 | 1,298 to 780 |
+| Quotients of mixed scales are rounded in one loop | `floor(a / 3)` and `round(a * b / c, 2)`, 6 million rows | 763 to 458 | 816 to 542 |
+| They are compared in 128 bits | `a > b * 1000 / c` | 454 to 365 | 471 to 375 |
+| Concatenation measures a batch first, and copies short parts without a call | Four of them, 2 million rows | 138 to 113 | 149 to 139 |
+| A spool holds integers narrow after its first 2 MiB | A WITH query of 6 million rows, read twice | 113 to 95 | 116 to 100 |
+| NULL join keys take no branch; overflowed lines are searched in a second pass | `clicks_by_plan` | 109 to 104 | 119 to 112 |
+| | `contra_accounts` | 707 to 669 | 836 to 758 |
+| Text is hashed by a loop for its range of lengths | `margin_audit` | 446 to 418 | 496 to 462 |
+| A vocabulary has a quicker hash | `settled_exactly` | 203 to 170 | 202 to 171 |
+| The distribution hash of a `smallint` or a decimal makes no `Numeric` | `find_family` | not yet built | 123 to 106 |
+| | `double_postings` | not yet built | 282 to **298** |
+| Timestamps are shifted by months once for each day | `month_on_month`, which has that hash too | not yet built | 396 to 353 |
+
+## What lost
+
+| Change | Query | First run | Second run |
+| --- | --- | ---: | ---: |
+| The table of tags in the interner (`bda84495e`). Its slots are twice as large, and a string is still checked by a second load. | `best_products` | 328 to 319 | 293 to 323 |
+| The same for DISTINCT, whose own set already had its tags in its slots | `postings_per_order` | 608 to 650 | 638 to 708 |
+| Dividing 64 bits inside `Numeric::trimmed`, which was then no longer inlined | `double_postings` | 248 to 286 | |
+
+All three were removed. The first two were still there for the figures above and below.
 
 ## All of it together
 

@@ -1,33 +1,30 @@
 //! Numbers distinct strings 1, 2, 3 ... in the order in which they appear. The number 0 stands for NULL.
 //!
-//! Strings are found by their [tags](super::tags), so the codes, flags and uuids that most text keys are cost one search
-//! and one comparison.
+//! Strings are found by their [tags](super::tags), so the codes, flags and uuids that most text keys are cost one load and
+//! one comparison.
+
+use std::hint::select_unpredictable;
 
 use arrow::array::{Array, BinaryArray};
 use arrow::buffer::{Buffer, OffsetBuffer};
-use model::batch::BATCH_ROWS;
-use model::copying::positions_of;
+use model::masks::fill_nulls;
 use model::strings::FlatStrings;
 
 use super::short_text::are_equal;
-use super::tag_table::{TagTable, repeating_rows, tag_of_hash};
 use super::tags::{LONG, tag_of};
 use super::{CACHED_ROWS, mix, prefetch};
 
 const KEPT_CODES: usize = 8192;
 
-/// What stands for a string's tag in the table.
 #[inline(always)]
-fn hash_of(tag: u128) -> u64 {
-    // With so few bits, the unit tests' strings often collide.
-    tag_of_hash(mix(tag as u64 ^ ((tag >> 64) as u64).wrapping_mul(0xd6e8_feb8_6659_fd93).rotate_left(32)))
-        >> if cfg!(test) { 22 } else { 0 }
+fn spread(tag: u128) -> usize {
+    mix(tag as u64 ^ mix((tag >> 64) as u64)) as usize
 }
 
 #[derive(Clone)]
 pub struct Interner {
-    /// Its numbers are one less than the codes.
-    table: TagTable,
+    /// Open addressing, at most a quarter full, since each collision is a cache miss; 0 is an empty slot.
+    slots: Vec<u32>,
     tags: Vec<u128>,
     offsets: Vec<i32>,
     bytes: Vec<u8>,
@@ -35,7 +32,7 @@ pub struct Interner {
 
 impl Default for Interner {
     fn default() -> Self {
-        Self { table: TagTable::default(), tags: vec![0], offsets: vec![0, 0], bytes: Vec::new() }
+        Self { slots: vec![0; 256], tags: vec![0], offsets: vec![0, 0], bytes: Vec::new() }
     }
 }
 
@@ -46,7 +43,7 @@ impl Interner {
     }
 
     pub fn held_bytes(&self) -> usize {
-        self.table.held_bytes() + 16 * self.tags.capacity() + 4 * self.offsets.capacity() + self.bytes.capacity()
+        4 * self.slots.len() + 16 * self.tags.capacity() + 4 * self.offsets.capacity() + self.bytes.capacity()
     }
 
     #[inline]
@@ -56,8 +53,8 @@ impl Interner {
 
     /// Leaves an empty interner that expects as many strings again, and returns this one.
     pub fn restart(&mut self) -> Self {
-        let table = TagTable::expecting(self.codes().min(KEPT_CODES));
-        std::mem::replace(self, Self { table, ..Self::default() })
+        let slots = vec![0; self.slots.len().min(4 * KEPT_CODES)];
+        std::mem::replace(self, Self { slots, ..Self::default() })
     }
 
     /// The strings, each at its code.
@@ -66,90 +63,106 @@ impl Interner {
     }
 
     pub fn intern_all(&mut self, strings: &BinaryArray) -> Vec<i64> {
-        let mut codes = vec![0; strings.len()];
-        let rows = strings.nulls().map_or_else(|| (0..strings.len() as u32).collect(), |it| positions_of(it.inner()));
-        self.intern_rows(strings, &rows, |position, code| codes[rows[position] as usize] = code.into());
+        let flat = FlatStrings::of(strings);
+        let mut codes = Vec::with_capacity(strings.len());
+        let mut tags = [0; CACHED_ROWS];
+        let mut guesses = [0; CACHED_ROWS];
+        let mut misses = [0; CACHED_ROWS];
+        for first in (0..strings.len()).step_by(CACHED_ROWS) {
+            let rows = CACHED_ROWS.min(strings.len() - first);
+            let tags = &mut tags[..rows];
+            let guesses = &mut guesses[..rows];
+            for (tag, row) in tags.iter_mut().zip(first..) {
+                *tag = tag_of(flat.bytes(), flat.span(row));
+            }
+            self.guess(tags, guesses);
+            if 4 * tags.iter().filter(|&&tag| tag >= LONG).count() > rows {
+                self.confirm(flat, first, guesses);
+            } else {
+                guesses.iter().for_each(|&guess| prefetch(&self.tags, guess as usize));
+                for (guess, &tag) in guesses.iter_mut().zip(&*tags) {
+                    let difference = self.tags[*guess as usize] ^ tag | u128::from(tag >= LONG);
+                    *guess = select_unpredictable(difference == 0, *guess, 0);
+                }
+            }
+            // Always writing, and advancing only on a miss, leaves no branch to mispredict.
+            let mut count = 0;
+            for (row, &guess) in guesses.iter().enumerate() {
+                misses[count] = row;
+                count += usize::from(guess == 0);
+            }
+            for &row in misses[..count].iter().filter(|&row| strings.is_valid(first + row)) {
+                guesses[row] = self.find(tags[row], strings.value(first + row));
+            }
+            codes.extend(guesses.iter().map(|&code| i64::from(code)));
+        }
+        fill_nulls(&mut codes, strings.nulls(), 0);
         codes
     }
 
-    /// Gives `found` each position among `rows`, with the code of that row's string.
-    #[inline]
-    pub fn intern_rows(&mut self, strings: &BinaryArray, rows: &[u32], mut found: impl FnMut(usize, u32)) {
-        let mut done = 0;
-        while done < rows.len() {
-            // The table makes room for all of a step's strings, so one that is small takes short steps and stays so.
-            let step = self.codes().clamp(CACHED_ROWS, BATCH_ROWS).min(rows.len() - done);
-            let numbers = self.number(FlatStrings::of(strings), &rows[done..done + step]);
-            numbers.into_iter().zip(done..).for_each(|(number, position)| found(position, number + 1));
-            done += step;
+    #[inline(always)]
+    pub fn intern(&mut self, strings: &BinaryArray, row: usize) -> u32 {
+        let ends = &strings.value_offsets()[row..row + 2];
+        self.find(tag_of(strings.value_data(), ends[0] as usize..ends[1] as usize), strings.value(row))
+    }
+
+    /// Sets each guess to the code in its tag's first slot, which is usually the right one. A look-up is a chain of up to
+    /// three cache misses. Taking each link for many strings at once, and without a branch, overlaps them.
+    fn guess(&self, tags: &[u128], guesses: &mut [u32]) {
+        let mask = self.slots.len() - 1;
+        for (guess, &tag) in guesses.iter_mut().zip(tags) {
+            *guess = (spread(tag) & mask) as u32;
+            prefetch(&self.slots, *guess as usize);
+        }
+        guesses.iter_mut().for_each(|guess| *guess = self.slots[*guess as usize]);
+    }
+
+    /// Compares the strings from the row `first` onward with those of their guesses, and sets the wrong ones to 0.
+    fn confirm(&self, strings: FlatStrings, first: usize, guesses: &mut [u32]) {
+        let mut spans = [const { 0..0 }; CACHED_ROWS];
+        for (span, &guess) in spans.iter_mut().zip(&*guesses) {
+            *span = self.offsets[guess as usize] as usize..self.offsets[guess as usize + 1] as usize;
+            prefetch(&self.bytes, span.start);
+            prefetch(&self.bytes, span.start + 31);
+        }
+        for ((guess, span), row) in guesses.iter_mut().zip(spans).zip(first..) {
+            let is_right = are_equal(strings.bytes(), strings.span(row), &self.bytes, span);
+            *guess = select_unpredictable(is_right, *guess, 0);
+        }
+    }
+
+    #[inline(always)]
+    fn find(&mut self, tag: u128, value: &[u8]) -> u32 {
+        let mask = self.slots.len() - 1;
+        let mut slot = spread(tag) & mask;
+        loop {
+            match self.slots[slot] {
+                0 => return self.insert(slot, tag, value),
+                code if self.tags[code as usize] == tag && (tag < LONG || self.value(code) == value) => return code,
+                _ => slot = (slot + 1) & mask,
+            }
         }
     }
 
     #[inline(never)]
-    fn number(&mut self, strings: FlatStrings, rows: &[u32]) -> Vec<u32> {
-        let data = strings.bytes();
-        let mut tags = vec![0; rows.len()];
-        let mut hashes = vec![0; rows.len()];
-        let mut has_long = false;
-        for ((tag, hash), &row) in tags.iter_mut().zip(&mut hashes).zip(rows) {
-            *tag = tag_of(data, strings.span(row as usize));
-            *hash = hash_of(*tag);
-            has_long |= *tag >= LONG;
-        }
-        let before = self.codes() - 1;
-        let mut numbers = Vec::with_capacity(rows.len());
-        let string_at = |position: u32| &data[strings.span(rows[position as usize] as usize)];
-        for first in self.table.number(&hashes, &mut numbers) {
-            self.push(tags[first as usize], string_at(first));
-        }
-        let unequal = if has_long {
-            self.unequal_by_bytes(strings, rows, &numbers, before)
-        } else {
-            let known = &self.tags[1..];
-            let differs = |position: usize| known[numbers[position] as usize] != tags[position];
-            let has_collision = (0..rows.len()).fold(false, |any, position| any | differs(position));
-            (0..if has_collision { rows.len() as u32 } else { 0 }).filter(|&at| differs(at as usize)).collect()
-        };
-        for position in unequal {
-            let Self { table, offsets, bytes, .. } = self;
-            let string = string_at(position);
-            let value = |code: usize| &bytes[offsets[code] as usize..offsets[code + 1] as usize];
-            let number = table.find_or_add(hashes[position as usize], |number| value(number as usize + 1) == string);
-            if number as usize + 1 == self.codes() {
-                self.push(tags[position as usize], string);
-            }
-            numbers[position as usize] = number;
-        }
-        numbers
-    }
-
-    /// The positions among `rows` whose strings are not those of their numbers. There were so many strings `before` them.
-    fn unequal_by_bytes(&self, strings: FlatStrings, rows: &[u32], numbers: &[u32], before: usize) -> Vec<u32> {
-        let mut unequal = Vec::new();
-        let mut spans = [const { 0..0 }; CACHED_ROWS];
-        for positions in repeating_rows(numbers, before).chunks(CACHED_ROWS) {
-            // Fetched in a pass of their own, so that the cache misses overlap.
-            for (span, &position) in spans.iter_mut().zip(positions) {
-                let ends = &self.offsets[numbers[position as usize] as usize + 1..][..2];
-                *span = ends[0] as usize..ends[1] as usize;
-                prefetch(&self.bytes, span.start);
-                prefetch(&self.bytes, span.start + 31);
-            }
-            for (span, &position) in spans.iter().zip(positions) {
-                let own = strings.span(rows[position as usize] as usize);
-                if !are_equal(strings.bytes(), own, &self.bytes, span.clone()) {
-                    unequal.push(position);
-                }
-            }
-        }
-        unequal
-    }
-
-    #[inline(always)]
-    fn push(&mut self, tag: u128, value: &[u8]) {
+    fn insert(&mut self, slot: usize, tag: u128, value: &[u8]) -> u32 {
+        let code = self.tags.len() as u32;
+        self.slots[slot] = code;
         self.tags.push(tag);
         self.bytes.extend_from_slice(value);
         self.offsets.push(self.bytes.len() as i32);
+        if self.tags.len() * 4 > self.slots.len() {
+            self.slots = vec![0; self.slots.len() * 2];
+            let mask = self.slots.len() - 1;
+            for (code, &tag) in self.tags.iter().enumerate().skip(1) {
+                let mut slot = spread(tag) & mask;
+                while self.slots[slot] != 0 {
+                    slot = (slot + 1) & mask;
+                }
+                self.slots[slot] = code as u32;
+            }
+        }
+        code
     }
 }
 

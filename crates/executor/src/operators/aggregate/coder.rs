@@ -27,7 +27,6 @@ const KEPT_INTERNER_BYTES: usize = 32 << 10;
 /// A dictionary this small is interned whole, in the hope that its positions can then stand for codes.
 const SMALL_DICTIONARY: usize = 64;
 const MIN_MEMO_BYTES: usize = 16 << 10;
-const FIRST_STEP_ROWS: usize = 16;
 const MAX_GROUPS_PER_STRING: usize = 4;
 
 /// One integer for each row, no wider than it came.
@@ -212,22 +211,18 @@ impl StringCoder {
         let mut codes: Vec<i32> = if known.is_empty() { vec![0; keys.len()] } else { look_up(known, keys, i32::from) };
         // For now a NULL has a code that is not 0, so that the string beneath it is not interned.
         masks::fill_nulls(&mut codes, nulls, 1);
-        // Rows are interned a few at first, so that a dictionary's common values are soon remembered.
-        let mut unknown = positions_of(&masks::mask_of(&codes, |code| code == 0));
-        let mut step = if known.is_empty() { usize::MAX } else { FIRST_STEP_ROWS };
-        while !unknown.is_empty() {
-            let later = unknown.split_off(step.min(unknown.len()));
-            let positions = look_up(keys, &unknown, |key| key);
-            self.interner.intern_rows(&values, &positions, |at, code| {
-                codes[unknown[at] as usize] = code as i32;
-                if let Some(remembered) = known.get_mut(positions[at] as usize) {
-                    *remembered = u16::try_from(code).unwrap_or(0);
-                }
-            });
-            later.iter().for_each(|&row| codes[row as usize] = known[keys[row as usize] as usize].into());
-            let is_unknown = masks::mask_of(&later, |row| codes[row as usize] == 0);
-            unknown = look_up(&later, &positions_of(&is_unknown), |row| row);
-            step = step.saturating_mul(FIRST_STEP_ROWS);
+        if codes.contains(&0) {
+            for row in positions_of(&masks::mask_of(&codes, |code| code == 0)) {
+                let key = keys[row as usize] as usize;
+                let mut unremembered = 0;
+                let remembered = known.get_mut(key).unwrap_or(&mut unremembered);
+                let code = match *remembered {
+                    0 => self.interner.intern(&values, key) as i32,
+                    remembered => remembered.into(),
+                };
+                *remembered = u16::try_from(code).unwrap_or(0);
+                codes[row as usize] = code;
+            }
         }
         masks::fill_nulls(&mut codes, nulls, 0);
         Ok(Codes::Narrow(codes.into()))

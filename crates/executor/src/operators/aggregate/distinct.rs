@@ -2,20 +2,21 @@
 //!
 //! As rows come, a [`Table`] finds their groups and computes the plain folds, and the rows are kept. At the end, each
 //! DISTINCT argument in turn gets a hash set, which picks out the rows whose value is new to their group. So only one set
-//! is in the cache at a time. A set is a [`TagTable`], with a tag for each group and value.
+//! is in the cache at a time. Its entries are single words: a row's number, and a *tag* for its group and value.
 //!
 //! Such results cannot be combined, so nothing can be output early. If a bucket outgrows its memory, its rows are
 //! [given back](DistinctTable::into_rows), to be divided further or sorted.
 
 use std::collections::VecDeque;
+use std::hint::select_unpredictable;
 use std::sync::Arc;
 
 use arrow::array::ArrayRef;
 use arrow::buffer::BooleanBuffer;
 use expr::{Aggregate, AggregateFunction};
 use memory::Reservation;
-use model::batch::{BATCH_ROWS, concat, flat_bytes};
-use model::copying::look_up;
+use model::batch::{concat, flat_bytes};
+use model::copying::positions_of;
 use model::masks::{self, mask_of};
 use model::{Batch, Layout, Result, Rule};
 
@@ -25,9 +26,8 @@ use super::selection::GroupedValues;
 use super::table::{AggregateSpec, Call, MIN_TABLE_BYTES, Table};
 use crate::operator::Setup;
 use crate::rowset::key::{bits_for, fill_nulls, first_valid, key_words, nulls_of, range_of};
-use crate::rowset::may_hold;
-use crate::rowset::tag_table::{TAG_BITS, TagTable, tag_of_hash};
 use crate::rowset::tags::Tags;
+use crate::rowset::{may_hold, prefetch};
 
 /// More rows than this would make the last step too long for one call.
 const MAX_ROWS: usize = 512 << 10;
@@ -35,6 +35,11 @@ const MAX_ROWS: usize = 512 << 10;
 const SCRATCH_BYTES: usize = 64;
 /// The state and the result of one DISTINCT call for one group.
 const RESULT_BYTES: usize = 80;
+const LOOKAHEAD: usize = 16;
+/// An entry of a set has a row's number in so many bits, beneath its tag. No row's number has them all set.
+const ROW_BITS: u32 = MAX_ROWS.ilog2() + 1;
+const TAG_BITS: u32 = u64::BITS - ROW_BITS;
+const VACANT: u64 = u64::MAX;
 
 pub struct DistinctTable {
     aggregation: Arc<Aggregation>,
@@ -177,19 +182,12 @@ impl DistinctTable {
 /// Which rows are the first of their group to have their value. What it says of a NULL means nothing.
 fn first_in_their_groups(values: &ArrayRef, ids: &[u32]) -> BooleanBuffer {
     if let Some(tags) = exact_tags(values, ids) {
-        let mut table = TagTable::expecting(tags.len());
-        let mut is_first = vec![false; tags.len()];
-        let mut numbers = Vec::new();
-        for (tags, is_first) in tags.chunks(BATCH_ROWS).zip(is_first.chunks_mut(BATCH_ROWS)) {
-            numbers.clear();
-            table.number(tags, &mut numbers).into_iter().for_each(|row| is_first[row as usize] = true);
-        }
-        return mask_of(&is_first, |is_first| is_first);
+        return mask_of(&distances_to_first(&tags), |distance| distance == 0);
     }
     let values = Tags::of(values);
     let mut tags = Tags::hash(&values);
     for (tag, &id) in tags.iter_mut().zip(ids) {
-        *tag = tag_of_hash(*tag ^ u64::from(id).wrapping_mul(0x9e37_79b9_7f4a_7c15));
+        *tag = (*tag ^ u64::from(id).wrapping_mul(0x9e37_79b9_7f4a_7c15)) >> ROW_BITS;
     }
     first_by_hashed_tags(&values, ids, &tags)
 }
@@ -216,24 +214,46 @@ fn exact_tags(values: &ArrayRef, ids: &[u32]) -> Option<Vec<u64>> {
 }
 
 fn first_by_hashed_tags(values: &[Tags], ids: &[u32], tags: &[u64]) -> BooleanBuffer {
-    let mut table = TagTable::default();
-    let mut numbers = Vec::new();
-    let mut firsts = table.number(tags, &mut numbers);
-    let earlier = look_up(&firsts, &numbers, |first| first);
-    let mut is_first = vec![false; tags.len()];
-    for (row, earlier) in earlier.into_iter().enumerate() {
-        let is_same = |earlier: u32| {
-            (ids[earlier as usize] == ids[row]) & values.iter().all(|values| values.are_equal(earlier as usize, row))
-        };
-        is_first[row] = earlier as usize == row;
-        if !is_same(earlier)
-            && table.find_or_add(tags[row], |number| is_same(firsts[number as usize])) as usize == firsts.len()
-        {
-            firsts.push(row as u32);
-            is_first[row] = true;
+    let mut distances = distances_to_first(tags);
+    for row in positions_of(&mask_of(&distances, |distance| distance > 0)) {
+        let row = row as usize;
+        let is_same =
+            |earlier: usize| (ids[earlier] == ids[row]) & values.iter().all(|values| values.are_equal(earlier, row));
+        let first = row - distances[row] as usize;
+        // The search is needed only if two hashes collide, as they do in about one large bucket in a thousand.
+        if !is_same(first) && !(first..row).any(|earlier| tags[earlier] == tags[row] && is_same(earlier)) {
+            distances[row] = 0;
         }
     }
-    mask_of(&is_first, |is_first| is_first)
+    mask_of(&distances, |distance| distance == 0)
+}
+
+/// For each row, how far back the first row with the same tag is.
+fn distances_to_first(tags: &[u64]) -> Vec<u32> {
+    assert!(tags.len() <= MAX_ROWS, "a row's number must fit beneath its tag");
+    let slot_bits = (2 * tags.len()).next_power_of_two().ilog2();
+    let mask = (1 << slot_bits) - 1;
+    let mut slots = vec![VACANT; mask + 1];
+    let slots = &mut slots[..=mask];
+    let home = |&tag: &u64| ((tag ^ tag >> 21).wrapping_mul(0xd6e8_feb8_6659_fd93) >> (u64::BITS - slot_bits)) as u32;
+    let homes: Vec<u32> = tags.iter().map(home).chain([0; LOOKAHEAD]).collect();
+    let rows = tags.iter().zip(&homes).zip(&homes[LOOKAHEAD..]).enumerate();
+    let distance = move |(row, ((&tag, &home), &ahead)): (usize, ((&u64, &u32), &u32))| {
+        prefetch(slots, ahead as usize);
+        // A vacant slot reads as the row's own entry, so only a collision takes a branch.
+        let own = tag << ROW_BITS | row as u64;
+        let mut slot = home as usize;
+        loop {
+            let entry = &mut slots[slot & mask];
+            let first = select_unpredictable(*entry == VACANT, own, *entry);
+            if first >> ROW_BITS == tag {
+                *entry = first;
+                return (own - first) as u32;
+            }
+            slot += 1;
+        }
+    };
+    rows.map(distance).collect()
 }
 
 #[cfg(test)]
@@ -251,7 +271,7 @@ mod tests {
 
     #[test]
     fn a_null_hides_no_integer_whatever_their_range() {
-        for far in [9, 1 << 35, 1 << 36, 1 << 37, i64::MAX] {
+        for far in [9, 1 << 41, 1 << 42, 1 << 43, i64::MAX] {
             let values = [None, Some(-3), None, Some(far), Some(-3), Some(-3), Some(far)];
             let firsts =
                 first_in_their_groups(&(Arc::new(Int64Array::from(values.to_vec())) as _), &[0, 0, 1, 0, 1, 0, 0]);

@@ -12,9 +12,10 @@ const SAMPLE_ROWS: usize = 256;
 
 pub fn are_mostly_distinct(strings: &BinaryArray) -> bool {
     let mut interner = Interner::default();
-    let sample: Vec<u32> = (0..strings.len() as u32).step_by(strings.len().div_ceil(SAMPLE_ROWS)).collect();
-    interner.intern_rows(strings, &sample, |_, _| {});
-    interner.codes() > sample.len() * 3 / 4
+    let sample = (0..strings.len()).step_by(strings.len().div_ceil(SAMPLE_ROWS));
+    let sampled = sample.len();
+    sample.for_each(|row| _ = interner.intern(strings, row));
+    interner.codes() > sampled * 3 / 4
 }
 
 /// How many bytes they all start with. Names and addresses often all start alike.
