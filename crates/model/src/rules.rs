@@ -327,6 +327,8 @@ pub enum Rule {
     BitmapSemiJoin,
     /// Finds dense integer join keys by position instead of by hash.
     PerfectHashJoin,
+    /// Looks each value of a dictionary up in a join's table once, instead of once for each row.
+    DictionaryJoinKeys,
     /// Splits a large join into partitions whose tables fit in the cache, instead of holding as much of it as memory allows.
     PartitionedHashJoin,
     /// Lays out a build side that is probed often in the order of its keys.
@@ -357,7 +359,7 @@ pub enum Rule {
     GroupKeyRuns,
     /// Folds an aggregate of a CASE for only the rows that meet its condition.
     ConditionalAggregates,
-    /// Hashes and keeps the keys of many groups as they came, once their strings have proved to be mostly distinct.
+    /// Keeps a key's strings once for each group, instead of numbering them, once they have proved to be mostly distinct.
     UncodedGroupKeys,
     /// Lets rows pass a partial aggregation for a while, after it has hardly reduced them.
     PartialAggregationBypass,

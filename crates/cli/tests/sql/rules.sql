@@ -797,6 +797,15 @@ SELECT count(*) FROM fact WHERE EXISTS (SELECT 1 FROM dim WHERE low = k AND grp 
 SELECT max(k + low) FROM fact JOIN dim ON d = dim.id;
 -- does not fire: perfect_hash_join
 SELECT max(x.k + y.d) FROM fact x JOIN fact y USING (v);
+-- fires: dictionary_join_keys
+SELECT count(*), max(k + low) FROM fact LEFT JOIN dim ON tag = replace(name, 'name', 'tag');
+CREATE TABLE labelled (id int, label text) DISTRIBUTED BY (id);
+INSERT INTO labelled SELECT n, CASE WHEN n % 9 > 0 THEN 'name ' || n * 7919::bigint % 3001 END FROM generate_series(1, 200000) n;
+ANALYZE labelled;
+-- fires: dictionary_join_keys
+SELECT count(*), count(low), sum(labelled.id::bigint * low) FROM labelled LEFT JOIN dim ON label = name;
+-- does not fire: dictionary_join_keys
+SELECT count(*), max(k + low) FROM fact LEFT JOIN dim ON tag = replace(name, 'name', 'tag') AND d = grp;
 SET ledgerline.force_spill = on;
 -- fires: partitioned_hash_join
 SELECT count(*), sum(x.k), max(y.tag) FROM fact x FULL JOIN fact y ON y.v = x.v + 1000000007;
@@ -994,6 +1003,11 @@ SELECT sum(step) FROM (SELECT id - lag(id) OVER (PARTITION BY d ORDER BY v) AS s
 
 -- fires: vectorized_kernels
 SELECT id + low FROM dim;
+-- fires: vectorized_kernels
+SELECT sum(extract(epoch FROM at + interval '1 month 1 hour')), sum(extract(epoch FROM at - interval '13 months')),
+    sum(round((amount - 100) / (d + 1), 2)), sum(floor((amount - 100) / 7)), count(*) FILTER (WHERE amount > v / 3.0 / id / 4000000),
+    sum(length(tag || nullif(repeat('x', id % 40), 'x') || k))
+FROM fact;
 -- does not fire: vectorized_kernels
 SELECT id << grp FROM dim;
 -- fires: common_subexpressions

@@ -43,6 +43,20 @@ pub(crate) const SHORT_DIGITS: u8 = 38;
 /// The least magnitude that a short mantissa cannot have.
 const TOO_LONG: u128 = POWERS_OF_TEN[SHORT_DIGITS as usize] as u128;
 
+/// The integer with these bytes, from the low one up. Two loads that may overlap read any but the shortest.
+#[inline(always)]
+fn signed(bytes: &[u8]) -> i128 {
+    if let (8..=16, Some(&low), Some(&high)) = (bytes.len(), bytes.first_chunk(), bytes.last_chunk()) {
+        return i128::from(i64::from_le_bytes(high)) << (8 * (bytes.len() - 8)) | i128::from(u64::from_le_bytes(low));
+    }
+    if let (4..8, Some(&low), Some(&high)) = (bytes.len(), bytes.first_chunk(), bytes.last_chunk()) {
+        let high = i64::from(i32::from_le_bytes(high)) << (8 * (bytes.len() - 4));
+        return (high | i64::from(u32::from_le_bytes(low))).into();
+    }
+    let Some((&top, lower)) = bytes.split_last() else { return 0 };
+    lower.iter().rfold(i128::from(top as i8), |high, &byte| high << 8 | i128::from(byte))
+}
+
 impl Numeric {
     /// The bytes of a short value's [packed](Numeric::pack) form.
     pub const PACKED_BYTES: usize = size_of::<i256>();
@@ -215,19 +229,18 @@ impl Numeric {
     }
 
     /// Reads what [`Numeric::write`] wrote. Other bytes, such as those beneath a NULL, give any scale and mantissa.
-    #[inline]
+    #[inline(always)]
     pub fn read(entry: &[u8]) -> Self {
         match *entry {
-            [Self::LONG_HEADER, low, high, ref units @ ..] => {
-                let scale = u16::from_le_bytes([low, high]).into();
-                Long { units: BigInt::from_signed_bytes_le(units), scale }.into()
-            }
-            [header, ref lower @ .., top] => {
-                let mantissa = lower.iter().rfold(i128::from(top as i8), |high, &byte| high << 8 | i128::from(byte));
-                Self::with_header(mantissa, header)
-            }
+            [Self::LONG_HEADER, low, high, ref units @ ..] => Self::read_long(u16::from_le_bytes([low, high]), units),
+            [header, ref mantissa @ ..] if !mantissa.is_empty() => Self::with_header(signed(mantissa), header),
             _ => Self::new(0, 0),
         }
+    }
+
+    #[cold]
+    fn read_long(scale: u16, units: &[u8]) -> Self {
+        Long { units: BigInt::from_signed_bytes_le(units), scale: scale.into() }.into()
     }
 
     /// Appends bytes that equate and order as SQL does.
