@@ -64,8 +64,8 @@ pub use grouped_list::{GROUP_LENGTH, Group, GroupedList};
 pub use key_filter::{FilterTrial, KeptMembers, KeyFilter, KeyFilterBuilder, LargeFilterBuilder, composite_key};
 pub use patch::{Changes, PatchPlan, Patcher};
 pub use scan::{
-    KeyRanges, RoundEnd, Scan, ScanCursor, ScanRequest, ScanRound, Sharing, TopN, Total,
-    forget_useless_key_directories, live_rows, live_rows_as_written, whole_scan,
+    KeyRanges, RoundEnd, Scan, ScanCursor, ScanRequest, ScanRound, Sharing, TopN, Total, digest_of,
+    forget_useless_key_directories, listings_differ, live_rows, live_rows_as_written, whole_scan,
 };
 pub use sketch::Sketch;
 pub use summaries::{FileGroup, FileList, ZoneUnions};

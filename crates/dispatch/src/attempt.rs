@@ -3,7 +3,7 @@
 //! Invariant: an attempt succeeds only if the root of its plan ran to its end, which takes the counted end of every
 //! stream beneath it. Whatever else happens is an error, so a result is never short.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -24,9 +24,11 @@ use parking_lot::Mutex;
 use plan::logical::Logical;
 use plan::physical::{NodeId, Operator, Plan};
 use planner::{Checkpointing, MirroredStages, NodeActuals, Planned};
+use roaring::RoaringBitmap;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::Instant;
 
+use crate::abandoning::Uncounted;
 use crate::dispatcher::Dispatcher;
 use crate::handover::{Copies, Handovers};
 use crate::kept_stages::KeptStages;
@@ -80,6 +82,8 @@ pub(crate) struct Attempt<'a> {
     pub stages: Option<Arc<KeptStages>>,
     pub has_kept_work: bool,
     pub handovers: Arc<Mutex<Handovers>>,
+    /// Is given the attempt's statement numbers.
+    pub uncounted: Option<Arc<Uncounted>>,
     /// For tests.
     pub feigns_uneven_hosts: bool,
     pub is_load: bool,
@@ -103,6 +107,10 @@ pub struct Finished {
     pub planned: Arc<Planned>,
     /// The number under which the segments hold what it wrote.
     pub statement: StatementNumber,
+    /// If it wrote in rounds, that is only the last. Every segment holds the others, under these numbers.
+    pub earlier_rounds: RoaringBitmap,
+    /// How many rows its nodes changed in earlier attempts, of which there are no reports.
+    pub(crate) earlier_rows: BTreeMap<NodeId, u64>,
     pub reports: Reports,
     /// The rows, if they were to be kept.
     pub spool: Spool,
@@ -121,7 +129,8 @@ impl Finished {
     /// replicated row counts.
     pub fn rows_changed_in(&self, name: &str) -> (u64, u64) {
         let metrics = || self.reports.iter().flat_map(|(_, report)| &report.metrics);
-        let rows_of = |node| metrics().filter(|metrics| metrics.node == node).map(|metrics| metrics.rows).sum::<u64>();
+        let reported = |node| metrics().filter(|metrics| metrics.node == node).map(|metrics| metrics.rows).sum::<u64>();
+        let rows_of = |node| reported(node) + self.earlier_rows.get(&node).unwrap_or(&0);
         let mut inserted = 0;
         let mut deleted = 0;
         self.planned.plan.root.visit(&mut |node| match &node.operator {
@@ -191,7 +200,8 @@ impl Attempt<'_> {
         let job = self.job(query, sent_plan, sent_memory.size(), need, &participants, admitted.as_ref());
         let job = job.without(&planned.absent);
         let _messages = self.reserve_messages(&job, participants.segments.len())?;
-        let statement = self.view.next_statement();
+        let statement = self.number_statements(&planned.plan, &participants);
+        let earlier_rows = self.checkpoints.kept_writes().rows;
         let mut calls = self.send(&job, statement, &participants, meter)?;
 
         let own_job = Job { plan: own_plan, plan_bytes: own_memory.size(), sent_at: None, ..job };
@@ -211,7 +221,20 @@ impl Attempt<'_> {
             let grace = MAX_GRACE.min(began.elapsed() / GRACE_DIVISOR);
             tokio::spawn(tokio::time::timeout(grace, calls.count()));
         }
-        Ok(Finished { planned, statement, reports, spool, cost_of_groups: 0.0 })
+        let (earlier_rounds, statement) = self.checkpoints.statements_of_success();
+        Ok(Finished { planned, statement, earlier_rounds, earlier_rows, reports, spool, cost_of_groups: 0.0 })
+    }
+
+    /// Takes a number for each round that the attempt may have, and returns the first.
+    fn number_statements(&self, plan: &Plan, participants: &Participants) -> StatementNumber {
+        let count = if plan.root.write_checkpoint().is_some() { plan::MAX_ROUNDS.into() } else { 1 };
+        let first = self.view.next_statements(count);
+        self.checkpoints.begin_writes(first);
+        if let Some(uncounted) = &self.uncounted {
+            uncounted.add(first.0..first.0 + count, &participants.segments);
+            uncounted.add_copies(participants.routes.iter().map(|route| route.address.clone()));
+        }
+        first
     }
 
     fn copy_plan(&self, planned: &Planned, copy: fn(&Plan) -> Plan) -> Result<(Arc<Plan>, Reservation)> {
@@ -373,7 +396,7 @@ impl Attempt<'_> {
         let other_copies: Option<_> = participants.iter().map(other_copy).collect();
         let other_copies = other_copies.filter(|_| self.earlier_attempts.refusals == 0).unwrap_or_default();
         let MirroredStages { motions: candidates, options } = stages.candidates.clone();
-        let Checkpointing { round_millis: min_millis, is_forced } = options;
+        let Checkpointing { round_millis: min_millis, is_forced, .. } = options;
         Some(Arc::new(StageMirroring { candidates, restored, other_copies, min_millis, is_forced }))
     }
 
@@ -417,6 +440,7 @@ impl Attempt<'_> {
             plan,
             plan_bytes,
             row_naming: self.view.row_naming.clone(),
+            kept_rounds: self.checkpoints.kept_writes().statements,
             minimum: need.minimum,
             max_workers: if self.earlier_attempts.refusals > 0 { 1 } else { usize::MAX },
             routes: std::iter::once(coordinator).chain(segments).collect(),

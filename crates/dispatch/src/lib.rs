@@ -9,6 +9,7 @@
 //! | `probes` | looks for empty inputs beside a slow query, so that it can be run again without some joins |
 //! | `replanning` | watches a query's true sizes, so that it can be run again with a better plan |
 //! | `kept_stages` | knows which finished stages the segments have copied, for the next attempt |
+//! | `abandoning` | tells the segments which attempts at a write will never count |
 //! | `handover` | has the other copy of a lagging segment go on with its scan |
 //! | `replay`, `kept_pieces` | keeps a client's COPY data, so that a round of the load can be run again |
 //! | `rows`, `outlet` | hold the result, and carry it to the client |
@@ -24,6 +25,7 @@
 //! | `row_by_row` | computes a query whose plan waits for the end of an endless recursion |
 //! | `dispatcher` | holds what the queries of one coordinator share |
 
+mod abandoning;
 mod attempt;
 mod cache_watch;
 mod cloning;
@@ -61,6 +63,7 @@ mod status;
 mod widths;
 mod work_meter;
 
+pub use abandoning::Uncounted;
 pub use attempt::Finished;
 pub use copy_values::CopyValues;
 pub use dispatcher::Dispatcher;

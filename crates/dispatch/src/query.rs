@@ -34,6 +34,7 @@ use planner::{Feedback, Planned, Rewritten};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
+use crate::abandoning::Uncounted;
 use crate::attempt::{Attempt, ClientData, EarlierAttempts, Finished, MAX_REFUSALS, is_recall};
 use crate::copy_files;
 use crate::dispatcher::Dispatcher;
@@ -99,6 +100,8 @@ struct ChosenPlan {
     checkpoints: Arc<Checkpoints>,
     stages: Option<Arc<KeptStages>>,
     handovers: Arc<Mutex<Handovers>>,
+    /// The numbers of its attempts, if it writes.
+    uncounted: Option<Arc<Uncounted>>,
     /// The positions of the result's sort keys, or `None` if it is not to be resumed.
     sort_keys: Option<Vec<usize>>,
     _memory: Reservation,
@@ -259,7 +262,11 @@ impl Dispatch {
                 }
                 Err(error) if matches!(error.retry, Retry::AfterInterruption | Retry::WithoutCheckpoints) => error,
                 Err(error) if error.retry == Retry::WithMoreMemory && earlier_attempts.refusals < MAX_REFUSALS => error,
-                outcome => return outcome,
+                Err(error) => return Err(error),
+                Ok(finished) => {
+                    latest.iter().flat_map(|chosen| &chosen.uncounted).for_each(|uncounted| uncounted.release());
+                    return Ok(finished);
+                }
             };
             // A long query may meet many failures, and each has its own minute.
             if progress(&latest) > progress_before {
@@ -332,12 +339,15 @@ impl Dispatch {
             matches!(delivery, Delivery::Stream(_)) && self.resumption != Resumption::Off && self.may_keep_work();
         let sort_keys =
             may_resume.then(|| resume::expose_sort_keys(&self.query.root, &mut planned.plan.root)).flatten();
+        let mut writes = false;
+        planned.plan.root.visit(&mut |node| writes |= node.operator.properties().writes);
         let planned = Arc::new(planned);
         Ok(ChosenPlan {
             stages: self.dispatcher.stages.open(self.record.id(), &planned),
             planned,
             checkpoints: Arc::default(),
             handovers: Arc::default(),
+            uncounted: writes.then(|| Arc::new(self.uncounted())),
             sort_keys,
             _memory: memory,
         })
@@ -453,12 +463,16 @@ impl Dispatch {
                     outlet.prepare(chosen.sort_keys.as_deref(), self.tuning.force_spill).await;
                 }
                 chosen.checkpoints = chosen.checkpoints.fork();
+                if let Some(uncounted) = &chosen.uncounted {
+                    uncounted.abandon_all_but(&chosen.checkpoints.kept_writes().statements);
+                }
                 let planned = chosen.planned.clone();
                 let attempt = Attempt {
                     checkpoints: chosen.checkpoints.clone(),
                     stages: chosen.stages.clone(),
                     has_kept_work: chosen.kept_work() > 0,
                     handovers: chosen.handovers.clone(),
+                    uncounted: chosen.uncounted.clone(),
                     ..self.attempt_of(&self.record, delivery, earlier_attempts)
                 };
                 // The sizes that a continued plan shows are those of only a part of its work.
@@ -531,6 +545,7 @@ impl Dispatch {
             may_retry: self.may_retry(),
             checkpoints: Arc::default(),
             handovers: Arc::default(),
+            uncounted: None,
             stages: None,
             has_kept_work: false,
             feigns_uneven_hosts: self.force_mirrors,

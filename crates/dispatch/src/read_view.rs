@@ -118,7 +118,12 @@ impl ReadView {
 
     /// Each attempt at a statement has its own number, so whatever a failed attempt wrote is never seen.
     pub fn next_statement(&self) -> StatementNumber {
-        StatementNumber(self.statements.fetch_add(1, Relaxed) + 1)
+        self.next_statements(1)
+    }
+
+    /// Takes so many consecutive numbers, and returns the first.
+    pub(crate) fn next_statements(&self, count: u32) -> StatementNumber {
+        StatementNumber(self.statements.fetch_add(count, Relaxed) + 1)
     }
 
     /// Where to send a statement that must not be lost to a planned switchover.

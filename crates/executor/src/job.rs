@@ -9,6 +9,7 @@ use model::call::Address;
 use model::catalog::ServiceTerms;
 use model::{Batch, ObjectId, QueryId, Result, RuleSet, SegmentId, Site, StorageId};
 use plan::physical::{Node, NodeId, NodeMetrics, NodeObservation, Operator, Plan};
+use roaring::RoaringBitmap;
 use tokio::sync::mpsc;
 
 use crate::checkpoints::Checkpoints;
@@ -42,6 +43,8 @@ pub struct Job {
     pub absent: Vec<SegmentId>,
     pub stage_mirroring: Option<Arc<StageMirroring>>,
     pub row_naming: Option<Arc<RowNaming>>,
+    /// The rounds of this write that earlier attempts have kept, by their statement numbers. Every segment must have them.
+    pub kept_rounds: RoaringBitmap,
     pub terms: Option<ServiceTerms>,
 }
 

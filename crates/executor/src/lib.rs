@@ -22,7 +22,7 @@ mod stream;
 mod tables;
 mod worker;
 
-pub use checkpoints::{Checkpoints, RoundProgress, ScanProgress};
+pub use checkpoints::{Checkpoints, KeptWrites, RoundProgress, ScanProgress};
 pub use columnar::Encodings;
 pub use job::{Job, JobReport, LoadCounters, MIN_SHORT_WORK, Role, Tuning, is_write};
 pub use operators::{aggregate, sort, window};

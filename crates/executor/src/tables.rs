@@ -3,6 +3,8 @@
 use std::collections::BTreeMap;
 
 use columnar::{FileList, FileSummary, VisibleFile};
+use futures::FutureExt;
+use futures::future::BoxFuture;
 use model::{ObjectId, Result, SegmentId, Since, SqlError, SqlState, StorageId};
 use plan::logical::ScanColumn;
 use plan::physical::{Scan, TableRef};
@@ -27,6 +29,17 @@ pub trait Tables: Send + Sync {
     /// See [`crate::RowNaming::is_tentative`].
     fn is_tentative(&self) -> bool {
         false
+    }
+
+    /// Hands over the changes so far as one statement, and goes on under the next number. Unlike the other methods it
+    /// uses the network: it waits a little for the mirror, and returns whether that now has all that was handed over.
+    fn end_round(&self) -> BoxFuture<'static, Result<bool>> {
+        std::future::ready(Err(SqlError::internal("these tables cannot be written in rounds"))).boxed()
+    }
+
+    /// How many tables and partitions it has changed since the last round was handed over.
+    fn storages_written(&self) -> usize {
+        0
     }
 
     /// Called on the worker that has just ended the plan, if that succeeded. It may read the disk.

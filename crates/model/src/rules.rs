@@ -192,6 +192,8 @@ pub enum Rule {
     Checkpoints,
     /// Runs a long query in a few rounds even if a join's build side is partitioned, by reading that again for each.
     PartitionedJoinRounds,
+    /// Runs a long write in rounds, each of which is mirrored as a statement is, so that a lost host costs only one.
+    WriteRounds,
     /// Copies the rows that a long query's join or grouping sends on to both copies of each segment, so that a lost host does not lose that work.
     StageMirroring,
     /// Drops rows with a NULL join key before they move.

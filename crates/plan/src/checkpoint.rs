@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
+use expr::ColumnId;
 use model::MotionId;
 
-use crate::physical::NodeId;
+use crate::physical::{Node, NodeId, Operator};
 
 /// On the coordinator: stores all the rows of its input, which is a gather, and then outputs them. They outlive the attempt.
 #[derive(Clone, Debug)]
@@ -37,6 +38,43 @@ pub struct Rounds {
     pub report: MotionId,
     /// A motion's id is used only once, so each round adds this to it. It exceeds every id in the plan.
     pub motion_stride: u16,
+    pub writes: Option<WriteRounds>,
+}
+
+/// One attempt has at most so many rounds.
+pub const MAX_ROUNDS: u16 = 200;
+
+/// Rounds that write. Each also runs the WITH definitions that write, and the segments hold its changes as a statement
+/// of their own. [`Rounds::scan`] is then the *driver*: a scan, a split series, or the `With` that is sliced.
+#[derive(Clone, Copy, Debug)]
+pub struct WriteRounds {
+    pub division: Division,
+    /// The motion by which the sites agree that every mirror has a round.
+    pub mirrored: MotionId,
+}
+
+/// How a driver's rows are divided among the rounds. Two rounds never delete from the same file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Division {
+    /// Between any two blocks, since nothing is deleted.
+    Blocks,
+    /// Between the files of the table from which the plan deletes.
+    Files,
+    /// Into *slices*: a row that has this id goes by its file, and any other by a hash of its values.
+    Slices { row_id: ColumnId },
+}
+
+impl Node {
+    /// The checkpoint beneath which this plan writes in rounds, if it does.
+    pub fn write_checkpoint(&self) -> Option<(&Node, &Rounds)> {
+        let mut path = std::iter::successors(Some(self), |node| node.inputs.last());
+        path.find_map(|node| match &node.operator {
+            Operator::Checkpoint(Checkpoint { rounds: Some(rounds @ Rounds { writes: Some(_), .. }), .. }) => {
+                Some((node, rounds))
+            }
+            _ => None,
+        })
+    }
 }
 
 impl Rounds {

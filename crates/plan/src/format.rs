@@ -18,8 +18,8 @@ use crate::physical::{
 };
 use crate::window::{Frame, FrameBound, FrameExclusion, FrameUnits, OfValues, WindowCall, WindowFunction};
 use crate::{
-    BlockAddress, Checkpoint, CopyOptions, CopyOrigin, Grid, LoadFile, RejectPolicy, Rounds, ScanPosition, Stretch,
-    Window,
+    BlockAddress, Checkpoint, CopyOptions, CopyOrigin, Division, Grid, LoadFile, RejectPolicy, Rounds, ScanPosition,
+    Stretch, Window, WriteRounds,
 };
 
 model::formats! {
@@ -165,7 +165,11 @@ model::formats! {
         5 => report: MotionId,
         6 => motion_stride: u16,
         #[since(V4)] 30 => brevity_agreement: Option<MotionId>,
+        #[since(V6)] 31 => writes: Option<WriteRounds>,
     }
+
+    struct WriteRounds { 0 => division: Division, 1 => mirrored: MotionId }
+    enum Division { 0 => Blocks, 1 => Files, 2 => Slices { 0 => row_id: ColumnId } }
 
     struct Node {
         0 => id: NodeId,

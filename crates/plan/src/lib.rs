@@ -23,7 +23,9 @@ mod rewrite;
 mod weighted;
 mod window;
 
-pub use checkpoint::{BlockAddress, Checkpoint, MAX_STRETCHES, Rounds, ScanPosition, Stretch};
+pub use checkpoint::{
+    BlockAddress, Checkpoint, Division, MAX_ROUNDS, MAX_STRETCHES, Rounds, ScanPosition, Stretch, WriteRounds,
+};
 pub use columns::{Columns, Modifier};
 pub use copy::{
     Compression, CopyFormat, CopyOptions, CopyOrigin, Encoding, Export, FileVersion, LoadFile, RejectLimit, RejectLog,

@@ -9,6 +9,8 @@
 //!
 //! It also chooses the [`MirroredStages`], whose many rows the segments may keep instead. The first condition holds for those too.
 //!
+//! And it puts one above a write that [`crate::write_rounds`] can divide.
+//!
 //! The caller sees to it that the query has no volatile function.
 
 use std::collections::{HashMap, HashSet};
@@ -17,11 +19,12 @@ use expr::equal_means_same;
 use model::{Result, Rule};
 use plan::logical::ScanColumn;
 use plan::physical::{Gang, HotKeys, JoinKind, Motion, Node, NodeId, Operator, Routing};
-use plan::{Checkpoint, Flow, Rounds, ScanPosition};
+use plan::{Checkpoint, Division, Flow, Rounds, ScanPosition, WriteRounds};
 
 use crate::Environment;
 use crate::environment::Checkpointing;
 use crate::finish::MotionIds;
+use crate::write_rounds::{self, Divided};
 
 /// Work is kept if each segment's share is expected to take this fraction of a round. On a busy cluster it takes far longer.
 /// Even a single round adds a millisecond or two, which a shorter query would notice.
@@ -32,6 +35,9 @@ const KEPT_ROW_COST: f64 = 200.0;
 const MAX_OVERHEAD: f64 = 0.01;
 /// A checkpoint without rounds helps only if a failure may come after it, so it must not be nearly all of the plan's work.
 const MAX_SHARE_WITHOUT_ROUNDS: f64 = 0.9;
+/// A write that deletes does its work after its scan, so no clock can tell that it is short. It is divided only if it is
+/// expected to take this many times the least work that is kept.
+const MIN_COSTS_TO_DIVIDE: f64 = 3.0;
 /// A stage is worth copying if it, with all beneath it, is at least this share of the plan's work.
 const MIN_MIRRORED_SHARE: f64 = 0.35;
 /// A join with so many build rows on a segment is likely to store its probe side, and do most of its work afterwards.
@@ -62,6 +68,7 @@ pub fn add(
     let mirrored = Vec::new();
     let mut placer = Placer { options, min_cost, total_cost, costs, motions, last_node, environment, mirrored };
     placer.visit(root, Gang::Coordinator, true, true)?;
+    placer.consider_write(root)?;
     let mirrored = placer.mirrored;
     let motion_stride = motions.take()?.0;
     root.visit_mut(&mut |node| {
@@ -165,6 +172,26 @@ impl Placer<'_> {
         Ok(())
     }
 
+    fn consider_write(&mut self, root: &mut Node) -> Result<()> {
+        let divided = self.options.keeps_writes.then(|| write_rounds::divide(root)).flatten();
+        let Some(Divided { gather, driver, division, repeated }) = divided else { return Ok(()) };
+        let pays = division == Division::Blocks || self.total_cost >= MIN_COSTS_TO_DIVIDE * self.min_cost;
+        if !(pays || self.options.is_forced) || !self.environment.rules().try_fire(Rule::WriteRounds) {
+            return Ok(());
+        }
+        // A stage that was restored would send the rows of every round.
+        self.mirrored.retain(|motion| !repeated.contains(motion));
+        let writes = Some(WriteRounds { division, mirrored: self.motions.take()? });
+        let rounds = Some(Rounds { writes, ..self.rounds(driver)? });
+        let checkpoint = Checkpoint { rounds, is_detour: false, is_complete: false, is_forced: self.options.is_forced };
+        let mut node = root;
+        while node.id != gather {
+            node = node.inputs.last_mut().expect("the gather was found this way");
+        }
+        self.wrap(node, Operator::Checkpoint(checkpoint));
+        Ok(())
+    }
+
     fn rounds(&mut self, scan: NodeId) -> Result<Rounds> {
         let may_reload = self.environment.rules().is_enabled(Rule::PartitionedJoinRounds);
         Ok(Rounds {
@@ -176,6 +203,7 @@ impl Placer<'_> {
             exchange: self.motions.take()?,
             report: self.motions.take()?,
             motion_stride: 0,
+            writes: None,
         })
     }
 
@@ -236,11 +264,18 @@ fn is_self_contained(input: &Node) -> bool {
 
 /// Finds the scan whose rows stream through `node`, if its output is linear in them.
 fn driving_scan(node: &Node, gang: Gang) -> Option<NodeId> {
-    let is_linear = match &node.operator {
-        Operator::Scan(scan) => return (gang == Gang::All && !scan.table.is_replicated).then_some(node.id),
+    match &node.operator {
+        Operator::Scan(scan) => (gang == Gang::All && !scan.table.is_replicated).then_some(node.id),
         Operator::With { sites, .. } => {
-            return driving_scan(&node.inputs[1], gang).filter(|_| is_deterministic(&node.inputs[0], *sites));
+            driving_scan(&node.inputs[1], gang).filter(|_| is_deterministic(&node.inputs[0], *sites))
         }
+        _ => is_linear(node, gang).then(|| driving_scan(&node.inputs[0], node.operator.input_gang(0, gang)))?,
+    }
+}
+
+/// Whether a node that only reads is linear in its first input.
+pub(crate) fn is_linear(node: &Node, gang: Gang) -> bool {
+    match &node.operator {
         Operator::Join(join) => {
             use JoinKind::*;
             matches!(join.kind, Inner | Left | LeftSemi | LeftAnti | Single | Mark(_))
@@ -258,12 +293,11 @@ fn driving_scan(node: &Node, gang: Gang) -> Option<NodeId> {
         | Operator::Series { .. }
         | Operator::Aggregate { partial: true, .. } => true,
         _ => false,
-    };
-    is_linear.then(|| driving_scan(&node.inputs[0], node.operator.input_gang(0, gang)))?
+    }
 }
 
 /// Whether every attempt is sure to give the same rows, apart from how a partial aggregate divides its groups.
-fn is_deterministic(node: &Node, gang: Gang) -> bool {
+pub(crate) fn is_deterministic(node: &Node, gang: Gang) -> bool {
     let is_itself = match &node.operator {
         Operator::Values { rows, .. } => !rows.iter().flatten().any(expr::Expr::needs_coordinator),
         Operator::Motion(_) | Operator::Checkpoint(_) => true,

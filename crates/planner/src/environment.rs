@@ -71,4 +71,6 @@ pub struct Checkpointing {
     pub round_millis: u32,
     /// For tests: there is a [`plan::Checkpoint`] wherever there can be, and it is forced.
     pub is_forced: bool,
+    /// Whether the caller can take a write's changes under several statement numbers.
+    pub keeps_writes: bool,
 }

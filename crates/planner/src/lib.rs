@@ -62,6 +62,7 @@ mod subquery_joins;
 mod trials;
 mod validate;
 mod volatile;
+mod write_rounds;
 mod written_order;
 
 use expr::{Column, Context};

@@ -5,7 +5,8 @@ use std::time::Duration;
 use columnar::Sketch;
 use futures::{Stream, StreamExt};
 use model::call::{Address, Call, TrafficClass};
-use model::{SegmentStamp, StorageId};
+use model::{SegmentStamp, StorageId, TxnId};
+use roaring::RoaringBitmap;
 
 /// The statistics of one segment's slice of a table, merged with those of as many of the `onward` ones as answer soon.
 #[derive(Clone, Debug)]
@@ -45,6 +46,19 @@ impl Call for Describe {
     const NAME: &'static str = "describe";
     const TRAFFIC_CLASS: TrafficClass = TrafficClass::Queries;
     const CANCELLABLE: bool = true;
+}
+
+/// Tells a copy, in any role, that these statements of a transaction will never be named, so that it may free their files.
+#[derive(Clone, Debug)]
+pub struct Abandon {
+    pub txn: TxnId,
+    pub statements: RoaringBitmap,
+}
+
+impl Call for Abandon {
+    type Reply = ();
+    const NAME: &'static str = "abandon";
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Queries;
 }
 
 /// The files that a path or a glob names in the load folder of the primary's host.

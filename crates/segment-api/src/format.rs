@@ -4,9 +4,9 @@ use std::time::SystemTime;
 
 use columnar::Sketch;
 use model::call::Address;
-use model::{DiskSpace, SegmentStamp, StorageId};
+use model::{DiskSpace, SegmentStamp, StorageId, TxnId};
 
-use crate::calls::{Describe, Description, ListFiles, Measure, SliceSize};
+use crate::calls::{Abandon, Describe, Description, ListFiles, Measure, SliceSize};
 use crate::health::{Backfill, GetProcessHealth, Integrity, ProcessHealth};
 
 model::formats! {
@@ -21,6 +21,7 @@ model::formats! {
     call ListFiles { 0 => pattern: String, #[since(V4)] 1 => filter: Option<copy::FolderFilter> }
     call Measure { 0 => storages: Vec<StorageId>, 1 => stamp: SegmentStamp }
     struct SliceSize { 0 => rows: u64, 1 => deleted_rows: u64, 2 => bytes: u64, 3 => files: u64 }
+    #[since(V6)] call Abandon { 0 => txn: TxnId, 1 => statements: roaring::RoaringBitmap }
     call GetProcessHealth {}
 
     struct ProcessHealth {

@@ -7,5 +7,5 @@ mod calls;
 mod format;
 mod health;
 
-pub use calls::{Describe, Description, ListFiles, Measure, SliceSize};
+pub use calls::{Abandon, Describe, Description, ListFiles, Measure, SliceSize};
 pub use health::{Backfill, GetProcessHealth, Integrity, ProcessHealth};

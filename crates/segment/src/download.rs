@@ -66,7 +66,7 @@ impl Downloader {
     /// Adds a copy to the statement's writes, and begins to send it to the mirror.
     pub async fn add(&self, storage: StorageId, copy: Arc<FileRecord>, deleted: Vec<Arc<RowSet>>) -> Result<()> {
         for part in copy.parts().filter(|part| part.inline.is_none() && part.id.txn == copy.id.txn) {
-            tokio::spawn(mirroring::offer(self.server.clone(), part.clone(), false));
+            tokio::spawn(mirroring::offer(self.server.clone(), part.clone(), false, None));
         }
         let statement = self.tables.statement.clone();
         let pages = self.server.store.pages().clone();

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use model::{Epoch, SegmentId};
+use model::{Epoch, SegmentId, StatementNumber};
 use protocol::Member;
 use storage::{FileId, FileRecord, WorkUpdate, WriteSet, WriteSetPart};
 
@@ -29,7 +29,13 @@ model::formats! {
 
     #[since(V2)] call MirrorWork { 0 => segment: SegmentId, 1 => epoch: Epoch, 2 => update: WorkUpdate }
 
-    call Offer { 0 => segment: SegmentId, 1 => file: Arc<FileRecord>, #[skippable(V6)] 2 => is_compaction: bool }
+    call Offer {
+        0 => segment: SegmentId,
+        1 => file: Arc<FileRecord>,
+        #[skippable(V6)] 2 => is_compaction: bool,
+        #[skippable(V6)] 3 => statement: Option<StatementNumber>,
+    }
+
     #[since(V5)] call TakeRemains { 0 => segment: SegmentId, 1 => file: Arc<FileRecord> }
     call ReadFile { 0 => file: FileId, 1 => offset: u64, 2 => length: usize }
     call ReadLog { 0 => segment: SegmentId, 1 => offset: u64, #[since(V2)] 2 => length: Option<usize> }

@@ -111,6 +111,7 @@ pub async fn run(settings: Settings) -> Result<Infallible> {
     answer(&network, &server, |server, call: MirrorPart| mirroring::mirror_part(server, call));
     answer(&network, &server, |server, call: MirrorWork| mirroring::follow_work(server, call));
     answer(&network, &server, |server, call: Offer| async move { mirroring::take_offer(&server, call) });
+    answer(&network, &server, |server, call| async move { mirroring::abandon(&server, &call) });
     answer(&network, &server, |server, call: ReadFile| peers::read_file(server.store.clone(), call));
     answer(&network, &server, |server, call: ReadLog| async move {
         server.check_shares_manifest()?;

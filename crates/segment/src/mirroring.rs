@@ -21,9 +21,10 @@ use std::time::{Duration, Instant};
 use futures::future::try_join_all;
 use interconnect::CallError;
 use model::call::{Call, TrafficClass};
-use model::{Claim, Epoch, Result, SegmentId, SqlError, SqlState, TxnId};
+use model::{Claim, Epoch, Result, SegmentId, SqlError, SqlState, StatementNumber, TxnId};
 use parking_lot::Mutex;
 use protocol::{Member, Membership, Preparation, Prepare, Readiness, Replica, Vote, WriteSetDigest};
+use segment_api::Abandon;
 use storage::{Assembly, FileRecord, WorkUpdate, WriteSet, WriteSetPart};
 use tokio::time::{sleep, timeout};
 
@@ -44,6 +45,11 @@ const FULL_DISK_RETRY: Duration = Duration::from_secs(1);
 /// How long a mirror may lack the memory for a write set before its transaction fails. The leader waits for longer before
 /// it takes the mirror for stalled, which would hold up every other commit.
 const FULL_MEMORY_TIMEOUT: Duration = Duration::from_secs(2);
+/// A round of a write goes on without its mirror after this. It is kept along with a later one.
+const ROUND_TIMEOUT: Duration = Duration::from_secs(1);
+/// A load fills a disk's queue, and nobody waits for its files. So only after this long is it held against a disk that they
+/// are slow to flush, or against a mirror that it is slow to take a round.
+pub const LOAD_GRACE: Duration = Duration::from_secs(15);
 const OFFER_TIMEOUT: Duration = Duration::from_secs(2);
 /// Commits wait this long for a manifest that is on its way. One that cannot be had at all keeps them waiting, so that
 /// the leader finds another mirror.
@@ -114,6 +120,7 @@ pub struct Offer {
     pub(crate) segment: SegmentId,
     pub(crate) file: Arc<FileRecord>,
     pub(crate) is_compaction: bool,
+    pub(crate) statement: Option<StatementNumber>,
 }
 
 impl Call for Offer {
@@ -122,18 +129,31 @@ impl Call for Offer {
     const TRAFFIC_CLASS: TrafficClass = TrafficClass::Log;
 }
 
-pub async fn offer(server: Arc<Server>, file: Arc<FileRecord>, is_compaction: bool) {
+pub async fn offer(
+    server: Arc<Server>,
+    file: Arc<FileRecord>,
+    is_compaction: bool,
+    statement: Option<StatementNumber>,
+) {
+    statement.inspect(|statement| server.store.note_written(*statement, &file));
     crate::archiving::note_new_file(&server, file.clone());
     let mirror = server.replica.borrow().membership().mirror;
     if let Some(mirror) = mirror {
-        let offer = Offer { segment: server.segment, file, is_compaction };
+        let offer = Offer { segment: server.segment, file, is_compaction, statement };
         let _ = timeout(OFFER_TIMEOUT, server.peers.call(mirror.place, &offer)).await;
     }
 }
 
 pub fn take_offer(server: &Server, offer: Offer) -> Result<()> {
     check_segment(server.segment, offer.segment)?;
+    offer.statement.inspect(|statement| server.store.note_written(*statement, &offer.file));
     drop(fetch_new_file(server, &offer.file, offer.is_compaction));
+    Ok(())
+}
+
+pub fn abandon(server: &Server, call: &Abandon) -> Result<()> {
+    server.store.abandon(call.txn, &call.statements);
+    server.abandonments.send_replace(());
     Ok(())
 }
 
@@ -242,11 +262,12 @@ async fn send_write_set(
     let segment = server.segment;
     let mut last_answer = None;
     for part in parts {
-        last_answer = Some(send_to_mirror(server, mirror, epoch, &MirrorPart { segment, epoch, part }).await?);
+        last_answer =
+            Some(send_to_mirror(server, mirror, epoch, &MirrorPart { segment, epoch, part }, Duration::ZERO).await?);
     }
     match last_answer {
         Some(answer) => Ok(answer),
-        None => send_to_mirror(server, mirror, epoch, &Mirror { segment, epoch, writes }).await,
+        None => send_to_mirror(server, mirror, epoch, &Mirror { segment, epoch, writes }, Duration::ZERO).await,
     }
 }
 
@@ -256,11 +277,19 @@ async fn send_write_set(
 /// then depends on this process alone, and is lost with it.
 /// It fails if this copy was deposed meanwhile. Its successor may lack the statement, which must then be run again.
 pub async fn mirror_work(server: &Server, tenure: Epoch, txn: TxnId) -> Result<()> {
-    send_work(server, tenure, txn).await;
+    send_work(server, tenure, txn, Duration::ZERO).await;
     match server.replica.borrow().tenure() == Some(tenure) {
         true => Ok(()),
         false => Err(SqlError::interrupted(format!("segment {} lost its primary", server.segment))),
     }
+}
+
+/// Starts to mirror a round of a write, and returns whether that was soon done.
+pub async fn mirror_round(server: Arc<Server>, tenure: Epoch, txn: TxnId) -> bool {
+    let store = server.store.clone();
+    let sending = tokio::spawn(async move { send_work(&server, tenure, txn, LOAD_GRACE).await });
+    let _ = timeout(ROUND_TIMEOUT, sending).await;
+    store.is_work_mirrored(txn)
 }
 
 /// Gives each epoch's mirror the earlier work of open transactions, which may never run another statement here.
@@ -275,7 +304,7 @@ pub async fn send_owed_work(server: &Server) -> Infallible {
             let _ = changes.changed().await;
             continue;
         };
-        send_work(server, tenure, txn).await;
+        send_work(server, tenure, txn, Duration::ZERO).await;
         if_still_in(server, epoch, || _ = server.owed_work.lock().pop());
     }
 }
@@ -288,9 +317,10 @@ fn if_still_in(server: &Server, epoch: Epoch, note: impl FnOnce()) {
     }
 }
 
-async fn send_work(server: &Server, tenure: Epoch, txn: TxnId) {
+async fn send_work(server: &Server, tenure: Epoch, txn: TxnId, grace: Duration) {
     let through = server.store.last_change(txn);
     let mut changes = server.replica.subscribe();
+    let mut abandonments = server.abandonments.subscribe();
     while let Some(update) = server.store.work_update(tenure, txn, through) {
         if changes.borrow().knows_end_of(txn) {
             return;
@@ -298,24 +328,27 @@ async fn send_work(server: &Server, tenure: Epoch, txn: TxnId) {
         let Membership { epoch, mirror: Some(mirror), .. } = *changes.borrow_and_update().membership() else { return };
         let request = MirrorWork { segment: server.segment, epoch, update };
         tokio::select! {
-            answer = send_to_mirror(server, mirror, epoch, &request) => match answer {
+            answer = send_to_mirror(server, mirror, epoch, &request, grace) => match answer {
                 Ok(Mirrored::HasWork(change)) => if_still_in(server, epoch, || server.store.note_acknowledged(txn, change)),
                 _ => return,
             },
             _ = changes.wait_for(|replica| replica.membership().epoch != epoch || replica.knows_end_of(txn)) => {}
+            // The request may name files that are about to go.
+            _ = abandonments.changed() => {}
         }
     }
 }
 
-/// Tries until the mirror has done what it was asked, or its disk or its memory is full.
+/// Tries until the mirror has done what it was asked, or its disk or its memory is full. A stall counts only beyond `grace`.
 async fn send_to_mirror(
     server: &Server,
     mirror: Member,
     epoch: Epoch,
     request: &impl Call<Reply = Mirrored>,
+    grace: Duration,
 ) -> Result<Mirrored> {
-    let lag = server.lags.begin(epoch);
-    let stall = server.stalls.begin(epoch);
+    let lag = server.lags.begin(epoch, grace);
+    let stall = server.stalls.begin(epoch, grace);
     let mut last_progress = None;
     let mut first_refusal = None;
     let mut is_worth_sending = true;
@@ -422,7 +455,7 @@ pub async fn follow_work(server: Arc<Server>, call: MirrorWork) -> Result<Mirror
     check_segment(server.segment, call.segment)?;
     let MirrorWork { epoch, update, .. } = call;
     if let ControlFlow::Break(answer) =
-        fetch_as_mirror(&server, update.txn, epoch, update.files().collect(), false).await?
+        fetch_as_mirror(&server, update.txn, epoch, server.store.files_to_follow(&update), false).await?
     {
         return Ok(answer);
     }
@@ -512,8 +545,8 @@ impl Stalls {
         stalls.iter().filter(|(key, _)| key.0 == epoch).map(|(_, since)| since.elapsed()).max().unwrap_or_default()
     }
 
-    fn begin(&self, epoch: Epoch) -> Stall<'_> {
-        let stall = Stall { stalls: self, key: (epoch, self.begun.fetch_add(1, Ordering::Relaxed)) };
+    fn begin(&self, epoch: Epoch, grace: Duration) -> Stall<'_> {
+        let stall = Stall { stalls: self, grace, key: (epoch, self.begun.fetch_add(1, Ordering::Relaxed)) };
         stall.restart();
         stall
     }
@@ -522,11 +555,12 @@ impl Stalls {
 struct Stall<'a> {
     stalls: &'a Stalls,
     key: (Epoch, u64),
+    grace: Duration,
 }
 
 impl Stall<'_> {
     fn restart(&self) {
-        self.stalls.since.lock().insert(self.key, Instant::now());
+        self.stalls.since.lock().insert(self.key, Instant::now() + self.grace);
     }
 }
 
@@ -560,8 +594,8 @@ mod tests {
     #[test]
     fn a_cancelled_prepare_does_not_take_the_stall_of_its_repeat_with_it() {
         let stalls = Stalls::default();
-        let cancelled = stalls.begin(Epoch(1));
-        let _repeat = stalls.begin(Epoch(1));
+        let cancelled = stalls.begin(Epoch(1), Duration::ZERO);
+        let _repeat = stalls.begin(Epoch(1), Duration::ZERO);
         drop(cancelled);
         assert_eq!(stalls.since.lock().len(), 1);
     }
@@ -586,7 +620,9 @@ mod tests {
             std::future::ready(Err(SqlError::new(SqlState::OUT_OF_MEMORY, "out of memory")))
         });
         let mirror = Member { place: there, incarnation: Incarnation(1) };
-        let outcome = timeout(Duration::from_secs(60), send_to_mirror(&server, mirror, Epoch(1), &Request(0))).await;
+        let outcome =
+            timeout(Duration::from_secs(60), send_to_mirror(&server, mirror, Epoch(1), &Request(0), Duration::ZERO))
+                .await;
         let error = outcome.expect("it is still being sent").err().unwrap();
         assert_eq!(error.state, SqlState::OUT_OF_MEMORY);
         let stalled_since = stalled_since.lock();

@@ -20,7 +20,7 @@ use crate::backfill::Backfill;
 use crate::blocked::BlockedLinks;
 use crate::fetch::Fetcher;
 use crate::load::LoadGauge;
-use crate::mirroring::{Assemblies, Stalls};
+use crate::mirroring::{Assemblies, LOAD_GRACE, Stalls};
 use crate::old_files::OldFiles;
 use crate::orphans::Orphans;
 use crate::peers::Peers;
@@ -54,6 +54,8 @@ pub struct Server {
     pub assemblies: Assemblies,
     /// On a primary, the transactions whose work from before this epoch has yet to be sent to its mirror.
     pub owed_work: Mutex<Vec<TxnId>>,
+    /// Changes whenever some statements have been abandoned.
+    pub abandonments: watch::Sender<()>,
     pub new_files: NewFiles,
     pub load_folder: copy::LoadFolder,
     /// Bytes a second.
@@ -118,6 +120,7 @@ impl Server {
             stalls,
             assemblies: Assemblies::default(),
             owed_work: Mutex::default(),
+            abandonments: watch::Sender::new(()),
             new_files: NewFiles::default(),
             load_folder,
             backfill_rate: config.backfill_rate,
@@ -184,6 +187,11 @@ impl Server {
         let has_other_doubts = awaits_scrub || self.store.has_damaged_log() || self.store.lacks_history();
         let disk = self.store.files().disk();
         let slowest_flush = disk.slowest_flush_lately();
+        let delays_only_a_load = self.store.has_loaded_within(LOAD_GRACE) && !self.store.has_prepared();
+        let excused = |trouble: Duration| match delays_only_a_load && trouble < LOAD_GRACE {
+            true => trouble.min(protocol::HEARTBEAT),
+            false => trouble,
+        };
         Ok(Ok(Report {
             incarnation: replica.me().incarnation,
             epoch,
@@ -194,7 +202,7 @@ impl Server {
             damage_digest: self.damage_digest.lock().filter(|_| files.damaged > 0 && !has_other_doubts),
             sweep: self.store.sweep(),
             disk_stall: self.store.disk_stall(),
-            slow_streak: disk.slow_streak(),
+            slow_streak: excused(disk.slow_streak()),
             slowest_flush,
             mirror_lag: self.lags.longest(epoch).saturating_sub(slowest_flush.unwrap_or_default() * 2),
             mirror_stall: self.stalls.longest(epoch).saturating_sub(slowest_flush.unwrap_or_default() * 2),

@@ -9,10 +9,11 @@ use std::time::Duration;
 
 use columnar::{FileList, FileSummary, Sketch, VisibleFile};
 use executor::{Executor, Job, JobReport, NewFile, Role, RunJob, Tables};
-use futures::{StreamExt, TryStreamExt};
+use futures::future::BoxFuture;
+use futures::{FutureExt, StreamExt, TryStreamExt};
 use memory::{Broker, charge_to_process};
 use model::call::Address;
-use model::{Claim, Result, Rule, SegmentStamp, Since, Site, SqlError, StorageId};
+use model::{Claim, Result, Rule, SegmentStamp, Since, Site, SqlError, StatementNumber, StorageId};
 use roaring::RoaringBitmap;
 use segment_api::{Describe, Description, Measure, SliceSize};
 use storage::{FileBuilder, Statement};
@@ -63,6 +64,9 @@ async fn run_share(
     if let Some(terms) = job.terms {
         tables.statement.charge_to(terms.tenant.role);
     }
+    if !job.kept_rounds.is_empty() {
+        tables.statement.continue_after(&job.kept_rounds)?;
+    }
     let role = Role::Segment { id: server.segment, tables: tables.clone(), load_folder: server.load_folder.clone() };
     let mut report = executor.run(job, role).await?;
     if stamp.mirror.is_some() {
@@ -77,7 +81,7 @@ async fn run_share(
     let wrote = if is_tentative { tables.statement.finish_tentatively() } else { tables.statement.finish() }?;
     if wrote {
         compaction::bundle_if_crowded(server, broker, stamp.clone()).await?;
-        if let Some(own) = stamp.own.filter(|own| own.is_mirrored) {
+        if let Some(own) = stamp.own.filter(|own| own.is_mirrored || tables.statement.has_rounds()) {
             mirroring::mirror_work(server, stamp.epoch, own.txn).await?;
         }
     }
@@ -171,13 +175,30 @@ impl Tables for SegmentTables {
         self.is_tentative
     }
 
+    fn end_round(&self) -> BoxFuture<'static, Result<bool>> {
+        let server = self.server.clone();
+        let statement = self.statement.clone();
+        let checks_conflicts = !self.is_tentative;
+        let ended = async move {
+            let (tenure, txn) = statement.tenure_and_transaction()?;
+            blocking(move || statement.end_round(checks_conflicts)).await?;
+            Ok(mirroring::mirror_round(server, tenure, txn).await)
+        };
+        charge_to_process(|| self.runtime.spawn(ended)).map(|ended| ended.map_err(interconnect::task_failed)?).boxed()
+    }
+
+    fn storages_written(&self) -> usize {
+        charge_to_process(|| self.statement.storages_written().len())
+    }
+
     fn end_plan(&self) -> Result<()> {
         self.namer.as_ref().map_or(Ok(()), |namer| charge_to_process(|| namer.name_rows_of(&self.statement)))
     }
 
     fn create_file(&self, storage: StorageId) -> Result<Box<dyn NewFile>> {
         let builder = charge_to_process(|| self.statement.create_file(storage))?;
-        Ok(Box::new(MirroredFile { builder, server: self.server.clone(), runtime: self.runtime.clone() }))
+        let statement = self.statement.number_of_new_rows();
+        Ok(Box::new(MirroredFile { builder, statement, server: self.server.clone(), runtime: self.runtime.clone() }))
     }
 
     fn delete(&self, storage: StorageId, rows: BTreeMap<u32, RoaringBitmap>) -> Result<()> {
@@ -187,6 +208,7 @@ impl Tables for SegmentTables {
 
 struct MirroredFile {
     builder: FileBuilder,
+    statement: Option<StatementNumber>,
     server: Arc<Server>,
     runtime: Handle,
 }
@@ -206,7 +228,7 @@ impl NewFile for MirroredFile {
         charge_to_process(|| {
             let is_compaction = self.builder.claim() == Claim::Rewrite;
             if let Some(file) = self.builder.finish(summary)?.filter(|file| file.inline.is_none()) {
-                self.runtime.spawn(mirroring::offer(self.server, file, is_compaction));
+                self.runtime.spawn(mirroring::offer(self.server, file, is_compaction, self.statement));
             }
             Ok(())
         })
@@ -216,7 +238,7 @@ impl NewFile for MirroredFile {
         charge_to_process(|| {
             let file = self.builder.finish_patch(summary, position, changed)?;
             if file.inline.is_none() {
-                self.runtime.spawn(mirroring::offer(self.server, file, false));
+                self.runtime.spawn(mirroring::offer(self.server, file, false, self.statement));
             }
             Ok(())
         })

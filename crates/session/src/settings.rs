@@ -514,6 +514,7 @@ impl Settings {
             checkpointing: Some(planner::Checkpointing {
                 round_millis: self.text("ledgerline.round_milliseconds").parse().expect("it was checked when set"),
                 is_forced: self.is_on("ledgerline.force_checkpoints"),
+                keeps_writes: false,
             }),
         }
     }

@@ -1,9 +1,10 @@
-//! What one SQL statement wrote. A load does so under several statement numbers, one for each of its rounds.
+//! What one SQL statement wrote. A load or a long write does so under several statement numbers, one for each of its rounds.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use dispatch::Finished;
 use model::{LockMode, Lockable, ObjectId, SegmentId, Site, StatementNumber, StorageId};
+use plan::physical::Operator;
 
 #[derive(Default)]
 pub(crate) struct Written {
@@ -35,6 +36,7 @@ pub(crate) struct Written {
 
 impl Written {
     pub fn add(&mut self, finished: &Finished, rows: u64) {
+        self.add_earlier_rounds(finished);
         let writers = finished.reports.iter().filter(|(_, report)| report.wrote);
         let segments: Vec<_> =
             writers.filter_map(|(site, _)| if let Site::Segment(id) = site { Some(*id) } else { None }).collect();
@@ -50,6 +52,21 @@ impl Written {
         }
         self.rows += rows;
         self.rejected += finished.reports.iter().map(|(_, report)| report.load.rejected).sum::<u64>();
+    }
+
+    /// No report says where those wrote, or names their rows.
+    fn add_earlier_rounds(&mut self, finished: &Finished) {
+        if finished.earlier_rounds.is_empty() {
+            return;
+        }
+        let segments = finished.planned.participants();
+        self.statements.extend(finished.earlier_rounds.iter().map(|round| (StatementNumber(round), segments.clone())));
+        finished.planned.plan.root.visit(&mut |node| {
+            if let Operator::Insert { table, .. } | Operator::Delete { table, .. } = &node.operator {
+                self.storages.extend(table.partitioning.storages());
+            }
+        });
+        self.has_unnamed_rows = true;
     }
 
     pub fn first_statement(&self) -> Option<StatementNumber> {

@@ -154,7 +154,7 @@ impl Store {
 
     /// Unlike a write set, unprepared work is of no use once its transaction has ended, however far behind the copy is.
     pub fn discard_ended_work(&self, open: &OpenTransactions) {
-        self.state.lock().work.retain(|txn, _| !open.has_ended(*txn));
+        self.state.lock().discard_ended_work(open);
     }
 
     /// Queues for the log a transaction that the primary prepared. Its files must be here already.
@@ -188,6 +188,11 @@ impl Store {
         update.trim().then_some(update)
     }
 
+    /// Whether this epoch's mirror has said that it has all of a transaction's work so far.
+    pub fn is_work_mirrored(&self, txn: TxnId) -> bool {
+        self.state.lock().work.get(&txn).is_some_and(Transaction::is_acknowledged)
+    }
+
     /// Notes the mirror's answer to a [`WorkUpdate`]. A new mirror's answer takes the count back.
     pub fn note_acknowledged(&self, txn: TxnId, change: u64) {
         self.state.lock().work.entry(txn).and_modify(|work| work.acknowledged = change);
@@ -210,14 +215,16 @@ impl Store {
 
     /// As a mirror, applies a primary's changes, whose files must be here already. Returns the last change that it has.
     pub fn follow_work(&self, update: &WorkUpdate) -> Result<u64> {
-        if !update.files().all(|file| self.files.has(file)) {
+        if !self.files_to_follow(update).into_iter().all(|file| self.files.has(file)) {
             return Err(work_lost());
         }
         let mut state = self.state.lock();
         if state.tenure.is_some() {
             return Err(primary_changed());
         }
-        Ok(state.work.entry(update.txn).or_default().follow(update))
+        let last_change = state.work.entry(update.txn).or_default().follow(update);
+        state.forget_abandoned(update.txn);
+        Ok(last_change)
     }
 
     /// Whether a transaction's unprepared work includes any file that is too large to be kept in the log.
@@ -262,7 +269,9 @@ impl Store {
         transaction.require(&own.earlier)?;
         transaction.is_mirrored |= own.is_mirrored;
         transaction.note_begun(own.current);
-        action(transaction, &state.logged.manifest)
+        let outcome = action(transaction, &state.logged.manifest);
+        state.forget_abandoned(own.txn);
+        outcome
     }
 
     pub(crate) fn listing(&self, storage: StorageId, snapshot: CommitNumber) -> Result<Listing> {
@@ -339,7 +348,7 @@ impl CommitStore for &Store {
         let shelved = state.logged.shelved.extract_if(.., |txn, _| open.has_ended(*txn));
         let shelved_bytes: usize = shelved.map(|(_, shelved)| shelved.loaded_bytes).sum();
         state.rolled_back_bytes += bytes + shelved_bytes;
-        state.work.retain(|txn, _| !open.has_ended(*txn));
+        state.discard_ended_work(open);
         state.open.clone_from(open);
     }
 }
@@ -349,6 +358,11 @@ fn primary_changed() -> SqlError {
 }
 
 impl State {
+    fn discard_ended_work(&mut self, open: &OpenTransactions) {
+        self.work.retain(|txn, _| !open.has_ended(*txn));
+        self.attempts.retain(|txn, _| !open.has_ended(*txn));
+    }
+
     /// The write set that is here already, if there is one. An earlier primary's is labelled and logged anew, so that
     /// it replaces whatever another primary has left on the mirror.
     fn prepare_again(&mut self, txn: TxnId, statements: &RoaringBitmap, tenure: Epoch) -> Option<Arc<WriteSet>> {

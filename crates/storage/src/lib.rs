@@ -17,6 +17,7 @@
 //! a case that the protocol has to handle anyway. A log that cannot be read or decoded is not damaged: the folder does
 //! not open, and nothing in it changes.
 
+mod abandoning;
 mod changes;
 mod clustering;
 mod committing;

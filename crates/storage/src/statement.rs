@@ -2,6 +2,7 @@
 //!
 //! It sees its snapshot and exactly the earlier statements that its stamp names. Its own writes stay inside it until
 //! it finishes, so one that fails or is cancelled leaves only files that nothing names.
+//! A long write hands them over in rounds, under consecutive numbers, and still sees none of them.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::io::{self, Write};
@@ -12,7 +13,8 @@ use std::sync::{Arc, OnceLock};
 use bytes::Bytes;
 use columnar::{Deleted, FileGroup, FileList, FileSummary, Group, GroupedList, RowSet, VisibleFile};
 use model::{
-    Claim, CommitNumber, OwnWrites, Result, RoleId, SegmentStamp, Since, SqlError, StatementNumber, StorageId,
+    Claim, CommitNumber, Epoch, OwnWrites, Result, Retry, RoleId, SegmentStamp, Since, SqlError, StatementNumber,
+    StorageId, TxnId,
 };
 use parking_lot::Mutex;
 use roaring::RoaringBitmap;
@@ -60,6 +62,8 @@ pub struct Statement {
     listings: Mutex<HashMap<StorageId, Listing>>,
     writes: Mutex<BTreeMap<StorageId, TableWrites>>,
     purpose: Mutex<Purpose>,
+    /// The numbers of its write's earlier rounds, those of earlier attempts included.
+    rounds: Mutex<RoaringBitmap>,
     inline_bytes: Mutex<usize>,
     files_begun: AtomicUsize,
     /// The size of the bitmaps of the rows that it has deleted.
@@ -83,6 +87,7 @@ impl Statement {
             listings,
             writes,
             purpose,
+            rounds: Mutex::default(),
             inline_bytes,
             files_begun,
             bitmap_bytes,
@@ -415,6 +420,48 @@ impl Statement {
         self.hand_over(false)
     }
 
+    /// Goes on from the rounds that earlier attempts have kept. Fails if this copy lacks one.
+    pub fn continue_after(&self, rounds: &RoaringBitmap) -> Result<()> {
+        let lacks_one =
+            |_| SqlError::interrupted("a segment lost a round of the write").retry(Retry::WithoutCheckpoints);
+        self.with_transaction(|transaction, _| transaction.require(rounds).map_err(lacks_one))?;
+        self.rounds.lock().clone_from(rounds);
+        Ok(())
+    }
+
+    /// Whether its write has had an earlier round. Every round is a statement on every segment, and is mirrored.
+    pub fn has_rounds(&self) -> bool {
+        !self.rounds.lock().is_empty()
+    }
+
+    /// The number under which it will hand over what it is writing now.
+    fn number(&self) -> Result<StatementNumber> {
+        let first = self.own()?.current.0;
+        Ok(StatementNumber(first + self.rounds.lock().range_cardinality(first..) as u32))
+    }
+
+    /// The same, unless its files hold the rows of other statements, and so must not go if it is abandoned.
+    pub fn number_of_new_rows(&self) -> Option<StatementNumber> {
+        self.number().ok().filter(|_| matches!(*self.purpose.lock(), Purpose::NewRows))
+    }
+
+    pub fn tenure_and_transaction(&self) -> Result<(Epoch, TxnId)> {
+        Ok((self.stamp.epoch, self.own()?.txn))
+    }
+
+    /// Hands over the writes so far, even if there are none, and goes on under the next number.
+    pub fn end_round(&self, checks_conflicts: bool) -> Result<()> {
+        let number = self.number()?;
+        self.with_transaction(|transaction, _| {
+            transaction.is_mirrored = true;
+            Ok(())
+        })?;
+        let tables = std::mem::take(&mut *self.writes.lock());
+        self.add_to_transaction(tables, checks_conflicts)?;
+        self.rounds.lock().insert(number.0);
+        Ok(())
+    }
+
     fn hand_over(&self, checks_conflicts: bool) -> Result<bool> {
         let mut tables = std::mem::take(&mut *self.writes.lock());
         match std::mem::take(&mut *self.purpose.lock()) {
@@ -433,7 +480,12 @@ impl Statement {
                 return self.with_transaction(|transaction, _| transaction.bundle(me, crowd, files)).map(|()| false);
             }
         }
-        let current = self.own()?.current;
+        self.add_to_transaction(tables, checks_conflicts).map(|()| true)
+    }
+
+    fn add_to_transaction(&self, tables: BTreeMap<StorageId, TableWrites>, checks_conflicts: bool) -> Result<()> {
+        let number = self.number()?;
+        let rounds = self.rounds.lock().clone();
         // The deciding check for conflicts runs at prepare. Checking here too makes most conflicts fail the
         // statement instead of the commit, as they do in PostgreSQL.
         let check = |(storage, writes): (&StorageId, _)| {
@@ -441,9 +493,13 @@ impl Statement {
         };
         let checked = tables.iter().filter(|_| checks_conflicts).try_for_each(check);
         // If the tenure has ended, that is the error to report, since the statement can be run again.
-        self.with_transaction(|transaction, _| checked.and_then(|()| transaction.add(current, tables)))?;
+        self.with_transaction(|transaction, _| {
+            checked?;
+            transaction.check_files_apart(&rounds, &tables)?;
+            transaction.add(number, tables)
+        })?;
         *self.admitted.lock() = Admitted::default();
-        Ok(true)
+        Ok(())
     }
 
     /// What some of the transaction's earlier statements did to one table. May use the disk.

@@ -18,6 +18,7 @@ use parking_lot::Mutex;
 use protocol::OpenTransactions;
 use tokio::sync::watch;
 
+use crate::abandoning::Attempts;
 use crate::file_counts::{FileCounts, LastFileCounts};
 use crate::footprint::Footprint;
 use crate::footprint_shares::FootprintShares;
@@ -64,6 +65,7 @@ pub(crate) struct State {
     pub(crate) refresh_asked_at: Option<Instant>,
     pub(crate) tenure: Option<Epoch>,
     pub(crate) work: BTreeMap<TxnId, Transaction>,
+    pub(crate) attempts: BTreeMap<TxnId, Attempts>,
     /// The open transactions, as the leader last reported them at a moment when the manifest held every commit.
     pub(crate) open: OpenTransactions,
     pub(crate) sweep: u64,
@@ -131,6 +133,7 @@ impl Store {
             log,
             tenure: None,
             work: BTreeMap::new(),
+            attempts: BTreeMap::new(),
             open,
             sweep: 0,
             retirable: None,

@@ -26,7 +26,7 @@ use crate::write_set::{MAX_WRITE_SET_BYTES, TableWrites};
 /// Bundling is considered each time that this many more statements have finished.
 const STATEMENTS_PER_BUNDLE: usize = 256;
 const MIN_BUNDLE: usize = 8;
-const TINY_BYTES: u64 = 16 << 10;
+pub(crate) const TINY_BYTES: u64 = 16 << 10;
 /// Bounds on one [`WorkUpdate`], unless its first change alone is larger.
 const MAX_UPDATE_CHANGES: usize = 64;
 const MAX_UPDATE_BYTES: usize = 1 << 20;
@@ -68,6 +68,8 @@ pub(crate) struct Transaction {
     finished: RoaringBitmap,
     /// By their numbers. A bundle takes the place of its statements.
     changes: BTreeMap<u64, Arc<Change>>,
+    /// The number of the last change, which may since have been abandoned.
+    last_change: u64,
     added_lately: usize,
     /// Whether another copy may have some of this work.
     pub is_mirrored: bool,
@@ -98,6 +100,11 @@ impl Change {
         }
     }
 
+    fn number_among(&self, statements: &RoaringBitmap) -> Option<u32> {
+        let Change::Statement { number, .. } = self else { return None };
+        statements.contains(*number).then_some(*number)
+    }
+
     fn files(&self) -> impl Iterator<Item = &Arc<FileRecord>> {
         let (bundled, tables) = match self {
             Change::Statement { tables, .. } => (&[][..], &tables[..]),
@@ -108,9 +115,10 @@ impl Change {
 }
 
 impl WorkUpdate {
-    /// Its new files, and the bases of those that are patches. A base may be new too, as in a clone.
-    pub fn files(&self) -> impl Iterator<Item = &Arc<FileRecord>> {
-        self.changes.iter().flat_map(|(_, change)| change.files()).flat_map(FileRecord::parts)
+    /// Its new files but for some statements', and the bases of those that are patches. A base may be new too, as in a clone.
+    pub(crate) fn files_without(&self, statements: &RoaringBitmap) -> Vec<&Arc<FileRecord>> {
+        let others = self.changes.iter().filter(|(_, change)| change.number_among(statements).is_none());
+        others.flat_map(|(_, change)| change.files()).flat_map(FileRecord::parts).collect()
     }
 
     /// Drops changes from the end until it fits in a message. Returns false if none is left.
@@ -136,7 +144,41 @@ impl Transaction {
     }
 
     pub fn last_change(&self) -> u64 {
-        self.changes.last_key_value().map_or(0, |(number, _)| *number)
+        self.last_change
+    }
+
+    pub fn is_acknowledged(&self) -> bool {
+        self.changes.range(self.acknowledged + 1..).next().is_none()
+    }
+
+    /// Drops some statements, and returns their files, each with its statement. The rows of one that has been bundled stay
+    /// in their bundle, where they show only to a request that names it.
+    pub fn forget(&mut self, statements: &RoaringBitmap) -> Vec<(u32, Arc<FileRecord>)> {
+        if self.finished.is_disjoint(statements) {
+            return Vec::new();
+        }
+        self.finished -= statements;
+        let forgotten = self.changes.extract_if(.., |_, change| change.number_among(statements).is_some());
+        let mut files = Vec::new();
+        for (_, change) in forgotten {
+            files.extend(change.files().filter_map(|file| Some((change.number_among(statements)?, file.clone()))));
+        }
+        files
+    }
+
+    /// Fails if any of these statements has deleted from a file that `tables` do. The rounds of a write do not see each other,
+    /// so a row could be changed twice.
+    pub fn check_files_apart(&self, rounds: &RoaringBitmap, tables: &BTreeMap<StorageId, TableWrites>) -> Result<()> {
+        if rounds.is_empty() {
+            return Ok(());
+        }
+        let shares_file = |(storage, earlier): &(StorageId, TableWrites)| {
+            tables.get(storage).is_some_and(|now| now.deleted.keys().any(|file| earlier.deleted.contains_key(file)))
+        };
+        match self.unbundled().any(|(number, tables)| rounds.contains(number) && tables.iter().any(shares_file)) {
+            true => Err(SqlError::internal("two rounds of a write have changed the same file")),
+            false => Ok(()),
+        }
     }
 
     /// The next changes that the mirror lacks, as far as this primary knows.
@@ -185,6 +227,7 @@ impl Transaction {
             }
         }
         self.changes.insert(number, change);
+        self.last_change = number;
     }
 
     fn unbundled(&self) -> impl Iterator<Item = (u32, &[(StorageId, TableWrites)])> {

@@ -1,7 +1,8 @@
 //! Catches up with another copy, and keeps the folder small.
 //!
 //! Invariant: a file is removed only if the manifest does not name it and its transaction was known to have ended at a
-//! moment when the manifest held every commit, so that nothing can name it later.
+//! moment when the manifest held every commit, so that nothing can name it later. Or else its statement has been
+//! [abandoned](crate::abandoning).
 
 use std::collections::{HashMap, HashSet};
 use std::fs::File;
@@ -205,9 +206,12 @@ impl Store {
         let mut named: Vec<_> = state.logged.manifest.files().chain(prepared).map(|file| file.id).collect();
         named.extend(state.logged.shelved.values().flat_map(|shelved| &shelved.files));
         let open = state.open.clone();
+        let abandoned = state.abandoned_files();
         drop(state);
         named.sort_unstable();
-        let is_garbage = |file: &FileId| open.has_ended(file.txn) && named.binary_search(file).is_err();
+        let is_garbage = |file: &FileId| {
+            (open.has_ended(file.txn) || abandoned.contains(file)) && named.binary_search(file).is_err()
+        };
         present.into_iter().filter(is_garbage).inspect(|file| self.files.remove(*file)).collect()
     }
 

@@ -77,3 +77,47 @@ async fn a_shuffled_join_keeps_its_rounds_when_a_host_is_paused() {
         format!("SELECT parity, count(*), sum(n) FROM t LEFT JOIN d USING (k) WHERE {SLOW} GROUP BY 1 ORDER BY 1");
     lose_a_host_halfway(settings, &query, &["0|200000|40000200000", "1|200000|40000000000"], Processes::pause).await;
 }
+
+/// The host fails once half of `t` has been read, or just after the write if that is quicker than its observer.
+#[tokio::test]
+async fn a_write_in_rounds_stores_each_row_once_when_a_host_is_killed_or_paused() {
+    for fail in [Processes::kill, Processes::pause] {
+        let cluster = Cluster::start(LEDGERLINE, 4, 1).await;
+        let session = cluster.connect().await;
+        let rows = format!("SELECT n, md5(n::text) AS hash FROM generate_series(1, {ROWS}) n");
+        session.run(&format!("SET ledgerline.file_rows = 500; CREATE TABLE t AS {rows} DISTRIBUTED BY (n)")).await;
+        session.run("RESET ALL; CREATE TABLE copied (n int, hash text PRIMARY KEY)").await;
+        session.run("SET ledgerline.round_milliseconds = 5").await;
+        let observer = cluster.connect().await;
+        let host = cluster.status().await.on_host("h3");
+        let scanned = format!(
+            "SELECT 1 FROM gp_stat_queries JOIN gp_stat_query_nodes USING (query_id)
+             WHERE query LIKE 'INSERT%' AND operator LIKE '%Scan% t' AND rows > {ROWS} / 2"
+        );
+        let failure = async {
+            eventually("half is read", async || observer.rows(&scanned).await.pop()).await;
+            fail(&host);
+        };
+        let write = format!("INSERT INTO copied SELECT * FROM t WHERE {SLOW}");
+        tokio::join!(session.run(&write), failure);
+        assert_eq!(session.rows("SELECT count(*), sum(n) FROM copied").await, ["400000|80000200000"]);
+    }
+}
+
+#[tokio::test]
+async fn the_files_of_a_failed_write_go_from_both_copies_while_its_transaction_is_open() {
+    let cluster = Cluster::start(LEDGERLINE, 2, 1).await;
+    let session = cluster.connect().await;
+    let status = cluster.status().await;
+    let copies = status.processes.iter().filter(|process| process.segment.is_some());
+    let folders: Vec<_> = copies.map(|copy| copy.dir.join("files")).collect();
+    let files = || folders.iter().map(|folder| std::fs::read_dir(folder).unwrap().count()).sum::<usize>();
+    session.run("CREATE TABLE t (n int, hash text); BEGIN; SET ledgerline.file_rows = 10000").await;
+    session.run("INSERT INTO t SELECT n, md5(n::text) FROM generate_series(1, 40000) n; SAVEPOINT before").await;
+    let kept = files();
+    let failing = format!("INSERT INTO t SELECT n / ({ROWS} - n), md5(n::text) FROM generate_series(1, {ROWS}) n");
+    assert_eq!(session.error(&failing).await, "22012");
+    eventually("its files are gone", async || (files() == kept).then_some(())).await;
+    session.run("ROLLBACK TO before; COMMIT").await;
+    assert_eq!(session.value("SELECT count(DISTINCT hash) FROM t").await, "40000");
+}

@@ -98,3 +98,68 @@ async fn a_later_attempt_sends_a_copied_stage_again_without_running_it_and_the_c
     let spilled = "SELECT sum(spill_bytes) FROM gp_segment_configuration";
     eventually("the copies are deleted", async || (session.value(spilled).await == "0").then_some(())).await;
 }
+
+/// Each write is interrupted after its second round, of which only the first has been kept.
+#[tokio::test]
+async fn a_write_in_rounds_changes_what_it_would_in_one_piece() {
+    let cluster = Cluster::start(LEDGERLINE, 3, 1).await;
+    let session = cluster.connect().await;
+    session.run("SET ledgerline.file_rows = 400").await;
+    for table in [
+        "t AS SELECT n AS id, n % 100 AS k, 'row ' || n AS v FROM generate_series(1, 9000) n DISTRIBUTED BY (id)",
+        "s AS SELECT n * 3 AS id, n % 7 AS k, 'new ' || n AS v FROM generate_series(1, 4500) n DISTRIBUTED BY (k)",
+        "keyed (id int PRIMARY KEY, k int, v text)",
+        "anywhere (LIKE t) DISTRIBUTED RANDOMLY",
+        "everywhere (LIKE t) DISTRIBUTED REPLICATED",
+    ] {
+        session.run(&format!("CREATE TABLE {table}")).await;
+    }
+    let merge = "MERGE INTO t USING s ON t.id = s.id";
+    let upsert = "WHEN MATCHED AND s.k = 1 THEN DELETE WHEN MATCHED THEN UPDATE SET v = s.v || t.v
+                  WHEN NOT MATCHED THEN INSERT VALUES (s.id, s.k, s.v)";
+    for (table, write) in [
+        ("t", "INSERT INTO t SELECT id + 1, k, v FROM t".to_owned()),
+        ("t", "INSERT INTO t SELECT t.id, s.k, s.v FROM t LEFT JOIN s USING (id) RETURNING id, v".to_owned()),
+        ("t", "INSERT INTO t SELECT n, n % 9 FROM generate_series(100000, 1, -1) n".to_owned()),
+        ("made", "CREATE TABLE made AS SELECT id, k, v || i AS v FROM t, generate_series(1, 2) i".to_owned()),
+        ("keyed", "INSERT INTO keyed SELECT * FROM t".to_owned()),
+        ("anywhere", "INSERT INTO anywhere SELECT * FROM t".to_owned()),
+        ("everywhere", "INSERT INTO everywhere SELECT * FROM t".to_owned()),
+        ("t", "UPDATE t SET k = k + 1 WHERE k > 3".to_owned()),
+        ("t", "UPDATE t SET id = id + 1 RETURNING id".to_owned()),
+        ("s", "WITH gone AS (DELETE FROM t WHERE k < 60 RETURNING *) INSERT INTO s SELECT * FROM gone".to_owned()),
+        ("t", format!("{merge} {upsert}")),
+        ("t", format!("{merge} {upsert} WHEN NOT MATCHED BY SOURCE AND t.k < 50 THEN UPDATE SET id = -t.id")),
+    ] {
+        let mut outcomes = Vec::new();
+        for settings in
+            ["off", "on", "on; SET LOCAL ledgerline.force_spill = on; SET LOCAL ledgerline.force_motions = on"]
+        {
+            // The transaction's own rows and deletes are among those that the write reads.
+            session.run("BEGIN; INSERT INTO t VALUES (9003, 1, 'own'); DELETE FROM t WHERE id = 6").await;
+            session.run(&format!("SET LOCAL ledgerline.force_checkpoints = {settings}; SAVEPOINT before")).await;
+            let plan = session.rows(&format!("EXPLAIN ANALYZE {write}")).await.concat();
+            assert_eq!(plan.contains("Checkpoint in Rounds"), settings != "off", "{settings}; {write}");
+            session.run("ROLLBACK TO before").await;
+            let mut returned = session.rows(&write).await;
+            returned.sort();
+            outcomes.push((returned, session.rows(&format!("SELECT * FROM {table} ORDER BY 1, 2, 3")).await));
+            session.run("ROLLBACK").await;
+        }
+        assert!(outcomes.iter().all(|outcome| *outcome == outcomes[0]), "{write}");
+    }
+
+    // The rows that clash are in the first round and in the last.
+    session.run("INSERT INTO t VALUES (3, 0, 'again'); INSERT INTO s VALUES (6, 0, 'again')").await;
+    session.run("SET ledgerline.force_checkpoints = on").await;
+    assert_eq!(session.error("INSERT INTO keyed SELECT * FROM t").await, "23505");
+    assert_eq!(session.error(&format!("{merge} {upsert}")).await, "21000");
+    for unrepeatable in [
+        "SELECT id, k, random() FROM t",
+        "SELECT * FROM t LIMIT 5000",
+        "SELECT * FROM t WHERE id IN (SELECT id FROM s LIMIT 50)",
+        "SELECT id, row_number() OVER (), v FROM t",
+    ] {
+        assert!(!runs_in_rounds(&session, &format!("ANALYZE INSERT INTO anywhere {unrepeatable}")).await);
+    }
+}

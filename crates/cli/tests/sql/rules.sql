@@ -598,6 +598,12 @@ UPDATE revised SET d = id % 7 WHERE id % 10 = 0;
 -- does not fire: column_patches
 UPDATE revised SET d = id % 7 WHERE id = 11;
 CREATE TABLE loaded (id int, g int) DISTRIBUTED BY (id);
+SET ledgerline.force_checkpoints = on;
+-- fires: write_rounds
+INSERT INTO loaded SELECT * FROM long WHERE id % 50 = 0 RETURNING id;
+SET ledgerline.force_checkpoints = on;
+-- does not fire: write_rounds
+INSERT INTO loaded SELECT * FROM long ORDER BY id LIMIT 100;
 -- fires: load_assistants
 INSERT INTO loaded SELECT * FROM long WHERE id <= 100000;
 -- does not fire: load_assistants

@@ -60,7 +60,7 @@ use opening::OpenFile;
 pub use ranges::KeyRanges;
 use read_ahead::ReadAhead;
 pub(crate) use reader::BlockReader;
-pub use round::{RoundEnd, ScanRound};
+pub use round::{RoundEnd, ScanRound, digest_of, listings_differ};
 pub use sharing::Sharing;
 use sharing::{Membership, Visit, Visits, visit_around};
 pub use top_n::TopN;

@@ -11,6 +11,7 @@ use plan::ScanPosition;
 use xxhash_rust::xxh3::Xxh3;
 
 use super::{MORSEL_BLOCKS, MORSEL_ROWS, Queue, Scan};
+use crate::FileList;
 
 /// A morsel is at most this fraction of what the rest of its round is expected to read, or else one block.
 const MIN_MORSELS_TO_COME: usize = 16;
@@ -19,6 +20,8 @@ const MIN_MORSELS_TO_COME: usize = 16;
 pub struct ScanRound {
     start: ScanPosition,
     end: RoundEnd,
+    /// Whether it may stop only between two files.
+    in_whole_files: bool,
     began: Instant,
     stop: OnceLock<(ScanPosition, Instant)>,
     /// The rows that were unread at the start.
@@ -42,8 +45,33 @@ pub enum RoundEnd {
 
 impl ScanRound {
     pub fn new(start: ScanPosition, end: RoundEnd) -> Arc<Self> {
+        Self::of_unit(start, end, false)
+    }
+
+    pub fn of_unit(start: ScanPosition, end: RoundEnd, in_whole_files: bool) -> Arc<Self> {
         let (stop, rows, rows_at_end) = Default::default();
-        Arc::new(Self { start, end, began: Instant::now(), stop, rows, rows_at_end })
+        Arc::new(Self { start, end, in_whole_files, began: Instant::now(), stop, rows, rows_at_end })
+    }
+
+    pub fn start(&self) -> &ScanPosition {
+        &self.start
+    }
+
+    pub fn end(&self) -> RoundEnd {
+        self.end
+    }
+
+    /// Its scan must then keep to the stored order.
+    pub fn is_in_whole_files(&self) -> bool {
+        self.in_whole_files
+    }
+
+    /// For a source of rows that is no table: notes where it has stopped, and how much it has read and left, in any unit.
+    pub fn stop_at(&self, position: ScanPosition, read: u64, left: u64) {
+        let now = Instant::now();
+        self.rows.get_or_init(|| read + left);
+        self.rows_at_end.get_or_init(|| (left, now));
+        self.stop.get_or_init(|| (position, now));
     }
 
     pub fn is_whole_table(&self) -> bool {
@@ -72,9 +100,8 @@ impl Scan {
     /// Restricts the scan to one round. No cursor may have started.
     pub fn keep_round(&self, round: Arc<ScanRound>) -> Result<()> {
         let start = &round.start;
-        if ![ScanPosition::START, ScanPosition::END].contains(start) && start.listing != self.listing() {
-            return Err(SqlError::interrupted("a segment's copies list the files of a table differently")
-                .retry(model::Retry::WithoutCheckpoints));
+        if ![ScanPosition::START, ScanPosition::END].contains(start) && start.listing != digest_of(&self.files) {
+            return Err(listings_differ());
         }
         let unread = start.unread();
         let queue = &mut *self.queue.lock();
@@ -122,22 +149,29 @@ impl Scan {
             }
             RoundEnd::AfterOneBlock => (true, 1),
         };
-        if !is_due || queue.round_blocks == 0 {
+        let is_inside_file = round.in_whole_files && queue.files[0].is_probed;
+        if !is_due || is_inside_file || queue.round_blocks == 0 {
             queue.round_blocks += max_blocks;
             return Some(max_blocks);
         }
         round.rows_at_end.get_or_init(|| (queue.rows, now));
-        round.stop.get_or_init(|| (ScanPosition::before(queue.unread(), self.listing()), now));
+        round.stop.get_or_init(|| (ScanPosition::before(queue.unread(), digest_of(&self.files)), now));
         None
     }
+}
 
-    fn listing(&self) -> u64 {
-        let mut digest = Xxh3::new();
-        for file in self.files.iter() {
-            for part in [file.summary.bytes, file.summary.footer.checksum.into(), file.live_rows()] {
-                digest.update(&part.to_le_bytes());
-            }
+/// See [`ScanPosition::listing`].
+pub fn digest_of(files: &FileList) -> u64 {
+    let mut digest = Xxh3::new();
+    for file in files.iter() {
+        for part in [file.summary.bytes, file.summary.footer.checksum.into(), file.live_rows()] {
+            digest.update(&part.to_le_bytes());
         }
-        digest.digest()
     }
+    digest.digest()
+}
+
+pub fn listings_differ() -> SqlError {
+    SqlError::interrupted("a segment's copies list the files of a table differently")
+        .retry(model::Retry::WithoutCheckpoints)
 }

@@ -6,13 +6,16 @@
 //! because PostgreSQL's does: January 31st, February 28th, March 28th.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use arrow::array::*;
+use columnar::{RoundEnd, ScanRound};
 use expr::numeric;
 use expr::{Column, ColumnId, Context, Evaluator, EvaluatorList, Expr, Unnester};
 use futures::TryStreamExt;
 use model::batch::{BATCH_BYTES, BATCH_ROWS};
 use model::{Batch, Interval, Layout, Numeric, Result, SegmentId, SqlError, SqlState, Type, Value};
+use plan::ScanPosition;
 use plan::logical::Series;
 use plan::physical::Node;
 
@@ -21,10 +24,12 @@ use crate::rowset::columns::position;
 use crate::stream::{self, Output, Rows};
 
 /// `share` is this segment and the number of segments, if the series is split between them.
+/// With a `round`, the input is one row, and only a part of its series is made.
 pub fn series(
     node: &Node,
     series: &Series,
     share: Option<(SegmentId, u16)>,
+    round: Option<Arc<ScanRound>>,
     context: &Context,
     input: Vec<Rows>,
 ) -> Result<Vec<Rows>> {
@@ -45,6 +50,7 @@ pub fn series(
         advance: if series.step.ty() == Type::Interval { Some(add_interval(ty, context)?) } else { None },
         sources: node.columns.iter().map(source).collect::<Result<_>>()?,
         share: share.map_or((0, 1), |(segment, segments)| (segment.0.into(), segments.into())),
+        round,
     });
     let worker = |mut rows: Rows| {
         let generator = generator.clone();
@@ -76,6 +82,7 @@ struct Generator {
     sources: Vec<SeriesOutput>,
     /// This site makes every `.1`th block, from block `.0`.
     share: (u64, u64),
+    round: Option<Arc<ScanRound>>,
 }
 
 enum SeriesOutput {
@@ -120,6 +127,12 @@ impl Generator {
     }
 
     async fn expand(&self, batch: &Batch, output: &Output) -> Result<()> {
+        if self.round.as_ref().is_some_and(|round| *round.start() == ScanPosition::END) {
+            return Ok(());
+        }
+        // A position has the number of a block where a table's has its digest.
+        let first_block = self.round.as_ref().map_or(0, |round| round.start().listing);
+        let mut has_made_any = false;
         let (bounds, mut arrays) = self.bounds_and_arrays(batch)?;
         let arrays = &mut arrays;
         let repeated =
@@ -149,8 +162,15 @@ impl Generator {
             let mut number = 0;
             while let Some(current) = value.filter(|v| if walk.step > 0 { *v <= walk.stop } else { *v >= walk.stop }) {
                 let (block, (mine, sites)) = (number / BATCH_ROWS as u64, self.share);
-                let blocks_to_skip = (mine + sites - block % sites) % sites;
+                let blocks_to_skip = first_block.saturating_sub(block).max((mine + sites - block % sites) % sites);
                 let rest_of_block = BATCH_ROWS as u64 - number % BATCH_ROWS as u64;
+                if blocks_to_skip == 0
+                    && rest_of_block == BATCH_ROWS as u64
+                    && std::mem::replace(&mut has_made_any, true)
+                    && self.stops_before(block)
+                {
+                    break;
+                }
                 let steps = match blocks_to_skip {
                     _ if walk.calendar_step.is_some() => 1,
                     0 => {
@@ -174,6 +194,20 @@ impl Generator {
         }
         output.emit(self.assemble(batch, arrays, pending)?).await;
         Ok(())
+    }
+
+    /// Ends the round before one of this site's blocks, if its time is up.
+    fn stops_before(&self, block: u64) -> bool {
+        let Some(round) = &self.round else { return false };
+        let is_due = match round.end() {
+            RoundEnd::At(deadline) => Instant::now() >= deadline,
+            RoundEnd::AfterOneBlock => true,
+            RoundEnd::WithTheTable | RoundEnd::AfterPart { .. } => false,
+        };
+        if is_due {
+            round.stop_at(ScanPosition { listing: block, ..ScanPosition::START }, 0, 0);
+        }
+        is_due
     }
 
     /// `None` if a bound is NULL.

@@ -54,12 +54,13 @@ pub struct Spool {
     batches: Vec<Batch>,
     held: Reservation,
     file: Option<SpillFile>,
+    /// Their rows come after its own.
+    rest: Vec<Arc<Spool>>,
 }
 
 impl SpoolWriter {
     pub fn new(columns: Vec<ColumnId>, memory: &Account) -> Self {
-        let spool =
-            Spool { columns, rows: 0, evicted: None, batches: Vec::new(), held: memory.reservation(), file: None };
+        let spool = Spool::chain(columns, Vec::new(), memory);
         Self(Arc::new(Mutex::new(Filling { spool, memory: memory.clone(), file: None, max_held_bytes: usize::MAX })))
     }
 
@@ -107,6 +108,12 @@ impl Writer for SpoolWriter {
 }
 
 impl Spool {
+    /// The rows of some spools that have these columns, one after another.
+    pub fn chain(columns: Vec<ColumnId>, rest: Vec<Arc<Spool>>, memory: &Account) -> Spool {
+        let rows = rest.iter().map(|spool| spool.rows).sum();
+        Spool { columns, rows, evicted: None, batches: Vec::new(), held: memory.reservation(), file: None, rest }
+    }
+
     pub fn rows(&self) -> usize {
         self.rows
     }
@@ -115,7 +122,8 @@ impl Spool {
         let spool = self.clone();
         let in_memory = (0..self.batches.len()).map(move |number| Ok(spool.batches[number].clone()));
         let read = |file: &Option<SpillFile>| file.as_ref().map(SpillFile::reader).into_iter().flatten();
-        Box::new(read(&self.evicted).chain(in_memory).chain(read(&self.file)))
+        let rest = self.rest.clone().into_iter().flat_map(|spool| spool.batches());
+        Box::new(read(&self.evicted).chain(in_memory).chain(read(&self.file)).chain(rest))
     }
 
     /// One pass over these columns, shared between `workers`.

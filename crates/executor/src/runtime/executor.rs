@@ -115,6 +115,7 @@ impl Executor {
     /// Runs this site's share of a job. Dropping the future cancels it, promptly, and frees all that it held.
     pub async fn run(&self, job: Job, role: Role) -> Result<JobReport> {
         let mirrorer = Mirrorer::of(&job, &self.stage_copies);
+        let may_name_rows = job.row_naming.is_some() && job.kept_rounds.is_empty();
         let clock_correction = job.sent_at.map_or(0, model::clock::correction_to);
         let Job { query, plan, plan_bytes, minimum, max_workers, routes, context, tuning, terms, weights, .. } = job;
         let checkpoints =
@@ -173,6 +174,7 @@ impl Executor {
             here,
             grid: plan.grid,
             absent: job.absent,
+            may_name_rows,
             context: Arc::new(context),
             sleep,
             tuning,

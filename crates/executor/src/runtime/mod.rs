@@ -24,3 +24,4 @@ mod run;
 mod scan_hints;
 pub mod sequences;
 pub mod stage_mirroring;
+mod write_rounds;

@@ -7,8 +7,8 @@
 use std::time::{Duration, Instant};
 
 use columnar::RoundEnd;
-use plan::Flow;
 use plan::physical::{NodeMetrics, Operator, Plan};
+use plan::{Flow, Rounds};
 
 use crate::runtime::progress::rows_of;
 
@@ -18,6 +18,13 @@ const ELAPSED_DIVISOR: u32 = 12;
 const DRAIN_FACTOR: f64 = 40.0;
 /// ... but a slow drain never makes it longer than the time so far divided by this, which bounds what a failure costs.
 const MIN_ELAPSED_DIVISOR: u32 = 6;
+
+/// A write's round leaves a short file in each partition, so it is at least this many times as long as a read's shortest.
+const WRITE_ROUND_FACTOR: u32 = 3;
+/// It is once more as long for every so many partitions that the last one touched, as a round of COPY is.
+const PARTITIONS_A_ROUND: usize = 16;
+/// A write that deletes begins with one part in so many, since it does its work after its scan has stopped.
+pub const WRITE_PARTS: u16 = 12;
 
 /// A query is long if it takes this many of the shortest rounds: half a minute, by default. No other pays to keep a join's work.
 const ROUNDS_IN_LONG_QUERY: u32 = 15;
@@ -42,6 +49,15 @@ const MIN_SHARE_DONE: f64 = 0.2;
 /// How long the next round should scan. `drain` is the time that the last one's end left the workers idle for.
 pub fn next_length(least: Duration, elapsed: Duration, drain: Duration) -> Duration {
     drain.mul_f64(DRAIN_FACTOR).clamp(elapsed / ELAPSED_DIVISOR, elapsed / MIN_ELAPSED_DIVISOR).max(least)
+}
+
+pub fn least_of_write(rounds: &Rounds) -> Duration {
+    rounds.min_length() * WRITE_ROUND_FACTOR
+}
+
+/// The same for a write whose last round touched so many `partitions`.
+pub fn next_length_of_write(rounds: &Rounds, elapsed: Duration, partitions: usize) -> Duration {
+    (elapsed / MIN_ELAPSED_DIVISOR).max(least_of_write(rounds)) * (partitions / PARTITIONS_A_ROUND).max(1) as u32
 }
 
 /// Whether a query that has built its joins might prove long. If not, they may free their memory as they go.

@@ -34,6 +34,7 @@
 //! - So is the news that a broadcast stayed within its cap. All sites then bypass the same standby motion.
 //! - A join's table that is built once goes down the same tree, after all of its rows have been gathered.
 //! - Each round of a checkpoint counts as a phase of its own, and ends with reports that are united in the same way.
+//!   A round of a write has a phase for each definition that writes, in their usual order.
 //! - A site that needs no more rows (a `LIMIT` is met, a build side is empty) drops its receivers, which hangs up,
 //!   so no sender waits for it. It still runs its own senders, for as long as any other site wants their rows.
 //!   Whatever has an `Insert` or `Delete` under it is never cut short: see [`Node::writes_when_read`].
@@ -43,6 +44,7 @@ use std::collections::HashSet;
 use plan::physical::{Gang, Motion, Node, NodeId, Operator, Routing};
 use plan::{BreakerKind, Flow};
 
+#[derive(Clone, Copy)]
 pub struct Phase<'a> {
     /// The rows that go into the sink.
     pub input: &'a Node,

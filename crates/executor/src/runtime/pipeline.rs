@@ -89,7 +89,7 @@ impl Run {
                     Site::Segment(segment) if *split => Some((segment, self.local.grid.segments())),
                     _ => None,
                 };
-                let mut workers = series::series(node, series, share, context, input(0)?)?;
+                let mut workers = series::series(node, series, share, self.round_of(node), context, input(0)?)?;
                 if *split && workers.len() == 1 {
                     workers = stream::spread(workers.remove(0), expected_workers);
                 }
@@ -223,7 +223,8 @@ impl Run {
             key_filters,
             memory: &self.local.meter(node).memory,
         })?;
-        let is_any_order_allowed = self.local.unhurried_scans.contains(&node.id);
+        let is_any_order_allowed = self.local.unhurried_scans.contains(&node.id)
+            && !self.round_of(node).is_some_and(|round| round.is_in_whole_files());
         scan.share(Sharing { is_any_order_allowed, is_forced: self.local.tuning.force_cold_scans });
         Ok(scan)
     }
@@ -231,8 +232,7 @@ impl Run {
     fn open_scan(&self, node: &Node, plan: &Scan, width: usize) -> Result<Vec<Rows>> {
         let scan = self.scan(node, plan)?;
         self.scans.lock().insert(node.id, (Arc::downgrade(&scan), scan.rows_unread()));
-        let round = self.round.lock().clone();
-        if let Some((_, round)) = round.filter(|(driving, _)| *driving == node.id) {
+        if let Some(round) = self.round_of(node) {
             scan.keep_round(round)?;
         }
         let workers = workers_for(scan.rows_left() as f64, width.min(scan.morsels_left()).max(1));

@@ -7,6 +7,8 @@
 //! Joins keep their build sides from round to round, in memory or in partitions. [`pacing`] makes the rounds long enough to
 //! be worth what each still costs.
 //!
+//! [`super::write_rounds`] has what the rounds of a write do besides.
+//!
 //! Invariant: all sites go through the same rounds, since they decide by the same reports.
 
 use std::sync::Arc;
@@ -19,30 +21,33 @@ use futures::future::try_join;
 use interconnect::Leg;
 use model::{Batch, Layout, Result, Retry, Rule, Site, SqlError, Value};
 use plan::physical::{Gang, Node, NodeId, Operator};
-use plan::{BlockAddress, Checkpoint, MAX_STRETCHES, Rounds, ScanPosition, Stretch};
+use plan::{BlockAddress, Checkpoint, Division, MAX_ROUNDS, MAX_STRETCHES, Rounds, ScanPosition, Stretch};
 use spill::{SpillFile, Spills};
 
 use crate::checkpoints::{Checkpoints, RoundProgress, ScanProgress, is_at_end};
 use crate::operators::{join, motion};
 use crate::rowset::coalesce::coalesce;
 use crate::runtime::pacing;
+use crate::runtime::phases::Phase;
 use crate::runtime::run::{Prepared, Run};
+use crate::runtime::write_rounds::Writing;
 use crate::stream::{self, Rows};
 
-const MAX_ROUNDS: u16 = 200;
 const MAX_FORCED_ROUNDS: u16 = 5;
 /// A round of a detour may have this many rows, and one more for each microsecond that its job has run.
 const FREE_DETOUR_ROWS: u64 = 100_000;
 
 /// What a segment says at the end of a round.
 #[derive(Clone)]
-struct Report {
-    position: ScanPosition,
+pub struct Report {
+    pub position: ScanPosition,
     /// How long it would have the next round scan.
-    next_length: Duration,
+    pub next_length: Duration,
     /// How many more rounds it can afford, if each reloads partitions.
-    parts: u16,
+    pub parts: u16,
     progress: ScanProgress,
+    /// How many rows each node that writes has changed in this attempt.
+    pub changed: Vec<u64>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -78,17 +83,25 @@ impl Run {
         });
     }
 
-    pub async fn fill_checkpoint(self: &Arc<Self>, node: &Node, width: usize) -> Result<()> {
+    /// Each round first runs the phases `before`.
+    pub async fn fill_checkpoint(self: &Arc<Self>, node: &Node, before: &[Phase<'_>], width: usize) -> Result<()> {
         let Operator::Checkpoint(checkpoint) = &node.operator else { unreachable!("it is a checkpoint's phase") };
         let Some(rounds) = &checkpoint.rounds else {
             let rows = self.run_round(node, checkpoint, width).await?;
             return self.keep(node, checkpoint, rows, Vec::new());
         };
-        let mut path = vec![&node.inputs[0]];
-        while let [input] = path[path.len() - 1].streamed_inputs() {
-            path.push(input);
+        let mut path = Vec::new();
+        let mut pending: Vec<_> = before.iter().map(|phase| phase.input).chain([&node.inputs[0]]).collect();
+        while let Some(node) = pending.pop() {
+            path.push(node);
+            pending.extend(node.streamed_inputs());
         }
-        assert_eq!(path[path.len() - 1].id, rounds.scan, "the driving scan is the only source of its phase");
+        let writing = rounds.writes.map(|plan| Writing::new(plan, &path, &self.checkpoints));
+        assert!(
+            writing.is_some() || path[path.len() - 1].id == rounds.scan,
+            "the driving scan is the only source of its phase"
+        );
+        let division = rounds.writes.map_or(Division::Blocks, |writes| writes.division);
         let built = |node: &&Node| match self.prepared.lock().get(&node.id)? {
             Prepared::Join(built) => Some((node.id, built.clone())),
             _ => unreachable!("only joins are prepared among the operators that a driving scan streams through"),
@@ -105,8 +118,10 @@ impl Run {
 
         let preparation = self.began.elapsed();
         let mut positions = rounds.starts.clone();
-        let mut length = rounds.min_length();
-        let mut parts = self.affordable_rounds(&builds);
+        let mut length = if writing.is_some() { pacing::least_of_write(rounds) } else { rounds.min_length() };
+        // Every segment must take the same slices, whatever its own build sides.
+        let is_sliced = matches!(division, Division::Slices { .. });
+        let mut parts = if is_sliced { pacing::WRITE_PARTS } else { self.affordable_rounds(&builds) };
         let waiting_joins = builds.iter().filter(|(_, built)| built.stores_probe_side()).count();
         let mut rows_scanned = 0;
         let mut time_scanning = Duration::ZERO;
@@ -114,6 +129,9 @@ impl Run {
             let end = match pace {
                 _ if round == last_round => RoundEnd::WithTheTable,
                 _ if checkpoint.is_forced => RoundEnd::AfterOneBlock,
+                _ if division != Division::Blocks => {
+                    RoundEnd::AfterPart { parts: parts.min(pacing::WRITE_PARTS), unless_done_by: Instant::now() }
+                }
                 Pace::InParts => pacing::end_of_part(parts, rounds.min_length(), self.began.elapsed(), waiting_joins),
                 _ => RoundEnd::At(Instant::now() + length),
             };
@@ -121,14 +139,17 @@ impl Run {
                 Site::Segment(segment) => positions[usize::from(segment.0)].clone(),
                 Site::Coordinator => ScanPosition::END,
             };
-            let scan = ScanRound::new(start, end);
+            let scan = ScanRound::of_unit(start, end, division == Division::Files);
             *self.round.lock() = Some((rounds.scan, scan.clone()));
+            self.offer_slices(&scan, &path);
             self.local.streams.set_motion_offset(round * rounds.motion_stride);
             // A partitioned join frees its table early, unless it is kept for another round.
             let lent = if last_round == 0 { std::mem::take(&mut builds) } else { for_another_probe(&builds)? };
             let reload_timers: Vec<_> = lent.iter().filter_map(|(_, built)| built.reload_nanos()).collect();
             self.prepared.lock().extend(lent.into_iter().map(|(id, built)| (id, Prepared::Join(built))));
             let worked_before = self.busy_time();
+            let began = Instant::now();
+            self.run_phases(before.to_vec()).await?;
             let rows = self.run_round(node, checkpoint, width).await?;
             let (rows_read, scan_time, _) = scan.progress().unwrap_or_default();
             rows_scanned += rows_read;
@@ -139,12 +160,19 @@ impl Run {
                 whole: self.busy_time() - worked_before,
                 reload: Duration::from_nanos(reload_timers.iter().map(|nanos| nanos.load(Relaxed)).sum()),
             };
-            let reports = self.exchange_reports(node, rounds, self.report(rounds, &scan, width, work)).await?;
+            let mut report = self.report(rounds, &scan, width, work);
+            if let Some(writing) = &writing {
+                self.add_writes_to(&mut report, writing, rounds, &scan, began.elapsed());
+            }
+            let reports = self.exchange_reports(node, rounds, report).await?;
             positions = reports.iter().map(|report| report.position.clone()).collect();
             length = reports.iter().map(|report| report.next_length).max().unwrap_or(length);
             parts = reports.iter().map(|report| report.parts).min().unwrap_or(1);
             self.checkpoints.has_reloaded.fetch_or(pace == Pace::InParts && round > 0, Relaxed);
-            self.keep(node, checkpoint, rows, positions.clone())?;
+            match &writing {
+                Some(writing) => self.end_write_round((node, checkpoint), writing, round, rows, &reports).await?,
+                None => self.keep(node, checkpoint, rows, positions.clone())?,
+            }
             if is_at_end(&positions) {
                 break;
             }
@@ -154,6 +182,7 @@ impl Run {
         }
         assert!(is_at_end(&positions), "the last round reads to the end of the table");
         *self.round.lock() = None;
+        *self.slices.lock() = None;
         self.local.streams.set_motion_offset(0);
         for node in path {
             self.prepared.lock().remove(&node.id);
@@ -241,6 +270,7 @@ impl Run {
             // A segment that has read all of its rows cannot tell how much work is left.
             parts: if rows_left == 0 { u16::MAX } else { parts },
             progress: ScanProgress { rows_left, rows_per_second: work.rows_per_second },
+            changed: Vec::new(),
         }
     }
 
@@ -250,6 +280,7 @@ impl Run {
         let head = Site::Segment(local.grid.head());
         let to_coordinator = (rounds.report, Leg::First);
         let mut held = local.meter(node).memory.reservation();
+        let writing_nodes = own.changed.len();
         let all = if let Site::Segment(segment) = local.here {
             let may_jump = local.context.rules.is_enabled(Rule::SharedScans);
             let own = vec![own.to_row(segment.0, if may_jump { MAX_STRETCHES } else { 0 })];
@@ -263,7 +294,7 @@ impl Run {
         };
         let mut reports = vec![None; local.grid.segments().into()];
         for row in all.iter().flat_map(|all| (0..all.rows()).map(|row| all.row(row))) {
-            let (segment, report) = Report::from_row(&row);
+            let (segment, report) = Report::from_row(&row, writing_nodes);
             reports[segment] = Some(report);
         }
         reports.into_iter().collect::<Option<_>>().ok_or_else(|| SqlError::internal("a round lacks a segment's report"))
@@ -283,6 +314,11 @@ impl Run {
             return Err(SqlError::interrupted("the query was interrupted at a checkpoint for a test"));
         }
         Ok(())
+    }
+
+    /// The part of its rows that `node` is to output now, if it drives the rounds.
+    pub fn round_of(&self, node: &Node) -> Option<Arc<ScanRound>> {
+        self.round.lock().clone().filter(|(driver, _)| *driver == node.id).map(|(_, round)| round)
     }
 
     /// Whether the driving scan has paused. Its meters then look as if it had ended.
@@ -306,7 +342,7 @@ pub fn read_checkpoint(checkpoints: &Checkpoints, node: &Node) -> Result<Rows> {
 }
 
 impl Report {
-    /// The number of columns before those for stretches.
+    /// The number of columns before those for changed rows, and then for stretches.
     const FIXED_COLUMNS: usize = 8;
 
     /// Every segment's row has the same number of columns for stretches. Those that it does not need are NULL.
@@ -326,13 +362,14 @@ impl Report {
         let pack = |&Stretch { start, end }: &Stretch| {
             [start.file, start.block, end.file, end.block].into_iter().fold(0, |all, part| all << 32 | i128::from(part))
         };
-        let mut values: Vec<_> = fixed.iter().copied().chain(stretches.iter().map(pack)).map(Value::Int).collect();
-        values.resize(fixed.len() + stretch_columns, Value::Null);
+        let counts = fixed.iter().copied().chain(self.changed.iter().map(|rows| i128::from(*rows)));
+        let mut values: Vec<_> = counts.chain(stretches.iter().map(pack)).map(Value::Int).collect();
+        values.resize(fixed.len() + self.changed.len() + stretch_columns, Value::Null);
         Batch::from_rows(&vec![Layout::I128; values.len()], &[values])
     }
 
-    fn from_row(row: &[Value]) -> (usize, Report) {
-        let (fixed, stretches) = row.split_at(Self::FIXED_COLUMNS);
+    fn from_row(row: &[Value], writing_nodes: usize) -> (usize, Report) {
+        let (fixed, stretches) = row.split_at(Self::FIXED_COLUMNS + writing_nodes);
         let value = |column: usize| fixed[column].as_int().expect("only a stretch may be NULL");
         let address = |bits: i128| BlockAddress { file: (bits >> 32) as u32, block: bits as u32 };
         let unpack = |bits: i128| Stretch { start: address(bits >> 64), end: address(bits) };
@@ -344,6 +381,7 @@ impl Report {
         };
         let next_length = Duration::from_millis(value(4) as u64);
         let progress = ScanProgress { rows_left: value(6) as u64, rows_per_second: value(7) as u64 };
-        (value(0) as usize, Report { position, next_length, parts: value(5) as u16, progress })
+        let changed = (Self::FIXED_COLUMNS..fixed.len()).map(|column| value(column) as u64).collect();
+        (value(0) as usize, Report { position, next_length, parts: value(5) as u16, progress, changed })
     }
 }

@@ -28,6 +28,7 @@ use crate::rowset::coalesce::coalesce;
 use crate::rowset::spool::{Spool, SpoolWriter};
 use crate::runtime::phases::{self, Phase, Sink};
 use crate::runtime::stage_mirroring::Mirrorer;
+use crate::runtime::write_rounds::Slices;
 use crate::stream::{Messages, Rows};
 use crate::worker::site::SiteContext;
 use crate::worker::workers_for;
@@ -46,7 +47,7 @@ pub enum Prepared {
 }
 
 /// What the workers of a phase put into its sink.
-enum Input {
+pub enum Input {
     Rows(Vec<Rows>),
     /// From a [partitioned](crate::runtime::partitioned) motion.
     Messages(Vec<Messages>),
@@ -72,6 +73,8 @@ pub struct Run {
     pub mirrorer: Option<Mirrorer>,
     /// While a checkpoint is filled in rounds: its driving scan, and the part of the table that this is to read now.
     pub round: Mutex<Option<(NodeId, Arc<ScanRound>)>>,
+    /// The driver of a write's rounds, if that is a WITH definition.
+    pub slices: Mutex<Option<Slices>>,
     /// The nodes beneath complete checkpoints and restored stages, and beneath the probe sides of joins that have no build rows on any site.
     /// They never run.
     skipped: Mutex<HashSet<NodeId>>,
@@ -109,6 +112,7 @@ impl Run {
             checkpoints,
             mirrorer,
             round: Mutex::default(),
+            slices: Mutex::default(),
             skipped: Mutex::default(),
             bypassed: Mutex::default(),
             substitutes: Mutex::default(),
@@ -130,11 +134,27 @@ impl Run {
     pub async fn run_plan(self: Arc<Self>, plan: Arc<Plan>) -> Result<()> {
         self.skip_complete_checkpoints(&plan.root);
         self.skip_restored_stages(&plan.root);
+        let write_checkpoint = plan.root.write_checkpoint();
+        let mut in_each_round = Vec::new();
         for phase in phases::of_plan(&plan.root) {
-            self.run_phases(vec![phase]).await?;
+            match (phase.sink, write_checkpoint) {
+                (Sink::Spool(_), Some(_)) if phase.input.writes_when_read() => in_each_round.push(phase),
+                (Sink::Spool(node), Some((_, rounds))) if node.id == rounds.scan => {
+                    self.fill_slices(node, rounds).await?;
+                }
+                (Sink::Breaker(node, _), Some((checkpoint, _))) if node.id == checkpoint.id => {
+                    self.fill_checkpoint(node, &in_each_round, self.width_of(phase.input)).await?;
+                }
+                _ => self.run_phases(vec![phase]).await?,
+            }
             self.phases_done.fetch_add(1, Relaxed);
         }
         Ok(())
+    }
+
+    pub fn width_of(&self, input: &Node) -> usize {
+        // Workers would interleave distant morsels, and scans skip rows only if they are stored in order.
+        if input.writes_when_read() { 1 } else { self.local.tasks.width().min(self.max_workers) }
     }
 
     /// Boxed, because a recursion runs phases inside a phase.
@@ -148,11 +168,9 @@ impl Run {
                     self.prepared.lock().insert(node.id, Prepared::Ranges(Arc::new(ranges)));
                     continue;
                 }
-                // Workers would interleave distant morsels, and scans skip rows only if they are stored in order.
-                let width =
-                    if phase.input.writes_when_read() { 1 } else { self.local.tasks.width().min(self.max_workers) };
+                let width = self.width_of(phase.input);
                 if let Sink::Breaker(node, BreakerKind::Checkpoint) = phase.sink {
-                    self.fill_checkpoint(node, width).await?;
+                    self.fill_checkpoint(node, &[], width).await?;
                     continue;
                 }
                 if let Sink::Build(node) = phase.sink
@@ -401,7 +419,7 @@ impl Run {
     }
 
     /// Drains each worker into a writer of its own, and counts the rows.
-    async fn write_all(
+    pub async fn write_all(
         &self,
         sink: &Node,
         input: Input,

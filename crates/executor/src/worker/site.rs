@@ -26,6 +26,8 @@ pub struct SiteContext {
     pub grid: Grid,
     /// See [`crate::Job::absent`].
     pub absent: Vec<SegmentId>,
+    /// Whether the rows that it changes will be [named](crate::RowNaming), should they be few.
+    pub may_name_rows: bool,
     pub context: Arc<expr::Context>,
     pub tuning: Tuning,
     /// The nodes whose rows flow into an `Insert`.

@@ -73,6 +73,7 @@ fn query(last: i64) -> Node {
         report: MotionId(5),
         brevity_agreement: Some(MotionId(6)),
         motion_stride: 7,
+        writes: None,
     };
     let join = join_on_first(JoinKind::Inner, shuffle(0, scan), shuffle(1, numbers(last)));
     let checkpoint = Checkpoint { rounds: Some(rounds), is_detour: false, is_complete: false, is_forced: false };
@@ -151,7 +152,7 @@ impl Stage {
     }
 }
 
-async fn idle_for(turns: u32) {
+pub async fn idle_for(turns: u32) {
     for _ in 0..turns {
         yield_now().await;
     }

@@ -88,6 +88,7 @@ impl Cluster {
             stage_mirroring: None,
             plan_bytes: 0,
             row_naming: None,
+            kept_rounds: Default::default(),
             minimum: ledgerline_executor::memory_need(&plan, 0, &tuning).minimum,
             max_workers: usize::MAX,
             query,
@@ -99,7 +100,10 @@ impl Cluster {
     }
 
     pub async fn run_segment(&self, job: Job, id: SegmentId) -> Result<JobReport> {
-        let tables = self.tables[usize::from(id.0)].clone();
+        self.run_on_tables(job, id, self.tables[usize::from(id.0)].clone()).await
+    }
+
+    pub async fn run_on_tables(&self, job: Job, id: SegmentId, tables: Arc<dyn Tables>) -> Result<JobReport> {
         let load_folder = copy::LoadFolder { host: model::HostId(id.0), path: None };
         self.processes[usize::from(id.0)].0.run(job, Role::Segment { id, tables, load_folder }).await
     }

@@ -7,4 +7,5 @@ mod joins;
 mod motions;
 mod partitions;
 mod sources;
+mod write_attempts;
 mod writes;

@@ -53,15 +53,24 @@ impl Session {
         self.routines.notices.truncate(before.notices_of_routines);
     }
 
+    /// Lets a long write keep its work through a failure. The caller must take all of its statement numbers, as [`Written`] does.
+    pub(super) fn allow_rounds(&self, dispatch: &mut Dispatch) {
+        dispatch.options.checkpointing.iter_mut().for_each(|it| it.keeps_writes = self.settings.mirrors_statements());
+    }
+
     /// `None` if the attempt does not count, and the statement must be bound and run again.
     pub(super) async fn attempt_write(
         &mut self,
-        dispatch: Dispatch,
+        mut dispatch: Dispatch,
         targets: &[Target],
         returning: bool,
         has_writes_in_with: bool,
         locking: &mut Locking,
     ) -> Result<Option<Counted>> {
+        // Referential actions and ON CONFLICT find what a statement has recorded by its one number.
+        if targets.iter().all(|target| target.referrers.is_empty() && target.recorded_keys.is_none()) {
+            self.allow_rounds(&mut dispatch);
+        }
         let outcome = match dispatch.query.root.export().cloned() {
             Some(export) => {
                 let exported = Box::pin(self.export_from_segments(&dispatch, export)).await;
@@ -91,6 +100,7 @@ impl Session {
         };
         let tentative_at = locking.is_tentative().then(|| dispatch.view.snapshot.clone());
         let read_at = dispatch.view.snapshot.commit();
+        let uncounted = dispatch.uncounted();
         drop(dispatch);
         let count = if returning { finished.spool.rows_pushed() } else { finished.take_row_count().await? };
         let mut written = Written::default();
@@ -104,6 +114,10 @@ impl Session {
             None => Box::pin(self.lock_new_keys(&mut written)).await.map(|()| true)?,
         };
         let counts = counts && Box::pin(self.check_passed_keys(targets, &written, read_at, locking)).await?;
+        // A few rows are not worth the calls.
+        for (statement, segments) in written.statements.iter().filter(|_| !counts && written.has_unnamed_rows) {
+            uncounted.add([statement.0], segments);
+        }
         Ok(counts.then_some(Counted { finished, written, drafts }))
     }
 

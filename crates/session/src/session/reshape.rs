@@ -57,13 +57,15 @@ impl Session {
             let mut dispatch = self.dispatch(copy, view);
             dispatch.view.is_mirrored = self.settings.mirrors_statements();
             dispatch.options.force_motions |= reorganizes;
+            self.allow_rounds(&mut dispatch);
             let mut finished = dispatch.run(&Delivery::Keep, None).await?;
             drop(dispatch);
             let rows = finished.take_row_count().await?;
             let mut written = Written::default();
             written.add(&finished, rows);
             self.open_transaction().record_write(&written, table.storages().collect(), rows);
-            new_rows = new_rows.map(|_| Recent { since: Since::Statement(finished.statement), estimated_rows: rows });
+            let first = written.first_statement().unwrap_or(finished.statement);
+            new_rows = new_rows.map(|_| Recent { since: Since::Statement(first), estimated_rows: rows });
             view = self.open_transaction().latest_view().await?;
         }
         for validation in validations {

@@ -319,7 +319,7 @@ impl World {
     pub fn mirror_work(&self, host: usize, epoch: Epoch, update: &WorkUpdate) -> Option<u64> {
         let mirror = self.hosts[host].process.as_ref()?;
         let is_ready = mirror.replica.may_mirror(update.txn, epoch) == Readiness::Ready
-            && update.files().all(|file| mirror.fetch(file, self.peers_of(host)));
+            && mirror.store.files_to_follow(update).into_iter().all(|file| mirror.fetch(file, self.peers_of(host)));
         is_ready.then(|| mirror.store.follow_work(update).unwrap())
     }
 

@@ -6,7 +6,7 @@ use ledgerline_storage::{FileId, Statement, WriteSet};
 use model::{Retry, SqlState, TxnId};
 use protocol::CommitStore;
 
-use crate::folder::{Folder, Txn, delete, insert, rows_of};
+use crate::folder::{Folder, Txn, delete, insert, many_rows, rows_of};
 
 fn mirror() -> Folder {
     let folder = Folder::new();
@@ -128,4 +128,71 @@ fn a_statement_that_outlasts_its_transaction_does_not_begin_the_work_anew() {
     primary.reclaim(txn.snapshot);
     assert!(statement.finish().is_err());
     assert_eq!(primary.store.last_change(txn.own.txn), 0);
+}
+
+#[test]
+fn a_mirror_goes_on_from_the_rounds_that_it_has_and_refuses_to_go_on_from_others() {
+    let primary = Folder::new();
+    let mut mirror = mirror();
+    let mut txn = primary.begin();
+    let first = txn.own.current.0;
+    let attempt = primary.statement(primary.store.applied(), Some(&txn.own)).unwrap();
+    for row in 0..3 {
+        insert(&attempt, &[row]);
+        attempt.end_round(true).unwrap();
+        if row < 2 {
+            send_work(&primary, &mirror, txn.own.txn);
+        }
+    }
+
+    mirror.promote();
+    txn.own.current.0 = first + 10;
+    let attempt = mirror.statement(mirror.store.applied(), Some(&txn.own)).unwrap();
+    assert_eq!(attempt.continue_after(&(first..first + 3).collect()).unwrap_err().retry, Retry::WithoutCheckpoints);
+    attempt.continue_after(&[first].into()).unwrap();
+    insert(&attempt, &[1, 2]);
+    attempt.finish().unwrap();
+    txn.own.earlier.extend([first, first + 10]);
+    mirror.commit(txn).unwrap();
+    assert_eq!(mirror.rows(), [0, 1, 2]);
+}
+
+#[test]
+fn two_rounds_may_not_delete_from_one_file() {
+    let folder = Folder::new();
+    folder.autocommit(|statement| insert(statement, &[1, 2]));
+    let attempt = folder.statement(folder.store.applied(), Some(&folder.begin().own)).unwrap();
+    delete(&attempt, |row| row == 1);
+    attempt.end_round(true).unwrap();
+    delete(&attempt, |row| row == 2);
+    assert_eq!(attempt.finish().unwrap_err().state, SqlState::INTERNAL_ERROR);
+}
+
+#[test]
+fn an_abandoned_statement_loses_its_files_and_can_never_count() {
+    let primary = Folder::new();
+    let mut mirror = mirror();
+    let mut txn = begin_mirrored(&primary);
+    primary.run(&mut txn, |statement| insert(statement, &[1])).unwrap();
+    let counted = txn.own.earlier.clone();
+    primary.run(&mut txn, |statement| insert(statement, &many_rows(0))).unwrap();
+    let abandoned = &txn.own.earlier - &counted;
+
+    // The mirror hears first, and follows the primary without the files.
+    mirror.store.abandon(txn.own.txn, &abandoned);
+    send_work(&primary, &mirror, txn.own.txn);
+    assert_eq!(primary.data_files().len(), 1);
+    primary.store.abandon(txn.own.txn, &abandoned);
+    primary.store.tidy().unwrap();
+    assert_eq!(primary.data_files().len(), 0);
+    let error = primary.store.prepare(txn.own.txn, &txn.own.earlier).unwrap_err();
+    assert_eq!(error.state, SqlState::SERIALIZATION_FAILURE);
+
+    txn.own.earlier = counted;
+    primary.run(&mut txn, |statement| insert(statement, &[2])).unwrap();
+    send_work(&primary, &mirror, txn.own.txn);
+    mirror.promote();
+    assert!(mirror.store.prepare(txn.own.txn, &abandoned).is_err());
+    mirror.commit(txn).unwrap();
+    assert_eq!(mirror.rows(), [1, 2]);
 }
