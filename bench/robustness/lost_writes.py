@@ -10,7 +10,6 @@ Builds nothing.
 import argparse
 import os
 import re
-import shutil
 import subprocess
 import sys
 import tempfile
@@ -70,8 +69,12 @@ def totals(connection: psycopg.Connection, rows: str) -> object:
     return connection.execute(f"SELECT count(*), sum(id), sum(id % 1013 * k), sum(ascii(v) * (id % 101)) FROM ({rows}) r").fetchone()
 
 
-def disk_used(rig: Rig, hosts: list[str]) -> int:
-    return sum(shutil.disk_usage(rig.disk(host)).used for host in hosts)
+def data_files(rig: Rig, hosts: list[str]) -> dict[Path, int]:
+    sizes = {}
+    with suppress(FileNotFoundError):
+        for path in (path for host in hosts for path in rig.disk(host).glob("**/files/*")):
+            sizes[path] = path.stat().st_size
+    return sizes
 
 
 def strike(rig: Rig, fault: str, victim: str, lasting: ExitStack) -> None:
@@ -87,23 +90,27 @@ def strike(rig: Rig, fault: str, victim: str, lasting: ExitStack) -> None:
 
 
 def run(args: argparse.Namespace, rig: Rig, write: Write, fault: str, victim: str, after: float) -> Run:
-    """The disk is the most by which the hosts that have not failed have grown."""
+    """The disk is the most that the write's files have taken on the hosts that have not failed."""
     values = {**vars(args), "costly": COSTLY.format(times=args.times) if args.times else "s.v"}
     own_host = "h1" if victim == "h0" else "h0"
     with psycopg.connect(rig.dsn, autocommit=True, host=address(own_host), port=rig.dsn.rpartition(":")[2].partition("/")[0]) as connection:
-        connection.execute(write.before)
+        # A file is the least that a round can update, so there are as many as a write of this length would have.
+        connection.execute(f"SET ledgerline.file_rows = {args.rows // 400}; {write.before}; RESET ledgerline.file_rows")
         connection.execute(f"SET ledgerline.round_milliseconds = {args.round_milliseconds}")
         if fault.endswith("-off"):
             connection.execute("SET ledgerline.disabled_rules = write_rounds")
         kind = fault.removesuffix("-off")
         watched = [host for host in HOSTS if host != victim or kind in ("none", "slow")]
-        before = peak = disk_used(rig, watched)
+        older = {path.name for path in data_files(rig, HOSTS)}
+        peak = 0
         has_ended = threading.Event()
 
         def watch_disks() -> None:
             nonlocal peak
-            while not has_ended.wait(0.1):
-                peak = max(peak, disk_used(rig, watched))
+            is_last = False
+            while not is_last:
+                is_last = has_ended.wait(0.2)
+                peak = max(peak, sum(size for path, size in data_files(rig, watched).items() if path.name not in older))
 
         with ExitStack() as lasting:
             threads = [threading.Timer(0 if kind == "none" else after, strike, [rig, kind, victim, lasting]), threading.Thread(target=watch_disks)]
@@ -122,7 +129,7 @@ def run(args: argparse.Namespace, rig: Rig, write: Write, fault: str, victim: st
             has_count = tag is not None and tag.endswith(f" {args.rows}")
             is_right = has_count and totals(connection, "SELECT * FROM target") == totals(connection, write.expected.format(**values))
             connection.execute("DROP TABLE IF EXISTS target")
-    return Run(is_right, seconds, peak - before, f"{tag}, {attempts} attempts")
+    return Run(is_right, seconds, peak, f"{tag}, {attempts} attempts")
 
 
 def recover(args: argparse.Namespace, rig: Rig) -> None:

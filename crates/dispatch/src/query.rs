@@ -464,7 +464,11 @@ impl Dispatch {
                 }
                 chosen.checkpoints = chosen.checkpoints.fork();
                 if let Some(uncounted) = &chosen.uncounted {
-                    uncounted.abandon_all_but(&chosen.checkpoints.kept_writes().statements);
+                    let kept = chosen.checkpoints.kept_writes().statements;
+                    uncounted.abandon_all_but(&kept);
+                    if !kept.is_empty() {
+                        tracing::info!(query_id = self.record.id().number(), rounds = kept.len(), "a write goes on");
+                    }
                 }
                 let planned = chosen.planned.clone();
                 let attempt = Attempt {

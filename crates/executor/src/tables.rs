@@ -31,10 +31,14 @@ pub trait Tables: Send + Sync {
         false
     }
 
-    /// Hands over the changes so far as one statement, and goes on under the next number. Unlike the other methods it
-    /// uses the network: it waits a little for the mirror, and returns whether that now has all that was handed over.
-    fn end_round(&self) -> BoxFuture<'static, Result<bool>> {
-        std::future::ready(Err(SqlError::internal("these tables cannot be written in rounds"))).boxed()
+    /// Hands over the changes so far as one statement, and goes on under the next number.
+    fn end_round(&self) -> Result<()> {
+        Err(SqlError::internal("these tables cannot be written in rounds"))
+    }
+
+    /// Has another thread send the mirror all that has been handed over. Resolves to whether the mirror has it.
+    fn mirror_rounds(&self) -> BoxFuture<'static, bool> {
+        std::future::ready(false).boxed()
     }
 
     /// How many tables and partitions it has changed since the last round was handed over.

@@ -45,8 +45,6 @@ const FULL_DISK_RETRY: Duration = Duration::from_secs(1);
 /// How long a mirror may lack the memory for a write set before its transaction fails. The leader waits for longer before
 /// it takes the mirror for stalled, which would hold up every other commit.
 const FULL_MEMORY_TIMEOUT: Duration = Duration::from_secs(2);
-/// A round of a write goes on without its mirror after this. It is kept along with a later one.
-const ROUND_TIMEOUT: Duration = Duration::from_secs(1);
 /// A load fills a disk's queue, and nobody waits for its files. So only after this long is it held against a disk that they
 /// are slow to flush, or against a mirror that it is slow to take a round.
 pub const LOAD_GRACE: Duration = Duration::from_secs(15);
@@ -284,12 +282,10 @@ pub async fn mirror_work(server: &Server, tenure: Epoch, txn: TxnId) -> Result<(
     }
 }
 
-/// Starts to mirror a round of a write, and returns whether that was soon done.
-pub async fn mirror_round(server: Arc<Server>, tenure: Epoch, txn: TxnId) -> bool {
-    let store = server.store.clone();
-    let sending = tokio::spawn(async move { send_work(&server, tenure, txn, LOAD_GRACE).await });
-    let _ = timeout(ROUND_TIMEOUT, sending).await;
-    store.is_work_mirrored(txn)
+/// The same for the rounds of a write that goes on meanwhile. Returns whether the mirror has them.
+pub async fn mirror_rounds(server: Arc<Server>, tenure: Epoch, txn: TxnId) -> bool {
+    send_work(&server, tenure, txn, LOAD_GRACE).await;
+    server.store.is_work_mirrored(txn)
 }
 
 /// Gives each epoch's mirror the earlier work of open transactions, which may never run another statement here.

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use columnar::{FileList, FileSummary, Sketch, VisibleFile};
 use executor::{Executor, Job, JobReport, NewFile, Role, RunJob, Tables};
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, ready};
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use memory::{Broker, charge_to_process};
 use model::call::Address;
@@ -175,16 +175,15 @@ impl Tables for SegmentTables {
         self.is_tentative
     }
 
-    fn end_round(&self) -> BoxFuture<'static, Result<bool>> {
-        let server = self.server.clone();
-        let statement = self.statement.clone();
-        let checks_conflicts = !self.is_tentative;
-        let ended = async move {
-            let (tenure, txn) = statement.tenure_and_transaction()?;
-            blocking(move || statement.end_round(checks_conflicts)).await?;
-            Ok(mirroring::mirror_round(server, tenure, txn).await)
-        };
-        charge_to_process(|| self.runtime.spawn(ended)).map(|ended| ended.map_err(interconnect::task_failed)?).boxed()
+    fn end_round(&self) -> Result<()> {
+        charge_to_process(|| self.statement.end_round(!self.is_tentative))
+    }
+
+    fn mirror_rounds(&self) -> BoxFuture<'static, bool> {
+        let Ok((tenure, txn)) = self.statement.tenure_and_transaction() else { return ready(false).boxed() };
+        let sending =
+            charge_to_process(|| self.runtime.spawn(mirroring::mirror_rounds(self.server.clone(), tenure, txn)));
+        sending.map(|is_mirrored| is_mirrored.unwrap_or(false)).boxed()
     }
 
     fn storages_written(&self) -> usize {

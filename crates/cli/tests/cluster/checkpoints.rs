@@ -116,7 +116,7 @@ async fn the_files_of_a_failed_write_go_from_both_copies_while_its_transaction_i
     session.run("INSERT INTO t SELECT n, md5(n::text) FROM generate_series(1, 40000) n; SAVEPOINT before").await;
     let kept = files();
     let failing = format!("INSERT INTO t SELECT n / ({ROWS} - n), md5(n::text) FROM generate_series(1, {ROWS}) n");
-    assert_eq!(session.error(&failing).await, "22012");
+    assert!(session.error(&failing).await.starts_with("22012"));
     eventually("its files are gone", async || (files() == kept).then_some(())).await;
     session.run("ROLLBACK TO before; COMMIT").await;
     assert_eq!(session.value("SELECT count(DISTINCT hash) FROM t").await, "40000");

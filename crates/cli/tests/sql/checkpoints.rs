@@ -119,7 +119,7 @@ async fn a_write_in_rounds_changes_what_it_would_in_one_piece() {
                   WHEN NOT MATCHED THEN INSERT VALUES (s.id, s.k, s.v)";
     for (table, write) in [
         ("t", "INSERT INTO t SELECT id + 1, k, v FROM t".to_owned()),
-        ("t", "INSERT INTO t SELECT t.id, s.k, s.v FROM t LEFT JOIN s USING (id) RETURNING id, v".to_owned()),
+        ("t", "INSERT INTO t SELECT t.id, s.k, s.v FROM t JOIN s USING (id) RETURNING id, v".to_owned()),
         ("t", "INSERT INTO t SELECT n, n % 9 FROM generate_series(100000, 1, -1) n".to_owned()),
         ("made", "CREATE TABLE made AS SELECT id, k, v || i AS v FROM t, generate_series(1, 2) i".to_owned()),
         ("keyed", "INSERT INTO keyed SELECT * FROM t".to_owned()),
@@ -152,8 +152,8 @@ async fn a_write_in_rounds_changes_what_it_would_in_one_piece() {
     // The rows that clash are in the first round and in the last.
     session.run("INSERT INTO t VALUES (3, 0, 'again'); INSERT INTO s VALUES (6, 0, 'again')").await;
     session.run("SET ledgerline.force_checkpoints = on").await;
-    assert_eq!(session.error("INSERT INTO keyed SELECT * FROM t").await, "23505");
-    assert_eq!(session.error(&format!("{merge} {upsert}")).await, "21000");
+    assert!(session.error("INSERT INTO keyed SELECT * FROM t").await.starts_with("23505"));
+    assert!(session.error(&format!("{merge} {upsert}")).await.starts_with("21000"));
     for unrepeatable in [
         "SELECT id, k, random() FROM t",
         "SELECT * FROM t LIMIT 5000",

@@ -123,6 +123,7 @@ impl Run {
         let is_sliced = matches!(division, Division::Slices { .. });
         let mut parts = if is_sliced { pacing::WRITE_PARTS } else { self.affordable_rounds(&builds) };
         let waiting_joins = builds.iter().filter(|(_, built)| built.stores_probe_side()).count();
+        let mut handed_over = None;
         let mut rows_scanned = 0;
         let mut time_scanning = Duration::ZERO;
         for round in 0..=last_round {
@@ -149,8 +150,11 @@ impl Run {
             self.prepared.lock().extend(lent.into_iter().map(|(id, built)| (id, Prepared::Join(built))));
             let worked_before = self.busy_time();
             let began = Instant::now();
-            self.run_phases(before.to_vec()).await?;
-            let rows = self.run_round(node, checkpoint, width).await?;
+            let phases = async {
+                self.run_phases(before.to_vec()).await?;
+                self.run_round(node, checkpoint, width).await
+            };
+            let rows = self.keep_during((node, checkpoint), handed_over.take(), phases).await?;
             let (rows_read, scan_time, _) = scan.progress().unwrap_or_default();
             rows_scanned += rows_read;
             time_scanning += scan_time;
@@ -170,7 +174,10 @@ impl Run {
             parts = reports.iter().map(|report| report.parts).min().unwrap_or(1);
             self.checkpoints.has_reloaded.fetch_or(pace == Pace::InParts && round > 0, Relaxed);
             match &writing {
-                Some(writing) => self.end_write_round((node, checkpoint), writing, round, rows, &reports).await?,
+                Some(_) if checkpoint.is_forced && rows.is_some() && (self.local.query.attempt, round) == (0, 1) => {
+                    return Err(SqlError::interrupted("the write was interrupted after a round for a test"));
+                }
+                Some(writing) => handed_over = self.end_write_round(checkpoint, writing, rows, &reports)?,
                 None => self.keep(node, checkpoint, rows, positions.clone())?,
             }
             if is_at_end(&positions) {

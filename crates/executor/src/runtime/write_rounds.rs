@@ -14,11 +14,13 @@ use arrow::array::{Array, AsArray, UInt32Array};
 use arrow::datatypes::Int64Type;
 use columnar::{RoundEnd, ScanRound};
 use expr::ColumnId;
-use futures::future::try_join;
-use model::{Batch, Result, Site, SqlError, Type};
+use futures::FutureExt;
+use futures::future::{BoxFuture, try_join};
+use model::{Batch, MotionId, Result, Site, SqlError, Type};
 use plan::physical::{Gang, Node, NodeId, Operator};
 use plan::{Checkpoint, Division, Rounds, ScanPosition, WriteRounds};
 use spill::SpillFile;
+use tokio::sync::oneshot;
 
 use crate::MAX_NAMED_ROWS;
 use crate::checkpoints::{Checkpoints, is_at_end};
@@ -40,6 +42,14 @@ pub struct Writing {
     nodes: Vec<NodeId>,
     /// On the coordinator, how many rows they changed in the rounds that earlier attempts have kept.
     earlier_rows: BTreeMap<NodeId, u64>,
+}
+
+/// A round that the segments have handed over, and that is on its way to their mirrors.
+pub struct HandedOver {
+    agreement: MotionId,
+    mirroring: BoxFuture<'static, bool>,
+    positions: Vec<ScanPosition>,
+    changed: BTreeMap<NodeId, u64>,
 }
 
 /// One segment's rows of a sliced definition. A position has the number of a slice where a table's has that of a file.
@@ -88,41 +98,59 @@ impl Run {
     }
 
     /// Every site calls this. Only the coordinator has `rows`.
-    pub async fn end_write_round(
+    pub fn end_write_round(
         &self,
-        (node, checkpoint): (&Node, &Checkpoint),
+        checkpoint: &Checkpoint,
         writing: &Writing,
-        round: u16,
         rows: Option<SpillFile>,
         reports: &[Report],
-    ) -> Result<()> {
+    ) -> Result<Option<HandedOver>> {
         let positions: Vec<_> = reports.iter().map(|report| report.position.clone()).collect();
         let is_last = is_at_end(&positions);
         // A statement of few rows names them, so that its session need not lock the table. It can do so only in one piece.
         let is_large = reports.iter().flat_map(|report| &report.changed).any(|rows| *rows > MAX_NAMED_ROWS);
         let hands_over = !is_last && (is_large || !self.local.may_name_rows || checkpoint.is_forced);
-        let mut is_mirrored = hands_over;
-        if hands_over {
-            if let Some(tables) = &self.local.tables {
-                is_mirrored = tables.end_round().await?;
-            }
-            is_mirrored = join::is_true_everywhere(&self.local, writing.plan.mirrored, is_mirrored).await?;
+        if let Some(rows) = rows {
+            memory::charge_to_process(|| self.checkpoints.add_write_round(rows, hands_over, is_last));
         }
-        let Some(rows) = rows else { return Ok(()) };
-        if checkpoint.is_forced && self.local.query.attempt == 0 && round == 1 {
-            return Err(SqlError::interrupted("the write was interrupted after a round for a test"));
+        if !hands_over {
+            return Ok(None);
         }
-        memory::charge_to_process(|| {
-            self.checkpoints.add_write_round(rows, hands_over, is_last);
-            if is_mirrored {
-                let mut changed = writing.earlier_rows.clone();
-                for (node, rows) in reports.iter().flat_map(|report| writing.nodes.iter().zip(&report.changed)) {
-                    *changed.entry(*node).or_default() += rows;
-                }
-                self.checkpoints.keep_write_rounds(node.id, positions, changed);
+        let mirroring = match &self.local.tables {
+            Some(tables) => tables.end_round().map(|()| tables.mirror_rounds())?,
+            None => std::future::ready(true).boxed(),
+        };
+        let mut changed = writing.earlier_rows.clone();
+        for (node, rows) in reports.iter().flat_map(|report| writing.nodes.iter().zip(&report.changed)) {
+            *changed.entry(*node).or_default() += rows;
+        }
+        Ok(Some(HandedOver { agreement: writing.plan.mirrored, mirroring, positions, changed }))
+    }
+
+    /// Runs a round, and meanwhile keeps the one before it as soon as every mirror has that. A mirror that takes longer
+    /// than the round holds nobody up: the next to be kept then covers both.
+    pub async fn keep_during<T>(
+        &self,
+        (node, checkpoint): (&Node, &Checkpoint),
+        last: Option<HandedOver>,
+        round: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let Some(HandedOver { agreement, mirroring, positions, changed }) = last else { return round.await };
+        let (running, ended) = oneshot::channel::<()>();
+        let keep = async {
+            let is_mirrored = tokio::select! {
+                biased;
+                is_mirrored = mirroring => is_mirrored,
+                _ = ended, if !checkpoint.is_forced => false,
+            };
+            if join::is_true_everywhere(&self.local, agreement, is_mirrored).await?
+                && self.local.here == Site::Coordinator
+            {
+                memory::charge_to_process(|| self.checkpoints.keep_write_rounds(node.id, positions, changed));
             }
-        });
-        Ok(())
+            Ok(())
+        };
+        Ok(try_join(keep, round.inspect(|_| drop(running))).await?.1)
     }
 
     /// The phase of the `With` that drives the rounds.

@@ -69,11 +69,15 @@ impl Tables for RoundTables {
         unreachable!("it only inserts")
     }
 
-    fn end_round(&self) -> BoxFuture<'static, Result<bool>> {
+    fn end_round(&self) -> Result<()> {
         self.handed_over.lock().insert(self.number.fetch_add(1, SeqCst));
+        Ok(())
+    }
+
+    fn mirror_rounds(&self) -> BoxFuture<'static, bool> {
         let mut random = self.random.lock();
         let is_mirrored = random.random_bool(0.9);
-        idle_for(random.random_range(0..10)).map(move |()| Ok(is_mirrored)).boxed()
+        idle_for(random.random_range(0..10)).map(move |()| is_mirrored).boxed()
     }
 }
 
