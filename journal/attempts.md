@@ -7,7 +7,7 @@ A write runs first and [locks its rows afterwards](row-locks.md), so some attemp
 
 | Effect | When the session runs it again: a lock, or a batch of INSERTs that is split | When dispatch does: a failover, memory, or a better plan |
 | --- | --- | --- |
-| Rows, transition tables, reject logs | `attempt_write` returns the statement number only if the attempt counts. A batch rolls back to a savepoint. | Only the last attempt's number is returned. |
+| Rows, transition tables, reject logs | `attempt_write` returns the statement number only if the attempt counts. A batch rolls back to a savepoint. | Only the last attempt's number is returned, with those of [the rounds that were kept](writes-in-rounds.md). |
 | A file log | COPY is never tentative. | The entry is a later statement of the same transaction. |
 | Exported files | An export is never tentative. | A draft is named by its attempt, and only the last attempt's are published. |
 | Functions that write, `setval`, `set_config` | The statement locks its tables, and runs once. | It is not run again. |

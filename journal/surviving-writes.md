@@ -11,6 +11,7 @@ allow `random()`. It was built only for a single COPY, where none of that matter
 
 **The mirror follows.** A statement ends only when the mirror has its changes in memory and its files on disk. The files were on their way already, so this adds one round trip and no flush.
 A COPY is cut into rounds, each a statement, and only a round is replayed from the coordinator. We chose this.
+Other long writes [now have rounds too](writes-in-rounds.md).
 
     ledgerline up --dir DIR --load-folder FOLDER --detach
     python bench/benchmarks/mirrored_writes.py --dir DIR --load-folder FOLDER --runs 2 --blocks 800 --kill

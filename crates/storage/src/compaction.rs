@@ -90,6 +90,12 @@ impl Goal<'_> {
         if self.sort_before.is_some() {
             return self.choose_to_sort(listing, first_writer);
         }
+        // Small commits call for a merge every few seconds. Finding it pages in no file's columns, however many the table has.
+        let sizes: Vec<_> = listing.files.iter().map(|file| Weight::of_rows(&file.summary, file.live_rows())).collect();
+        if let Some(range) = choose_merge(&sizes, self.thorough).filter(|_| !self.disk.is_some_and(DiskSpace::is_short))
+        {
+            return Ok(Some(within_room(&sizes, range, max_bytes).collect()));
+        }
         let weights = listing.files.iter().map(|file| Weight::of(file, self.columns, self.indexed));
         let weights = weights.collect::<Result<Vec<_>>>()?;
         if let Some(disk) = self.disk.filter(|disk| disk.is_short()) {
@@ -184,6 +190,11 @@ impl Weight {
 
 /// The neighbours to rewrite next, if any are worth it.
 pub(crate) fn choose(files: &[Weight], thorough: bool) -> Option<Range<usize>> {
+    choose_merge(files, thorough).or_else(|| first_neighbours(files, |file| file.is_bloated(thorough)))
+}
+
+/// The small neighbours to merge next.
+fn choose_merge(files: &[Weight], thorough: bool) -> Option<Range<usize>> {
     let large = if files.len() < MANY_FILES { LARGE_BYTES } else { LARGE_AMONG_MANY_BYTES };
     let is_light =
         |file: &Weight| file.live_bytes() < if file.live_rows < LARGE_ROWS { LARGE_AND_WIDE_BYTES } else { large };
@@ -197,7 +208,7 @@ pub(crate) fn choose(files: &[Weight], thorough: bool) -> Option<Range<usize>> {
         }
         start += run.len();
     }
-    first_neighbours(files, |file| file.is_bloated(thorough))
+    None
 }
 
 fn choose_old(files: &[Weight]) -> Option<Range<usize>> {

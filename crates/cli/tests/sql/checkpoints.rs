@@ -154,6 +154,8 @@ async fn a_write_in_rounds_changes_what_it_would_in_one_piece() {
     session.run("SET ledgerline.force_checkpoints = on").await;
     assert!(session.error("INSERT INTO keyed SELECT * FROM t").await.starts_with("23505"));
     assert!(session.error(&format!("{merge} {upsert}")).await.starts_with("21000"));
+    session.run("BEGIN; SET LOCAL temp_file_limit = 0; INSERT INTO anywhere SELECT * FROM t; COMMIT").await;
+    assert_eq!(session.value("SELECT count(*) FROM anywhere").await, "9001");
     for unrepeatable in [
         "SELECT id, k, random() FROM t",
         "SELECT * FROM t LIMIT 5000",

@@ -239,8 +239,11 @@ impl Run {
         }
         let mut rows = coalesce(self.open(&node.inputs[0], Gang::Coordinator, 1)?.remove(0));
         let meter = self.local.meter(node);
+        // A write needs no temporary file here unless it runs in rounds.
+        let writes = checkpoint.rounds.as_ref().is_some_and(|rounds| rounds.writes.is_some());
+        let no_room = |error: SqlError| if writes { error.retry(Retry::WithoutCheckpoints) } else { error };
         let store = async {
-            let mut file = meter.memory.spill()?;
+            let mut file = meter.memory.spill().map_err(no_room)?;
             let mut count = 0;
             while let Some(batch) = rows.try_next().await? {
                 count += batch.rows() as u64;
@@ -248,7 +251,7 @@ impl Run {
                     return Err(SqlError::interrupted("a checkpoint has far more rows than were expected")
                         .retry(Retry::WithoutCheckpoints));
                 }
-                meter.time(|| file.write(&batch))?;
+                meter.time(|| file.write(&batch)).map_err(no_room)?;
             }
             Ok(file.finish())
         };
