@@ -24,6 +24,7 @@ sys.path.append(str(Path(__file__).resolve().parents[1]))
 
 import psycopg
 from faults.rig import HOSTS, PRIVATE_NAMESPACES, Rig, address, paused, set_aside, traced
+from harness.machines import PORT
 from servers import RELEASE_BUILD
 
 SOURCE = "CREATE TABLE source AS SELECT n AS id, n * 7919 % 1000003 AS k, md5(n::text) AS v FROM generate_series(1::bigint, {rows}) n DISTRIBUTED BY (id)"
@@ -92,8 +93,8 @@ def strike(rig: Rig, fault: str, victim: str, lasting: ExitStack) -> None:
 def run(args: argparse.Namespace, rig: Rig, write: Write, fault: str, victim: str, after: float) -> Run:
     """The disk is the most that the write's files have taken on the hosts that have not failed."""
     values = {**vars(args), "costly": COSTLY.format(times=args.times) if args.times else "s.v"}
-    own_host = "h1" if victim == "h0" else "h0"
-    with psycopg.connect(rig.dsn, autocommit=True, host=address(own_host), port=rig.dsn.rpartition(":")[2].partition("/")[0]) as connection:
+    coordinators = ",".join(address(host) for host in HOSTS[:3] if host != victim)
+    with psycopg.connect(rig.dsn, autocommit=True, host=coordinators, port=PORT) as connection:
         # A file is the least that a round can update, so there are as many as a write of this length would have.
         connection.execute(f"SET ledgerline.file_rows = {args.rows // 400}; {write.before}; RESET ledgerline.file_rows")
         connection.execute(f"SET ledgerline.round_milliseconds = {args.round_milliseconds}")
@@ -185,4 +186,4 @@ parser.add_argument("--inside", action="store_true", help=argparse.SUPPRESS)
 arguments = parser.parse_args()
 if arguments.inside:
     main(arguments)
-sys.exit(subprocess.call([*PRIVATE_NAMESPACES, sys.executable, *sys.argv, "--inside"]))
+os.execvp(PRIVATE_NAMESPACES[0], [*PRIVATE_NAMESPACES, sys.executable, *sys.argv, "--inside"])

@@ -19,7 +19,7 @@ use expr::equal_means_same;
 use model::{Result, Rule};
 use plan::logical::ScanColumn;
 use plan::physical::{Gang, HotKeys, JoinKind, Motion, Node, NodeId, Operator, Routing};
-use plan::{Checkpoint, Division, Flow, Rounds, ScanPosition, WriteRounds};
+use plan::{Checkpoint, Flow, Rounds, ScanPosition, WriteRounds};
 
 use crate::Environment;
 use crate::environment::Checkpointing;
@@ -35,9 +35,6 @@ const KEPT_ROW_COST: f64 = 200.0;
 const MAX_OVERHEAD: f64 = 0.01;
 /// A checkpoint without rounds helps only if a failure may come after it, so it must not be nearly all of the plan's work.
 const MAX_SHARE_WITHOUT_ROUNDS: f64 = 0.9;
-/// A write that deletes does its work after its scan, so no clock can tell that it is short. It is divided only if it is
-/// expected to take this many times the least work that is kept.
-const MIN_COSTS_TO_DIVIDE: f64 = 3.0;
 /// A stage is worth copying if it, with all beneath it, is at least this share of the plan's work.
 const MIN_MIRRORED_SHARE: f64 = 0.35;
 /// A join with so many build rows on a segment is likely to store its probe side, and do most of its work afterwards.
@@ -175,8 +172,7 @@ impl Placer<'_> {
     fn consider_write(&mut self, root: &mut Node) -> Result<()> {
         let divided = self.options.keeps_writes.then(|| write_rounds::divide(root)).flatten();
         let Some(Divided { gather, driver, division, repeated }) = divided else { return Ok(()) };
-        let pays = division == Division::Blocks || self.total_cost >= MIN_COSTS_TO_DIVIDE * self.min_cost;
-        if !(pays || self.options.is_forced) || !self.environment.rules().try_fire(Rule::WriteRounds) {
+        if !self.environment.rules().try_fire(Rule::WriteRounds) {
             return Ok(());
         }
         // A stage that was restored would send the rows of every round.

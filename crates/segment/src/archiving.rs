@@ -56,7 +56,8 @@ pub async fn archive_early(server: Arc<Server>, call: ArchiveEarly) -> Result<()
         return Ok(());
     }
     let archive = Archive::of(server.store.identity().cluster, &call.location).await?;
-    for file in files {
+    // Those of an abandoned attempt are gone.
+    for file in files.into_iter().filter(|file| server.store.files().has(file)) {
         archive.put_file(&server.store, file).await?;
     }
     Ok(())
