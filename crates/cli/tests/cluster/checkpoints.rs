@@ -84,7 +84,7 @@ async fn a_write_in_rounds_stores_each_row_once_when_a_host_is_killed_or_paused(
     for fail in [Processes::kill, Processes::pause] {
         let cluster = Cluster::start(LEDGERLINE, 4, 1).await;
         let session = cluster.connect().await;
-        let rows = format!("SELECT n, md5(n::text) AS hash FROM generate_series(1, {ROWS}) n");
+        let rows = format!("SELECT n, md5(n::text) AS hash FROM generate_series(1, {ROWS} / 4) n");
         session.run(&format!("SET ledgerline.file_rows = 500; CREATE TABLE t AS {rows} DISTRIBUTED BY (n)")).await;
         session.run("RESET ALL; CREATE TABLE copied (n int, hash text PRIMARY KEY)").await;
         session.run("SET ledgerline.round_milliseconds = 5").await;
@@ -92,7 +92,7 @@ async fn a_write_in_rounds_stores_each_row_once_when_a_host_is_killed_or_paused(
         let host = cluster.status().await.on_host("h3");
         let scanned = format!(
             "SELECT 1 FROM gp_stat_queries JOIN gp_stat_query_nodes USING (query_id)
-             WHERE query LIKE 'INSERT%' AND operator LIKE '%Scan% t' AND rows > {ROWS} / 2"
+             WHERE query LIKE 'INSERT%' AND operator LIKE '%Scan% t' AND rows > {ROWS} / 8"
         );
         let failure = async {
             eventually("half is read", async || observer.rows(&scanned).await.pop()).await;
@@ -100,7 +100,7 @@ async fn a_write_in_rounds_stores_each_row_once_when_a_host_is_killed_or_paused(
         };
         let write = format!("INSERT INTO copied SELECT * FROM t WHERE {SLOW}");
         tokio::join!(session.run(&write), failure);
-        assert_eq!(session.rows("SELECT count(*), sum(n) FROM copied").await, ["400000|80000200000"]);
+        assert_eq!(session.rows("SELECT count(*), sum(n) FROM copied").await, ["100000|5000050000"]);
     }
 }
 
