@@ -180,12 +180,31 @@ Tables of 100 columns on one segment, with files of 2,048 rows, so their summari
 
 The first such look-up after a start took 1.3 s before, and 1.6 s now. The peak was 114 MiB in both.
 
+### Commits and failovers
+
+A later run had 4,884 such files and 54, with a column of text so that none lay in the log. The time is that of both copies, in ms for each of 300 statements, from one run of each.
+
+| | 54 files | 4,884 | 4,884, with the change below |
+| --- | ---: | ---: | ---: |
+| A look-up of a key in order | 1.9 | 2.5 | 2.2 |
+| Of an indexed key in no order, with directories | 2.2 | **7.6** (waits: 7.7 and 13.2) | |
+| A one-row UPDATE | 4.0 | 10.2 (waits: 17.2 and 21.2) | not measured (waits 17.4) |
+| A one-row INSERT | 4.3 | 7.2 | 4.6 |
+| From a host's death to a commit | 2.25 s | 2.36 s | 2.36 s |
+
+A commit followed its table's files through compaction. Each merge of tiny files first paged in every file's columns, to look for dropped ones. It now looks for a merge first.
+
+**Look-ups by an index still miss the aim.** The first after a failover took 255 ms against 10. And with a key whose zones ruled out four files in five, 300 look-ups still took 109 ms each.
+The likely cause is that a directory covers only the files that one look-up had left, so that it takes many turns of 16 look-ups to cover them all. That was not confirmed.
+
 ## Where it stands
 
 Loads are now [sorted across their files](sorted-loads.md). These are not built.
 
 - **100 tables of ten years' daily partitions.** A partition with one file is counted at 1,200 bytes, and 365,000 of them would have to take 245 each. A file's record, summary, entry and condition come to about 500 however they are packed.
   So whole manifests of idle partitions must be paged out, which touches commits, checkpoints and garbage collection. By that count, a cap of 1.2 GiB holds them today.
+  Packing an idle partition into about 150 bytes of memory would fit too, and needs no disk under the store's lock. But the limit also guards all that takes every record at once: `files_that_are` after a restart or on a new mirror,
+  the archive's base listing, `Recovered::of_files`, the retirement of dropped tables, and a statement that lists many tables. Each would pass the cap, and must first work in batches. The catalog's 32 MiB may be too little as well.
 - Directories that outlast a restart, and that a mirror makes too.
 - The sketch by column. A patch would then write kilobytes, and the planner would read only its columns.
 - Converting an older file by a patch of no column. That writes about 1 MB where a rewrite writes up to 192, and 80 TB would not be archived again.

@@ -53,7 +53,15 @@ While a copy has lately received a load's files and has nothing prepared, slow f
 Four hosts of two segments and two cores each, with TLS and disks in memory, in the tests' build. There were 8 million rows, and a costly expression made the write long,
 so **a MERGE's join is a smaller part here than it usually is**: in a plain MERGE it was about a fifth of the time, and a failure repeats it. Each figure is one run.
 
-@TABLE@
+| Killed at 80% | No fault | With the kill | Time | Disk |
+| --- | ---: | ---: | ---: | ---: |
+| INSERT ... SELECT, redistributed | 63.7 s | 84.4 s | **1.32** | 1.00 |
+| MERGE that deletes, updates and inserts (`--times 900`) | 54.6 s | 65.8 s | **1.21** | 1.00 |
+| The same with `--round-milliseconds 1000` | 57.3 s | 77.9 s | **1.36** | 1.00 |
+| The same without rounds (`--times 1000`) | 61.4 s | 144.5 s | 2.35 | 1.00 |
+
+The time depends on how far into a round the kill comes. The disk is the peak of the write's data files on the living hosts, without temporary files.
+The last row shows what freeing an abandoned attempt's files gives by itself.
 
 With `--seed 1`, each kind of write met two kills of the first leader's host, a cut, a pause and six seconds of flushes that took 2 s. All 15 tables were right, though three of the writes had ended before their fault. No slow disk caused a second attempt.
 
