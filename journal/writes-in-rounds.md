@@ -56,6 +56,7 @@ so **a MERGE's join is a smaller part here than it usually is**: in a plain MERG
 | Killed at 80% | No fault | With the kill | Time | Disk |
 | --- | ---: | ---: | ---: | ---: |
 | INSERT ... SELECT, redistributed | 63.7 s | 84.4 s | **1.32** | 1.00 |
+| CREATE TABLE AS from a series (`--times 900`) | 55.8 s | 67.7 s | **1.21** | 1.01 |
 | MERGE that deletes, updates and inserts (`--times 900`) | 54.6 s | 65.8 s | **1.21** | 1.00 |
 | The same with `--round-milliseconds 1000` | 57.3 s | 77.9 s | **1.36** | 1.00 |
 | The same without rounds (`--times 1000`) | 61.4 s | 144.5 s | 2.35 | 1.00 |
