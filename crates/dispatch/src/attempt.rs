@@ -440,7 +440,7 @@ impl Attempt<'_> {
             plan,
             plan_bytes,
             row_naming: self.view.row_naming.clone(),
-            kept_rounds: self.checkpoints.kept_writes().statements,
+            kept_rounds: self.checkpoints.kept_writes().statements.into_iter().collect(),
             minimum: need.minimum,
             max_workers: if self.earlier_attempts.refusals > 0 { 1 } else { usize::MAX },
             routes: std::iter::once(coordinator).chain(segments).collect(),

@@ -29,7 +29,7 @@ model::formats! {
         6 => context: expr::Context,
         7 => tuning: Tuning,
         #[since(V4)] 12 => row_naming: Option<Arc<RowNaming>>,
-        #[since(V6)] 13 => kept_rounds: roaring::RoaringBitmap,
+        #[since(V6)] 13 => kept_rounds: Vec<u32>,
         #[advisory(V4)] 20 => terms: Option<ServiceTerms>,
         #[since(V4)] 30 => weights: Vec<u8>,
         #[since(V4)] 31 => stage_mirroring: Option<Arc<StageMirroring>>,

@@ -9,7 +9,6 @@ use model::call::Address;
 use model::catalog::ServiceTerms;
 use model::{Batch, ObjectId, QueryId, Result, RuleSet, SegmentId, Site, StorageId};
 use plan::physical::{Node, NodeId, NodeMetrics, NodeObservation, Operator, Plan};
-use roaring::RoaringBitmap;
 use tokio::sync::mpsc;
 
 use crate::checkpoints::Checkpoints;
@@ -44,7 +43,7 @@ pub struct Job {
     pub stage_mirroring: Option<Arc<StageMirroring>>,
     pub row_naming: Option<Arc<RowNaming>>,
     /// The rounds of this write that earlier attempts have kept, by their statement numbers. Every segment must have them.
-    pub kept_rounds: RoaringBitmap,
+    pub kept_rounds: Vec<u32>,
     pub terms: Option<ServiceTerms>,
 }
 

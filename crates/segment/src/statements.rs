@@ -65,7 +65,7 @@ async fn run_share(
         tables.statement.charge_to(terms.tenant.role);
     }
     if !job.kept_rounds.is_empty() {
-        tables.statement.continue_after(&job.kept_rounds)?;
+        tables.statement.continue_after(&job.kept_rounds.iter().collect())?;
     }
     let role = Role::Segment { id: server.segment, tables: tables.clone(), load_folder: server.load_folder.clone() };
     let mut report = executor.run(job, role).await?;

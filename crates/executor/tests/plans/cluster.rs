@@ -88,7 +88,7 @@ impl Cluster {
             stage_mirroring: None,
             plan_bytes: 0,
             row_naming: None,
-            kept_rounds: Default::default(),
+            kept_rounds: Vec::new(),
             minimum: ledgerline_executor::memory_need(&plan, 0, &tuning).minimum,
             max_workers: usize::MAX,
             query,
