@@ -44,6 +44,8 @@ pub struct Job {
     pub absent: Vec<SegmentId>,
     pub stage_mirroring: Option<Arc<StageMirroring>>,
     pub row_naming: Option<Arc<RowNaming>>,
+    /// The rounds of this write that earlier attempts have kept, by their statement numbers. Every segment must have them.
+    pub kept_rounds: Vec<u32>,
     pub terms: Option<ServiceTerms>,
 }
 
