@@ -3,7 +3,7 @@
 //! Any one of them is a load, a shift and a mask away, and eight at a time are not much more. Those loads overshoot,
 //! so whatever is unpacked must be followed by [`SLACK`] bytes, which may hold anything.
 
-pub const SLACK: usize = 40;
+pub const SLACK: usize = 64;
 
 /// The width that holds every number up to `max`. It is never 58 to 63, which one load could not reach.
 pub fn width_of(max: u64) -> usize {

@@ -67,7 +67,7 @@ pub fn look_up<T: Copy, U>(entries: &[T], positions: &[u32], convert: impl Fn(T)
 
 #[inline]
 fn check_bounds(positions: &[u32], entries: usize) {
-    let greatest = positions.iter().fold(0, |greatest, &position| greatest.max(position));
+    let greatest = crate::simd::fold(positions, 0, u32::max);
     assert!(positions.is_empty() || (greatest as usize) < entries, "a position is out of bounds");
 }
 
@@ -127,17 +127,31 @@ static SET_BITS: [[u8; 8]; 256] = {
 
 /// The rows whose bits are set, ascending.
 pub fn positions_of(mask: &BooleanBuffer) -> Vec<u32> {
-    let count = mask.count_set_bits();
-    if count * 32 < mask.len() {
-        let mut positions = Vec::with_capacity(count);
-        positions.extend(mask.set_indices_u32());
-        return positions;
-    }
-    // Eight positions are written for each byte, and the next byte's overwrite those that were not wanted.
+    positions_in(mask.bit_chunks().iter_padded(), mask.len(), mask.count_set_bits())
+}
+
+/// The same for so many `rows` in words, of whose bits `count` are set.
+#[inline]
+pub fn positions_in(words: impl Iterator<Item = u64>, rows: usize, count: usize) -> Vec<u32> {
+    // Each word writes more positions than it has, and the next word's overwrite those. So no branch depends on its bits.
+    const SPARSE_WRITES: usize = 4;
+    let is_sparse = count * 32 < rows;
     let mut positions = Vec::<u32>::with_capacity(count + 8);
     let mut found = 0;
     let mut first = 0;
-    for word in mask.bit_chunks().iter_padded() {
+    for mut word in words {
+        let ones = word.count_ones() as usize;
+        assert!(found + ones <= count, "the count is that of the words");
+        if is_sparse && ones <= SPARSE_WRITES {
+            for place in found..found + SPARSE_WRITES {
+                // SAFETY: `found` never passes `count`, so there is room for eight more.
+                unsafe { positions.as_mut_ptr().add(place).write(first + word.trailing_zeros()) };
+                word &= word.wrapping_sub(1);
+            }
+            found += ones;
+            first += 64;
+            continue;
+        }
         for byte in word.to_le_bytes() {
             let eight = SET_BITS[usize::from(byte)].map(|bit| first + u32::from(bit));
             // SAFETY: `found` never passes `count`, so there is room for eight more.

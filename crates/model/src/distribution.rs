@@ -13,7 +13,7 @@ use crate::batch::comparable;
 use crate::dictionary::TextDictionary;
 use crate::masks::fill_nulls;
 use crate::strings::FlatStrings;
-use crate::{Layout, Numeric, Result, SegmentId, Type, Value, numeric, xxh3};
+use crate::{Layout, Numeric, Result, SegmentId, Type, Value, numeric, simd, xxh3};
 
 pub fn hash_rows(keys: &[(ArrayRef, Type)], rows: usize) -> Result<Vec<u64>> {
     debug_assert!(keys.iter().all(|(array, _)| array.len() == rows), "each key must have one value for each row");
@@ -30,7 +30,7 @@ pub fn hash_rows(keys: &[(ArrayRef, Type)], rows: usize) -> Result<Vec<u64>> {
 /// and a dictionary's values be hashed once.
 fn hash_first_column(array: &ArrayRef, ty: Type) -> Option<Vec<u64>> {
     fn integers<T: ArrowPrimitiveType<Native: Into<i64>>>(array: &ArrayRef) -> Vec<u64> {
-        array.as_primitive::<T>().values().iter().map(|&value| hash_integer(value.into(), 0)).collect()
+        simd::map(array.as_primitive::<T>().values(), |value| hash_integer(value.into(), 0))
     }
     let mut hashes = match ty.layout() {
         _ if matches!(ty, Type::Decimal { scale: 1.., .. }) => return None,
@@ -76,7 +76,7 @@ pub fn segment_of(hash: u64, segments: u16) -> SegmentId {
 
 /// [`segment_of`] for many hashes, several times as fast: the first step has no branch, and is usually the last.
 pub fn segments_of(hashes: &[u64], segments: u16) -> Vec<u16> {
-    let mut homes: Vec<u16> = hashes.iter().map(|&hash| last_jump(hash, octaves(hash, segments)).1 as u16).collect();
+    let mut homes = simd::map(hashes, move |hash| last_jump(hash, octaves(hash, segments)).1 as u16);
     if segments.is_power_of_two() {
         return homes;
     }

@@ -28,6 +28,7 @@ mod released_rules;
 mod rules;
 pub mod scattering;
 pub mod scram;
+pub mod simd;
 mod snapshot;
 pub mod statistics;
 pub mod strings;

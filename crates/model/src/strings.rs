@@ -9,6 +9,8 @@ use arrow::array::{Array, AsArray, GenericByteArray};
 use arrow::buffer::{Buffer, NullBuffer, OffsetBuffer};
 use arrow::datatypes::{ByteArrayType, DataType};
 
+use crate::simd;
+
 /// The strings of a flat array of text or bytes. Arrow has checked their offsets, so loops need not.
 #[derive(Clone, Copy)]
 pub struct FlatStrings<'a> {
@@ -57,15 +59,12 @@ impl<'a> FlatStrings<'a> {
 
 /// The running sums of some lengths. `None` if one is negative or they are too much for one array.
 pub fn offsets_of(lengths: &[i32]) -> Option<OffsetBuffer<i32>> {
-    let total: u64 = lengths.iter().map(|&length| u64::from(length as u32)).sum();
+    let total = simd::fold(lengths, 0, |total, length| total + u64::from(length as u32));
     i32::try_from(total).ok()?;
     let mut offsets = Vec::with_capacity(lengths.len() + 1);
     offsets.push(0);
-    let mut end = 0;
-    offsets.extend(lengths.iter().map(move |length| {
-        end += length;
-        end
-    }));
+    offsets.extend_from_slice(lengths);
+    simd::running_sums(&mut offsets);
     // SAFETY: a negative length would have made the total too large, so the offsets ascend from zero.
     Some(unsafe { OffsetBuffer::new_unchecked(offsets.into()) })
 }
@@ -90,7 +89,7 @@ pub fn from_parts<T: ByteArrayType<Offset = i32>>(
 /// Arrow's own check is not vectorised, and makes a scan of accented text several times slower.
 fn are_utf8(offsets: &[i32], bytes: &[u8]) -> bool {
     // `is_ascii` does not use the widest registers.
-    bytes.chunks(1024).all(|chunk| chunk.iter().fold(0, |all, byte| all | byte).is_ascii())
+    bytes.chunks(4096).all(|chunk| simd::fold(chunk, 0, |all, byte| all | byte).is_ascii())
         || simdutf8::basic::from_utf8(bytes)
             .is_ok_and(|text| offsets.iter().all(|&offset| text.is_char_boundary(offset as usize)))
 }

@@ -196,7 +196,7 @@ integer!(i16, i32, u32, i64, i128);
 /// The least and the greatest, or zeros if there are none.
 fn range_of<T: Integer>(values: &[T]) -> (T, T) {
     let first = values.first().copied().unwrap_or_default();
-    values.iter().fold((first, first), |(least, most), &value| (least.min(value), most.max(value)))
+    model::simd::fold(values, (first, first), |(least, most), value| (least.min(value), most.max(value)))
 }
 
 fn pack_integers<T: Integer>(values: &[T], compression: Compression, out: &mut Vec<u8>) {

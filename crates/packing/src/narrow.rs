@@ -15,7 +15,7 @@ use arrow::datatypes::*;
 use model::batch::{BATCH_BYTES, BATCH_ROWS, concat, flat_bytes};
 use model::copying::{self, prefetch_start};
 use model::dictionary::{DictionaryValues, TextDictionary};
-use model::{Batch, Layout, Result};
+use model::{Batch, Layout, Result, simd};
 
 use crate::identifiers::Identifiers;
 use crate::{Integer, malformed};
@@ -113,7 +113,7 @@ impl Distances {
         let bytes = match span.width {
             0 => Buffer::default(),
             width => with_unsigned!(width, U => {
-                values.iter().map(|value| value.distance(base) as U).collect::<Vec<_>>().into()
+                simd::map(values, move |value| value.distance(base) as U).into()
             }),
         };
         Some(Self { span, bytes })
@@ -137,7 +137,7 @@ impl Distances {
         for (position, (Narrow { distances, .. }, run)) in runs.iter().enumerate() {
             runs.get(position + RUNS_AHEAD).into_iter().for_each(prefetch_run);
             let base = T::wrap(distances.span.base);
-            distances.append(run.clone(), &mut values, |distance| base.plus(distance));
+            distances.append(run.clone(), &mut values, move |distance| base.plus(distance));
         }
         values.into()
     }
@@ -152,7 +152,7 @@ impl Distances {
             for (position, (Narrow { distances, .. }, run)) in runs.iter().enumerate() {
                 runs.get(position + RUNS_AHEAD).into_iter().for_each(prefetch_run);
                 let shift = (distances.span.base - span.base) as U;
-                distances.append(run.clone(), &mut joined, |distance| shift.wrapping_add(distance as U));
+                distances.append(run.clone(), &mut joined, move |distance| shift.wrapping_add(distance as U));
             }
             Self { span, bytes: joined.into() }
         })
@@ -161,7 +161,7 @@ impl Distances {
     pub fn widen<T: Integer>(&self, run: Range<usize>) -> ScalarBuffer<T> {
         let base = T::wrap(self.span.base);
         let mut values = Vec::with_capacity(run.len());
-        self.append(run, &mut values, |distance| base.plus(distance));
+        self.append(run, &mut values, move |distance| base.plus(distance));
         values.into()
     }
 
@@ -172,10 +172,10 @@ impl Distances {
         let bytes = &self.bytes[run.start * width..run.end * width];
         match width {
             0 => out.extend(run.map(|_| convert(0))),
-            1 => out.extend(bytes.iter().map(|&byte| convert(byte.into()))),
-            2 => out.extend(bytes.as_chunks().0.iter().map(|&bytes| convert(u16::from_le_bytes(bytes).into()))),
-            4 => out.extend(bytes.as_chunks().0.iter().map(|&bytes| convert(u32::from_le_bytes(bytes).into()))),
-            _ => out.extend(bytes.as_chunks().0.iter().map(|&bytes| convert(u64::from_le_bytes(bytes)))),
+            1 => simd::extend(out, bytes, move |byte| convert(byte.into())),
+            2 => simd::extend(out, bytes.as_chunks().0, move |bytes| convert(u16::from_le_bytes(bytes).into())),
+            4 => simd::extend(out, bytes.as_chunks().0, move |bytes| convert(u32::from_le_bytes(bytes).into())),
+            _ => simd::extend(out, bytes.as_chunks().0, move |bytes| convert(u64::from_le_bytes(bytes))),
         }
     }
 }
@@ -333,15 +333,10 @@ fn identifier_runs<'a>(runs: &[(&'a NarrowColumn, Range<usize>)]) -> Option<Vec<
 
 /// The least and the greatest. Vector registers can compare only the low halves, which are nearly always enough.
 fn range_of_wide(values: &[i128]) -> (i128, i128) {
-    let mut least = i64::MAX;
-    let mut greatest = i64::MIN;
-    let mut lost_bits = 0;
-    for &value in values {
+    let (least, greatest, lost_bits) = simd::fold(values, (i64::MAX, i64::MIN, 0), |(least, greatest, lost), value| {
         let low = value as i64;
-        least = least.min(low);
-        greatest = greatest.max(low);
-        lost_bits |= (value >> 64) as i64 ^ low >> 63;
-    }
+        (least.min(low), greatest.max(low), lost | ((value >> 64) as i64 ^ low >> 63))
+    });
     if lost_bits == 0 && least <= greatest { (least.into(), greatest.into()) } else { crate::range_of(values) }
 }
 

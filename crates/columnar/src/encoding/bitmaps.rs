@@ -2,7 +2,7 @@
 
 use arrow::buffer::{BooleanBuffer, Buffer};
 use model::bits::{put_varint, take_bytes, take_varint};
-use model::copying::{look_up, positions_of};
+use model::copying::{look_up, positions_in};
 use model::masks::{mask_of, run_starts};
 
 const WORDS: u8 = 0;
@@ -15,7 +15,7 @@ const FRAME_WORDS: usize = 4;
 
 /// Invariant: it has just enough words, and no bit beyond its rows is set.
 #[derive(Clone, PartialEq)]
-pub(super) struct Bitmap {
+pub(crate) struct Bitmap {
     pub words: Vec<u64>,
     pub rows: usize,
 }
@@ -47,6 +47,9 @@ impl Bitmap {
     }
 
     pub fn of_mask(mask: &BooleanBuffer) -> Self {
+        if mask.offset().is_multiple_of(8) {
+            return Self::of_bytes(&mask.values()[mask.offset() / 8..][..mask.len().div_ceil(8)], mask.len());
+        }
         Self::new(mask.bit_chunks().iter_padded().collect(), mask.len())
     }
 
@@ -78,9 +81,38 @@ impl Bitmap {
         self.words.iter().map(|word| word.count_ones() as usize).sum()
     }
 
+    /// The rows whose bits are set.
+    pub fn positions(&self) -> Vec<u32> {
+        positions_in(self.words.iter().copied(), self.rows, self.count())
+    }
+
     /// The values of the rows whose bits are set.
     pub fn select(&self, values: &[i64]) -> Vec<i64> {
-        look_up(values, &positions_of(&self.clone().into_mask()), |value| value)
+        look_up(values, &self.positions(), |value| value)
+    }
+
+    /// The bits of the rows that `mask` has, end to end.
+    #[must_use]
+    pub fn extract(&self, mask: &Bitmap) -> Self {
+        let mut words = vec![0; self.words.len() + 1];
+        let mut rows = 0;
+        let mut pending = 0;
+        for (&word, &mask) in self.words.iter().zip(&mask.words) {
+            let bits = u128::from(pending) | u128::from(extract(word, mask)) << (rows % 64);
+            words[rows / 64] = bits as u64;
+            let is_full = rows % 64 + mask.count_ones() as usize >= 64;
+            pending = std::hint::select_unpredictable(is_full, (bits >> 64) as u64, bits as u64);
+            rows += mask.count_ones() as usize;
+        }
+        words[rows / 64] = pending;
+        Self::new(words, rows)
+    }
+
+    /// The opposite: gives its bits, in order, to the rows that `mask` has.
+    #[must_use]
+    pub fn deposit(&self, mask: &Bitmap) -> Self {
+        let mut bits = BitReader::new(self);
+        Self::new(mask.words.iter().map(|&word| deposit(bits.take_for(word), word)).collect(), mask.rows)
     }
 
     /// Returns a function that counts the set bits up to a row and with it.
@@ -151,10 +183,76 @@ impl Bitmap {
         let mut words = vec![0u64; rows.div_ceil(64).next_multiple_of(FRAME_WORDS)];
         for frame in words.as_chunks_mut::<FRAME_WORDS>().0 {
             let count = take_varint(input)? as usize;
-            take_bytes(input, count)?.iter().for_each(|&bit| frame[usize::from(bit / 64)] |= 1 << (bit % 64));
+            *frame = frame_of(take_bytes(input, count)?);
         }
         Some(Self::new(words, rows))
     }
+}
+
+/// The words in which just these bits are set.
+#[inline(always)]
+fn frame_of(bits: &[u8]) -> [u64; FRAME_WORDS] {
+    #[cfg(target_feature = "avx2")]
+    // SAFETY: AVX2 is enabled, and a register is four words. They stay in it, where a write to each would wait for the last.
+    unsafe {
+        use std::arch::x86_64::*;
+        let with_bit = |words, &bit: &u8| {
+            let shifts = _mm256_sub_epi64(_mm256_set1_epi64x(bit.into()), _mm256_setr_epi64x(0, 64, 128, 192));
+            _mm256_or_si256(words, _mm256_sllv_epi64(_mm256_set1_epi64x(1), shifts))
+        };
+        std::mem::transmute::<__m256i, [u64; FRAME_WORDS]>(bits.iter().fold(_mm256_setzero_si256(), with_bit))
+    }
+    #[cfg(not(target_feature = "avx2"))]
+    {
+        let mut words = [0; FRAME_WORDS];
+        bits.iter().for_each(|&bit| words[usize::from(bit / 64)] |= 1 << (bit % 64));
+        words
+    }
+}
+
+/// Takes bits off the front of a bitmap.
+pub(super) struct BitReader<'a> {
+    words: &'a [u64],
+    place: usize,
+}
+
+impl<'a> BitReader<'a> {
+    pub fn new(bitmap: &'a Bitmap) -> Self {
+        Self { words: &bitmap.words, place: 0 }
+    }
+
+    /// The next 64 bits, of which it passes as many as `mask` has set.
+    #[inline(always)]
+    pub fn take_for(&mut self, mask: u64) -> u64 {
+        let word = |number: usize| u128::from(self.words.get(number).copied().unwrap_or(0));
+        let bits = (word(self.place / 64 + 1) << 64 | word(self.place / 64)) >> (self.place % 64);
+        self.place += mask.count_ones() as usize;
+        bits as u64
+    }
+}
+
+/// Puts the low bits, in order, where `mask` has its set bits.
+#[inline(always)]
+pub(super) fn deposit(bits: u64, mask: u64) -> u64 {
+    #[cfg(target_feature = "bmi2")]
+    // SAFETY: BMI2 is enabled.
+    unsafe {
+        std::arch::x86_64::_pdep_u64(bits, mask)
+    }
+    #[cfg(not(target_feature = "bmi2"))]
+    set_bits(mask).enumerate().fold(0, |word, (from, to)| word | (bits >> from & 1) << to)
+}
+
+/// Moves the bits where `mask` has its set bits, in order, to the low end.
+#[inline(always)]
+fn extract(bits: u64, mask: u64) -> u64 {
+    #[cfg(target_feature = "bmi2")]
+    // SAFETY: BMI2 is enabled.
+    unsafe {
+        std::arch::x86_64::_pext_u64(bits, mask)
+    }
+    #[cfg(not(target_feature = "bmi2"))]
+    set_bits(mask).enumerate().fold(0, |word, (to, from)| word | (bits >> from & 1) << to)
 }
 
 pub(super) fn set_bits(mut word: u64) -> impl Iterator<Item = usize> {

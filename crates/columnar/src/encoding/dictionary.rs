@@ -22,7 +22,7 @@ use super::frames::{self, Codec, Tables, TextTest};
 use super::integers::{Forms, Rows};
 use super::symbols::DECOMPRESSION_SLACK;
 use super::tokens::TokenEncoder;
-use super::{EncodingContext, SLACK, ill_formed};
+use super::{EncodingContext, SLACK, Subset, ill_formed};
 use crate::file::{Extent, FileBytes};
 use crate::strings::Strings;
 
@@ -332,10 +332,10 @@ impl PagedDictionary {
         }
         let mut values = Values::with_capacity(wanted.len(), 0);
         for in_page in wanted.chunk_by(|a, b| a / self.page_entries == b / self.page_entries) {
-            let positions: Vec<u32> = in_page.iter().map(|code| code % self.page_entries).collect();
+            let entries = Subset::listed(in_page.iter().map(|code| code % self.page_entries).collect());
             let page = (in_page[0] / self.page_entries) as usize;
             self.read_pages(file, page..page + 1, |page, rows| {
-                let (offsets, bytes) = frames::decode(page, Rows { positions: Some(&positions), ..rows }, tables)?;
+                let (offsets, bytes) = frames::decode(page, Rows { wanted: Some(&entries), ..rows }, tables)?;
                 values.lengths.extend(offsets.lengths().map(|length| length as i32));
                 values.bytes.extend_from_slice(&bytes);
                 (values.bytes.len() <= self.string_bytes as usize).then_some(())

@@ -3,17 +3,30 @@
 //! With AVX2, the bits of one register's rows choose a permutation from a table. Those loads overshoot, so the values
 //! must be followed by [`PADDING`] more, which may be anything.
 
+use model::copying::look_up;
+
+#[cfg(target_feature = "avx2")]
+use super::avx512;
 use super::bitmaps::{Bitmap, set_bits};
 use super::packed::Integer;
+use super::subset::Subset;
 
-pub(super) const PADDING: usize = 8;
+pub(super) const PADDING: usize = 16;
 /// Runs that are this long on average are quicker to fill one at a time.
 const LONG_RUN_ROWS: usize = 32;
 
 /// Each set bit begins a run of the next value. The first bit must be set.
-pub(super) fn repeat<T: Integer>(starts: &Bitmap, values: &[T]) -> Vec<T> {
+pub(super) fn repeat<T: Integer>(starts: &Bitmap, values: &[T], wanted: Option<&Subset>) -> Vec<T> {
     let runs = starts.count();
     assert!(starts.get(0) && values.len() >= runs + PADDING, "each run has a value");
+    #[cfg(target_feature = "avx2")]
+    if let Some((wide, mask)) = Subset::by_registers::<T>(wanted) {
+        return avx512::repeat(wide, starts, values, mask);
+    }
+    keep(repeat_all(starts, values, runs), wanted)
+}
+
+fn repeat_all<T: Integer>(starts: &Bitmap, values: &[T], runs: usize) -> Vec<T> {
     if runs * LONG_RUN_ROWS <= starts.rows {
         return repeat_long_runs(starts, values);
     }
@@ -30,9 +43,17 @@ pub(super) fn repeat<T: Integer>(starts: &Bitmap, values: &[T]) -> Vec<T> {
 }
 
 /// Gives each row the next of `set` if its bit is, and otherwise the next of `unset`.
-pub(super) fn merge<T: Integer>(mask: &Bitmap, set: &[T], unset: &[T]) -> Vec<T> {
+pub(super) fn merge<T: Integer>(mask: &Bitmap, set: &[T], unset: &[T], wanted: Option<&Subset>) -> Vec<T> {
     let ones = mask.count();
     assert!(set.len() >= ones + PADDING && unset.len() >= mask.rows - ones + PADDING, "each row has a value");
+    #[cfg(target_feature = "avx2")]
+    if let Some((wide, wanted)) = Subset::by_registers::<T>(wanted) {
+        return avx512::merge(wide, mask, [set, unset], wanted);
+    }
+    keep(merge_all(mask, set, unset), wanted)
+}
+
+fn merge_all<T: Integer>(mask: &Bitmap, set: &[T], unset: &[T]) -> Vec<T> {
     #[cfg(target_feature = "avx2")]
     if size_of::<T>() >= 4 {
         return avx2::merge(mask, set, unset);
@@ -47,8 +68,30 @@ pub(super) fn merge<T: Integer>(mask: &Bitmap, set: &[T], unset: &[T]) -> Vec<T>
     (0..mask.rows as u32).map(value).collect()
 }
 
+/// The values of the rows that are wanted.
+pub(super) fn keep<T: Integer>(values: Vec<T>, wanted: Option<&Subset>) -> Vec<T> {
+    #[cfg(target_feature = "avx2")]
+    if let Some((wide, Some(mask))) = Subset::by_registers::<T>(wanted) {
+        return avx512::compress(wide, &padded(values), mask);
+    }
+    match wanted {
+        Some(wanted) => look_up(&values, wanted.positions(), |value| value),
+        None => values,
+    }
+}
+
+pub(super) fn padded<T: Integer>(mut values: Vec<T>) -> Vec<T> {
+    values.reserve_exact(PADDING);
+    values.extend([T::default(); PADDING]);
+    values
+}
+
 /// Adds to each value all those before it.
 pub(super) fn running_sums<T: Integer>(values: &mut [T]) {
+    if size_of::<T>() == 4 && model::simd::Avx512::detect().is_some() {
+        // SAFETY: these are integers of the same size, which wrap around alike.
+        return model::simd::running_sums(unsafe { values.align_to_mut().1 });
+    }
     #[cfg(target_feature = "avx2")]
     let values = if size_of::<T>() >= 4 { avx2::running_sums(values) } else { values };
     let mut sum = T::default();
@@ -59,7 +102,7 @@ pub(super) fn running_sums<T: Integer>(values: &mut [T]) {
 }
 
 fn repeat_long_runs<T: Integer>(starts: &Bitmap, values: &[T]) -> Vec<T> {
-    let mut out = Vec::with_capacity(starts.rows);
+    let mut out = Vec::with_capacity(starts.rows + PADDING);
     let later_starts =
         starts.words.iter().enumerate().flat_map(|(word, &bits)| set_bits(bits).map(move |bit| 64 * word + bit));
     later_starts.skip(1).chain([starts.rows]).zip(values).for_each(|(end, &value)| out.resize(end, value));
@@ -70,7 +113,7 @@ fn repeat_long_runs<T: Integer>(starts: &Bitmap, values: &[T]) -> Vec<T> {
 mod avx2 {
     use std::arch::x86_64::*;
 
-    use super::{Bitmap, Integer};
+    use super::{Bitmap, Integer, PADDING};
 
     const REGISTER_BYTES: usize = 32;
 
@@ -105,7 +148,7 @@ mod avx2 {
     #[inline(always)]
     fn by_register<T: Integer>(bitmap: &Bitmap, mut register: impl FnMut(u64) -> __m256i) -> Vec<T> {
         let lanes = REGISTER_BYTES / size_of::<T>();
-        let mut out = Vec::<T>::with_capacity(bitmap.rows.next_multiple_of(lanes));
+        let mut out = Vec::<T>::with_capacity(bitmap.rows + PADDING);
         let mut store = |number: usize, rows: usize| {
             let word = bitmap.words[number];
             for first in (0..rows.div_ceil(lanes)).map(|step| step * lanes) {

@@ -22,6 +22,7 @@ use super::integers::{self, Forms, Rows};
 use super::packed::{FRAME_ROWS, take_below};
 use super::search::Search;
 use super::select::{self, IntegerTest};
+use super::subset::Subset;
 use super::symbols::{DECOMPRESSION_SLACK, SymbolTable};
 use super::tokens::{TokenDecoder, TokenEncoder};
 use crate::strings::Strings;
@@ -40,6 +41,8 @@ const ZSTD_LEVEL: i32 = 1;
 pub(super) const MAX_ZSTD_BYTES: usize = 4 << 20;
 /// Neighbouring frames are decoded together up to this size, so that their rows are picked out of the first cache.
 const RUN_BYTES: usize = 16 << 10;
+/// A string up to this long is copied without a call, and the next one overwrites the excess.
+const STRIDE: usize = 64;
 /// A search of codes is tried on at least so many frames of a block.
 const TRIAL_FRAMES: usize = 6;
 
@@ -155,7 +158,7 @@ pub(super) fn decode(mut input: &[u8], wanted: Rows, tables: Tables) -> Option<(
     let (kind, lengths) = take_lengths(&mut input, wanted)?;
     let offsets = offsets_of(&lengths)?;
     let frames = Frames::parse(kind, input, &offsets, tables)?;
-    let mut positions = match wanted.positions {
+    let mut positions = match wanted.wanted.map(Subset::positions) {
         None => return Some((offsets.clone(), frames.span(0..wanted.count)?)),
         Some(positions @ &[first, ..]) if positions.iter().copied().eq(first..first + positions.len() as u32) => {
             let span = first as usize..first as usize + positions.len();
@@ -169,7 +172,7 @@ pub(super) fn decode(mut input: &[u8], wanted: Rows, tables: Tables) -> Option<(
         // The rows that are left out are empty or NULL.
         return Some((wanted_offsets, frames.span(0..wanted.count)?));
     }
-    let mut bytes = Vec::with_capacity(wanted_bytes as usize);
+    let mut bytes = Vec::with_capacity(wanted_bytes as usize + STRIDE);
     let mut scratch = Vec::new();
     while !positions.is_empty() {
         let run = frames.run_for(positions);
@@ -177,8 +180,15 @@ pub(super) fn decode(mut input: &[u8], wanted: Rows, tables: Tables) -> Option<(
         let wanted = take_below(&mut positions, run_rows.end);
         let plain = frames.plain(run, &mut scratch)?;
         let place = |row: u32| (offsets[row as usize] - offsets[run_rows.start]) as usize;
-        for neighbours in wanted.chunk_by(|&row, &next| row + 1 == next) {
-            bytes.extend_from_slice(&plain[place(neighbours[0])..place(neighbours[neighbours.len() - 1] + 1)]);
+        for &row in wanted {
+            let rest = &plain[place(row)..];
+            let length = place(row + 1) - place(row);
+            let end = bytes.len() + length;
+            match rest.first_chunk::<STRIDE>() {
+                Some(stride) if length <= STRIDE => bytes.extend(*stride),
+                _ => bytes.extend_from_slice(&rest[..length]),
+            }
+            bytes.truncate(end);
         }
     }
     Some((wanted_offsets, bytes.into()))
@@ -186,7 +196,7 @@ pub(super) fn decode(mut input: &[u8], wanted: Rows, tables: Tables) -> Option<(
 
 /// Takes the kind of the frames, and the lengths of all the strings.
 pub(super) fn take_lengths(input: &mut &[u8], rows: Rows) -> Option<(u8, Vec<i32>)> {
-    Some((take_bytes(input, 1)?[0], integers::decode(input, Rows { positions: None, ..rows })?))
+    Some((take_bytes(input, 1)?[0], integers::decode(input, Rows { wanted: None, ..rows })?))
 }
 
 /// Appends all the strings to `bytes`, provided that those then stay within `max_bytes`, and returns their lengths.

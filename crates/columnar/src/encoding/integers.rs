@@ -12,11 +12,12 @@
 //! Any rows can be read without decoding the rest, unless they lie under deltas.
 
 use model::bits::{put_varint, take_bytes, take_varint, width_of};
-use model::copying::look_up;
+use model::simd;
 
 use super::bitmaps::Bitmap;
 use super::expand::{self, PADDING};
 use super::packed::{self, Integer, Packing, unzigzag, zigzag};
+use super::subset::Subset;
 use crate::zone::bounds;
 
 pub(super) const PACKED: u8 = 0;
@@ -54,13 +55,13 @@ pub(super) struct Rows<'a> {
     pub count: usize,
     /// As the writer had it in [`Forms`].
     pub validity: Option<&'a Bitmap>,
-    /// The rows to return, ascending, if not all.
-    pub positions: Option<&'a [u32]>,
+    /// The rows to return, if not all.
+    pub wanted: Option<&'a Subset>,
 }
 
 impl Rows<'_> {
     pub fn all(count: usize) -> Self {
-        Rows { count, validity: None, positions: None }
+        Rows { count, validity: None, wanted: None }
     }
 }
 
@@ -211,59 +212,71 @@ fn best_split(sample: &[i64], step: u64, rows: usize, packed_bytes: usize) -> (u
 
 /// Takes a sequence off the front of `input`. `None` if that is ill-formed.
 pub(super) fn decode<T: Integer>(input: &mut &[u8], rows: Rows) -> Option<Vec<T>> {
-    // Layers are dealt out a register at a time only for values of four bytes or more.
-    if size_of::<T>() < 4 && !matches!(input.first(), Some(&(PACKED | CONSTANT))) {
-        return Some(decode::<i32>(input, rows)?.into_iter().map(|value| T::truncate(value.into())).collect());
+    // Only values of four bytes or more are dealt out, or packed together, a register at a time.
+    if size_of::<T>() < 4 && takes_passes::<i32>(input, rows) {
+        return Some(simd::map(&decode::<i32>(input, rows)?, |value| T::truncate(value.into())));
     }
     let mut out = Vec::new();
     decode_into(input, rows, MAX_LAYERS, &mut out).map(|()| out)
 }
 
-/// Takes a sequence off the front of `input` only if it is stored as the constant zero.
-pub(super) fn take_zeros(input: &mut &[u8]) -> bool {
-    input.strip_prefix(&[CONSTANT, 0]).map(|rest| *input = rest).is_some()
+/// The same for values that are known to lie in an inclusive range, to be held in eight bytes or more.
+///
+/// If the range is narrow, their low halves tell them apart. Every layer then works on those, and they are widened last.
+pub(super) fn decode_within<T: From<i64>>(input: &mut &[u8], rows: Rows, (min, max): (i64, i64)) -> Option<Vec<T>> {
+    if u32::try_from(max.abs_diff(min)).is_ok() && (size_of::<T>() > 8 || takes_passes::<u32>(input, rows)) {
+        let widen = move |low: u32| min.wrapping_add(low.wrapping_sub(min as u32).into()).into();
+        return Some(simd::map(&decode::<u32>(input, rows)?, widen));
+    }
+    Some(decode::<i64>(input, rows)?.into_iter().map(T::from).collect())
+}
+
+/// Whether a sequence has more rows to get through than are wanted, or has them several times.
+fn takes_passes<T>(input: &[u8], rows: Rows) -> bool {
+    match input.first() {
+        Some(&CONSTANT) => false,
+        Some(&PACKED) => matches!(Subset::by_registers::<T>(rows.wanted), Some((_, Some(_)))),
+        _ => true,
+    }
 }
 
 /// Appends to `out`.
 fn decode_into<T: Integer>(input: &mut &[u8], rows: Rows, layers: u32, out: &mut Vec<T>) -> Option<()> {
     let kind = take_bytes(input, 1)?[0];
     match kind {
-        PACKED => return packed::decode(input, rows.count, rows.positions, out),
+        PACKED => return packed::decode(input, rows.count, rows.wanted, out),
         CONSTANT => {
             let value = T::truncate(unzigzag(take_varint(input)?));
-            out.resize(out.len() + rows.positions.map_or(rows.count, <[u32]>::len), value);
+            let count = rows.wanted.map_or(rows.count, Subset::count);
+            out.reserve_exact(count + PADDING);
+            out.resize(out.len() + count, value);
             return Some(());
         }
         _ => {}
     }
     let layers = layers.checked_sub(1)?;
     let inner = |input: &mut &[u8], rows: Rows, out: &mut Vec<T>| decode_into(input, rows, layers, out);
-    let few = rows.positions.filter(|positions| kind != DELTAS && positions.len() * ROWS_PER_FOUND_ROW < rows.count);
     let values = match kind {
         PACKED_RUNS => {
             let starts = Bitmap::of_bytes(take_bytes(input, rows.count.div_ceil(64) * 8)?, rows.count);
-            decode_runs(starts, few, |rows, out| packed::decode(input, rows.count, rows.positions, out))?
+            decode_runs(starts, rows, |rows, out| packed::decode(input, rows.count, rows.wanted, out))?
         }
         RUNS => {
-            decode_runs(Bitmap::decode(input, rows.count, rows.validity)?, few, |rows, out| inner(input, rows, out))?
+            decode_runs(Bitmap::decode(input, rows.count, rows.validity)?, rows, |rows, out| inner(input, rows, out))?
         }
         SPLIT => {
-            decode_split(&Bitmap::decode(input, rows.count, rows.validity)?, few, |rows, out| inner(input, rows, out))?
+            decode_split(&Bitmap::decode(input, rows.count, rows.validity)?, rows, |rows, out| inner(input, rows, out))?
         }
         DELTAS => {
             let mut values = Vec::with_capacity(rows.count + PADDING);
             values.push(T::truncate(unzigzag(take_varint(input)?)));
             inner(input, Rows::all(rows.count.checked_sub(1)?), &mut values)?;
             expand::running_sums(&mut values);
-            values
+            expand::keep(values, rows.wanted)
         }
         _ => return None,
     };
-    let values = match rows.positions {
-        Some(positions) if few.is_none() => look_up(&values, positions, |value| value),
-        _ => values,
-    };
-    if out.capacity() == 0 {
+    if out.is_empty() {
         *out = values;
     } else {
         out.extend_from_slice(&values);
@@ -271,46 +284,47 @@ fn decode_into<T: Integer>(input: &mut &[u8], rows: Rows, layers: u32, out: &mut
     Some(())
 }
 
+/// The rows that are wanted, if they are so few that each is best found by itself under a layer.
+fn few_positions<T>(rows: Rows<'_>) -> Option<&[u32]> {
+    let few = rows.wanted.filter(|wanted| wanted.count() * ROWS_PER_FOUND_ROW < rows.count)?;
+    Subset::by_registers::<T>(Some(few)).is_none().then(|| few.positions())
+}
+
 fn decode_runs<T: Integer>(
     starts: Bitmap,
-    positions: Option<&[u32]>,
+    rows: Rows,
     inner: impl FnOnce(Rows, &mut Vec<T>) -> Option<()>,
 ) -> Option<Vec<T>> {
     let starts = starts.starting_at_first_row();
     let runs = Rows::all(Some(starts.count()).filter(|runs| *runs > 0)?);
-    let Some(positions) = positions else {
-        let mut values = Vec::with_capacity(runs.count + PADDING);
+    let mut values = Vec::new();
+    let Some(positions) = few_positions::<T>(rows) else {
         inner(runs, &mut values)?;
-        values.resize(runs.count + PADDING, T::default());
-        return Some(expand::repeat(&starts, &values));
+        return Some(expand::repeat(&starts, &expand::padded(values), rows.wanted));
     };
     let rank = starts.ranker();
-    let wanted: Vec<u32> = positions.iter().map(|&row| rank(row) - 1).collect();
-    let mut values = Vec::new();
-    inner(Rows { positions: Some(&wanted), ..runs }, &mut values).map(|()| values)
+    let wanted = Subset::listed(positions.iter().map(|&row| rank(row) - 1).collect());
+    inner(Rows { wanted: Some(&wanted), ..runs }, &mut values).map(|()| values)
 }
 
 fn decode_split<T: Integer>(
     mask: &Bitmap,
-    positions: Option<&[u32]>,
+    rows: Rows,
     mut inner: impl FnMut(Rows, &mut Vec<T>) -> Option<()>,
 ) -> Option<Vec<T>> {
     let ones = mask.count();
-    let mut part = |count, positions, values: &mut Vec<T>| match count {
+    let mut part = |count, wanted: Option<&Subset>, values: &mut Vec<T>| match count {
         0 => Some(()),
-        _ => inner(Rows { count, validity: None, positions }, values),
+        _ => inner(Rows { count, validity: None, wanted }, values),
     };
-    let Some(positions) = positions else {
-        // Together with their padding, the parts of a whole block would be too large for the allocator to cache.
+    let Some(positions) = few_positions::<T>(rows) else {
         let mut padded = |count: usize| {
-            let mut values = Vec::with_capacity(count + PADDING);
-            part(count, None, &mut values)?;
-            values.resize(count + PADDING, T::default());
-            Some(values)
+            let mut values = Vec::new();
+            part(count, None, &mut values).map(|()| expand::padded(values))
         };
-        return Some(expand::merge(mask, &padded(ones)?, &padded(mask.rows - ones)?));
+        return Some(expand::merge(mask, &padded(ones)?, &padded(mask.rows - ones)?, rows.wanted));
     };
-    let mut values = Vec::with_capacity(positions.len());
+    let mut values = Vec::with_capacity(positions.len() + PADDING);
     let rank = mask.ranker();
     // Each row is written to both lists, and only its own moves on, since the bits come in no pattern.
     let mut set = vec![0; positions.len()];
@@ -324,9 +338,9 @@ fn decode_split<T: Integer>(
     }
     set.truncate(found);
     unset.truncate(positions.len() - found);
-    part(ones, Some(&set), &mut values)?;
-    part(mask.rows - ones, Some(&unset), &mut values)?;
-    let mut next = [set.len(), 0];
+    part(ones, Some(&Subset::listed(set)), &mut values)?;
+    part(mask.rows - ones, Some(&Subset::listed(unset)), &mut values)?;
+    let mut next = [found, 0];
     let value = |&row: &u32| {
         let next = &mut next[usize::from(mask.get(row))];
         *next += 1;
@@ -337,6 +351,7 @@ fn decode_split<T: Integer>(
 
 #[cfg(test)]
 mod tests {
+    use arrow::buffer::BooleanBuffer;
     use rand::prelude::*;
 
     use super::*;
@@ -348,21 +363,31 @@ mod tests {
     /// Checks that all the rows and some come back at each width, and returns the bits that a row takes.
     fn bits_per_row(values: &[i64], forms: Forms) -> f64 {
         fn check<T: Integer>(bytes: &[u8], values: &[i64], validity: Option<&Bitmap>) {
-            for stride in [1, 3, 37] {
-                let positions: Vec<u32> = (0..values.len() as u32).step_by(stride).collect();
-                let rows = Rows { count: values.len(), validity, positions: (stride > 1).then_some(&positions) };
-                let input = &mut { bytes };
-                let expected: Vec<T> = positions.iter().map(|&row| T::truncate(values[row as usize])).collect();
-                assert!(decode::<T>(input, rows) == Some(expected) && input.len() == SLACK);
+            for stride in [1, 3, 11, 37] {
+                let is_wanted = |row: &u32| row.wrapping_mul(0x9e37_79b9) >> 16 < (1 << 16) / stride;
+                let positions: Vec<u32> = (0..values.len() as u32).filter(is_wanted).collect();
+                let expected: Vec<i64> = positions.iter().map(|&row| values[row as usize]).collect();
+                let mask = BooleanBuffer::collect_bool(values.len(), |row| is_wanted(&(row as u32)));
+                let subsets = [Subset::masked(Bitmap::of_mask(&mask)), Subset::listed(positions)];
+                for wanted in subsets.iter().map(Some).chain((stride == 1).then_some(None)) {
+                    let rows = Rows { count: values.len(), validity, wanted };
+                    let input = &mut { bytes };
+                    let decoded = decode::<T>(input, rows).unwrap();
+                    assert!(decoded.into_iter().eq(expected.iter().map(|&value| T::truncate(value))));
+                    assert_eq!(input.len(), SLACK);
+                    assert!(decode_within(&mut { bytes }, rows, bounds(values)).as_ref() == Some(&expected));
+                }
             }
         }
         let mut bytes = Vec::new();
         encode(values, forms, &mut bytes);
         let bits = 8.0 * bytes.len() as f64 / values.len() as f64;
         bytes.extend([0; SLACK]);
-        check::<i16>(&bytes, values, forms.validity);
-        check::<i32>(&bytes, values, forms.validity);
-        check::<i64>(&bytes, values, forms.validity);
+        simd::with_each_instruction_set(|| {
+            check::<i16>(&bytes, values, forms.validity);
+            check::<i32>(&bytes, values, forms.validity);
+            check::<i64>(&bytes, values, forms.validity);
+        });
         bits
     }
 
@@ -389,6 +414,18 @@ mod tests {
             let bits = bits_per_row(&values, CASCADES);
             assert!(bits < entropy * 1.05 + 0.3, "{shape} takes {bits} bits");
             assert!(bits <= bits_per_row(&values, Forms::default()), "{shape}");
+        }
+    }
+
+    #[test]
+    fn values_of_any_width_and_step_come_back_wherever_their_range_lies() {
+        let bases = [0, -5, (1 << 32) - 100, i64::MIN, i64::MAX - (1 << 32)];
+        for (width, step) in (0..=63).flat_map(|width| [(width, 1), (width, 3)]) {
+            let base: i64 = bases[width % bases.len()];
+            let mut values = column(701, |rng, _| rng.random_range(0..=i64::MAX >> width).wrapping_mul(step));
+            values.iter_mut().for_each(|value| *value = value.wrapping_add(base));
+            bits_per_row(&values, Forms::default());
+            bits_per_row(&values, Forms { is_forced: true, ..CASCADES });
         }
     }
 
@@ -423,7 +460,11 @@ mod tests {
             for byte in 0..bytes.len().min(100) {
                 let mut damaged = bytes.clone();
                 damaged[byte] ^= 1 << (byte % 3);
-                let some = Rows { positions: Some(&[rows as u32 - 1]), ..Rows::all(rows) };
+                let last = Subset::listed(vec![rows as u32 - 1]);
+                let some = Rows { wanted: Some(&last), ..Rows::all(rows) };
+                let every = Subset::masked(Bitmap::filled(true, rows));
+                let masked = Rows { wanted: Some(&every), ..Rows::all(rows) };
+                assert!(decode::<i32>(&mut &*damaged, masked).is_none_or(|all| all.len() == rows));
                 assert!(decode::<i64>(&mut &*damaged, Rows::all(rows)).is_none_or(|all| all.len() == rows));
                 assert!(decode::<i32>(&mut &*damaged, some).is_none_or(|one| one.len() == 1));
             }

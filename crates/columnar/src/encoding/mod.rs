@@ -8,6 +8,8 @@
 //! Decoding trusts its input, which has passed its checksum, to mean the right values. It does not trust it for memory
 //! safety: whatever is ill-formed is found as it is decoded, and fails the query as corrupt data.
 
+#[cfg(target_feature = "avx2")]
+mod avx512;
 mod bitmaps;
 mod dictionary;
 mod expand;
@@ -19,6 +21,9 @@ mod open_block;
 mod packed;
 mod search;
 mod select;
+mod subset;
+#[cfg(target_feature = "avx2")]
+mod symbol_planes;
 mod symbols;
 mod text;
 mod tokens;
@@ -29,20 +34,20 @@ use std::sync::Arc;
 use arrow::array::*;
 use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::datatypes::*;
-use model::masks::take_bits;
 use model::{Layout, Result, SqlError};
 
+pub(crate) use bitmaps::Bitmap;
 pub(crate) use dictionary::{Dictionary, Entries, PagedDictionary};
 pub(crate) use frames::{Tables, TextTest, Zstd};
 pub(crate) use model::bits::SLACK;
 pub(crate) use open_block::{Holds, OpenBlock};
 pub(crate) use search::Search;
 pub(crate) use select::{IntegerTest, once_per_run};
+pub(crate) use subset::Subset;
 pub(crate) use symbols::SymbolTable;
 pub(crate) use text::{EncodingContext, TextEncoder};
 pub(crate) use tokens::TokenDecoder;
 
-use self::bitmaps::Bitmap;
 use self::integers::{Forms, Rows};
 use crate::zone::{Zone, keys_are_values, order_keys, without_nulls};
 
@@ -236,43 +241,44 @@ pub(crate) struct EncodedBlock<'a> {
 }
 
 impl EncodedBlock<'_> {
-    /// All the rows, or those at ascending `positions`.
-    pub fn decode(&self, positions: Option<&[u32]>) -> Result<ArrayRef> {
-        let array = self.decode_if_well_formed(positions).ok_or_else(ill_formed)?;
+    /// All the rows, or those that are wanted.
+    pub fn decode(&self, wanted: Option<&Subset>) -> Result<ArrayRef> {
+        let array = self.decode_if_well_formed(wanted).ok_or_else(ill_formed)?;
         match array.as_primitive_opt::<UInt32Type>() {
             Some(codes) => self.dictionary.ok_or_else(ill_formed)?.look_up(self.layout, self.tables, codes),
             None => Ok(array),
         }
     }
 
-    fn decode_if_well_formed(&self, positions: Option<&[u32]>) -> Option<ArrayRef> {
+    fn decode_if_well_formed(&self, wanted: Option<&Subset>) -> Option<ArrayRef> {
         if self.bytes.is_empty() {
             let is_described = !self.zone.has_values() || keys_are_values(self.layout);
-            return is_described.then(|| self.decode_zone(positions.map_or(self.rows, <[u32]>::len)));
+            return is_described.then(|| self.decode_zone(wanted.map_or(self.rows, Subset::count)));
         }
         let block = self.open_if_well_formed()?;
         let input = &mut { block.body };
-        let rows = block.rows(positions);
-        let nulls = block.nulls(positions);
+        let rows = block.rows(wanted);
+        let nulls = block.nulls(wanted);
+        let range = (self.zone.min, self.zone.max);
         let mut plane = || integers::decode::<i64>(input, rows).map(Vec::into_iter);
         Some(match self.layout {
             Layout::Bool => {
-                let all = select::select(input, rows, IntegerTest::Within(&[(1, 1)]))?.into_mask();
-                Arc::new(BooleanArray::new(positions.map_or_else(|| all.clone(), |rows| take_bits(&all, rows)), nulls))
+                let all = select::select(input, rows, IntegerTest::Within(&[(1, 1)]))?;
+                let values = if let Some(wanted) = wanted { wanted.bits_of(&all) } else { all.into_mask() };
+                Arc::new(BooleanArray::new(values, nulls))
             }
             Layout::I16 => primitive::<Int16Type>(integers::decode(input, rows)?, nulls),
             Layout::I32 => primitive::<Int32Type>(integers::decode(input, rows)?, nulls),
-            Layout::I64 => primitive::<Int64Type>(integers::decode(input, rows)?, nulls),
+            Layout::I64 => primitive::<Int64Type>(integers::decode_within(input, rows, range)?, nulls),
             Layout::F32 => primitive::<Float32Type>(floats::decode(input, rows)?, nulls),
             Layout::F64 => primitive::<Float64Type>(floats::decode(input, rows)?, nulls),
+            Layout::I128 if block.holds == Holds::Values => {
+                primitive::<Decimal128Type>(integers::decode_within(input, rows, range)?, nulls)
+            }
             Layout::I128 => {
                 let lows = plane()?;
-                let values = match integers::take_zeros(input) {
-                    true => lows.map(i128::from).collect(),
-                    false => {
-                        lows.zip(integers::decode(input, rows)?).map(|(low, excess)| join_halves(low, excess)).collect()
-                    }
-                };
+                let halves = lows.zip(integers::decode(input, rows)?);
+                let values = halves.map(|(low, excess)| join_halves(low, excess)).collect();
                 primitive::<Decimal128Type>(values, nulls)
             }
             Layout::Numeric => numerics::decode(input, rows, nulls)?,

@@ -1,7 +1,6 @@
 //! A block whose bitmap of NULLs has been read, so that the rest can be tested or decoded.
 
-use arrow::buffer::{BooleanBuffer, NullBuffer};
-use model::masks::take_bits;
+use arrow::buffer::NullBuffer;
 use model::{Layout, Result, bits};
 
 use super::bitmaps::Bitmap;
@@ -9,6 +8,7 @@ use super::frames::{self, Tables, TextTest};
 use super::integers::{self, Rows};
 use super::packed::Integer;
 use super::select::{self, IntegerTest};
+use super::subset::Subset;
 use super::text::CODES;
 use super::{EncodedBlock, ill_formed};
 use crate::zone::keys_are_values;
@@ -59,27 +59,26 @@ impl<'a> EncodedBlock<'a> {
 }
 
 impl OpenBlock<'_> {
-    pub(super) fn rows<'r>(&'r self, positions: Option<&'r [u32]>) -> Rows<'r> {
-        Rows { count: self.count, validity: self.validity.as_ref(), positions }
+    pub(super) fn rows<'r>(&'r self, wanted: Option<&'r Subset>) -> Rows<'r> {
+        Rows { count: self.count, validity: self.validity.as_ref(), wanted }
     }
 
     fn sequence(&self) -> &[u8] {
         &self.body[usize::from(matches!(self.holds, Holds::Codes | Holds::Strings))..]
     }
 
-    /// Of all the rows, or of those at ascending `positions`.
-    pub fn nulls(&self, positions: Option<&[u32]>) -> Option<NullBuffer> {
-        let valid = self.validity.clone()?.into_mask();
-        let valid = positions.map_or_else(|| valid.clone(), |positions| take_bits(&valid, positions));
+    pub fn nulls(&self, wanted: Option<&Subset>) -> Option<NullBuffer> {
+        let valid = self.validity.as_ref()?;
+        let valid = wanted.map_or_else(|| valid.clone().into_mask(), |wanted| wanted.bits_of(valid));
         Some(NullBuffer::new(valid)).filter(|nulls| nulls.null_count() > 0)
     }
 
     /// Decodes what it [holds](Holds).
-    pub fn integers<T: Integer>(&self, positions: Option<&[u32]>) -> Result<Vec<T>> {
-        integers::decode(&mut self.sequence(), self.rows(positions)).ok_or_else(ill_formed)
+    pub fn integers<T: Integer>(&self, wanted: Option<&Subset>) -> Result<Vec<T>> {
+        integers::decode(&mut self.sequence(), self.rows(wanted)).ok_or_else(ill_formed)
     }
 
-    pub fn rows_that_are_null(&self, are_null: bool) -> BooleanBuffer {
+    pub fn rows_that_are_null(&self, are_null: bool) -> Bitmap {
         self.with_nulls(Bitmap::filled(!are_null, self.count), are_null)
     }
 
@@ -89,18 +88,18 @@ impl OpenBlock<'_> {
     }
 
     /// Tests what it [holds](Holds). `for_null` is the answer for a NULL.
-    pub fn select(&self, test: IntegerTest, for_null: bool) -> Result<BooleanBuffer> {
+    pub fn select(&self, test: IntegerTest, for_null: bool) -> Result<Bitmap> {
         let passed = select::select(&mut self.sequence(), self.rows(None), test).ok_or_else(ill_formed)?;
         Ok(self.with_nulls(passed, for_null))
     }
 
     /// It must hold [`Holds::Strings`]. No NULL passes.
-    pub fn select_strings(&self, test: &mut TextTest) -> Result<BooleanBuffer> {
+    pub fn select_strings(&self, test: &mut TextTest) -> Result<Bitmap> {
         let passed = frames::select(self.body, self.rows(None), self.tables, test).ok_or_else(ill_formed)?;
         Ok(self.with_nulls(passed, false))
     }
 
-    fn with_nulls(&self, mut passed: Bitmap, for_null: bool) -> BooleanBuffer {
+    fn with_nulls(&self, mut passed: Bitmap, for_null: bool) -> Bitmap {
         let for_null = u64::from(for_null).wrapping_neg();
         if let Some(validity) = &self.validity {
             passed
@@ -109,6 +108,6 @@ impl OpenBlock<'_> {
                 .zip(&validity.words)
                 .for_each(|(word, valid)| *word = *word & valid | for_null & !valid);
         }
-        Bitmap::new(passed.words, passed.rows).into_mask()
+        Bitmap::new(passed.words, passed.rows)
     }
 }

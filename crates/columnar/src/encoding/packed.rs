@@ -7,9 +7,16 @@
 use arrow::datatypes::ArrowNativeType;
 use model::bits::{self, put_varint, take_bytes, take_varint};
 
+use super::expand::PADDING;
+use super::subset::Subset;
 use crate::zone::bounds;
 
 pub(super) const FRAME_ROWS: usize = 256;
+#[cfg(target_feature = "avx2")]
+pub(super) const FRAME_WORDS: usize = FRAME_ROWS / 64;
+/// A bit for each row of a frame.
+#[cfg(target_feature = "avx2")]
+pub(super) type FrameBits = [u64; FRAME_WORDS];
 
 /// What a sequence can be decoded as.
 pub(crate) trait Integer: ArrowNativeType {
@@ -243,19 +250,28 @@ impl<'a> Frame<'a> {
     }
 }
 
-/// Takes `rows` values off the front of `input`, and appends them all, or those at ascending `positions`.
-/// `None` if the input is ill-formed.
+/// Takes `rows` values off the front of `input`, and appends those that are wanted. `None` if the input is ill-formed.
 pub(super) fn decode<T: Integer>(
     input: &mut &[u8],
     rows: usize,
-    positions: Option<&[u32]>,
+    wanted: Option<&Subset>,
     out: &mut Vec<T>,
 ) -> Option<()> {
     let scale = Scale::take(input)?;
-    if let Some(positions) = positions {
-        return pick(input, rows, scale, positions, out);
+    out.reserve_exact(wanted.map_or(rows, Subset::count) + PADDING);
+    #[cfg(target_feature = "avx2")]
+    if let Some((wide, mask)) = Subset::by_registers::<T>(wanted) {
+        let (whole, length) = (*input, out.len());
+        if super::avx512::unpack(wide, input, (rows, scale), mask, out).is_some() {
+            return Some(());
+        }
+        // The deltas of narrow values may be wider than those.
+        *input = whole;
+        out.truncate(length);
     }
-    out.reserve_exact(rows.next_multiple_of(8));
+    if let Some(wanted) = wanted {
+        return pick(input, rows, scale, wanted.positions(), out);
+    }
     for start in (0..rows).step_by(FRAME_ROWS) {
         Frame::take(input, FRAME_ROWS.min(rows - start))?.append(scale, out);
     }
@@ -279,7 +295,6 @@ fn pick<T: Integer>(
         mask: u64,
         base: i64,
     }
-    out.reserve_exact(positions.len());
     let bytes = *input;
     let mut headers = [Header::default(); FRAMES];
     for first in (0..rows).step_by(FRAMES * FRAME_ROWS) {

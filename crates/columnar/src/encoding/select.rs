@@ -11,7 +11,7 @@ use model::bits::{take_bytes, take_varint};
 use model::copying::{look_up, positions_of};
 use model::masks::{mask_of, run_starts, test_bits};
 
-use super::bitmaps::Bitmap;
+use super::bitmaps::{BitReader, Bitmap, deposit};
 use super::integers::{self, CONSTANT, MAX_LAYERS, PACKED, RUNS, Rows, SPLIT};
 use super::packed::unzigzag;
 
@@ -48,7 +48,7 @@ impl IntegerTest<'_> {
 
 /// Takes a sequence off the front of `input`. `None` if that is ill-formed.
 pub(super) fn select(input: &mut &[u8], rows: Rows, test: IntegerTest) -> Option<Bitmap> {
-    select_under(input, Rows { positions: None, ..rows }, test, MAX_LAYERS)
+    select_under(input, Rows { wanted: None, ..rows }, test, MAX_LAYERS)
 }
 
 fn select_under(input: &mut &[u8], rows: Rows, test: IntegerTest, layers: u32) -> Option<Bitmap> {
@@ -97,26 +97,9 @@ pub(crate) fn once_per_run<T: Copy + PartialEq>(values: &[T], test: impl Fn(&[T]
     repeat(&Bitmap::of_mask(&runs), Bitmap::of_mask(&starts)).into_mask()
 }
 
-/// Takes bits off the front of a bitmap.
-struct BitReader<'a> {
-    words: &'a [u64],
-    place: usize,
-}
-
-impl BitReader<'_> {
-    /// The next 64 bits, of which it passes as many as `mask` has set.
-    #[inline(always)]
-    fn take_for(&mut self, mask: u64) -> u64 {
-        let word = |number: usize| u128::from(self.words.get(number).copied().unwrap_or(0));
-        let bits = (word(self.place / 64 + 1) << 64 | word(self.place / 64)) >> (self.place % 64);
-        self.place += mask.count_ones() as usize;
-        bits as u64
-    }
-}
-
 /// Gives each row the bit of its run.
 fn repeat(runs: &Bitmap, mut starts: Bitmap) -> Bitmap {
-    let mut runs = BitReader { words: &runs.words, place: 0 };
+    let mut runs = BitReader::new(runs);
     let mut last = 0;
     for word in &mut starts.words {
         let bits = runs.take_for(*word);
@@ -130,24 +113,12 @@ fn repeat(runs: &Bitmap, mut starts: Bitmap) -> Bitmap {
 
 /// Gives each row the next bit of `set` if its own is, and otherwise the next of `unset`.
 fn merge(set: &Bitmap, unset: &Bitmap, mut mask: Bitmap) -> Bitmap {
-    let mut set = BitReader { words: &set.words, place: 0 };
-    let mut unset = BitReader { words: &unset.words, place: 0 };
+    let mut set = BitReader::new(set);
+    let mut unset = BitReader::new(unset);
     for word in &mut mask.words {
         *word = deposit(set.take_for(*word), *word) | deposit(unset.take_for(!*word), !*word);
     }
     Bitmap::new(mask.words, mask.rows)
-}
-
-/// Puts the low bits, in order, where `mask` has its set bits.
-#[inline(always)]
-fn deposit(bits: u64, mask: u64) -> u64 {
-    #[cfg(target_feature = "bmi2")]
-    // SAFETY: BMI2 is enabled.
-    unsafe {
-        std::arch::x86_64::_pdep_u64(bits, mask)
-    }
-    #[cfg(not(target_feature = "bmi2"))]
-    super::bitmaps::set_bits(mask).enumerate().fold(0, |word, (from, to)| word | (bits >> from & 1) << to)
 }
 
 #[cfg(target_feature = "avx2")]
@@ -157,12 +128,11 @@ mod avx2 {
     use arrow::datatypes::ToByteSlice;
     use model::bits::avx2::for_each_eight;
     use model::masks::test_places;
+    use model::simd::Avx512;
 
-    use super::super::packed::{FRAME_ROWS, Frame, Scale};
+    use super::super::avx512;
+    use super::super::packed::{FRAME_ROWS, FRAME_WORDS, Frame, FrameBits, Scale};
     use super::{Bitmap, IntegerTest};
-
-    const FRAME_WORDS: usize = FRAME_ROWS / 64;
-    type FrameBits = [u64; FRAME_WORDS];
 
     /// `None` if it takes decoding: for the test, for a frame that is wider than a lane, or to find what is ill-formed.
     pub fn select_packed(input: &mut &[u8], rows: usize, test: IntegerTest) -> Option<Bitmap> {
@@ -189,6 +159,7 @@ mod avx2 {
                         in_bitmap(frame, (low as u32, span), (first_place, scale.step as u32), words.to_byte_slice())
                     }
                     _ if span == greatest => [u64::MAX; FRAME_WORDS],
+                    _ if let Some(wide) = Avx512::detect() => avx512::within(wide, frame, (low as u32, span)),
                     _ => select_lanes(frame, (low as u32, span), |_, is_within| is_within),
                 };
                 passed.iter_mut().zip(found).for_each(|(passed, found)| *passed |= found);
@@ -230,9 +201,13 @@ mod avx2 {
                     _mm256_set1_epi32(first as i32),
                 )
             };
-            if u64::from(first_place % 8) + u64::from(range.1) * u64::from(step) < 256 {
+            let last_place = u64::from(first_place % 8) + u64::from(range.1) * u64::from(step);
+            let rest = bitmap.get(first_place as usize / 8..).unwrap_or_default();
+            if let Some(wide) = Avx512::detect().filter(|_| last_place < avx512::MAX_WINDOWED_BITS) {
+                return avx512::in_windows(wide, frame, range, (first_place % 8, step), rest);
+            }
+            if last_place < 256 {
                 // All the bits that this frame can ask for fit in one register.
-                let rest = bitmap.get(first_place as usize / 8..).unwrap_or_default();
                 let mut window = [0u8; 32];
                 match rest.first_chunk() {
                     Some(chunk) => window = *chunk,
@@ -273,7 +248,7 @@ mod tests {
     fn any_values(rng: &mut StdRng) -> Vec<i64> {
         let base = *[0, -77, 1 << 40, i64::MIN, i64::MAX - 300].choose(rng).unwrap();
         let step = *[1, 1, 3, 1000, 1 << 33].choose(rng).unwrap();
-        let width = *[1, 3, 8, 9, 14, 26, 32, 40].choose(rng).unwrap();
+        let width = *[1, 3, 8, 9, 12, 14, 26, 32, 40].choose(rng).unwrap();
         let shape = rng.random_range(0..4);
         let rows = *[1, 63, 256, 700, 4096].choose(rng).unwrap();
         let next = |&last: &i64| match (shape, rng.random_range(0..20)) {
@@ -287,6 +262,10 @@ mod tests {
 
     #[test]
     fn every_test_of_every_cascade_gives_the_bits_that_testing_each_value_would() {
+        model::simd::with_each_instruction_set(test_random_cascades);
+    }
+
+    fn test_random_cascades() {
         let rng = &mut StdRng::seed_from_u64(1);
         for _ in 0..1500 {
             let values = any_values(rng);
@@ -301,7 +280,7 @@ mod tests {
             let ranges = [(near(), near()), (i64::MIN, near().min(near())), (near().max(near()), i64::MAX)];
             let first = near().saturating_sub(70).min(i64::MAX - (1 << 20));
             let ranges = &ranges[..rng.random_range(0..=3)];
-            let words: Vec<u64> = (0..*[1, 4, 5, 400].choose(rng).unwrap()).map(|_| rng.random()).collect();
+            let words: Vec<u64> = (0..*[1, 4, 5, 17, 100, 400].choose(rng).unwrap()).map(|_| rng.random()).collect();
             let bit = |value: i64| {
                 let place = usize::try_from(i128::from(value) - i128::from(first)).unwrap_or(usize::MAX);
                 words.get(place / 64).is_some_and(|word| word >> (place % 64) & 1 == 1)

@@ -344,7 +344,7 @@ pub(super) fn decode(
 mod tests {
     use super::*;
     use crate::encoding::frames::PLAIN;
-    use crate::encoding::{Dictionary, SLACK};
+    use crate::encoding::{Dictionary, SLACK, Subset};
     use crate::zone::Zone;
     use model::bits::put_varint;
 
@@ -366,7 +366,7 @@ mod tests {
             tables: Default::default(),
         };
         let is_accepted = block.decode(None).is_ok();
-        assert_eq!(block.decode(Some(&[1])).is_ok(), is_accepted);
+        assert_eq!(block.decode(Some(&Subset::listed(vec![1]))).is_ok(), is_accepted);
         is_accepted
     }
 

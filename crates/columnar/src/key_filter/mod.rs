@@ -23,7 +23,7 @@ pub use self::large::{KeptMembers, LargeFilterBuilder};
 pub(crate) use self::table::BloomTable;
 pub use self::trial::FilterTrial;
 use crate::bloom::string_members;
-use crate::encoding::{IntegerTest, once_per_run};
+use crate::encoding::{Bitmap, IntegerTest, once_per_run};
 use crate::mask::and_not_null;
 use crate::zone::{Verdict, Zone, bounds, order_keys, without_nulls};
 
@@ -363,14 +363,14 @@ impl KeyFilter {
     /// The same for integers that are not decoded. `select` finds the rows that pass a test and are not NULL, or declines.
     pub(crate) fn select_by(
         &self,
-        select: impl FnOnce(IntegerTest) -> Option<Result<BooleanBuffer>>,
-    ) -> Option<Result<BooleanBuffer>> {
+        select: impl FnOnce(IntegerTest) -> Option<Result<Bitmap>>,
+    ) -> Option<Result<Bitmap>> {
         let mask = match &self.members {
             Members::Any => select(IntegerTest::Within(&[(self.min, self.max)])),
             _ if let Some(test) = self.members.as_bitmap() => select(test),
             _ => select(IntegerTest::Other(&|values| self.select_members(values))),
         };
-        Some(mask?.map(|mask| if matches!(self.members, Members::Except { .. }) { !&mask } else { mask }))
+        Some(mask?.map(|mask| if matches!(self.members, Members::Except { .. }) { mask.inverted() } else { mask }))
     }
 
     fn select_members<T: Copy + PartialEq + Into<i64>>(&self, values: &[T]) -> BooleanBuffer {

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, BinaryArray, BooleanBufferBuilder, Int64Array, StringArray, UInt32Array};
-use arrow::buffer::{BooleanBuffer, ScalarBuffer};
+use arrow::buffer::BooleanBuffer;
 use disk::PendingReads;
 use model::batch::{BATCH_BYTES, BATCH_ROWS};
 use model::copying::take;
@@ -21,7 +21,7 @@ use super::reader::{Ahead, BlockReader};
 use super::selection::Selection;
 use super::stripe::Stripe;
 use super::{Morsel, Origin, Scan, TopN};
-use crate::encoding::{Dictionary, EncodedBlock, Entries, Holds, PagedDictionary};
+use crate::encoding::{Dictionary, EncodedBlock, Entries, Holds, PagedDictionary, Subset};
 use crate::zone::Verdict;
 
 /// If rows survive in this many blocks on end, they are taken to do so in the rest of the stripe.
@@ -189,8 +189,7 @@ impl<'a> CurrentBlock<'a> {
             selection.narrow();
         }
         debug_assert!(
-            filter.movable
-                || selection.positions().map_or(self.rows() as usize, |rows| rows.len()) == selection.count(),
+            filter.movable || self.count(selection.wanted()) == selection.count(),
             "a filter that can fail or is volatile sees only live rows that passed the earlier filters"
         );
         self.keep(selection, columns, &filter.columns, |input| state.select(filter, input, &self.scan.rules))
@@ -302,15 +301,15 @@ impl<'a> CurrentBlock<'a> {
         mut test: impl FnMut(&Batch) -> Result<BooleanBuffer>,
     ) -> Result<()> {
         let passed = if self.slice_rows(columns) >= self.rows() as usize {
-            test(&self.decode(states, columns, selection.positions())?)?
+            test(&self.decode(states, columns, selection.wanted())?)?
         } else {
             let mut passed = BooleanBufferBuilder::new(selection.count());
-            for slice in self.slices(columns, selection.list()) {
+            for slice in selection.slices(self.slice_rows(columns)) {
                 passed.append_buffer(&test(&self.decode(states, columns, Some(&slice))?)?);
             }
             passed.finish()
         };
-        selection.keep(passed);
+        selection.keep(&passed);
         Ok(())
     }
 
@@ -320,53 +319,42 @@ impl<'a> CurrentBlock<'a> {
         (self.rows() as usize).div_ceil(bytes.div_ceil(BATCH_BYTES).max(1))
     }
 
-    pub fn slices(
-        &self,
-        columns: &[usize],
-        positions: ScalarBuffer<u32>,
-    ) -> impl DoubleEndedIterator<Item = ScalarBuffer<u32>> + use<> {
-        let rows = self.slice_rows(columns);
-        (0..positions.len()).step_by(rows).map(move |start| positions.slice(start, rows.min(positions.len() - start)))
+    pub fn count(&self, wanted: Option<&Subset>) -> usize {
+        wanted.map_or(self.rows() as usize, Subset::count)
     }
 
-    /// Some of the scan's columns, at some positions or else whole.
-    pub fn decode(
-        &self,
-        states: &mut [ColumnState],
-        columns: &[usize],
-        positions: Option<&ScalarBuffer<u32>>,
-    ) -> Result<Batch> {
-        self.batch_of(columns, positions, |column| self.decode_once(&mut states[column], column, positions))
+    /// Some of the scan's columns, at the rows that are wanted or else whole.
+    pub fn decode(&self, states: &mut [ColumnState], columns: &[usize], wanted: Option<&Subset>) -> Result<Batch> {
+        self.batch_of(columns, wanted, |column| self.decode_once(&mut states[column], column, wanted))
     }
 
     /// The same for the output columns.
-    pub fn output(&self, states: &mut [ColumnState], positions: Option<&ScalarBuffer<u32>>) -> Result<Batch> {
-        self.batch_of(&self.scan.output, positions, |column| {
-            let lengths = self.lengths_as_text(&mut states[column], column, positions.map(|positions| &**positions))?;
-            lengths.map_or_else(|| self.decode_once(&mut states[column], column, positions), Ok)
+    pub fn output(&self, states: &mut [ColumnState], wanted: Option<&Subset>) -> Result<Batch> {
+        self.batch_of(&self.scan.output, wanted, |column| {
+            let lengths = self.lengths_as_text(&mut states[column], column, wanted)?;
+            lengths.map_or_else(|| self.decode_once(&mut states[column], column, wanted), Ok)
         })
     }
 
     fn batch_of(
         &self,
         columns: &[usize],
-        positions: Option<&ScalarBuffer<u32>>,
-        array: impl FnMut(usize) -> Result<ArrayRef>,
+        wanted: Option<&Subset>,
+        mut array: impl FnMut(usize) -> Result<ArrayRef>,
     ) -> Result<Batch> {
-        let arrays = columns.iter().copied().map(array).collect::<Result<_>>()?;
-        Ok(Batch::new(arrays, positions.map_or(self.rows() as usize, |positions| positions.len())))
+        // Collecting results would not know their number, and so would grow the vector.
+        let mut arrays = Vec::with_capacity(columns.len());
+        for &column in columns {
+            arrays.push(array(column)?);
+        }
+        Ok(Batch::new(arrays, self.count(wanted)))
     }
 
-    fn decode_once(
-        &self,
-        state: &mut ColumnState,
-        column: usize,
-        positions: Option<&ScalarBuffer<u32>>,
-    ) -> Result<ArrayRef> {
-        match (&state.whole, positions) {
+    fn decode_once(&self, state: &mut ColumnState, column: usize, wanted: Option<&Subset>) -> Result<ArrayRef> {
+        match (&state.whole, wanted) {
             (Some(whole), None) => Ok(whole.clone()),
-            (Some(whole), Some(positions)) => take(whole, &UInt32Array::new(positions.clone(), None)),
-            (None, Some(positions)) => self.decode_column(state, column, Some(positions)),
+            (Some(whole), Some(wanted)) => take(whole, &UInt32Array::from(wanted.positions().to_vec())),
+            (None, Some(_)) => self.decode_column(state, column, wanted),
             (None, None) => {
                 let whole = self.decode_column(state, column, None)?;
                 Ok(state.whole.insert(whole).clone())
@@ -420,36 +408,36 @@ impl<'a> CurrentBlock<'a> {
         Ok(())
     }
 
-    fn decode_column(&self, state: &mut ColumnState, column: usize, positions: Option<&[u32]>) -> Result<ArrayRef> {
+    fn decode_column(&self, state: &mut ColumnState, column: usize, wanted: Option<&Subset>) -> Result<ArrayRef> {
         let Morsel { file, stored, .. } = self.morsel;
         Ok(match self.scan.origin(stored, column) {
             Origin::File(_) => {
                 let mut block = self.read(&mut state.reader, column)?.expect("the file holds the column");
-                let rows = positions.map_or(block.rows, <[u32]>::len);
+                let rows = self.count(wanted);
                 self.load_dictionary(&mut block, &mut state.dictionary, column, rows)?;
-                block.decode(positions)?
+                block.decode(wanted)?
             }
             Origin::Constant(value) => {
-                let rows = positions.map_or(self.rows() as usize, <[u32]>::len);
+                let rows = self.count(wanted);
                 let known = state.constant.take().filter(|known| known.len() >= rows);
                 let constant = known.unwrap_or_else(|| repeat(value, self.scan.columns[column].0.layout(), rows));
                 state.constant.insert(constant).slice(0, rows)
             }
             Origin::PartitionId(partitions) => {
                 let (_, id) = partitions[partitions.partition_point(|(end, _)| *end <= *file)];
-                Arc::new(Int64Array::from_value(id.0.into(), positions.map_or(self.rows() as usize, <[u32]>::len)))
+                Arc::new(Int64Array::from_value(id.0.into(), self.count(wanted)))
             }
             Origin::Tid(segment) => {
                 let key = self.scan.files[*file].bytes.rows_key();
                 let tid = |row: u32| model::tid::Tid::of_row(segment, key, self.first_row() + row).to_bytes();
-                Arc::new(match positions {
+                Arc::new(match wanted.map(Subset::positions) {
                     Some(positions) => BinaryArray::from_iter_values(positions.iter().map(|&row| tid(row))),
                     None => BinaryArray::from_iter_values((0..self.rows()).map(tid)),
                 })
             }
             Origin::RowId => {
                 let id = |row: u32| row_id(*file, self.first_row() + row);
-                Arc::new(match positions {
+                Arc::new(match wanted.map(Subset::positions) {
                     Some(positions) => Int64Array::from_iter_values(positions.iter().map(|&row| id(row))),
                     None => Int64Array::from_iter_values((0..self.rows()).map(id)),
                 })

@@ -9,7 +9,6 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, ready};
 
-use arrow::buffer::ScalarBuffer;
 use disk::PendingReads;
 use memory::Reservation;
 use model::batch::BATCH_BYTES;
@@ -26,7 +25,7 @@ use super::reader::Ahead;
 use super::sharing::Visit;
 use super::stripe::Stripe;
 use super::{MORSEL_BLOCKS, Morsel, Scan};
-use crate::encoding::{LARGE_BLOCK_BYTES, TokenDecoder};
+use crate::encoding::{LARGE_BLOCK_BYTES, Subset, TokenDecoder};
 use crate::footer_cache::PartialFooter;
 
 /// What the read buffers of all columns may hold together, unless single blocks are larger.
@@ -58,7 +57,7 @@ pub struct ScanCursor {
     /// A statement that changes few rows reads them again at its end, to lock them. So its visits last until then.
     writers_visits: Vec<Arc<Visit>>,
     /// The rows of the last block that passed the filters and are not yet output, with the next slice at the back.
-    slices: Vec<ScalarBuffer<u32>>,
+    slices: Vec<Subset>,
     columns: Vec<ColumnState>,
     /// In the order in which they are tried.
     filters: Vec<FilterState>,
@@ -242,7 +241,7 @@ impl ScanCursor {
         let count = ids.partition_point(|&id| id < end).min(current.slice_rows(&self.scan.output));
         let positions = ids[..count].iter().map(|&id| id as u32 - current.first_row());
         let waited_before = disk::time_waited_for_disk();
-        let rows = current.decode(&mut self.columns, &self.scan.output, Some(&positions.collect()));
+        let rows = current.decode(&mut self.columns, &self.scan.output, Some(&Subset::listed(positions.collect())));
         if disk::time_waited_for_disk() > waited_before {
             self.fetch_ahead.note_miss();
         }
@@ -325,10 +324,11 @@ impl ScanCursor {
             if scan.output.is_empty() {
                 piece = (selection.count() > 0).then(|| Batch::new(Vec::new(), selection.count()));
             } else if selection.count() > current.slice_rows(&scan.output) {
-                self.slices = current.slices(&scan.output, selection.list()).rev().collect();
+                self.slices = selection.slices(current.slice_rows(&scan.output));
+                self.slices.reverse();
             } else if selection.count() > 0 {
                 selection.narrow();
-                piece = Some(current.output(&mut self.columns, selection.positions())?);
+                piece = Some(current.output(&mut self.columns, selection.wanted())?);
             }
         }
         if let Some(slice) = self.slices.pop() {

@@ -10,7 +10,6 @@
 //!
 //! Invariant: only a movable filter comes here, since rows that were rejected or deleted are tested too.
 
-use arrow::buffer::BooleanBuffer;
 use expr::{CompareOp, Expr, Meaning, RequiredSubstring};
 use model::{Layout, Result, Rule, Type, Value};
 
@@ -19,7 +18,7 @@ use super::dictionaries::{Held, Recent};
 use super::filter::{Filter, FilterState, RowTest};
 use super::prune::{ZoneTest, bare_column};
 use super::selection::Selection;
-use crate::encoding::{Dictionary, Entries, Holds, IntegerTest, OpenBlock, PagedDictionary, Search, TextTest};
+use crate::encoding::{Bitmap, Dictionary, Entries, Holds, IntegerTest, OpenBlock, PagedDictionary, Search, TextTest};
 
 /// The widest list of values that is made into a bitmap.
 const MAX_LIST_BITS: u64 = 1 << 18;
@@ -169,7 +168,7 @@ impl CurrentBlock<'_> {
         state: &mut EncodedState,
         (column, block): (usize, &OpenBlock),
         selection: &Selection,
-    ) -> Result<Option<BooleanBuffer>> {
+    ) -> Result<Option<Bitmap>> {
         let mut test = match condition {
             TextCondition::Length(range) => TextTest::Length(IntegerTest::Within(range)),
             TextCondition::Contains(_) if state.resting_blocks > 0 => {
@@ -199,7 +198,7 @@ impl CurrentBlock<'_> {
         };
         let is_read_again = self.scan.output.contains(&column);
         if matches!(condition, TextCondition::Contains(substring) if is_read_again || !substring.is_sufficient)
-            && passed.count_set_bits() * ROWS_PER_USELESS_FIND > passed.len()
+            && passed.count() * ROWS_PER_USELESS_FIND > passed.rows
         {
             state.resting_blocks = RESTING_BLOCKS;
         }
@@ -207,7 +206,7 @@ impl CurrentBlock<'_> {
     }
 }
 
-fn select_values(filter: &Filter, block: &OpenBlock) -> Result<Option<BooleanBuffer>> {
+fn select_values(filter: &Filter, block: &OpenBlock) -> Result<Option<Bitmap>> {
     let select = |test: IntegerTest, for_null| block.spares_decoding(test).then(|| block.select(test, for_null));
     let passed = match (&filter.test, &filter.encoded) {
         (RowTest::Ranges(ranges), _) => select(IntegerTest::Within(&ranges.ranges), false),

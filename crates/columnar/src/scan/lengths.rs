@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 
 use super::Scan;
 use super::current_block::{ColumnState, CurrentBlock};
-use crate::encoding::{Holds, PagedDictionary, ill_formed};
+use crate::encoding::{Holds, PagedDictionary, Subset, ill_formed};
 
 /// Rows that have more text than this are decoded.
 const MAX_BYTES: usize = 2 * model::batch::BATCH_BYTES;
@@ -58,15 +58,15 @@ impl CurrentBlock<'_> {
         &self,
         state: &mut ColumnState,
         column: usize,
-        positions: Option<&[u32]>,
+        rows: Option<&Subset>,
     ) -> Result<Option<ArrayRef>> {
         let wanted = self.scan.lengths_only.get().filter(|wanted| wanted.columns.contains(&column));
         let Some(wanted) = wanted.filter(|_| state.whole.is_none()) else { return Ok(None) };
         let Some(block) = self.read(&mut state.reader, column)? else { return Ok(None) };
         let Some(block) = block.open()? else { return Ok(None) };
-        let demand = self.demand(column, positions.map_or(self.rows() as usize, <[u32]>::len));
+        let demand = self.demand(column, self.count(rows));
         let mut lengths = match (block.holds, demand) {
-            (Holds::Strings, _) => block.integers(positions)?,
+            (Holds::Strings, _) => block.integers(rows)?,
             (Holds::Codes, Some(demand)) => {
                 let file = &*self.scan.files[demand.file].bytes;
                 let bytes = |dictionary: &PagedDictionary| 4 * dictionary.entries as usize;
@@ -74,7 +74,7 @@ impl CurrentBlock<'_> {
                 let by_code =
                     recent.provide(demand, &mut state.lengths, bytes, |dictionary| dictionary.lengths(file))?;
                 let Some(by_code) = by_code else { return Ok(None) };
-                let codes: Vec<u32> = block.integers(positions)?;
+                let codes: Vec<u32> = block.integers(rows)?;
                 by_code
                     .get(codes.iter().fold(0, |greatest, &code| greatest.max(code)) as usize)
                     .ok_or_else(ill_formed)?;
@@ -82,7 +82,7 @@ impl CurrentBlock<'_> {
             }
             _ => return Ok(None),
         };
-        let nulls = block.nulls(positions);
+        let nulls = block.nulls(rows);
         fill_nulls(&mut lengths, nulls.as_ref(), 0);
         let offsets = offsets_of(&lengths).ok_or_else(ill_formed)?;
         let Some(zeros) = wanted.zeros(offsets[lengths.len()] as usize) else { return Ok(None) };

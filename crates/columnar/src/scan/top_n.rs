@@ -17,7 +17,7 @@ use model::{Result, Rule};
 use parking_lot::Mutex;
 
 use super::{MORSEL_BLOCKS, QueuedFile, Scan};
-use crate::encoding::{IntegerTest, OpenBlock};
+use crate::encoding::{Bitmap, IntegerTest, OpenBlock};
 use crate::footer_cache::PartialFooter;
 use crate::summaries::Summaries;
 use crate::zone::{Zone, order_keys};
@@ -138,7 +138,7 @@ impl TopN {
     }
 
     /// The same for a block that holds values.
-    pub(super) fn select_encoded(&self, block: &OpenBlock) -> Result<BooleanBuffer> {
+    pub(super) fn select_encoded(&self, block: &OpenBlock) -> Result<Bitmap> {
         let bound = self.bound.load(Relaxed);
         let keys = if self.descending { (!bound, i64::MAX) } else { (i64::MIN, bound) };
         block.select(IntegerTest::Within(&[keys]), self.null_rank <= bound)
