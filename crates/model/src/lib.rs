@@ -26,6 +26,7 @@ pub mod numeric;
 pub mod oids;
 mod released_rules;
 mod rules;
+pub mod running_sums;
 pub mod scattering;
 pub mod scram;
 pub mod simd;

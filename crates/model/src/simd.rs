@@ -103,38 +103,19 @@ pub fn fold<T: Copy, A>(values: &[T], first: A, step: impl Fn(A, T) -> A) -> A {
     )
 }
 
-/// Adds to each value all those before it. Sums wrap around.
-pub fn running_sums(values: &mut [i32]) {
-    #[cfg(target_feature = "avx2")]
-    // SAFETY: the processor has the instructions.
-    let values = if Avx512::detect().is_some() { unsafe { sum_whole_registers(values) } } else { values };
-    let mut sum = 0i32;
-    for value in values {
-        sum = sum.wrapping_add(*value);
-        *value = sum;
-    }
-}
-
-/// Returns what is left, beginning with the last sum.
+/// For each lane, the two halves of the 128-bit product, combined by xor. Many hashes are built on that.
 #[cfg(target_feature = "avx2")]
+#[inline]
 #[target_feature(enable = "avx512f")]
-fn sum_whole_registers(values: &mut [i32]) -> &mut [i32] {
+pub fn folded_products(a: std::arch::x86_64::__m512i, b: std::arch::x86_64::__m512i) -> std::arch::x86_64::__m512i {
     use std::arch::x86_64::*;
-    let zero = _mm512_setzero_si512();
-    let mut total = zero;
-    for chunk in values.as_chunks_mut::<16>().0 {
-        // SAFETY: a chunk fills a register.
-        let mut sums = unsafe { _mm512_loadu_si512(chunk.as_ptr().cast()) };
-        sums = _mm512_add_epi32(sums, _mm512_alignr_epi32(sums, zero, 15));
-        sums = _mm512_add_epi32(sums, _mm512_alignr_epi32(sums, zero, 14));
-        sums = _mm512_add_epi32(sums, _mm512_alignr_epi32(sums, zero, 12));
-        sums = _mm512_add_epi32(sums, _mm512_alignr_epi32(sums, zero, 8));
-        // SAFETY: as above.
-        unsafe { _mm512_storeu_si512(chunk.as_mut_ptr().cast(), _mm512_add_epi32(sums, total)) };
-        total = _mm512_add_epi32(total, _mm512_permutexvar_epi32(_mm512_set1_epi32(15), sums));
-    }
-    let done = values.len() / 16 * 16;
-    &mut values[done.saturating_sub(1)..]
+    let upper = |lanes| _mm512_srli_epi64(lanes, 32);
+    let lowest = _mm512_mul_epu32(a, b);
+    let middle = _mm512_add_epi64(_mm512_mul_epu32(upper(a), b), upper(lowest));
+    let other_middle = _mm512_add_epi64(_mm512_mul_epu32(a, upper(b)), _mm512_maskz_mov_epi32(0x5555, middle));
+    let high =
+        _mm512_add_epi64(_mm512_mul_epu32(upper(a), upper(b)), _mm512_add_epi64(upper(middle), upper(other_middle)));
+    _mm512_xor_si512(high, _mm512_mask_mov_epi32(_mm512_slli_epi64(other_middle, 32), 0x5555, lowest))
 }
 
 #[cfg(test)]
@@ -146,10 +127,10 @@ mod tests {
         with_each_instruction_set(|| {
             for rows in 0..200 {
                 let values: Vec<i32> = (0..rows).map(|row: i32| row.wrapping_mul(0x7654_3211)).collect();
-                let mut sums = values.clone();
-                running_sums(&mut sums);
-                let sum = |end: usize| fold(&values[..=end], 0, i32::wrapping_add);
-                assert_eq!(sums, (0..values.len()).map(sum).collect::<Vec<_>>());
+                assert_eq!(
+                    fold(&values, 0, i32::wrapping_add),
+                    values.iter().fold(0, |sum: i32, &it| sum.wrapping_add(it))
+                );
                 assert_eq!(map(&values, i64::from), values.iter().map(|&value| value.into()).collect::<Vec<i64>>());
             }
         });

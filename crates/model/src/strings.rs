@@ -9,6 +9,7 @@ use arrow::array::{Array, AsArray, GenericByteArray};
 use arrow::buffer::{Buffer, NullBuffer, OffsetBuffer};
 use arrow::datatypes::{ByteArrayType, DataType};
 
+use crate::running_sums::sums_before;
 use crate::simd;
 
 /// The strings of a flat array of text or bytes. Arrow has checked their offsets, so loops need not.
@@ -62,9 +63,9 @@ pub fn offsets_of(lengths: &[i32]) -> Option<OffsetBuffer<i32>> {
     let total = simd::fold(lengths, 0, |total, length| total + u64::from(length as u32));
     i32::try_from(total).ok()?;
     let mut offsets = Vec::with_capacity(lengths.len() + 1);
-    offsets.push(0);
     offsets.extend_from_slice(lengths);
-    simd::running_sums(&mut offsets);
+    offsets.push(0);
+    sums_before(&mut offsets, 0);
     // SAFETY: a negative length would have made the total too large, so the offsets ascend from zero.
     Some(unsafe { OffsetBuffer::new_unchecked(offsets.into()) })
 }

@@ -6,7 +6,7 @@
 
 use std::arch::x86_64::*;
 
-use model::bits::SLACK;
+use model::bits::{SLACK, packed_bytes};
 use model::simd::Avx512;
 
 use super::bitmaps::Bitmap;
@@ -26,10 +26,18 @@ const fn lanes<T>() -> usize {
 }
 
 /// The bits of the rows of one register.
+///
+/// # Safety
+/// The register begins with a row that has a bit.
 #[inline(always)]
-fn bits_of<T>(words: &[u64], register: usize) -> u16 {
-    let first = register * lanes::<T>();
-    (words[first / 64] >> (first % 64) & ((1 << lanes::<T>()) - 1)) as u16
+unsafe fn bits_of<T>(words: &[u64], register: usize) -> u16 {
+    // SAFETY: the caller's promise, and no register's bits straddle two words.
+    unsafe {
+        match size_of::<T>() {
+            4 => words.as_ptr().cast::<u16>().add(register).read(),
+            _ => words.as_ptr().cast::<u8>().add(register).read().into(),
+        }
+    }
 }
 
 #[inline]
@@ -42,12 +50,14 @@ fn lane_numbers<T>() -> __m512i {
 }
 
 /// Returns a function that unpacks one register of a frame's numbers, which must be no wider than a lane.
-/// Beyond the frame's last register, it gives that one again.
+///
+/// # Safety
+/// That function is asked only for registers that begin with one of the frame's rows.
 #[inline]
 #[target_feature(enable = "avx512vbmi2,avx512vbmi,avx512vl,avx512dq,avx512vpopcntdq")]
-fn unpacker<T>(frame: Frame) -> impl Fn(usize) -> __m512i {
+unsafe fn unpacker<T>(frame: Frame) -> impl Fn(usize) -> __m512i {
     let Frame { width, packed, .. } = frame;
-    let last_start = packed.len().checked_sub(REGISTER_BYTES).expect("a frame has its slack");
+    assert!(packed.len() >= packed_bytes(frame.rows, width) + REGISTER_BYTES, "a frame has its slack");
     let mask = !u64::MAX.unbounded_shl(width as u32);
     // Each product fits the low half of a lane.
     let (first_bits, low, mask) = if size_of::<T>() == 4 {
@@ -60,8 +70,8 @@ fn unpacker<T>(frame: Frame) -> impl Fn(usize) -> __m512i {
     // Only the low bits of an index count.
     let high = _mm512_add_epi32(low, _mm512_set1_epi32(1));
     move |register| {
-        let start = last_start.min(register * (width * lanes::<T>() / 8));
-        // SAFETY: a register's bytes follow `last_start`.
+        let start = register * (width * (lanes::<T>() / 8));
+        // SAFETY: the start is within the frame, and a register's bytes follow that.
         let words = unsafe { _mm512_loadu_si512(packed.as_ptr().add(start).cast()) };
         let numbers = match size_of::<T>() {
             4 => _mm512_shrdv_epi32(
@@ -79,7 +89,7 @@ fn unpacker<T>(frame: Frame) -> impl Fn(usize) -> __m512i {
     }
 }
 
-/// Appends so many rows, which `register` makes one register at a time, or those of them that are `wanted`.
+/// Appends so many rows, which `register` makes one register at a time and in order, or those of them that are `wanted`.
 #[inline]
 #[target_feature(enable = "avx512vbmi2,avx512vbmi,avx512vl,avx512dq,avx512vpopcntdq")]
 fn append<T: Integer>(
@@ -107,7 +117,8 @@ fn append<T: Integer>(
         Some(words) => {
             stored = 0;
             for number in 0..registers {
-                let bits = bits_of::<T>(words, number);
+                // SAFETY: each row has a bit.
+                let bits = unsafe { bits_of::<T>(words, number) };
                 let values = match size_of::<T>() {
                     4 => _mm512_maskz_compress_epi32(bits, register(number)),
                     _ => _mm512_maskz_compress_epi64(bits as u8, register(number)),
@@ -141,7 +152,8 @@ pub(super) fn unpack<T: Integer>(
         for start in (0..rows).step_by(FRAME_ROWS) {
             let frame = Frame::take(input, FRAME_ROWS.min(rows - start)).filter(|it| it.width <= 8 * size_of::<T>())?;
             let wanted = wanted.map(|mask| &mask.words[start / 64..][..frame.rows.div_ceil(64)]);
-            let numbers = unpacker::<T>(frame);
+            // SAFETY: `append` asks only for the registers of these rows.
+            let numbers = unsafe { unpacker::<T>(frame) };
             let base = scale.value(frame.base);
             let plus_base = |distances| match size_of::<T>() {
                 4 => _mm512_add_epi32(distances, _mm512_set1_epi32(base as i32)),
@@ -162,20 +174,27 @@ pub(super) fn unpack<T: Integer>(
     unsafe { run(input, rows, scale, wanted, out) }
 }
 
-/// The register that begins with one of some values, or the last one that they can fill.
+/// # Safety
+/// A register's values follow `first`.
 #[inline]
 #[target_feature(enable = "avx512f")]
-fn load<T: Integer>(values: &[T], first: usize) -> __m512i {
-    let last = values.len().checked_sub(lanes::<T>()).expect("the values are padded");
-    // SAFETY: a register's values follow `last`.
-    unsafe { _mm512_loadu_si512(values.as_ptr().add(first.min(last)).cast()) }
+unsafe fn load<T: Integer>(values: &[T], first: usize) -> __m512i {
+    // SAFETY: the caller's promise, and the assembly is empty.
+    unsafe {
+        let mut register = _mm512_loadu_si512(values.as_ptr().add(first).cast());
+        // The compiler would otherwise deal values out straight from memory, which is slow on AMD's processors.
+        std::arch::asm!("/* {0} */", inout(zmm_reg) register, options(pure, nomem, nostack, preserves_flags));
+        register
+    }
 }
 
 /// The values of a mask's rows. They must be followed by [`PADDING`].
 pub(super) fn compress<T: Integer>(_: Avx512, values: &[T], mask: &Bitmap) -> Vec<T> {
     #[target_feature(enable = "avx512vbmi2,avx512vbmi,avx512vl,avx512dq,avx512vpopcntdq")]
     fn run<T: Integer>(values: &[T], mask: &Bitmap, out: &mut Vec<T>) {
-        append(mask.rows, Some(&mask.words), out, |register| load(values, register * lanes::<T>()));
+        assert!(values.len() >= mask.rows + PADDING, "each row has a value");
+        // SAFETY: the register begins with a row, and padding follows the last.
+        append(mask.rows, Some(&mask.words), out, |register| unsafe { load(values, register * lanes::<T>()) });
     }
     let mut out = Vec::new();
     // SAFETY: the processor has the instructions.
@@ -192,11 +211,14 @@ pub(super) fn repeat<T: Integer>(_: Avx512, starts: &Bitmap, values: &[T], wante
             4 => _mm512_sub_epi32(_mm512_sllv_epi32(_mm512_set1_epi32(2), lane_numbers::<T>()), _mm512_set1_epi32(2)),
             _ => _mm512_sub_epi64(_mm512_sllv_epi64(_mm512_set1_epi64(2), lane_numbers::<T>()), _mm512_set1_epi64(2)),
         };
-        let words = &starts.words[..];
+        let words = &starts.words[..starts.rows.div_ceil(64)];
+        assert!(starts.get(0) && values.len() >= starts.count() + PADDING, "each run has a value");
         let mut begun = 0;
-        append(starts.rows, wanted, out, |register| {
-            let bits = bits_of::<T>(words, register);
-            let window = load(values, begun + usize::from(bits & 1) - 1);
+        append(starts.rows, wanted, out, move |register| {
+            // SAFETY: the register begins with a row.
+            let bits = unsafe { bits_of::<T>(words, register) };
+            // SAFETY: the first bit is set, so this is the number of a run, and padding follows the last.
+            let window = unsafe { load(values, begun + usize::from(bits & 1) - 1) };
             begun += bits.count_ones() as usize;
             let runs = _mm512_popcnt_epi32(_mm512_and_si512(_mm512_set1_epi32(bits.into()), earlier));
             match size_of::<T>() {
@@ -215,12 +237,18 @@ pub(super) fn repeat<T: Integer>(_: Avx512, starts: &Bitmap, values: &[T], wante
 pub(super) fn merge<T: Integer>(_: Avx512, mask: &Bitmap, parts: [&[T]; 2], wanted: Option<&Bitmap>) -> Vec<T> {
     #[target_feature(enable = "avx512vbmi2,avx512vbmi,avx512vl,avx512dq,avx512vpopcntdq")]
     fn run<T: Integer>(mask: &Bitmap, [set, unset]: [&[T]; 2], wanted: Option<&[u64]>, out: &mut Vec<T>) {
-        let words = &mask.words[..];
+        let words = &mask.words[..mask.rows.div_ceil(64)];
+        let all_ones = mask.count();
+        assert!(
+            set.len() >= all_ones + PADDING && unset.len() + all_ones >= mask.rows + PADDING,
+            "each row has a value"
+        );
         let mut ones = 0;
-        append(mask.rows, wanted, out, |register| {
-            let bits = bits_of::<T>(words, register);
-            let set = load(set, ones);
-            let unset = load(unset, register * lanes::<T>() - ones);
+        append(mask.rows, wanted, out, move |register| {
+            // SAFETY: the register begins with a row. Each place counts earlier rows of its kind, and padding follows the last.
+            let (bits, set, unset) = unsafe {
+                (bits_of::<T>(words, register), load(set, ones), load(unset, register * lanes::<T>() - ones))
+            };
             ones += bits.count_ones() as usize;
             match size_of::<T>() {
                 4 => _mm512_mask_expand_epi32(_mm512_maskz_expand_epi32(!bits, unset), bits, set),
@@ -245,11 +273,13 @@ fn frame_bits(test: impl Fn(usize) -> u16) -> FrameBits {
     unsafe { std::mem::transmute::<[u16; 4 * FRAME_WORDS], FrameBits>(bits) }
 }
 
-/// Which of a frame's numbers are from `low` to `span` above it. They are at most 32 bits wide.
+/// Which of a whole frame's numbers are from `low` to `span` above it. They are at most 32 bits wide.
 pub(super) fn within(_: Avx512, frame: Frame, (low, span): (u32, u32)) -> FrameBits {
     #[target_feature(enable = "avx512vbmi2,avx512vbmi,avx512vl,avx512dq,avx512vpopcntdq")]
     fn run(frame: Frame, low: u32, span: u32) -> FrameBits {
-        let numbers = unpacker::<u32>(frame);
+        assert_eq!(frame.rows, FRAME_ROWS);
+        // SAFETY: the frame is whole.
+        let numbers = unsafe { unpacker::<u32>(frame) };
         frame_bits(|register| {
             let distances = _mm512_sub_epi32(numbers(register), _mm512_set1_epi32(low as i32));
             _mm512_cmple_epu32_mask(distances, _mm512_set1_epi32(span as i32))
@@ -265,7 +295,9 @@ pub(super) fn in_windows(_: Avx512, frame: Frame, range: (u32, u32), places: (u3
     #[target_feature(enable = "avx512vbmi2,avx512vbmi,avx512vl,avx512dq,avx512vpopcntdq")]
     fn run(frame: Frame, (low, span): (u32, u32), (first_place, step): (u32, u32), bitmap: &[u8]) -> FrameBits {
         let every = |number: u32| _mm512_set1_epi32(number as i32);
-        let numbers = unpacker::<u32>(frame);
+        assert_eq!(frame.rows, FRAME_ROWS);
+        // SAFETY: the frame is whole.
+        let numbers = unsafe { unpacker::<u32>(frame) };
         // A number that is out of the range gets a place in no window.
         let mut places = [every(0); 4 * FRAME_WORDS];
         for (register, places) in places.iter_mut().enumerate() {

@@ -1,4 +1,4 @@
-//! Undoes the layers of a cascade: sums deltas, and deals values out to the rows of a [`Bitmap`] with no branch on its bits.
+//! Undoes the layers of a cascade: deals values out to the rows of a [`Bitmap`] with no branch on its bits.
 //!
 //! With AVX2, the bits of one register's rows choose a permutation from a table. Those loads overshoot, so the values
 //! must be followed by [`PADDING`] more, which may be anything.
@@ -17,16 +17,16 @@ const LONG_RUN_ROWS: usize = 32;
 
 /// Each set bit begins a run of the next value. The first bit must be set.
 pub(super) fn repeat<T: Integer>(starts: &Bitmap, values: &[T], wanted: Option<&Subset>) -> Vec<T> {
-    let runs = starts.count();
-    assert!(starts.get(0) && values.len() >= runs + PADDING, "each run has a value");
     #[cfg(target_feature = "avx2")]
     if let Some((wide, mask)) = Subset::by_registers::<T>(wanted) {
         return avx512::repeat(wide, starts, values, mask);
     }
-    keep(repeat_all(starts, values, runs), wanted)
+    keep(repeat_all(starts, values), wanted)
 }
 
-fn repeat_all<T: Integer>(starts: &Bitmap, values: &[T], runs: usize) -> Vec<T> {
+fn repeat_all<T: Integer>(starts: &Bitmap, values: &[T]) -> Vec<T> {
+    let runs = starts.count();
+    assert!(starts.get(0) && values.len() >= runs + PADDING, "each run has a value");
     if runs * LONG_RUN_ROWS <= starts.rows {
         return repeat_long_runs(starts, values);
     }
@@ -44,8 +44,6 @@ fn repeat_all<T: Integer>(starts: &Bitmap, values: &[T], runs: usize) -> Vec<T> 
 
 /// Gives each row the next of `set` if its bit is, and otherwise the next of `unset`.
 pub(super) fn merge<T: Integer>(mask: &Bitmap, set: &[T], unset: &[T], wanted: Option<&Subset>) -> Vec<T> {
-    let ones = mask.count();
-    assert!(set.len() >= ones + PADDING && unset.len() >= mask.rows - ones + PADDING, "each row has a value");
     #[cfg(target_feature = "avx2")]
     if let Some((wide, wanted)) = Subset::by_registers::<T>(wanted) {
         return avx512::merge(wide, mask, [set, unset], wanted);
@@ -54,6 +52,8 @@ pub(super) fn merge<T: Integer>(mask: &Bitmap, set: &[T], unset: &[T], wanted: O
 }
 
 fn merge_all<T: Integer>(mask: &Bitmap, set: &[T], unset: &[T]) -> Vec<T> {
+    let ones = mask.count();
+    assert!(set.len() >= ones + PADDING && unset.len() >= mask.rows - ones + PADDING, "each row has a value");
     #[cfg(target_feature = "avx2")]
     if size_of::<T>() >= 4 {
         return avx2::merge(mask, set, unset);
@@ -84,21 +84,6 @@ pub(super) fn padded<T: Integer>(mut values: Vec<T>) -> Vec<T> {
     values.reserve_exact(PADDING);
     values.extend([T::default(); PADDING]);
     values
-}
-
-/// Adds to each value all those before it.
-pub(super) fn running_sums<T: Integer>(values: &mut [T]) {
-    if size_of::<T>() == 4 && model::simd::Avx512::detect().is_some() {
-        // SAFETY: these are integers of the same size, which wrap around alike.
-        return model::simd::running_sums(unsafe { values.align_to_mut().1 });
-    }
-    #[cfg(target_feature = "avx2")]
-    let values = if size_of::<T>() >= 4 { avx2::running_sums(values) } else { values };
-    let mut sum = T::default();
-    for value in values {
-        sum = sum.plus(*value);
-        *value = sum;
-    }
 }
 
 fn repeat_long_runs<T: Integer>(starts: &Bitmap, values: &[T]) -> Vec<T> {
@@ -164,31 +149,6 @@ mod avx2 {
         // SAFETY: that many rows have been stored, and any bits make an integer.
         unsafe { out.set_len(bitmap.rows) };
         out
-    }
-
-    /// Does whole registers. Returns what is left, beginning with the last sum.
-    pub fn running_sums<T: Integer>(values: &mut [T]) -> &mut [T] {
-        let lanes = REGISTER_BYTES / size_of::<T>();
-        // SAFETY: AVX2 is enabled, and each load and store is of one chunk, which fills a register.
-        unsafe {
-            let add = |a, b| if lanes == 8 { _mm256_add_epi32(a, b) } else { _mm256_add_epi64(a, b) };
-            let mut total = _mm256_setzero_si256();
-            for chunk in values.chunks_exact_mut(lanes) {
-                // These shifts and shuffles stay within each half of a register.
-                let mut sums = _mm256_loadu_si256(chunk.as_ptr().cast());
-                if lanes == 8 {
-                    sums = add(sums, _mm256_slli_si256(sums, 4));
-                }
-                sums = add(sums, _mm256_slli_si256(sums, 8));
-                let halves =
-                    if lanes == 8 { _mm256_shuffle_epi32(sums, 0xff) } else { _mm256_shuffle_epi32(sums, 0xee) };
-                sums = add(sums, _mm256_permute2x128_si256(halves, halves, 0x08));
-                _mm256_storeu_si256(chunk.as_mut_ptr().cast(), add(sums, total));
-                total = add(total, add(halves, _mm256_permute2x128_si256(halves, halves, 0x01)));
-            }
-        }
-        let done = values.len() / lanes * lanes;
-        &mut values[done.saturating_sub(1)..]
     }
 
     pub fn repeat<T: Integer>(starts: &Bitmap, values: &[T]) -> Vec<T> {

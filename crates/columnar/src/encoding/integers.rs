@@ -12,6 +12,7 @@
 //! Any rows can be read without decoding the rest, unless they lie under deltas.
 
 use model::bits::{put_varint, take_bytes, take_varint, width_of};
+use model::running_sums::sums_before;
 use model::simd;
 
 use super::bitmaps::Bitmap;
@@ -268,10 +269,11 @@ fn decode_into<T: Integer>(input: &mut &[u8], rows: Rows, layers: u32, out: &mut
             decode_split(&Bitmap::decode(input, rows.count, rows.validity)?, rows, |rows, out| inner(input, rows, out))?
         }
         DELTAS => {
-            let mut values = Vec::with_capacity(rows.count + PADDING);
-            values.push(T::truncate(unzigzag(take_varint(input)?)));
+            let first = T::truncate(unzigzag(take_varint(input)?));
+            let mut values = Vec::new();
             inner(input, Rows::all(rows.count.checked_sub(1)?), &mut values)?;
-            expand::running_sums(&mut values);
+            values.push(T::default());
+            sums_before(&mut values, first);
             expand::keep(values, rows.wanted)
         }
         _ => return None,

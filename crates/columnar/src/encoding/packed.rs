@@ -4,7 +4,7 @@
 //! whole dollars. Each frame of [`FRAME_ROWS`] has its own `base` and its own width for `n`, so rows that are nearly in
 //! order stay narrow, and a jump widens only the frame that it falls in.
 
-use arrow::datatypes::ArrowNativeType;
+use arrow::datatypes::ArrowNativeTypeOp;
 use model::bits::{self, put_varint, take_bytes, take_varint};
 
 use super::expand::PADDING;
@@ -19,10 +19,8 @@ pub(super) const FRAME_WORDS: usize = FRAME_ROWS / 64;
 pub(super) type FrameBits = [u64; FRAME_WORDS];
 
 /// What a sequence can be decoded as.
-pub(crate) trait Integer: ArrowNativeType {
+pub(crate) trait Integer: ArrowNativeTypeOp + Into<i64> {
     fn truncate(value: i64) -> Self;
-    /// Wraps around.
-    fn plus(self, other: Self) -> Self;
 }
 
 macro_rules! integer {
@@ -31,11 +29,6 @@ macro_rules! integer {
             #[inline]
             fn truncate(value: i64) -> Self {
                 value as Self
-            }
-
-            #[inline]
-            fn plus(self, other: Self) -> Self {
-                self.wrapping_add(other)
             }
         }
     )*};
@@ -258,7 +251,8 @@ pub(super) fn decode<T: Integer>(
     out: &mut Vec<T>,
 ) -> Option<()> {
     let scale = Scale::take(input)?;
-    out.reserve_exact(wanted.map_or(rows, Subset::count) + PADDING);
+    // Deltas are one fewer than their rows.
+    out.reserve_exact(wanted.map_or(rows, Subset::count) + PADDING + 1);
     #[cfg(target_feature = "avx2")]
     if let Some((wide, mask)) = Subset::by_registers::<T>(wanted) {
         let (whole, length) = (*input, out.len());

@@ -159,13 +159,18 @@ mod avx2 {
                         in_bitmap(frame, (low as u32, span), (first_place, scale.step as u32), words.to_byte_slice())
                     }
                     _ if span == greatest => [u64::MAX; FRAME_WORDS],
-                    _ if let Some(wide) = Avx512::detect() => avx512::within(wide, frame, (low as u32, span)),
+                    _ if let Some(wide) = avx512_for(frame) => avx512::within(wide, frame, (low as u32, span)),
                     _ => select_lanes(frame, (low as u32, span), |_, is_within| is_within),
                 };
                 passed.iter_mut().zip(found).for_each(|(passed, found)| *passed |= found);
             }
         }
         Some(Bitmap::new(passed.into_flattened(), rows))
+    }
+
+    #[inline(always)]
+    fn avx512_for(frame: Frame) -> Option<Avx512> {
+        Avx512::detect().filter(|_| frame.rows == FRAME_ROWS)
     }
 
     /// Gives `sink` eight numbers at a time, less `low`, and which of them are then at most `span`.
@@ -203,7 +208,7 @@ mod avx2 {
             };
             let last_place = u64::from(first_place % 8) + u64::from(range.1) * u64::from(step);
             let rest = bitmap.get(first_place as usize / 8..).unwrap_or_default();
-            if let Some(wide) = Avx512::detect().filter(|_| last_place < avx512::MAX_WINDOWED_BITS) {
+            if let Some(wide) = avx512_for(frame).filter(|_| last_place < avx512::MAX_WINDOWED_BITS) {
                 return avx512::in_windows(wide, frame, range, (first_place % 8, step), rest);
             }
             if last_place < 256 {

@@ -6,6 +6,7 @@
 //! Invariant: it lets through every value that equals a key that was inserted in it or in one merged with it. Its
 //! [complement](KeyFilter::complement) lets through every other value.
 
+mod bloom;
 mod format;
 mod large;
 mod table;
@@ -16,9 +17,9 @@ use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::datatypes::{Int16Type, Int32Type, ToByteSlice};
 use arrow::util::bit_iterator::BitIndexIterator;
 use model::copying::prefetch;
-use model::masks::word_of_tests;
 use model::{Layout, Result};
 
+use self::bloom::{bits_of, bloom_hash, select_by_bloom, word_of};
 pub use self::large::{KeptMembers, LargeFilterBuilder};
 pub(crate) use self::table::BloomTable;
 pub use self::trial::FilterTrial;
@@ -383,40 +384,6 @@ impl KeyFilter {
     }
 }
 
-fn select_by_bloom<T: Copy + Into<i64>>(words: &[u64], values: &[T]) -> BooleanBuffer {
-    const CACHED_WORDS: usize = 32 << 10;
-    let mask = words.len() - 1;
-    let words = &words[..=mask];
-    let mut passed = Vec::with_capacity(values.len().div_ceil(64) + 3);
-    let mut hashes = [0; 256];
-    let mut found = [0; 256];
-    for values in values.chunks(hashes.len()) {
-        let rows = hashes.iter_mut().zip(&mut found).zip(values);
-        if words.len() <= CACHED_WORDS {
-            for ((hash, found), &value) in rows {
-                *hash = bloom_hash(value.into());
-                *found = words[word_of(*hash) & mask];
-            }
-        } else {
-            // The first loop's cache misses overlap.
-            for ((hash, _), &value) in rows {
-                *hash = bloom_hash(value.into());
-                prefetch(words, word_of(*hash) & mask);
-            }
-            found
-                .iter_mut()
-                .zip(&hashes[..values.len()])
-                .for_each(|(found, &hash)| *found = words[word_of(hash) & mask]);
-        }
-        let chunks = hashes.as_chunks::<64>().0.iter().zip(found.as_chunks::<64>().0).take(values.len().div_ceil(64));
-        passed.extend(chunks.map(|(hashes, found)| word_of_tests(|row| !found[row] & bits_of(hashes[row]) == 0)));
-    }
-    if let Some(last) = passed.last_mut() {
-        *last &= u64::MAX >> (values.len().next_multiple_of(64) - values.len());
-    }
-    BooleanBuffer::new(passed.into(), 0, values.len())
-}
-
 impl Members {
     fn as_bitmap(&self) -> Option<IntegerTest<'_>> {
         let (Members::Bitmap { first_word, words } | Members::Except { first_word, words }) = self else { return None };
@@ -519,24 +486,6 @@ pub fn composite_key(parts: &[ArrayRef]) -> Int64Array {
         nulls = NullBuffer::union(nulls.as_ref(), part.nulls());
     }
     Int64Array::new(combined.into(), nulls)
-}
-
-#[inline]
-fn bloom_hash(member: i64) -> u64 {
-    let product = u128::from(member as u64 ^ 0x2d35_8dcc_aa6c_78a5) * 0x9e37_79b9_7f4a_7c15;
-    (product as u64 ^ (product >> 64) as u64).wrapping_mul(0xbf58_476d_1ce4_e5b9)
-}
-
-/// The low bits of this number a hash's word.
-#[inline]
-fn word_of(hash: u64) -> usize {
-    (hash >> 16) as usize
-}
-
-#[inline]
-fn bits_of(hash: u64) -> u64 {
-    let bit = |shift: u32| 1u64 << (hash >> shift & 63);
-    bit(58) | bit(52) | bit(46) | bit(40)
 }
 
 /// The fraction of bits that are set, judged by the first words.

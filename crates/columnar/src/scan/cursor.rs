@@ -46,6 +46,8 @@ pub struct ScanCursor {
     stripes: Vec<Arc<Stripe>>,
     /// How many of the morsel's blocks have been begun.
     done: usize,
+    /// Of the blocks that this call has begun. Telling the scan of each would have the cursors take turns at one cache line.
+    rows_begun: u64,
     /// What must come from the disk before it can go on.
     awaited: Option<Arc<PendingReads>>,
     /// The last block, if it has had to wait.
@@ -73,6 +75,7 @@ impl ScanCursor {
             morsel: None,
             stripes: Vec::new(),
             done: 0,
+            rows_begun: 0,
             awaited: None,
             unfinished: None,
             fetch_ahead: FetchAhead::default(),
@@ -112,6 +115,12 @@ impl ScanCursor {
     }
 
     fn advance(&mut self) -> Result<Option<Batch>> {
+        let outcome = self.take_steps();
+        self.scan.rows_unread.fetch_sub(std::mem::take(&mut self.rows_begun), Relaxed);
+        outcome
+    }
+
+    fn take_steps(&mut self) -> Result<Option<Batch>> {
         for _ in 0..STEPS_PER_CALL {
             if self.output.is_ready() || self.awaited.is_some() {
                 break;
@@ -311,7 +320,7 @@ impl ScanCursor {
         let ahead = Ahead { blocks: &morsel.blocks[self.done..], bytes: self.read_bytes() };
         let current = CurrentBlock { scan, morsel, stripe: Some(&self.stripes[self.done - 1]), block, ahead };
         if is_new && self.range.is_none() {
-            scan.rows_unread.fetch_sub(current.rows().into(), Relaxed);
+            self.rows_begun += u64::from(current.rows());
         }
         let mut piece = None;
         if let Some(mut progress) = if is_new { current.begin() } else { self.unfinished.take() } {
