@@ -380,6 +380,9 @@ unsafe impl GlobalAlloc for Guarded {
             owners::freeing(block, layout.size());
             // SAFETY: as above. A block that moves is copied as far as both reach, and then freed.
             unsafe {
+                if new_size.max(layout.size()) < heap::MIN_POOLED_BYTES {
+                    return taken(Jemalloc.realloc(block, layout, new_size), new_size);
+                }
                 if heap::resizes_in_place(block, layout, new_size) {
                     return taken(block, new_size);
                 }

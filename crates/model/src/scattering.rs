@@ -1,15 +1,14 @@
 //! Writes each value of some batches straight to its place among the rows of its target.
 //!
 //! Sorting positions and then [gathering](crate::copying) needs the batches joined first, and reads them in no order.
-//! Here they are read once, in order. Each row's place is worked out once for all the columns, so a value costs two loads and
-//! a store. Strings differ in length, and have a cursor for each target.
+//! Here they are read once, in order, and each target has a cursor into the output. So the only lines that must stay in
+//! the cache are one for each target, however many rows there are.
 //!
 //! Consecutive targets form a *page*, which has buffers of its own: all the partitions of one receiver, say.
 //!
-//! Invariant: the rows of each target are counted before any is placed. So each target's rows end exactly where the next
-//! one's begin, and every place is written once.
+//! Invariant: the rows of each target are counted before any cursor is made, and every column is written by the same
+//! targets. So a cursor ends exactly where the next one began, and every place is written once.
 
-use std::mem::MaybeUninit;
 use std::ops::Range;
 use std::ptr::null_mut;
 
@@ -21,7 +20,6 @@ use crate::Result;
 use crate::copying::{check_length, prefetch_address, whole_strings};
 use crate::masks::mask_of;
 use crate::numeric::column::{entries, of_entries};
-use crate::running_sums::sums_before;
 
 /// A string up to this long is copied without a call.
 const STRIDE: usize = 32;
@@ -31,8 +29,6 @@ const LINE_BYTES: usize = 64;
 pub struct Scattering {
     /// For each batch, the target of each row.
     targets: Vec<Vec<u16>>,
-    /// For each row of all the batches, its place among the rows of all the pages.
-    places: Vec<u32>,
     /// The number of rows for each target.
     counts: Vec<usize>,
     targets_per_page: usize,
@@ -43,29 +39,13 @@ pub struct Scattering {
 impl Scattering {
     pub fn new(targets: Vec<Vec<u16>>, pages: usize, targets_per_page: usize) -> Self {
         let mut counts = vec![0; pages * targets_per_page];
-        let rows = targets.iter().map(Vec::len).sum();
-        assert!(u32::try_from(rows).is_ok(), "a buffer's rows are far fewer");
-        let mut places = Vec::with_capacity(rows);
-        let counted = &mut counts[..];
         for batch in &targets {
-            let counted = &mut *counted;
-            places.extend(batch.iter().map(move |&target| {
-                let count = &mut counted[usize::from(target)];
-                *count += 1;
-                *count as u32 - 1
-            }));
-        }
-        let mut starts: Vec<u32> = counts.iter().map(|&count| count as u32).collect();
-        sums_before(&mut starts, 0);
-        let mut rest = &mut places[..];
-        for batch in &targets {
-            let places = rest.split_off_mut(..batch.len()).expect("each row has a place");
-            places.iter_mut().zip(batch).for_each(|(place, &target)| *place += starts[usize::from(target)]);
+            batch.iter().for_each(|&target| counts[usize::from(target)] += 1);
         }
         let has_rows =
             |page: &usize| counts[page * targets_per_page..][..targets_per_page].iter().any(|&rows| rows > 0);
         let used = (0..pages).filter(has_rows).collect();
-        Self { targets, places, counts, targets_per_page, used }
+        Self { targets, counts, targets_per_page, used }
     }
 
     /// The numbers of the pages that have rows. Whatever is given for each page is given for these alone.
@@ -84,11 +64,16 @@ impl Scattering {
 
     /// Begins a column of values of one width.
     pub fn column<T: Copy>(&self) -> ScatteredColumn<'_, T> {
-        let mut values = Vec::<T>::with_capacity(self.places.len());
-        // Zeroing takes the lines into the cache far faster than scattered writes would.
-        // SAFETY: there is room for so many.
-        unsafe { values.as_mut_ptr().write_bytes(0, self.places.len()) };
-        ScatteredColumn { scattering: self, batches: 0, places: &self.places, values }
+        let mut pages: Vec<Vec<T>> = self.pages().map(|counts| Vec::with_capacity(counts.iter().sum())).collect();
+        let mut cursors = vec![null_mut(); self.counts.len()];
+        for (page, targets) in pages.iter_mut().zip(self.targets_of_pages()) {
+            let mut cursor = page.as_mut_ptr();
+            for (start, &count) in cursors[targets.clone()].iter_mut().zip(&self.counts[targets]) {
+                *start = cursor;
+                cursor = cursor.wrapping_add(count);
+            }
+        }
+        ScatteredColumn { scattering: self, batches: 0, pages, cursors }
     }
 
     /// Scatters one column's flat arrays, one for each batch, and returns one for each page.
@@ -278,44 +263,43 @@ pub struct ScatteredColumn<'a, T> {
     scattering: &'a Scattering,
     /// How many batches it has been given.
     batches: usize,
-    /// Of the rows of the batches to come.
-    places: &'a [u32],
-    /// It has room for the rows of all the pages.
-    values: Vec<T>,
+    pages: Vec<Vec<T>>,
+    /// For each target, the place of its next value.
+    cursors: Vec<*mut T>,
 }
 
 impl<T: Copy> ScatteredColumn<'_, T> {
     /// Writes what `convert` makes of each of the next batch's values.
     #[inline]
     pub fn push<S: Copy>(&mut self, values: &[S], convert: impl Fn(S) -> T) {
-        #[inline(never)]
-        fn write<S: Copy, T>(room: &mut [MaybeUninit<T>], places: &[u32], values: &[S], convert: impl Fn(S) -> T) {
-            for (&value, &place) in values.iter().zip(places) {
-                // SAFETY: each place is that of a row.
-                unsafe { room.get_unchecked_mut(place as usize).write(convert(value)) };
+        let targets = &self.scattering.targets[self.batches];
+        assert_eq!(values.len(), targets.len(), "every row must have exactly one target");
+        self.batches += 1;
+        let cursors = &mut self.cursors[..];
+        for (&value, &target) in values.iter().zip(targets) {
+            // SAFETY: `Scattering::new` has checked the target, and counted this row for it.
+            unsafe {
+                let cursor = cursors.get_unchecked_mut(usize::from(target));
+                let place = *cursor;
+                *cursor = place.add(1);
+                prefetch_next_line(place);
+                place.write(convert(value));
             }
         }
-        assert_eq!(values.len(), self.scattering.targets[self.batches].len(), "every row must have exactly one target");
-        self.batches += 1;
-        let places = self.places.split_off(..values.len()).expect("each row has a place");
-        write(self.values.spare_capacity_mut(), places, values, convert);
     }
 
     /// Writes the same value for each row of the next batch.
     pub fn repeat(&mut self, value: T) {
-        self.push(&self.scattering.targets[self.batches], move |_| value);
+        self.push(&self.scattering.targets[self.batches], |_| value);
     }
 
     /// Returns each page's values.
     pub fn finish(mut self) -> Vec<Vec<T>> {
         assert_eq!(self.batches, self.scattering.targets.len(), "every batch must be written");
-        // SAFETY: every place has been written.
-        unsafe { self.values.set_len(self.scattering.places.len()) };
-        if self.scattering.used.len() == 1 {
-            return vec![self.values];
+        for (page, counts) in self.pages.iter_mut().zip(self.scattering.pages()) {
+            // SAFETY: each target's cursor has passed over all of its places.
+            unsafe { page.set_len(counts.iter().sum()) };
         }
-        let mut rest = &self.values[..];
-        let page = |counts: &[usize]| rest.split_off(..counts.iter().sum()).expect("each row has a value").to_vec();
-        self.scattering.pages().map(page).collect()
+        self.pages
     }
 }

@@ -104,6 +104,9 @@ pub fn fold<T: Copy, A>(values: &[T], first: A, step: impl Fn(A, T) -> A) -> A {
 }
 
 /// For each lane, the two halves of the 128-bit product, combined by xor. Many hashes are built on that.
+///
+/// # Safety
+/// The processor has AVX-512.
 #[cfg(target_feature = "avx2")]
 #[inline]
 #[target_feature(enable = "avx512f")]

@@ -24,6 +24,7 @@ const SECRET: [u64; 8] = [
     0x4c26_3a81_e690_35e0,
 ];
 
+const SHORT_FACTOR: u64 = 0x9fb2_1c65_1e98_df25;
 const LENGTH_FACTOR: u64 = 0x9e37_79b1_85eb_ca87;
 const AVALANCHE_FACTOR: u64 = 0x1656_6791_9e37_79f9;
 
@@ -64,12 +65,11 @@ pub fn hash(bytes: &[u8], seed: u64) -> u64 {
         return avalanche(sum.wrapping_add(mix(last, 2)));
     }
     if let (4..=8, Some(first), Some(last)) = (length, bytes.first_chunk(), bytes.last_chunk()) {
-        const FACTOR: u64 = 0x9fb2_1c65_1e98_df25;
         let seed = seed ^ u64::from((seed as u32).swap_bytes()) << 32;
         let both = u64::from(u32::from_le_bytes(*first)) << 32 | u64::from(u32::from_le_bytes(*last));
         let keyed = both ^ (SECRET[1] ^ SECRET[2]).wrapping_sub(seed);
-        let once = (keyed ^ keyed.rotate_left(49) ^ keyed.rotate_left(24)).wrapping_mul(FACTOR);
-        let twice = (once ^ ((once >> 35) + length)).wrapping_mul(FACTOR);
+        let once = (keyed ^ keyed.rotate_left(49) ^ keyed.rotate_left(24)).wrapping_mul(SHORT_FACTOR);
+        let twice = (once ^ ((once >> 35) + length)).wrapping_mul(SHORT_FACTOR);
         return twice ^ twice >> 28;
     }
     by_library(bytes, seed)
@@ -92,84 +92,102 @@ fn by_library(bytes: &[u8], seed: u64) -> u64 {
     xxh3_64_with_seed(bytes, seed)
 }
 
-/// Hashes eight strings at once if their lengths are all in one range, as those of a column of keys usually are.
+/// Hashes eight strings at once. The hash for each range of lengths that any of them is in is computed for all, and blended.
 #[cfg(target_feature = "avx2")]
 mod avx512 {
     use std::arch::x86_64::*;
 
-    use super::{AVALANCHE_FACTOR, FlatStrings, LENGTH_FACTOR, SECRET, hash};
+    use super::{AVALANCHE_FACTOR, FlatStrings, LENGTH_FACTOR, SECRET, SHORT_FACTOR, hash};
     use crate::simd::folded_products;
+
+    /// How far a load may reach from the start of a string, or back from its end, whatever its length.
+    const REACH: usize = 32;
 
     #[target_feature(enable = "avx512vbmi,avx512vl,avx512dq")]
     pub fn hash_all(strings: FlatStrings) -> Vec<u64> {
         let rows = strings.offsets().len() - 1;
-        let alone = |row: usize| hash(&strings.bytes()[strings.span(row)], 0);
-        let mut hashes = Vec::with_capacity(rows);
-        for first in (0..rows / 8).map(|group| 8 * group) {
-            match hash_eight(strings, first) {
-                Some(eight) => hashes.extend_from_slice(&eight),
-                None => hashes.extend((first..first + 8).map(alone)),
+        let mut hashes = Vec::with_capacity(rows + 8);
+        for first in (0..rows).step_by(8) {
+            let (eight, done) = hash_eight(strings, first).unwrap_or(([0; 8], 0));
+            hashes.extend_from_slice(&eight);
+            let mut left = !done & (u8::MAX >> (first + 8).saturating_sub(rows));
+            while left != 0 {
+                let row = first + left.trailing_zeros() as usize;
+                hashes[row] = hash(&strings.bytes()[strings.span(row)], 0);
+                left &= left - 1;
             }
         }
-        hashes.extend((hashes.len()..rows).map(alone));
+        hashes.truncate(rows);
         hashes
     }
 
+    /// Also returns which of them it has hashed: those of 4 to 64 bytes. `None` near either end of the array.
     #[inline]
     #[target_feature(enable = "avx512vbmi,avx512vl,avx512dq")]
-    fn hash_eight(strings: FlatStrings, first: usize) -> Option<[u64; 8]> {
-        let offsets = strings.offsets()[first..].first_chunk::<9>()?;
+    fn hash_eight(strings: FlatStrings, first: usize) -> Option<([u64; 8], u8)> {
         let bytes = strings.bytes();
-        let every = |word: u64| _mm512_set1_epi64(word as i64);
-        // SAFETY: an array's offsets ascend, and lie within its bytes. Each load of text is within its string, by the range
-        // of the lengths, but for that of a short one, which has been checked against the end of the bytes.
-        unsafe {
-            let ends = _mm256_loadu_si256(offsets[1..].as_ptr().cast());
-            let lengths = _mm512_cvtepu32_epi64(_mm256_sub_epi32(ends, _mm256_loadu_si256(offsets.as_ptr().cast())));
-            let are_within = |least: u64, most: u64| {
-                _mm512_cmple_epu64_mask(_mm512_sub_epi64(lengths, every(least)), every(most - least)) == u8::MAX
-            };
-            // The two words that lie so far from the start of each string, or from its end.
-            let words_at = |end: usize, distance: isize| {
-                let load =
-                    |row: usize| _mm_loadu_si128(bytes.as_ptr().offset(offsets[row + end] as isize + distance).cast());
-                let four = |row: usize| {
-                    let two = _mm512_inserti32x4(_mm512_castsi128_si512(load(row)), load(row + 2), 1);
-                    _mm512_inserti32x4(_mm512_inserti32x4(two, load(row + 4), 2), load(row + 6), 3)
-                };
-                (_mm512_unpacklo_epi64(four(0), four(1)), _mm512_unpackhi_epi64(four(0), four(1)))
-            };
-            let mix = |(low, high), secret: usize| {
-                folded_products(
-                    _mm512_xor_si512(low, every(SECRET[secret])),
-                    _mm512_xor_si512(high, every(SECRET[secret + 1])),
-                )
-            };
-            let is_long = are_within(33, 64);
-            let sum = if is_long || are_within(17, 32) {
-                let outer = _mm512_add_epi64(mix(words_at(0, 0), 0), mix(words_at(1, -16), 2));
-                let sum = _mm512_add_epi64(outer, _mm512_mullo_epi64(lengths, every(LENGTH_FACTOR)));
-                if is_long {
-                    _mm512_add_epi64(sum, _mm512_add_epi64(mix(words_at(0, 16), 4), mix(words_at(1, -32), 6)))
-                } else {
-                    sum
-                }
-            } else if are_within(9, 16) && offsets[7] as usize + 16 <= bytes.len() {
-                let (start, rest) = words_at(0, 0);
-                let skipped_bits = _mm512_slli_epi64(_mm512_sub_epi64(lengths, every(8)), 3);
-                let kept_bits = _mm512_sub_epi64(every(64), skipped_bits);
-                let end = _mm512_or_si512(_mm512_srlv_epi64(start, skipped_bits), _mm512_sllv_epi64(rest, kept_bits));
-                let low = _mm512_xor_si512(start, every(SECRET[3] ^ SECRET[4]));
-                let high = _mm512_xor_si512(end, every(SECRET[5] ^ SECRET[6]));
-                let reversal = _mm512_broadcast_i32x4(_mm_set_epi64x(0x0809_0a0b_0c0d_0e0f, 0x0001_0203_0405_0607));
-                let sum = _mm512_add_epi64(_mm512_add_epi64(lengths, _mm512_shuffle_epi8(low, reversal)), high);
-                _mm512_add_epi64(sum, folded_products(low, high))
-            } else {
-                return None;
-            };
-            let mixed = _mm512_mullo_epi64(_mm512_xor_si512(sum, _mm512_srli_epi64(sum, 37)), every(AVALANCHE_FACTOR));
-            Some(std::mem::transmute::<__m512i, [u64; 8]>(_mm512_xor_si512(mixed, _mm512_srli_epi64(mixed, 32))))
+        let offsets = strings.offsets()[first..].first_chunk::<9>()?;
+        if (offsets[1] as usize) < REACH || offsets[7] as usize + REACH > bytes.len() {
+            return None;
         }
+        let every = |word: u64| _mm512_set1_epi64(word as i64);
+        let add = |a, b| _mm512_add_epi64(a, b);
+        let xor = |a, b| _mm512_xor_si512(a, b);
+        // SAFETY: there are eight offsets from each of the first two.
+        let lengths = unsafe {
+            let ends = _mm256_loadu_si256(offsets[1..].as_ptr().cast());
+            _mm512_cvtepu32_epi64(_mm256_sub_epi32(ends, _mm256_loadu_si256(offsets.as_ptr().cast())))
+        };
+        let beyond = |least: u64| _mm512_sub_epi64(lengths, every(least));
+        let within = |least: u64, most: u64| _mm512_cmple_epu64_mask(beyond(least), every(most - least));
+        // The two words that lie so far from the start of each string, or from its end.
+        let words_at = |end: usize, distance: isize| {
+            // SAFETY: an array's offsets ascend within its bytes, so the check above holds for all eight strings.
+            let load = |row: usize| unsafe {
+                _mm_loadu_si128(bytes.as_ptr().offset(offsets[row + end] as isize + distance).cast())
+            };
+            let four = |row: usize| {
+                let two = _mm512_inserti32x4(_mm512_castsi128_si512(load(row)), load(row + 2), 1);
+                _mm512_inserti32x4(_mm512_inserti32x4(two, load(row + 4), 2), load(row + 6), 3)
+            };
+            (_mm512_unpacklo_epi64(four(0), four(1)), _mm512_unpackhi_epi64(four(0), four(1)))
+        };
+        let (start, rest) = words_at(0, 0);
+        let mut sums = every(0);
+        if within(17, 64) != 0 {
+            let mix = |(low, high), secret: usize| {
+                folded_products(xor(low, every(SECRET[secret])), xor(high, every(SECRET[secret + 1])))
+            };
+            let outer = add(mix((start, rest), 0), mix(words_at(1, -16), 2));
+            sums = add(outer, _mm512_mullo_epi64(lengths, every(LENGTH_FACTOR)));
+            if within(33, 64) != 0 {
+                let inner = add(mix(words_at(0, 16), 4), mix(words_at(1, -32), 6));
+                sums = _mm512_mask_add_epi64(sums, within(33, 64), sums, inner);
+            }
+        }
+        if within(9, 16) != 0 {
+            let skipped_bits = _mm512_slli_epi64(beyond(8), 3);
+            let kept_bits = _mm512_sub_epi64(every(64), skipped_bits);
+            let end = _mm512_or_si512(_mm512_srlv_epi64(start, skipped_bits), _mm512_sllv_epi64(rest, kept_bits));
+            let low = xor(start, every(SECRET[3] ^ SECRET[4]));
+            let high = xor(end, every(SECRET[5] ^ SECRET[6]));
+            let reversal = _mm512_broadcast_i32x4(_mm_set_epi64x(0x0809_0a0b_0c0d_0e0f, 0x0001_0203_0405_0607));
+            let sum = add(add(lengths, _mm512_shuffle_epi8(low, reversal)), high);
+            sums = _mm512_mask_add_epi64(sums, within(9, 16), sum, folded_products(low, high));
+        }
+        let mixed = _mm512_mullo_epi64(xor(sums, _mm512_srli_epi64(sums, 37)), every(AVALANCHE_FACTOR));
+        let mut hashes = xor(mixed, _mm512_srli_epi64(mixed, 32));
+        if within(4, 8) != 0 {
+            let end = _mm512_srlv_epi64(start, _mm512_slli_epi64(beyond(4), 3));
+            let keyed =
+                xor(_mm512_mask_mov_epi32(_mm512_slli_epi64(start, 32), 0x5555, end), every(SECRET[1] ^ SECRET[2]));
+            let rotated = xor(_mm512_rol_epi64(keyed, 49), _mm512_rol_epi64(keyed, 24));
+            let once = _mm512_mullo_epi64(xor(keyed, rotated), every(SHORT_FACTOR));
+            let twice = _mm512_mullo_epi64(xor(once, add(_mm512_srli_epi64(once, 35), lengths)), every(SHORT_FACTOR));
+            hashes = _mm512_mask_xor_epi64(hashes, within(4, 8), twice, _mm512_srli_epi64(twice, 28));
+        }
+        // SAFETY: a register is eight words.
+        Some((unsafe { std::mem::transmute::<__m512i, [u64; 8]>(hashes) }, within(4, 64)))
     }
 }
 
@@ -182,7 +200,7 @@ mod tests {
     #[test]
     fn an_array_hashes_as_in_the_library_whatever_its_mix_of_lengths() {
         let noise = |number: usize| xxh3_64_with_seed(&[], number as u64) as usize;
-        for (shortest, spread) in (0..70).flat_map(|shortest| [1, 2, 8, 16, 32].map(|spread| (shortest, spread))) {
+        for (shortest, spread) in (0..70).flat_map(|shortest| [1, 2, 8, 16, 70].map(|spread| (shortest, spread))) {
             let string =
                 |row: usize| (0..shortest + noise(row) % spread).map(|at| noise(99 * row + at) as u8).collect();
             let strings: Vec<Vec<u8>> = (0..99 + shortest % 2).map(string).collect();

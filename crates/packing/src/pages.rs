@@ -75,7 +75,7 @@ fn scatter_distances(pieces: &[&Narrow], span: Span, scattering: &Scattering) ->
                 0 => column.repeat(shift),
                 width => with_unsigned!(width, S => {
                     let (values, _) = distances.bytes.as_chunks();
-                    column.push(values, move |bytes| shift.wrapping_add(S::from_le_bytes(bytes) as U));
+                    column.push(values, |bytes| shift.wrapping_add(S::from_le_bytes(bytes) as U));
                 }),
             }
         }

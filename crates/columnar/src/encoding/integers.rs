@@ -232,7 +232,7 @@ pub(super) fn decode_within<T: From<i64>>(input: &mut &[u8], rows: Rows, (min, m
     Some(decode::<i64>(input, rows)?.into_iter().map(T::from).collect())
 }
 
-/// Whether a sequence has more rows to get through than are wanted, or has them several times.
+/// Whether decoding a sequence writes more than each wanted value once.
 fn takes_passes<T>(input: &[u8], rows: Rows) -> bool {
     match input.first() {
         Some(&CONSTANT) => false,

@@ -99,8 +99,8 @@ impl SymbolPlanes {
                 continue;
             }
             let later_fours = join_pairs(interleave::<1>(plane(4), plane(5)), interleave::<1>(plane(6), plane(7)));
-            for quarter in 0..4 {
-                let eights = interleave::<4>(fours[quarter], later_fours[quarter]);
+            for (quarter, (first, later)) in fours.into_iter().zip(later_fours).enumerate() {
+                let eights = interleave::<4>(first, later);
                 write(squeeze::<8>(eights[0], lengths, 16 * quarter));
                 write(squeeze::<8>(eights[1], lengths, 16 * quarter + 8));
             }
