@@ -37,6 +37,7 @@ so one function tests them all. Deltas and frames of over 32 bits are still deco
 
 **Survivors are decoded into their final vector.** A whole frame goes from the register to its place. Scattered rows are picked by one loop over a table of the frames' headers.
 The inner sequences of a layer still have vectors of their own.
+With AVX-512, all but the sparsest rows are [decoded by their mask](masks-and-wide-registers.md) instead.
 
 **Text is searched in its tokens** (`encoding/search.rs`), by shift-or with one step for a token. Only frames that have the literal are decoded. A paged dictionary is searched page by page
 into a bitmap, and is never put together. The same serves an equality or a prefix. **Lengths are read alone**: `<> ''` tests them packed, and a column that the operator above only measures
