@@ -62,8 +62,27 @@ Percent of a deck's samples.
 | FSST | 1.6 | 0.6 | `marts`, 6.3 to 1.1 |
 | Bloom filters | 0.5 | 0.2 | `reconciliation`, 2.3 to 0.9 |
 | xxh3, for eight strings whose lengths are in one range | 1.3 | 1.1 | `marts`, 3.4 to 1.9. `reconciliation` did not gain, since its keys differ in length. |
-HASHROW
-RESULTS
+| The same for any mix of lengths from 4 to 64 bytes | | | `reconciliation`, about 4 to 2.6. `marts`, 2.6 in this profile. |
+
+All that scans do went from 28% to 24%. Processor seconds a deck, in three alternating runs, each on a cluster that had just started:
+
+| Workload | Old | New, without the last row above | Ratio of medians | New, with it, later |
+| --- | --- | --- | ---: | --- |
+| `dashboards` | 3.50; 3.74; 4.00 | 3.20; 3.23; 3.36 | 0.86 | 3.55; 3.47 |
+| `scattered` | 2.20; 2.53; 2.37 | 2.28; 2.23; 2.09 | 0.94 | 2.18; 2.32 |
+| `marts` | 18.8; 19.1; 19.6 | 17.8; 17.8; 16.2 | 0.93 | 17.5; 16.4 |
+| `skewed` | 6.92; 6.93; 7.34 | 6.67; 6.78; 6.90 | 0.98 | 6.87; 6.76 |
+| `reconciliation` | 6.62; 7.14; 6.57 | 6.43; 6.71; 6.64 | 1.00 | 7.10; 6.25 |
+| `bazaar` | 5.85; 5.81; 5.67 | 5.66; 5.71; 5.48 | 0.97 | 5.89; 5.69 |
+| `thaler` | 4.25; 4.40; 4.49 | 4.24; 4.07; 3.99 | 0.93 | 4.73; 4.15 |
+| `wide` | 3.89; 3.94; 3.92 | 3.94; 4.05; 3.73 | 1.01 | 4.31; 4.07 |
+| Star schema at scale 2, each query alone | 0.98; 0.97; 0.98 | 0.95; 0.96; 0.96 | 0.98 | 1.12 |
+| ClickBench, 3 million rows, each alone | 5.50; 5.51; 5.22 | 5.57; 5.17; 5.24 | 0.95 | 5.36 |
+
+**The eight decks take 0.95 of their time, by the geometric mean. The aim was 0.5.** Only `dashboards` and `marts` gained by more than their runs differ.
+The middle column's build also had the first two removed trials below. The machine was busier for the last column: an old run between its two was up to 16% slower than the old medians.
+With AVX-512 off, one run of each deck took 0.96 to 1.06 of the old medians, so a processor without it gains nothing that shows.
+
 ## What failed, and wrong guesses
 
 - **Recompiling the loops that narrow, widen and route rows for AVX-512** left them at 2.1% of a deck. They seem to wait for memory. They keep the helper, since it is no longer than the loops were.
