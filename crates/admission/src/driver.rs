@@ -7,7 +7,7 @@ use model::{Result, SqlError, SqlState};
 use parking_lot::Mutex;
 use tokio::sync::{oneshot, watch};
 
-use crate::{Demand, LONG_QUEUE, Queue, Recall, WorkGrant};
+use crate::{Demand, LONG_QUEUE, Queue, Recall, Usage, WorkGrant};
 
 const RECHECK: Duration = Duration::from_secs(1);
 /// However many queries wait, the whole queue is looked through again only so often.
@@ -99,8 +99,11 @@ impl Admission {
     }
 
     /// Notes the work that a query did on each segment. `estimate` is the planner's.
-    pub fn learn(&self, shape: u64, estimate: Duration, work: Duration) {
-        let is_news = self.queue.lock().learn(shape, estimate, work);
+    pub fn learn(&self, shape: u64, estimate: Duration, work: Duration, usage: Usage) {
+        let mut queue = self.queue.lock();
+        queue.learn_usage(shape, work, usage);
+        let is_news = queue.learn(shape, estimate, work);
+        drop(queue);
         if is_news {
             self.start_due_soon();
         }

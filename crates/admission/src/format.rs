@@ -8,7 +8,7 @@ use model::ColumnNumber;
 use model::catalog::Tenant;
 
 use crate::sharing::Period;
-use crate::{Demand, Footprint, Recall, WorkGrant};
+use crate::{Demand, Footprint, Recall, Usage, WorkGrant};
 
 model::formats! {
     struct Demand {
@@ -24,12 +24,19 @@ model::formats! {
         #[advisory(V4)] 12 => shape: Option<u64>,
         #[advisory(V4)] 13 => is_write: bool,
         #[advisory(V4)] 14 => is_patient: bool;
-        concurrency, is_new, replaced_estimate
+        concurrency, is_new, replaced_estimate, measured_memory
     }
 
     struct WorkGrant { 0 => short_work: Duration, 1 => expected_work: Duration }
 
-    struct Footprint { 0 => table: u64, 1 => columns: u64, 2 => period: Option<Period> }
+    struct Usage { 0 => most_work: Option<Duration>, 1 => memory: Option<usize> }
+
+    struct Footprint {
+        0 => table: u64,
+        1 => columns: u64,
+        2 => period: Option<Period>,
+        #[advisory(V6)] 3 => text_columns: u64,
+    }
     struct Period { 0 => column: ColumnNumber, 1 => first: i64, 2 => last: i64 }
 
     enum Recall { #[since(V3)] 0 => Asked, #[since(V3)] 1 => Forced }

@@ -60,7 +60,7 @@ pub use recall::{EARLIEST_RECALL, Recall, proves_misjudged};
 pub use sharing::Footprint;
 use tenants::{RecentStarts, RoleTally, Sessions};
 use workload::Workload;
-pub use workload::shape;
+pub use workload::{Usage, shape};
 
 /// The short lane is for queries that are so many times smaller than the longest short one, and that want little memory.
 const SHORT_LANE_RATIO: u32 = 8;
@@ -115,6 +115,8 @@ pub struct Demand {
     pub is_new: bool,
     /// The planner's estimate, once the queue has put a measured figure in `work`.
     pub replaced_estimate: Option<Duration>,
+    /// The memory with which others of its shape have spilled nothing. The queue fills it in.
+    pub measured_memory: Option<usize>,
 }
 
 impl Demand {
@@ -157,6 +159,8 @@ struct Running {
     since: Instant,
     recall: Option<Recall>,
     early: Option<Reason>,
+    /// The place of the query whose companion it is, or else its own.
+    convoy: u64,
 }
 
 impl Running {
@@ -179,8 +183,8 @@ struct Queue<T> {
     is_rarests_turn: Option<bool>,
     /// The query for which one in the long lane was last forced to stop. It may no longer be waiting.
     forced_for: Option<u64>,
-    /// The long query that last started in its turn, until its companions have started too.
-    just_started: Option<Demand>,
+    /// The place of the long query that last started, until its companions have started too.
+    just_started: Option<u64>,
     /// The long query whose turn has come, and which waits for memory. It may no longer be waiting.
     next_long: Option<u64>,
     places: Places,
@@ -211,10 +215,10 @@ struct Tally {
     shares: BTreeMap<RoleId, [usize; 3]>,
     load_shapes: BTreeSet<Option<u64>>,
     has_memory_retry: bool,
-    /// How many of those in places want much of the pool, and read from the disk.
-    memory_bound: usize,
-    /// What those in places would use if they could, each at most the pool.
-    wanted: usize,
+    /// Those that have a query in a place.
+    convoys: BTreeSet<u64>,
+    /// The sum of [`Demand::appetite`] in the long lane.
+    appetite: usize,
     stays: Stays,
 }
 
@@ -265,6 +269,10 @@ impl<T> Queue<T> {
             let estimate = demand.work;
             demand.work = self.workload.expect(shape, estimate, demand.footprint.is_some());
             demand.replaced_estimate = self.workload.has_measured(shape).then_some(estimate);
+            demand.measured_memory = self.workload.memory_of(shape);
+        }
+        if demand.footprint.is_some() {
+            self.note_short_cache();
         }
         self.arrivals += 1;
         self.waiting.insert(self.arrivals, (demand, waiter));
@@ -286,9 +294,19 @@ impl<T> Queue<T> {
         self.leave(place)
     }
 
+    fn learn_usage(&mut self, shape: u64, work: Duration, usage: Usage) {
+        self.places.add_work(usage.most_work.unwrap_or(work));
+        let Some(memory) = usage.memory else { return };
+        self.workload.learn_memory(shape, memory);
+        let waiting = self.waiting.values_mut().take(LONG_QUEUE).map(|(demand, _)| demand);
+        let running = self.running.values_mut().map(|running| &mut running.demand);
+        for demand in waiting.chain(running).filter(|demand| demand.shape == Some(shape)) {
+            demand.measured_memory = self.workload.memory_of(shape);
+        }
+    }
+
     /// Returns whether any query of that shape is waiting.
     fn learn(&mut self, shape: u64, estimate: Duration, work: Duration) -> bool {
-        self.places.add_work(work);
         let expected = self.workload.learn(shape, estimate, work);
         let waiting = self.waiting.values_mut().take(LONG_QUEUE).map(|(demand, _)| demand);
         let mut is_news = false;
@@ -333,7 +351,10 @@ impl<T> Queue<T> {
         let tally = &self.tally(now);
         let load = self.first_in(Lane::Load, tally);
         if let Some(companion) = self.next_companion(tally).filter(|_| load.is_none()) {
-            return self.start(companion, None, now);
+            let first = self.just_started?;
+            let waiter = self.start(companion, self.running[&first].early, now);
+            self.running.entry(companion).and_modify(|running| running.convoy = first);
+            return waiter;
         }
         self.just_started = None;
         let long_or_load = load.or_else(|| self.first_in(Lane::Long, tally));
@@ -342,12 +363,15 @@ impl<T> Queue<T> {
         }
         let short = self.first_in(Lane::Short, tally);
         self.is_rarests_turn = short.and(self.is_rarests_turn);
-        let can_start = |place: &u64| self.can_start(&self.waiting[place].0, tally);
+        let can_start =
+            |place: &u64| self.can_start(&self.waiting[place].0, tally) && !self.should_gather(*place, tally, now);
         if !short.iter().chain(&long_or_load).any(can_start)
             && let Some((place, reason)) = self.next_early(short, long_or_load, tally)
         {
             if Some(place) == short {
                 self.end_short_turn();
+            } else if reason == Reason::Short {
+                self.just_started = Some(place);
             }
             return self.start(place, Some(reason), now);
         }
@@ -357,7 +381,7 @@ impl<T> Queue<T> {
         if Some(place) == short {
             self.end_short_turn();
         } else if Some(place) == long_or_load && load.is_none() {
-            self.just_started = Some(self.waiting[&place].0);
+            self.just_started = Some(place);
         }
         self.start(place, None, now)
     }
@@ -375,7 +399,7 @@ impl<T> Queue<T> {
             self.recent_starts.add(place);
         }
         self.sessions.add(&demand, 1);
-        self.running.insert(place, Running { demand, lane, since: now, recall: None, early });
+        self.running.insert(place, Running { demand, lane, since: now, recall: None, early, convoy: place });
         assert!(
             self.running.values().map(|running| running.demand.memory.minimum).sum::<usize>() <= self.pool,
             "the running queries were promised more memory than a segment has"
@@ -394,6 +418,9 @@ impl<T> Queue<T> {
             }
             if running.lane == Lane::Short && !running.demand.is_measured() {
                 tally.unmeasured_short += minimum;
+            }
+            if running.lane == Lane::Long {
+                tally.appetite += running.demand.appetite(self.pool);
             }
             tally.has_memory_retry |= running.demand.is_memory_retry;
             let tenant = running.demand.tenant();
@@ -417,8 +444,7 @@ impl<T> Queue<T> {
                 role.classes |= 1 << class(running.work(now));
                 tally.places += 1;
                 tally.in_places += minimum;
-                tally.wanted += running.demand.memory.wanted.min(self.pool);
-                tally.memory_bound += usize::from(self.is_memory_bound(&running.demand));
+                tally.convoys.insert(running.convoy);
             }
         }
         tally.stays = Stays::of(self.running_in(Lane::Long), now);
@@ -452,8 +478,10 @@ impl<T> Queue<T> {
             Lane::Long => (self.short_lane_work(), self.workload.short_work().saturating_mul(LONGEST_WAIT_RATIO)),
         };
         // Waits are counted in arrivals, so that they need no clock and suit any size of cluster.
+        let convoy_size = self.convoy_sizes(due.clone().filter(|_| lane == Lane::Long).map(|(_, demand)| demand));
         let urgency = |&(place, demand): &(u64, &Demand)| {
-            (self.arrivals + 1 - place) as f64 / demand.work.clamp(min_work, max_work).as_secs_f64()
+            let waited = (self.arrivals + 1 - place) as f64 * convoy_size(demand) as f64;
+            waited / demand.work.clamp(min_work, max_work).as_secs_f64()
         };
         // Memory is being freed for the one whose turn has come. The oldest takes long to get its own if that is most of the pool.
         let mostly_alone = (oldest_demand.memory.minimum > self.main_pool() / 2).then_some((oldest, oldest_demand));

@@ -41,7 +41,7 @@ impl Places {
         self.extra
     }
 
-    /// Notes what any query has done on each segment.
+    /// Notes what any query has done on its busiest segment. All wait for that one, however idle the others are.
     pub fn add_work(&mut self, work: Duration) {
         self.round.iter_mut().for_each(|round| round.work = round.work.saturating_add(work));
     }

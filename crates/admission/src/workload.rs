@@ -20,6 +20,8 @@ use plan::logical::Logical;
 /// Up to twice as many are remembered.
 const MAX_SHAPES: usize = 10_000;
 const RUNS_PER_SHAPE: usize = 5;
+/// One run raises the memory that is expected of its shape by at most one part in so many.
+const MEMORY_GROWTH_DIVISOR: usize = 4;
 const RECENT_QUERIES: usize = 256;
 /// One query moves the bias by this part of its own error ...
 const BIAS_GAIN: f64 = 0.125;
@@ -68,12 +70,29 @@ impl Expected {
     }
 }
 
+/// What a query's segments have reported, besides their mean work.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Usage {
+    /// The work of the busiest.
+    pub most_work: Option<Duration>,
+    /// What the fullest would have held, had it spilled nothing.
+    pub memory: Option<usize>,
+}
+
+/// What is known of one shape.
+#[derive(Default)]
+struct Runs {
+    /// The latest is last.
+    works: VecDeque<Duration>,
+    /// By [`Usage::memory`].
+    memory: Option<usize>,
+}
+
 #[derive(Default)]
 pub(crate) struct Workload {
-    /// The work of each shape's last runs, the latest last.
-    runs: HashMap<u64, VecDeque<Duration>>,
+    runs: HashMap<u64, Runs>,
     /// What `runs` held when it was last full, and has not been needed since.
-    older_runs: HashMap<u64, VecDeque<Duration>>,
+    older_runs: HashMap<u64, Runs>,
     /// The work of the latest queries that are not short in any case. Those that still wait count too.
     recent: VecDeque<Duration>,
     short_work: Duration,
@@ -92,12 +111,24 @@ impl Workload {
     }
 
     pub fn has_measured(&self, shape: u64) -> bool {
-        self.runs.get(&shape).is_some_and(|runs| !runs.is_empty())
+        self.runs.get(&shape).is_some_and(|runs| !runs.works.is_empty())
+    }
+
+    /// The memory with which a query of this shape spills nothing, if that has been measured.
+    pub fn memory_of(&self, shape: u64) -> Option<usize> {
+        self.runs.get(&shape)?.memory
+    }
+
+    /// A run that was short of memory may spill far more than it lacked, so the figure falls at once and rises slowly.
+    pub fn learn_memory(&mut self, shape: u64, bytes: usize) {
+        let memory = &mut self.runs_of(shape).memory;
+        *memory =
+            Some(memory.map_or(bytes, |known| bytes.min(known.saturating_add(known / MEMORY_GROWTH_DIVISOR + 1))));
     }
 
     /// Notes that a query has come, and returns the work that it is expected to do.
     pub fn expect(&mut self, shape: u64, estimate: Duration, is_from_disk: bool) -> Duration {
-        match Expected::of(self.runs_of(shape)).map(|expected| expected.if_from_disk(is_from_disk)) {
+        match Expected::of(&self.runs_of(shape).works).map(|expected| expected.if_from_disk(is_from_disk)) {
             Some(work) => {
                 self.add_recent(work);
                 work
@@ -109,7 +140,7 @@ impl Workload {
 
     /// Notes that a query has ended, and returns the work that others of its shape are now expected to do.
     pub fn learn(&mut self, shape: u64, estimate: Duration, work: Duration) -> Expected {
-        let runs = self.runs_of(shape);
+        let runs = &mut self.runs_of(shape).works;
         let is_first = runs.is_empty();
         // A first run may have met cold caches, so it takes a second to prove a shape longer than its estimate.
         runs.extend(is_first.then_some(estimate.min(work)));
@@ -128,7 +159,7 @@ impl Workload {
         expected
     }
 
-    fn runs_of(&mut self, shape: u64) -> &mut VecDeque<Duration> {
+    fn runs_of(&mut self, shape: u64) -> &mut Runs {
         if self.runs.len() >= MAX_SHAPES {
             self.older_runs = std::mem::take(&mut self.runs);
         }
@@ -186,6 +217,16 @@ mod tests {
         let mut after = |shape, work| workload.learn(shape, 10 * SECOND, work * SECOND).median.as_secs();
         assert_eq!([after(1, 1), after(1, 1), after(1, 500)], [1, 1, 1]);
         assert_eq!([after(2, 500), after(2, 500)], [10, 500]);
+    }
+
+    #[test]
+    fn the_memory_of_a_shape_falls_at_once_and_rises_slowly() {
+        let mut workload = Workload::default();
+        let mut after = |bytes| {
+            workload.learn_memory(1, bytes);
+            workload.memory_of(1).unwrap()
+        };
+        assert_eq!([after(900), after(100), after(900), after(130)], [900, 100, 126, 130]);
     }
 
     #[test]

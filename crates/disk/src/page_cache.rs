@@ -1,6 +1,6 @@
 //! Asks the kernel which parts of a file it has cached, and moves them in and out.
 //!
-//! The page cache is the only cache of tables' bytes. It costs a process nothing of its cap, and all queries share it.
+//! The page cache is the only lasting cache of tables' bytes. It costs a process nothing of its cap, and all queries share it.
 
 use std::fs::File;
 use std::io;
@@ -17,7 +17,8 @@ use nix::sys::resource::{UsageWho, getrusage};
 
 use crate::traffic::{self, SECTOR_BYTES};
 use crate::{
-    DiskWork, REQUEST_BYTES, is_ready_to_read, request_cost_bytes, time_waited_for_disk, wait_for_disk, watched,
+    DiskWork, REQUEST_BYTES, is_ready_to_read, request_cost_bytes, staging, time_waited_for_disk, wait_for_disk,
+    watched,
 };
 
 /// The kernel cuts a hint short at the device's largest request, which is at least this.
@@ -46,16 +47,24 @@ pub struct FileRange {
     gaps: Option<Arc<[Range<u64>]>>,
     /// How many cached bytes are worth reading again to save a request.
     request_cost: u32,
+    /// Whether its bytes are to be [staged](crate::staging) once they have come.
+    pub(crate) is_staged: bool,
 }
 
 impl FileRange {
     pub fn new(file: Arc<File>, bytes: Range<u64>) -> Self {
-        Self { file, bytes, gaps: None, request_cost: request_cost_bytes() }
+        Self { file, bytes, gaps: None, request_cost: request_cost_bytes(), is_staged: false }
     }
 
     #[must_use]
     pub fn with_request_cost(self, request_cost: u32) -> Self {
         Self { request_cost, ..self }
+    }
+
+    /// For bytes that never change, and that the cache might evict before their use.
+    #[must_use]
+    pub fn staged_if(self, is_staged: bool) -> Self {
+        Self { is_staged, ..self }
     }
 
     #[must_use]
@@ -74,6 +83,16 @@ impl FileRange {
 
     pub fn is_cached(&self) -> bool {
         self.missing_pages() == 0
+    }
+
+    /// Reads it from the cache, which the kernel counts as a use of its pages. An error is left for whoever needs the bytes to find.
+    pub fn touch(&self) {
+        const BUFFER_BYTES: u64 = 64 << 10;
+        let mut buffer = vec![0; BUFFER_BYTES.min(self.length()) as usize];
+        for start in self.bytes.clone().step_by(BUFFER_BYTES as usize) {
+            let length = BUFFER_BYTES.min(self.bytes.end - start) as usize;
+            let _ = read_through_cache(&self.file, &mut buffer[..length], start);
+        }
     }
 
     /// Drops the pages that lie wholly within it.
@@ -136,13 +155,22 @@ impl FileRange {
         self.overlaps(other) && !self.is_in_a_gap(&common)
     }
 
+    /// What lies between its gaps, in ascending order.
+    pub(crate) fn needed_parts(&self) -> Vec<FileRange> {
+        let gaps = self.gaps.as_deref().unwrap_or_default();
+        let starts = std::iter::once(0).chain(gaps.iter().map(|gap| gap.end));
+        let ends = gaps.iter().map(|gap| gap.start).chain([u64::MAX]);
+        let parts = starts.zip(ends).map(|(start, end)| start.max(self.bytes.start)..end.min(self.bytes.end));
+        parts.filter(|part| !part.is_empty()).map(|part| self.with_bytes(part)).collect()
+    }
+
     fn is_in_a_gap(&self, bytes: &Range<u64>) -> bool {
         let gaps = self.gaps.as_deref().unwrap_or_default();
         gaps.get(gaps.partition_point(|gap| gap.end < bytes.end)).is_some_and(|gap| gap.start <= bytes.start)
     }
 
     /// What a request for it costs the disk, in bytes.
-    pub(crate) fn cost(&self) -> u64 {
+    fn cost(&self) -> u64 {
         self.length() + u64::from(self.request_cost)
     }
 
@@ -258,6 +286,15 @@ fn advise(file: &File, bytes: Range<u64>, advice: PosixFadviseAdvice) {
 ///
 /// A process whose data is all cached does not ask before it reads, so its first miss holds up one worker for one read.
 pub fn read_exact_at(file: &Arc<File>, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+    let Some(left) = staging::copy_staged(file, buffer, offset) else {
+        return read_through_cache(file, buffer, offset);
+    };
+    left.into_iter().try_for_each(|part| {
+        read_through_cache(file, &mut buffer[(part.start - offset) as usize..(part.end - offset) as usize], part.start)
+    })
+}
+
+fn read_through_cache(file: &Arc<File>, buffer: &mut [u8], offset: u64) -> io::Result<()> {
     let is_wary = has_missed_lately() && WARY_READS.fetch_sub(1, Relaxed) > 0;
     let is_missing = is_wary && !is_ready_to_read(&FileRange::new(file.clone(), offset..offset + buffer.len() as u64));
     let waited_before = time_waited_for_disk();

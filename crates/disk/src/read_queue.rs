@@ -5,11 +5,15 @@
 //!
 //! | Question | Answer |
 //! |---|---|
-//! | Who goes next? | The flow whose turn it is in a [`FairQueue`], and in that the query whose requests have cost least. |
+//! | Who goes next? | The flow whose turn it is in a [`FairQueue`], and in that the oldest query of the lowest level. |
+//! | What is a query's level? | It rises each time that what the query has asked for has grown [`LEVEL_RATIO`] times. |
 //! | Can one starve? | Every [`OLDEST_EVERY`]th request is of the oldest batch. |
 //! | How many at once? | The [`Depth`] grows while the disk answers quickly, and shrinks when requests queue in it. |
 //!
-//! In all three, a request counts by its [cost](crate::request_cost). What it must read is settled only when its turn comes.
+//! So short queries pass long ones, and those of about one size finish one after another. Were they to advance together, all
+//! would finish last, and what each had been brought would have to be kept for as long.
+//!
+//! For flows and the depth, a request counts by its [cost](crate::request_cost). What it must read is settled only when its turn comes.
 //!
 //! The queue is kept here, and not in the device, because other processes share that. Whatever bypasses the queue, such
 //! as a commit's flush, a load's writes or the scrub, finds only a few requests of each process ahead of it.
@@ -29,20 +33,23 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 
 use crate::page_cache::PAGE_BYTES;
 use crate::waits::wait_for_disk;
-use crate::{FileRange, request_cost, traffic};
+use crate::{FileRange, request_cost, staging, traffic};
 
 /// Many devices take 128 pieces of memory in one request, and cached pages are scattered. More would be split anyway.
 pub const REQUEST_BYTES: u64 = 512 << 10;
 const OLDEST_EVERY: u64 = 4;
 /// What a flow is charged for the largest request.
 const FULL_CHARGE: Duration = Duration::from_millis(10);
+/// A query is of the lowest level until it has asked for so much.
+const FIRST_LEVEL_BYTES: u64 = 1 << 20;
+const LEVEL_RATIO: u64 = 8;
+/// Each request adds this to its query's bytes. The cost that has been learned would make a rank depend on when its query began.
+const RANK_BYTES_PER_REQUEST: u64 = 16 << 10;
 const MIN_DEPTH: f64 = 2.0;
 const MAX_DEPTH: f64 = 32.0;
 /// An idle disk of any kind answers sooner, so a slower request has waited behind others.
 const CONGESTED: Duration = Duration::from_millis(30);
-/// A query that has read this many times less than one whose request is under way, or is of a more urgent class, need not wait for that to end ...
-const OVERTAKING_FACTOR: u64 = 4;
-/// ... and may pass the depth by so many requests.
+/// A query of a lower level than one whose request is under way need not wait for that to end, and may pass the depth by so many requests.
 const OVERTAKING_REQUESTS: usize = 4;
 const THREAD_STACK_BYTES: usize = 256 << 10;
 const THREAD_IDLE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -66,6 +73,7 @@ pub struct PendingReads {
     progress: Arc<Progress>,
 }
 
+/// It pins what is staged for its batch.
 #[derive(Default)]
 struct Progress(Mutex<Outstanding>);
 
@@ -96,18 +104,10 @@ impl Progress {
 
 /// Asks for some ranges to be brought into the page cache, in this order.
 pub fn read_ahead(account: &Account, ranges: &[FileRange]) -> PendingReads {
-    submit_reads(account, ranges, |cost| rank_with(account, cost))
-}
-
-/// The same for ranges that were evicted while it waited for others. They are urgent, or those would be evicted in turn.
-pub fn read_again(account: &Account, ranges: &[FileRange]) -> PendingReads {
-    submit_reads(account, ranges, |_| rank_with(account, 0) / OVERTAKING_FACTOR)
-}
-
-fn submit_reads(account: &Account, ranges: &[FileRange], rank_of_cost: impl FnOnce(u64) -> u64) -> PendingReads {
     charge_to_process(|| {
         let requests: VecDeque<_> = ranges.iter().flat_map(cut_into_requests).collect();
-        let rank = rank_of_cost(requests.iter().filter(|range| !range.is_cached()).map(FileRange::cost).sum());
+        let missing = requests.iter().filter(|range| !is_in_memory(range));
+        let rank = Rank::after(account, missing.map(|range| range.length() + RANK_BYTES_PER_REQUEST).sum());
         if requests.is_empty() {
             return PendingReads { number: 0, progress: Arc::default() };
         }
@@ -122,19 +122,50 @@ fn submit_reads(account: &Account, ranges: &[FileRange], rank_of_cost: impl FnOn
 /// Whether the disk could run out of work that is as urgent as this query's. If not, reading further ahead would
 /// only crowd the page cache.
 pub fn should_read_further(account: &Account) -> bool {
-    QUEUE.lock().has_room_at(account.service().flow(), rank_with(account, 0))
+    QUEUE.lock().has_room_at(flow_of(account.service()), Rank::after(account, 0))
 }
 
-/// Counts so many more bytes, and returns the query's rank in its flow. The lowest goes first.
-fn rank_with(account: &Account, bytes: u64) -> u64 {
-    let divisor = if account.service().terms().is_write { WRITERS_DIVISOR } else { 1 };
-    account.disk_use().add_bytes(bytes) / divisor
+/// A role's queries are all of one flow here. Their ranks tell the short from the long, by what each has read.
+fn flow_of(service: &Service) -> Flow {
+    Flow { class: memory::ServiceClass::Long, ..service.flow() }
+}
+
+/// A query's place in its flow. The lowest goes first.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct Rank {
+    level: u32,
+    /// The id of its account, which is by age.
+    query: u64,
+}
+
+impl Rank {
+    /// Counts so many more bytes for a query.
+    fn after(account: &Account, bytes: u64) -> Rank {
+        let divisor = if account.service().terms().is_write { WRITERS_DIVISOR } else { 1 };
+        let total = account.disk_use().add_bytes(bytes) / divisor;
+        let level = (total / FIRST_LEVEL_BYTES).checked_ilog(LEVEL_RATIO).map_or(0, |level| level + 1);
+        Rank { level, query: account.id() }
+    }
 }
 
 /// Whether a range can be read without waiting.
 pub fn is_ready_to_read(range: &FileRange) -> bool {
-    let is_under_way = || QUEUE.lock().under_way.iter().any(|request| request.range.overlaps(range));
-    range.is_cached() && (BUSY_THREADS.load(Relaxed) == 0 || !is_under_way())
+    let is_ready = |range: &FileRange| {
+        let is_under_way = || QUEUE.lock().under_way.iter().any(|request| request.range.overlaps(range));
+        range.is_cached() && (BUSY_THREADS.load(Relaxed) == 0 || !is_under_way())
+    };
+    staging::unstaged_parts(range).map_or_else(|| is_ready(range), |parts| parts.iter().all(is_ready))
+}
+
+fn is_in_memory(range: &FileRange) -> bool {
+    without_staged_ends(range).is_none_or(|range| range.is_cached())
+}
+
+/// The stretch from the first byte that is needed and not staged to the last.
+fn without_staged_ends(range: &FileRange) -> Option<FileRange> {
+    let unstaged = |part: FileRange| staging::unstaged_parts(&part).unwrap_or_else(|| vec![part]);
+    let parts: Vec<_> = range.needed_parts().into_iter().flat_map(unstaged).collect();
+    Some(range.with_bytes(parts.first()?.bytes.start..parts.last()?.bytes.end))
 }
 
 /// The bytes that have been asked for, and not yet requested from the disk.
@@ -186,8 +217,7 @@ impl PendingReads {
             charge_to_process(|| {
                 let mut queue = QUEUE.lock();
                 if let Some(batch) = queue.withdraw(self.number) {
-                    let flow = Flow { class: memory::ServiceClass::Short, ..batch.flow };
-                    queue.insert(self.number, Batch { rank: 0, flow, ..batch });
+                    queue.insert(self.number, Batch { rank: Rank::default(), ..batch });
                 }
             });
         }
@@ -214,27 +244,18 @@ impl Drop for PendingReads {
 }
 
 struct Batch {
-    /// By what its query's requests have cost, with these.
-    rank: u64,
-    /// Whether its turn has come. Only a far shorter query then interrupts it, since its first pages would not wait.
-    has_begun: bool,
+    /// Its query's, with these requests.
+    rank: Rank,
     flow: Flow,
     service: Arc<Service>,
     requests: VecDeque<FileRange>,
     progress: Arc<Progress>,
 }
 
-impl Batch {
-    fn key(&self, number: u64) -> (u64, u64) {
-        (if self.has_begun { self.rank / OVERTAKING_FACTOR } else { self.rank }, number)
-    }
-}
-
 struct Request {
     serial: u64,
     range: FileRange,
-    rank: u64,
-    flow: Flow,
+    rank: Rank,
     service: Arc<Service>,
     /// The requests of other batches that wait for it.
     sharers: Vec<FileRange>,
@@ -242,12 +263,26 @@ struct Request {
     waiting: Vec<Arc<Progress>>,
 }
 
+impl Request {
+    /// Stages what each of the batches that wait for it needs of its bytes.
+    fn stage(&self) {
+        let own = &self.range.bytes;
+        let requests = std::iter::once(&self.range).chain(&self.sharers).zip(&self.waiting);
+        for (range, progress) in requests.filter(|(range, _)| range.is_staged) {
+            let common = range.with_bytes(range.bytes.start.max(own.start)..range.bytes.end.min(own.end));
+            for part in common.needed_parts() {
+                staging::stage(&part, &[Arc::downgrade(progress) as _]);
+            }
+        }
+    }
+}
+
 #[derive(Default)]
 struct Queue {
     /// By number, which is by age. None is empty.
     batches: BTreeMap<u64, Batch>,
     /// Each batch's rank and number.
-    by_rank: FairQueue<(u64, u64), ()>,
+    by_rank: FairQueue<(Rank, u64), ()>,
     batches_submitted: u64,
     under_way: Vec<Request>,
     requests_begun: u64,
@@ -258,28 +293,25 @@ struct Queue {
 }
 
 impl Queue {
-    fn submit(&mut self, requests: VecDeque<FileRange>, rank: u64, service: Arc<Service>) -> PendingReads {
+    fn submit(&mut self, requests: VecDeque<FileRange>, rank: Rank, service: Arc<Service>) -> PendingReads {
         self.batches_submitted += 1;
         let number = self.batches_submitted;
         let progress = Arc::<Progress>::default();
         progress.add(requests.len());
-        self.insert(
-            number,
-            Batch { rank, has_begun: false, flow: service.flow(), service, requests, progress: progress.clone() },
-        );
+        self.insert(number, Batch { rank, flow: flow_of(&service), service, requests, progress: progress.clone() });
         PendingReads { number, progress }
     }
 
     fn insert(&mut self, number: u64, batch: Batch) {
-        self.by_rank.push(batch.flow, batch.key(number), ());
+        self.by_rank.push(batch.flow, (batch.rank, number), ());
         self.batches.insert(number, batch);
     }
 
     fn withdraw(&mut self, number: u64) -> Option<Batch> {
-        self.batches.remove(&number).inspect(|batch| self.by_rank.remove(batch.flow, batch.key(number)))
+        self.batches.remove(&number).inspect(|batch| self.by_rank.remove(batch.flow, (batch.rank, number)))
     }
 
-    fn has_room_at(&self, flow: Flow, rank: u64) -> bool {
+    fn has_room_at(&self, flow: Flow, rank: Rank) -> bool {
         let as_urgent = self.by_rank.keys(flow).take_while(|(other, _)| *other <= rank);
         let mut requests = as_urgent.flat_map(|(_, number)| &self.batches[&number].requests);
         requests.nth(self.depth.limit()).is_none()
@@ -294,8 +326,7 @@ impl Queue {
     /// The batch whose next request may begin now.
     fn next_batch(&self) -> Option<u64> {
         let head = self.by_rank.head()?;
-        let (_, least) = head.key;
-        let rank = self.batches[&least].rank;
+        let (rank, least) = head.key;
         let since_the_oldest = self.since_the_oldest.round() as u64;
         if self.has_place(0) {
             let is_for_the_oldest = since_the_oldest + 1 >= OLDEST_EVERY;
@@ -303,10 +334,7 @@ impl Queue {
         }
         // Without the first limit, a stream of short queries could keep the depth exceeded, and starve the rest.
         let is_overtaking = since_the_oldest < OLDEST_EVERY * OLDEST_EVERY
-            && self
-                .under_way
-                .iter()
-                .any(|request| request.rank / OVERTAKING_FACTOR >= rank || request.flow.class > head.flow.class);
+            && self.under_way.iter().any(|request| request.rank.level > rank.level);
         (is_overtaking && self.has_place(OVERTAKING_REQUESTS)).then_some(least)
     }
 
@@ -315,9 +343,7 @@ impl Queue {
         loop {
             let number = self.next_batch()?;
             let is_oldest = self.batches.keys().next() == Some(&number);
-            let is_first = self.by_rank.head().is_some_and(|head| head.key.1 == number);
             let mut batch = self.withdraw(number)?;
-            batch.has_begun |= is_first;
             let range = batch.requests.pop_front()?;
             let Batch { rank, flow, .. } = batch;
             let service = batch.service.clone();
@@ -347,7 +373,6 @@ impl Queue {
                     serial,
                     range: range.clone(),
                     rank,
-                    flow,
                     service,
                     sharers: Vec::new(),
                     waiting: vec![progress],
@@ -442,7 +467,7 @@ fn serve() {
         BUSY_THREADS.fetch_add(1, Relaxed);
         rouse_a_thread(queue);
         let start = Instant::now();
-        let missing = range.missing_part();
+        let missing = without_staged_ends(&range).and_then(|range| range.missing_part());
         if let Some((part, _)) = &missing {
             part.load();
             traffic::note_scan_read();
@@ -456,6 +481,7 @@ fn serve() {
         gaps.filter(|gap| !QUEUE.lock().is_awaited(gap)).for_each(FileRange::evict);
         let request = QUEUE.lock().end(serial, took);
         BUSY_THREADS.fetch_sub(1, Relaxed);
+        request.stage();
         request.waiting.iter().for_each(|progress| progress.end_one());
     }
 }
@@ -475,6 +501,11 @@ mod tests {
         file: FileRange,
     }
 
+    /// Its tens are its level.
+    fn rank_of(number: u64) -> Rank {
+        Rank { level: number as u32 / 10, query: number }
+    }
+
     impl Rig {
         fn new() -> Rig {
             let queue = Queue { depth: Depth { requests: MIN_DEPTH, cut_at: 0 }, ..Queue::default() };
@@ -487,7 +518,7 @@ mod tests {
         /// The result is never dropped, since that would withdraw a batch from the process's queue.
         fn submit(&mut self, rank: u64, requests: u64) -> ManuallyDrop<PendingReads> {
             let request = |number| self.file.with_bytes(rank * MIB + number..rank * MIB + number + 1);
-            ManuallyDrop::new(self.queue.submit((0..requests).map(request).collect(), rank, Arc::default()))
+            ManuallyDrop::new(self.queue.submit((0..requests).map(request).collect(), rank_of(rank), Arc::default()))
         }
 
         fn begin(&mut self) -> Option<u64> {
@@ -519,29 +550,27 @@ mod tests {
             let tenant = model::catalog::Tenant::of_role(model::RoleId(role));
             service.set_terms(model::catalog::ServiceTerms { tenant, ..Default::default() }, 1);
             let requests = (rank * MIB..).take(100).map(|start| rig.file.with_bytes(start..start + 1));
-            std::mem::forget(rig.queue.submit(requests.collect(), rank, service));
+            std::mem::forget(rig.queue.submit(requests.collect(), rank_of(rank), service));
         }
         let order = [(); 100].map(|()| (rig.begin().unwrap(), rig.end_all(CONGESTED)).0);
         assert!((49..=51).contains(&order.iter().filter(|rank| **rank == 100).count()), "{order:?}");
     }
 
     #[test]
-    fn only_a_much_shorter_query_interrupts_a_batch_that_has_begun() {
-        let mut rig = Rig::new();
-        let mut next_after = |rank| {
-            rig.submit(rank, 10);
-            rig.end_all(CONGESTED);
-            rig.begin().unwrap()
-        };
-        assert_eq!([100, 50, 10].map(&mut next_after), [100, 100, 10]);
+    fn a_younger_query_passes_an_older_only_while_it_has_asked_for_far_less() {
+        let older = Account::standalone(0);
+        let younger = older.broker().account(0, false);
+        assert!(Rank::after(&older, 6 * MIB) > Rank::after(&younger, MIB / 2));
+        assert!(Rank::after(&older, 0) < Rank::after(&younger, MIB));
+        assert!(Rank::after(&older, 2 * MIB) > Rank::after(&younger, 0));
     }
 
     #[test]
     fn only_a_much_shorter_query_passes_the_depth() {
         let mut rig = Rig::new();
+        rig.submit(109, 10);
+        assert_eq!([(); 3].map(|()| rig.begin()), [Some(109), Some(109), None]);
         rig.submit(100, 10);
-        assert_eq!([(); 3].map(|()| rig.begin()), [Some(100), Some(100), None]);
-        rig.submit(50, 10);
         assert_eq!(rig.begin(), None);
         rig.submit(1, 10);
         assert_eq!(std::iter::from_fn(|| rig.begin()).collect::<Vec<_>>(), [1; OVERTAKING_REQUESTS]);
@@ -577,8 +606,9 @@ mod tests {
     #[test]
     fn bytes_that_are_on_their_way_are_not_requested_again() {
         let mut rig = Rig::new();
-        let mut submit =
-            |bytes| ManuallyDrop::new(rig.queue.submit([rig.file.with_bytes(bytes)].into(), 1, Arc::default()));
+        let mut submit = |bytes| {
+            ManuallyDrop::new(rig.queue.submit([rig.file.with_bytes(bytes)].into(), rank_of(1), Arc::default()))
+        };
         let batches = [submit(0..100), submit(20..80), submit(50..150)];
         let requested: Vec<_> = std::iter::from_fn(|| rig.queue.begin()).map(|(_, range)| range.bytes).collect();
         assert_eq!(requested, [0..100, 100..150]);
@@ -621,6 +651,27 @@ mod tests {
         let request = whole.with_gaps(&[parts[1].bytes.clone(), parts[3].bytes.clone()]);
         read_ahead(&Account::standalone(0), &[request]).wait().unwrap();
         assert_eq!(parts.map(|part| part.cached_bytes()), [PART, 0, PART, *PAGE_BYTES, PART]);
+    }
+
+    #[test]
+    fn what_was_staged_is_read_from_memory_though_the_cache_has_lost_it() {
+        const PART: u64 = 64 << 10;
+        let Some(whole) = cold_file(3 * PART) else { return };
+        let parts = [0, 1, 2].map(|number| whole.with_bytes(number * PART..(number + 1) * PART));
+        let request = whole.with_bytes(0..3 * PART).with_gaps(&[parts[1].bytes.clone()]).staged_if(true);
+        crate::stage_in_memory_of(Account::standalone(64 << 20).broker());
+        let batch = read_ahead(&Account::standalone(0), &[request]);
+        batch.wait().unwrap();
+        whole.evict();
+        assert_eq!(parts.each_ref().map(is_ready_to_read), [true, false, true]);
+
+        let mut staged = vec![0; 2 * PART as usize];
+        crate::read_exact_at(&whole.file, &mut staged[..100], 7).unwrap();
+        assert_eq!(parts[0].cached_bytes(), 0, "the disk was not read");
+        crate::read_exact_at(&whole.file, &mut staged, PART / 2).unwrap();
+        let mut stored = vec![0; staged.len()];
+        std::os::unix::fs::FileExt::read_exact_at(&*whole.file, &mut stored, PART / 2).unwrap();
+        assert!(staged == stored);
     }
 
     #[test]

@@ -61,6 +61,7 @@ model::formats! {
         #[advisory(V4)] 47 => storages: Vec<StorageId>,
         #[since(V4)] 49 => row_names: Option<Vec<(ObjectId, u64)>>,
         #[advisory(V4)] 60 => work: Option<Duration>,
+        #[advisory(V6)] 61 => peak_bytes: Option<usize>,
         #[skippable(V5)] 63 => file_yields: Option<copy::FileYields>,
     }
 

@@ -117,6 +117,8 @@ pub struct JobReport {
     pub observations: Vec<NodeObservation>,
     /// Its [work](memory::Service) on this site, and its sleep.
     pub work: Option<Duration>,
+    /// The most memory that it held on this site.
+    pub peak_bytes: Option<usize>,
 }
 
 /// What a COPY has got through on one site.

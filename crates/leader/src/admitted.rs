@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use admission::{Demand, EARLIEST_RECALL, Recall, WorkGrant};
+use admission::{Demand, EARLIEST_RECALL, Recall, Usage, WorkGrant};
 use coordinator::{ReadPreference, Route};
 use model::{Result, SegmentId, TxnId};
 use parking_lot::Mutex;
@@ -44,10 +44,11 @@ impl Admitted {
     }
 
     /// Returns a function that tells admission the query's work. It may be called after this is dropped, and may not be heard.
-    pub fn work_reporter(&self, shape: u64, estimate: Duration) -> impl FnOnce(Duration) + Send + use<> {
+    pub fn work_reporter(&self, shape: u64, estimate: Duration) -> impl FnOnce(Duration, Usage) + Send + use<> {
         let link = self.link();
-        move |work| {
-            drop(tokio::spawn(async move { link.call(ReportWork { link: link.id, shape, estimate, work }).await.ok() }))
+        move |work, usage| {
+            let report = ReportWork { link: link.id, shape, estimate, work, usage: Some(usage) };
+            drop(tokio::spawn(async move { link.call(report).await.ok() }))
         }
     }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use admission::{Demand, Recall};
+use admission::{Demand, Recall, Usage};
 use coordinator::{Attestation, Changes, HeldLocks, LockBatch, ReadPreference};
 use model::catalog::{Position, Role, Sequence, Table};
 use model::{
@@ -61,7 +61,13 @@ model::formats! {
         6 => mirrors: Option<Vec<SegmentId>>,
     }
 
-    #[since(V4)] call ReportWork { 0 => link: LinkId, 1 => shape: u64, 2 => estimate: Duration, 3 => work: Duration }
+    #[since(V4)] call ReportWork {
+        0 => link: LinkId,
+        1 => shape: u64,
+        2 => estimate: Duration,
+        3 => work: Duration,
+        #[advisory(V6)] 4 => usage: Option<Usage>,
+    }
     #[since(V2)] call OpenSession { 0 => link: LinkId, 1 => lease: LeaseId, 2 => session: SessionEntry, 3 => role: Arc<Role> }
     #[since(V2)] call LatestCommit { 0 => link: LinkId, 1 => attestation: Attestation, 2 => row_counts: u64 }
     #[since(V2)] call AwaitCommit { 0 => link: LinkId, 1 => commit: CommitNumber }

@@ -5,7 +5,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use admission::{Demand, Recall, Ticket, WorkGrant};
+use admission::{Demand, Recall, Ticket, Usage, WorkGrant};
 use coordinator::{
     Attestation, Caller, Changes, Grant, HeldLocks, HistoryChange, LockBatch, LockStatus, ReadPreference, Roster,
     Route, Transaction,
@@ -187,8 +187,8 @@ requests! {
     }
 
     /// Tells admission how much work a query did.
-    "leader.report_work": ReportWork { shape: u64, estimate: Duration, work: Duration } -> () = |server, _| {
-        server.admission.learn(shape, estimate, work);
+    "leader.report_work": ReportWork { shape: u64, estimate: Duration, work: Duration, usage: Option<Usage> } -> () = |server, _| {
+        server.admission.learn(shape, estimate, work, usage.unwrap_or_default());
         Ok(())
     }
 

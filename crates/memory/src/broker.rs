@@ -200,6 +200,7 @@ impl Broker {
             stingy,
             allocations: (!holding.is_client).then_some(allocations),
             reported: AtomicUsize::new(0),
+            most_held: AtomicUsize::new(0),
             caches: Arc::default(),
             disk_use: Arc::default(),
             service: Arc::default(),
@@ -229,6 +230,7 @@ struct Holder {
     allocations: Option<Arc<QueryAllocations>>,
     /// What the ledger last heard of the query's allocations.
     reported: AtomicUsize,
+    most_held: AtomicUsize,
     /// Counts the reservations of [`crate::caching`].
     caches: Arc<Meter>,
     disk_use: Arc<DiskUse>,
@@ -265,6 +267,7 @@ impl Holder {
         });
         if granted {
             registry.set(self.id, after);
+            self.most_held.fetch_max(after.held(), Relaxed);
         }
         granted
     }
@@ -363,6 +366,11 @@ impl Account {
     /// What the whole query holds now.
     pub fn held_bytes(&self) -> usize {
         self.holder.position().0.held()
+    }
+
+    /// The most that the whole query has held at once.
+    pub fn most_held_bytes(&self) -> usize {
+        self.holder.most_held.load(Relaxed)
     }
 
     pub fn peak_bytes(&self) -> usize {

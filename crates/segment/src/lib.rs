@@ -95,6 +95,7 @@ pub async fn run(settings: Settings) -> Result<Infallible> {
     memory::Sizes::follow_cap(config.segment_memory.bytes());
     let broker = Broker::new(config.segment_memory.0 as usize, dir.join("spill"))?;
     disk::use_device_of(&dir.join("spill"));
+    disk::stage_in_memory_of(&broker);
     let network = Network::new(credentials);
     let server = Server::open(&directory, segment, Place { host, slot }, &dir, &network)?;
     let cores = std::thread::available_parallelism().map_or(1, usize::from);

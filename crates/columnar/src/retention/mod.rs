@@ -88,14 +88,7 @@ impl Stripe {
     }
 
     pub fn activate(&self) {
-        const BUFFER_BYTES: usize = 64 << 10;
-        let mut buffer = vec![0; BUFFER_BYTES];
-        for run in self.runs.iter().filter(|run| self.file.on_disk((*run).clone()).is_some_and(|it| it.is_cached())) {
-            for start in run.clone().step_by(BUFFER_BYTES) {
-                // An error is left for whoever needs the bytes to find.
-                let _ = self.file.read_at(start, &mut buffer[..BUFFER_BYTES.min((run.end - start) as usize)]);
-            }
-        }
+        self.on_disk().filter(FileRange::is_cached).for_each(|range| range.touch());
     }
 }
 

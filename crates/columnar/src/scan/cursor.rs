@@ -247,7 +247,10 @@ impl ScanCursor {
             self.fetch_ahead.note_miss();
         }
         // The query may go on for long, and has no more use for these pages.
-        morsel.visit.take_if(|_| count == ids.len());
+        if count == ids.len() {
+            morsel.visit = None;
+            self.fetch_ahead.note_end();
+        }
         self.morsel = Some(morsel);
         rows.map(Some)
     }

@@ -51,6 +51,8 @@ pub(super) struct FetchAhead {
     last: Option<(usize, u32)>,
     /// The last id whose block was looked for again just before it was read.
     checked: Option<i64>,
+    /// The batch that brought the blocks that are covered. What was staged for it stays while it exists.
+    batch: Option<Arc<PendingReads>>,
 }
 
 impl FetchAhead {
@@ -61,7 +63,7 @@ impl FetchAhead {
             // A long batch's first pages may have been evicted before its last had come.
             let is_in_doubt = self.has_missed && self.checked.replace(ids[0]) != Some(ids[0]);
             let requests = if is_in_doubt { first_block(scan, ids)?.into_requests() } else { Vec::new() };
-            return Ok((!requests.is_empty()).then(|| Arc::new(disk::read_again(&scan.memory, &requests))));
+            return Ok((!requests.is_empty()).then(|| Arc::new(disk::read_ahead(&scan.memory, &requests))));
         }
         let files = |ids| by_file(scan, ids).take(MAX_FILES_AHEAD);
         if !self.has_missed && !scan.evicts() && first_block(scan, ids)?.are_cached() {
@@ -90,7 +92,13 @@ impl FetchAhead {
                 break;
             }
         }
-        Ok((!requests.is_empty()).then(|| Arc::new(disk::read_ahead(&scan.memory, &requests))))
+        self.batch = (!requests.is_empty()).then(|| Arc::new(disk::read_ahead(&scan.memory, &requests)));
+        Ok(self.batch.clone())
+    }
+
+    /// Notes that all the rows that it was shown have been read.
+    pub fn note_end(&mut self) {
+        self.batch = None;
     }
 
     /// Notes that a read had to wait, though its block was taken to be cached.

@@ -103,7 +103,8 @@ impl<'a> Parts<'a> {
         }
         let request = |range: Range<u32>| {
             let gaps = if self.scan.evicts() { self.gaps_in(&range) } else { Vec::new() };
-            Some(self.on_disk(&range)?.with_gaps(&gaps).with_request_cost(self.scan.request_cost()))
+            let request = self.on_disk(&range)?.with_gaps(&gaps).with_request_cost(self.scan.request_cost());
+            Some(request.staged_if(self.scan.stages()))
         };
         requests.into_iter().flat_map(|range| self.filled(range)).filter_map(request).collect()
     }
@@ -168,6 +169,11 @@ impl Scan {
     /// How many needless bytes are worth reading to save a request.
     pub(super) fn request_cost(&self) -> u32 {
         request_cost(&self.rules)
+    }
+
+    /// Whether it may wait for so long that what has come would be evicted meanwhile.
+    fn stages(&self) -> bool {
+        (disk::is_disk_congested() || self.sharing().is_forced) && self.rules.is_enabled(Rule::ScanEviction)
     }
 
     /// Whether so many rows are better served by one request for a whole dictionary than by a read of a page for each.

@@ -233,6 +233,8 @@ impl Executor {
         let file_yields = run.local.file_yields.lock().take();
         let exported = std::mem::take(&mut *run.local.exported.lock());
         let work = Some(run.local.memory.service().work() + run.local.sleep.length());
-        Ok(JobReport { load, file_yields, metrics, wrote, exported, fired, observations, work, ..JobReport::default() })
+        let peak_bytes = Some(run.local.memory.most_held_bytes());
+        let spent = JobReport { work, peak_bytes, ..JobReport::default() };
+        Ok(JobReport { load, file_yields, metrics, wrote, exported, fired, observations, ..spent })
     }
 }
