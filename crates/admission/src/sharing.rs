@@ -25,7 +25,7 @@ use crate::{Demand, LONG_QUEUE, Lane, PLACES, Queue, Running, Tally};
 
 /// It takes the place of [`PLACES`] for a query that reads from the disk: one convoy reads while the other computes.
 const CONVOYS: usize = 2;
-/// No companion starts while so many long queries are running.
+/// No convoy takes a common place, and no companion starts, while so many long queries are running.
 const MAX_PLACES: usize = 16;
 /// A companion has at least this share of its footprint in common with the first.
 const MIN_SHARE: f64 = 0.5;
@@ -160,7 +160,7 @@ impl<T> Queue<T> {
     /// Whether one of the places that all classes share is free for a long query.
     pub(crate) fn has_common_place(&self, demand: &Demand, tally: &Tally) -> bool {
         match demand.footprint {
-            Some(_) => tally.convoys.len() < CONVOYS + self.places.extra(),
+            Some(_) => tally.convoys.len() < CONVOYS + self.places.extra() && tally.places < MAX_PLACES,
             None => tally.places < PLACES + self.places.extra(),
         }
     }

@@ -233,7 +233,8 @@ fn a_decision_among_thousands_looks_at_each_query_once() {
     let now = Instant::now();
     for _ in 0..200_000 {
         let place = queue.join(demand(1, 1000), "waiting");
-        let running = Running { demand: demand(1, 1000), lane: Lane::Long, since: now, recall: None, early: None };
+        let running =
+            Running { demand: demand(1, 1000), lane: Lane::Long, since: now, recall: None, early: None, convoy: 0 };
         queue.running.insert(u64::MAX - place, running);
     }
     assert!(started(&mut queue, now).is_empty());
