@@ -6,6 +6,7 @@ With a fifth of the data cached, long tool-written queries ran at half of DuckDB
 At 20 billion events, a query of 7 s waited four minutes, five ran at a time, and the scrub made most of the reads.
 
 The changes were built without a limited cache or disk, and [measured from one](#from-disk) only together, beside other work. So what each gains by itself is not known.
+[Convoys and staging](convoys-and-staging.md) came later, and traced the bytes.
 
 ## Where the bytes go
 
@@ -34,7 +35,7 @@ Work now counts up to eight times that limit. A query is protected from being pa
 In a test of 40 clients with queries of 7, 15 and 33 s, of which memory holds three, they wait for 17, 32 and 71 others. In order of arrival each would wait for 40.
 A first form had no exception for the largest, and let the chosen query pass older ones too. Three tests of starvation failed, and were right.
 
-**The number of places follows the workers.** After each round, the work that segments have reported is compared with what their workers could have done. Below three quarters, with queries waiting, there is one more place, up to twelve.
+**The number of places follows the workers.** After each round, the work of each query's busiest segment is compared with what their workers could have done. Below three quarters, with queries waiting, there is one more place, up to twelve.
 A role may then also hold two thirds of the memory, and not half. The disk's time counts as work, so a full disk adds no place.
 Only a model has tested this. Its gain at full size is bounded by the busiest host, which idled 2 to 6% where the median idled 27%.
 

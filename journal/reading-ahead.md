@@ -104,11 +104,11 @@ Once the kernel, for want of memory, has evicted bytes that a segment had read, 
 | What stays cached | Reads are counted for each span of a column, of 128 KiB or more, and old counts fade. What would cost the disk most for its size stays, so where requests are dear, lean columns go first. A span that earns its place by single blocks is read whole. A scan evicts the rest as it goes, unless another will soon read it. | `scan_eviction` |
 | What is read only once | A gap that was read through is dropped at once. A block that a fetch or a look-up read is dropped after about two seconds, or sooner if there are many, unless it had lately been dropped before. | `scan_eviction` |
 | Where a scan starts | One that feeds an aggregate, a sort, a window or a join's build side goes to where another is reading its columns from the disk, and wraps around. | `shared_scans` |
-| Which queries run together | When a long query starts, those that wait and read the same table, columns and dates start with it. Otherwise five long queries run at a time, not six, and those that want over a quarter of a segment's memory take turns. Short queries are not held up. | `shared_scans` |
+| Which queries run together | When a long query starts, those that wait and read the same table, columns and dates start with it. Two such [convoys](convoys-and-staging.md) run at a time, each as large as fits in memory. Short queries are not held up. | `shared_scans` |
 
 Each segment measures how much cache it has, so it follows a container's limit, other programs and spill files by itself.
 Files of less than 32 KiB, dictionaries and key indexes are left to the kernel.
-While reads queue at the disk, joins, windows and aggregates keep three times as many rows in memory before they spill, if the memory is free, and what they spill is compressed.
+While reads queue at the disk, joins, windows and aggregates keep three times as many rows in memory before they spill, if the memory is free, and what they spill is compressed. What scans read is then [staged](convoys-and-staging.md#the-design) until they use it.
 A scan whose rows go straight to a client, a `LIMIT` or an `INSERT` never changes its order. The journal has the figures, for [sharing](reading-less.md), for [requests and spills](the-cost-of-a-request.md) and for [wide rows](weighing-reads.md).
 
 ### Who goes first
@@ -119,7 +119,7 @@ so the device's own queue stays short however many processes share it.
 | Work | Its place |
 | --- | --- |
 | Commits, and the writes of loads and compaction | Straight to the device, behind the few reads that are under way |
-| Queries | Roles, and their short and long queries, [take turns by weight](../docs/sharing.md). Among those of one class, the one whose requests have cost least goes next. A short one, or one that has read far less, may pass the depth by four requests. |
+| Queries | Roles [take turns by weight](../docs/sharing.md). Within a role, the oldest of the lowest [level](convoys-and-staging.md#the-design) goes next. One of a lower level may pass the depth by four requests. |
 | UPDATE and DELETE | As a query that has read a thirty-second of what they have, since they hold locks |
 | Long queries, and compaction's reads | Every fourth request is the one that has waited longest, so none starves. |
 | A load's files | Read up to 16 MiB ahead, outside the queue. A load also gets twice as much of the workers' time as its role's long queries together. |
