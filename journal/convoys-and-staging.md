@@ -61,7 +61,22 @@ This is reasoned, and **not measured** at that size.
 Every answer of the row in bold was checked, and right. No query was run again, and none of `marts` read a spill back. Its short p95 was 0.8 s, against DuckDB's 3.0, and the writer's 1.5 s, and 2.5 s on `wide`.
 DuckDB kept 92% of the disk busy, so its rates are the disk's. The first, fifth and sixth rows have one draw, and the others another. A repeated draw flatters the writer.
 
-CONTROLS
+### Staging is partly more cache
+
+`cold.py` holds the page cache constant, whatever the processes take. Staging held 18 MB a segment on average, or 140 MB in all, which on a real host would come out of the cache. So the old build was also run with that much more.
+
+| MB a query; short p95, s | `marts` | `wide` | `scattered` |
+| --- | --- | --- | --- |
+| Before | 51; 1.1 | 41; 34 | 8.9\*, 9.6\* |
+| Before, with 140 MB more cache | 65; 0.9, and one run again | 25\*; 13 | not run |
+| Now, without staging | not run | 37\*; 22 | 6.6\* |
+| Now | 28; 0.8 | 25; 4.3 | 4.4\*, 3.5\* |
+
+**On `wide`, the bytes that staging saves are no more than the same memory would save as cache.** Its gain is that it uses memory which queries leave idle under the cap, and that short queries wait less.
+The gain of `marts` is the convoys'. Where a segment has gigabytes of cache, expect little of staging.
+`scattered` had 20 million events and 60 MB/s, in three decks with a new draw each time. Its cache was so small that staging may have doubled it. Its short p95 was 1.8 and 2.7 s before, and 2.5 after.
+
+With 500 MB/s and 2,000 requests a second, `wide` went from 68\* MB and 13,317 an hour to 38\* and 19,584, and its short p95 from 31 s to 11. Neither run filled the disk. `marts` has no such pair.
 
 ## What failed, and wrong guesses
 
