@@ -56,10 +56,13 @@ This is reasoned, and **not measured** at that size.
 | Two places again, staging, and waiting for promises | 45; 11,380 | 26; 20,677; 9.7 |
 | A convoy's room counts all who run; ranks without the learned cost | 36; 14,292 | 29; 18,460; 7.8 |
 | **Levels; a convoy also waits for older queries that started early** | **28; 18,366** | **25; 21,641; 4.3** |
+| The same, with a new draw | **40; 12,566** | 25\*; 21,568; 4.5 |
 | DuckDB, one deck | 118; 4,308\* | 79; 6,103\*; 3.0 |
 
-Every answer of the row in bold was checked, and right. No query was run again, and none of `marts` read a spill back. Its short p95 was 0.8 s, against DuckDB's 3.0, and the writer's 1.5 s, and 2.5 s on `wide`.
-DuckDB kept 92% of the disk busy, so its rates are the disk's. The first, fifth and sixth rows have one draw, and the others another. A repeated draw flatters the writer.
+Every answer of those two rows was checked, and right, and no query was run again.
+**`marts` varies much with the draw:** the first wrote 0.2 MB a query, and the second 6. That run was not traced. The likely cause is which queries start together before the cache has proved short.
+In the first, its short p95 was 0.8 s, against DuckDB's 3.0, and the writer's 1.5 s, and 2.5 s on `wide`.
+DuckDB kept 92% of the disk busy, so its rates are the disk's. The first, fifth and sixth rows have one draw, and the three between them another. A repeated draw flatters the writer.
 
 ### Staging is partly more cache
 
@@ -83,7 +86,7 @@ With 500 MB/s and 2,000 requests a second, `wide` went from 68\* MB and 13,317 a
 - **A convoy's room first counted only its own members.** Eleven queries that need 9 MiB each then started beside one that had borrowed the pool. They spilled, and read back 1.2 GB in 138,000 requests. That is the 45 above.
 - Those spills then taught admission that the shape needs 57 MiB. The figure now falls at once, and rises by a quarter at most.
 - **The queries that were run again were cancelled by the guard**, in the one case that was traced: two large borrowers had the process 18 MB over its mark. The second attempt has one worker and cannot borrow, so it read 1,050 MB for 310.
-  That happened once in each run of `marts` between the first row and the last. Admission now avoids the pairing, but a borrower can still be cancelled where it could have spilled.
+  That happened once in each run of `marts` from the second row to the fifth. Admission now avoids the pairing, but a borrower can still be cancelled where it could have spilled.
 - **I expected least attained service alone to cure the short queries.** It made all thirty advance together, and a rank that included the learned cost of a request punished those that began before it was learned.
 - Halving a stripe, a fetch's batch and more of the reading ahead, with half as much again for staging, gave 25\* MB for 29 on `wide` before there were levels. It was not tried with them, or on a quick disk, and is not kept.
 
