@@ -45,6 +45,7 @@ struct Premises {
     options: String,
     time_zone: String,
     flags: [bool; 3],
+    enums: Option<model::catalog::Enums>,
     interval_style: Option<IntervalStyle>,
     rules: (RuleSet, FormatVersion),
     /// When the transaction began, if a constant could be made from that.
@@ -165,6 +166,7 @@ impl Dispatch {
             forbids_date_order,
             rules,
             tid_aliases,
+            enums,
             transaction_start,
             // A batch may not read this.
             statement_start: _,
@@ -188,6 +190,7 @@ impl Dispatch {
             time_zone: time_zone.clone(),
             flags: [*is_day_first, *quotes_all_identifiers, *forbids_date_order],
             interval_style: *interval_style,
+            enums: enums.clone(),
             rules: (rules.disabled(), rules.version()),
             clock: reads_clock.then_some(*transaction_start),
             layout: format!("{:?} {:?} {segments}", snapshot.term(), snapshot.state().epoch()),

@@ -183,6 +183,7 @@ pub struct SystemScan {
 }
 
 #[derive(Clone, Debug, PartialEq)]
+#[expect(clippy::large_enum_variant, reason = "nearly all are stored")]
 pub enum ScanColumn {
     Stored(TableColumn),
     /// `gp_segment_id`, an `Int4`.

@@ -281,6 +281,7 @@ pub(crate) enum TableContent {
     Query { column_names: Vec<String>, query: Box<ast::Query>, with_data: bool },
 }
 
+#[expect(clippy::large_enum_variant, reason = "most elements are columns")]
 pub(crate) enum TableElement {
     Column(ColumnDefinition),
     Constraint(ConstraintDefinition),

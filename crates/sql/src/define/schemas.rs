@@ -66,7 +66,7 @@ impl Definer<'_> {
             check_stays_within(element, name)?;
             // Only a table that is as new as the schema has no rows to check for a key.
             if let Command::CreateIndex { table, .. } = element {
-                self.table(&[&[name.clone()], &table[table.len() - 1..]].concat())?;
+                self.table(&[std::slice::from_ref(name), &table[table.len() - 1..]].concat())?;
             }
             let statement = self.command(element)?;
             self.include(statement)?;
