@@ -142,3 +142,8 @@ I had reckoned that balance could give 1.1 to 1.25 times, and nearly left it alo
 - **Our own code takes 9,000 processor seconds a deck**, down from 14,200, and ten times the limit's 860. No function has over 4% of the profile.
   The plans say where: `rebate_threshold` moves and sorts 2.5 billion rows, and `receivables_aging` groups and joins 3.3 billion through spill files.
 - **A deck still sends 159 GB**, against the least of 71.
+
+## The third question
+
+Does balancing by the hosts' measured speeds bring the idle share down where the speeds really differ? What do writes in rounds cost the load, and what does a machine's loss at peak cost the close?
+One machine cannot say, since its hosts share their cores. The test is the same, with one more close in which a machine is destroyed.
