@@ -26,7 +26,7 @@ The leader turns clients away only while it has a fit successor. It still pauses
 | Case | Before | After |
 | --- | --- | --- |
 | `faults --maintenance --faults 2 --seed 248310` | The first drain gave up after 240 s. No commits for 30.4 s. | Passed. No commits for at most 3.3 s, in a drain with a fault. |
-| Two readers on a standby, in transactions of 50 s that overlap, which needs only the first change | A pause had to grow to their length | The whole test takes 4 s |
+| Two readers on a standby, in transactions of 50 s that overlap, which needs only the first change | A pause had to grow to their length | The whole test took 4 s. It now gives them cursors, so that pauses must still grow. |
 | Exporters on a standby, and one on the leader, which needs the second too | Never drained | The whole test takes 4 s |
 
 The earlier run was of a release build on cores of its own, and the later had unoptimised coordinators on a busy machine.

@@ -29,4 +29,10 @@ The leader now keeps such a position in memory, and puts it first among the tran
 
 The first attempt changed nothing in the fault checks. CREATE SEQUENCE takes no lock, so the leader did not know the transaction. A query that calls `setval` after DDL now begins it.
 
-In one run of an unoptimised build at a load average of 300, the FETCH took 0.5 s with a new sequence, and 42 s with a committed one, which still needs a commit for each call.
+In one run of an unoptimised build at a load average of 300, the FETCH took 0.5 s with a new sequence, and 42 s with a committed one.
+
+The check failed again, since each call was still a round trip to the leader: 13 to 35 ms on a busy machine, and at worst over 130.
+The session's coordinator could keep the position, but would have to hand it over before every other use and at the commit, and committed sequences would gain nothing.
+
+Instead, a batch skips the calls that the next would replace at once. It makes the first, the last, the least and the greatest, in their order, so others see only positions that they could have seen before.
+If one of those is out of bounds, all are made again in turn, which leaves the sequence where PostgreSQL does.

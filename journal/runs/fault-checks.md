@@ -20,7 +20,7 @@ These were run by the author of the changes, at this commit or a few before it, 
 | `--growth --faults 2`, the first on full disks | 7102 | 4 | 4.8, 4.9 | **failed**: twice a `FETCH 300` passed the client's 40 s |
 
 That is the open failure of P42 again, by all signs: the cursor that calls a sequence function for each row. In that minute other clients' medians were 1 to 15 s.
-Each `setval` is a round trip to the leader, even for a sequence that nobody else can see. Keeping that position on the session's coordinator until it is needed would mend it, and was not built.
+Each `setval` is a round trip to the leader, even for a sequence that nobody else can see. A batch's calls [now share their round trips](../sequences.md#setval-of-a-new-sequence).
 
 **Error codes.** Ten clients ran 33 kinds of statement while the host of the leader, of a standby and of neither was killed, paused, and given EIO for its file system calls.
 One of those always named a missing snapshot, and got 42704. Beside that and 3,542 successes there were 61 of 40001, 9 lost connections, and one 55000, which led to [a bug that lost rows](../bugs/a-directory-that-gives-an-io-error-is-left-out-of-a-load.md).

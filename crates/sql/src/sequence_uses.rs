@@ -133,7 +133,7 @@ impl SequenceUses {
     pub fn check_order(&self, query: &mut Query) -> Result<()> {
         self.check_subqueries(&query.root)?;
         if !self.reads_what_it_moves() {
-            return Ok(());
+            return self.check_draws_beside_setval(query);
         }
         let refusal = SqlError::unsupported(
             "currval or lastval beside nextval or setval, in a write or in a query of many rows,",
@@ -151,6 +151,20 @@ impl SequenceUses {
         } else {
             Err(refusal)
         }
+    }
+
+    /// Every row's `nextval` would come before the first row's `setval`, or after the last.
+    fn check_draws_beside_setval(&self, query: &mut Query) -> Result<()> {
+        let draws_from_what_it_sets = self.set.iter().any(|set| set.is_some() && self.advanced.contains(set));
+        if !draws_from_what_it_sets
+            || !calls_for_many_rows(&query.root, Expr::sets_sequence)
+            || !calls_in_one_pass(&query.root)
+        {
+            return Ok(());
+        }
+        let refusal = SqlError::unsupported("nextval beside setval of the same sequence, for several rows,")
+            .hint("Make the calls for one row at a time, as in a FOR loop.");
+        refuse_second_row(&mut query.root, &mut query.columns, &refusal)
     }
 }
 

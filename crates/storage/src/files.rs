@@ -3,6 +3,7 @@
 //! Invariant: a file under its final name is complete and flushed. It is written under another name and renamed last,
 //! so after any crash, having a file and having all of it are the same thing.
 
+use std::borrow::Borrow;
 use std::collections::HashMap;
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -140,8 +141,8 @@ impl Files {
     /// Reads a whole file, and notes whether it matches its checksum.
     pub fn verify(&self, record: &FileRecord) -> bool {
         let file = watched(DiskWork::Read, || File::open(self.path(record.id)));
-        let is_sound =
-            file.and_then(|file| matches(&file, record.length, record.checksum, &mut |_| {})).unwrap_or(false);
+        let check = |file: File| matches(|| Ok(&file), record.length, record.checksum, &mut |_| {});
+        let is_sound = file.and_then(check).unwrap_or(false);
         self.note(record.id, if is_sound { Condition::Sound } else { Condition::Damaged });
         is_sound
     }
@@ -361,10 +362,10 @@ impl Files {
     }
 }
 
-/// Like [`matches`], past the page cache.
+/// Like [`matches`], past the page cache. The file is closed during each pause, so one that is removed frees its room at once.
 pub(crate) fn is_sound_on_disk(path: &Path, length: u64, checksum: u32, pace: &mut dyn FnMut(u64)) -> bool {
     let mut check = |flags: OFlag| {
-        matches(&File::options().read(true).custom_flags(flags.bits()).open(path)?, length, checksum, pace)
+        matches(|| File::options().read(true).custom_flags(flags.bits()).open(path), length, checksum, pace)
     };
     match check(OFlag::O_DIRECT) {
         // Some file systems have no direct reads.
@@ -373,15 +374,22 @@ pub(crate) fn is_sound_on_disk(path: &Path, length: u64, checksum: u32, pace: &m
     }
 }
 
-/// Whether a file has this length and checksum.
-fn matches(file: &File, length: u64, checksum: u32, pace: &mut dyn FnMut(u64)) -> io::Result<bool> {
+/// Whether a file has this length and checksum. `open` is called for each read.
+fn matches<F: Borrow<File>>(
+    open: impl Fn() -> io::Result<F>,
+    length: u64,
+    checksum: u32,
+    pace: &mut dyn FnMut(u64),
+) -> io::Result<bool> {
     let mut space = vec![0; VERIFY_CHUNK_BYTES + DIRECT_ALIGNMENT];
     let start = space.as_ptr().align_offset(DIRECT_ALIGNMENT);
     let buffer = &mut space[start..][..VERIFY_CHUNK_BYTES];
     let mut hasher = crc32fast::Hasher::new();
     let mut offset = 0;
     while offset < length {
-        let read @ 1.. = watched(DiskWork::Read, || file.read_at(buffer, offset))? else { return Ok(false) };
+        let file = open()?;
+        let read @ 1.. = watched(DiskWork::Read, || file.borrow().read_at(buffer, offset))? else { return Ok(false) };
+        drop(file);
         hasher.update(&buffer[..read]);
         offset += read as u64;
         pace(read as u64);

@@ -87,7 +87,8 @@ async fn setval_of_a_new_or_altered_sequence_is_saved_by_its_transactions_one_co
     session.run("SELECT setval('altered', 10), setval('spared', 10)").await;
     session.run("BEGIN; ALTER SEQUENCE spared RESTART; SELECT setval('spared', 5); ROLLBACK").await;
     session.run("BEGIN; CREATE TABLE t (n serial); CREATE SEQUENCE drawn; ALTER SEQUENCE altered INCREMENT 5").await;
-    session.run(&format!("SELECT setval('t_n_seq', n) FROM generate_series(1, {CALLS}) n")).await;
+    // Calls that differ in more than their values are all made.
+    session.run(&format!("SELECT setval('t_n_seq', n, n % 2 = 0) FROM generate_series(1, {CALLS}) n")).await;
     session.run("SAVEPOINT s; SELECT setval('drawn', 70); ROLLBACK TO s").await;
     assert_eq!(session.value("SELECT nextval('drawn')").await, "71");
     assert_eq!(session.value("SELECT last_value FROM t_n_seq").await, "300");
@@ -95,7 +96,14 @@ async fn setval_of_a_new_or_altered_sequence_is_saved_by_its_transactions_one_co
     session.run("COMMIT").await;
     // This one takes no lock.
     session.run("BEGIN; CREATE SEQUENCE alone").await;
-    session.run(&format!("DECLARE c CURSOR FOR SELECT setval('alone', n) FROM generate_series(1, {CALLS}) n")).await;
+    session
+        .run(&format!("DECLARE c CURSOR FOR SELECT setval('alone', n, n % 2 = 0) FROM generate_series(1, {CALLS}) n"))
+        .await;
+    session.run("FETCH ALL FROM c; COMMIT").await;
+    session.run("CREATE SEQUENCE shared").await;
+    session
+        .run(&format!("BEGIN; DECLARE c CURSOR FOR SELECT setval('shared', n) FROM generate_series(1, {CALLS}) n"))
+        .await;
     session.run("FETCH ALL FROM c; COMMIT").await;
     cluster.await_health().await.all().kill();
     cluster.down().await;
@@ -106,6 +114,7 @@ async fn setval_of_a_new_or_altered_sequence_is_saved_by_its_transactions_one_co
     let next =
         "SELECT nextval('t_n_seq'), nextval('altered'), nextval('spared'), nextval('drawn') > 71, nextval('alone')";
     assert_eq!(cluster.connect().await.value(next).await, "301|15|11|t|301");
+    assert_eq!(cluster.connect().await.value("SELECT nextval('shared')").await, "301");
 }
 
 #[tokio::test]

@@ -1,11 +1,12 @@
 //! `nextval` and its kin. The binder calls them by these names, once it has turned the sequence's name into its oid.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, Int64Array};
 use model::Type::{Bool, Int8, Oid};
 use model::catalog::{Position, Run, SequenceOperation};
-use model::{ObjectId, Result, SqlError};
+use model::{ObjectId, Result, SqlError, SqlState};
 
 use super::Meaning;
 use super::call::{Call, Row};
@@ -25,13 +26,10 @@ pub const FUNCTIONS: &[Overload] = &[
     overload("(identity)", &[Oid, Int8], Int8, Definition::Batch(|call, args, rows| nth(call, args, rows, true)))
         .volatile()
         .means(Meaning::NextIdentity),
-    function("(setval)", &[Oid, Int8, Bool], Int8, |r| {
-        let is_called = r.count() < 3 || r.cell(2) == true.into();
-        ok(one_value(r, SequenceOperation::Set(Position { last_value: r.int(1), is_called }))?)
-    })
-    .optional(1)
-    .volatile()
-    .means(Meaning::SetValue),
+    overload("(setval)", &[Oid, Int8, Bool], Int8, Definition::Batch(set))
+        .optional(1)
+        .volatile()
+        .means(Meaning::SetValue),
     function("(currval)", &[Oid], Int8, |r| ok(one_value(r, SequenceOperation::Current)?))
         .volatile()
         .means(Meaning::CurrentValue),
@@ -73,6 +71,29 @@ fn next(call: &Call, sequences: &View, rows: usize, is_for_identity: bool) -> Re
         row += count;
     }
     Ok(Arc::new(values.finish()))
+}
+
+/// Each call replaces the one before, and costs a round trip. So of a run of rows that differ only in their values, it
+/// makes the calls of the first, the last, and the extremes, which show whether any value is out of bounds.
+fn set(call: &Call, args: &[View], rows: usize) -> Result<ArrayRef> {
+    let is_made = |row: &usize| args.iter().all(|arg| !arg.is_null(*row));
+    let value = |row: &usize| args[1].int(*row);
+    let is_called = |row: usize| args.get(2).is_none_or(|arg| arg.cell(row) == true.into());
+    let make = |row: &usize| {
+        let position = Position { last_value: value(row), is_called: is_called(*row) };
+        ask_for_runs(call, args[0].int(*row), SequenceOperation::Set(position)).map(drop)
+    };
+    let made: Vec<_> = (0..rows).filter(is_made).collect();
+    for run in made.chunk_by(|a, b| args[0].int(*a) == args[0].int(*b) && is_called(*a) == is_called(*b)) {
+        let extremes = [run.iter().min_by_key(|row| value(row)), run.iter().max_by_key(|row| value(row))];
+        let telling: BTreeSet<_> = [run.first(), run.last()].into_iter().chain(extremes).flatten().collect();
+        match telling.into_iter().try_for_each(make) {
+            // The sequence must be left as the call before the first bad one sets it.
+            Err(error) if error.state == SqlState::NUMERIC_VALUE_OUT_OF_RANGE => run.iter().try_for_each(make)?,
+            outcome => outcome?,
+        }
+    }
+    Ok(Arc::new(Int64Array::from_iter((0..rows).map(|row| is_made(&row).then(|| value(&row))))))
 }
 
 /// The calls of a COPY. Every row names the same sequence, and has the number of its call in the whole load.

@@ -165,6 +165,24 @@ fn a_scrub_finds_no_damage_in_files_and_logs_that_are_replaced_while_it_reads_th
     }
 }
 
+#[test]
+fn a_scrub_that_pauses_in_a_file_does_not_keep_its_room_once_it_is_removed() {
+    let (folder, log) = with_files(3);
+    let file = fs::canonicalize(&folder.data_files()[0]).unwrap();
+    let is_removed_file = |target: &Path| target.parent() == file.parent() && !target.exists();
+    let (mut read, mut held) = (0, None);
+    let mut remove_the_files = |bytes| {
+        read += bytes;
+        if read > log.len() as u64 && held.is_none() {
+            folder.reclaim(folder.autocommit(|it| compact(it, 1_000_000)));
+            let open = fs::read_dir("/proc/self/fd").unwrap().flatten().flat_map(|it| fs::read_link(it.path()));
+            held = Some(open.filter(|target| is_removed_file(target)).count());
+        }
+    };
+    folder.store.scrub(&mut remove_the_files).unwrap();
+    assert_eq!((held, file.exists()), (Some(0), false));
+}
+
 #[tokio::test]
 async fn a_log_that_is_moved_into_place_under_a_running_copy_is_not_replaced() {
     let (_, log) = with_files(1);

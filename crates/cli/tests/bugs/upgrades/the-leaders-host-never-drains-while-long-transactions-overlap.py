@@ -1,4 +1,4 @@
-"""Two sessions run transactions of 50 s back to back, half a transaction apart, and the leader's host is drained.
+"""Two sessions run transactions of 50 s back to back, half a transaction apart, and the leader's host is drained. Each has a cursor, so the drain must wait for it.
 The drain should end, with no transaction rolled back. It never did while no pause could last over 30 s.
 Cause: the limit on a pause in crates/coordinator/src/drain.rs.
 """
@@ -18,7 +18,7 @@ with rig.Cluster(hosts=3, segments_per_host=1) as cluster:
         is_over.wait(delay)
         while not is_over.is_set():
             outcomes.add(rig.attempt(session, "BEGIN"))
-            rig.attempt(session, "SELECT count(*) FROM t")
+            outcomes.add(rig.attempt(session, "DECLARE c CURSOR FOR SELECT count(*) FROM t"))
             is_over.wait(50)
             outcomes.add(rig.attempt(session, "COMMIT"))
 
@@ -32,4 +32,4 @@ with rig.Cluster(hosts=3, segments_per_host=1) as cluster:
         is_over.set()
     for worker in workers:
         worker.join()
-    rig.verdict(drained.returncode != 0 or outcomes != {"BEGIN", "COMMIT"}, f"the drain exited with {drained.returncode}, and the sessions got {outcomes}")
+    rig.verdict(drained.returncode != 0 or outcomes != {"BEGIN", "DECLARE CURSOR", "COMMIT"}, f"the drain exited with {drained.returncode}, and the sessions got {outcomes}")
