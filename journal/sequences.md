@@ -36,3 +36,8 @@ The session's coordinator could keep the position, but would have to hand it ove
 
 Instead, a batch skips the calls that the next would replace at once. It makes the first, the last, the least and the greatest, in their order, so others see only positions that they could have seen before.
 If one of those is out of bounds, all are made again in turn, which leaves the sequence where PostgreSQL does.
+
+| `FETCH 300` on a standby, three runs at a load average of 200 to 370 | Before | After |
+| --- | ---: | ---: |
+| A new sequence | 1.4 to 10.1 s | 0.09 to 0.13 s |
+| A committed one | 55 to 97 s | 0.4 to 0.7 s |

@@ -49,7 +49,7 @@ with rig.Cluster(hosts=3, segments_per_host=1) as cluster, ThreadPoolExecutor() 
     try:
         if not all(has_begun.wait(60) for has_begun in beginnings.values()):
             rig.undecided("no snapshot was imported")
-        drained = cluster.command("drain", "--host", leader, "--timeout", "60")
+        drained = cluster.command("drain", "--host", leader, "--timeout", "15")
     finally:
         has_ended.set()
     errors = [client.exception() for client in clients]
