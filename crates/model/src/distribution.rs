@@ -277,6 +277,31 @@ mod tests {
         assert_eq!(homes, [30, 28, 105, 120, 42, 90]);
     }
 
+    /// Hosts of one cluster may differ in their processors.
+    #[test]
+    fn rows_have_the_same_homes_with_any_instructions() {
+        let numbers: Vec<i64> = (0..999i64).map(|row| row.wrapping_mul(0x7654_3211_fedc_ba99) >> (row % 64)).collect();
+        let texts: Vec<String> = numbers.iter().map(|key| key.to_string().repeat(key.rem_euclid(5) as usize)).collect();
+        let check = |array: ArrayRef, ty: Type, expected: Vec<u64>| {
+            simd::with_each_instruction_set(|| {
+                assert_eq!(hash_rows(&[(array.clone(), ty)], array.len()).unwrap(), expected);
+                for segments in [2, 6, 64, 150] {
+                    let homes = expected.iter().map(|&hash| segment_of(hash, segments).0);
+                    assert!(segments_of(&expected, segments).into_iter().eq(homes));
+                }
+            });
+        };
+        let values = |value: &dyn Fn(usize) -> Value, ty: Type| {
+            Value::to_array(ty.layout(), (0..numbers.len()).map(value).collect::<Vec<_>>().iter())
+        };
+        for (ty, shift) in [(Type::Int2, 48), (Type::Int4, 32), (Type::Int8, 0)] {
+            let hashes = numbers.iter().map(|key| xxh3_64_with_seed(&(key >> shift).to_le_bytes(), 0));
+            check(values(&|row| Value::Int((numbers[row] >> shift).into()), ty), ty, hashes.collect());
+        }
+        let hashes = texts.iter().map(|text| xxh3_64_with_seed(text.as_bytes(), 0));
+        check(values(&|row| Value::Text(texts[row].clone()), Type::Text), Type::Text, hashes.collect());
+    }
+
     #[test]
     fn a_new_segment_takes_rows_only_for_itself() {
         for key in 0..1000 {

@@ -72,9 +72,12 @@ async fn so_it_does_with_spilling_forced_and_the_smallest_motion_buffers() {
     run_scripts(3, 1, "-c ledgerline.force_spill=on -c ledgerline.motion_buffer_bytes=1").await;
 }
 
+/// The other modes use AVX-512 if the processor has it.
 #[tokio::test]
-async fn so_it_does_with_every_motion_forced_and_no_broadcast() {
-    run_scripts(5, 1, "-c ledgerline.force_motions=on -c ledgerline.broadcast=off").await;
+async fn so_it_does_with_every_motion_forced_and_no_broadcast_or_avx512() {
+    let mut cluster = Cluster::reserve(LEDGERLINE, 5, 1).await;
+    cluster.environment.push(("LEDGERLINE_AVX512", "off".to_owned()));
+    run_scripts_on(cluster, "-c ledgerline.force_motions=on -c ledgerline.broadcast=off", Queries::AsWritten).await;
 }
 
 #[tokio::test]
@@ -131,7 +134,7 @@ async fn so_it_does_with_every_scan_jumping_about_and_evicting() {
 
 #[tokio::test]
 async fn each_query_does_as_a_view_after_renames_and_when_remade_from_its_definition() {
-    run_scripts_with(2, 1, "", Queries::AlsoAsViews).await;
+    run_scripts_on(Cluster::reserve(LEDGERLINE, 2, 1).await, "", Queries::AlsoAsViews).await;
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -153,11 +156,13 @@ async fn so_it_does_with_tables_of_several_partitions_and_every_group_kept() {
 }
 
 async fn run_scripts(hosts: u16, segments_per_host: u16, options: &str) -> (Cluster, Postgres) {
-    run_scripts_with(hosts, segments_per_host, options, Queries::AsWritten).await
+    run_scripts_on(Cluster::reserve(LEDGERLINE, hosts, segments_per_host).await, options, Queries::AsWritten).await
 }
 
-async fn run_scripts_with(hosts: u16, segments_per_host: u16, options: &str, queries: Queries) -> (Cluster, Postgres) {
-    let (cluster, postgres) = tokio::join!(Cluster::start(LEDGERLINE, hosts, segments_per_host), Postgres::start());
+/// The cluster is only reserved.
+async fn run_scripts_on(cluster: Cluster, options: &str, queries: Queries) -> (Cluster, Postgres) {
+    let ((), postgres) = tokio::join!(cluster.up(), Postgres::start());
+    cluster.await_health().await;
     let scripts = scripts_in("scripts");
     let run = async |(name, script): (String, String)| {
         let schema = format!("-c search_path=script_{name}");

@@ -51,6 +51,11 @@ impl SymbolPlanes {
         planes
     }
 
+    /// A code's symbol and its length.
+    pub fn entry(&self, code: usize) -> (u64, u8) {
+        (u64::from_le_bytes(self.bytes.each_ref().map(|plane| plane[code])), self.lengths[code])
+    }
+
     /// Appends exactly `length` bytes, or fails.
     pub fn decompress(&self, _: Avx512, codes: &[u8], length: usize, out: &mut Vec<u8>) -> Option<()> {
         // SAFETY: the processor has the instructions.

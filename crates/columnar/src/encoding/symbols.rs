@@ -10,18 +10,24 @@ use super::symbol_planes::SymbolPlanes;
 /// FSST writes whole symbols, and takes a slower path when it is near the end of its output.
 pub(super) const DECOMPRESSION_SLACK: usize = 64;
 
-/// FSST's substrings, padded to the 255 that its decoder wants.
+/// FSST's substrings.
 #[derive(Clone)]
 pub(crate) struct SymbolTable {
-    symbols: Box<[Symbol; 255]>,
-    lengths: Box<[u8; 255]>,
+    form: Form,
     count: usize,
+}
+
+/// A table is held only as this processor's decoder wants it.
+#[derive(Clone)]
+enum Form {
+    /// The symbols and their lengths, padded to the 255 that the library wants.
+    Lists(Box<[Symbol; 255]>, Box<[u8; 255]>),
     #[cfg(target_feature = "avx2")]
-    planes: Box<SymbolPlanes>,
+    Planes(model::simd::Avx512, Box<SymbolPlanes>),
 }
 
 impl SymbolTable {
-    pub const HELD_BYTES: usize = 2 * 256 * 9;
+    pub const HELD_BYTES: usize = 256 * 9;
 
     pub(super) fn of(compressor: &Compressor) -> Self {
         let entries = compressor.symbol_table().iter().zip(compressor.symbol_lengths()).take(compressor.n_symbols());
@@ -30,16 +36,18 @@ impl SymbolTable {
     }
 
     pub(super) fn compressor(&self) -> Compressor {
-        Compressor::rebuild_from(&self.symbols[..self.count], &self.lengths[..self.count])
+        let entries = Vec::from(self).into_iter().map(|(symbol, length)| (symbol_of(symbol), length));
+        let (symbols, lengths): (Vec<_>, Vec<_>) = entries.unzip();
+        Compressor::rebuild_from(symbols, lengths)
     }
 
     pub(super) fn decompress(&self, compressed: &[u8], length: usize, out: &mut Vec<u8>) -> Option<()> {
-        #[cfg(target_feature = "avx2")]
-        if let Some(wide) = model::simd::Avx512::detect() {
-            return self.planes.decompress(wide, compressed, length, out);
-        }
+        let decompressor = match &self.form {
+            Form::Lists(symbols, lengths) => Decompressor::new(symbols, lengths),
+            #[cfg(target_feature = "avx2")]
+            Form::Planes(wide, planes) => return planes.decompress(*wide, compressed, length, out),
+        };
         out.reserve(length + DECOMPRESSION_SLACK);
-        let decompressor = Decompressor::new(&self.symbols, &self.lengths);
         // FSST reports ill-formed input only by panicking, and checking it first would take a second pass.
         let decompress = AssertUnwindSafe(|| decompressor.decompress_into(compressed, out.spare_capacity_mut()));
         let written = catch_unwind(decompress).ok().filter(|&written| written == length)?;
@@ -49,28 +57,37 @@ impl SymbolTable {
     }
 }
 
+fn symbol_of(bytes: u64) -> Symbol {
+    Symbol::from_slice(&bytes.to_le_bytes())
+}
+
 impl TryFrom<Vec<(u64, u8)>> for SymbolTable {
     type Error = &'static str;
 
     /// The decoder writes eight bytes and then moves on by a symbol's length, so a longer symbol would leave a gap.
     fn try_from(entries: Vec<(u64, u8)>) -> Result<Self, Self::Error> {
-        if entries.len() > 255 || entries.iter().any(|&(_, length)| length > 8) {
+        let count = entries.len();
+        if count > 255 || entries.iter().any(|&(_, length)| length > 8) {
             return Err("a table of symbols is malformed");
         }
+        #[cfg(target_feature = "avx2")]
+        if let Some(wide) = model::simd::Avx512::detect() {
+            return Ok(Self { form: Form::Planes(wide, Box::new(SymbolPlanes::new(&entries))), count });
+        }
         let entry = |code: usize| entries.get(code).copied().unwrap_or_default();
-        Ok(Self {
-            symbols: Box::new(std::array::from_fn(|code| Symbol::from_slice(&entry(code).0.to_le_bytes()))),
-            lengths: Box::new(std::array::from_fn(|code| entry(code).1)),
-            count: entries.len(),
-            #[cfg(target_feature = "avx2")]
-            planes: Box::new(SymbolPlanes::new(&entries)),
-        })
+        let symbols = Box::new(std::array::from_fn(|code| symbol_of(entry(code).0)));
+        Ok(Self { form: Form::Lists(symbols, Box::new(std::array::from_fn(|code| entry(code).1))), count })
     }
 }
 
 impl From<&SymbolTable> for Vec<(u64, u8)> {
     fn from(table: &SymbolTable) -> Self {
-        (0..table.count).map(|code| (table.symbols[code].to_u64(), table.lengths[code])).collect()
+        let entry = |code: usize| match &table.form {
+            Form::Lists(symbols, lengths) => (symbols[code].to_u64(), lengths[code]),
+            #[cfg(target_feature = "avx2")]
+            Form::Planes(_, planes) => planes.entry(code),
+        };
+        (0..table.count).map(entry).collect()
     }
 }
 
@@ -87,7 +104,6 @@ mod tests {
         for _ in 0..2000 {
             let longest = rng.random_range(1..=8);
             let entries: Vec<(u64, u8)> = (0..255).map(|_| (rng.random(), rng.random_range(1..=longest))).collect();
-            let table = SymbolTable::try_from(entries.clone()).unwrap();
             let escaped_share = *[0.0, 0.02, 0.9].choose(rng).unwrap();
             let mut codes = Vec::new();
             let mut text = vec![7];
@@ -102,6 +118,8 @@ mod tests {
                 }
             }
             model::simd::with_each_instruction_set(|| {
+                let table = SymbolTable::try_from(entries.clone()).unwrap();
+                assert_eq!(Vec::from(&table), entries);
                 let mut decoded = vec![7];
                 table.decompress(&codes, text.len() - 1, &mut decoded).unwrap();
                 assert_eq!(decoded, text);

@@ -35,7 +35,7 @@ proptest! {
 
     #[test]
     fn a_scan_gives_the_live_rows_that_pass_its_filters_in_order(seed in any::<u64>()) {
-        check_random_scans(&mut StdRng::seed_from_u64(seed));
+        model::simd::with_each_instruction_set(|| check_random_scans(&mut StdRng::seed_from_u64(seed)));
     }
 }
 
