@@ -48,7 +48,21 @@ That holds down to one row in 24, or one in 12 for values of eight bytes, by a c
 
 **The instructions are chosen at run time** (`model/src/simd.rs`), since the program must still run with AVX2 alone. A second build for AVX-512 was the alternative. It would reach every loop, but doubles
 the builds and the packages, and the loops that are only recompiled here gained nothing. The switch is `LEDGERLINE_AVX512=off` and not a rule, because whether it fires depends on the machine.
-Unit tests run each kernel both ways.
+Unit tests run each kernel both ways, as do the random scans of files, and one mode of the SQL scripts runs with it off.
+
+**A table of symbols is held in one form**, whichever this processor decodes from. At first it had both. That doubled it in the footer cache, and took 1,600 tables past what a small footer's budget always allows.
+
+## How the unchecked loads were tested
+
+The decoders were compiled with assertions, under an allocator that put an unreadable page just after each block, and then just before. A deliberate read of one byte too many did fault. Nothing else did.
+
+| Input | Count | Compared with |
+| --- | ---: | --- |
+| Sequences of integers, five in six of them damaged, at four widths and by masks of any density | 240,000 | AVX2's result or refusal; the values, if undamaged |
+| Random codes of FSST, each with a right length and three others | 20,000 | A count of their bytes |
+| Sliced arrays of strings | 20,000 | The scalar xxh3 |
+
+Valgrind's processor has no AVX-512 and stops at any such instruction. The kernels' tests pass on it.
 
 ## What each change gained
 
@@ -101,5 +115,7 @@ With AVX-512 off, one run of each deck took 0.96 to 1.06 of the old medians, so 
 - **A sparse scan reads and checks a whole block for a few rows.** Reading is a quarter of the star schema: the copy 14%, checksums 3.5%, `cachestat` and the lock around it 4.6%, and finding the descriptor 1.7%.
   The copy is near its roofline, so it takes fewer bytes: a checksum for each frame, or a smaller block.
 - The star schema spends another 3.5% asking key indexes for run-time filters' keys.
+- **The allocator and the sockets have no one hot spot.** In a release of the old code, with 3 segments and 3 million rows, `reconciliation` and `bazaar` spend 5.5% and 4.8% in the allocator, and no function of it has over 0.8%.
+  The sockets' threads take 7.9% and 8.8%, of which the kernel's copy and the checksum are 1.0% and 1.4%. Only fewer batches and messages would lower either by more than runs differ.
 - A text key is hashed for a run-time filter, for its motion and for its table. An md5 is stored as FSST, spelled out, packed for a motion and spelled out again.
 - Survivors of a selective filter still become an array for each block and column, and are then joined. That is about 5% of the star schema, and under 1% of a deck.
