@@ -64,6 +64,9 @@ The decoders were compiled with assertions, under an allocator that put an unrea
 
 Valgrind's processor has no AVX-512 and stops at any such instruction. The kernels' tests pass on it.
 
+One cluster had a host of the old code, one with AVX-512 and one without. Its 340 queries of `reconciliation` and `bazaar` gave the old code's answers, but for the last digits of floats,
+and its three senders gave each of 20,000 integers and as many strings one home.
+
 ## What each change gained
 
 Percent of a deck's samples.
