@@ -18,4 +18,4 @@ The time decides only how the answer is reached, and not what it is. A call is g
 | Never probe beneath a LIMIT or for a cursor | Not built. An endless call that no row needs would hang there again. |
 | Stop once four calls were needed, and limit the time of a probe that may compute more than its statement | Chosen. Such a probe takes turns with a call that was given up, for 1 s, 4 s, 16 s and so on. If only notices are at stake it has 0.2 s, and within a routine, which may loop, it is left out. |
 
-**Left.** Past those bounds every call is made. Beside or above a volatile expression, a LIMIT, a recursion or a system view, two runs may differ. A slow call that the first did not need is then left to the plan, which answers or refuses. An effect in the same select list is left out of the probe. The call is still made above an effect, beside or above an interpreted function, if it is in RETURNING, if it returns a set, if the query fails anyway, or if the statement also has a call that may write.
+**Left.** Past those bounds every call is made. Beside or above a volatile expression, a LIMIT, a recursion or a system view, two runs may differ. A slow call that the first did not need is then left to the plan, unless its function runs a query. The call is still made beside or above an effect or an interpreted function, if it is in RETURNING, if it returns a set, if the query fails anyway, or if the statement also has a call that may write.

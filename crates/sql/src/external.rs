@@ -354,7 +354,7 @@ impl Binder<'_> {
 
     pub fn as_reject_log(&self, log: &Table) -> Result<RejectLog> {
         let has_the_columns = log.columns.iter().map(|column| (&*column.name, column.ty)).eq(RejectLog::COLUMNS);
-        let is_constrained = log.constraints().next().is_some() || log.columns.iter().any(|column| column.not_null);
+        let is_constrained = log.constraints().next().is_some() || log.columns.iter().any(TableColumn::is_constrained);
         // A log follows the cluster onto new segments by itself.
         let follows = log.spreading.is_none();
         let is_everywhere =

@@ -63,6 +63,8 @@ pub struct Invocation {
     pub uses_times: bool,
     /// Whether it can be given up in the middle of a statement, and leave nothing behind.
     pub may_be_abandoned: bool,
+    /// Whether the plan could make it instead, for each row that needs it.
+    pub may_be_left_to_rows: bool,
     /// Whether its notices are dropped, since no row may need the call and they could quote a hidden value.
     pub is_silent: bool,
     /// Whether the statement has read a WITH query that writes, by the time that it makes the call.

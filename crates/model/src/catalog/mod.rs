@@ -238,6 +238,11 @@ impl TableColumn {
         }
     }
 
+    /// Whether a write must check or compute its value.
+    pub fn is_constrained(&self) -> bool {
+        self.not_null || self.domain.is_some() || self.generated.is_some()
+    }
+
     /// Its default, or what generates it. PostgreSQL's catalogs do not tell the two apart.
     pub fn expression(&self) -> Option<&Definition> {
         self.default.as_ref().or(self.generated.as_ref())

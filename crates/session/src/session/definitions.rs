@@ -99,7 +99,9 @@ fn is_changed((object, mode): (ObjectId, LockMode), defines: bool, then: &Catalo
                 || may_alter && referrers(then).ne(referrers(now))
                 || mode == LockMode::Exclusive && logs(then).ne(logs(now))
         }
-        // A schema, or an object that this transaction has made.
+        // The rows that CLONE and UNDROP bring are not checked against a domain's newer constraints.
+        None if then.user_type(object) != now.user_type(object) => true,
+        // A schema, a type, or an object that this transaction has made.
         None => {
             let names_it = |relation: &&Relation| relation.named_schemas().any(|id| id == object);
             let dependents = |catalog| Catalog::relations(catalog).filter(names_it);

@@ -159,8 +159,8 @@ fn logs_named(name: &str, table: &Table, catalog: &Catalog) -> Vec<Arc<Table>> {
 
 /// Whether inserting a row may evaluate an expression that is stored with the table, or with one of its partitions.
 fn may_run_code(table: &Table) -> bool {
-    let has_default = table.columns.iter().any(|column| column.default.is_some());
-    has_default || !table.checks.is_empty() || table.partitioning.is_declared()
+    let has_expression = table.columns.iter().any(|column| column.expression().is_some() || column.domain.is_some());
+    has_expression || !table.checks.is_empty() || table.partitioning.is_declared()
 }
 
 fn left_behind(name: &str, table: &Table) -> SqlError {

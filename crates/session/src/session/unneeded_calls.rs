@@ -8,7 +8,7 @@
 //! compute more than the statement would takes turns with the calls that were given up, under a growing time limit.
 //!
 //! A probe of a LIMIT, say, may compute other rows than its statement will. If that one does not meet the failure, the call is
-//! left to the plan, which makes it for each row that needs it after all. If the call needs a session, such a row gives 0A000.
+//! left to the plan, which makes it for each row that needs it after all. A call that needs a session cannot be left so.
 //!
 //! Invariant: a statement runs with such a failure in its plan only once a probe on the same view has not met it.
 
@@ -89,6 +89,7 @@ struct PutOff {
     /// The statement, with the results of the earlier calls.
     parsed: Parsed,
     notices_before: usize,
+    may_be_left_to_rows: bool,
     /// `None` if it was given up.
     outcome: Option<(CallResult, Vec<Notice>)>,
 }
@@ -98,16 +99,12 @@ fn failure(position: usize) -> SqlError {
 }
 
 fn has_own_failure(node: &Logical) -> bool {
-    node.exprs().into_iter().any(has_failure)
-}
-
-fn has_failure(expr: &Expr) -> bool {
     let mut is_found = false;
     let mut note = |part: &Expr| {
         is_found |= matches!(part, Expr::SystemFunctionCall { function, args, .. }
             if function.id == FunctionId::FAILURE && matches!(&args[1], Expr::Literal(Value::Text(it), _) if it == PUT_OFF));
     };
-    expr.visit(&mut note);
+    node.exprs().into_iter().for_each(|expr| expr.visit(&mut note));
     is_found
 }
 
@@ -128,17 +125,6 @@ fn is_harmless(plan: &Logical) -> bool {
         }
     });
     !has_effect && read.iter().all(|cte| defined.contains(cte)) && plan.free_columns().is_empty()
-}
-
-/// Has NULL stand for each effect in a select list that also has a failure.
-fn without_effects_beside_failures(mut plan: Logical) -> Logical {
-    plan.visit_mut(&mut |node| {
-        if matches!(node, Logical::Project { .. }) && has_own_failure(node) {
-            let effects = node.exprs_mut().into_iter().filter(|it| it.runs_even_if_unused() && !has_failure(it));
-            effects.for_each(|effect| *effect = Expr::null(effect.ty()));
-        }
-    });
-    plan
 }
 
 /// Whether it also ends, and computes the same rows each time.
@@ -179,6 +165,7 @@ impl Session {
         // PostgreSQL too makes such a call while it plans.
         let may_report = call.callee.routine.volatility == Volatility::Immutable;
         let notices_before = self.routines.notices.count();
+        let may_be_left_to_rows = call.may_be_left_to_rows;
         let outcome = match Box::pin(self.try_call(calls.trial_time(), call, statement, view)).await? {
             Some(outcome @ (CallResult::Varies, _)) => {
                 self.routines.notices.truncate(notices_before);
@@ -190,7 +177,12 @@ impl Session {
         let notices = self.routines.notices.split_off(notices_before);
         let (result, memory) = outcome.unzip();
         let failure = failure(calls.put_off.len());
-        calls.put_off.push(PutOff { parsed: parsed.clone(), notices_before, outcome: result.zip(Some(notices)) });
+        calls.put_off.push(PutOff {
+            parsed: parsed.clone(),
+            notices_before,
+            may_be_left_to_rows,
+            outcome: result.zip(Some(notices)),
+        });
         Ok((CallResult::Failed(failure), memory.flatten()))
     }
 
@@ -332,9 +324,9 @@ impl Session {
         });
         let exact = parts_to_probe(&root, demand, may_be_probed_exactly);
         let is_exact = exact.is_some();
-        let may_be_left = calls.first_given_up().is_some();
-        let calm = (!is_exact && may_be_left).then(|| without_effects_beside_failures(root.clone()));
-        let parts = exact.or_else(|| parts_to_probe(calm.as_ref()?, demand, is_harmless)).unwrap_or_default();
+        let may_be_left = calls.first_given_up().is_some() && calls.put_off[0].may_be_left_to_rows;
+        let parts =
+            exact.or_else(|| parts_to_probe(&root, demand, is_harmless).filter(|_| may_be_left)).unwrap_or_default();
         for &(part, demand) in &parts {
             let time = match demand {
                 Demand::All if is_exact => Duration::MAX,

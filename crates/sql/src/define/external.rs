@@ -153,7 +153,7 @@ impl Definer<'_> {
     pub(super) fn check_external(&mut self, table: &Table) -> Result<()> {
         let Some(external) = &table.external else { return Ok(()) };
         let is_constrained = !table.checks.is_empty()
-            || table.columns.iter().any(|it| it.not_null || it.domain.is_some() || it.generated.is_some());
+            || table.columns.iter().any(|it| it.is_constrained());
         let has_keys = !table.indexes.is_empty() || !table.foreign_keys.is_empty();
         refuse(is_constrained || has_keys, "a constraint or an index on an external table")?;
         if !external.is_writable {

@@ -366,6 +366,9 @@ impl Binder<'_> {
             uses_times: may_miss_change && self.works_with_times(call)?,
             repeats: self.repeats_of(call),
             callee: callee.clone(),
+            may_be_left_to_rows: may_be_abandoned
+                && self.other_moment.is_none()
+                && self.only_evaluates(&callee.routine)?,
             is_for_rows: self.calls.calling_row != CallingRow::None
                 && self.levels.iter().any(|it| !it.sources.is_empty()),
             is_in_default: self.is_call_of_default(call),

@@ -76,7 +76,7 @@ impl Binder<'_> {
     }
 
     /// Whether it only evaluates expressions, as its caller, and so needs no session.
-    fn only_evaluates(&self, routine: &Arc<Routine>) -> Result<bool> {
+    pub(super) fn only_evaluates(&self, routine: &Arc<Routine>) -> Result<bool> {
         let Survey { has_effect, called, named, .. } = self.survey_with_callees(routine, uses_session_state)?;
         let has_query =
             ["select", "perform", "table", "values"].iter().any(|it| named.contains(*it) || called.contains(*it));

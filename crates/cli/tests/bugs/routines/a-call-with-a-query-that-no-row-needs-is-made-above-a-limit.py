@@ -1,7 +1,7 @@
 """A function that runs a query is called though CASE keeps every row from it, if it stands above a LIMIT. Its loop then never ends.
 
 Promise: a CASE branch that no row takes makes no call, as in PostgreSQL.
-Cause: a trial run may see other rows than the statement, and such a function could not be left to the plan. See journal/unneeded-calls.md.
+Cause: a trial run may see other rows than the statement, and such a function cannot be left to the plan. See journal/unneeded-calls.md.
 Control: the query answers with a step of 1.
 """
 

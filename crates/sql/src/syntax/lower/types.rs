@@ -117,7 +117,7 @@ impl Lowering<'_> {
         let is_before_last = |word| {
             self.text.has_words(self.text.tokens.iter().rposition(|it| !it.is_semicolon()).unwrap_or(1) - 1, word)
         };
-        let is_placed = is_before_last("before") || is_before_last("after");
+        let is_placed = !alter.new_val_neighbor.is_empty() || is_before_last("before") || is_before_last("after");
         let added = TypeAlteration::AddLabel {
             text: alter.new_val.clone(),
             neighbour: is_placed.then(|| (alter.new_val_neighbor.clone(), alter.new_val_is_after)),
