@@ -10,6 +10,7 @@ mod finite_recursion;
 mod format;
 mod grid;
 mod hazards;
+mod host_columns;
 mod host_routing;
 mod iceberg;
 mod location;
@@ -23,13 +24,16 @@ mod rewrite;
 mod weighted;
 mod window;
 
-pub use checkpoint::{BlockAddress, Checkpoint, MAX_STRETCHES, Rounds, ScanPosition, Stretch};
+pub use checkpoint::{
+    BlockAddress, Checkpoint, Division, MAX_ROUNDS, MAX_STRETCHES, Rounds, ScanPosition, Stretch, WriteRounds,
+};
 pub use columns::{Columns, Modifier};
 pub use copy::{
     Compression, CopyFormat, CopyOptions, CopyOrigin, Encoding, Export, FileVersion, LoadFile, RejectLimit, RejectLog,
     RejectPolicy,
 };
 pub use grid::{Grid, MotionPeers};
+pub use host_columns::HostColumns;
 pub use iceberg::{IcebergField, IcebergFile, IcebergLocation, IcebergScan, PositionDeletes};
 pub use location::{Location, bucket_and_key};
 pub use order::{RowOrder, RowOrders};

@@ -89,14 +89,14 @@ impl Run {
                     Site::Segment(segment) if *split => Some((segment, self.local.grid.segments())),
                     _ => None,
                 };
-                let mut workers = series::series(node, series, share, context, input(0)?)?;
+                let mut workers = series::series(node, series, share, self.round_of(node), context, input(0)?)?;
                 if *split && workers.len() == 1 {
                     workers = stream::spread(workers.remove(0), expected_workers);
                 }
                 Ok(workers)
             }
-            Operator::Filter(predicate) => rowwise::filter(node, predicate, context, self.paced(node, input(0)?)),
-            Operator::Project(exprs) => rowwise::project(node, exprs, context, self.paced(node, input(0)?)),
+            Operator::Filter(predicate) => self.evaluate(node, input(0)?, || rowwise::filter(node, predicate, context)),
+            Operator::Project(exprs) => self.evaluate(node, input(0)?, || rowwise::project(node, exprs, context)),
             Operator::Limit { offset, limit } => {
                 let progress = limit::Progress::new(*offset, *limit);
                 let paced = limit.and_then(|_| limit::node_to_pace(node));
@@ -202,6 +202,20 @@ impl Run {
         }
     }
 
+    fn evaluate(
+        &self,
+        node: &Node,
+        input: Vec<Rows>,
+        compile: impl FnOnce() -> Result<rowwise::Compiled>,
+    ) -> Result<Vec<Rows>> {
+        let kept = self.compiled.lock().get(&node.id).cloned().flatten();
+        let compiled = kept.map_or_else(compile, Ok)?;
+        if let Some(kept) = self.compiled.lock().get_mut(&node.id) {
+            *kept = Some(compiled.clone());
+        }
+        Ok(rowwise::evaluate_all(self.paced(node, input), compiled))
+    }
+
     fn take_prepared(&self, node: &Node) -> Result<Prepared> {
         let missing = || SqlError::internal(format!("node {} was not prepared on {}", node.id.0, self.local.here));
         self.prepared.lock().remove(&node.id).ok_or_else(missing)
@@ -223,7 +237,8 @@ impl Run {
             key_filters,
             memory: &self.local.meter(node).memory,
         })?;
-        let is_any_order_allowed = self.local.unhurried_scans.contains(&node.id);
+        let is_any_order_allowed = self.local.unhurried_scans.contains(&node.id)
+            && !self.round_of(node).is_some_and(|round| round.is_in_whole_files());
         scan.share(Sharing { is_any_order_allowed, is_forced: self.local.tuning.force_cold_scans });
         Ok(scan)
     }
@@ -231,8 +246,7 @@ impl Run {
     fn open_scan(&self, node: &Node, plan: &Scan, width: usize) -> Result<Vec<Rows>> {
         let scan = self.scan(node, plan)?;
         self.scans.lock().insert(node.id, (Arc::downgrade(&scan), scan.rows_unread()));
-        let round = self.round.lock().clone();
-        if let Some((_, round)) = round.filter(|(driving, _)| *driving == node.id) {
+        if let Some(round) = self.round_of(node) {
             scan.keep_round(round)?;
         }
         let workers = workers_for(scan.rows_left() as f64, width.min(scan.morsels_left()).max(1));
