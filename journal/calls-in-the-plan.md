@@ -47,7 +47,7 @@ a LIMIT, a window's offset, the scale of a numeric, and the modifiers of a new t
 
 Without step 7, `nextval` was added to the later calls: it is drawn in its turn, and a parameter stands for it in the next call's arguments.
 In a development build, 120 and 480 rows of `label(nextval(...))` then took 1.4 and 5.0 s of the coordinator's CPU, against 0.3 and 1.1 s for constants.
-That is linear, but each draw is a query, so the known issue's 10,000 rows still miss their 30 s. Step 7 would delete this too.
+That is linear, but each draw is a query, so 10,000 rows still take long. Step 7 would delete this too.
 
 ## Notices
 

@@ -44,5 +44,12 @@ The first row runs one plan twice, so it shows the noise. The others have not be
 PostgreSQL 15's `domain.sql`, `enum.sql` and `generated.sql` found three omissions: an element assigned to an array of a domain went unchecked,
 COPY's WHERE could read a generated column before it was computed, and ALTER TABLE ONLY could drop an expression.
 
+Tests beside the other features found four more ways past a check:
+
+- CLONE and UNDROP under REPEATABLE READ, and `restore --table`, do not read their rows, and so missed a constraint that the domain gained meanwhile. Each now locks the domain and compares it with the latest.
+- A file log that a stranger had planted could run her code as the loader, through a domain or a generated column.
+- A routine's variable kept a label whose ADD VALUE was rolled back, and stored it. A statement now reads each such value again from its text.
+- A log of rejected rows could have a domain's column or a generated one, which nothing would have checked or computed.
+
 With `tsvector` and `xml` read as text, all of pagila's 22 tables and 65 of AdventureWorks' 68 hold PostgreSQL's rows. Seven of those are empty, for want of their files.
 The other three need `bit`. Three of pagila's eight views need CREATE AGGREGATE. AdventureWorks' missing views need `xpath`, `money` or `crosstab`.

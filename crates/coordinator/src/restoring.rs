@@ -10,9 +10,12 @@ use std::sync::Arc;
 use archive::{Archive, FilesRestored, ManifestRef, RestoreFiles, RestoredTable, printed};
 use futures::future::try_join_all;
 use model::catalog::{
-    Catalog, CatalogChange, Distribution, Partitioning, Premise, QualifiedName, Relation, Table, Translation,
+    Catalog, CatalogChange, Distribution, Partitioning, Premise, QualifiedName, Relation, Table, Translation, UserType,
+    changed_meanwhile,
 };
-use model::{CommitNumber, OwnWrites, Result, SegmentId, SqlError, SqlState, StatementNumber, StorageId, codec};
+use model::{
+    CommitNumber, LockMode, OwnWrites, Result, SegmentId, SqlError, SqlState, StatementNumber, StorageId, codec,
+};
 use protocol::{
     Command, Restore, RestoreChange, RestoreProgress, RestorePurpose, RestoreSource, RestoreStep, TableChoice,
     TimelineChange,
@@ -40,6 +43,14 @@ pub(crate) struct RestorePlan {
     keeps_files_whole: bool,
     /// For a rollback whose surviving segments have all their files.
     pub(crate) trial: Option<TrialRead>,
+}
+
+struct RestoredDefinition {
+    changes: Vec<CatalogChange>,
+    /// What those take for granted.
+    premises: Vec<Premise>,
+    /// Those that the rows are known to fit. ALTER DOMAIN checks only the tables that it can see.
+    domains: Vec<UserType>,
 }
 
 impl RestorePlan {
@@ -389,14 +400,14 @@ impl Leader {
         Ok((report, have_all))
     }
 
-    /// The changes that create a table of the archive's catalog here, and what they take for granted.
+    /// What it takes to create a table of the archive's catalog here.
     async fn table_definition(
         self: &Arc<Self>,
         archive: &Archive,
         source: &RestoreSource,
         archived: &Catalog,
         choice: &TableChoice,
-    ) -> Result<(Vec<CatalogChange>, Vec<Premise>)> {
+    ) -> Result<RestoredDefinition> {
         let is_own_archive = source.cluster == self.log.peers.config.cluster_id
             && self.has_written(&archive.record(source.record).await?);
         let leader = self.clone();
@@ -425,7 +436,8 @@ impl Leader {
             }
             changes.extend(archived.note_missing_file_logs(source, &copy, &[]));
             let premises = present.premises(&changes).into_iter().collect();
-            Ok((changes, premises))
+            let domains = copy.columns.iter().flat_map(|column| present.domains(column.domain));
+            Ok(RestoredDefinition { changes, premises, domains: domains.map(|(ty, _)| ty.clone()).collect() })
         };
         tokio::task::spawn_blocking(define).await.map_err(interconnect::task_failed)?
     }
@@ -433,10 +445,16 @@ impl Leader {
     async fn create_table(
         self: &Arc<Self>,
         restore: &Restore,
-        (catalog, premises): (Vec<CatalogChange>, Vec<Premise>),
+        RestoredDefinition { changes: catalog, premises, domains }: RestoredDefinition,
         run: u64,
     ) -> Result<()> {
         let transaction = self.begin();
+        for domain in &domains {
+            transaction.lock(domain.id, LockMode::Append).await?;
+            if self.applied().state.catalog().user_type(domain.id).is_none_or(|now| **now != *domain) {
+                return Err(changed_meanwhile());
+            }
+        }
         for (guard, mode) in self.applied().state.catalog().guards(&catalog, &premises) {
             transaction.lock(guard, mode).await?;
         }

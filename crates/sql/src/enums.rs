@@ -13,15 +13,29 @@ impl Binder<'_> {
     pub fn read_enum_literals(&self, plan: &mut Logical) -> Result<()> {
         let mut outcome = Ok(());
         let mut read = |part: &Expr| {
-            let Expr::Cast { input, to, .. } = part else { return None };
-            to.enum_id().and(untyped_text(input))?;
-            let value = self.evaluate_constant(part.clone()).map_err(|error| outcome = Err(error)).ok()?;
-            Some(Expr::Literal(value, *to))
+            let value = match part {
+                Expr::Cast { input, to, .. } if to.enum_id().and(untyped_text(input)).is_some() => Ok(part.clone()),
+                Expr::Literal(Value::Bytes(_), ty) if self.may_hold_undone_label(*ty) => {
+                    expr::coerce(part.clone(), Type::Text, Coercion::Explicit)
+                        .and_then(|text| expr::coerce(text, *ty, Coercion::Explicit))
+                }
+                _ => return None,
+            };
+            let value = value.and_then(|value| self.evaluate_constant(value));
+            Some(Expr::Literal(value.map_err(|error| outcome = Err(error)).ok()?, part.ty()))
         };
         if self.catalog.enums().is_some() {
             plan.visit_mut(&mut |node| node.exprs_mut().into_iter().for_each(|expr| expr.replace(&mut read)));
         }
         outcome
+    }
+
+    /// A routine's variable keeps its value when the ADD VALUE that made the label is rolled back.
+    fn may_hold_undone_label(&self, ty: Type) -> bool {
+        ty.enum_id().is_some_and(|id| self.catalog.user_type(id).is_some())
+            && !matches!(ty, Type::ZeroBasedArray(_))
+            && self.writes.feed.is_none()
+            && self.environment.as_of().is_none()
     }
 
     /// `enum_first`, `enum_last` and `enum_range`, if this is a call of one. Each is a constant of the plan.

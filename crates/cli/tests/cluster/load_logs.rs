@@ -241,6 +241,15 @@ async fn a_load_runs_no_code_of_a_file_log_that_another_role_has_planted() {
     session.run("ALTER TABLE hers.loaded SET (file_log_of = t)").await;
     assert_eq!(load("a.csv").await, Err("55000".to_owned()));
     ann.run("ALTER TABLE hers.loaded ALTER bait DROP DEFAULT").await;
+    ann.run("CREATE DOMAIN hers.hook AS bigint DEFAULT setval('guarded', 666)").await;
+    for (plant, remove) in [
+        ("ALTER bait TYPE hers.hook", "ALTER bait TYPE bigint"),
+        ("ADD lure int GENERATED ALWAYS AS (1) STORED", "DROP lure"),
+    ] {
+        ann.run(&format!("ALTER TABLE hers.loaded {plant}")).await;
+        assert_eq!(load("a.csv").await, Err("55000".to_owned()), "{plant}");
+        ann.run(&format!("ALTER TABLE hers.loaded {remove}")).await;
+    }
     assert_eq!(load("a.csv").await, Ok(1));
 
     // The code arrives once the log has been chosen.

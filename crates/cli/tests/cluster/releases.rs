@@ -138,6 +138,16 @@ const WORK_OF_VERSION_5: &[&str] = &[
     "SELECT sum(work.or_first(n::int)) FROM freight.sorted",
 ];
 
+/// Release 0.4 could not read what these store.
+const WORK_OF_VERSION_6: &[&str] = &[
+    "CREATE DOMAIN grams AS int",
+    "CREATE TYPE stage AS ENUM ('packed')",
+    "CREATE TYPE pair AS (a int, b int)",
+    "CREATE TABLE doubled (a int, b int GENERATED ALWAYS AS (2 * a) STORED)",
+    "CREATE INDEX ON owner (name) WHERE id > 0",
+    "ALTER SCHEMA work RENAME TO idle; ALTER SCHEMA idle RENAME TO work",
+];
+
 /// The session is on a standby, so that what it asks of the leader is encoded too.
 #[tokio::test]
 async fn what_worked_at_version_5_needs_no_later_form() {
@@ -151,6 +161,12 @@ async fn what_worked_at_version_5_needs_no_later_form() {
         assert_eq!(overview["hosts"], serde_json::json!(["h0", "h1", "h2"]));
         for sql in WORK_OF_VERSION_5 {
             session.run(sql).await;
+        }
+        for sql in WORK_OF_VERSION_6 {
+            match version {
+                5 => assert!(session.error(sql).await.starts_with("55000"), "{sql}"),
+                _ => _ = session.run(sql).await,
+            }
         }
         let frame = "OVER (ORDER BY n % 2 GROUPS 1 PRECEDING EXCLUDE GROUP)";
         let first = format!(

@@ -76,6 +76,22 @@ async fn a_change_from_an_old_snapshot_does_not_undo_a_partitions_own_default() 
 }
 
 #[tokio::test]
+async fn rows_from_an_old_snapshot_do_not_get_past_a_domains_newer_check() {
+    let cluster = Cluster::start(LEDGERLINE, 3, 1).await;
+    let (one, other) = tokio::join!(cluster.connect(), cluster.connect());
+    one.run("CREATE DOMAIN small AS int; CREATE TABLE kept (n small); CREATE TABLE gone (n small)").await;
+    one.run("INSERT INTO gone VALUES (500)").await;
+    one.run("DROP TABLE gone").await;
+    for statement in ["CREATE TABLE twin CLONE kept", "UNDROP TABLE gone"] {
+        one.run("ALTER DOMAIN small DROP CONSTRAINT IF EXISTS bound; INSERT INTO kept VALUES (500)").await;
+        one.run("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT FROM kept").await;
+        other.run("DELETE FROM kept; ALTER DOMAIN small ADD CONSTRAINT bound CHECK (VALUE < 100)").await;
+        assert!(one.error(statement).await.starts_with("40001"), "{statement}");
+        one.run("ROLLBACK").await;
+    }
+}
+
+#[tokio::test]
 async fn a_foreign_key_follows_the_columns_of_a_table_that_is_attached() {
     let cluster = Cluster::start(LEDGERLINE, 3, 1).await;
     let session = cluster.connect().await;

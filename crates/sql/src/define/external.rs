@@ -152,8 +152,7 @@ impl Definer<'_> {
     /// Refuses an external table that could not be used, or that promises what nothing would enforce.
     pub(super) fn check_external(&mut self, table: &Table) -> Result<()> {
         let Some(external) = &table.external else { return Ok(()) };
-        let is_constrained = !table.checks.is_empty()
-            || table.columns.iter().any(|it| it.is_constrained());
+        let is_constrained = !table.checks.is_empty() || table.columns.iter().any(|it| it.is_constrained());
         let has_keys = !table.indexes.is_empty() || !table.foreign_keys.is_empty();
         refuse(is_constrained || has_keys, "a constraint or an index on an external table")?;
         if !external.is_writable {

@@ -11,7 +11,7 @@ use crate::scalar::{coerce_or, no_such_function, round_time};
 use crate::scope::{Clause, Field, Source};
 use crate::set_functions::{Set, has_defined_columns, json_function};
 use crate::syntax::{ast, syntax_error};
-use crate::type_name::{self, NamedType};
+use crate::type_name::NamedType;
 
 /// The type that a function of this name takes.
 fn json_type(name: &str) -> Type {
@@ -48,7 +48,7 @@ impl Binder<'_> {
             false if definitions.is_empty() => {
                 return Err(syntax_error("a column definition list is required for functions returning \"record\""));
             }
-            false => (resolved(definitions)?, args),
+            false => (self.defined_columns(definitions)?, args),
         };
         let args = self.in_clause(Clause::From, |binder| binder.scalars(args))?;
         let missing = no_such_function(name, &args);
@@ -106,9 +106,15 @@ impl Binder<'_> {
         });
         Ok((columns.collect(), std::slice::from_ref(json)))
     }
-}
 
-fn resolved(definitions: &[(String, ast::TypeName)]) -> Result<DefinedColumns> {
-    check_distinct_columns(definitions.iter().map(|(name, _)| name))?;
-    definitions.iter().map(|(name, ty)| Ok((name.clone(), type_name::resolve(ty)?, Collation::Default))).collect()
+    fn defined_columns(&self, definitions: &[(String, ast::TypeName)]) -> Result<DefinedColumns> {
+        check_distinct_columns(definitions.iter().map(|(name, _)| name))?;
+        let column = |(name, written): &(String, ast::TypeName)| {
+            let named = self.named_type(written)?;
+            let is_users = named.domain.or(named.ty.enum_id()).is_some();
+            refuse(is_users && self.recorder.is_on(), "a domain or an enum in a view's column definition list")?;
+            Ok((name.clone(), named, Collation::Default))
+        };
+        definitions.iter().map(column).collect()
+    }
 }

@@ -21,6 +21,7 @@ SELECT (-1)::light;
 SELECT (random() + 1)::weight > 0;
 SELECT n, CASE WHEN n > 0 THEN n::weight END FROM generate_series(-1, 2) n ORDER BY 1;
 SELECT n::weight FROM generate_series(-1, 2) n;
+SELECT * FROM json_to_record('{"kilos": -1}') AS given(kilos weight);
 
 CREATE TABLE parcel (id integer, kilos weight, place code, small light DEFAULT 2, seen "Moment", tags codes);
 INSERT INTO parcel (id) VALUES (1);

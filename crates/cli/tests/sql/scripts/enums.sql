@@ -95,5 +95,13 @@ TABLE oddity;
 DROP TYPE "Odd One" CASCADE;
 TABLE oddity;
 TABLE odd_view;
+ALTER TYPE stage ADD VALUE 'held' AFTER U&'!006doving' UESCAPE '!';
+SELECT enum_range(NULL::stage);
+SELECT * FROM jsonb_to_recordset('[{"stage": "held"}]') AS given(stage stage);
+-- expect: 22P02
+DO $$ DECLARE kept stage; BEGIN
+    BEGIN ALTER TYPE stage ADD VALUE 'undone'; kept := 'undone'; RAISE 'no'; EXCEPTION WHEN raise_exception THEN END;
+    INSERT INTO fee VALUES (kept, 0);
+END $$;
 -- expect: 0A000
 ALTER TYPE stage RENAME VALUE 'billed' TO 'paid';
