@@ -97,7 +97,7 @@ TABLE oddity;
 TABLE odd_view;
 ALTER TYPE stage ADD VALUE 'held' AFTER U&'!006doving' UESCAPE '!';
 SELECT enum_range(NULL::stage);
-SELECT * FROM jsonb_to_recordset('[{"stage": "held"}]') AS given(stage stage);
+INSERT INTO fee SELECT stage, 5 FROM jsonb_to_recordset('[{"stage": "held"}]') AS given(stage stage) RETURNING stage;
 -- expect: 22P02
 DO $$ DECLARE kept stage; BEGIN
     BEGIN ALTER TYPE stage ADD VALUE 'undone'; kept := 'undone'; RAISE 'no'; EXCEPTION WHEN raise_exception THEN END;
