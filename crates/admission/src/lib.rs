@@ -365,8 +365,10 @@ impl<T> Queue<T> {
         self.is_rarests_turn = short.and(self.is_rarests_turn);
         let can_start =
             |place: &u64| self.can_start(&self.waiting[place].0, tally) && !self.should_gather(*place, tally, now);
+        // One that has its memory, and waits only to gather a convoy, does not wait for those that start early.
+        let blocked = long_or_load.filter(|place| !self.can_start(&self.waiting[place].0, tally));
         if !short.iter().chain(&long_or_load).any(can_start)
-            && let Some((place, reason)) = self.next_early(short, long_or_load, tally)
+            && let Some((place, reason)) = self.next_early(short, blocked, tally)
         {
             if Some(place) == short {
                 self.end_short_turn();

@@ -25,7 +25,7 @@ const TIMEOUT: Duration = Duration::from_secs(60);
 /// The same for the short lane, while misjudged queries hold most of the pool.
 const SHORT_TIMEOUT: Duration = Duration::from_secs(5);
 /// A query that has run for this long may well run for hours.
-const LONG_STAY: Duration = Duration::from_secs(10);
+pub(crate) const LONG_STAY: Duration = Duration::from_secs(10);
 /// A query that has spent less than this on a site gains nothing by starting again, whatever its estimate.
 const MIN_MISJUDGED_WORK: Duration = Duration::from_millis(250);
 

@@ -21,6 +21,7 @@ use model::{ColumnNumber, Layout, Type};
 use plan::logical::ScanColumn;
 use plan::physical::{Operator, Plan, Scan};
 
+use crate::recall::LONG_STAY;
 use crate::{Demand, LONG_QUEUE, Lane, PLACES, Queue, Running, Tally};
 
 /// It takes the place of [`PLACES`] for a query that reads from the disk: one convoy reads while the other computes.
@@ -166,7 +167,7 @@ impl<T> Queue<T> {
     }
 
     /// Whether a long query whose turn it is should wait for others to end, since they hold the memory that its convoy needs.
-    /// It does not wait for one that is far longer than the whole convoy.
+    /// It does not wait for one that is far longer than the whole convoy, or that may never end, as an open cursor.
     pub(crate) fn should_gather(&self, place: u64, tally: &Tally, now: Instant) -> bool {
         let (demand, _) = &self.waiting[&place];
         if demand.footprint.is_none() || demand.blocks_others || demand.is_probe || self.lane(demand) != Lane::Long {
@@ -180,9 +181,13 @@ impl<T> Queue<T> {
         let is_awaited = |&(other, running): &(&u64, &Running)| {
             running.lane == Lane::Long && !running.demand.is_probe && (running.early.is_none() || *other < place)
         };
-        let longest = self.running.iter().filter(is_awaited).map(|(_, running)| running.work(now)).max();
         let patience = demand.work.saturating_mul(MAX_WORK_RATIO * size as u32);
-        (lacks_promises || would_spill) && longest.is_some_and(|work| work <= patience)
+        let will_end_soon = |(_, running): (&u64, &Running)| {
+            let has_stalled = running.work(now) > running.demand.work && now - running.since >= LONG_STAY;
+            running.work(now) <= patience && !has_stalled && running.demand.session != demand.session
+        };
+        let mut awaited = self.running.iter().filter(is_awaited).peekable();
+        (lacks_promises || would_spill) && awaited.peek().is_some() && awaited.all(will_end_soon)
     }
 
     /// What the long queries may want together. A little spill costs less than another pass.
@@ -231,6 +236,7 @@ impl<T> Queue<T> {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::atomic::{AtomicI32, Ordering::Relaxed};
     use std::time::Duration;
 
     use executor::MemoryNeed;
@@ -281,9 +287,11 @@ mod tests {
         }
     }
 
-    /// It is estimated to want the whole pool.
+    /// It is estimated to want the whole pool, and has a session of its own.
     fn of_shape(shape: u64, minimum: usize) -> Demand {
-        Demand { shape: Some(shape), memory: MemoryNeed { minimum, wanted: 100 }, ..reading(shape, 1, 0, minimum) }
+        static SESSIONS: AtomicI32 = AtomicI32::new(2);
+        let memory = MemoryNeed { minimum, wanted: 100 };
+        Demand { shape: Some(shape), session: SESSIONS.fetch_add(1, Relaxed), memory, ..reading(shape, 1, 0, minimum) }
     }
 
     /// Each shape has been measured to take a second, and to hold so much.
@@ -322,6 +330,32 @@ mod tests {
             queue.leave(1);
             assert_eq!(before + started(&mut queue, later).len(), 5);
         }
+    }
+
+    /// Session 0 holds the whole pool with a query of a second, and a convoy of five is next.
+    fn gathering(session: i32, now: Instant) -> Queue<&'static str> {
+        let mut queue = knowing(&[100, 10]);
+        queue.join(Demand { session: 0, ..of_shape(0, 1) }, "greedy");
+        assert_eq!(started(&mut queue, now), ["greedy"]);
+        (0..5).for_each(|_| _ = queue.join(Demand { session, ..of_shape(1, 1) }, "member"));
+        queue
+    }
+
+    #[test]
+    fn a_convoy_waits_neither_for_its_own_session_nor_for_a_query_that_has_stalled() {
+        let now = Instant::now();
+        assert!(!started(&mut gathering(0, now), now).is_empty());
+        let mut queue = gathering(1, now);
+        assert!(started(&mut queue, now + 15 * SECOND).is_empty());
+        assert!(!started(&mut queue, now + 17 * SECOND).is_empty());
+    }
+
+    #[test]
+    fn queries_start_early_while_a_convoy_waits() {
+        let now = Instant::now();
+        let mut queue = gathering(1, now);
+        queue.join(of_shape(2, 1), "first of its shape");
+        assert_eq!(started(&mut queue, now), ["first of its shape"]);
     }
 
     #[test]

@@ -46,8 +46,8 @@ pub(crate) type Pin = Weak<dyn Send + Sync>;
 type Key = (usize, u64);
 
 struct Piece {
-    /// It keeps the address from being used for another file.
-    _file: Arc<File>,
+    /// It keeps the address from being used for another file, and lets this one be closed.
+    _file: Weak<File>,
     bytes: Arc<[u8]>,
     pins: Vec<Pin>,
     staged_at: Instant,
@@ -113,49 +113,45 @@ impl Staging {
         }
     }
 
-    /// Does nothing if there is no room but for what is pinned. Returns the pieces that have made way.
-    fn insert(&mut self, range: &FileRange, bytes: Arc<[u8]>, pins: &[Pin], now: Instant) -> Vec<Piece> {
+    /// Does nothing if there is no room but for what is pinned.
+    fn insert(&mut self, range: &FileRange, bytes: Arc<[u8]>, pins: &[Pin], now: Instant) {
         let key = (address_of(&range.file), range.bytes.start);
         if self.pieces.contains_key(&key) {
-            return Vec::new();
+            return;
         }
         let size = bytes.len() + OVERHEAD_BYTES;
         let limit = self.account.share() / PARTS_OF_A_SHARE;
-        let dropped = self.drop_pieces(limit.saturating_sub(size), |piece| !piece.is_pinned(now));
+        self.drop_pieces(limit.saturating_sub(size), |piece| !piece.is_pinned(now));
         if self.bytes + size <= limit && self.reservation.try_resize(self.bytes + size) {
             self.bytes += size;
-            let piece = Piece { _file: range.file.clone(), bytes, pins: pins.to_vec(), staged_at: now, pinned_at: now };
-            self.pieces.insert(key, piece);
+            let _file = Arc::downgrade(&range.file);
+            self.pieces.insert(key, Piece { _file, bytes, pins: pins.to_vec(), staged_at: now, pinned_at: now });
             self.clock.push_back(key);
         }
-        dropped
     }
 
-    /// Drops pieces that may go, until no more than so many bytes are left. They are returned, since closing a file can be slow.
-    fn drop_pieces(&mut self, max_left: usize, mut may_go: impl FnMut(&mut Piece) -> bool) -> Vec<Piece> {
-        let mut dropped = Vec::new();
+    /// Drops pieces that may go, until no more than so many bytes are left.
+    fn drop_pieces(&mut self, max_left: usize, mut may_go: impl FnMut(&mut Piece) -> bool) {
         for _ in 0..self.clock.len() {
             let Some(key) = self.clock.pop_front_if(|_| self.bytes > max_left) else { break };
             let piece = self.pieces.get_mut(&key).expect("the clock has only the keys of pieces");
             if may_go(piece) {
                 self.bytes -= piece.bytes.len() + OVERHEAD_BYTES;
-                dropped.extend(self.pieces.remove(&key));
+                self.pieces.remove(&key);
             } else {
                 self.clock.push_back(key);
             }
         }
-        dropped
     }
 
-    fn sweep(&mut self, now: Instant) -> Vec<Piece> {
+    fn sweep(&mut self, now: Instant) {
         let must_yield = self.reservation.should_yield();
         let is_stale = |piece: &mut Piece| {
             !piece.is_pinned(now) && now - piece.pinned_at >= LINGER || now - piece.staged_at >= MAX_AGE
         };
-        let dropped = self.drop_pieces(0, |piece| must_yield || is_stale(piece));
+        self.drop_pieces(0, |piece| must_yield || is_stale(piece));
         let has_shrunk = self.reservation.try_resize(self.bytes);
         debug_assert!(has_shrunk, "all that is staged was borrowed");
-        dropped
     }
 }
 
@@ -213,8 +209,7 @@ pub(crate) fn stage(range: &FileRange, pins: &[Pin]) {
             }
             IS_IN_USE.store(true, Relaxed);
         }
-        let _dropped = guard.get_or_insert_with(|| Staging::new(broker)).insert(&part, bytes, pins, Instant::now());
-        drop(guard);
+        guard.get_or_insert_with(|| Staging::new(broker)).insert(&part, bytes, pins, Instant::now());
     }
 }
 
@@ -222,13 +217,11 @@ fn keep_sweeping() {
     loop {
         thread::sleep(SWEEP_EVERY);
         let mut guard = STAGING.lock();
-        let _dropped = guard.as_mut().map(|staging| staging.sweep(Instant::now()));
+        guard.iter_mut().for_each(|staging| staging.sweep(Instant::now()));
         if guard.take_if(|staging| staging.pieces.is_empty()).is_some() {
             IS_IN_USE.store(false, Relaxed);
-            drop(guard);
             return;
         }
-        drop(guard);
     }
 }
 
@@ -267,6 +260,15 @@ mod tests {
         assert_eq!(parts(&file.with_bytes(0..55)), expected);
         assert_eq!(parts(&file.with_bytes(35..45)), [(35..40, Some(25)), (40..45, None)]);
         assert_eq!(parts(&self::staging().1.with_bytes(0..55)), [(0..55, None)]);
+    }
+
+    #[test]
+    fn a_piece_keeps_no_file_open_and_is_not_taken_for_part_of_the_next() {
+        let (mut staging, file) = staging();
+        put(&mut staging, &file.with_bytes(0..10), &Arc::new(()), Instant::now());
+        assert!(Arc::into_inner(file.file).is_some());
+        let next = FileRange::new(Arc::new(tempfile::tempfile().unwrap()), 0..10);
+        assert_eq!(staging.parts_of(&next), [(0..10, None)]);
     }
 
     #[test]
