@@ -81,6 +81,40 @@ The gain of `marts` is the convoys'. Where a segment has gigabytes of cache, exp
 
 With 500 MB/s and 2,000 requests a second, `wide` went from 68\* MB and 13,317 an hour to 38\* and 19,584, and its short p95 from 31 s to 11. Neither run filled the disk. `marts` has no such pair.
 
+### On a disk that is short of requests
+
+`marts` at 10 million rows, with `--mbps 500 --iops 2000 --decks 2`, in a release build of all the work of the same time, before the mends below. The load of the machine was 85 to 230.
+
+| | Queries an hour | MB a query | Share of the disk's bytes | Short p95, s | Writer's p95, s |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| Ledgerline, with 3.2 cores to be had, unchecked | 16,856 | 35 | 32% | 1.9 | 1.9 |
+| Ledgerline, with 5.2, and a new draw | 36,142 | 31 | 59% | 0.7 | 0.5 |
+| DuckDB, six clients, between the two | 12,188 | 108, with 41 written | 74% | 0.8 | |
+
+So it is 1.4 to 3.0 times DuckDB's rate. Six of DuckDB's 200 queries failed, when its spills filled the 1.4 GiB that the disk had free. Three were its longest, which flatters its rate.
+
+### The ratio to DuckDB depends on the size
+
+DuckDB's 2 GiB are its cache as well as its queries' memory. All four of its files below are smaller than that, but at the larger sizes it reads each 5 to 14 times over in a deck.
+
+| At 150 MB/s | Rows | DuckDB's MB a query | Our rate over DuckDB's |
+| --- | ---: | ---: | ---: |
+| `marts`, [before convoys](long-queries-from-disk.md#from-disk) | 5 million | 31 | 0.72 |
+| `wide`, before convoys | 600,000 | 9 | 0.43 |
+| `marts`, 817 MB in DuckDB: before; now | 10 million | 118 | 2.4; 2.9 to 4.3 |
+| `wide`, 1,443 MB in DuckDB: before; now | 1.5 million | 79 | 2.2; 3.5 |
+
+**Most of the step from 0.43 to 3.5 is the size.** Convoys and staging gave 1.2 to 1.7 times.
+
+## What a review found
+
+- **A convoy waited for any query that held its memory**, until that had run for 64 times the convoy's work, and the long queries behind it waited too. An idle cursor was enough, even its own session's.
+  It now waits for none of its session, nor for one that has run for 10 s and 16 times its own work.
+- **Nothing but one writer started early meanwhile**, since the convoy counted as short of memory.
+- **Each staged piece kept its file open**, beyond the 256 that a store keeps, and a file that cannot be opened is taken for damaged. A piece now holds only the address. A repaired file has a new one, so its old pieces are never read.
+
+All three were found by reading, and are staged only in unit tests.
+
 ## What failed, and wrong guesses
 
 - **A convoy's room first counted only its own members.** Eleven queries that need 9 MiB each then started beside one that had borrowed the pool. They spilled, and read back 1.2 GB in 138,000 requests. That is the 45 above.
