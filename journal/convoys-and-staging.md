@@ -45,6 +45,8 @@ This replaced the classes of service at the disk, the rule for batches that had 
 
 **Places follow the busiest segment's work**, not the mean. At 20 billion events the median host idled 27% and the busiest 2 to 6%, so places were added that could only lengthen short queries' waits.
 This is reasoned, and **not measured** at that size.
+It sums each query's busiest segment, which is more than any one segment did. In a cached close of 8 million events on eight segments, that sum was 1.28 times the means'.
+So places stop being added when the workers are about 58% busy, where it was 75%. That run added none, so the effect on the rate is not known. The first six are as before.
 
 ## What each step gave
 
@@ -88,14 +90,15 @@ With 500 MB/s and 2,000 requests a second, `wide` went from 68\* MB and 13,317 a
 | | Queries an hour | MB a query | Share of the disk's bytes | Short p95, s | Writer's p95, s |
 | --- | ---: | ---: | ---: | ---: | ---: |
 | Ledgerline, with 3.2 cores to be had, unchecked | 16,856 | 35 | 32% | 1.9 | 1.9 |
-| Ledgerline, with 5.2, and a new draw | 36,142 | 31 | 59% | 0.7 | 0.5 |
+| Ledgerline, with 5.2 and a new draw, every answer right | 36,142 | 31 | 59% | 0.7 | 0.5 |
 | DuckDB, six clients, between the two | 12,188 | 108, with 41 written | 74% | 0.8 | |
 
 So it is 1.4 to 3.0 times DuckDB's rate. Six of DuckDB's 200 queries failed, when its spills filled the 1.4 GiB that the disk had free. Three were its longest, which flatters its rate.
 
 ### The ratio to DuckDB depends on the size
 
-DuckDB's 2 GiB are its cache as well as its queries' memory. All four of its files below are smaller than that, but at the larger sizes it reads each 5 to 14 times over in a deck.
+DuckDB's 2 GiB are its cache as well as its queries' memory. All four of its files below are smaller than that, but at the larger sizes its queries evict far more.
+The smaller sizes ran on two segments, with 512 MiB in all, and the larger on eight, with DuckDB's 2 GiB.
 
 | At 150 MB/s | Rows | DuckDB's MB a query | Our rate over DuckDB's |
 | --- | ---: | ---: | ---: |
@@ -104,7 +107,7 @@ DuckDB's 2 GiB are its cache as well as its queries' memory. All four of its fil
 | `marts`, 817 MB in DuckDB: before; now | 10 million | 118 | 2.4; 2.9 to 4.3 |
 | `wide`, 1,443 MB in DuckDB: before; now | 1.5 million | 79 | 2.2; 3.5 |
 
-**Most of the step from 0.43 to 3.5 is the size.** Convoys and staging gave 1.2 to 1.7 times.
+**Most of the step from 0.43 to 3.5 is the size and the cluster.** Convoys and staging gave 1.2 to 1.7 times.
 
 ## What a review found
 
@@ -126,7 +129,7 @@ All three were found by reading, and are staged only in unit tests.
 
 ## What is left
 
-- At a size where DuckDB's 2 GiB hold all the data, as [before](long-queries-from-disk.md#from-disk), nothing was measured. Nor was a disk so quick that the processors set the pace, where two convoys may be too few until places are added.
+- At the [smaller sizes](#the-ratio-to-duckdb-depends-on-the-size), convoys were not measured. Nor was a disk so quick that the processors set the pace, where two convoys may be too few until places are added.
 - `customer_mart` is half of the bytes of `marts`, in a pass for each query, since it holds 93 MiB.
 - `margin_explore` needs rows of one block in 25. Its run-time filter lets 0.23% of the others through, which is nine in every block, so all its columns are read: 412 MB for about 190. Fetching them after the join would cure that at any size.
 - A wide row costs over a megabyte, since a block of each column is read. `claims_export` and `stuck_parcels` still read a quarter of their bytes twice.
