@@ -117,6 +117,8 @@ The smaller sizes ran on two segments, with 512 MiB in all, and the larger on ei
 - **Each staged piece kept its file open**, beyond the 256 that a store keeps, and a file that cannot be opened is taken for damaged. A piece now holds only the address. A repaired file has a new one, so its old pieces are never read.
 
 All three were found by reading, and are staged only in unit tests.
+With the mends, and coordinators that were not optimised, the second draw above did 24,548 an hour with every answer right, and then 23,364.
+Five convoys for two did 19,175 in one run between those, though the disk was under half full and the processors set the pace.
 
 ## What failed, and wrong guesses
 
@@ -129,7 +131,7 @@ All three were found by reading, and are staged only in unit tests.
 
 ## What is left
 
-- At the [smaller sizes](#the-ratio-to-duckdb-depends-on-the-size), convoys were not measured. Nor was a disk so quick that the processors set the pace, where two convoys may be too few until places are added.
+- At the [smaller sizes](#the-ratio-to-duckdb-depends-on-the-size), convoys were not measured. Nor was a quick disk beside idle processors, where two convoys may be too few until places are added.
 - `customer_mart` is half of the bytes of `marts`, in a pass for each query, since it holds 93 MiB.
 - `margin_explore` needs rows of one block in 25. Its run-time filter lets 0.23% of the others through, which is nine in every block, so all its columns are read: 412 MB for about 190. Fetching them after the join would cure that at any size.
 - A wide row costs over a megabyte, since a block of each column is read. `claims_export` and `stuck_parcels` still read a quarter of their bytes twice.
