@@ -148,6 +148,26 @@ async fn a_create_that_is_cut_short_leaves_no_slot_that_a_drop_would_not_remove(
 }
 
 #[tokio::test]
+async fn a_create_whose_slots_name_is_taken_while_it_waits_leaves_nothing() {
+    let pair = Pair::start().await;
+    let Pair { publisher, there, here, .. } = &pair;
+    pair.on_both(MARKS).await;
+    there.run("CREATE PUBLICATION p FOR ALL TABLES").await;
+    let writer = publisher.connect().await;
+    writer.run("BEGIN; INSERT INTO marks VALUES (0)").await;
+    let take_name = async {
+        let begun = "SELECT FROM pg_replication_slots WHERE temporary";
+        eventually("it waits for the writer", async || there.rows(begun).await.pop()).await;
+        there.run("SELECT pg_create_physical_replication_slot('s')").await;
+        writer.run("COMMIT").await;
+    };
+    let create = pair.create("");
+    assert_eq!(&tokio::join!(here.error(&create), take_name).0[..5], "42710");
+    assert!(here.rows("SELECT subname FROM pg_subscription").await.is_empty());
+    assert_eq!(there.rows(SLOTS).await, ["s"]);
+}
+
+#[tokio::test]
 async fn a_subscription_lends_nobody_its_password_or_its_rights() {
     let pair = Pair::start().await;
     let Pair { there, here, cluster, .. } = &pair;

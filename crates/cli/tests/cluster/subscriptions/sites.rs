@@ -93,6 +93,9 @@ async fn a_cluster_that_is_rolled_back_fetches_what_it_lost_again() {
     let points = PausePoints::of(&mut cluster);
     let (pair, _) = archived_subscription_on(cluster).await;
     let Pair { there, here, cluster, .. } = &pair;
+    // It will confirm nothing more, and its later statuses are known by this position.
+    let confirmed = "SELECT FROM pg_stat_replication WHERE flush_lsn IS NOT NULL";
+    eventually("the worker has confirmed a position", async || there.rows(confirmed).await.pop()).await;
     // With all of its commits in the archive, the segment would be rebuilt with no rollback.
     points.hold("archive");
     tokio::select! {
