@@ -29,8 +29,10 @@ model::formats! {
         6 => context: expr::Context,
         7 => tuning: Tuning,
         #[since(V4)] 12 => row_naming: Option<Arc<RowNaming>>,
+        #[since(V6)] 13 => kept_rounds: Vec<u32>,
         #[advisory(V4)] 20 => terms: Option<ServiceTerms>,
         #[since(V4)] 30 => weights: Vec<u8>,
+        #[since(V6)] 17 => hosts: Vec<model::HostId>,
         #[since(V4)] 31 => stage_mirroring: Option<Arc<StageMirroring>>,
         #[skippable(V5)] 32 => sent_at: Option<i64>,
         #[since(V5)] 37 => absent: Vec<SegmentId>,
@@ -61,6 +63,7 @@ model::formats! {
         #[advisory(V4)] 47 => storages: Vec<StorageId>,
         #[since(V4)] 49 => row_names: Option<Vec<(ObjectId, u64)>>,
         #[advisory(V4)] 60 => work: Option<Duration>,
+        #[advisory(V6)] 61 => peak_bytes: Option<usize>,
         #[skippable(V5)] 63 => file_yields: Option<copy::FileYields>,
     }
 

@@ -5,7 +5,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use admission::{Demand, Recall, Ticket, WorkGrant};
+use admission::{Demand, Recall, Ticket, Usage, WorkGrant};
 use coordinator::{
     Attestation, Caller, Changes, Grant, HeldLocks, HistoryChange, LockBatch, LockStatus, ReadPreference, Roster,
     Route, Transaction,
@@ -187,8 +187,8 @@ requests! {
     }
 
     /// Tells admission how much work a query did.
-    "leader.report_work": ReportWork { shape: u64, estimate: Duration, work: Duration } -> () = |server, _| {
-        server.admission.learn(shape, estimate, work);
+    "leader.report_work": ReportWork { shape: u64, estimate: Duration, work: Duration, usage: Option<Usage> } -> () = |server, _| {
+        server.admission.learn(shape, estimate, work, usage.unwrap_or_default());
         Ok(())
     }
 
@@ -398,7 +398,6 @@ async fn admit(
         demand.concurrency = server.log.read(|state| state.catalog().roles().concurrency_of(demand.tenant?));
     };
     let (ticket, grant) = server.admission.admit(demand, refresh).await?;
-    leader.note_admission(demand.work);
     let prefers_mirror = match preference {
         ReadPreference::Primary => primaries,
         _ if let Some(mirrors) = mirrors => segments.iter().map(|it| mirrors.binary_search(it).is_ok()).collect(),
@@ -406,7 +405,8 @@ async fn admit(
         ReadPreference::Mirror => vec![true; segments.len()],
     };
     let routes = find_routes(server, table, segments, preference, txn, &prefers_mirror).await?;
-    table.keep(lease, Leased::Query { ticket, _routes: routes.clone() })?;
+    let _running = leader.note_query(&routes, demand.work);
+    table.keep(lease, Leased::Query { ticket, _routes: routes.clone(), _running })?;
     Ok((routes, grant))
 }
 

@@ -26,8 +26,10 @@ pub mod numeric;
 pub mod oids;
 mod released_rules;
 mod rules;
+pub mod running_sums;
 pub mod scattering;
 pub mod scram;
+pub mod simd;
 mod snapshot;
 pub mod statistics;
 pub mod strings;
@@ -51,7 +53,7 @@ pub use numeric::Numeric;
 pub use oids::Element;
 pub use rules::{Rule, RuleSet, Rules};
 pub use snapshot::{OwnWrites, PastReads, SegmentStamp, Since};
-pub use types::{Layout, Registry, RowShape, Type};
+pub use types::{Layout, Registry, RowShape, TYPE_PLACEHOLDER, Type};
 pub use value::{Interval, Value};
 
 /// PostgreSQL cuts a name to this length.

@@ -198,6 +198,8 @@ pub enum Rule {
     Checkpoints,
     /// Runs a long query in a few rounds even if a join's build side is partitioned, by reading that again for each.
     PartitionedJoinRounds,
+    /// Runs a long write in rounds, each of which is mirrored as a statement is, so that a lost host costs only one.
+    WriteRounds,
     /// Copies the rows that a long query's join or grouping sends on to both copies of each segment, so that a lost host does not lose that work.
     StageMirroring,
     /// Drops rows with a NULL join key before they move.
@@ -327,6 +329,8 @@ pub enum Rule {
     BitmapSemiJoin,
     /// Finds dense integer join keys by position instead of by hash.
     PerfectHashJoin,
+    /// Looks each value of a dictionary up in a join's table once, instead of once for each row.
+    DictionaryJoinKeys,
     /// Splits a large join into partitions whose tables fit in the cache, instead of holding as much of it as memory allows.
     PartitionedHashJoin,
     /// Lays out a build side that is probed often in the order of its keys.
@@ -357,7 +361,7 @@ pub enum Rule {
     GroupKeyRuns,
     /// Folds an aggregate of a CASE for only the rows that meet its condition.
     ConditionalAggregates,
-    /// Hashes and keeps the keys of many groups as they came, once their strings have proved to be mostly distinct.
+    /// Keeps a key's strings once for each group, instead of numbering them, once they have proved to be mostly distinct.
     UncodedGroupKeys,
     /// Lets rows pass a partial aggregation for a while, after it has hardly reduced them.
     PartialAggregationBypass,
@@ -397,6 +401,8 @@ pub enum Rule {
     RootInPlace,
     /// Lets a sender go on while spare memory holds its messages for a receiver that is behind.
     SendBacklog,
+    /// Sends integers that rise slowly or come in runs to other machines in fewer bits.
+    WireBlocks,
     /// Lets a long load send larger messages, and lets its senders drift apart, by a small part of its rows.
     LargeLoadMessages,
     /// Redistributes fewer keys to the segments of a busy host, where the rows are to meet no stored ones.

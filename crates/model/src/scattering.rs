@@ -18,6 +18,7 @@ use arrow::datatypes::{ArrowNativeType, BinaryType, ByteArrayType, DataType, Utf
 
 use crate::Result;
 use crate::copying::{check_length, prefetch_address, whole_strings};
+use crate::masks::mask_of;
 use crate::numeric::column::{entries, of_entries};
 
 /// A string up to this long is copied without a call.
@@ -124,8 +125,8 @@ impl Scattering {
         &self,
         batches: impl Iterator<Item = Option<&'a BooleanBuffer>>,
     ) -> impl Iterator<Item = BooleanBuffer> {
-        /// Moves the lowest bit of each of eight bytes into the top byte.
-        const GATHER: u64 = 0x0102_0408_1020_4080;
+        /// Leaves, of a byte that is repeated eight times, one bit in each.
+        const SPREAD: u64 = 0x8040_2010_0804_0201;
         let mut column = self.column::<u8>();
         let mut bytes = Vec::new();
         for bits in batches {
@@ -135,16 +136,13 @@ impl Scattering {
             };
             bytes.clear();
             for word in bits.bit_chunks().iter_padded() {
-                bytes.extend(std::array::from_fn::<u8, 64, _>(|bit| (word >> bit & 1) as u8));
+                let spread =
+                    word.to_le_bytes().map(|byte| ((u64::from(byte) * (u64::MAX / 255)) & SPREAD).to_le_bytes());
+                bytes.extend_from_slice(spread.as_flattened());
             }
             column.push(&bytes[..bits.len()], |byte| byte);
         }
-        column.finish().into_iter().map(|bytes| {
-            let (eights, rest) = bytes.as_chunks::<8>();
-            let last = rest.iter().rev().fold(0, |byte, bit| byte << 1 | bit);
-            let packed = eights.iter().map(|&eight| (u64::from_le_bytes(eight).wrapping_mul(GATHER) >> 56) as u8);
-            BooleanBuffer::new(packed.chain([last]).collect::<Vec<_>>().into(), 0, bytes.len())
-        })
+        column.finish().into_iter().map(|bytes| mask_of(&bytes, |byte| byte != 0))
     }
 
     fn verbatim<T: ArrowNativeType, const WIDTH: usize>(

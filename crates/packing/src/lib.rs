@@ -6,6 +6,7 @@
 //! For the next process or the page cache they take 0, 1, 2 or 4 whole bytes. The caller adds the checksum.
 //! That is also how a [`NarrowBatch`] holds them, so one is packed by copying, and unpacked without a copy.
 
+mod blocks;
 mod identifiers;
 mod narrow;
 mod pages;
@@ -40,8 +41,8 @@ const MAX_ROWS: usize = 1 << 26;
 
 /// In place of a layout: keys, and then the strings that they stand for.
 const DICTIONARY: u8 = 0xfe;
-/// In place of a layout, from cluster version 3: the entries of numerics, some of which are long.
-const LONG_NUMERICS: u8 = 0xfc;
+/// In place of a layout, from cluster version 3: the entries of numerics. Earlier builds send short ones packed instead.
+const NUMERIC_ENTRIES: u8 = 0xfc;
 /// In place of a layout, from cluster version 4: the length of some identifiers' strings, and then sixteen bytes for each.
 const IDENTIFIERS: u8 = 0xfb;
 /// Before the first column, from cluster version 2: the rows are sorted by partition, and each partition's end follows.
@@ -53,6 +54,8 @@ const HEADER_BYTES: usize = 64;
 /// How much work to spend on saving bytes.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Compression {
+    /// From cluster version 6: the same, and narrow integers go in blocks where that is shorter.
+    Tightest,
     Tight,
     /// Over loopback, copying is several times cheaper.
     None,
@@ -125,8 +128,7 @@ fn pack_dictionary(values: &StringArray, compression: Compression, out: &mut Vec
 
 fn pack_flat(column: &ArrayRef, compression: Compression, out: &mut Vec<u8>) {
     let layout = Layout::of(column);
-    let has_long_numerics = layout == Layout::Numeric && numeric::column::long_bytes(column) > 0;
-    pack_header(if has_long_numerics { LONG_NUMERICS } else { code_of(layout) }, column.nulls(), out);
+    pack_header(if layout == Layout::Numeric { NUMERIC_ENTRIES } else { code_of(layout) }, column.nulls(), out);
     match layout {
         Layout::Bool => pack_bits(column.as_boolean().values(), out),
         Layout::I16 => pack_integers(column.as_primitive::<Int16Type>().values(), compression, out),
@@ -135,10 +137,7 @@ fn pack_flat(column: &ArrayRef, compression: Compression, out: &mut Vec<u8>) {
         Layout::I128 => pack_integers(column.as_primitive::<Decimal128Type>().values(), compression, out),
         Layout::F32 => out.extend_from_slice(column.as_primitive::<Float32Type>().values().inner()),
         Layout::F64 => out.extend_from_slice(column.as_primitive::<Float64Type>().values().inner()),
-        Layout::Numeric => match numeric::column::pack(column) {
-            Some(packed) => compress(packed.to_byte_slice(), compression, out),
-            None => pack_strings(&numeric::column::entries(column), Compression::None, out),
-        },
+        Layout::Numeric => pack_strings(&numeric::column::entries(column), compression, out),
         Layout::Interval => {
             compress(column.as_primitive::<IntervalMonthDayNanoType>().values().inner(), compression, out)
         }
@@ -196,14 +195,14 @@ integer!(i16, i32, u32, i64, i128);
 /// The least and the greatest, or zeros if there are none.
 fn range_of<T: Integer>(values: &[T]) -> (T, T) {
     let first = values.first().copied().unwrap_or_default();
-    values.iter().fold((first, first), |(least, most), &value| (least.min(value), most.max(value)))
+    model::simd::fold(values, (first, first), |(least, most), value| (least.min(value), most.max(value)))
 }
 
 fn pack_integers<T: Integer>(values: &[T], compression: Compression, out: &mut Vec<u8>) {
     let (least, most) = range_of(values);
     let width = match u128::BITS - most.into().abs_diff(least.into()).leading_zeros() {
         33.. => VERBATIM,
-        needed if needed == 0 || compression == Compression::Tight => needed as u8,
+        needed if needed == 0 || compression != Compression::None => needed as u8,
         needed => needed.next_power_of_two().max(8) as u8,
     };
     out.push(width);
@@ -227,8 +226,11 @@ fn pack_integers<T: Integer>(values: &[T], compression: Compression, out: &mut V
 /// Writes what [`pack_integers`] would, though perhaps with a wider range.
 fn pack_distances(distances: &Distances, rows: usize, compression: Compression, out: &mut Vec<u8>) {
     let whole_bytes = 8 * distances.span.width;
-    let is_cut = compression == Compression::Tight && whole_bytes <= 32;
+    let is_cut = compression != Compression::None && whole_bytes <= 32;
     let width = if is_cut { bits::width_of(distances.span.limit) } else { whole_bytes };
+    if compression == Compression::Tightest && blocks::pack(distances, rows, width, out) {
+        return;
+    }
     out.push(if width > 32 { VERBATIM } else { width as u8 });
     out.extend(distances.span.base.to_le_bytes());
     if width == whole_bytes {
@@ -278,7 +280,7 @@ fn pack_strings<T: ByteArrayType<Offset = i32>>(
 }
 
 fn compress(bytes: &[u8], compression: Compression, out: &mut Vec<u8>) {
-    let compressed = (compression == Compression::Tight).then(|| lz4_flex::block::compress(bytes));
+    let compressed = (compression != Compression::None).then(|| lz4_flex::block::compress(bytes));
     // The reader knows how long the bytes are, and takes that length to mean that they are as they were.
     let stored = compressed.as_deref().filter(|compressed| compressed.len() < bytes.len()).unwrap_or(bytes);
     out.extend((stored.len() as u32).to_le_bytes());
@@ -344,7 +346,7 @@ impl<'a> Input<'a> {
             let bytes = self.bytes(rows * identifiers::WIDTH, true)?;
             return Ok(NarrowColumn(Form::Identifiers(Identifiers { spelling, nulls, bytes })));
         }
-        if code == LONG_NUMERICS {
+        if code == NUMERIC_ENTRIES {
             return Ok(numeric::column::of_entries(self.strings(rows, nulls, self.is_to_be_stored)?).into());
         }
         let layout = *LAYOUTS.get(usize::from(code)).ok_or_else(malformed)?;
@@ -378,6 +380,11 @@ impl<'a> Input<'a> {
 
     fn distances<T: Integer>(&mut self, rows: usize) -> Result<Distances> {
         let [bits] = self.fixed()?;
+        if bits == blocks::BLOCKS {
+            let mut distances = self.blocks(rows, size_of::<T>() == 8)?;
+            distances.span.base = T::wrap(distances.span.base).into();
+            return Ok(distances);
+        }
         let base = T::wrap(i128::from_le_bytes(self.fixed()?)).into();
         let limit = !u64::MAX.unbounded_shl(bits.into());
         let span = |width| Span { base, limit, width };

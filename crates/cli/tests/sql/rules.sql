@@ -624,6 +624,12 @@ UPDATE revised SET d = id % 7 WHERE id % 10 = 0;
 -- does not fire: column_patches
 UPDATE revised SET d = id % 7 WHERE id = 11;
 CREATE TABLE loaded (id int, g int) DISTRIBUTED BY (id);
+SET ledgerline.force_checkpoints = on;
+-- fires: write_rounds
+INSERT INTO loaded SELECT * FROM long WHERE id % 50 = 0 RETURNING id;
+SET ledgerline.force_checkpoints = on;
+-- does not fire: write_rounds
+INSERT INTO loaded SELECT * FROM long ORDER BY id LIMIT 100;
 -- fires: load_assistants
 INSERT INTO loaded SELECT * FROM long WHERE id <= 100000;
 -- does not fire: load_assistants
@@ -797,6 +803,15 @@ SELECT count(*) FROM fact WHERE EXISTS (SELECT 1 FROM dim WHERE low = k AND grp 
 SELECT max(k + low) FROM fact JOIN dim ON d = dim.id;
 -- does not fire: perfect_hash_join
 SELECT max(x.k + y.d) FROM fact x JOIN fact y USING (v);
+-- fires: dictionary_join_keys
+SELECT count(*), max(k + low) FROM fact LEFT JOIN dim ON tag = replace(name, 'name', 'tag');
+CREATE TABLE labelled (id int, label text) DISTRIBUTED BY (id);
+INSERT INTO labelled SELECT n, CASE WHEN n % 9 > 0 THEN 'name ' || n * 7919::bigint % 3001 END FROM generate_series(1, 200000) n;
+ANALYZE labelled;
+-- fires: dictionary_join_keys
+SELECT count(*), count(low), sum(labelled.id::bigint * low) FROM labelled LEFT JOIN dim ON label = name;
+-- does not fire: dictionary_join_keys
+SELECT count(*), max(k + low) FROM fact LEFT JOIN dim ON tag = replace(name, 'name', 'tag') AND d = grp;
 SET ledgerline.force_spill = on;
 -- fires: partitioned_hash_join
 SELECT count(*), sum(x.k), max(y.tag) FROM fact x FULL JOIN fact y ON y.v = x.v + 1000000007;
@@ -853,6 +868,11 @@ SET ledgerline.grid_width = 2;
 SET ledgerline.grid_host_size = 2;
 -- fires: host_routing
 SELECT count(*), sum(n) FROM (SELECT row_number() OVER (PARTITION BY id % 70001 ORDER BY id) * g AS n FROM long) numbered;
+SET ledgerline.grid_width = 2;
+SET ledgerline.grid_host_size = 2;
+SET ledgerline.force_mirrors = on;
+-- fires: routing_by_size
+SELECT count(*), sum(n) FROM (SELECT row_number() OVER (PARTITION BY id % 70001 ORDER BY id) * g AS n FROM long) numbered;
 CREATE TABLE moved_long (id bigint) DISTRIBUTED BY (id);
 SET ledgerline.grid_width = 2;
 SET ledgerline.grid_host_size = 2;
@@ -879,6 +899,11 @@ SELECT md5(n::text) FROM generate_series(1, 3) n;
 SELECT max(r) FROM (SELECT row_number() OVER (PARTITION BY k + d) AS r FROM fact) s;
 -- does not fire: send_backlog
 SELECT count(*) FROM long;
+SET ledgerline.force_spill = on;
+-- fires: wire_blocks
+SELECT count(*), sum(n), sum(low) FROM (SELECT row_number() OVER (PARTITION BY id % 3 ORDER BY id) AS n, id / 900 AS low FROM long) s;
+-- does not fire: wire_blocks
+SELECT count(*) FROM generate_series(1, 3);
 SET ledgerline.exaggeration = 7;
 -- fires: named_keys
 SELECT count(*), max(k + low) FROM fact JOIN dim ON d = dim.id;
@@ -984,6 +1009,11 @@ SELECT sum(step) FROM (SELECT id - lag(id) OVER (PARTITION BY d ORDER BY v) AS s
 
 -- fires: vectorized_kernels
 SELECT id + low FROM dim;
+-- fires: vectorized_kernels
+SELECT sum(extract(epoch FROM at + interval '1 month 1 hour')), sum(extract(epoch FROM at - interval '13 months')),
+    sum(round((amount - 100) / (d + 1), 2)), sum(floor((amount - 100) / 7)), count(*) FILTER (WHERE amount > v / 3.0 / id / 4000000),
+    sum(length(tag || nullif(repeat('x', id % 40), 'x') || k))
+FROM fact;
 -- does not fire: vectorized_kernels
 SELECT id << grp FROM dim;
 -- fires: common_subexpressions

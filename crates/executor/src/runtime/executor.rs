@@ -11,8 +11,8 @@ use memory::{Account, Broker, Interest};
 use model::catalog::ServiceTerms;
 use model::{QueryId, Result, Rule, Site};
 use parking_lot::Mutex;
-use plan::Grid;
 use plan::physical::{NodeId, NodeObservation, Plan};
+use plan::{Grid, HostColumns};
 
 use crate::job::{Job, JobReport, MIN_SHORT_WORK, Role, is_write};
 use crate::rowset::weights::Weights;
@@ -57,6 +57,10 @@ impl Executor {
 
     pub fn set_threads(&self, threads: usize) -> std::io::Result<()> {
         self.scheduler.resize(threads)
+    }
+
+    pub fn workers(&self) -> usize {
+        self.scheduler.threads()
     }
 
     /// Keeps some rows for the segment's other copy.
@@ -116,6 +120,7 @@ impl Executor {
     /// Runs this site's share of a job. Dropping the future cancels it, promptly, and frees all that it held.
     pub async fn run(&self, job: Job, role: Role) -> Result<JobReport> {
         let mirrorer = Mirrorer::of(&job, &self.stage_copies);
+        let may_name_rows = job.row_naming.is_some() && job.kept_rounds.is_empty();
         let clock_correction = job.sent_at.map_or(0, model::clock::correction_to);
         let Job { query, plan, plan_bytes, minimum, max_workers, routes, context, tuning, terms, weights, .. } = job;
         let checkpoints =
@@ -159,6 +164,9 @@ impl Executor {
         if here != Site::Coordinator && rules.try_fire(Rule::StandingCredit) {
             streams = streams.with_standing_credit();
         }
+        if here != Site::Coordinator && rules.try_fire(Rule::WireBlocks) {
+            streams = streams.with_tightest_rows(tuning.force_spill);
+        }
         if Grid::is_large(plan.grid.segments()) {
             self.network.keep_query_connections_warm();
         }
@@ -176,6 +184,7 @@ impl Executor {
             here,
             grid: plan.grid,
             absent: job.absent,
+            may_name_rows,
             context: Arc::new(context),
             sleep,
             tuning,
@@ -187,6 +196,7 @@ impl Executor {
             weighted_motions,
             motions_by_host: plan.motions_by_host(),
             bulk_motions: plan.bulk_motions(),
+            host_columns: HostColumns::new(plan.grid, &job.hosts),
             seen_keys: Mutex::default(),
             streams,
             tasks: self.scheduler.admit(memory.clone()).while_wanted(interest.wanted()),
@@ -240,6 +250,8 @@ impl Executor {
         let file_yields = run.local.file_yields.lock().take();
         let exported = std::mem::take(&mut *run.local.exported.lock());
         let work = Some(run.local.memory.service().work() + run.local.sleep.length());
-        Ok(JobReport { load, file_yields, metrics, wrote, exported, fired, observations, work, ..JobReport::default() })
+        let peak_bytes = Some(run.local.memory.most_held_bytes());
+        let spent = JobReport { work, peak_bytes, ..JobReport::default() };
+        Ok(JobReport { load, file_yields, metrics, wrote, exported, fired, observations, ..spent })
     }
 }
