@@ -100,11 +100,14 @@ Of the 57 ms that JDBC took for 1,000 UPDATEs, its four feeds were 34, the commi
 | Integers and short texts are read without making a column of each, and [a message copies no future](small-statements.md) | A tenth of the session's time |
 | The plan is kept | See below |
 
+A user's recursion can be local too, but its rounds then no longer come in order: a LIMIT got the fourth round of one segment before the first of another.
+So a query with a limit, a window or an aggregate such as `string_agg` keeps its recursions on one site.
+
 ### Keeping the plan
 
 A feed is still bound each time, since its keys choose its partitions and whether it folds. That also leaves DDL, grants and policies nothing to invalidate: they are in the tree.
 Its arrays are then blanked and their lengths rounded, and the tree is compared with the session's last four, along with the settings, the members' epoch and the logarithm of each table's size.
-The planner is given only the blank tree, so a plan cannot depend on the values. A retry plans anew.
+The planner is given only the blank tree, so a plan cannot depend on the values. A retry plans anew, and a plan of over 1 MiB is not kept.
 
 A tree that reads the clock keeps its plan for one transaction, since `now()` is folded. At first *every* tree seemed to, because the call that fails a feed is not immutable. That showed as exactly three hits in four by JDBC.
 

@@ -63,6 +63,9 @@ CREATE made its slot and then committed. A failover between the two left a slot 
 | Commit first, and make the slot afterwards | Making one waits for the publisher's open transactions, so every cancel would leave a subscription behind. |
 | **Make a temporary slot, commit the subscription disabled, copy the slot, and commit again** | The long wait leaves nothing. After it, whatever is left is a subscription, and DROP removes both. It needs a second slot for a moment. |
 
+The name is free when the wait begins, but two clusters that wait for one transaction both come to copy. The loser was left with a subscription that named the winner's slot, and was told to drop it.
+It now takes its subscription back. A DROP in the moment between the first commit and the copy still finds no slot, and leaves the one that is then made.
+
 Two other known issues stay, since neither is ours to mend. PostgreSQL 15 cannot decode a change under a publication that was made after it. And two copies of one cluster's folders differ in nothing by which one could know that it is the copy.
 
 ## Applying changes

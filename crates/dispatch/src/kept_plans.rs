@@ -12,7 +12,7 @@ use std::sync::Arc;
 use expr::{Column, Context, Expr, IntervalStyle};
 use memory::Reservation;
 use model::version::FormatVersion;
-use model::{ObjectId, Result, RuleSet, SqlError, Value};
+use model::{ObjectId, Result, RuleSet, Value};
 use parking_lot::Mutex;
 use plan::logical::{Logical, Series};
 use plan::physical::Operator;
@@ -22,6 +22,8 @@ use crate::query::Dispatch;
 
 /// One statement has a plan for distinct keys and one for repeated keys, and its last batch may be shorter.
 const MAX_PLANS: usize = 4;
+/// A larger one has values that are in no list. It would never serve again, and its session may then stay idle.
+const MAX_PLAN_BYTES: usize = 1 << 20;
 /// A blank list's length is a power of two of at least this, plus its number.
 const MAX_LISTS: usize = 8;
 const KEPT_PLAN: &str = "the plan of an earlier batch";
@@ -87,22 +89,22 @@ fn take_lists(tree: &mut Logical) -> Vec<List> {
     lists
 }
 
-fn with_lists(blank: &Planned, lists: &[List]) -> Result<Planned> {
+/// `None` if the planner has changed a list, or has made something that could be taken for one.
+fn with_lists(blank: &Planned, lists: &[List]) -> Option<Planned> {
     let mut planned = blank.clone();
     let mut are_all_found = true;
     planned.plan.root.visit_mut(&mut |node| {
         let Operator::Series { series, .. } = &mut node.operator else { return };
-        if length_of_list(series).is_some() {
-            let list =
-                lists.iter().find(|it| it.blank_length == series.stop && it.arrays.len() == series.elements.len());
-            are_all_found &= list.is_some();
-            if let Some(list) = list {
+        match (lists.iter().find(|it| it.blank_length == series.stop), length_of_list(series)) {
+            (Some(list), Some(_)) if list.arrays.len() == series.elements.len() => {
                 series.stop = list.length.clone();
                 series.elements.iter_mut().zip(&list.arrays).for_each(|((_, blank), array)| *blank = array.clone());
             }
+            (None, None) => {}
+            _ => are_all_found = false,
         }
     });
-    if are_all_found { Ok(planned) } else { Err(SqlError::internal("bad plan: it has changed a list")) }
+    are_all_found.then_some(planned)
 }
 
 /// Whether the planner may ask the session about it, or cut a list short.
@@ -138,9 +140,13 @@ impl Dispatch {
         }
         let Some(premises) = self.premises(&tree, options).await else { return Ok(None) };
         let found = kept.0.lock().iter().find(|it| it.premises == premises && it.tree == tree).cloned();
+        let fill = |blank: &Planned| {
+            let (filled, memory) = self.run_planner(|| Ok(with_lists(blank, &lists)))?;
+            Ok(filled.map(|filled| (filled, memory)))
+        };
         if let Some(found) = found {
             self.record.note_reuse(KEPT_PLAN.to_owned());
-            return self.run_planner(|| with_lists(&found.planned, &lists)).map(Some);
+            return fill(&found.planned);
         }
 
         let (root, tree_memory) = self.run_planner(|| Ok(tree.clone()))?;
@@ -148,8 +154,11 @@ impl Dispatch {
         blank.query.root = root;
         let (planned, plan_memory) =
             Box::pin(blank.plan_in(&self.context, options, None, &Feedback::default())).await?;
-        let filled = self.run_planner(|| with_lists(&planned, &lists))?;
-        if let Ok(_memory) = self.memory.keep(tree_memory.size() + plan_memory.size()) {
+        let Some(filled) = fill(&planned)? else { return Ok(None) };
+        let bytes = tree_memory.size() + plan_memory.size();
+        if bytes <= MAX_PLAN_BYTES
+            && let Ok(_memory) = self.memory.keep(bytes)
+        {
             let plans = &mut *kept.0.lock();
             plans.truncate(MAX_PLANS - 1);
             plans.push_front(Arc::new(KeptPlan { tree, premises, planned, _memory }));

@@ -50,11 +50,17 @@ pub struct NewSlot {
 
 impl NewSlot {
     /// Makes the subscription's own slot from it. Returns what remains to be committed.
-    pub async fn keep(mut self) -> Result<Defined> {
+    pub async fn keep(&mut self) -> Result<Defined> {
         self.source.copy_slot(&self.temporary, &self.name).await?;
         let enabled = self.is_to_be_enabled.then(|| self.subscription.altered(|it| it.is_enabled = true).1);
         let notices = vec![notice(format!("created replication slot \"{}\" on publisher", self.name))];
         Ok(Defined { changes: Vec::from_iter(enabled), notices, new_slot: None })
+    }
+
+    /// Takes the subscription back, since another has taken its slot's name. A DROP would remove that one's slot.
+    pub fn withdrawal(self) -> Defined {
+        let changes = vec![CatalogChange::ReplaceSubscription { old: Some(self.subscription), new: None }];
+        Defined { changes, ..Defined::default() }
     }
 }
 

@@ -554,6 +554,9 @@ WITH RECURSIVE r (id, other, n) AS (SELECT id, grp, 0 FROM dim UNION ALL SELECT 
 -- does not fire: local_recursion
 WITH RECURSIVE r (id, other, n) AS (SELECT id, grp, 0 FROM dim UNION  SELECT other, id % 3, next FROM r JOIN (VALUES (0, 1), (1, 2), (1, 5), (2, 3)) step (n, next) USING (n))
     SELECT count(*), sum(a.n * b.other) FROM r a JOIN r b USING (id);
+-- does not fire: local_recursion
+WITH RECURSIVE r (id, n) AS (SELECT id, 0 FROM dim UNION ALL SELECT id, next FROM r JOIN (VALUES (0, 1), (1, 2)) step (n, next) USING (n))
+    SELECT count(*), (SELECT count(*) FROM r) FROM (SELECT n FROM r LIMIT 5) earliest;
 -- fires: direct_dispatch
 SELECT * FROM dim WHERE id = 7;
 -- does not fire: direct_dispatch

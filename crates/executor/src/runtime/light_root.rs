@@ -24,13 +24,16 @@ fn passes_rows_on(node: &Node) -> bool {
             matches!(&motion.routing, Routing::Gather { merge } if merge.iter().all(|key| is_given(&key.expr)))
         }
         Operator::With { sites, .. } => *sites != Gang::Coordinator,
-        Operator::Limit { .. } | Operator::UnionAll { .. } => true,
+        // Nothing would pace the rows that it skips.
+        Operator::Limit { offset, .. } => *offset as f64 <= FEW_ROWS,
+        Operator::UnionAll { .. } => true,
         Operator::Values { rows, .. } => rows.iter().flatten().all(is_given),
         Operator::Project(exprs) => exprs.iter().all(|(_, expr)| is_given(expr)),
         // It combines one row from each segment.
         Operator::Aggregate { keys, aggregates, .. } => {
             let takes_columns = |aggregate: &Aggregate| aggregate.exprs().into_iter().all(is_given);
-            let is_partial = |below: &Node| matches!(below.operator, Operator::Aggregate { .. });
+            let is_partial =
+                |below: &Node| matches!(&below.operator, Operator::Aggregate { keys, .. } if keys.is_empty());
             keys.is_empty()
                 && aggregates.iter().all(|(_, aggregate)| takes_columns(aggregate))
                 && node.inputs[0].inputs.first().is_some_and(is_partial)

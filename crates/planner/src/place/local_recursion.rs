@@ -3,7 +3,7 @@
 //! If a step only filters the last round, computes from it and joins it to constants, what follows from one row of the seed
 //! does not depend on any other. A column that the step passes on unchanged then still says where a row lies.
 
-use expr::{ColumnId, Expr};
+use expr::{ColumnId, Expr, Hazard};
 use model::Rule;
 use plan::logical::{CteId, JoinKind, Logical};
 
@@ -18,6 +18,8 @@ impl Planner<'_> {
         self.kept_recursions.contains(&cte)
             && seed.locus.sites == Sites::Spread
             && seed.order.is_empty()
+            // As in PostgreSQL, a limit or the like gets each round before the next, which only one site can see to.
+            && !self.shows_arrival
             && !self.is_in_recursion()
             && !self.has_partial_copies
             && follows_each_row(step, cte)
@@ -25,6 +27,15 @@ impl Planner<'_> {
             && contains(step, &|node| matches!(node, Logical::Join { .. }))
             && !contains(step, &|node| node.exprs().into_iter().any(needs_one_site))
             && self.rules().try_fire(Rule::LocalRecursion)
+    }
+}
+
+pub(super) fn shows_arrival(node: &Logical) -> bool {
+    match node {
+        Logical::Aggregate { aggregates, .. } | Logical::GroupingSets { aggregates, .. } => {
+            aggregates.iter().any(|(_, call)| call.risks(&[Hazard::Variation]))
+        }
+        _ => matches!(node, Logical::Limit { .. } | Logical::Window { .. }),
     }
 }
 

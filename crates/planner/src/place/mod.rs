@@ -67,6 +67,8 @@ pub struct Planner<'a> {
     changing: Vec<CteId>,
     /// The recursions whose rows are all kept before any is read.
     kept_recursions: Vec<CteId>,
+    /// Whether the order in which some node gets its rows may show in the result.
+    shows_arrival: bool,
     /// Whether rows are deleted from a narrow replicated table, so that some copies of a replicated result are wrong.
     has_partial_copies: bool,
     /// The mean size of each column of the scans that have been placed.
@@ -150,6 +152,7 @@ fn place_once(
         definitions: Vec::new(),
         changing: Vec::new(),
         kept_recursions: Vec::new(),
+        shows_arrival: rewrite::contains(&root, &local_recursion::shows_arrival),
         has_partial_copies,
         scanned_widths: HashMap::new(),
         outputs,

@@ -34,17 +34,21 @@ impl Session {
             is_alone: self.check_may_commit(tag),
         };
         let defined = definer.run(statement).await?;
-        if let Some(slot) = self.adopt_definition(defined).await? {
+        if let Some(mut slot) = self.adopt_definition(defined).await? {
             self.commit_undisturbed().await?;
             let finish = async {
-                let rest = slot.keep().await?;
+                let (rest, outcome) = match slot.keep().await {
+                    Err(taken) if taken.state == SqlState::DUPLICATE_OBJECT => (slot.withdrawal(), Err(taken)),
+                    kept => (kept?, Ok(())),
+                };
                 pause_points::reach("slot").await;
                 self.begin_statement(None)?;
                 self.adopt_definition(rest).await?;
-                self.commit_undisturbed().await
+                self.commit_undisturbed().await.map(|()| outcome)
             };
-            finish.await.map_err(left_unfinished)?;
+            let outcome = finish.await.map_err(left_unfinished)?;
             self.begin_statement(None)?;
+            outcome?;
         }
         done(tag)
     }
