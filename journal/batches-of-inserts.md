@@ -139,7 +139,21 @@ The first has all but the kept plan and the compiled step. The second has those 
 | Without the kept plan, which then served three feeds in four | 16,800 | 12,500 |
 | Without `local_recursion` | 15,000 | 11,500 |
 
-The others were timed only together. The mended test of the clock, which should let psycopg's one feed in each transaction use a kept plan, has not been timed.
+The others were timed only together.
+
+A release build with all of this, and with the test of the clock mended, was then run three times on 12 cores of a machine that was compiling. Each range is over the three kinds of keys.
+The load was lowest in the first run. In the others PostgreSQL fell too, from at least 44,000 to as little as 15,000 and 35,000. **By JDBC only DELETEs of distinct keys met the target, once.**
+
+| Rows a second | First run | Second | Third |
+| --- | ---: | ---: | ---: |
+| UPDATE by JDBC | 15,700 to 18,600 | 5,500 to 15,600 | 8,800 to 13,500 |
+| DELETE by JDBC | 19,200 to 22,700 | 5,900 to 17,000 | 11,000 to 13,000 |
+| Upsert by JDBC | 13,200 to 15,100 | 4,800 to 5,900 | 6,600 to 9,300 |
+| MERGE by JDBC | 11,400 to 13,900 | 6,000 to 9,200 | 9,500 to 12,600 |
+| UPDATE by psycopg | 22,900 to 24,600 | 16,200 to 25,800 | 16,600 to 20,500 |
+| DELETE by psycopg | 26,000 to 27,700 | 5,200 to 21,100 | 17,500 to 20,200 |
+| Upsert by psycopg | 19,800 to 22,300 | 8,800 to 11,500 | 8,300 to 11,800 |
+| MERGE by psycopg | 18,600 to 22,400 | 10,500 to 13,300 | 12,800 to 17,600 |
 
 ## How it was checked
 

@@ -48,7 +48,7 @@ no flush, and that is how its requests for a reply are answered.
 **A rollback takes positions back while commit numbers go on.** A worker that outlived a quick one saw the archive pass the commits that had been undone, and confirmed their positions.
 The subscription then stopped with 55000, as it should, but needed a new copy. It showed once, by chance: the whole rollback had to fit between two looks of the supervisor, 200 ms apart.
 The first guess, an idle advance that was confirmed before its commit, was wrong. Ending workers at a rollback would only have narrowed the gap. So a worker now reads the archive's end, then the catalog,
-and confirms only if that still has its own progress. The test holds the supervisor and the worker across the rollback.
+and confirms only if that still has its own progress. The test holds the supervisor and the worker across the rollback, and fails without that look at the catalog.
 
 A subscription names the one cluster that may use or drop its slot. A promotion passes that on in its own commit, and a restore does not.
 Disabling subscriptions in a restore would not have been enough, since the natural thing to do in a clone is to drop them, and that drops the slot.
