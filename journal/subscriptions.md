@@ -48,7 +48,7 @@ no flush, and that is how its requests for a reply are answered.
 **A rollback takes positions back while commit numbers go on.** A worker that outlived a quick one saw the archive pass the commits that had been undone, and confirmed their positions.
 The subscription then stopped with 55000, as it should, but needed a new copy. It showed once, by chance: the whole rollback had to fit between two looks of the supervisor, 200 ms apart.
 The first guess, an idle advance that was confirmed before its commit, was wrong. Ending workers at a rollback would only have narrowed the gap. So a worker now reads the archive's end, then the catalog,
-and confirms only if that still has its own progress. The test holds the supervisor and the worker across the rollback.
+and confirms only if that still has its own progress. The test holds the supervisor and the worker across the rollback, and fails without that look at the catalog.
 
 A subscription names the one cluster that may use or drop its slot. A promotion passes that on in its own commit, and a restore does not.
 Disabling subscriptions in a restore would not have been enough, since the natural thing to do in a clone is to drop them, and that drops the slot.
@@ -62,6 +62,9 @@ CREATE made its slot and then committed. A failover between the two left a slot 
 | Take over a slot of that name at the next try | It may be another subscriber's, and there may be no next try. |
 | Commit first, and make the slot afterwards | Making one waits for the publisher's open transactions, so every cancel would leave a subscription behind. |
 | **Make a temporary slot, commit the subscription disabled, copy the slot, and commit again** | The long wait leaves nothing. After it, whatever is left is a subscription, and DROP removes both. It needs a second slot for a moment. |
+
+The name is free when the wait begins, but two clusters that wait for one transaction both come to copy. The loser was left with a subscription that named the winner's slot, and was told to drop it.
+It now takes its subscription back. A DROP in the moment between the first commit and the copy still finds no slot, and leaves the one that is then made.
 
 Two other known issues stay, since neither is ours to mend. PostgreSQL 15 cannot decode a change under a publication that was made after it. And two copies of one cluster's folders differ in nothing by which one could know that it is the copy.
 
