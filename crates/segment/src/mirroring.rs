@@ -329,8 +329,8 @@ async fn send_work(server: &Server, tenure: Epoch, txn: TxnId, grace: Duration) 
                 _ => return,
             },
             _ = changes.wait_for(|replica| replica.membership().epoch != epoch || replica.knows_end_of(txn)) => {}
-            // The request may name files that are about to go.
-            _ = abandonments.changed() => {}
+            // Its files are about to go.
+            _ = abandonments.wait_for(|()| server.store.has_abandoned_part_of(&request.update)) => {}
         }
     }
 }

@@ -81,9 +81,10 @@ async fn run_share(
     let wrote = if is_tentative { tables.statement.finish_tentatively() } else { tables.statement.finish() }?;
     if wrote {
         compaction::bundle_if_crowded(server, broker, stamp.clone()).await?;
-        if let Some(own) = stamp.own.filter(|own| own.is_mirrored || tables.statement.has_rounds()) {
-            mirroring::mirror_work(server, stamp.epoch, own.txn).await?;
-        }
+    }
+    // An earlier round may still be on its way to the mirror, even if the last wrote nothing here.
+    if let Some(own) = stamp.own.filter(|own| wrote && own.is_mirrored || tables.statement.has_rounds()) {
+        mirroring::mirror_work(server, stamp.epoch, own.txn).await?;
     }
     Ok(JobReport { wrote, ..report })
 }

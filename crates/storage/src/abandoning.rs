@@ -54,6 +54,10 @@ impl Store {
         state.forget_abandoned(txn);
     }
 
+    pub fn has_abandoned_part_of(&self, update: &WorkUpdate) -> bool {
+        self.state.lock().attempts.get(&update.txn).is_some_and(|it| update.has_any_of(&it.abandoned))
+    }
+
     /// The files of an update that this copy needs in order to follow it.
     pub fn files_to_follow<'a>(&self, update: &'a WorkUpdate) -> Vec<&'a std::sync::Arc<FileRecord>> {
         let abandoned = self.state.lock().attempts.get(&update.txn).map(|it| it.abandoned.clone());

@@ -115,6 +115,10 @@ impl Change {
 }
 
 impl WorkUpdate {
+    pub(crate) fn has_any_of(&self, statements: &RoaringBitmap) -> bool {
+        self.changes.iter().any(|(_, change)| change.number_among(statements).is_some())
+    }
+
     /// Its new files but for some statements', and the bases of those that are patches. A base may be new too, as in a clone.
     pub(crate) fn files_without(&self, statements: &RoaringBitmap) -> Vec<&Arc<FileRecord>> {
         let others = self.changes.iter().filter(|(_, change)| change.number_among(statements).is_none());

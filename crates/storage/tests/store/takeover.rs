@@ -178,11 +178,17 @@ fn an_abandoned_statement_loses_its_files_and_can_never_count() {
     primary.run(&mut txn, |statement| insert(statement, &many_rows(0))).unwrap();
     let abandoned = &txn.own.earlier - &counted;
 
+    // An update that is on its way is sent anew only if it has such a statement.
+    let update = primary.store.work_update(primary.tenure, txn.own.txn, u64::MAX).unwrap();
+    primary.store.abandon(txn.own.txn, &[1000].into());
+    assert!(!primary.store.has_abandoned_part_of(&update));
+
     // The mirror hears first, and follows the primary without the files.
     mirror.store.abandon(txn.own.txn, &abandoned);
     send_work(&primary, &mirror, txn.own.txn);
     assert_eq!(primary.data_files().len(), 1);
     primary.store.abandon(txn.own.txn, &abandoned);
+    assert!(primary.store.has_abandoned_part_of(&update));
     primary.store.tidy().unwrap();
     assert_eq!(primary.data_files().len(), 0);
     let error = primary.store.prepare(txn.own.txn, &txn.own.earlier).unwrap_err();
