@@ -45,8 +45,25 @@ Two things follow from the check. An idle subscription must commit a position be
 fast shutdown waits for its subscribers to confirm everything, so it would wait for our archive. It settles for the received position if it is told of
 no flush, and that is how its requests for a reply are answered.
 
+**A rollback takes positions back while commit numbers go on.** A worker that outlived a quick one saw the archive pass the commits that had been undone, and confirmed their positions.
+The subscription then stopped with 55000, as it should, but needed a new copy. It showed once, by chance: the whole rollback had to fit between two looks of the supervisor, 200 ms apart.
+The first guess, an idle advance that was confirmed before its commit, was wrong. Ending workers at a rollback would only have narrowed the gap. So a worker now reads the archive's end, then the catalog,
+and confirms only if that still has its own progress. The test holds the supervisor and the worker across the rollback.
+
 A subscription names the one cluster that may use or drop its slot. A promotion passes that on in its own commit, and a restore does not.
 Disabling subscriptions in a restore would not have been enough, since the natural thing to do in a clone is to drop them, and that drops the slot.
+
+## A slot that nobody knows of
+
+CREATE made its slot and then committed. A failover between the two left a slot that held the publisher's log for ever, and that only the next CREATE would name.
+
+| Option | Why it lost or won |
+| --- | --- |
+| Take over a slot of that name at the next try | It may be another subscriber's, and there may be no next try. |
+| Commit first, and make the slot afterwards | Making one waits for the publisher's open transactions, so every cancel would leave a subscription behind. |
+| **Make a temporary slot, commit the subscription disabled, copy the slot, and commit again** | The long wait leaves nothing. After it, whatever is left is a subscription, and DROP removes both. It needs a second slot for a moment. |
+
+Two other known issues stay, since neither is ours to mend. PostgreSQL 15 cannot decode a change under a publication that was made after it. And two copies of one cluster's folders differ in nothing by which one could know that it is the copy.
 
 ## Applying changes
 
@@ -93,7 +110,7 @@ The applier's profile is flat, with `NetChanges::add` at 8% and `write_cell` at 
 
 The first copy of 1,000,000 rows took 0.6 s. A table that is far larger than the page cache has not been tried.
 Tables are written one after another. On a development build and a busy machine, a transaction that updated, deleted and inserted in each of 300 tables
-took 18 to 25 s to arrive.
+took 18 to 25 s to arrive. With the coordinators optimised it took 11 to 15 s, so that is still open.
 
 A wrong first version asked for 64 KiB of free buffer before each read. A decoded value keeps its buffer alive, so each small transaction would have
 held a buffer of its own, and only its few hundred bytes would have been counted. A buffer is now filled before the next is made.

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
+use executor::Executor;
 use interconnect::Network;
 use model::directory::Directory;
 use model::{ByteSize, Epoch, Result, SegmentId, SqlError, StorageId, TxnId};
@@ -114,7 +115,7 @@ impl Server {
             probes,
             blocked: BlockedLinks::default(),
             traffic,
-            load: Mutex::new(LoadGauge::new()),
+            load: Mutex::new(LoadGauge::new(config.host(place.host).address.to_string())),
             lags,
             no_manifest_in: Mutex::default(),
             stalls,
@@ -140,7 +141,7 @@ impl Server {
         }))
     }
 
-    pub fn follow(&self, heartbeat: &Heartbeat, task_time: Duration) -> Result<std::result::Result<Report, Declined>> {
+    pub fn follow(&self, heartbeat: &Heartbeat, executor: &Executor) -> Result<std::result::Result<Report, Declined>> {
         check_segment(self.segment, heartbeat.segment)?;
         model::version::activate(heartbeat.version)?;
         let mut followed = Ok(false);
@@ -187,6 +188,7 @@ impl Server {
         let has_other_doubts = awaits_scrub || self.store.has_damaged_log() || self.store.lacks_history();
         let disk = self.store.files().disk();
         let slowest_flush = disk.slowest_flush_lately();
+        let (load, processors) = self.load.lock().read(executor);
         let delays_only_a_load = self.store.has_loaded_within(LOAD_GRACE) && !self.store.has_prepared();
         let excused = |trouble: Duration| match delays_only_a_load && trouble < LOAD_GRACE {
             true => trouble.min(protocol::HEARTBEAT),
@@ -213,7 +215,8 @@ impl Server {
             is_disk_busy: disk::is_disk_busy(),
             has_separate_disk: self.has_separate_disk,
             untidy: if replica.tenure().is_some() { self.untidy.lock().clone() } else { Vec::new() },
-            load: self.load.lock().read(task_time),
+            load,
+            processors,
             disk_trouble: Some(disk::disk_trouble()).filter(|trouble| !trouble.is_zero()),
             blocked: self.blocked.hosts(),
             damaged: self.damaged.lock().clone(),

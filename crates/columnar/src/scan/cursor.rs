@@ -9,7 +9,6 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, ready};
 
-use arrow::buffer::ScalarBuffer;
 use disk::PendingReads;
 use memory::Reservation;
 use model::batch::BATCH_BYTES;
@@ -26,7 +25,7 @@ use super::reader::Ahead;
 use super::sharing::Visit;
 use super::stripe::Stripe;
 use super::{MORSEL_BLOCKS, Morsel, Scan};
-use crate::encoding::{LARGE_BLOCK_BYTES, TokenDecoder};
+use crate::encoding::{LARGE_BLOCK_BYTES, Subset, TokenDecoder};
 use crate::footer_cache::PartialFooter;
 
 /// What the read buffers of all columns may hold together, unless single blocks are larger.
@@ -47,6 +46,8 @@ pub struct ScanCursor {
     stripes: Vec<Arc<Stripe>>,
     /// How many of the morsel's blocks have been begun.
     done: usize,
+    /// Of the blocks that this call has begun. Telling the scan of each would have the cursors take turns at one cache line.
+    rows_begun: u64,
     /// What must come from the disk before it can go on.
     awaited: Option<Arc<PendingReads>>,
     /// The last block, if it has had to wait.
@@ -58,7 +59,7 @@ pub struct ScanCursor {
     /// A statement that changes few rows reads them again at its end, to lock them. So its visits last until then.
     writers_visits: Vec<Arc<Visit>>,
     /// The rows of the last block that passed the filters and are not yet output, with the next slice at the back.
-    slices: Vec<ScalarBuffer<u32>>,
+    slices: Vec<Subset>,
     columns: Vec<ColumnState>,
     /// In the order in which they are tried.
     filters: Vec<FilterState>,
@@ -74,6 +75,7 @@ impl ScanCursor {
             morsel: None,
             stripes: Vec::new(),
             done: 0,
+            rows_begun: 0,
             awaited: None,
             unfinished: None,
             fetch_ahead: FetchAhead::default(),
@@ -113,6 +115,12 @@ impl ScanCursor {
     }
 
     fn advance(&mut self) -> Result<Option<Batch>> {
+        let outcome = self.take_steps();
+        self.scan.rows_unread.fetch_sub(std::mem::take(&mut self.rows_begun), Relaxed);
+        outcome
+    }
+
+    fn take_steps(&mut self) -> Result<Option<Batch>> {
         for _ in 0..STEPS_PER_CALL {
             if self.output.is_ready() || self.awaited.is_some() {
                 break;
@@ -242,12 +250,15 @@ impl ScanCursor {
         let count = ids.partition_point(|&id| id < end).min(current.slice_rows(&self.scan.output));
         let positions = ids[..count].iter().map(|&id| id as u32 - current.first_row());
         let waited_before = disk::time_waited_for_disk();
-        let rows = current.decode(&mut self.columns, &self.scan.output, Some(&positions.collect()));
+        let rows = current.decode(&mut self.columns, &self.scan.output, Some(&Subset::listed(positions.collect())));
         if disk::time_waited_for_disk() > waited_before {
             self.fetch_ahead.note_miss();
         }
         // The query may go on for long, and has no more use for these pages.
-        morsel.visit.take_if(|_| count == ids.len());
+        if count == ids.len() {
+            morsel.visit = None;
+            self.fetch_ahead.note_end();
+        }
         self.morsel = Some(morsel);
         rows.map(Some)
     }
@@ -312,7 +323,7 @@ impl ScanCursor {
         let ahead = Ahead { blocks: &morsel.blocks[self.done..], bytes: self.read_bytes() };
         let current = CurrentBlock { scan, morsel, stripe: Some(&self.stripes[self.done - 1]), block, ahead };
         if is_new && self.range.is_none() {
-            scan.rows_unread.fetch_sub(current.rows().into(), Relaxed);
+            self.rows_begun += u64::from(current.rows());
         }
         let mut piece = None;
         if let Some(mut progress) = if is_new { current.begin() } else { self.unfinished.take() } {
@@ -325,10 +336,11 @@ impl ScanCursor {
             if scan.output.is_empty() {
                 piece = (selection.count() > 0).then(|| Batch::new(Vec::new(), selection.count()));
             } else if selection.count() > current.slice_rows(&scan.output) {
-                self.slices = current.slices(&scan.output, selection.list()).rev().collect();
+                self.slices = selection.slices(current.slice_rows(&scan.output));
+                self.slices.reverse();
             } else if selection.count() > 0 {
                 selection.narrow();
-                piece = Some(current.output(&mut self.columns, selection.positions())?);
+                piece = Some(current.output(&mut self.columns, selection.wanted())?);
             }
         }
         if let Some(slice) = self.slices.pop() {

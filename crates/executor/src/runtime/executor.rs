@@ -5,13 +5,14 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use expr::{Context, Sleep};
+use futures::FutureExt;
 use interconnect::Network;
 use memory::{Account, Broker, Interest};
 use model::catalog::ServiceTerms;
 use model::{QueryId, Result, Rule, Site};
 use parking_lot::Mutex;
-use plan::Grid;
 use plan::physical::{NodeId, NodeObservation, Plan};
+use plan::{Grid, HostColumns};
 
 use crate::job::{Job, JobReport, MIN_SHORT_WORK, Role, is_write};
 use crate::rowset::weights::Weights;
@@ -21,7 +22,7 @@ use crate::runtime::progress::{JobProgress, Jobs, ListJobs};
 use crate::runtime::run::{Run, results_closed};
 use crate::runtime::sequences::SequenceClient;
 use crate::runtime::stage_mirroring::Mirrorer;
-use crate::runtime::{partitioned, phases};
+use crate::runtime::{light_root, partitioned, phases};
 use crate::stage_copies::{CopyStageRows, StageCopies};
 use crate::worker::scheduler::Scheduler;
 use crate::worker::site::SiteContext;
@@ -56,6 +57,10 @@ impl Executor {
 
     pub fn set_threads(&self, threads: usize) -> std::io::Result<()> {
         self.scheduler.resize(threads)
+    }
+
+    pub fn workers(&self) -> usize {
+        self.scheduler.threads()
     }
 
     /// Keeps some rows for the segment's other copy.
@@ -144,6 +149,8 @@ impl Executor {
         // The job may arrive before the heartbeat that tells of a raise, and may use functions of the new version.
         model::version::activate(context.rules.version())?;
         let rules = context.rules.unfired();
+        let is_in_place = here == Site::Coordinator && light_root::is_light(&plan) && rules.try_fire(Rule::RootInPlace);
+        let max_workers = if is_in_place { 1 } else { max_workers };
         let loading = crate::job::loading(&plan.root);
         let buffer_bytes = tuning.motion_buffer_bytes;
         let partitioned_motions = partitioned::motions(&plan, &rules, &tuning);
@@ -156,6 +163,9 @@ impl Executor {
         let mut streams = self.network.streams(query, here, routes.to_vec(), buffer_bytes, allowance, memory.clone());
         if here != Site::Coordinator && rules.try_fire(Rule::StandingCredit) {
             streams = streams.with_standing_credit();
+        }
+        if here != Site::Coordinator && rules.try_fire(Rule::WireBlocks) {
+            streams = streams.with_tightest_rows(tuning.force_spill);
         }
         if Grid::is_large(plan.grid.segments()) {
             self.network.keep_query_connections_warm();
@@ -186,6 +196,7 @@ impl Executor {
             weighted_motions,
             motions_by_host: plan.motions_by_host(),
             bulk_motions: plan.bulk_motions(),
+            host_columns: HostColumns::new(plan.grid, &job.hosts),
             seen_keys: Mutex::default(),
             streams,
             tasks: self.scheduler.admit(memory.clone()).while_wanted(interest.wanted()),
@@ -205,10 +216,14 @@ impl Executor {
         let mut listed = self.jobs.add(query, run.clone(), plan.clone());
         let whole_plan = run.clone().run_plan(plan.clone());
         let tables = run.local.tables.clone();
-        let work = run.local.tasks.spawn(async move {
+        let work = async move {
             whole_plan.await?;
             tables.map_or(Ok(()), |tables| tables.end_plan())
-        });
+        };
+        let work = match is_in_place {
+            true => run.local.tasks.in_place(work).left_future(),
+            false => run.local.tasks.spawn(work).right_future(),
+        };
         let unwanted = async {
             match results {
                 Some(results) => results.closed().await,
@@ -235,6 +250,8 @@ impl Executor {
         let file_yields = run.local.file_yields.lock().take();
         let exported = std::mem::take(&mut *run.local.exported.lock());
         let work = Some(run.local.memory.service().work() + run.local.sleep.length());
-        Ok(JobReport { load, file_yields, metrics, wrote, exported, fired, observations, work, ..JobReport::default() })
+        let peak_bytes = Some(run.local.memory.most_held_bytes());
+        let spent = JobReport { work, peak_bytes, ..JobReport::default() };
+        Ok(JobReport { load, file_yields, metrics, wrote, exported, fired, observations, ..spent })
     }
 }

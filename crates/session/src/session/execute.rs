@@ -1,6 +1,7 @@
 //! The path from a query string to a statement that is bound, locked and has its snapshot.
 
 use std::collections::HashSet;
+use std::pin::pin;
 use std::sync::Arc;
 
 use dispatch::{ReadView, Rows};
@@ -67,7 +68,7 @@ impl Session {
         let statement = script.statements.pop();
         // It is recorded now only if it fails.
         statement.iter().for_each(|statement| self.begin_recording(statement, 1));
-        self.guard().run(self.prepare_parsed(name, statement, types)).await?;
+        self.guard().run(pin!(self.prepare_parsed(name, statement, types))).await?;
         self.recording = None;
         Ok(())
     }
@@ -128,7 +129,7 @@ impl Session {
             _ if parsed.is_call() => Box::pin(self.call_for_client(parsed, parameters)).await,
             _ => match parsed.file_log() {
                 Some(log) => Box::pin(self.load_with_file_log(parsed, log, client)).await,
-                None => self.guard().run(self.execute_unguarded(parsed, parameters, client)).await,
+                None => self.guard().run(pin!(self.execute_unguarded(parsed, parameters, client))).await,
             },
         };
         if let Some(open) = self.transaction.as_mut().filter(|_| !discards_all) {
@@ -156,7 +157,7 @@ impl Session {
             let (mut statement, mut view) = self.resolve_locking(parsed, parameters, &mut locking).await?;
             if let Statement::Execute { name, arguments } = statement {
                 let prepared = self.prepared.get(&name)?;
-                let arguments = self.coerce_arguments(&name, &prepared.parameter_types, arguments)?;
+                let arguments = self.coerce_arguments(&name, &prepared.parameter_types, arguments, view.as_ref())?;
                 let Some(parsed) = &prepared.statement else { return Ok(Outcome::Done(String::new())) };
                 (statement, view) = self.resolve_locking(parsed, &arguments, &mut locking).await?;
                 check_result_type(prepared.fields.as_ref(), self.fields_of(&statement).as_ref())?;
@@ -560,14 +561,16 @@ impl Session {
         name: &str,
         types: &[Type],
         arguments: Vec<(Value, Type)>,
+        view: Option<&ReadView>,
     ) -> Result<Vec<(Value, Type)>> {
         if types.len() != arguments.len() {
             let message = format!("wrong number of parameters for prepared statement \"{name}\"");
             return Err(SqlError::new(SqlState::SYNTAX_ERROR, message));
         }
+        let context = expr::Context { enums: view.and_then(|view| view.catalog.enums()), ..self.context.clone() };
         let coerce = |((value, from), &to)| {
             let coerced = expr::coerce(expr::Expr::Literal(value, from), to, expr::Coercion::Assignment)?;
-            Ok((self.memory.guarded(|| expr::evaluate_constant(&coerced, &self.context))?, coerced.ty()))
+            Ok((self.memory.guarded(|| expr::evaluate_constant(&coerced, &context))?, coerced.ty()))
         };
         arguments.into_iter().zip(types).map(coerce).collect()
     }
@@ -612,7 +615,7 @@ impl Session {
         if let Some(calls) = &view.defining_calls {
             registry = registry.amid_calls(calls.before_each.clone(), self.system_snapshot(latest));
         }
-        expr::Context { system: Some(Arc::new(registry)), ..self.context().clone() }
+        expr::Context { system: Some(Arc::new(registry)), enums: latest.catalog.enums(), ..self.context().clone() }
     }
 
     fn system_snapshot(&self, view: &ReadView) -> Snapshot {
