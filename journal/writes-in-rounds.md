@@ -27,7 +27,7 @@ Every segment hands over every round, even an empty one, so that one set of numb
 | --- | --- | --- |
 | A scan or a split series, if nothing is deleted | by the clock: 6 s, or a sixth of the time so far | A round leaves a short file in each partition, so rounds stretch with the partitions touched, as COPY's do. |
 | The scan of the table that an UPDATE or DELETE changes | between files, in about twelfths | Rounds do not see each other, so two must not patch one file. The work comes after the scan has stopped, so no clock can end it. |
-| The joined rows of a MERGE | into twelve slices as they are spooled: by the target's file, or else by a hash of the row | A right join is linear in neither input. MERGE spools its rows anyway. |
+| The joined rows of a MERGE | into twelve slices as they are spooled: by the target's file. New rows all go in the last. | A right join is linear in neither input. MERGE spools its rows anyway. |
 
 A round is not handed over until some segment has changed 1,000 rows, if its rows are to be named. Otherwise a long scan that changes three rows would lock its table.
 
@@ -51,7 +51,7 @@ While a copy has lately received a load's files and has nothing prepared, slow f
     bench/robustness/lost_writes.py --cores-per-host 2 --times 1000 --faults none,kill
 
 Four hosts of two segments and two cores each, with TLS and disks in memory, in the tests' build. There were 8 million rows, and a costly expression made the write long,
-so **a MERGE's join is a smaller part here than it usually is**: in a plain MERGE it was about a fifth of the time, and a failure repeats it. Each figure is one run.
+and a MERGE's new rows still went to the slices [by hash](#what-rounds-cost-a-tables-layout). **A MERGE's join is a smaller part here than it usually is**: in a plain MERGE it was about a fifth of the time, and a failure repeats it. Each figure is one run.
 
 | Killed at 80% | No fault | With the kill | Time | Disk |
 | --- | ---: | ---: | ---: | ---: |
@@ -79,10 +79,26 @@ With the first form and rounds of 150 ms, writes of half a second took 1.05 to 1
 - ON CONFLICT, and a change to referenced keys, which find their recorded rows by one statement number.
 - A write whose estimate is far too low, and one that the session runs again for a lock.
 
-Rounds also cut a [sorted load](sorted-loads.md) into more runs, and the rows that a MERGE inserts go to the slices by hash, so each round's files span all their times. Neither cost was measured.
+## What rounds cost a table's layout
+
+`kestrel` with 10 million events was loaded by SQL into two segments, once for each row. The machine was busy, so the closes differ by no more than its noise.
+
+| | Files, with the mirrors' | MB | Segments' processor time | MB that one of each query read |
+| --- | ---: | ---: | ---: | ---: |
+| Without rounds | 28 | 315 | 6.3 s | 922 |
+| The default, which needed no second round | 28 | 315 | 6.7 s | 778 |
+| Rounds of 0.3 s | 60 | 314 | 6.6 s | 804 |
+
+**A MERGE's new rows were first dealt to the slices by a hash of their values, which spoiled their order** even if no host failed. A day's rows lay in twelve places.
+After a MERGE of 8 million rows in the order of time, nine tenths of them new, a query of one day read 419 KB at best, for 41 without rounds. The MERGE took 28 to 48% more processor time.
+Now they stay together in the last slice. The price is that a failure during that round repeats all of the inserts.
+Slices by ranges of time would keep both, but need bounds on which every attempt agrees.
+
+Rounds also cut a [sorted load](sorted-loads.md) of wide rows into more runs. That was not measured.
 
 ## How it is checked
 
 `force_checkpoints` divides every write that it can, and interrupts it after a second round that has been handed over but not kept. The scripts and the fuzzer run under it.
 `write_attempts.rs` gives attempts up at random on the real executors, with slow mirrors, and catches two planted bugs. It drives a scan only.
+A review compared some 160 writes with and without rounds, over random, replicated, partitioned and keyed tables, and 60 more while copies, hosts and the leader were killed. None differed.
 The store refuses two rounds that delete from one file. The simulation of the protocol is unchanged, since there a round is a statement.

@@ -60,7 +60,7 @@ pub enum Division {
     Blocks,
     /// Between the files of the table from which the plan deletes.
     Files,
-    /// Into *slices*: a row that has this id goes by its file, and any other by a hash of its values.
+    /// Into *slices*: a row that has this id goes by its file, and all the others go last.
     Slices { row_id: ColumnId },
 }
 

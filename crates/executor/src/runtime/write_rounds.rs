@@ -10,13 +10,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use arrow::array::{Array, AsArray, UInt32Array};
+use arrow::array::{AsArray, UInt32Array};
 use arrow::datatypes::Int64Type;
 use columnar::{RoundEnd, ScanRound};
 use expr::ColumnId;
 use futures::FutureExt;
 use futures::future::{BoxFuture, try_join};
-use model::{Batch, MotionId, Result, Site, SqlError, Type};
+use model::{Batch, MotionId, Result, Site, SqlError};
 use plan::physical::{Gang, Node, NodeId, Operator};
 use plan::{Checkpoint, Division, Rounds, ScanPosition, WriteRounds};
 use spill::SpillFile;
@@ -63,7 +63,6 @@ pub struct Slices {
 
 #[derive(Clone)]
 struct SliceWriter {
-    types: Vec<Type>,
     row_id: usize,
     /// For the last slices. The rows of the others were written by earlier attempts.
     unread: Vec<SpoolWriter>,
@@ -172,7 +171,6 @@ impl Run {
         let columns = input.column_ids();
         let memory = &self.local.meter(node).memory;
         let writer = SliceWriter {
-            types: input.columns.iter().map(|column| column.ty).collect(),
             row_id: position(row_id, &columns)?,
             unread: (start.file as usize..SLICES).map(|_| SpoolWriter::new(columns.clone(), memory)).collect(),
         };
@@ -218,15 +216,11 @@ impl Run {
 impl Writer for SliceWriter {
     fn push(&mut self, batch: Batch) -> Result<()> {
         let ids = batch.column(self.row_id).as_primitive::<Int64Type>();
-        let mut hashes = Vec::new();
-        if ids.null_count() > 0 {
-            let columns: Vec<_> = batch.columns().iter().cloned().zip(self.types.iter().copied()).collect();
-            hashes = model::distribution::hash_rows(&columns, batch.rows())?;
-        }
         let mut by_slice = [const { Vec::new() }; SLICES];
         for (row, id) in ids.iter().enumerate() {
-            let key = id.map_or_else(|| hashes[row], |id| id as u64 >> 32);
-            by_slice[(key % SLICES as u64) as usize].push(row as u32);
+            // New rows stay together, since scans skip them only if they are stored in the order in which they came.
+            let slice = id.map_or(SLICES - 1, |id| (id as u64 >> 32) as usize % SLICES);
+            by_slice[slice].push(row as u32);
         }
         for (rows, spool) in by_slice.into_iter().rev().zip(self.unread.iter_mut().rev()) {
             match rows.len() {
