@@ -91,7 +91,8 @@ With the first form and rounds of 150 ms, writes of half a second took 1.05 to 1
 
 **A MERGE's new rows were first dealt to the slices by a hash of their values, which spoiled their order** even if no host failed. A day's rows lay in twelve places.
 After a MERGE of 8 million rows in the order of time, nine tenths of them new, a query of one day read 419 KB at best, for 41 without rounds. The MERGE took 28 to 48% more processor time.
-Now they stay together in the last slice. The price is that a failure during that round repeats all of the inserts.
+Now they stay together in the last slice. The day then read 20 to 52 KB for 29, and the MERGE took no more processor time than without rounds, in three runs of each.
+The price is that a failure during that round repeats all of the inserts. Killed at 80%, the half-new MERGE above took **1.81** times as long, which misses the aim (28 s, `--rows 3000000 --times 900 --round-milliseconds 750`).
 Slices by ranges of time would keep both, but need bounds on which every attempt agrees.
 
 Rounds also cut a [sorted load](sorted-loads.md) of wide rows into more runs. That was not measured.
@@ -100,5 +101,5 @@ Rounds also cut a [sorted load](sorted-loads.md) of wide rows into more runs. Th
 
 `force_checkpoints` divides every write that it can, and interrupts it after a second round that has been handed over but not kept. The scripts and the fuzzer run under it.
 `write_attempts.rs` gives attempts up at random on the real executors, with slow mirrors, and catches two planted bugs. It drives a scan only.
-A review compared some 160 writes with and without rounds, over random, replicated, partitioned and keyed tables, and 60 more while copies, hosts and the leader were killed. None differed.
+A review compared some 160 writes with and without rounds, over random, replicated, partitioned and keyed tables, and some 80 more while copies, hosts and the leader were killed. None differed.
 The store refuses two rounds that delete from one file. The simulation of the protocol is unchanged, since there a round is a statement.
