@@ -289,7 +289,7 @@ impl Attempt<'_> {
         let work = self.expected_work(&planned.plan, segments.len());
         let Attempt { is_load, is_probe, .. } = *self;
         let may_share =
-            self.dispatcher.cache_watch.are_disks_the_limit() && self.context.rules.is_enabled(Rule::SharedScans);
+            self.dispatcher.cache_watch.is_cache_short() && self.context.rules.is_enabled(Rule::SharedScans);
         let footprint = may_share.then(|| Footprint::of(&planned.plan)).flatten();
         let shape = self.shape(work, segments.len());
         let demand = Demand {
@@ -380,7 +380,7 @@ impl Attempt<'_> {
             };
             let copies = participants.iter().map(copies_of).collect();
             let progress = rounds.borrow_and_update().clone();
-            if self.handovers.lock().consider(&progress, copies, self.dispatcher.cache_watch.is_cache_short()) {
+            if self.handovers.lock().consider(&progress, copies, self.dispatcher.cache_watch.is_still_short()) {
                 return;
             }
         }

@@ -64,7 +64,6 @@ model::formats! {
         #[since(V4)] 49 => row_names: Option<Vec<(ObjectId, u64)>>,
         #[advisory(V4)] 60 => work: Option<Duration>,
         #[advisory(V6)] 61 => peak_bytes: Option<usize>,
-        #[advisory(V6)] 62 => was_disk_bound: Option<bool>,
         #[skippable(V5)] 63 => file_yields: Option<copy::FileYields>,
     }
 

@@ -123,8 +123,6 @@ pub struct JobReport {
     pub work: Option<Duration>,
     /// The most memory that it held on this site.
     pub peak_bytes: Option<usize>,
-    /// Whether it waited for the disk for much of its time.
-    pub was_disk_bound: Option<bool>,
 }
 
 /// What a COPY has got through on one site.

@@ -251,7 +251,7 @@ impl Executor {
         let exported = std::mem::take(&mut *run.local.exported.lock());
         let work = Some(run.local.memory.service().work() + run.local.sleep.length());
         let peak_bytes = Some(run.local.memory.most_held_bytes());
-        let spent = JobReport { work, peak_bytes, was_disk_bound: Some(run.is_disk_bound()), ..JobReport::default() };
+        let spent = JobReport { work, peak_bytes, ..JobReport::default() };
         Ok(JobReport { load, file_yields, metrics, wrote, exported, fired, observations, ..spent })
     }
 }
