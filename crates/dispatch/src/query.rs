@@ -34,11 +34,13 @@ use planner::{Feedback, Planned, Rewritten};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
+use crate::abandoning::Uncounted;
 use crate::attempt::{Attempt, ClientData, EarlierAttempts, Finished, MAX_REFUSALS, is_recall};
 use crate::copy_files;
 use crate::dispatcher::Dispatcher;
 use crate::handover::Handovers;
 use crate::kept::Reuse;
+use crate::kept_plans::KeptPlans;
 use crate::kept_stages::KeptStages;
 use crate::outlet::Resumption;
 use crate::probes::SmallerPlan;
@@ -81,6 +83,8 @@ pub struct Dispatch {
     pub force_mirrors: bool,
     pub resumption: Resumption,
     pub reuse: Reuse,
+    /// Set for a batch of writes.
+    pub kept_plans: Option<Arc<KeptPlans>>,
     /// It fails, instead of running a plan that is expected to cost more.
     pub max_cost: Option<f64>,
     /// Whether its reader may stop before its last row.
@@ -99,6 +103,8 @@ struct ChosenPlan {
     checkpoints: Arc<Checkpoints>,
     stages: Option<Arc<KeptStages>>,
     handovers: Arc<Mutex<Handovers>>,
+    /// The numbers of its attempts, if it writes.
+    uncounted: Option<Arc<Uncounted>>,
     /// The positions of the result's sort keys, or `None` if it is not to be resumed.
     sort_keys: Option<Vec<usize>>,
     _memory: Reservation,
@@ -259,7 +265,11 @@ impl Dispatch {
                 }
                 Err(error) if matches!(error.retry, Retry::AfterInterruption | Retry::WithoutCheckpoints) => error,
                 Err(error) if error.retry == Retry::WithMoreMemory && earlier_attempts.refusals < MAX_REFUSALS => error,
-                outcome => return outcome,
+                Err(error) => return Err(error),
+                Ok(finished) => {
+                    latest.iter().flat_map(|chosen| &chosen.uncounted).for_each(|uncounted| uncounted.release());
+                    return Ok(finished);
+                }
             };
             // A long query may meet many failures, and each has its own minute.
             if progress(&latest) > progress_before {
@@ -323,7 +333,14 @@ impl Dispatch {
         if !history.revisions.is_empty() {
             self.context.rules.record(Rule::Replanning);
         }
-        let (mut planned, memory) = self.plan_in(&self.context, options, rewritten, &history.feedback).await?;
+        let from_kept = match self.kept_plans.as_ref().filter(|_| rewritten.is_none() && history.revisions.is_empty()) {
+            Some(kept) => Box::pin(self.plan_with_kept(kept, options)).await?,
+            None => None,
+        };
+        let (mut planned, memory) = match from_kept {
+            Some(planned) => planned,
+            None => self.plan_in(&self.context, options, rewritten, &history.feedback).await?,
+        };
         if self.max_cost.is_some_and(|max_cost| planned.plan.cost > max_cost) {
             return Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, "the plan would cost too much"));
         }
@@ -332,12 +349,15 @@ impl Dispatch {
             matches!(delivery, Delivery::Stream(_)) && self.resumption != Resumption::Off && self.may_keep_work();
         let sort_keys =
             may_resume.then(|| resume::expose_sort_keys(&self.query.root, &mut planned.plan.root)).flatten();
+        let mut writes = false;
+        planned.plan.root.visit(&mut |node| writes |= node.operator.properties().writes);
         let planned = Arc::new(planned);
         Ok(ChosenPlan {
             stages: self.dispatcher.stages.open(self.record.id(), &planned),
             planned,
             checkpoints: Arc::default(),
             handovers: Arc::default(),
+            uncounted: writes.then(|| Arc::new(self.uncounted())),
             sort_keys,
             _memory: memory,
         })
@@ -453,12 +473,20 @@ impl Dispatch {
                     outlet.prepare(chosen.sort_keys.as_deref(), self.tuning.force_spill).await;
                 }
                 chosen.checkpoints = chosen.checkpoints.fork();
+                if let Some(uncounted) = &chosen.uncounted {
+                    let kept = chosen.checkpoints.kept_writes().statements;
+                    uncounted.abandon_all_but(&kept);
+                    if !kept.is_empty() {
+                        tracing::info!(query_id = self.record.id().number(), rounds = kept.len(), "a write goes on");
+                    }
+                }
                 let planned = chosen.planned.clone();
                 let attempt = Attempt {
                     checkpoints: chosen.checkpoints.clone(),
                     stages: chosen.stages.clone(),
                     has_kept_work: chosen.kept_work() > 0,
                     handovers: chosen.handovers.clone(),
+                    uncounted: chosen.uncounted.clone(),
                     ..self.attempt_of(&self.record, delivery, earlier_attempts)
                 };
                 // The sizes that a continued plan shows are those of only a part of its work.
@@ -531,6 +559,7 @@ impl Dispatch {
             may_retry: self.may_retry(),
             checkpoints: Arc::default(),
             handovers: Arc::default(),
+            uncounted: None,
             stages: None,
             has_kept_work: false,
             feigns_uneven_hosts: self.force_mirrors,

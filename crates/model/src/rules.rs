@@ -58,6 +58,8 @@ pub enum Rule {
     ExistsToExtreme,
     /// Moves what a correlated subquery does row by row above its join, instead of computing it for a domain.
     LateralFlattening,
+    /// Repeats each row in place for a LATERAL list of rows, or an `unnest` of listed elements.
+    Unpivoting,
     /// Makes a subquery's correlated predicates the condition of a join, instead of computing it for a domain.
     PredicateLifting,
     /// Compares with only the least and greatest rows of a subquery, for ANY or ALL with an inequality.
@@ -84,6 +86,10 @@ pub enum Rule {
     GroupingSetReuse,
     /// Computes grouping sets that have one DISTINCT argument from a grouping by all of their keys and that argument.
     DistinctGroupingSetReuse,
+    /// Computes grouping sets with different keys from copies of their input, if that plan costs less.
+    GroupingSetSeparation,
+    /// Groups each input of a UNION ALL before the union, if that plan costs no more.
+    UnionInputGrouping,
     /// Puts a WITH query in the place of its only reference.
     CteInlining,
     /// Copies a WITH query that only filters, projects and unites a few tables to each of its references.
@@ -166,8 +172,8 @@ pub enum Rule {
     AveragePushdown,
     /// Aggregates below a join, or before the grouping keys are computed.
     EagerAggregation,
-    /// Aggregates below a join even if its arithmetic could fail, and runs the statement again without that if it does.
-    SpeculativeAggregation,
+    /// Aggregates or computes below a join even if the arithmetic could fail, and runs the statement again without that if it does.
+    SpeculativeArithmetic,
     /// Drops most duplicates from a subquery's rows before they move to a semi, anti or mark join.
     SemiJoinDeduplication,
     /// Sends all of one input of a hash join to every segment, so that the other need not move.
@@ -192,6 +198,8 @@ pub enum Rule {
     Checkpoints,
     /// Runs a long query in a few rounds even if a join's build side is partitioned, by reading that again for each.
     PartitionedJoinRounds,
+    /// Runs a long write in rounds, each of which is mirrored as a statement is, so that a lost host costs only one.
+    WriteRounds,
     /// Copies the rows that a long query's join or grouping sends on to both copies of each segment, so that a lost host does not lose that work.
     StageMirroring,
     /// Drops rows with a NULL join key before they move.
@@ -230,6 +238,8 @@ pub enum Rule {
     CatalogLookup,
     /// Shares a long `generate_series` between the segments.
     ParallelSeries,
+    /// Has each segment run a recursion for its own rows, if its step joins them only to constants.
+    LocalRecursion,
     /// Aggregates each segment's rows before they move.
     PartialAggregation,
     /// Groups long texts by their SHA-256, if only the number of distinct ones is wanted.
@@ -256,6 +266,8 @@ pub enum Rule {
     LateMaterialization,
     /// Computes short results from a long text where it is scanned, so that the text need not move.
     EarlyTextEvaluation,
+    /// Computes a costly expression of a dimension's columns before a join repeats its rows.
+    EvaluationBeforeRepeats,
     /// Drops rows that cannot be among the first few of their window partition, before they are sorted.
     PartitionTopN,
     /// Ranks each segment's rows, and moves only those that could pass a filter on the rank.
@@ -271,7 +283,7 @@ pub enum Rule {
     CommonKeyWindowSplit,
     /// Reads a percentile's common keys apart from the rest, so that only their rows are counted by value.
     CommonKeyGroupSplit,
-    /// Counts the rows with each value before a huge group's percentiles or mode are found.
+    /// Counts the rows with each value before percentiles or modes are found, if a group is huge or the values are few.
     WeightedPercentiles,
     /// Makes the values of a huge group that are far from its percentiles alike, so that they are counted together.
     PercentileCoarsening,
@@ -385,8 +397,12 @@ pub enum Rule {
     RoutingBySize,
     /// Has a receiver lend spare memory to senders that keep asking for room, and return their credit with its own rows.
     StandingCredit,
+    /// Does the coordinator's share in the query's own task, if that only passes a few rows on.
+    RootInPlace,
     /// Lets a sender go on while spare memory holds its messages for a receiver that is behind.
     SendBacklog,
+    /// Sends integers that rise slowly or come in runs to other machines in fewer bits.
+    WireBlocks,
     /// Lets a long load send larger messages, and lets its senders drift apart, by a small part of its rows.
     LargeLoadMessages,
     /// Redistributes fewer keys to the segments of a busy host, where the rows are to meet no stored ones.

@@ -72,17 +72,20 @@ const PASSES: &[Pass] = passes! { |root, cx|
         *root = decorrelate::decorrelate(root.take(), cx.outputs, turns, cx.columns, cx.context, cx.options)?;
     };
     // These are good whatever the data.
+    unnest_without_arrays, None => rewrite::unnest_without_arrays(root, cx.rules);
     set_operations_as_joins, None => *root = rewrite::set_operations_as_joins(root.take(), cx.rules);
     sums_without_zeros, None => *root = rewrite::sums_without_zeros(root.take(), cx.columns, cx.rules);
     simplify, Drop => rewrite::simplify(root, cx.context);
     factor_sum_offsets, None => *root = rewrite::factor_sum_offsets(root.take(), cx.columns, cx.rules);
     shorten_arrays, None => *root = rewrite::shorten_arrays(root.take(), cx.columns, cx.rules);
+    separate_sets, None => *root = rewrite::separate_sets(root.take(), cx.columns, cx.offers, cx.rules);
     lower_aggregates, None => *root = rewrite::lower_aggregates(root.take(), cx.columns, cx.rules);
     inline_ctes, None => *root = rewrite::inline_ctes(root.take(), cx.columns, cx.offers, cx.rules);
     split_scales, None => rewrite::split_scales(root, cx.outputs, cx.columns, cx.context);
     strengthen_joins, None => rewrite::strengthen_joins(root, Vec::new(), cx.rules);
     merge_groupings, None => rewrite::merge_groupings(root, cx.columns, cx.offers, cx.rules);
     push_down, PushDown => *root = Pushdown { context: cx.context, has_subqueries: false }.normalise(root.take());
+    group_union_inputs, None => rewrite::group_union_inputs(root, cx.columns, cx.offers, cx.rules);
     remove_barriers, None => rewrite::remove_barriers(root, cx.rules);
     reveal_equalities, None => rewrite::reveal_equalities(root, cx.rules);
     prune, None => rewrite::prune(root, cx.outputs.clone(), cx.rules);

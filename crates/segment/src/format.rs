@@ -3,13 +3,13 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use model::{Epoch, SegmentId};
+use model::{Epoch, SegmentId, StatementNumber};
 use protocol::Member;
 use storage::{FileId, FileRecord, WorkUpdate, WriteSet, WriteSetPart};
 
 use crate::history::{ListChunks, ReadIndex};
 use crate::mirroring::{Mirror, MirrorPart, MirrorWork, Mirrored, Offer};
-use crate::peers::{ReadFile, ReadLog};
+use crate::peers::{ReadFile, ReadLog, VerifyFile};
 use crate::pressure::{MeasurePressure, Pressure};
 use crate::probes::{BandwidthProbe, Probe};
 use crate::salvage::TakeRemains;
@@ -29,9 +29,16 @@ model::formats! {
 
     #[since(V2)] call MirrorWork { 0 => segment: SegmentId, 1 => epoch: Epoch, 2 => update: WorkUpdate }
 
-    call Offer { 0 => segment: SegmentId, 1 => file: Arc<FileRecord>, #[skippable(V6)] 2 => is_compaction: bool }
+    call Offer {
+        0 => segment: SegmentId,
+        1 => file: Arc<FileRecord>,
+        #[skippable(V6)] 2 => is_compaction: bool,
+        #[skippable(V6)] 3 => statement: Option<StatementNumber>,
+    }
+
     #[since(V5)] call TakeRemains { 0 => segment: SegmentId, 1 => file: Arc<FileRecord> }
     call ReadFile { 0 => file: FileId, 1 => offset: u64, 2 => length: usize }
+    #[since(V6)] call VerifyFile { 0 => file: FileId }
     call ReadLog { 0 => segment: SegmentId, 1 => offset: u64, #[since(V2)] 2 => length: Option<usize> }
     #[since(V4)] call ListChunks { 0 => segment: SegmentId }
     #[since(V4)] call ReadIndex { 0 => segment: SegmentId, 1 => chunk: storage::ChunkId, 2 => offset: u64 }

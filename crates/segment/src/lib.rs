@@ -40,6 +40,7 @@ mod orphans;
 mod peers;
 mod pressure;
 mod probes;
+mod processors;
 mod remains;
 mod restoring;
 mod row_names;
@@ -71,7 +72,7 @@ pub use storage::predates_first_release;
 pub use storage::{Identity, SET_ASIDE_FOLDER, last_scrub, measure_disk, watermark_in};
 
 use crate::mirroring::{Mirror, MirrorPart, MirrorWork, Offer};
-use crate::peers::{ReadFile, ReadLog};
+use crate::peers::{ReadFile, ReadLog, VerifyFile};
 use crate::pressure::MeasurePressure;
 use crate::probes::{BandwidthProbe, Probe};
 use crate::server::Server;
@@ -95,6 +96,7 @@ pub async fn run(settings: Settings) -> Result<Infallible> {
     memory::Sizes::follow_cap(config.segment_memory.bytes());
     let broker = Broker::new(config.segment_memory.0 as usize, dir.join("spill"))?;
     disk::use_device_of(&dir.join("spill"));
+    disk::stage_in_memory_of(&broker);
     let network = Network::new(credentials);
     let server = Server::open(&directory, segment, Place { host, slot }, &dir, &network)?;
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
@@ -103,15 +105,17 @@ pub async fn run(settings: Settings) -> Result<Infallible> {
 
     let watched = executor.clone();
     answer(&network, &server, move |server, call: Heartbeat| {
-        let task_time = watched.task_time();
-        async move { server.follow(&call, task_time) }
+        let executor = watched.clone();
+        async move { server.follow(&call, &executor) }
     });
     answer(&network, &server, |server, call: Prepare| mirroring::prepare(server, call));
     answer(&network, &server, |server, call: Mirror| mirroring::mirror(server, call));
     answer(&network, &server, |server, call: MirrorPart| mirroring::mirror_part(server, call));
     answer(&network, &server, |server, call: MirrorWork| mirroring::follow_work(server, call));
     answer(&network, &server, |server, call: Offer| async move { mirroring::take_offer(&server, call) });
+    answer(&network, &server, |server, call| async move { mirroring::abandon(&server, &call) });
     answer(&network, &server, |server, call: ReadFile| peers::read_file(server.store.clone(), call));
+    answer(&network, &server, |server, call: VerifyFile| peers::verify_file(server.store.clone(), call));
     answer(&network, &server, |server, call: ReadLog| async move {
         server.check_shares_manifest()?;
         peers::read_log(server.store.clone(), call).await

@@ -61,12 +61,13 @@ pub struct Spool {
     batches: Vec<NarrowBatch>,
     held: Reservation,
     file: Option<SpillFile>,
+    /// Their rows come after its own.
+    rest: Vec<Arc<Spool>>,
 }
 
 impl SpoolWriter {
     pub fn new(columns: Vec<ColumnId>, memory: &Account) -> Self {
-        let spool =
-            Spool { columns, rows: 0, evicted: None, batches: Vec::new(), held: memory.reservation(), file: None };
+        let spool = Spool::chain(columns, Vec::new(), memory);
         Self(Arc::new(Mutex::new(Filling { spool, memory: memory.clone(), file: None, max_held_bytes: usize::MAX })))
     }
 
@@ -137,6 +138,12 @@ impl Writer for SpoolWriter {
 }
 
 impl Spool {
+    /// The rows of some spools that have these columns, one after another.
+    pub fn chain(columns: Vec<ColumnId>, rest: Vec<Arc<Spool>>, memory: &Account) -> Spool {
+        let rows = rest.iter().map(|spool| spool.rows).sum();
+        Spool { columns, rows, evicted: None, batches: Vec::new(), held: memory.reservation(), file: None, rest }
+    }
+
     pub fn rows(&self) -> usize {
         self.rows
     }
@@ -145,12 +152,13 @@ impl Spool {
         Box::new(self.held_batches().map(|batch| batch?.widen()))
     }
 
-    fn held_batches(self: &Arc<Self>) -> impl Iterator<Item = Result<NarrowBatch>> + Send + use<> {
+    fn held_batches(self: &Arc<Self>) -> Box<dyn Iterator<Item = Result<NarrowBatch>> + Send> {
         let spool = self.clone();
         let in_memory = (0..self.batches.len()).map(move |number| Ok(spool.batches[number].clone()));
         let read = |file: Option<SpillReader>| file.into_iter().flatten().map(|batch| batch.map(NarrowBatch::from));
         let [first, last] = [&self.evicted, &self.file].map(|file| file.as_ref().map(SpillFile::reader));
-        read(first).chain(in_memory).chain(read(last))
+        let rest = self.rest.clone().into_iter().flat_map(|spool| spool.held_batches());
+        Box::new(read(first).chain(in_memory).chain(read(last)).chain(rest))
     }
 
     /// One pass over these columns, shared between `workers`. Each widens what it has taken.

@@ -31,6 +31,7 @@ mod computed_ahead;
 mod control;
 mod databases;
 mod definitions;
+mod enums;
 mod environment;
 mod error_logs;
 mod execute;
@@ -72,8 +73,8 @@ mod unneeded_calls;
 use std::net::SocketAddr;
 use std::sync::{Arc, Weak};
 
-use dispatch::{CurrentValues, OwnSequences, ReadView};
-use leader::{LeaderHandle, Seat};
+use dispatch::{CurrentValues, KeptPlans, OwnSequences, ReadView};
+use leader::{Dependence, LeaderHandle, Seat};
 use memory::{Account, Reservation};
 use model::{Result, RoleId, SqlError, TxnId};
 use monitor::{Guard, Handle, TransactionStatus as Status};
@@ -127,11 +128,16 @@ pub struct Session {
     settings_read_early: Vec<String>,
     setting_reads: crate::system_views::pg_settings::SettingReads,
     computed_ahead: computed_ahead::ComputedAhead,
+    /// As of the last time that a parameter was not among them.
+    committed_enums: Option<model::catalog::Enums>,
     layout_change: PendingLayoutChange,
     history_requests: PendingHistoryRequests,
     transaction: Option<Transaction>,
     advisory: AdvisoryLocks,
     pub prepared: PreparedStatements,
+    kept_plans: Arc<KeptPlans>,
+    /// The same, while a feed that may use them runs.
+    feeding_with: Option<Arc<KeptPlans>>,
     pub cursors: Cursors,
     /// The view that the running portal took at its Bind, until its statement is bound.
     portal_view: Option<ReadView>,
@@ -195,11 +201,14 @@ impl Session {
             settings_read_early: Vec::new(),
             setting_reads: Default::default(),
             computed_ahead: Default::default(),
+            committed_enums: None,
             layout_change: PendingLayoutChange::default(),
             history_requests: PendingHistoryRequests::default(),
             transaction: None,
             advisory: AdvisoryLocks::default(),
             prepared: PreparedStatements::default(),
+            kept_plans: Arc::default(),
+            feeding_with: None,
             cursors: Cursors::default(),
             portal_view: None,
             portal_names: None,
@@ -298,11 +307,14 @@ impl Session {
         self.advisory.holder()
     }
 
-    /// Whether its open transaction, and every query that runs in it, would go on under another leader.
-    pub fn outlasts_leader(&self) -> bool {
-        self.transaction.as_ref().is_some_and(|transaction| transaction.has_locked_or_written())
-            && !self.cursors.may_have_running_query()
-            && self.leader.do_transactions_outlast_links()
+    /// When a change of leader could fail its open transaction.
+    pub fn dependence_on_leader(&self) -> Dependence {
+        match self.transaction.as_ref().is_some_and(|transaction| transaction.has_locked_or_written()) {
+            _ if self.cursors.may_have_running_query() => Dependence::Throughout,
+            false => Dependence::InStatements,
+            true if self.leader.do_transactions_outlast_links() => Dependence::Never,
+            true => Dependence::Throughout,
+        }
     }
 
     /// Runs a wait that comes before a statement, which `statement_timeout` and a cancel end as they would the statement.

@@ -2,6 +2,7 @@
 //!
 //! [`insert`] makes an INSERT's rows, [`update`] finds the rows to change or delete, and [`store`] checks and stores both kinds.
 
+mod generated;
 mod insert;
 mod store;
 mod update;
@@ -24,6 +25,7 @@ use crate::scope::{Clause, Field, Level, columns_of};
 use crate::syntax::ast;
 use crate::syntax::ast::MergeAction;
 use crate::{Statement, Target, Write, WriteVerb};
+pub(crate) use generated::refuse_generated;
 pub(crate) use insert::NewRows;
 pub(crate) use update::{Found, RowAddress, reads};
 pub(crate) use value::assign;
@@ -73,6 +75,7 @@ impl Binder<'_> {
         let alias = alias.as_ref();
         let is_plain_insert = matches!(action, ast::WriteAction::Insert { on_conflict: None, .. });
         let table = match self.find_relation(name)?.ok_or_else(|| no_such_relation(name).at(*position))? {
+            ty if ty.is_composite() => return Err(crate::relation::wrong_kind(ty.name(), "table")),
             Relation::View(_) => return Err(SqlError::unsupported("writing to a view")),
             Relation::Table(table) if table.external.is_some() && is_plain_insert => table,
             _ if *only => without_partitions(&self.table(name)?),
@@ -266,6 +269,7 @@ impl Binder<'_> {
                 root,
                 keys: Vec::new(),
                 arbiters: Vec::new(),
+                searched_keys: Vec::new(),
                 conflict_keys: Vec::new(),
                 proposed: Vec::new(),
                 recorded_keys: None,
