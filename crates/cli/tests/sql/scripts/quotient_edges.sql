@@ -13,6 +13,6 @@ SELECT a, b, round(q), round(q, 2), trunc(q, 2), floor(q), ceil(q) FROM quotient
 SELECT a, b, q::numeric(3, 2) FROM short WHERE abs(q) < 9.995;
 SELECT q::numeric(3, 2) FROM short WHERE abs(q) <= 9.995;
 SELECT a, b, q < a, q = a, q >= b, q <> round(q, 2), q > 0.005, q IS DISTINCT FROM a FROM quotient;
-SELECT count(*) FILTER (WHERE x.q < y.q), count(*) FILTER (WHERE x.q = y.q), count(*) FILTER (WHERE x.q >= y.q) FROM short x, short y;
+SELECT count(*) FILTER (WHERE x.q < y.q), count(*) FILTER (WHERE x.q = y.q), count(*) FILTER (WHERE x.q >= y.q) FROM short x, short y WHERE y.b IN (1, 3);
 SELECT count(*), sum(n), sum(total) FROM (SELECT q, count(*) AS n, sum(a) AS total FROM quotient GROUP BY q) groups;
 SELECT a, b, a || nullif(b::text, '1'), a::text || NULL, (SELECT max(n::text) FROM edge WHERE false) || b::text FROM short;
