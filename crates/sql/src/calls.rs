@@ -80,6 +80,8 @@ pub(crate) struct Calls {
     pub uncomputed: Vec<(ExprSite, Expr)>,
     /// Each value that such a result has replaced so far, with that result.
     pub replaced: Vec<(Expr, Expr)>,
+    /// For each function so far, what its text reads besides tables.
+    pub state_named: HashMap<ObjectId, Vec<ObjectId>>,
     /// The functions that are being inlined, outermost first.
     pub inlining: Vec<ObjectId>,
     /// That of the innermost which has one.

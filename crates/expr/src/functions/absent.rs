@@ -11,6 +11,7 @@ pub(crate) fn is_known_but_absent(name: &str, types: &[Type]) -> bool {
         has_type_privilege is_normalized lo_create \
         lo_from_bytea lo_get lo_put lo_unlink phraseto_tsquery plainto_tsquery query_to_xml \
         table_to_xml websearch_to_tsquery";
+    const LISTED: &str = include_str!("absent.txt");
     match (name, types) {
         ("@?" | "@@", [Type::Jsonb, _]) => true,
         ("@@", [text, _]) => text.is_string() || *text == Type::Unknown,
@@ -22,7 +23,8 @@ pub(crate) fn is_known_but_absent(name: &str, types: &[Type]) -> bool {
         _ => {
             PREFIXES.split(' ').any(|prefix| name.starts_with(prefix))
                 || NAMES.split(' ').any(|absent| absent == name)
-                || include_str!("absent.txt").split_whitespace().any(|absent| absent == name)
+                // Each call of a user's function comes here, and a search is far quicker than splitting.
+                || LISTED.contains(name) && LISTED.split_whitespace().any(|absent| absent == name)
                 || is_type_conversion(name)
         }
     }

@@ -3,7 +3,7 @@
 //! Most are *short*: they have at most 38 digits and 38 places, and their mantissa is one 128-bit integer. Any other is
 //! [`Long`]. There are none of those below cluster version 3.
 //!
-//! Invariants: a value is short if it can be. A short value is stored, sent and hashed as earlier builds do it.
+//! Invariants: a value is short if it can be. A short value is stored and hashed as earlier builds do it.
 
 pub mod column;
 mod long;
