@@ -91,12 +91,31 @@ Processor seconds for a deck from 20 clients, with both clusters running at once
 
 **Wrong guess:** that a table which is twice as fast by itself would be so in a query. There it gained about a fifth. Half of its samples are at the load of a slot and at the branch for a collision.
 
+## Fewer workers on a busy segment
+
+With two threads a segment in place of five, a deck of `marts` had taken 29.8 s against 36.1. **Wrong guess:** that this came of each worker's own tables and buffers, so that a busy segment should give a query fewer.
+It already does, by `Spawner::width`. With 40 clients and three threads, 69 to 84% of the processor time is in phases of one worker.
+
+The trial also limited the width to the threads divided by the queries that the segment has open, and not only by the tasks that are ready. Then 96 to 100% is in phases of one worker.
+These are the segments' processor seconds, on 4 segments with 6 million rows and 12 cores that other work shared. The two ran in turn, with 40 clients and answers unchecked.
+
+| | As it is | Limited by open queries |
+| --- | --- | --- |
+| `marts`, three threads, which is the default there | 34.6; 29.4; 31.5; 31.8; 30.0 | 33.3; 32.0; 34.3; 31.0; 30.8 |
+| `skewed`, two decks | 19.8; 18.2; 14.5 | 18.1; 16.2; 15.6 |
+| `reconciliation`, two decks | 24.4; 23.1; 19.7 | 22.3; 20.9; 19.3 |
+| `marts`, five threads | 49.1; 45.5 | 51.5; 49.1 |
+| `marts`, two threads, between those runs | 35.3; 36.3 | |
+
+So five threads cost more even when nearly every phase has one worker. The cause is the size of the pool, with 20 threads on 12 cores, and the default already divides the cores among the segments.
+The limit cost `marts` 3%, and saved the others 5 and 7%, while one setting's runs differed by up to a third. It was not kept. A quiet machine could tell whether those gains are real.
+Giving every phase all three threads cost `marts` 34.4 and 38.3.
+
 ## What would halve it
 
 No loop has over 4%, so only rows that are never handled can give a half.
 
-- **Fewer tables for one partial aggregation.** Each worker has its own. `cohorts` of `dashboards` turns 5.3 million rows into 3.6 million, for 200,000 groups.
-  With two threads a segment in place of five, a deck of `marts` took 29.8 s against 36.1, in one run, and the other decks about the same.
+- **Fewer rows from a partial aggregation.** `cohorts` of `dashboards` turns 5.3 million rows into 3.6 million, for 200,000 groups.
 - **An md5 or uuid as 16 bytes from the scan to the join.** In `customer_mart` such a key is decompressed, hashed, packed, spelled out, hashed and packed again.
 - **Long sort keys by prefix.** A ranking by texts of 1.9 KB spends three fifths of its time in the kernel and `memmove`, and nothing here changed it.
 - **Division**, which is still about 25 ns a row. `round(a / b, 2)` need not find sixteen digits first.
