@@ -46,7 +46,9 @@ async fn a_transaction_reads_mirrors_only_until_it_writes() {
 
 #[tokio::test]
 async fn a_busy_hosts_reads_move_to_its_mirror_unasked() {
-    let (cluster, session) = loaded_cluster(2).await;
+    let (cluster, _) = loaded_cluster(2).await;
+    // With a worker for each client, as on a large machine, the host would not be busy.
+    let session = reconfigure(&cluster, |config| config.threads_per_segment = Some(2)).await;
     session.run("CREATE TABLE lopsided AS SELECT 1 AS one, hash FROM t DISTRIBUTED BY (one)").await;
     let sql = "SELECT max(md5(repeat(hash, 4))) FROM lopsided";
     let client = async |_| {
