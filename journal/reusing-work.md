@@ -209,6 +209,27 @@ temporary table.
 The goals were a p95 of 2 s and 85%. On six full cores a batch is now limited by its share of the processors, and the more batches run, the less the analysts get.
 The first test of this passed without the change: the first query of a shape starts early anyway.
 
+## Where a batch's time goes
+
+On six cores with 20 million events, a release build's batch takes 0.28 s alone, and 0.75 processor seconds. The profile is flat: workers have 65%, and no function over 5%.
+So a batch each 0.75 s, which is their pace beside the analysts, takes a sixth of the cores, and no one saving gives those 85% of their rate.
+
+The slow batches were not queued. One MERGE took 1.9 s for under 70 ms of work. It was in the Short class, where a task waits four times as long as its query has run, and
+then gets a slice of 1 ms if a younger query is next. While short queries fill the workers, one always is. So for the processors a write now moves to the Write class after 2 ms,
+where it is sure of 2/11 of them. The disk's queue already ranks writers ahead, and is unchanged.
+
+These are runs of 12 s with batches back to back, `--recent` and an unoptimised coordinator. With 11 to 16 batches, the worst is the p95. Answers were not compared.
+
+| | Slowest batch, s | Slowest MERGE, s | Batches | Thousands of queries an hour |
+| --- | --- | --- | --- | --- |
+| Four fifths repeat: before | 3.2, 2.6 | 2.2, 0.7 | 11, 13 | 347, 318 |
+| After | 1.8, 2.0 | 0.36, 0.34 | 16, 16 | 279, 283 |
+| No repeats: before | 2.6, 2.1, 3.5 | 1.6, 0.7, 1.3 | 12, 14, 13 | 166, 157, 83 |
+| After | 2.0, 10.2, 7.3 | 0.5, 0.9, 2.9 | 14, 4, 15 | 167, 35, 142 |
+
+The last two rows prove nothing, since other work took the same cores, at times most of them. **Back to back, the two goals pull apart:** quicker batches come more often,
+and each makes the kept answers stale, so with repeats the analysts lost 15%. Batches on a timetable come no more often.
+
 ## The options that lose
 
 - **A partial aggregate for each file, keyed by its deletes.** Every batch changes every file.

@@ -19,7 +19,7 @@ use std::time::{Duration, Instant};
 
 use async_task::{ScheduleInfo, WithInfo};
 use futures::FutureExt;
-use memory::{Account, FairQueue, Flow, Service, ThreadPool, Wanted};
+use memory::{Account, FairQueue, Flow, Service, ServiceClass, ThreadPool, Wanted};
 use model::{Result, SqlError};
 use parking_lot::{Condvar, Mutex};
 
@@ -32,6 +32,8 @@ const HEAVIER_FACTOR: u32 = 3;
 const HANDICAP_FACTOR: u32 = 4;
 /// ... but never longer than this behind tasks that became ready after it.
 const MAX_HANDICAP: Duration = Duration::from_millis(200);
+/// A write takes its turns among the short queries only until it has run for this long.
+const TINY_WRITE: Duration = Duration::from_millis(2);
 const NO_FLOW: u64 = u64::MAX;
 /// Well over the longest slice.
 const TIMEOUT: Duration = Duration::from_millis(20);
@@ -96,6 +98,13 @@ pub struct Usage {
 impl Usage {
     fn handicap(&self) -> Duration {
         (Duration::from_nanos(self.nanos.load(Relaxed)) * HANDICAP_FACTOR).min(MAX_HANDICAP)
+    }
+
+    /// Among a stream of younger queries, a write would get one slice for each handicap, while it held its locks.
+    fn flow(&self) -> Flow {
+        let flow = self.service.flow();
+        let is_write = self.service.terms().is_write && self.service.work() >= TINY_WRITE;
+        if is_write { Flow { class: ServiceClass::Write, ..flow } } else { flow }
     }
 }
 
@@ -326,7 +335,7 @@ impl Pool {
     fn enqueue(&self, task: Runnable, info: ScheduleInfo) {
         let now = Instant::now();
         let due = now + task.metadata().handicap();
-        let flow = task.metadata().service.flow();
+        let flow = task.metadata().flow();
         let mut queue = self.queue.lock();
         queue.arrivals += 1;
         let arrival = queue.arrivals;
@@ -400,7 +409,7 @@ impl Spawner {
         let queue = self.pool.queue.lock();
         let contenders =
             self.pool.threads() + queue.surplus - queue.sleeping + queue.ready.len() + self.pool.absent.load(Relaxed);
-        let flow = self.usage.service.flow();
+        let flow = self.usage.flow();
         let peers = queue.ready.keys(flow).len() + queue.running.iter().filter(|running| **running == flow).count();
         let due = self.pool.threads() as f64 * queue.ready.fraction_of(flow) / peers.max(1) as f64;
         self.pool.threads().div_ceil(contenders.max(1)).max(due.ceil() as usize)
@@ -467,6 +476,17 @@ mod tests {
             Ok([beside_heavy, after()])
         });
         assert_eq!(verdicts.await.unwrap(), [[false, false, true], [false, true, true]]);
+    }
+
+    #[tokio::test]
+    async fn a_write_does_not_wait_behind_every_younger_query() {
+        let account = Account::standalone(0);
+        let terms = model::catalog::ServiceTerms { short_work: Duration::MAX, is_write: true, ..Default::default() };
+        account.set_terms(terms, 1);
+        let write = Scheduler::new(1).admit(account);
+        assert_eq!(write.usage.flow().class, ServiceClass::Short);
+        write.usage.service.add_processor_time(TINY_WRITE);
+        assert_eq!(write.usage.flow().class, ServiceClass::Write);
     }
 
     #[tokio::test]
