@@ -55,6 +55,20 @@ impl HostColumns {
         &self.places
     }
 
+    /// The most senders that any segment has on the first leg. One that is alone on its host has them all.
+    pub fn max_relayed_senders(&self) -> usize {
+        let mut senders = vec![0; self.places.len()];
+        for sender in (0..self.places.len() as u16).map(SegmentId) {
+            (0..self.columns.len()).for_each(|column| senders[usize::from(self.relay(sender, column).0)] += 1);
+        }
+        senders.into_iter().max().unwrap_or(1)
+    }
+
+    /// The same on the second leg.
+    pub fn max_height(&self) -> usize {
+        self.columns.iter().map(Vec::len).max().unwrap_or(1)
+    }
+
     /// For a motion from all segments to all.
     pub fn peers(&self, here: Site) -> MotionPeers {
         let Site::Segment(here) = here else { return MotionPeers::default() };
@@ -124,6 +138,9 @@ mod tests {
             let streams =
                 |count: fn(MotionPeers) -> usize| sites.iter().map(|site| count(columns.peers(*site))).sum::<usize>();
             assert_eq!(streams(|peers| peers.sends_to.len()), streams(|peers| peers.relays_from.len()));
+            let most = |count: fn(MotionPeers) -> usize| sites.iter().map(|site| count(columns.peers(*site))).max();
+            assert_eq!(most(|peers| peers.relays_from.len()), Some(columns.max_relayed_senders()));
+            assert_eq!(most(|peers| peers.hears_from.len()), Some(columns.max_height()));
         }
     }
 

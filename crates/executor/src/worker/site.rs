@@ -113,13 +113,15 @@ impl SiteContext {
         if !self.bulk_motions.contains(&motion.id) {
             return self.streams.with_allowance(self.streams.allowance() * self.grid.max_senders() / senders);
         }
+        let (max_senders, own_senders) = match self.columns_of(motion) {
+            Some(columns) if is_first => (columns.max_relayed_senders(), columns.peers(self.here).relays_from.len()),
+            Some(columns) => (columns.max_height(), columns.peers(self.here).hears_from.len()),
+            None => (senders, senders),
+        };
         // A site that is behind the others holds their first rows before its query has the memory for them.
-        let early = interconnect::allowance(self.tuning.motion_buffer_bytes, senders);
+        let early = interconnect::allowance(self.tuning.motion_buffer_bytes, max_senders);
         // Only the receiver need know what is added later, so that can go by its own senders.
-        let own_senders = self.columns_of(motion).map(|columns| columns.peers(self.here));
-        let senders =
-            own_senders.map_or(senders, |it| if is_first { it.relays_from } else { it.hears_from }.len().max(1));
-        self.streams.with_allowance(early).rising_to(self.tuning.bulk_allowances(is_first) / senders)
+        self.streams.with_allowance(early).rising_to(self.tuning.bulk_allowances(is_first) / own_senders.max(1))
     }
 
     pub fn seen_keys(&self, exchange: MotionId) -> Arc<SeenKeys> {
