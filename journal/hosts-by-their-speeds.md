@@ -15,8 +15,8 @@ and no [saving in the motions](the-least-to-move.md#reckoned-and-not-built) over
 | Solve | Twice a second, the shares are those with which all hosts take equally long. A mirror costs 0.5% more, so most shares are 0 or 1, and the page caches hold about what they did. |
 | Round | A query passes jobs along the chain, from the hosts that would finish last, and makes up for the queries that are running. |
 
-Nothing is learned unless some host is 75% busy, so hosts that wait for their disks move nothing. No read moves for a gain under 8%. A host below a fifth of the mean gets no reads.
-Speeds drift back to even, which tries such a host again. A query keeps its copies, unless it [runs in rounds](uneven-hosts.md), so this does not relieve a host within one.
+Nothing is learned until some host has been 75% busy for 2 s, so hosts that wait for their disks move nothing. No read moves for a gain under 8%. A host below a fifth of the mean gets no reads.
+Speeds drift back to even, on an idle cluster too, which tries such a host again. A query keeps its copies, unless it [runs in rounds](uneven-hosts.md), so this does not relieve a host within one.
 
 ## In a model
 
@@ -56,6 +56,16 @@ That was 38,600 queries an hour against 33,200 and 29,300. Nothing here has run 
 - **That the memory should follow the oldest query's age.** A stall made it long just when it had to be short. It follows the estimated work.
 - **That busy time is enough.** It stops at 100%. A queue of over twice the median now adds to it.
 - **That equal readings move nothing.** Hosts that share their cores all read 100%, so their speeds wandered, and 7 to 8% of the work went to mirrors against 3% before. Among those, only a far longer queue now counts.
+
+## What a review found
+
+- **One lopsided query moved the reads.** Half a second with one host busy made it seem a quarter slower (computed), and an idle cluster never forgot that. Hence the 2 s, and the forgetting.
+  The figures above are from before both.
+- **The guard for shared processors missed idle hosts,** which named no pool, and counted a host as saturated when no task waited. Now only waiting tasks count there.
+- **A segment that was alone on its host** relayed for every sender, each with the usual first allowance, for which no query is charged. That allowance now goes by the relay with the most senders.
+- **The test of a busy host depended on the machine.** Its eight clients moved reads after 1.0 s with two workers and 1.4 s with six, and not in 12 s with the sixteen that 32 cores give. It now sets two.
+
+Left as it is: shares assume that every query has a job on every segment. So a segment that is busy with queries sent to it alone is not relieved by its mirror, as it was by queue lengths.
 
 ## Heartbeats
 

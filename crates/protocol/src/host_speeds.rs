@@ -15,6 +15,8 @@ use crate::ProcessorUse;
 
 /// While no host is this busy, something other than the processors limits the queries, and nothing is learned.
 const SATURATED: f64 = 0.75;
+/// Nor until that has lasted so long. One query whose rows lie on one host says nothing of that host's speed.
+const LASTING: Duration = Duration::from_secs(2);
 /// Speeds return to even this many times more slowly than they are learned. So a host without jobs is tried again.
 const FORGETTING: f64 = 30.0;
 /// The same while nothing is learned.
@@ -23,7 +25,7 @@ const UNSATURATED_FORGETTING: f64 = 10.0;
 /// median counts as this much more busy, and again for each time that it doubles.
 const USUAL_BACKLOG: f64 = 2.0;
 const BUSY_PER_DOUBLING: f64 = 0.08;
-/// A host that shares its processors counts as fully busy with so many times the median queue.
+/// A host that shares its processors counts as fully busy once so many times the median's tasks wait for its workers.
 const SHARED_BACKLOG: f64 = 4.0;
 const MIN_SPEED: f64 = 0.05;
 /// A copy that uses less of a core than this is only answering heartbeats.
@@ -48,7 +50,8 @@ impl HostLoad {
         let whole = |thousandths: u32| f64::from(thousandths) / 1000.0;
         self.tasks += whole(load);
         let Some(processors) = processors else { return };
-        self.pool = Some(processors.pool);
+        // An idle copy repeats what it last found.
+        self.pool = self.pool.filter(|_| load == 0).or(Some(processors.pool));
         self.used_cores += whole(processors.used);
         self.cores = self.cores.max(whole(processors.available));
         self.machine_busy = self.machine_busy.max(whole(processors.machine_busy));
@@ -72,7 +75,8 @@ impl HostLoad {
     /// Hosts that share their processors are equally fast, so there only a far longer queue tells of anything.
     fn pressure(self, median_tasks: f64, shares_processors: bool) -> Option<f64> {
         if shares_processors {
-            return Some((self.tasks / (self.workers.max(1.0) + SHARED_BACKLOG * median_tasks)).min(1.0));
+            let workers = self.workers.max(1.0);
+            return Some(((self.tasks - workers) / (workers + SHARED_BACKLOG * median_tasks)).clamp(0.0, 1.0));
         }
         let busy = self.busy()?;
         let backlog = self.tasks / (USUAL_BACKLOG * median_tasks.max(self.workers).max(1.0));
@@ -80,13 +84,17 @@ impl HostLoad {
     }
 }
 
-/// Each host's speed, against the mean.
 #[derive(Debug, Default)]
-pub(crate) struct HostSpeeds(BTreeMap<HostId, f64>);
+pub(crate) struct HostSpeeds {
+    /// Against the mean.
+    speeds: BTreeMap<HostId, f64>,
+    /// It grows while some host is saturated, and shrinks otherwise.
+    saturated_for: Duration,
+}
 
 impl HostSpeeds {
     pub fn of(&self, host: HostId) -> f64 {
-        self.0.get(&host).copied().unwrap_or(1.0)
+        self.speeds.get(&host).copied().unwrap_or(1.0)
     }
 
     /// Takes in `elapsed`, in which the hosts had these `jobs`. The speeds are means over about `memory`.
@@ -106,16 +114,18 @@ impl HostSpeeds {
         let pressure = |load: &HostLoad| load.pressure(median, load.pool.is_some_and(is_shared));
         let busy: Vec<_> = loads.iter().filter_map(|(host, load)| Some((*host, pressure(load)?))).collect();
         let all_jobs: f64 = busy.iter().map(|(host, _)| jobs(*host)).sum();
-        if all_jobs <= 0.0 {
-            return;
-        }
         let gain = elapsed.div_duration_f64(memory).min(0.5);
-        let is_saturated = busy.iter().any(|(_, busy)| *busy >= SATURATED);
+        let is_saturated = all_jobs > 0.0 && busy.iter().any(|(_, busy)| *busy >= SATURATED);
+        self.saturated_for = match is_saturated {
+            true => (self.saturated_for + elapsed.min(LASTING / 2)).min(2 * LASTING),
+            false => self.saturated_for.saturating_sub(elapsed),
+        };
+        let is_learning = is_saturated && self.saturated_for > LASTING;
         let work_per_job = busy.iter().map(|(host, busy)| busy * self.of(*host)).sum::<f64>() / all_jobs;
         let learned = |&(host, busy): &(HostId, f64)| {
             let speed = self.of(host);
             let expected = jobs(host) * work_per_job / speed;
-            let step = match is_saturated {
+            let step = match is_learning {
                 true => (expected - busy).min(1.0) - speed.ln() / FORGETTING,
                 false => -speed.ln() / UNSATURATED_FORGETTING,
             };
@@ -123,7 +133,7 @@ impl HostSpeeds {
         };
         let speeds: Vec<_> = busy.iter().map(learned).collect();
         let mean = speeds.iter().map(|(_, speed)| speed).sum::<f64>() / speeds.len() as f64;
-        self.0 = speeds.into_iter().map(|(host, speed)| (host, (speed / mean).max(MIN_SPEED))).collect();
+        self.speeds = speeds.into_iter().map(|(host, speed)| (host, (speed / mean).max(MIN_SPEED))).collect();
     }
 }
 
@@ -150,24 +160,25 @@ mod tests {
         assert_eq!(busy(250, 200, 2000, 1000), Some(0.25));
     }
 
+    /// The first host's speed after so many seconds with these tasks, if all have two workers and share their processors.
+    fn shared_speed(tasks: [u32; 4], seconds: u32) -> f64 {
+        let load = |tasks: u32| {
+            let mut host = HostLoad::default();
+            let processors = ProcessorUse { used: 1000, available: 4000, workers: 2, machine_busy: 1000, pool: 7 };
+            host.add(1000 * tasks, Some(processors));
+            host
+        };
+        let loads = (0..).map(HostId).zip(tasks.map(load)).collect();
+        let mut speeds = HostSpeeds::default();
+        (0..seconds).for_each(|_| speeds.learn(&loads, |_| 1.0, Duration::from_secs(1), Duration::from_secs(2)));
+        speeds.of(HostId(0))
+    }
+
     #[test]
     fn among_hosts_that_share_their_processors_only_a_far_longer_queue_counts() {
-        let speed_with = |tasks: u32| {
-            let load = |tasks: u32| {
-                let mut host = HostLoad::default();
-                host.add(
-                    1000 * tasks,
-                    Some(ProcessorUse { used: 1000, available: 4000, workers: 2, machine_busy: 1000, pool: 7 }),
-                );
-                host
-            };
-            let loads = (0..).map(HostId).zip([tasks, 4, 4, 1].map(load)).collect();
-            let mut speeds = HostSpeeds::default();
-            speeds.learn(&loads, |_| 1.0, Duration::from_secs(1), Duration::from_secs(2));
-            speeds.of(HostId(0))
-        };
-        assert_eq!(speed_with(10), 1.0);
-        assert!(speed_with(40) < 0.8);
+        assert_eq!(shared_speed([10, 4, 4, 1], 60), 1.0);
+        assert_eq!(shared_speed([2, 0, 0, 0], 60), 1.0, "no task waits");
+        assert!(shared_speed([40, 4, 4, 1], 3) < 0.8);
     }
 
     #[test]

@@ -149,7 +149,7 @@ pub struct Report {
     pub untidy: Vec<StorageId>,
     /// The mean number of query tasks that were lately running or ready to run, in thousandths.
     pub load: u32,
-    /// `None` if it had no such task, or is of a build that does not measure this.
+    /// `None` from a build that does not measure this. A copy that had no such task gives only its pool.
     pub processors: Option<ProcessorUse>,
     /// For how long its reads, writes, spills or trials have been stuck, very slow or failing, if they have.
     pub disk_trouble: Option<Duration>,
@@ -173,7 +173,7 @@ pub struct Report {
 }
 
 /// How a copy and its machine have lately used the processors on which it may run.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct ProcessorUse {
     /// By the copy, in thousandths of a core.
     pub used: u32,

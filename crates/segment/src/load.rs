@@ -37,7 +37,7 @@ impl LoadGauge {
         }
     }
 
-    /// Returns the load in thousandths of a task and, unless that is zero, the use of the processors.
+    /// Returns the load in thousandths of a task, and the use of the processors.
     pub fn read(&mut self, executor: &Executor) -> (u32, Option<ProcessorUse>) {
         let elapsed = self.sampled_at.elapsed();
         if elapsed < MIN_SAMPLE {
@@ -48,7 +48,8 @@ impl LoadGauge {
         let task_time = executor.task_time();
         let own_time = processors::own_time();
         let load = rate(task_time, self.task_time);
-        let ticks = (load > 0).then(Ticks::now);
+        let idle = self.latest.1.map(|it| ProcessorUse { pool: it.pool, ..ProcessorUse::default() });
+        let ticks = (load > 0 || idle.is_none()).then(Ticks::now);
         let binding_quota = |ticks: Ticks| Quota::now().filter(|quota| quota.cores < ticks.processors.into());
         let machine = ticks.map(|ticks| (ticks, binding_quota(ticks)));
         let processors = machine.map(|(ticks, quota)| {
@@ -68,9 +69,9 @@ impl LoadGauge {
                 machine_busy: self.machine.map_or(0, busy_since),
             }
         });
-        let address = std::mem::take(&mut self.address);
-        *self =
-            LoadGauge { address, sampled_at: Instant::now(), task_time, own_time, machine, latest: (load, processors) };
+        (self.sampled_at, self.task_time, self.own_time) = (Instant::now(), task_time, own_time);
+        self.machine = machine;
+        self.latest = (load, processors.or(idle));
         self.latest
     }
 }

@@ -112,7 +112,7 @@ fn a_slow_hosts_work_spreads_beyond_its_neighbours_within_seconds() {
         let mut model = Model::new(&with_one_host_at(speed, hosts));
         model.run(12, 20, 0.01);
         let outcome = model.run(30, 20, 0.01);
-        assert!(outcome.efficiency > 0.9 && outcome.on_mirrors < 0.25, "{outcome:?} at {speed} of {hosts} hosts");
+        assert!(outcome.efficiency > 0.92 && outcome.on_mirrors < 0.2, "{outcome:?} at {speed} of {hosts} hosts");
     }
 }
 
@@ -149,6 +149,25 @@ fn nothing_moves_while_no_host_is_short_of_processor() {
     (0..40).for_each(|_| model.report([0.6, 0.2, 0.2, 0.2].into_iter()));
     model.start(1.0);
     assert_eq!(model.queries[1].on_mirrors, 0);
+}
+
+#[test]
+fn one_lopsided_query_moves_no_read() {
+    let mut model = Model::new(&[1.0; 4]);
+    model.start(1.0);
+    (0..4).for_each(|_| model.report([1.0, 0.0, 0.0, 0.0].into_iter()));
+    model.start(1.0);
+    assert_eq!(model.queries[1].on_mirrors, 0);
+}
+
+#[test]
+fn an_idle_cluster_returns_to_its_primaries() {
+    let mut model = Model::new(&with_one_host_at(0.5, 8));
+    assert!(model.run(20, 20, 0.01).on_mirrors > 0.0);
+    model.queries.clear();
+    (0..120).for_each(|_| model.report([0.0; 8].into_iter()));
+    model.start(0.01);
+    assert_eq!(model.queries[0].on_mirrors, 0);
 }
 
 #[test]
