@@ -215,8 +215,9 @@ On six cores with 20 million events, a release build's batch takes 0.28 s alone,
 So a batch each 0.75 s, which is their pace beside the analysts, takes a sixth of the cores, and no one saving gives those 85% of their rate.
 
 The slow batches were not queued. One MERGE took 1.9 s for under 70 ms of work. It was in the Short class, where a task waits four times as long as its query has run, and
-then gets a slice of 1 ms if a younger query is next. While short queries fill the workers, one always is. So for the processors a write now moves to the Write class after 2 ms,
-where it is sure of 2/11 of them. The disk's queue already ranks writers ahead, and is unchanged.
+then gets a slice of 1 ms if a younger query is next. While short queries fill the workers, one always is. So a write now moves to the Write class after 2 ms,
+where it is sure of 2/11 of them. It used to stay short 32 times as long as a query.
+The runs below had that limit in the scheduler; it is now the write's grant.
 
 These are runs of 12 s with batches back to back, `--recent` and an unoptimised coordinator. With 11 to 16 batches, the worst is the p95. Answers were not compared.
 

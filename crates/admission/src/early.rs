@@ -171,6 +171,13 @@ mod tests {
     }
 
     #[test]
+    fn an_update_leaves_the_short_class_at_once_however_long_the_queries_are() {
+        let (queue, _) = busy();
+        let update = Demand { is_write: true, ..of_shape(1, 10) };
+        assert!(queue.grant(&update).short_work < executor::MIN_SHORT_WORK);
+    }
+
+    #[test]
     fn one_update_at_a_time_passes_a_full_short_lane() {
         let mut queue = queue_of(&[(demand(5, 1), "look-up"); 8]);
         let now = Instant::now();

@@ -44,6 +44,8 @@ pub struct Job {
     pub absent: Vec<SegmentId>,
     pub stage_mirroring: Option<Arc<StageMirroring>>,
     pub row_naming: Option<Arc<RowNaming>>,
+    /// The rounds of this write that earlier attempts have kept, by their statement numbers. Every segment must have them.
+    pub kept_rounds: Vec<u32>,
     pub terms: Option<ServiceTerms>,
 }
 
@@ -119,6 +121,10 @@ pub struct JobReport {
     pub observations: Vec<NodeObservation>,
     /// Its [work](memory::Service) on this site, and its sleep.
     pub work: Option<Duration>,
+    /// The most memory that it held on this site.
+    pub peak_bytes: Option<usize>,
+    /// Whether it waited for the disk for much of its time.
+    pub was_disk_bound: Option<bool>,
 }
 
 /// What a COPY has got through on one site.

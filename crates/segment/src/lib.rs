@@ -72,7 +72,7 @@ pub use storage::predates_first_release;
 pub use storage::{Identity, SET_ASIDE_FOLDER, last_scrub, measure_disk, watermark_in};
 
 use crate::mirroring::{Mirror, MirrorPart, MirrorWork, Offer};
-use crate::peers::{ReadFile, ReadLog};
+use crate::peers::{ReadFile, ReadLog, VerifyFile};
 use crate::pressure::MeasurePressure;
 use crate::probes::{BandwidthProbe, Probe};
 use crate::server::Server;
@@ -96,6 +96,7 @@ pub async fn run(settings: Settings) -> Result<Infallible> {
     memory::Sizes::follow_cap(config.segment_memory.bytes());
     let broker = Broker::new(config.segment_memory.0 as usize, dir.join("spill"))?;
     disk::use_device_of(&dir.join("spill"));
+    disk::stage_in_memory_of(&broker);
     let network = Network::new(credentials);
     let server = Server::open(&directory, segment, Place { host, slot }, &dir, &network)?;
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
@@ -112,7 +113,9 @@ pub async fn run(settings: Settings) -> Result<Infallible> {
     answer(&network, &server, |server, call: MirrorPart| mirroring::mirror_part(server, call));
     answer(&network, &server, |server, call: MirrorWork| mirroring::follow_work(server, call));
     answer(&network, &server, |server, call: Offer| async move { mirroring::take_offer(&server, call) });
+    answer(&network, &server, |server, call| async move { mirroring::abandon(&server, &call) });
     answer(&network, &server, |server, call: ReadFile| peers::read_file(server.store.clone(), call));
+    answer(&network, &server, |server, call: VerifyFile| peers::verify_file(server.store.clone(), call));
     answer(&network, &server, |server, call: ReadLog| async move {
         server.check_shares_manifest()?;
         peers::read_log(server.store.clone(), call).await

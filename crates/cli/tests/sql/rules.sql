@@ -338,11 +338,28 @@ SELECT name, sum(amount) FROM fact JOIN dim ON d = dim.id GROUP BY name;
 -- The argument could fail for a row that the join removes.
 -- does not fire: eager_aggregation
 SELECT name, sum(1000 / d) FROM fact JOIN dim ON d = dim.id + 1 GROUP BY name;
--- fires: speculative_aggregation
+-- fires: speculative_arithmetic
 SELECT name, sum(1000 / (d + 1)) FROM fact JOIN dim ON d = dim.id GROUP BY name ORDER BY name;
 -- Rows could have been sent before the error, too late to run it again.
--- does not fire: speculative_aggregation
+-- does not fire: speculative_arithmetic
 SELECT name, sum(1000 / (d + 1)) FROM fact JOIN dim ON d = dim.id GROUP BY name;
+-- fires: evaluation_before_repeats
+SELECT count(DISTINCT upper(name) || tag) FROM fact JOIN dim ON d = dim.id;
+-- It is not NULL where the join finds no match.
+-- does not fire: evaluation_before_repeats
+SELECT count(DISTINCT concat(name, '!') || tag) FROM fact LEFT JOIN dim ON d = dim.id + 1;
+-- fires: unpivoting
+SELECT id, side, bound FROM dim, LATERAL (VALUES ('low', low), ('high', high)) v(side, bound);
+-- does not fire: unpivoting
+SELECT id, side FROM dim, LATERAL (VALUES ('low', low + random()), ('high', high)) v(side, bound) WHERE bound >= 0;
+-- fires: grouping_set_separation
+SELECT count(*), sum(n) FROM (SELECT count(*) n FROM long GROUP BY GROUPING SETS (id % 701, id % 709, id % 719)) t;
+-- does not fire: grouping_set_separation
+SELECT count(*), sum(n) FROM (SELECT count(*) n FROM long GROUP BY ROLLUP (id % 701, g)) t;
+-- fires: union_input_grouping
+SELECT label, count(*) FROM (SELECT repeat(name, 9) || low AS label FROM long JOIN dim ON g = dim.id UNION ALL SELECT name FROM dim) t GROUP BY 1;
+-- does not fire: union_input_grouping
+SELECT g, count(*) FROM (SELECT g FROM long UNION ALL SELECT grp FROM dim) t GROUP BY 1;
 -- fires: filter_cascade
 SELECT a, n FROM tiny JOIN (SELECT grp, max(k + high) AS n FROM fact JOIN dim ON d = dim.id GROUP BY grp) t ON grp = a WHERE b = 1;
 -- does not fire: filter_cascade
@@ -528,6 +545,15 @@ WITH c AS (SELECT k, max(v) AS v FROM fact GROUP BY k) SELECT max(x.v + y.v) FRO
 
 -- Placement of other operators.
 
+-- fires: local_recursion
+WITH RECURSIVE r (id, other, n) AS (SELECT id, grp, 0 FROM dim UNION ALL SELECT id, other + 1, next FROM r JOIN (VALUES (0, 1), (1, 2), (1, 5), (2, 3)) step (n, next) USING (n))
+    SELECT count(*), sum(a.n * b.other) FROM r a JOIN r b USING (id);
+-- fires: local_recursion
+WITH RECURSIVE r (id, other, n) AS (SELECT id, grp, 0 FROM dim UNION ALL SELECT other, id, next FROM r JOIN (VALUES (0, 1), (1, 2), (1, 5), (2, 3)) step (n, next) USING (n))
+    SELECT count(*), sum(a.n * b.other) FROM r a JOIN r b USING (id);
+-- does not fire: local_recursion
+WITH RECURSIVE r (id, other, n) AS (SELECT id, grp, 0 FROM dim UNION  SELECT other, id % 3, next FROM r JOIN (VALUES (0, 1), (1, 2), (1, 5), (2, 3)) step (n, next) USING (n))
+    SELECT count(*), sum(a.n * b.other) FROM r a JOIN r b USING (id);
 -- fires: direct_dispatch
 SELECT * FROM dim WHERE id = 7;
 -- does not fire: direct_dispatch
@@ -598,6 +624,12 @@ UPDATE revised SET d = id % 7 WHERE id % 10 = 0;
 -- does not fire: column_patches
 UPDATE revised SET d = id % 7 WHERE id = 11;
 CREATE TABLE loaded (id int, g int) DISTRIBUTED BY (id);
+SET ledgerline.force_checkpoints = on;
+-- fires: write_rounds
+INSERT INTO loaded SELECT * FROM long WHERE id % 50 = 0 RETURNING id;
+SET ledgerline.force_checkpoints = on;
+-- does not fire: write_rounds
+INSERT INTO loaded SELECT * FROM long ORDER BY id LIMIT 100;
 -- fires: load_assistants
 INSERT INTO loaded SELECT * FROM long WHERE id <= 100000;
 -- does not fire: load_assistants
@@ -771,6 +803,15 @@ SELECT count(*) FROM fact WHERE EXISTS (SELECT 1 FROM dim WHERE low = k AND grp 
 SELECT max(k + low) FROM fact JOIN dim ON d = dim.id;
 -- does not fire: perfect_hash_join
 SELECT max(x.k + y.d) FROM fact x JOIN fact y USING (v);
+-- fires: dictionary_join_keys
+SELECT count(*), max(k + low) FROM fact LEFT JOIN dim ON tag = replace(name, 'name', 'tag');
+CREATE TABLE labelled (id int, label text) DISTRIBUTED BY (id);
+INSERT INTO labelled SELECT n, CASE WHEN n % 9 > 0 THEN 'name ' || n * 7919::bigint % 3001 END FROM generate_series(1, 200000) n;
+ANALYZE labelled;
+-- fires: dictionary_join_keys
+SELECT count(*), count(low), sum(labelled.id::bigint * low) FROM labelled LEFT JOIN dim ON label = name;
+-- does not fire: dictionary_join_keys
+SELECT count(*), max(k + low) FROM fact LEFT JOIN dim ON tag = replace(name, 'name', 'tag') AND d = grp;
 SET ledgerline.force_spill = on;
 -- fires: partitioned_hash_join
 SELECT count(*), sum(x.k), max(y.tag) FROM fact x FULL JOIN fact y ON y.v = x.v + 1000000007;
@@ -850,6 +891,10 @@ WITH moved AS (INSERT INTO moved_long SELECT k + 1 FROM fact RETURNING id) SELEC
 SELECT count(DISTINCT k) FROM fact;
 -- does not fire: standing_credit
 SELECT count(*) FROM generate_series(1, 3);
+-- fires: root_in_place
+SELECT name FROM dim WHERE id = 7;
+-- does not fire: root_in_place
+SELECT md5(n::text) FROM generate_series(1, 3) n;
 -- fires: send_backlog
 SELECT max(r) FROM (SELECT row_number() OVER (PARTITION BY k + d) AS r FROM fact) s;
 -- does not fire: send_backlog
@@ -964,6 +1009,11 @@ SELECT sum(step) FROM (SELECT id - lag(id) OVER (PARTITION BY d ORDER BY v) AS s
 
 -- fires: vectorized_kernels
 SELECT id + low FROM dim;
+-- fires: vectorized_kernels
+SELECT sum(extract(epoch FROM at + interval '1 month 1 hour')), sum(extract(epoch FROM at - interval '13 months')),
+    sum(round((amount - 100) / (d + 1), 2)), sum(floor((amount - 100) / 7)), count(*) FILTER (WHERE amount > v / 3.0 / id / 4000000),
+    sum(length(tag || nullif(repeat('x', id % 40), 'x') || k))
+FROM fact;
 -- does not fire: vectorized_kernels
 SELECT id << grp FROM dim;
 -- fires: common_subexpressions

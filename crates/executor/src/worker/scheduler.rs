@@ -19,7 +19,7 @@ use std::time::{Duration, Instant};
 
 use async_task::{ScheduleInfo, WithInfo};
 use futures::FutureExt;
-use memory::{Account, FairQueue, Flow, Service, ServiceClass, ThreadPool, Wanted};
+use memory::{Account, FairQueue, Flow, Service, ThreadPool, Wanted};
 use model::{Result, SqlError};
 use parking_lot::{Condvar, Mutex};
 
@@ -32,8 +32,6 @@ const HEAVIER_FACTOR: u32 = 3;
 const HANDICAP_FACTOR: u32 = 4;
 /// ... but never longer than this behind tasks that became ready after it.
 const MAX_HANDICAP: Duration = Duration::from_millis(200);
-/// A write takes its turns among the short queries only until it has run for this long.
-const TINY_WRITE: Duration = Duration::from_millis(2);
 const NO_FLOW: u64 = u64::MAX;
 /// Well over the longest slice.
 const TIMEOUT: Duration = Duration::from_millis(20);
@@ -98,13 +96,6 @@ pub struct Usage {
 impl Usage {
     fn handicap(&self) -> Duration {
         (Duration::from_nanos(self.nanos.load(Relaxed)) * HANDICAP_FACTOR).min(MAX_HANDICAP)
-    }
-
-    /// Among a stream of younger queries, a write would get one slice for each handicap, while it held its locks.
-    fn flow(&self) -> Flow {
-        let flow = self.service.flow();
-        let is_write = self.service.terms().is_write && self.service.work() >= TINY_WRITE;
-        if is_write { Flow { class: ServiceClass::Write, ..flow } } else { flow }
     }
 }
 
@@ -335,7 +326,7 @@ impl Pool {
     fn enqueue(&self, task: Runnable, info: ScheduleInfo) {
         let now = Instant::now();
         let due = now + task.metadata().handicap();
-        let flow = task.metadata().flow();
+        let flow = task.metadata().service.flow();
         let mut queue = self.queue.lock();
         queue.arrivals += 1;
         let arrival = queue.arrivals;
@@ -359,6 +350,17 @@ pub struct Spawner {
     pub wanted: Wanted,
 }
 
+fn despite_panics<T>(memory: Account, work: impl Future<Output = Result<T>>) -> impl Future<Output = Result<T>> {
+    AssertUnwindSafe(work).catch_unwind().map(move |outcome| {
+        let outcome = outcome.unwrap_or_else(|panic| {
+            let text = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref().copied());
+            Err(SqlError::internal(format!("the executor failed: {}", text.unwrap_or("no reason was given"))))
+        });
+        // A refused allocation unwinds one task, and may make the query's others fail in any way.
+        outcome.map_err(|error| memory.cancellation().unwrap_or(error))
+    })
+}
+
 impl Spawner {
     /// Its tasks then stop even in the middle of a batch, once nobody waits for them.
     pub fn while_wanted(self, wanted: Wanted) -> Self {
@@ -371,19 +373,13 @@ impl Spawner {
         let memory = self.memory.clone();
         let workers = Workers { pool: self.pool.clone(), usage: self.usage.clone() };
         let wanted = self.wanted.clone();
-        let work = std::future::poll_fn(move |context| {
-            let check = || wanted.check();
-            memory.preemptible(&workers, || memory::watching(&check, || memory.step(|| work.poll_unpin(context))))
-        });
-        let memory = self.memory.clone();
-        let guarded = AssertUnwindSafe(work).catch_unwind().map(move |outcome| {
-            let outcome = outcome.unwrap_or_else(|panic| {
-                let text = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref().copied());
-                Err(SqlError::internal(format!("the executor failed: {}", text.unwrap_or("no reason was given"))))
-            });
-            // A refused allocation unwinds one task, and may make the query's others fail in any way.
-            outcome.map_err(|error| memory.cancellation().unwrap_or(error))
-        });
+        let guarded = despite_panics(
+            self.memory.clone(),
+            std::future::poll_fn(move |context| {
+                let check = || wanted.check();
+                memory.preemptible(&workers, || memory::watching(&check, || memory.step(|| work.poll_unpin(context))))
+            }),
+        );
         let pool = self.pool.clone();
         let schedule = WithInfo(move |task, info| memory::charge_to_process(|| pool.enqueue(task, info)));
         let builder = async_task::Builder::new().metadata(self.usage.clone());
@@ -391,6 +387,13 @@ impl Spawner {
         let (runnable, task) = memory::sharing_state(|| builder.spawn(|_| guarded, schedule));
         runnable.schedule();
         task
+    }
+
+    /// Like [`Self::spawn`], but the caller's own task does the work. It must be far shorter than waking a thread.
+    pub fn in_place<T, F: Future<Output = Result<T>>>(&self, work: F) -> impl Future<Output = Result<T>> + use<T, F> {
+        let mut work = Box::pin(work);
+        let memory = self.memory.clone();
+        despite_panics(memory.clone(), std::future::poll_fn(move |context| memory.step(|| work.poll_unpin(context))))
     }
 
     /// The processor time that the query's tasks have had in this process, in slices that have ended.
@@ -409,7 +412,7 @@ impl Spawner {
         let queue = self.pool.queue.lock();
         let contenders =
             self.pool.threads() + queue.surplus - queue.sleeping + queue.ready.len() + self.pool.absent.load(Relaxed);
-        let flow = self.usage.flow();
+        let flow = self.usage.service.flow();
         let peers = queue.ready.keys(flow).len() + queue.running.iter().filter(|running| **running == flow).count();
         let due = self.pool.threads() as f64 * queue.ready.fraction_of(flow) / peers.max(1) as f64;
         self.pool.threads().div_ceil(contenders.max(1)).max(due.ceil() as usize)
@@ -476,17 +479,6 @@ mod tests {
             Ok([beside_heavy, after()])
         });
         assert_eq!(verdicts.await.unwrap(), [[false, false, true], [false, true, true]]);
-    }
-
-    #[tokio::test]
-    async fn a_write_does_not_wait_behind_every_younger_query() {
-        let account = Account::standalone(0);
-        let terms = model::catalog::ServiceTerms { short_work: Duration::MAX, is_write: true, ..Default::default() };
-        account.set_terms(terms, 1);
-        let write = Scheduler::new(1).admit(account);
-        assert_eq!(write.usage.flow().class, ServiceClass::Short);
-        write.usage.service.add_processor_time(TINY_WRITE);
-        assert_eq!(write.usage.flow().class, ServiceClass::Write);
     }
 
     #[tokio::test]

@@ -45,7 +45,8 @@ impl Session {
             return Ok(through);
         }
         if !(assertions.is_empty() && validations.is_empty() && keys.is_empty()) {
-            self.pending_checks().validated_storages.extend(table.storages());
+            let checked = validations.iter().map(sql::Validation::table).chain([table]);
+            self.pending_checks().validated_storages.extend(checked.flat_map(|table| table.storages()));
         }
         let mut new_rows = after.map(|after| Recent { since: Since::Commit(after), estimated_rows: LATE_ROWS });
         for (mut assertion, scan) in assertions.iter().cloned() {
@@ -57,13 +58,15 @@ impl Session {
             let mut dispatch = self.dispatch(copy, view);
             dispatch.view.is_mirrored = self.settings.mirrors_statements();
             dispatch.options.force_motions |= reorganizes;
+            self.allow_rounds(&mut dispatch);
             let mut finished = dispatch.run(&Delivery::Keep, None).await?;
             drop(dispatch);
             let rows = finished.take_row_count().await?;
             let mut written = Written::default();
             written.add(&finished, rows);
             self.open_transaction().record_write(&written, table.storages().collect(), rows);
-            new_rows = new_rows.map(|_| Recent { since: Since::Statement(finished.statement), estimated_rows: rows });
+            let first = written.first_statement().unwrap_or(finished.statement);
+            new_rows = new_rows.map(|_| Recent { since: Since::Statement(first), estimated_rows: rows });
             view = self.open_transaction().latest_view().await?;
         }
         for validation in validations {

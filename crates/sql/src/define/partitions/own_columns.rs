@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use model::catalog::{NamedPartition, OwnColumns, Relation, Table, TableColumn};
-use model::{LockMode, ObjectId, Result};
+use model::{LockMode, ObjectId, Result, SqlError};
 
 use super::invalid_definition;
 use crate::column_names::column_position;
@@ -30,6 +30,9 @@ impl Definer<'_> {
             Alteration::DropColumn { name, .. } if has(name) => "drop a column from",
             Alteration::RenameColumn { old, .. } if has(old) => "rename a column of",
             Alteration::SetType { column, .. } if has(column) => "change the type of a column of",
+            Alteration::DropExpression { column, .. } if has(column) => {
+                return Err(SqlError::unsupported("DROP EXPRESSION of only a partitioned table"));
+            }
             Alteration::DropNotNull(column) if has(column) => "remove a constraint from",
             Alteration::DropConstraint { name, .. } if table.checks.iter().any(|check| check.name == *name) => {
                 "remove a constraint from"
@@ -112,7 +115,9 @@ impl Definer<'_> {
         only: bool,
     ) -> Result<()> {
         let table = self.partition_as_table(partition.id)?;
-        let default = self.define_default(&table.columns[column_position(&table, column)?], default)?;
+        let position = column_position(&table, column)?;
+        crate::define::alter::check_is_not_generated(&table, position)?;
+        let default = self.define_default(&table.columns[position], default)?;
         let with_default = |partition: &NamedPartition| {
             let mut columns = columns_with(partition.own.as_deref(), &partition.columns);
             columns.iter_mut().filter(|own| own.name == column).for_each(|own| own.default.clone_from(&default));
