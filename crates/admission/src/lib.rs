@@ -66,10 +66,10 @@ pub use workload::{Usage, shape};
 const SHORT_LANE_RATIO: u32 = 8;
 /// A query that should be short has proved long once it has done so many times a short one's work.
 const SLACK: u32 = 2;
-/// The same for an UPDATE or a DELETE, for whose locks others may wait.
-const WRITERS_SLACK: u32 = 32;
 /// The same for one that is estimated as tiny. A look-up that goes to the disk takes many times its estimate.
 const LOOK_UPS_SLACK: u32 = 8;
+/// A write then takes its turns in its own class. Among the short queries, each newer one would pass it while it held its locks.
+const WRITERS_SHORT_WORK: Duration = Duration::from_millis(2);
 const CLASS_RATIO: u64 = 4;
 /// A long query waits at most so many times longer than one that is only just long.
 const LONGEST_WAIT_RATIO: u32 = 8;
@@ -324,7 +324,7 @@ impl<T> Queue<T> {
         let short_work = self.workload.short_work();
         let short_work = match demand {
             Demand { shape: None, .. } | Demand { is_load: true, .. } => MIN_SHORT_WORK,
-            Demand { is_write: true, .. } => short_work.saturating_mul(WRITERS_SLACK),
+            Demand { is_write: true, .. } => WRITERS_SHORT_WORK,
             _ if demand.work < short_work || self.lane(demand) == Lane::Short => {
                 short_work.max(demand.work).saturating_mul(SLACK)
             }
