@@ -147,3 +147,52 @@ I had reckoned that balance could give 1.1 to 1.25 times, and nearly left it alo
 
 Does balancing by the hosts' measured speeds bring the idle share down where the speeds really differ? What do writes in rounds cost the load, and what does a machine's loss at peak cost the close?
 One machine cannot say, since its hosts share their cores. The test is the same, with one more close in which a machine is destroyed.
+
+The release build of eadd6e4ef ran on 48 new VMs, which have AVX-512. **The close did 2,015 queries an hour**, or 179 s a deck: 20 times the limit, and 1.25 times the second run on other machines.
+The load took 338 s, so rounds cost nothing that shows. The peak was 217 MiB. Each row is one run.
+
+| Phase | Seconds | Half; 90%; last | Computing % | Kernel % | Stolen % | On disk % | Waiting % | Idle %: median; least | GB sent; read; written |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| load shipment | 36.7 | 32.5; 34.0; 34.8 | 30 | 37 | 10 | 0 | 23 | 26; 2 | 80; 9; 88 |
+| load shipment_event | 192.9 | 118.8; 152.4; 184.2 | 47 | 27 | 7 | 0 | 19 | 36; 2 | 278; 77; 562 |
+| load invoice_line | 73.3 | 66.6; 68.6; 70.1 | 39 | 27 | 9 | 0 | 25 | 29; 2 | 105; 30; 82 |
+| load payment | 23.6 | 20.7; 21.2; 21.6 | 36 | 29 | 8 | 0 | 26 | 32; 4 | 38; 4; 39 |
+| customer_reach | 4.8 | 4.3; 4.4; 4.5 | 23 | 21 | 9 | 0 | 48 | 54; 19 | 4; 2; 0 |
+| dozen_joins | 3.6 | 3.5; 3.6; 3.6 | 30 | 26 | 7 | 0 | 36 | 38; 12 | 2; 13; 0 |
+| dwell_time | 7.3 | 5.1; 6.1; 7.0 | 56 | 22 | 5 | 0 | 17 | 27; 3 | 0; 43; 0 |
+| top_shipper_trend | 1.6 | 1.5; 1.6; 1.6 | 22 | 25 | 10 | 0 | 43 | 42; 16 | 1; 1; 0 |
+| contract_accrual | 8.1 | 7.0; 7.6; 7.7 | 36 | 33 | 12 | 0 | 20 | 23; 10 | 9; 23; 0 |
+| rebate_threshold | 15.6 | 14.6; 14.9; 15.1 | 41 | 28 | 9 | 0 | 21 | 24; 6 | 15; 7; 1 |
+| unbilled_deliveries | 5.2 | 4.5; 4.6; 4.7 | 33 | 29 | 10 | 0 | 29 | 32; 9 | 5; 20; 0 |
+| history_by_industry | 5.1 | 4.3; 4.9; 5.0 | 39 | 21 | 5 | 0 | 34 | 37; 10 | 2; 30; 0 |
+| receivables_aging | 8.9 | 6.8; 7.4; 8.5 | 44 | 25 | 8 | 0 | 22 | 33; 6 | 8; 6; 0 |
+| close | 359.1 | 342.0; 343.3; 343.8 | 39 | 26 | 8 | 0 | 27 | 27; 20 | 253; 531; 10 |
+| close, convoys only if disk-bound | 368.5 | 347.2; 350.6; 353.1 | 40 | 26 | 8 | 0 | 26 | 27; 18 | 260; 566; 70 |
+| the same, a machine destroyed at 85 s | 355.0 | 327.3; 330.7; 339.6 | 44 | 29 | 9 | 0 | 17 | 20; 13 | 276; 375; 114 |
+
+| The three closes | First | Convoys only if disk-bound | And a machine destroyed |
+| --- | ---: | ---: | ---: |
+| Queries an hour | 2,015 | 1,966 | 2,038 |
+| Short queries' waits, s: median; p95; slowest 1% | 0.52; **4.7**; 6.1 | 0.51; 3.3; 4.3 | 0.50; 3.4; 4.6 |
+| Medium | 24; 187; 214 | 30; 199; 348 | 25; 221; 228 |
+| Heavy | 218; 333; 333 | 210; 366; 366 | 201; 327; 327 |
+| The writer | 1.1; 3.7; 5.6 | 1.3; 4.3; 7.2 | 1.9; 6.2; 8.3 |
+
+No query failed in those, and all three gave the same answers. None was checked against another engine or build.
+The loss cost nothing that shows, but the second close followed a restart and the third did not. It stopped no client, and the writer's median rose by half.
+
+### What it showed
+
+- **The hosts are now in balance, and all of them idle.** The busiest idled 20% and the median 27%, where they had idled 7% and 29%. So no one host sets the pace any more.
+- **A wrong guess: that convoys held the close back.** A few evictions had turned them on, so one to four long queries ran while 30 waited, though no host waited for its disk.
+  19996a16e formed convoys only while most large scans were disk-bound. Four to six then ran, and spilled 70 GB for 10, at the same rate and the same idle share. It was removed again.
+- **A fourth close does not count.** It had `scan_eviction` off, and every host was restarted before it ended. Two runs of `rebate_threshold` then failed with "temporary files exceed their quota".
+  Its waiting queries had all come back at once, to a leader that had measured none. That is a guess at the cause.
+
+### What stands in the way
+
+- **Our own code takes 6,700 processor seconds a deck**, eight times the limit's 860, and the kernel 4,500. No function of ours has over 2.5% of a host's profile.
+  Three times 0.4.0's 1,088 would be 110 s a deck. Today's work would take 130 s with no core idle, so neither less work nor less idling is enough by itself.
+- **A quarter of the cores wait**, with no host to blame and whether one long query runs or six. What they wait for was not measured. The likely cause is a motion's credit, which ties every host to whichever is slowest at that moment.
+- **The events' load is still its slowest host's.** Half had finished after 119 s of 193.
+- **A deck sends 127 GB**, against the least of 71.
