@@ -179,13 +179,13 @@ The load took 338 s, so rounds cost nothing that shows. The peak was 217 MiB. Ea
 | The writer | 1.1; 3.7; 5.6 | 1.3; 4.3; 7.2 | 1.9; 6.2; 8.3 |
 
 No query failed in those, and all three gave the same answers. None was checked against another engine or build.
-The loss cost nothing that shows, but the second close followed a restart and the third did not. It stopped no client, and the writer's median rose by half.
+The loss cost nothing that shows, but the second close followed a restart and the third did not. The writer's median rose by half.
 
 ### What it showed
 
 - **The hosts are now in balance, and all of them idle.** The busiest idled 20% and the median 27%, where they had idled 7% and 29%. So no one host sets the pace any more.
 - **A wrong guess: that convoys held the close back.** A few evictions had turned them on, so one to four long queries ran while 30 waited, though no host waited for its disk.
-  19996a16e formed convoys only while most large scans were disk-bound. Four to six then ran, and spilled 70 GB for 10, at the same rate and the same idle share. It was removed again.
+  19996a16e formed convoys only while most large scans were disk-bound. Three to six then ran, and wrote 70 GB where they had written 10, at the same rate and the same idle share. It was removed again.
 - **A fourth close does not count.** It had `scan_eviction` off, and every host was restarted before it ended. Two runs of `rebate_threshold` then failed with "temporary files exceed their quota".
   Its waiting queries had all come back at once, to a leader that had measured none. That is a guess at the cause.
 

@@ -5,6 +5,7 @@
 **Cause.** Columns are computed one after another. That was refused for `currval`, but not for `nextval`.
 
 **Fix.** If one list makes both calls and names the same sequence in them, a second row gives 0A000 before any call is made.
-Calls at different levels of a query, and sequences that are computed for each row, are not checked.
+Such calls at different levels of a query give it at once.
+A sequence that is computed for each row is not checked, since `setval(oid, nextval(oid) - 1)` over `pg_class` is right. If several rows name the same one, the bug remains.
 
 **Test.** The regression script of the same name.

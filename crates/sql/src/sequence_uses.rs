@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeSet, HashMap};
 
-use expr::{Aggregate, Column, ColumnId, CompareOp, Expr};
+use expr::{Aggregate, Column, ColumnId, CompareOp, Expr, Meaning};
 use model::{Result, SqlError, Type, Value};
 use plan::logical::{CteId, JoinKind, Logical, Query};
 use plan::{Columns, Frame, Window, WindowCall, WindowFunction};
@@ -158,12 +158,15 @@ impl SequenceUses {
         let draws_from_what_it_sets = self.set.iter().any(|set| set.is_some() && self.advanced.contains(set));
         if !draws_from_what_it_sets
             || !calls_for_many_rows(&query.root, Expr::sets_sequence)
-            || !calls_in_one_pass(&query.root)
+            || !calls_for_many_rows(&query.root, |expr| expr.calls_any(&[Meaning::NextValue]))
         {
             return Ok(());
         }
         let refusal = SqlError::unsupported("nextval beside setval of the same sequence, for several rows,")
             .hint("Make the calls for one row at a time, as in a FOR loop.");
+        if !calls_in_one_pass(&query.root) {
+            return Err(refusal);
+        }
         refuse_second_row(&mut query.root, &mut query.columns, &refusal)
     }
 }
