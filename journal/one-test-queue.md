@@ -100,3 +100,10 @@ With each futex call delayed by 30 ms, the test failed five times of five before
 **Sockets in a wide cluster.** The check that twelve shuffles at once need no more sockets once found 67 against 66.
 Its warm-up was sized for the grid's six columns, but a query that overlaps others picks its head among all 39 segments, and a head has connections of its own.
 By arithmetic, 120 queries leave out 1.7 heads on average. The warm-up is now 20 of the same queries for each segment. The extra socket itself was not traced.
+
+**Repeating the new tests.** Two whole runs that had passed failed elsewhere, by three tests that were a few days old. So the 60 or so newest ran twelve times each, in one lane at a load of 0.9 on a busy machine, and 1,115 older ones once.
+No older one failed. Two new ones did, and both were faults of the system: [the scrub kept removed files open](bugs/the-scrub-keeps-the-room-of-a-removed-file.md), and a coordinator forgot its kept results a second after it started.
+That one failed in every run there, and in none of the whole runs, where the second fell at another step.
+
+**A statement near its limit.** With every rule off, a join of `compiled_functions.sql` interpreted 600,000 calls, at 60 µs each. It passed its 120 s on a machine that was 1.7 times as slow as usual.
+Its outer side now has 29 rows instead of 199, which still take every branch of the function.
