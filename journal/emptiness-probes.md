@@ -32,8 +32,7 @@ each part with its predicates, for each two parts that a predicate links, and fo
 
 `dispatch::probes` starts them once a statement has run for 2 s, and 5 µs more for each row that a segment scans. So a statement over a billion rows a segment
 is left alone for over an hour. They run one at a time on the statement's snapshot, and each gets a quarter of the time that has passed.
-The statement goes on meanwhile. It is started again only if a join can be dropped and its client has seen no row. There are at most five rounds.
-There were three, until a script's statement timed out once on a starved machine. That its probes had all run out of time is a guess from the code.
+The statement goes on meanwhile. It is started again only if a join can be dropped and its client has seen no row. There are at most three rounds.
 These constants were chosen by reasoning, and not tuned.
 
 At first probes were admitted like any query. A review found two faults in that, by reading. A probe that needed memory held by its own statement

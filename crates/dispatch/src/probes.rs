@@ -28,7 +28,7 @@ const TIMEOUT_PER_ROW: Duration = Duration::from_micros(5);
 /// A probe gets this fraction of the time for which the query has run.
 const BUDGET_DIVISOR: u32 = 4;
 /// The probes are run again, with more time each, once the query's running time has doubled.
-const MAX_ROUNDS: usize = 5;
+const MAX_ROUNDS: usize = 3;
 
 /// A plan without some empty regions, and the reservation that accounts for it.
 pub(crate) type SmallerPlan = (Rewritten, Reservation);
