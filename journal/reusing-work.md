@@ -251,3 +251,12 @@ Half of the remaining work with repeats is in `dwell_time`, `rebate_threshold` a
    those that were added. It will not help `rebate_threshold`, whose largest partition has 30% of the rows and always changes.
 3. **More than 10,000 groups.** They reach the rest of the query as literals. A large materialized view needs them as a stored relation.
 4. A scan of removed rows still visits every block of their file. From disk it should skip those without any.
+
+## Groups that the query never needs
+
+The script of huge joins beside empty inputs timed out on a slow machine, but only in the mode that keeps every group. The first guess, that probes gave up too early,
+was wrong: five rounds for three changed nothing. The first of the two steps computes an aggregate by itself, so it cannot see that the other side of a join above it is empty.
+One INSERT took 0.04 s as written, and 11 s or more when it was split. The script had passed only while 10 billion pairs fitted in its minute. It now turns kept groups off.
+
+That leaves a cliff. Outside of tests a query is split from its second run, by estimated costs, so a repeated query of this shape could pay for such an aggregate too. That was not tried.
+The remedy would be to split only if the first run's measured work is near its estimate.
