@@ -171,7 +171,8 @@ pub struct QueryId {
 }
 
 impl QueryId {
-    /// The id in views, logs and metrics: the term, and then ten digits of the sequence. One off the wire may have any term.
+    /// The id in views, logs and metrics: the term, and then ten digits of the sequence.
+    /// One from a garbled message may have any term.
     pub fn number(self) -> u64 {
         self.term.0.wrapping_mul(10_000_000_000).wrapping_add(self.sequence)
     }
