@@ -155,11 +155,49 @@ The load was lowest in the first run. In the others PostgreSQL fell too, from at
 | Upsert by psycopg | 19,800 to 22,300 | 8,800 to 11,500 | 8,300 to 11,800 |
 | MERGE by psycopg | 18,600 to 22,400 | 10,500 to 13,300 | 12,800 to 17,600 |
 
+### On cores of its own
+
+The same command, once, on 29178125b and 12 cores that no other work used. So most of the miss was the machine's load.
+
+| Rows a second by JDBC | Distinct | Fourfold | Skewed |
+| --- | ---: | ---: | ---: |
+| UPDATE | 26,200 | 24,500 | 23,100 |
+| DELETE | 33,500 | 30,500 | 30,800 |
+| Upsert | 20,700 | 19,300 | 16,400 |
+| MERGE | 19,400 | 18,300 | 15,500 |
+
+**Five of the twelve still miss 20,000.** In a longer run, a feed of skewed MERGEs took 13 ms and a commit 8. Workers had 59% of the processor time, and no function over 2.5%, so no small change was found.
+
+## Generated columns, partial keys and functions
+
+Each of these made a batch run one by one, which [took 150 to 600 times as long](runs/features-of-0.5.md). Tables that a sink writes often have them.
+
+- **A generated column** was computed only as a row was stored, so a later statement or a check would have read a stale value. Each effect now assigns it, as an expression over the effect's other values.
+- **A partial key** can be taken or freed without any change to its columns. So a feed fails if an update brings a row into one, or takes a row out while the feed may insert. Soft deletes and changes within the key remain.
+- **A user's function** in a check or a generated column is allowed if it is declared immutable and what it is bound to is immutable too. One that reads a table brings a subquery, and is still refused.
+
+Treating the predicate's columns as the key's would have been shorter, but refuses every change of a status. Rows that only enter a key would be safe too, but only if no other row of the feed leaves it, which no single row can tell.
+So those still run one by one: 1,000 UPDATEs, of which a quarter entered, took 20 to 24 processor seconds before and after.
+
+| Processor ms for 1,000 statements by psycopg, alternating runs on a busy machine | Before | After |
+| --- | --- | --- |
+| UPDATEs, with generated columns | 4,150; 3,524; 4,429 | 69; 130; 72 |
+| INSERTs, with an immutable function in a CHECK | 3,139; 4,201; 3,842 | 50; 61; 50 |
+
+Longer runs of the random batches found two differences from PostgreSQL in upserts, neither of which was reduced further. An error in a proposed row's generated value was not raised, where nothing needed that value. The random tables now have no such column.
+And with `FEED_SEED=4 FEED_ROUNDS=56`, a row policy gave 42501 where PostgreSQL counted no row. The likely cause is that it is tested before DO UPDATE's condition, on purpose.
+
 ## How it was checked
 
-`sql/feeds.rs` sends random batches of 21 statements' forms to ten kinds of table, and to PostgreSQL, and compares every reply and the rows.
+`sql/feeds.rs` sends random batches of 21 statements' forms to 14 kinds of table, and to PostgreSQL, and compares every reply and the rows.
 It first passed while every upsert fell back to running alone, so another test counts the statements that ran.
-Longer runs found one difference, which a lone statement has too: PostgreSQL folds constants at Bind, and so reports their overflow earlier, and even if no row matches.
+Its seed is fixed. Longer runs found three differences. A lone statement has each of them too, and none stores a wrong row:
+
+- PostgreSQL folds constants at Bind, and so reports their overflow earlier, and even if no row matches.
+- An upsert that meets a hidden row gives 42501 even if its WHERE is false, [on purpose](row-security.md#writes). `FEED_SEED=4 FEED_ROUNDS=56` meets this, and a change to the lists could make the default seed meet it.
+- A proposed row that conflicts does not compute a generated column that neither a constraint nor `excluded` reads, so it misses that column's error. The value is not needed, which rule 7 of volatile calls allows.
+  The random tables therefore have no expression that divides by a column. A test of fixed batches has one, for versions that would be stored.
+
 Four sessions raced 48 batches of UPDATEs, upserts and MERGEs over 138 keys, with no error, and the table's sum was that of their counts. The fault checks send all three kinds.
 
 ## What is left

@@ -105,5 +105,12 @@ By arithmetic, 120 queries leave out 1.7 heads on average. The warm-up is now 20
 No older one failed. Two new ones did, and both were faults of the system: [the scrub kept removed files open](bugs/the-scrub-keeps-the-room-of-a-removed-file.md), and a coordinator forgot its kept results a second after it started.
 That one failed in every run there, and in none of the whole runs, where the second fell at another step.
 
+**Roles that were not yet home.** "The writers kept the roles from going home" failed once. Its segments had [taken 6 s to start](resident-code.md#when-to-divide), so some had failed over before the test began.
+The test noted the roles as soon as the cluster was healthy, when two primaries were still away. They went home a second later, and so the roles never again equalled its note. It now waits until `status` has nothing that is moving.
+
+**An order that the garbage did not know.** The test with garbage on every port once hung at its INSERT. On one coordinator no transaction could begin, though it served reads and the other two took writes.
+By reading, a member's garbage had made a valid `get_claims` for a far term, after which that coordinator ignores the grants of every earlier leader. Members are trusted, so the first round leaves out their orders,
+but this new one was not on its list. It now is, and the second round still forges it.
+
 **A statement near its limit.** With every rule off, a join of `compiled_functions.sql` interpreted 600,000 calls, at 60 µs each. It passed its 120 s on a machine that was 1.7 times as slow as usual.
 Its outer side now has 29 rows instead of 199, which still take every branch of the function.

@@ -231,6 +231,17 @@ These are runs of 12 s with batches back to back, `--recent` and an unoptimised 
 The last two rows prove nothing, since other work took the same cores, at times most of them. **Back to back, the two goals pull apart:** quicker batches come more often,
 and each makes the kept answers stale, so with repeats the analysts lost 15%. Batches on a timetable come no more often.
 
+### On cores of its own
+
+The slow batches above came from other work on the same cores. These are single runs of 29178125b, a release build, with 20 million events, eight segments, `--recent`, no repeats and reuse on. Answers were not compared.
+
+| Cores | Batches | Fastest, s | Slowest, s | Queries an hour |
+| --- | --- | ---: | ---: | ---: |
+| 12, shared with the clients | 17, one each 3 s | 0.59 | 1.58 | 673,000 |
+| 6, and 6 more for the clients | 21, one each 4 s | 0.97 | 1.78 | 308,000 |
+
+Both meet the p95 of 2 s. On six cores, none of the ten slowest statements took over 0.44 s or queued for over 7 ms. So nothing was changed.
+
 ## The options that lose
 
 - **A partial aggregate for each file, keyed by its deletes.** Every batch changes every file.
@@ -256,7 +267,20 @@ Half of the remaining work with repeats is in `dwell_time`, `rebate_threshold` a
 
 The script of huge joins beside empty inputs timed out on a slow machine, but only in the mode that keeps every group. The first guess, that probes gave up too early,
 was wrong: five rounds for three changed nothing. The first of the two steps computes an aggregate by itself, so it cannot see that the other side of a join above it is empty.
-One INSERT took 0.04 s as written, and 11 s or more when it was split. The script had passed only while 10 billion pairs fitted in its minute. It now turns kept groups off.
+One INSERT took 0.04 s as written, and 11 s or more when it was split. The script had passed only while 10 billion pairs fitted in its minute.
 
-That leaves a cliff. Outside of tests a query is split from its second run, by estimated costs, so a repeated query of this shape could pay for such an aggregate too. That was not tried.
-The remedy would be to split only if the first run's measured work is near its estimate.
+The same happened under default settings. With 300,000 rows joined to themselves beside an empty input, three shapes took 0.03 s at their first run, and their second was cancelled after 7 s.
+
+| Option | Outcome |
+| --- | --- |
+| Split only if the first run's measured work is near its estimate | Not built. A shape leaves out the constants, which decide whether the other input is empty. And a materialized view is split before any run. |
+| Never split beneath a join or a LIMIT | Not built. A total that is then joined to its names is the commonest report. |
+| Probe the whole query beside the first step | Not built. Probes know nothing of limits or of subqueries that no row reaches. |
+| **Give the first step four times as long as the shape's last whole run, and a second more** | Chosen. It gets 5 s if no run has been timed. |
+
+The limit holds only if the rest of the query has a join, a union, a WITH query, a condition or a LIMIT. A step that passes it is dropped, the query runs whole and is timed again,
+and that split is tried ever more rarely. Those three shapes now take 0.03, 1.1, 1.1 and 0.02 s in their first four runs (a development build on a busy machine).
+The cost is one wasted step when a shape's constants make it over four times slower than before.
+
+Time in the queue counted at first. An independent review had an update of 0.04 s wait for its resource group: it was given up after 1.3 s, lost its place, and ran whole.
+Only time outside the queue counts now.

@@ -113,7 +113,7 @@ The applier's profile is flat, with `NetChanges::add` at 8% and `write_cell` at 
 
 The first copy of 1,000,000 rows took 0.6 s. A table that is far larger than the page cache has not been tried.
 Tables are written one after another. On a development build and a busy machine, a transaction that updated, deleted and inserted in each of 300 tables
-took 18 to 25 s to arrive. With the coordinators optimised it took 11 to 15 s, so that is still open.
+took 18 to 25 s to arrive. With the coordinators optimised it took 11 to 15 s. See [many tables](#many-tables).
 
 A wrong first version asked for 64 KiB of free buffer before each read. A decoded value keeps its buffer alive, so each small transaction would have
 held a buffer of its own, and only its few hundred bytes would have been counted. A buffer is now filled before the next is made.
@@ -123,6 +123,32 @@ The longest time without commits was 7.4 s, and the peaks were 195 MiB for a coo
 
 Earlier runs had failed, with a development build and seven to nine runnable threads for each core. Other clients gave up after 40 s, mostly on a cursor that calls `setval` for each row.
 The subscription was not the cause: `--features` with the same seed failed that check just as often, 17 times. One such run, of `cut_host leader`, had no twin, so its cause is not known.
+
+## Many tables
+
+A release build took 30 processor seconds for a batch of 300 tables. The guess was a square in the transaction's tables, but the profile was flat: each of five statements costs about 5 ms on eight segments, however few its rows.
+The options were first timed as a client's statements, twice, on 100 tables with five changes of each kind.
+
+| For each table | Milliseconds | Of processor |
+| --- | --- | --- |
+| COPY to the stage, DELETE, UPDATE, emptying the stage, and COPY | 27.3, 27.2 | 99, 96 |
+| A stage that is not emptied, one MERGE for deletes and updates, and COPY | 18.5, 17.8 | 65, 64 |
+| That stage, and one MERGE for all | 15.8, 15.6 | 58, 60 |
+| No stage: DELETE and UPDATE from a list, and COPY | 15.4, 14.9 | 51, 50 |
+| **No stage, and one MERGE** | 9.7, 10.1 | 35, 36 |
+
+The values are parameters, so that no row shows in a statement's text. Every segment gets them all, so sets of over 64 KiB are still staged. So are those without a key here, since one count must show that each change found its row.
+A cast would cut a long string that COPY refuses, so strings are cast without their length. If a MERGE fails, the next try stages the same changes, and the error that is shown is as before.
+
+`bench/benchmarks/subscribed_tables.py --seconds 20`, with release builds in turn, on 12 cores that no other work used:
+
+| | Median lag, s | Worst lag, s | A batch's processor seconds |
+| --- | --- | --- | --- |
+| 29178125b | 16.1, 13.9, 14.6 | 22.6, 20.0, 20.1 | 31.8, 30.4, 29.8 |
+| With the MERGE | 6.1, 6.0, 5.3 | 8.6, 8.5, 8.8 | 12.5, 12.5, 10.9 |
+
+On cores with six runnable threads each, the worst lags were 127 and 52 s. The lag still grows with the number of busy tables, and would pass 10 s at about 350 (computed).
+On a table of ten million rows, the MERGE took about as long as an UPDATE from a stage and an INSERT, for 10 changes and for 1,000.
 
 ## What an independent review found
 
@@ -143,3 +169,11 @@ The price is that one transaction, which may be large, is sent again at a reconn
 
 An independent review then found a false alarm: PostgreSQL may not send a transaction again if a publication was altered while it was open.
 Skipping the check whenever the published tables have changed would have cured that, but would also have let a real snapshot pass, so the stop stays. It is not final, and SKIP of that transaction vouches for the log.
+
+## Three loose ends
+
+- **A DROP during CREATE left a slot.** The DROP found none yet, and the CREATE then made it. The CREATE's second commit now always conflicts with a DROP, and it removes its slot if the subscription has gone.
+  A coordinator that dies just then can still leave one.
+- **A copy of a cluster's folders can take the slot, but neither side then misses a change.** This is from reading the code. CREATE stores the position, and a worker compares the slot with it again once it holds the slot, when nobody else can move that.
+  So whichever is behind stops, as in the test of a slot that has moved on. Nothing in the folders tells a copy from a cluster that was moved.
+- **A newer publication cannot replace a dropped one for the changes between them.** The publisher looks it up as of each change. To pass over those would lose them, so the stop stays, and has a test.

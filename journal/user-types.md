@@ -37,7 +37,12 @@ The first row runs one plan twice, so it shows the noise. The others have not be
 - A generated column is one more projection before rows are stored. An UPDATE assigns it if it assigns an input.
 - A partial unique index is a key whose check filters both sides.
 - A schema is renamed by making it anew under its id and replacing its members, so there is no new kind of change to the catalog.
-- A batch of writes to a table with a generated column or a partial key runs row by row.
+- A batch of writes to a table with a generated column or a partial key at first ran row by row. It is [now gathered](batches-of-inserts.md#generated-columns-partial-keys-and-functions).
+
+## Variables of a domain
+
+A function with a variable of a constrained domain was left to the interpreter, so it ran for each row on the coordinator and could run no query.
+The compiler now passes each assignment through the domain's program, as a cast does. Over 10,000 rows that took the processor time from 1,471, 1,605 and 1,727 ms to 13, 18 and 17, in alternating runs of release builds.
 
 ## What led
 

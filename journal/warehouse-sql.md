@@ -6,7 +6,7 @@ Analysts bring QUALIFY, ASOF JOIN and the like from other warehouses. Ledgerline
 | --- | --- |
 | Fork the grammar | New keywords would take names away from users, and each upgrade of the library would need the fork again. Not built. |
 | Blank the clause out and parse it apart, as for Greenplum's clauses | Those stand once, at the top of a statement. These nest in any subquery, and would have to be matched back by location. Not built. |
-| Respell it in PostgreSQL's words around a marker, and use that only if the original fails to parse | Built. The ruling then holds by construction, and the guesses about tokens can be loose. |
+| Respell it in PostgreSQL's words around a marker, and use that only if the original fails to parse | Built. A statement that PostgreSQL accepts then keeps its meaning by construction, and the guesses about tokens can be loose. |
 
 One common spelling parses in PostgreSQL: in `FROM sale ASOF JOIN rate ON sale.at >= rate.at`, `asof` is an alias. It is translated only if the hidden name is then used, which PostgreSQL would refuse.
 

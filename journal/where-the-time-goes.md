@@ -196,3 +196,119 @@ The loss cost nothing that shows, but the second close followed a restart and th
 - **A quarter of the cores wait**, with no host to blame and whether one long query runs or six. What they wait for was not measured. The likely cause is a motion's credit, which ties every host to whichever is slowest at that moment.
 - **The events' load is still its slowest host's.** Half had finished after 119 s of 193.
 - **A deck sends 127 GB**, against the least of 71.
+
+## The fourth question
+
+What do the idle cores wait for, what does the kernel do, and why do short queries take seconds? On the same machines, how does the close compare with f1b01b6e's, and are its answers the same?
+One machine has no tunnels and no uneven hosts, and cannot hold the data. The test is the same, with one load for each build.
+
+Three release builds ran in turn on the same 48 VMs, within two hours and with the same two decks: 29178125b, f1b01b6e (0.4.0) and db486d6c7 (0.5.0). Reuse was off.
+These VMs were slower than the third run's, and lost 10 to 13% of their time to their own hosts.
+
+**0.5.0 did 1,560 and 1,569 queries an hour, and f1b01b6e did 850.** That is 1.8 times, and 230 s a deck is 26 times [the limit](#the-limit). The peak was 225 MiB.
+
+| Aim | Measured | Met |
+| --- | --- | --- |
+| Three times f1b01b6e's close | 1.8 times | No |
+| A short p95 under 1.5 s | 5.1 and 4.1 s, against 7.0 | No |
+| A median idle share under 10% | 24%, against 33% | No |
+| A third of f1b01b6e's load | 514 s against 1,117, or 0.46. 29178125b took 417 s, or 0.37. | No |
+| A machine's loss changes no answer, and costs at most 15% | The same answers, and 1,487 an hour, or 5% less | Yes |
+
+The rows are 0.5.0's unless they say otherwise, and each is one run. f1b01b6e's close and 0.5.0's first came straight after their loads. The third close counts the 47 machines that were left.
+
+| Phase | Seconds | Half; 90%; last | Computing % | Kernel % | Stolen % | On disk % | Waiting % | Idle %: median; least | GB sent; read; written |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| load shipment | 44.4 | 40.1; 41.7; 42.1 | 32 | 27 | 13 | 0 | 28 | 30; 2 | 80; 9; 87 |
+| load shipment_event | 317.6 | 207.6; 259.1; 303.7 | 45 | 20 | 9 | 1 | 25 | 37; 7 | 353; 108; 677 |
+| load invoice_line | 101.1 | 91.2; 93.0; 96.0 | 36 | 23 | 13 | 0 | 29 | 30; 3 | 107; 4; 83 |
+| load payment | 35.6 | 32.0; 32.7; 33.4 | 31 | 23 | 11 | 0 | 35 | 40; 4 | 39; 5; 39 |
+| contract_accrual | 12.8 | 11.2; 11.9; 12.4 | 29 | 24 | 14 | 0 | 32 | 36; 5 | 9; 14; 0 |
+| customer_reach | 3.8 | 3.8; 3.8; 3.8 | 28 | 20 | 12 | 0 | 40 | 44; 11 | 2; 3; 0 |
+| dozen_joins | 4.2 | 4.2; 4.2; 4.2 | 32 | 23 | 12 | 0 | 33 | 35; 9 | 2; 8; 0 |
+| dwell_time | 10.5 | 7.6; 8.9; 10.2 | 59 | 19 | 8 | 0 | 14 | 24; 3 | 0; 40; 0 |
+| history_by_industry | 7.9 | 6.1; 7.0; 7.9 | 40 | 17 | 8 | 0 | 34 | 40; 21 | 3; 14; 0 |
+| rebate_threshold | 21.2 | 19.1; 20.0; 20.6 | 38 | 27 | 14 | 0 | 21 | 21; 9 | 16; 14; 10 |
+| receivables_aging | 18.0 | 13.4; 15.9; 17.4 | 39 | 26 | 12 | 0 | 23 | 29; 5 | 12; 17; 5 |
+| top_shipper_trend | 1.6 | 1.6; 1.6; 1.6 | 30 | 26 | 13 | 0 | 31 | 32; 11 | 1; 1; 0 |
+| unbilled_deliveries | 6.1 | 5.2; 5.4; 5.9 | 36 | 26 | 12 | 0 | 26 | 33; 10 | 5; 13; 0 |
+| first close | 461.6 | 442.4; 445.3; 447.4 | 39 | 25 | 13 | 0 | 22 | 24; 10 | 260; 718; 43 |
+| second close | 459.0 | 436.7; 440.7; 442.5 | 40 | 25 | 12 | 0 | 23 | 24; 11 | 263; 416; 54 |
+| third, a machine destroyed at 87 s | 484.2 | 458.9; 461.2; 465.2 | 41 | 25 | 12 | 0 | 22 | 23; 11 | 274; 431; 59 |
+| 29178125b: close | 431.3 | 408.0; 411.7; 412.5 | 42 | 26 | 11 | 0 | 21 | 21; 11 | 273; 629; 26 |
+| f1b01b6e: load shipment | 167.0 | 157.7; 158.7; 159.8 | 20 | 31 | 14 | 0 | 35 | 37; 6 | 113; 46; 91 |
+| f1b01b6e: load shipment_event | 258.9 | 228.8; 236.9; 244.3 | 44 | 20 | 8 | 1 | 27 | 32; 3 | 320; 533; 630 |
+| f1b01b6e: load invoice_line | 354.5 | 333.6; 335.2; 338.4 | 25 | 33 | 12 | 1 | 29 | 31; 10 | 168; 717; 80 |
+| f1b01b6e: load payment | 307.2 | 291.1; 295.1; 296.1 | 10 | 17 | 11 | 1 | 60 | 64; 28 | 67; 619; 42 |
+| f1b01b6e: close | 847.5 | 799.7; 808.2; 820.9 | 33 | 26 | 10 | 1 | 30 | 33; 6 | 439; 2153; 391 |
+
+| Waits, s: median; p95; slowest 1% | f1b01b6e | First close | Second | A machine destroyed |
+| --- | ---: | ---: | ---: | ---: |
+| Short queries | 0.99; 7.0; 10.5 | 0.86; 5.1; 7.7 | 0.73; 4.1; 5.4 | 0.88; 5.7; 7.1 |
+| Medium | 105; 547; 657 | 52; 247; 279 | 20; 219; 235 | 24; 219; 241 |
+| Heavy | 437; 736; 812 | 213; 390; 441 | 232; 384; 459 | 270; 431; 455 |
+| The writer | 2.3; 4.7; 5.8 | 2.1; 6.3; 8.0 | 2.0; 6.0; 7.6 | 1.8; 5.5; 8.4 |
+
+Disks stalled for seconds in every load, and hosts lost their primaries for it.
+
+- **f1b01b6e's load of the events failed.** It started over three times or more, and filled the disks. Its row is a second try in five statements, and the 1,117 s leave the first try out.
+- 0.5.0's load of the events lost hosts twice, and went on. It took 318 s, where 29178125b's undisturbed one took 213.
+- One host also lost its primaries 26 s into 0.5.0's first close, so eleven queries ran again.
+
+### The answers
+
+No query failed, and **all 200 answers were the same in all seven closes** of the three builds. DuckDB worked out 164 of them over just the shipments that each can read, and those were right.
+They are the short queries, `on_time_by_route`, `revenue_rollup`, `customer_reach` and `dozen_joins`. Fifty have no rows, since at this size most of the shippers that they name have no shipments.
+
+### What the idle cores wait for
+
+They wait for **whichever host is slowest just then**, and that keeps changing. These figures are of 0.5.0's first two closes.
+
+- In 93 and 94% of the half-seconds, some host idled under 5%. Over the whole close none idled under 10%.
+- In a typical two seconds the worst VM lost 53 to 55% of its time to its own host, and the median VM 8%. Such spells lasted from ten seconds to minutes.
+- At least 35 of the 48 hosts were the busiest at some time. The leader's idled 15% in all.
+- The guests' scheduler is not the cause. With 29178125b, counting the runnable threads at random moments predicted each host's idle share to within 7 points.
+
+More long queries at once fill some of the gaps. The cores idled 28 to 31% while one ran, and 11 to 13% while four or more did. Convoys and memory often allow only one or two.
+
+| 29178125b, one close each | Queries an hour | Median idle % | GB written | Short p95, s |
+| --- | ---: | ---: | ---: | ---: |
+| As it is | **1,669** | 21 | 26 | 6.7 |
+| `scan_eviction` off, so no convoys | 1,509 | 23 | 123 | 4.8 |
+| `threads_per_segment = 1`, after a restart | 1,611 | 26 | 32 | 4.5 |
+
+Without convoys five heavy queries ran together, spilled more, and then all waited for one host. So admission was left alone.
+
+### What the kernel does
+
+This is a minute of one host, in the close without convoys. It idled 28%, and our own code took 37%.
+
+| Work | % of the cores |
+| --- | ---: |
+| The tunnel and its virtual socket | 15 |
+| Interrupts in our threads, which probably include stolen time | 7 |
+| Our system calls: sockets, reads, spills and the page cache | 8 |
+| Page faults | 1 |
+| The guest's search for idle pages | 1 |
+
+The host sent 2,200 packets a second, and **about a fifth were TCP's keep-alives and their answers**. It has 2,300 connections, and both ends probe an idle one every 5 s.
+Probing warm connections less often might save 3% of the cores. It was not tried on the VMs, and would change how soon a dead peer is found.
+
+### Why short queries take seconds
+
+**The p95 is the close's opening.** In 0.5.0's first two closes, the eight slowest short queries all began in the first 3 s, and no short query was queued for even 0.1 s.
+About 40 begin in the first 5 s, beside the medium ones. The dearest, `carrier_scorecard`, takes 0.26 s alone. Those that began after 10 s had a p95 of 1.9 and 2.6 s.
+
+At this size a query of a second on each segment counts as short too, and the workers' handicap stops growing at 50 ms. So a query of 0.1 s does not pass one of 1 s.
+Lifting that cap for short queries is a change of three lines. It was not measured, and so was left out.
+
+### What stands in the way
+
+- **Work.** Three times f1b01b6e is 141 s a deck. A deck keeps the cores busy for 176 s: 8,700 processor seconds outside the kernel, 5,500 in it, and 2,600 stolen. f1b01b6e's took 13,300, 10,400 and 4,100.
+- **[The last cuts](less-work-at-depth.md) do not show in the close.** 29178125b was 6% quicker than 0.5.0, an hour earlier and with less stolen time. Alone, `customer_reach` fell from 6.4 s to 3.8, and five heavy queries rose by 8 to 23%.
+  One run each, on machines whose speeds drift, cannot tell a small gain from a small loss.
+- **A query keeps its copies and partitions**, while the slowest host changes within it. Taking over a slow host's work within a query could give 1.3 times at most.
+- **Queries still run again for want of memory**, up to 29 s into their work. There were five or six in a close of 29178125b. With [less code resident](resident-code.md) there were none, three and two. What holds the memory was not found.
+- **A deck sends 131 GB**, against the least of 71.
+
+No query ran out of temporary disk, but no host was restarted amid a close.

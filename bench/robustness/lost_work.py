@@ -25,7 +25,7 @@ from pathlib import Path
 sys.path.append(str(Path(__file__).resolve().parents[1]))
 
 import psycopg
-from faults.rig import HOSTS, PRIVATE_NAMESPACES, Rig, paused, set_aside
+from faults.rig import HOSTS, PRIVATE_NAMESPACES, Rig, conclude, paused
 from harness.processes import limited
 from servers import RELEASE_BUILD
 
@@ -176,12 +176,8 @@ def main(args):
         for _ in range(args.clients - 1):
             threading.Thread(target=keep_busy, args=[rig], daemon=True).start()
         are_right = [measure(args, rig, name) for name in QUERIES if re.search(args.only, name)]
-        problems = rig.stop()
-        print(*problems, "Peak MiB:", {role: peak >> 20 for role, peak in rig.peaks.items()}, flush=True)
-        if args.keep or problems or not all(are_right):
-            print("The cluster's logs are in", set_aside(folder), flush=True)
-        subprocess.run(["umount", *map(rig.disk, HOSTS)], check=True)
-    os._exit(0 if all(are_right) and not problems else 1)
+        has_passed = conclude(rig, folder, all(are_right), args.keep)
+    os._exit(0 if has_passed else 1)
 
 
 parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)

@@ -10,7 +10,6 @@ Builds nothing.
 import argparse
 import os
 import re
-import subprocess
 import sys
 import tempfile
 import threading
@@ -23,7 +22,7 @@ from typing import NamedTuple
 sys.path.append(str(Path(__file__).resolve().parents[1]))
 
 import psycopg
-from faults.rig import HOSTS, PRIVATE_NAMESPACES, Rig, address, paused, set_aside, traced
+from faults.rig import HOSTS, PRIVATE_NAMESPACES, Rig, address, conclude, paused, traced
 from harness.machines import PORT
 from servers import RELEASE_BUILD
 
@@ -163,12 +162,8 @@ def main(args: argparse.Namespace) -> None:
         with psycopg.connect(rig.dsn, autocommit=True) as connection:
             connection.execute(SOURCE.format(rows=args.rows))
         are_right = [measure(args, rig, name) for name in WRITES if re.search(args.only, name)]
-        problems = rig.stop()
-        print(*problems, "Peak MiB:", {role: peak >> 20 for role, peak in rig.peaks.items()}, flush=True)
-        if args.keep or problems or not all(are_right):
-            print("The cluster's logs are in", set_aside(folder), flush=True)
-        subprocess.run(["umount", *map(rig.disk, HOSTS)], check=True)
-    os._exit(0 if all(are_right) and not problems else 1)
+        has_passed = conclude(rig, folder, all(are_right), args.keep)
+    os._exit(0 if has_passed else 1)
 
 
 parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)

@@ -7,7 +7,7 @@ that is not retryable, or if the coordinators' catalogs differ. It needs both pr
 
 With --scripts it runs the tests' SQL scripts instead, on a cluster that is half upgraded. A statement to which both programs give
 one answer must have it there too. With --stopped, OLD logs a commit that is too large for it to replicate, and NEW must migrate and open that folder.
-That needs 220bd883 as OLD. The other two need an OLD of cluster version 3 or later.
+That needs 220bd883 as OLD. The other two need an OLD of cluster version 5.
 """
 
 import argparse

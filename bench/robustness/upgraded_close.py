@@ -2,7 +2,7 @@
 """upgraded_close.py NEW OLD [OLD ...] [--rows N]
 
 Checks that data which an earlier build wrote gives the close's right answers on the program NEW. The first OLD loads the data.
-Each OLD in turn runs the close on it, without raising the version. A cluster at version 3 or later is then upgraded and raised
+Each OLD in turn runs the close on it, without raising the version. A cluster at version 5 or later is then upgraded and raised
 while the close runs. An earlier one is killed and migrated. Exits with 1 after a wrong answer or a failed query.
 """
 
@@ -20,7 +20,7 @@ sys.path.append(str(BENCH))
 from harness.cluster import Cluster
 from harness.processes import wait_for
 
-OLDEST_SERVED = 3
+OLDEST_SERVED = 5
 
 
 def closebench(cluster: Cluster, rows: int, *steps: str, decks: int = 1) -> None:

@@ -5,4 +5,4 @@ Found by an independent test of queries. Under "und-x-icu" a `char(n)` was both 
 - **Cause.** Each operand became a sort key before the two types were reconciled, and a key always turned back into a text.
 - **Fix.** Keys are made of the operands of the ordinary comparison. A key turns back into the `character` type that it was made of, for `mode` and `percentile_disc` too.
 - **Test.** The regression script of this name, and `icu_collation.sql`.
-- **Cost.** An extreme of `bpchar` values without a length makes two keys of each, to keep its blanks. Such a value still loses them if it is volatile, or is chosen by `mode` or `percentile_disc`.
+- **Cost.** An extreme of `bpchar` values without a length makes two keys of each, to keep its blanks. `mode` and `percentile_disc` of such values lost them, as did `greatest` and `least` of volatile ones. Those give 0A000.

@@ -6,6 +6,11 @@
 
 **Fix.** If one list makes both calls and names the same sequence in them, a second row gives 0A000 before any call is made.
 Such calls at different levels of a query give it at once.
-A sequence that is computed for each row is not checked, since `setval(oid, nextval(oid) - 1)` over `pg_class` is right. If several rows name the same one, the bug remains.
+
+That left names which each row computes, since `setval(oid, nextval(oid) - 1)` over `pg_class` is right and common. Only running the query tells whether two rows name
+one sequence. So the coordinator, which serves every call, counts them: a sequence that is set may not be drawn from, or only once if every `setval` draws from its own.
+The call that would break this gives 0A000. The calls before it stand, as after any other error. An identity column's draws now count too, and a `currval` elsewhere in the query no longer skips the check.
+
+A window that looks for equal names before any call would leave no effect. But it would compute names that a CASE or a LIMIT spares, and could not compare two levels of a query.
 
 **Test.** The regression script of the same name.

@@ -1,6 +1,6 @@
 # Transactions that hand over to each other hold off a drain
 
-**Open.**
+**Mended in 0.5.0**, where [transactions outlive their leader](the-loss-of-the-leaders-host-rolls-back-other-coordinators-transactions.md). The rest of this page is of 0.4.0.
 
 **Shows.** A client ends its transaction on one connection only when it has begun the next on another. A drain of the leader's host never ends, and its pauses hold everyone for up to 30 s of each minute. Nothing fails.
 

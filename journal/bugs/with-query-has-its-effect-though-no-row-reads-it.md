@@ -10,4 +10,5 @@
 
 **Cost:** Those rows are read once more, as far as the first.
 
-**Left:** there is no gate if reading them again could fail or give other rows, or if they come from another WITH query.
+**Refused:** There is no gate if reading them again could fail or give other rows, or if they come from another WITH query. An effect such as `setval` then gives 0A000, and a `nextval` may leave a gap.
+The test is the regression script `with-query-has-its-effect-for-rows-that-cannot-be-read-twice`.

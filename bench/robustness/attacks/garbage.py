@@ -34,7 +34,7 @@ LOGIN = message(b"", STARTUP)
 # The calls by which one process changes what another stores, or whom it follows.
 ORDERS = b"heartbeat relay_heartbeats prepare mirror offer compact raft.append raft.vote raft.snapshot raft.declare_lost".split()
 ORDERS += b"set_archive stop_archive prune_archive advance_restore cancel_restore archive_files archive_early prune_files restore_files".split()
-ORDERS += b"unfence promote follow_files set_aside_files".split()
+ORDERS += b"unfence promote follow_files set_aside_files get_claims".split()
 # Of a flood by a member or a client, and again of one by a stranger.
 FLOOD_CHANCE = 0.0025
 TYPE_OIDS = [0, 16, 17, 20, 21, 23, 25, 700, 701, 1042, 1043, 1082, 1083, 1114, 1184, 1186, 1700, 2950]

@@ -524,11 +524,13 @@ class Fault:
         """Only the archive has a file sound. It must be read meanwhile, and end up sound on both copies."""
         self.is_multiple()
         check = "SELECT count(*) FROM spared WHERE hash = md5(n::text) || md5((-n)::text)"
+        # An earlier fault's table may still be there as history, which the archive does not mend.
+        older = {file.name for it in self.processes if it["segment"] == self.segment for file in Path(it["dir"]).glob("files/*")}
         with psycopg.connect(self.rig.dsn, autocommit=True) as session:
             session.execute(f"CREATE TABLE spared AS SELECT n, md5(n::text) || md5((-n)::text) AS hash FROM generate_series(1, {DOOMED_ROWS}) n DISTRIBUTED BY (n)")
         self.back_up()
         copies = [self.hit(it) for it in self.processes if it["segment"] == self.segment]
-        name = max(Path(copies[0]["dir"]).glob("files/*"), key=size_of).name
+        name = max((file for file in Path(copies[0]["dir"]).glob("files/*") if file.name not in older), key=size_of).name
         files = [Path(it["dir"], "files", name) for it in copies]
         sound = files[0].read_bytes()
         with self.rig.held_down(*{"a bad block": [], "a lost file": copies}.get(how, [it for it in copies if it["role"] == "mirror"])):

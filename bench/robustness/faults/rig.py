@@ -365,3 +365,14 @@ class Rig(Machines):
             self.keep_logs(host)
         over = [f"a {role} reached {peak >> 20} MiB" for role, peak in self.peaks.items() if peak > CAPS[role]]
         return over + sorted(self.panics | self.leaks)
+
+
+def conclude(rig: Rig, folder: str, is_right: bool, keeps_logs: bool) -> bool:
+    """Stops the cluster, prints what was wrong with its processes, and returns whether the run passed."""
+    problems = rig.stop()
+    print(*problems, "Peak MiB:", {role: peak >> 20 for role, peak in rig.peaks.items()}, flush=True)
+    has_passed = is_right and not problems
+    if keeps_logs or not has_passed:
+        print("The cluster's logs are in", set_aside(folder), flush=True)
+    subprocess.run(["umount", *map(rig.disk, HOSTS)], check=True)
+    return has_passed

@@ -65,8 +65,24 @@ def hosts_with(rig, role):
     return [process["host"] for process in rig.await_health()["processes"] if process["role"] == role]
 
 
+def roles_in(status):
+    return {(it["host"], it["segment"], it["role"]) for it in status["processes"] if it["segment"] is not None}
+
+
 def roles(rig):
-    return {(it["host"], it["segment"], it["role"]) for it in rig.status()["processes"] if it["segment"] is not None}
+    return roles_in(rig.status())
+
+
+def roles_at_home(rig):
+    """A cluster that was slow to start can be healthy while some of its primaries are still on their way home."""
+
+    def roles_if_settled():
+        status = rig.status()
+        return status["healthy"] and not status["moving"] and len(roles_in(status)) == 2 * len(rig.segments) and roles_in(status)
+
+    home = wait_for(roles_if_settled, PROMISED_RECOVERY, every=0.3)
+    require(home, "the roles never went home after the start")
+    return home
 
 
 def leader_loses_power_and_wins_again(rig):
@@ -244,7 +260,7 @@ def clients_vanish(rig):
 
 def roles_go_home_under_writers(rig):
     """The writers overlap, so there is never a moment without an open transaction. Two of them also queue for a lock."""
-    home, done, committed = roles(rig), threading.Event(), []
+    home, done, committed = roles_at_home(rig), threading.Event(), []
     connect(rig).execute("CREATE TABLE t (n int) DISTRIBUTED BY (n); CREATE TABLE counter AS SELECT 0 AS n")
 
     def write(takes_lock):
@@ -276,7 +292,7 @@ def roles_go_home_under_writers(rig):
 
 def roles_go_home_after_a_short_partition(rig):
     """The partition heals just after the kernel's fifth retransmission, so rows are left waiting on links that look open."""
-    home, done = roles(rig), threading.Event()
+    home, done = roles_at_home(rig), threading.Event()
     connect(rig).execute("CREATE TABLE t AS SELECT n FROM generate_series(1, 2000) n DISTRIBUTED BY (n); CREATE TABLE copies (n int) DISTRIBUTED BY (n)")
 
     def repeat(statement):
@@ -306,7 +322,7 @@ def roles_go_home_after_a_short_partition(rig):
 def open_writes_outlast_cuts(rig):
     """A host is cut off, from all the others or from one, at each point of a transaction. Its client must notice nothing."""
     victim = HOSTS[-1]
-    home = roles(rig)
+    home = roles_at_home(rig)
     session = connect(rig, HOSTS[0])
     session.execute("CREATE TABLE t (n bigint, hash text) DISTRIBUTED BY (n); SET ledgerline.load_round_bytes = 500000")
     rows = "SELECT n, md5(n::text) FROM generate_series({}, {}) n"

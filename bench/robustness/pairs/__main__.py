@@ -1,7 +1,8 @@
 """Uses many features at once on small tables, and checks every result and every row against PostgreSQL.
 
 Clients mix keys, upserts, MERGE, row locks, policies, partitions, ALTER TABLE, clones and reads of the past, under the switches that force
-rare paths. Meanwhile the cluster grows and shrinks, loses processes, and is restored, followed and dumped. It exits with 1 after a problem.
+rare paths. They reuse answers, send batches and use types of their own, beside a subscription.
+Meanwhile the cluster grows and shrinks, loses processes, and is restored, followed and dumped. It exits with 1 after a problem.
 """
 
 import argparse
@@ -23,6 +24,7 @@ from harness.disk import Cage, Disk
 from harness.postgres import postgres
 
 from pairs.events import Events, command
+from pairs.feed import Feed
 from pairs.lane import Lane, Run, connect
 from pairs.schema import MAX_LANES, Family, draw_family
 
@@ -54,6 +56,16 @@ def upgrade(run: Run, cluster: Cluster, seconds: float) -> None:
     run.is_version_3 = False
 
 
+def count_reuse(run: Run) -> None:
+    """A run in which nothing was reused has not checked reuse."""
+    kinds = "SELECT regexp_replace(split_part(plan, E'\\n', 1), '[0-9]+', 'N', 'g'), count(*) FROM gp_query_history WHERE plan LIKE 'Reused%' GROUP BY 1"
+    with connect(run.dsn) as db:
+        found: dict[str, int] = dict(db.execute(kinds).fetchall())
+    run.tally.update(found)
+    if not found:
+        run.report("nothing was reused", "gp_query_history has no such plan")
+
+
 def main() -> None:
     every_event = [name for group in EVENTS for name in group]
     parser = argparse.ArgumentParser(description=__doc__)
@@ -80,7 +92,7 @@ def main() -> None:
             command(cluster, "down")
             subprocess.run(cage.command(cluster.program, "up", "--detach", "--dir", home), check=True, stdout=subprocess.DEVNULL)
             cage.limit(cache=64 << 20, mbps=30, iops=1500)
-        run = Run(cluster.dsn, stack.enter_context(postgres()), folder, is_version_3=bool(options.old))
+        run = Run(cluster.dsn, stack.enter_context(postgres("wal_level=logical")), folder, is_version_3=bool(options.old))
         families = [draw_family(random, number, run.is_version_3, options.ballast) for number in range(options.families)]
         if not options.old:
             define(run, "ledgerline", ["CREATE DATABASE other"])
@@ -95,7 +107,9 @@ def main() -> None:
         if options.old:
             upgrade(run, cluster, options.seconds / 6)
             protect(run, families, random)
-        events = Events(run, cluster, lanes, random)
+        feed = Feed(run, options.seed)
+        feed.start()
+        events = Events(run, cluster, lanes, feed, random)
         events.start_archive()
         operators = [threading.Thread(target=events.repeat, args=([it for it in group if it in options.events],)) for group in EVENTS]
         for operator in operators:
@@ -104,6 +118,8 @@ def main() -> None:
         events.ended.set()
         for operator in operators:
             operator.join()
+        feed.await_catch_up()
+        count_reuse(run)
         if options.ending:
             events.play(options.ending)
         events.end_lanes()

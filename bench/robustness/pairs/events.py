@@ -14,8 +14,9 @@ import psycopg
 from harness.cluster import Cluster, Process
 from harness.processes import paused, wait_for
 
+from .feed import Feed
 from .lane import RETRYABLE, Lane, Run, timestamp
-from .schema import OWN_TABLES
+from .schema import PROTECTED
 
 MAX_HOSTS = 8
 COMMAND_SECONDS = 300
@@ -37,10 +38,11 @@ def command(cluster: Cluster, *words: str) -> None:
 
 
 class Events:
-    def __init__(self, run: Run, cluster: Cluster, lanes: list[Lane], random: Random) -> None:
+    def __init__(self, run: Run, cluster: Cluster, lanes: list[Lane], feed: Feed, random: Random) -> None:
         self.run = run
         self.cluster = cluster
         self.lanes = lanes
+        self.feed = feed
         self.random = random
         self.archive = str(run.folder / "archive")
         self.hosts = sorted({process["host"] for process in cluster.processes()})
@@ -63,8 +65,8 @@ class Events:
 
     def end_lanes(self) -> None:
         self.run.ended.set()
-        for lane in self.lanes:
-            lane.thread.join()
+        for thread in (*self.feed.threads, *(lane.thread for lane in self.lanes)):
+            thread.join()
 
     def start_archive(self) -> None:
         self.archive_command("set", "--to", self.archive)
@@ -149,6 +151,7 @@ class Events:
         return moment
 
     def check_copy(self, what: str, copy: Cluster, earliest: float, latest: float | None = None) -> None:
+        self.feed.check_copy(what, copy.dsn, earliest, latest)
         for lane in self.lanes:
             with lane.connect_to(copy.dsn) as db:
                 lane.check_past(what, lane.state_in(db), earliest, latest or time.time())
@@ -173,7 +176,7 @@ class Events:
     def restore_table(self) -> None:
         moment = self.archived_moment()
         lane = self.random.choice(self.lanes)
-        table = self.random.choice(OWN_TABLES)
+        table = self.random.choice(PROTECTED)
         with lane.connect_to(self.cluster.dsn) as db:
             db.execute("DROP TABLE IF EXISTS restored")
         names = ("--database", lane.family.database, "--table", f"{lane.family.name}.{table}", "--as", f"{lane.family.name}.restored")
@@ -276,5 +279,7 @@ class Events:
             lane.adopt_rows()
         for lane in self.lanes:
             lane.start()
+        self.feed.start()
         time.sleep(20)
+        self.feed.await_catch_up(may_have_stopped=cluster is self.cluster)
         self.end_lanes()

@@ -14,7 +14,7 @@ from typing import Any
 
 import psycopg
 
-from .schema import COLUMNS, OWN_TABLES, TABLES, Family, digest, lines
+from .schema import COLUMNS, CRATE_COLUMNS, LATER_STAGES, PARTIAL_KEY, PROTECTED, TABLES, TYPES, Family, digest, lines
 from .statements import Statement, Statements
 
 RETRYABLE = {None, "40001", "40P01", "57P01", "57P03", "08007", "53100"}
@@ -74,7 +74,8 @@ def execute(db: psycopg.Connection, sql: str, rows: list[tuple[object, ...]]) ->
             for row in rows:
                 copy.write_row(row)
     elif rows:
-        cursor.executemany(sql, rows)
+        cursor.executemany(sql, rows, returning=True)
+        return [result.rowcount for result in cursor.results()]
     else:
         cursor.execute(sql)
     return Counter(cursor.fetchall()) if cursor.description else cursor.rowcount
@@ -97,9 +98,12 @@ class Lane:
         self.statements = Statements(self.random, family, number)
         self.log = (run.folder / f"{self.name}.log").open("w", buffering=1)
         self.model = connect(run.reference)
-        self.model.execute(f"CREATE SCHEMA {self.name}; SET search_path = {self.name}")
+        self.model.execute(f"CREATE SCHEMA {self.name}; SET search_path = {self.name}; {TYPES}")
+        for stage, place in LATER_STAGES.items():
+            self.model.execute(f"ALTER TYPE stage ADD VALUE '{stage}' {place}")
         for table, columns in family.definitions().items():
-            self.model.execute(f"CREATE UNLOGGED TABLE {table} ({columns.removesuffix(' REFERENCES hot')}); CREATE INDEX ON {table} (ref)")
+            index = PARTIAL_KEY if table == "crate" else f"CREATE INDEX ON {table} (ref)"
+            self.model.execute(f"CREATE UNLOGGED TABLE {table} ({columns.removesuffix(' REFERENCES hot')}); {index}")
         self.commits = [Commit(0, self.state_in(self.model), 0)]
         self.began = time.time()
         self.is_in_doubt = False
@@ -144,7 +148,7 @@ class Lane:
         self.model.rollback()
         self.model.execute(f"TRUNCATE {', '.join(TABLES)}")
         for table in TABLES:
-            columns = {"hot": f"id, c{self.number}", "claim": "lane, ref"}.get(table, COLUMNS)
+            columns = {"hot": f"id, c{self.number}", "claim": "lane, ref", "crate": CRATE_COLUMNS}.get(table, COLUMNS)
             rows = self.db.execute(f"SELECT {columns} FROM {table}" + f" WHERE lane = {self.number}" * (table != "hot")).fetchall()
             execute(self.model, f"COPY {table} ({columns}) FROM STDIN", rows)
         self.commits = [Commit(0, self.state_in(self.model), 0)]
@@ -165,6 +169,7 @@ class Lane:
                 except psycopg.Error as error:
                     self.judge(error)
                 self.settle()
+                self.review()
         except Mismatch as mismatch:
             self.note(mismatch)
             self.run.report(f"wrong answer in {self.name}", str(mismatch))
@@ -186,10 +191,10 @@ class Lane:
         else:
             self.run.report(summary, f"{self.name}: {error}")
 
-    def configure(self) -> None:
+    def configure(self, may_force: bool = True) -> None:
         self.statements.is_bound = self.family.has_policies and self.random.random() < 0.4
         if not self.run.is_version_3:
-            self.send("; ".join(self.statements.settings() + [f"SET ROLE lane{self.number}"] * self.statements.is_bound))
+            self.send("; ".join(self.statements.settings(may_force) + [f"SET ROLE lane{self.number}"] * self.statements.is_bound))
 
     def compare(self, statement: Statement, commits: bool = False) -> bool:
         """Runs it on both, and says whether it succeeded."""
@@ -263,7 +268,7 @@ class Lane:
         is_bound = self.statements.is_bound
         moment = self.random.uniform(self.began, time.time() - 1)
         past = {table: f"{table} FOR SYSTEM_TIME AS OF '{timestamp(moment)}'" for table in TABLES}
-        table = self.random.choice(OWN_TABLES)
+        table = self.random.choice(PROTECTED)
         self.note(f"looking at {timestamp(moment)}")
         match self.random.randrange(4):
             case 0:
@@ -291,6 +296,17 @@ class Lane:
             case _:
                 self.send("RESET ROLE")
                 self.check_invariants(self.db)
+
+    def review(self) -> None:
+        """Asks some of the same few questions after each transaction."""
+        try:
+            self.configure(may_force=False)
+            for _ in range(3):
+                self.compare(self.statements.report())
+            self.send("RESET ROLE")
+        except psycopg.Error as error:
+            self.judge(error)
+            self.settle()
 
     def check_invariants(self, db: psycopg.Connection) -> None:
         for name, query in self.family.violations().items():

@@ -9,17 +9,27 @@ from random import Random
 
 MAX_LANES = 4
 OWN_TABLES = ("parent", "child", "bag", "dim")
-TABLES = (*OWN_TABLES, "hot", "claim")
+PROTECTED = (*OWN_TABLES, "crate")
+TABLES = (*PROTECTED, "hot", "claim")
 BALLASTED = ("child", "bag")
 COLUMNS = "id, lane, ref, day, v, note"
+CRATE_COLUMNS = "id, lane, label, weight, stage"
 DAYS = 30
 DAYS_PER_PARTITION = 10
 DISTRIBUTIONS = ("BY (id)", "BY (id)", "BY (v)", "BY (ref)", "BY (day, id)", "RANDOMLY", "REPLICATED")
+CRATE_DISTRIBUTIONS = ("BY (id)", "BY (label)", "BY (stage)", "BY (weight)", "RANDOMLY", "REPLICATED")
 POLICIES = (
     "lane = right(current_user, 1)::int",
     "lane IN (SELECT lane FROM member WHERE login = current_user)",
 )
 ROW = "lane int NOT NULL, ref int, day int NOT NULL, v int NOT NULL CHECK (v >= 0), note text"
+STAGES = ("packed", "shipped", "delivered")
+TYPES = f"CREATE DOMAIN grams AS int NOT NULL CHECK (VALUE < 1000); CREATE TYPE stage AS ENUM {STAGES}"
+# These have the same order, whichever is added first.
+LATER_STAGES = {"ordered": "BEFORE 'packed'", "sorted": "BEFORE 'shipped'", "landed": "AFTER 'shipped'", "lost": "AFTER 'delivered'"}
+CRATE = "id int PRIMARY KEY, lane int NOT NULL, label int, weight grams, stage stage, kilos numeric GENERATED ALWAYS AS (weight / 1000.0) STORED"
+PLAIN_CRATE = "id int, lane int, label int, weight int, stage text, kilos numeric"
+PARTIAL_KEY = "CREATE UNIQUE INDEX ON crate (label) WHERE stage < 'delivered'"
 
 
 @dataclass
@@ -38,6 +48,11 @@ class Family:
     """The chance that a transaction idles after a statement. Long ones that overlap make a table move beside its writers."""
     has_policies: bool = False
 
+    @property
+    def has_types(self) -> bool:
+        """An older build has none, and `crate` then stays empty."""
+        return bool(self.on_delete)
+
     def definitions(self) -> dict[str, str]:
         unique = "UNIQUE" if self.on_delete else ""
         to_parent = f"REFERENCES parent ON UPDATE CASCADE ON DELETE {self.on_delete}" if self.on_delete else ""
@@ -47,21 +62,24 @@ class Family:
             "child": "id int PRIMARY KEY, " + ROW.replace("ref int", f"ref int {to_parent}"),
             "bag": "id int, " + ROW,
             "dim": "id int PRIMARY KEY, " + ROW,
+            "crate": CRATE if self.has_types else PLAIN_CRATE,
             "hot": f"id int PRIMARY KEY, ref int, day int NOT NULL DEFAULT 0, v int NOT NULL DEFAULT 0, note text, {counters}",
             "claim": "lane int, ref int" + " REFERENCES hot" * bool(self.on_delete),
         }
 
     def create(self, random: Random) -> list[str]:
-        statements = [f"CREATE SCHEMA {self.name}", f"SET search_path = {self.name}"]
+        statements = [f"CREATE SCHEMA {self.name}", f"SET search_path = {self.name}", *[TYPES] * self.has_types]
         for table, columns in self.definitions().items():
             drawn = random.choice(DISTRIBUTIONS[:-1]) if self.on_delete else "BY (id)"
             distribution = {"dim": "REPLICATED", "claim": "BY (ref)"}.get(table, drawn)
+            if table == "crate" and self.has_types:
+                distribution = random.choice(CRATE_DISTRIBUTIONS)
             is_partitioned = table in self.partitioned
             statements.append(f"CREATE TABLE {table} ({columns}) {'PARTITION BY RANGE (day)' * is_partitioned} DISTRIBUTED {distribution}")
             if is_partitioned:
                 statements += [f"CREATE TABLE {table}_{day} PARTITION OF {table} {bounds(day)}" for day in range(0, DAYS, DAYS_PER_PARTITION)]
         rows = f"SELECT -n, -1, NULL, n % {DAYS}, n % 100, md5((n % 999)::text) FROM generate_series(1, {self.ballast}) n"
-        return statements + [f"INSERT INTO {table} {rows}" for table in BALLASTED]
+        return statements + [f"INSERT INTO {table} {rows}" for table in BALLASTED] + [PARTIAL_KEY] * self.has_types
 
     def violations(self) -> dict[str, str]:
         """Queries that must never give a row."""
@@ -82,10 +100,11 @@ class Family:
             f"GRANT USAGE ON SCHEMA {self.name} TO PUBLIC",
             "GRANT ALL ON member, hot, claim TO PUBLIC",
         ]
-        for table in OWN_TABLES:
+        for table in PROTECTED:
+            columns = f"{CRATE_COLUMNS}, kilos" if table == "crate" else COLUMNS
             statements += [
                 f"ALTER TABLE {table} ADD COLUMN secret text DEFAULT 'secret'",
-                f"GRANT SELECT ({COLUMNS}), UPDATE ({COLUMNS}), INSERT, DELETE ON {table} TO PUBLIC",
+                f"GRANT SELECT ({columns}), UPDATE ({columns}), INSERT, DELETE ON {table} TO PUBLIC",
                 f"ALTER TABLE {table} ENABLE ROW LEVEL SECURITY",
                 f"CREATE POLICY own ON {table} USING ({random.choice(POLICIES)})",
             ]
@@ -113,7 +132,7 @@ def lines(table: str, source: str, lane: int, mine: str) -> str:
     """A query of what one lane has in a table, as one text for each row. `source` has the rows, and `mine` chooses the lane's."""
     if table == "hot":
         return f"SELECT concat_ws(',', id, sum(c{lane}), count(*)) AS line FROM {source} GROUP BY id HAVING sum(c{lane}) <> 0 OR count(*) > 1"
-    columns = "lane, ref" if table == "claim" else COLUMNS
+    columns = {"claim": "lane, ref", "crate": f"{CRATE_COLUMNS}, kilos"}.get(table, COLUMNS)
     return f"SELECT concat_ws(',', {columns}) AS line FROM {source} WHERE {mine}"
 
 

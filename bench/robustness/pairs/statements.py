@@ -3,7 +3,7 @@
 from dataclasses import dataclass, field
 from random import Random
 
-from .schema import COLUMNS, DAYS, DAYS_PER_PARTITION, DISTRIBUTIONS, MAX_LANES, OWN_TABLES, Family, bounds
+from .schema import COLUMNS, CRATE_COLUMNS, CRATE_DISTRIBUTIONS, DAYS, DAYS_PER_PARTITION, DISTRIBUTIONS, LATER_STAGES, MAX_LANES, OWN_TABLES, STAGES, Family, bounds
 
 IDS_PER_LANE = 1 << 16
 HOT_ROWS = 24
@@ -39,9 +39,12 @@ class Statements:
     def mine(self) -> str:
         return "true" if self.is_bound else f"lane = {self.lane}"
 
-    def settings(self) -> list[str]:
-        chosen = {f"force_{name}": self.random.random() < 0.12 for name in SWITCHES} | {"row_locks": self.random.random() < 0.9}
-        return [f"SET ledgerline.{name} = {'on' if is_on else 'off'}" for name, is_on in chosen.items()]
+    def settings(self, may_force: bool) -> list[str]:
+        """Only queries under the same switches share their work."""
+        chosen = {f"force_{name}": may_force and self.random.random() < 0.12 for name in SWITCHES}
+        chosen["row_locks"] = not may_force or self.random.random() < 0.9
+        reuse = f"SET ledgerline.reuse = '{self.random.choice(('on', 'check'))}'"
+        return [reuse, *(f"SET ledgerline.{name} = {'on' if is_on else 'off'}" for name, is_on in chosen.items())]
 
     def key(self) -> int:
         return self.first + self.random.randrange(self.family.keys)
@@ -110,6 +113,92 @@ class Statements:
             choices.append(Statement(change.format(f"{table}_{day}"), for_model=change.format(table) + within))
         if self.is_bound or self.family.lanes == 1:
             choices.append(Statement(f"UPDATE {table} SET {self.assignment()}"))
+        return self.random.choice(choices)
+
+    def batch(self) -> Statement:
+        """What a sink sends: one statement by key for each change, with keys that repeat."""
+        table = self.random.choice(OWN_TABLES)
+        low, high = self.span()
+        count = self.random.choice((3, 20, 20, 150))
+        rows: list[tuple[object, ...]] = [(self.random.randrange(DAYS), self.random.randint(low, high)) for _ in range(count)]
+        given = "(SELECT %s::int AS day, %s::int AS id)"
+        new_row = f"s.id, {self.lane}, NULL, s.day, 1, 'merged'"
+        own = f"c{self.lane}"
+        choices = [
+            Statement(f"UPDATE {table} SET v = (v * 3 + %s) %% 1000 WHERE id = %s", rows=rows),
+            Statement(f"UPDATE {table} SET day = %s, note = md5(note) WHERE id = %s AND v %% 5 > 0", rows=rows),
+            Statement(f"DELETE FROM {table} WHERE day >= %s AND id = %s", rows=rows),
+            Statement(
+                f"MERGE INTO {table} t USING {given} s ON t.id = s.id WHEN MATCHED AND s.day < 5 THEN DELETE "
+                f"WHEN MATCHED THEN UPDATE SET v = t.v / 2 + s.day, day = s.day WHEN NOT MATCHED THEN INSERT ({COLUMNS}) VALUES ({new_row})",
+                rows=rows,
+            ),
+            Statement(f"UPDATE hot SET {own} = {own} + 1, day = %s WHERE id = %s AND {own} > 0", rows=[(day, self.random.randrange(HOT_ROWS)) for day, _ in rows]),
+        ]
+        if table != "bag":
+            upsert = f"ON CONFLICT (id) DO UPDATE SET v = {table}.v / 2 + excluded.day, day = excluded.day"
+            choices.append(Statement(f"INSERT INTO {table} (day, id, lane, v) VALUES (%s, %s, {self.lane}, 1) {upsert}", rows=rows))
+        return self.random.choice(choices)
+
+    def pack(self) -> Statement:
+        """A write that meets a domain, an enum, a generated column and a partial key. No one statement both frees a label and takes it."""
+        low = self.first + self.random.randrange(64)
+        high = low + self.random.choice((0, 3, 12))
+        some = f"id BETWEEN {low} AND {high}"
+        stage = self.random.choice(STAGES)
+        weight = self.random.randrange(1010)
+        insert = f"INSERT INTO crate ({CRATE_COLUMNS})"
+        source = f"SELECT n AS id, {self.lane}, n / 32 * 32 + n % 16 AS label, {weight} + n % 7 AS weight FROM generate_series({low}, {high}) n"
+        # In a batch each statement meets the key by itself, so one may take the label that another has freed.
+        changes = [(self.random.choice((*STAGES, *STAGES[-1:] * 3)), self.random.choice((low, high, low ^ 16))) for _ in range(5)]
+        choices = [
+            Statement("UPDATE crate SET stage = %s, weight = weight + 9 WHERE id = %s", rows=[*changes]),
+            Statement(
+                f"{insert} VALUES (%s, {self.lane}, %s, 1, %s) ON CONFLICT (id) DO UPDATE SET stage = excluded.stage, weight = crate.weight + crate.kilos * 100",
+                rows=[(key, key // 32 * 32 + key % 16, stage) for stage, key in changes],
+            ),
+            Statement(f"{insert} SELECT *, '{stage}' FROM ({source}) s WHERE id NOT IN (SELECT id FROM crate)"),
+            Statement(f"{insert} SELECT *, '{stage}' FROM ({source}) s ON CONFLICT (id) DO UPDATE SET weight = excluded.weight RETURNING id, kilos"),
+            Statement(
+                f"MERGE INTO crate t USING ({source}) s ON t.id = s.id WHEN MATCHED THEN UPDATE SET weight = t.weight + 40 "
+                f"WHEN NOT MATCHED THEN INSERT ({CRATE_COLUMNS}) VALUES (s.id, {self.lane}, s.label, s.weight, 'delivered')"
+            ),
+            Statement(f"UPDATE crate SET stage = '{stage}' WHERE {some}"),
+            Statement(f"UPDATE crate SET weight = weight / 2 + {weight // 2} WHERE {some} RETURNING id, kilos"),
+            Statement("UPDATE crate SET weight = %s WHERE id = %s", rows=[(weight + key % 7, key) for key in (*range(low, high + 1), low)]),
+            Statement(f"DELETE FROM crate WHERE {some} AND stage >= '{stage}'"),
+        ]
+        if not self.is_bound:
+            later, place = self.random.choice(list(LATER_STAGES.items()))
+            choices += [
+                Statement(f"COPY crate ({CRATE_COLUMNS}) FROM STDIN", rows=[(low, self.lane, high, weight, stage)]),
+                Statement(f"ALTER TYPE stage ADD VALUE IF NOT EXISTS '{later}' {place}; UPDATE crate SET stage = '{later}' WHERE {some}"),
+            ]
+        if not self.is_bound and self.random.random() < 0.5 / self.family.lanes:
+            choices += [
+                Statement(f"ALTER TABLE crate SET DISTRIBUTED {self.random.choice(CRATE_DISTRIBUTIONS)}", is_neutral=True),
+                Statement("ALTER DOMAIN grams ADD CONSTRAINT light CHECK (VALUE < 2000); ALTER DOMAIN grams DROP CONSTRAINT light", is_neutral=True),
+            ]
+        return self.random.choice(choices)
+
+    def report(self) -> Statement:
+        """One of a few aggregates, so that answers and groups are reused. Under a policy, every lane sends the same text."""
+        table = self.random.choice(OWN_TABLES)
+        parent, child, bag = (f"(SELECT {COLUMNS} FROM {name} WHERE {self.mine})" for name in ("parent", "child", "bag"))
+        last_day = self.random.choice((14, 17, DAYS))
+        # With ballast, this is costly enough for the cluster to keep its groups unasked.
+        is_slow = "concat(note) !~ '(zz)+y' AND md5(concat(note, id)) !~ 'x.*y'"
+        costly = f"SELECT count(*) - {{}}, coalesce(sum(v * sign(lane + 1)::int), 0) FROM bag WHERE lane IN (-1, {self.lane}) AND {is_slow}"
+        choices = (
+            Statement(costly.format(0 if self.is_bound else self.family.ballast), for_model=costly.format(0)),
+            Statement(f"SELECT v % 4, count(*), count(ref), sum(v), min(v), max(note) FROM {table} WHERE {self.mine} AND day < {last_day} GROUP BY 1"),
+            Statement(f"SELECT p.day, count(c.id), sum(c.v + p.v) FROM {parent} p LEFT JOIN {child} c ON c.ref = p.id GROUP BY 1"),
+            Statement(f"SELECT count(*), sum(v) FROM {bag} b WHERE day < {last_day} AND NOT EXISTS (SELECT FROM {child} c WHERE c.id = b.id)"),
+            Statement(f"SELECT stage::text, count(*), sum(kilos), max(weight) FROM crate WHERE {self.mine} GROUP BY stage"),
+            # These have every lane's rows, so only the cluster's checking mode can judge them.
+            Statement(f"SELECT lane, count(*), sum(v), max(day) FROM {table} GROUP BY 1", is_neutral=True),
+            Statement("SELECT h.day, count(c.ref), sum(h.v) FROM hot h LEFT JOIN claim c ON c.ref = h.id GROUP BY 1", is_neutral=True),
+        )
         return self.random.choice(choices)
 
     def contend(self) -> Statement:
@@ -223,4 +312,6 @@ class Statements:
     def draw(self) -> Statement:
         rearranging = 0 if self.is_bound else 2 if self.family.lanes == 1 else 0.3
         contending = 1 if self.family.lanes == 1 else 10
-        return self.random.choices((self.write, self.contend, self.read, self.rearrange), (10, contending, 4, rearranging))[0]()
+        weights = {self.write: 10, self.contend: contending, self.read: 4, self.rearrange: rearranging}
+        weights |= {self.batch: 3, self.pack: 4 * self.family.has_types, self.report: 2}
+        return self.random.choices(list(weights), list(weights.values()))[0]()

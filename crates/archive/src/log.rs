@@ -6,7 +6,7 @@
 //! The object `latest` has the number of the last record that was confirmed. Without it, a log that had lost its newest
 //! records would pass for an older one.
 
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::time::{Duration, SystemTime};
 
 use futures::stream::{self, BoxStream};
@@ -70,8 +70,12 @@ impl Record {
     }
 
     /// The next record's account of the clocks, which have shown these times since, in this order.
-    pub fn setbacks_after(&self, times: impl Iterator<Item = SystemTime>) -> Setbacks {
+    /// Those times show only a part of a setback, so it also takes the stretches that the leader has `seen` whole.
+    pub fn setbacks_after(&self, seen: &[Range<i64>], times: impl Iterator<Item = SystemTime>) -> Setbacks {
         let mut setbacks = self.setbacks.clone().unwrap_or_default();
+        for stretch in seen {
+            setbacks.note(stretch.start, stretch.end);
+        }
         let mut given = self.until;
         for shown in times {
             setbacks.note(micros(shown), micros(given));

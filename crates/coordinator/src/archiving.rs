@@ -8,6 +8,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
@@ -58,6 +59,8 @@ pub(crate) struct Archiver {
     sent_ahead: Mutex<BTreeMap<SegmentId, CommitNumber>>,
     /// Why the last step of rebuilding a segment failed, if it did.
     pub(crate) rebuild_problem: Mutex<Option<String>>,
+    /// The stretches by which this leader has seen the clocks go back, and which no record has yet.
+    pub(crate) new_setbacks: Mutex<Vec<Range<i64>>>,
 }
 
 impl Archiver {
@@ -307,9 +310,10 @@ impl Leader {
         let continued = last.filter(|last| last.through >= hold.after);
         let times = hold.commits.iter().map(|commit| commit.at).chain(last.map(|last| last.until));
         let until = times.fold(began, Ord::max);
+        let new_setbacks = self.archiver.new_setbacks.lock().clone();
         let setbacks = last.map(|last| {
             let new = hold.commits.iter().filter(|commit| commit.number > last.through).map(|commit| commit.at);
-            last.setbacks_after(new.chain([until, self.log.clock.now()]))
+            last.setbacks_after(&new_setbacks, new.chain([until, self.log.clock.now()]))
         });
 
         let mut increment = None;
@@ -353,6 +357,7 @@ impl Leader {
         if !archive.append(record.clone()).await? {
             return Err(SqlError::interrupted("another leader has written to the archive"));
         }
+        self.archiver.new_setbacks.lock().drain(..new_setbacks.len());
         self.note(ArchiveChange::Advance { location: location.clone(), to: archived }).await?;
         if may_be_retry {
             let _pruned_in_the_end = archive.delete_failed_attempts(&record).await;

@@ -14,7 +14,7 @@ use model::catalog::{
     changed_meanwhile,
 };
 use model::{
-    CommitNumber, LockMode, OwnWrites, Result, SegmentId, SqlError, SqlState, StatementNumber, StorageId, codec,
+    CommitNumber, LockMode, OwnWrites, Result, Retry, SegmentId, SqlError, SqlState, StatementNumber, StorageId, codec,
 };
 use protocol::{
     Command, Restore, RestoreChange, RestoreProgress, RestorePurpose, RestoreSource, RestoreStep, TableChoice,
@@ -388,7 +388,12 @@ impl Leader {
         let writers = segments.zip(&shares).filter(|(_, share)| share.wrote);
         let writes = writers.map(|(segment, _)| (segment, RoaringBitmap::from([THE_STATEMENT.0]))).collect();
         let changes = Changes { writes, ..Changes::default() };
-        self.commit_step(transaction, restore, RestoreStep::Advance(progress), changes, None).await?;
+        // The step is the whole transaction, so it can be taken again even if a segment has lost its writes.
+        let committed = self.commit_step(transaction, restore, RestoreStep::Advance(progress), changes, None).await;
+        committed.map_err(|error| match error.state {
+            SqlState::SERIALIZATION_FAILURE => error.retry(Retry::AfterInterruption),
+            _ => error,
+        })?;
         let report = RestoreReport {
             pass: pass + 1,
             passes: plan.passes(),

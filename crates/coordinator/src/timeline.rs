@@ -186,10 +186,12 @@ impl Leader {
             // The clock may have gone back at any time since the last look. It is read second, or a pause here would look like that.
             let unseen = looked_at.elapsed().as_micros() as i64;
             let now = micros(self.log.clock.now());
-            let change = TimelineChange::SetBack { shown: now - unseen, given: given + unseen };
+            let stretch = now - unseen..given + unseen;
+            let change = TimelineChange::SetBack { shown: stretch.start, given: stretch.end };
             let must_note = now < given + unseen - MAX_CLOCK_LAG && self.applied().state.version() >= FormatVersion::V6;
             let noted_at = Instant::now();
             if !must_note || self.change_timeline(vec![change]).await.is_ok() {
+                self.archiver.new_setbacks.lock().extend(must_note.then_some(stretch));
                 given = now;
                 looked_at = noted_at;
             }

@@ -190,7 +190,8 @@ impl Dispatch {
         delivery: &Delivery<'_>,
         client_data: Option<ClientStream>,
     ) -> Result<Finished> {
-        let _service = self.dispatcher.sequences.serve(self.record.id(), &self.view, &self.sequence_user);
+        let sequences = &self.dispatcher.sequences;
+        let _service = sequences.serve(self.record.id(), &self.view, &self.sequence_user, &self.query.columns);
         let has_client_data = client_data.is_some();
         let mut outcome = self.run_with_retries(self.options, delivery, client_data).await;
         if let Err(error) = &outcome

@@ -6,6 +6,7 @@
 //! Invariant: of the attempts that were given a value, only the last can show or store it. A query that calls `nextval` is never
 //! resumed, keeps no checkpoint, and is not run again once it has had an effect or its client has seen a row.
 
+use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::sync::Arc;
 
@@ -15,6 +16,7 @@ use leader::{CounterOperation, LeaderHandle, SequenceCaller, SequenceRef};
 use model::catalog::{CatalogChange, Counter, Position, Privileges, Run, Sequence, SequenceOperation};
 use model::{ObjectId, QueryId, Result, RoleId, SqlError, SqlState, TxnId};
 use parking_lot::Mutex;
+use plan::Columns;
 use tokio_util::sync::CancellationToken;
 
 use crate::copy_values::CopyValues;
@@ -65,6 +67,16 @@ struct Served {
     ended: CancellationToken,
     allocations: Mutex<Allocations>,
     traces: Mutex<Traces>,
+    /// See [`plan::Columns::max_draws_beside_setval`].
+    max_draws_beside_setval: Option<u64>,
+    /// The latest attempt's calls for each sequence. They are counted only if there is such a limit.
+    calls: Mutex<HashMap<ObjectId, Calls>>,
+}
+
+#[derive(Default)]
+struct Calls {
+    draws: u64,
+    is_set: bool,
 }
 
 /// How a query's calls of `nextval` have changed what its session sees of sequences, so that a new attempt can start as the first did.
@@ -183,16 +195,27 @@ impl SequenceServer {
         server
     }
 
-    pub fn serve(&self, query: QueryId, view: &ReadView, user: &SequenceUser) -> Service<'_> {
+    /// Gives `None` if a caller is already serving the query, for more attempts than these.
+    pub fn serve(
+        &self,
+        query: QueryId,
+        view: &ReadView,
+        user: &SequenceUser,
+        columns: &Columns,
+    ) -> Option<Service<'_>> {
+        let mut queries = self.0.lock();
+        let Entry::Vacant(entry) = queries.entry(query.number()) else { return None };
         let served = Served {
             view: view.clone(),
             user: user.clone(),
             ended: CancellationToken::new(),
             allocations: Mutex::default(),
             traces: Mutex::default(),
+            max_draws_beside_setval: columns.max_draws_beside_setval,
+            calls: Mutex::default(),
         };
-        self.0.lock().insert(query.number(), Arc::new(served));
-        Service(self, query)
+        entry.insert(Arc::new(served));
+        Some(Service(self, query))
     }
 
     /// Call before any site has the attempt's plan.
@@ -200,6 +223,7 @@ impl SequenceServer {
         let Some(served) = self.0.lock().get(&query.number()).cloned() else { return };
         let mut traces = served.traces.lock();
         traces.attempt = query.attempt;
+        served.calls.lock().clear();
         traces.undo(&mut served.user.current_values.lock());
     }
 }
@@ -214,6 +238,7 @@ fn not_yet_defined(what: &str) -> SqlError {
 
 impl Served {
     async fn answer(&self, query: QueryId, id: ObjectId, operation: SequenceOperation) -> Result<Vec<Run>> {
+        self.check_order(query.attempt, id, &operation)?;
         let value = match operation {
             SequenceOperation::Nth { first, count, is_for_identity } => {
                 return self
@@ -234,6 +259,25 @@ impl Served {
             SequenceOperation::IsCalled => self.position_for_attempt(id).await?.is_called.into(),
         };
         Ok(vec![Run::of(value)])
+    }
+
+    /// Calls are made a column at a time, and on several sites, so one row's `nextval` could miss another's `setval`.
+    fn check_order(&self, attempt: u32, id: ObjectId, operation: &SequenceOperation) -> Result<()> {
+        let Some(max_draws) = self.max_draws_beside_setval else { return Ok(()) };
+        let traces = self.traces.lock();
+        if attempt != traces.attempt {
+            return Err(has_ended());
+        }
+        let mut calls = self.calls.lock();
+        let calls = calls.entry(id).or_default();
+        match operation {
+            SequenceOperation::Next { count, .. } | SequenceOperation::Nth { count, .. } => {
+                calls.draws = calls.draws.saturating_add(*count);
+            }
+            SequenceOperation::Set(_) => calls.is_set = true,
+            _ => {}
+        }
+        if calls.is_set && calls.draws > max_draws { Err(Sequence::draw_beside_setval()) } else { Ok(()) }
     }
 
     fn for_nextval(&self, id: ObjectId, is_for_identity: bool) -> Result<&Arc<Sequence>> {

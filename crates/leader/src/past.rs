@@ -218,16 +218,21 @@ impl LeaderHandle {
         }
     }
 
-    /// Every storage that a table or its partitions have had, as far back as the timeline goes, but for those that another has now.
-    pub async fn storages_ever_of(&self, table: ObjectId, now: &Snapshot) -> Result<Vec<StorageId>> {
-        let Some(timeline) = now.state().timeline() else { return Ok(Vec::new()) };
+    /// What the timeline tells of every table.
+    pub async fn holders(&self, now: &Snapshot) -> Result<Holders> {
         let mut holders = Holders::default();
+        let Some(timeline) = now.state().timeline() else { return Ok(holders) };
         for page in &timeline.pages {
             let contents = self.page(page, now).await?;
             holders.note(&contents.stretch, &contents.catalog);
         }
         holders.note(&timeline.tail, now.catalog());
-        let mut storages = holders.storages_of(|holder| holder == table);
+        Ok(holders)
+    }
+
+    /// Every storage that a table or its partitions have had, as far back as the timeline goes, but for those that another has now.
+    pub async fn storages_ever_of(&self, table: ObjectId, now: &Snapshot) -> Result<Vec<StorageId>> {
+        let mut storages = self.holders(now).await?.storages_of(|holder| holder == table);
         for storage in now.catalog().tables().filter(|other| other.id != table).flat_map(|other| other.storages()) {
             storages.remove(&storage);
         }

@@ -40,6 +40,9 @@ use crate::{heap, owners, refusal};
 const STRIDE: usize = 256 << 10;
 /// Stacks and jemalloc's own metadata, as they usually are. When they are more, the resident size shows it.
 const OVERHEAD_BYTES: usize = 10 << 20;
+/// What a busy segment comes to have resident of the program. The pages come without the allocator's knowing, so a process
+/// that has given them back is counted as having them.
+const USUAL_CODE_BYTES: usize = 28 << 20;
 const WORTH_A_PURGE_BYTES: usize = 4 << 20;
 /// However far off the cap is, the heap is purged each time that it has grown by this much.
 const MAX_GROWTH_BYTES: usize = 192 << 20;
@@ -64,9 +67,12 @@ static ALLOCATOR: Guarded = Guarded;
 struct ResidentLimits {
     statm: File,
     code: Code,
+    /// It is divided when the process first runs short. Processes that do so at once wait for each other, which would slow a start.
+    is_code_divided: AtomicBool,
     /// What was resident of files at the last look.
     code_bytes: AtomicUsize,
-    has_given_back_code: AtomicBool,
+    /// The least that those are counted as.
+    expected_code_bytes: AtomicUsize,
     /// Set once a second. What returns sooner is in use, and giving that back would only hide it from a look.
     may_give_back_code: AtomicBool,
     page_bytes: usize,
@@ -117,8 +123,9 @@ pub(crate) fn watch(cap_bytes: usize) {
         let limits = LIMITS.get_or_init(|| ResidentLimits {
             statm,
             code: Code::find(page_bytes as usize),
+            is_code_divided: AtomicBool::new(false),
             code_bytes: AtomicUsize::new(0),
-            has_given_back_code: AtomicBool::new(false),
+            expected_code_bytes: AtomicUsize::new(0),
             may_give_back_code: AtomicBool::new(true),
             page_bytes: page_bytes as usize,
             cap_bytes,
@@ -218,7 +225,7 @@ impl ResidentLimits {
         let [resident, code] = [(); 2].map(|()| fields.next().map_or(0, number) * self.page_bytes);
         let heap = heap::committed_bytes();
         self.code_bytes.store(code, Relaxed);
-        let expected = if self.has_given_back_code.load(Relaxed) { self.cap_bytes / CAP_PER_CODE } else { 0 };
+        let expected = self.expected_code_bytes.load(Relaxed);
         let footprint = resident.max(code + OVERHEAD_BYTES + heap) + expected.saturating_sub(code);
         self.beside_heap.store(footprint - heap, Relaxed);
         footprint
@@ -268,13 +275,17 @@ impl ResidentLimits {
         if over == 0 && !self.has_grown_much() {
             return 0;
         }
+        if over > 0 && !self.is_code_divided.swap(true, Relaxed) {
+            self.code.divide();
+            self.give_back_code(self.code.bytes().min(USUAL_CODE_BYTES));
+            over = measure();
+        }
         let freed = Freed::now();
         if over > freed.bytes()
             && self.code_bytes.load(Relaxed) > self.cap_bytes / CAP_PER_CODE
             && self.may_give_back_code.swap(false, Relaxed)
         {
-            self.code.give_back();
-            self.has_given_back_code.store(true, Relaxed);
+            self.give_back_code(usize::MAX);
             over = measure();
         }
         if self.has_grown_much() {
@@ -286,6 +297,12 @@ impl ResidentLimits {
             self.heap_after_purge.store(heap::committed_bytes(), Relaxed);
         }
         over.saturating_sub(freed.bytes())
+    }
+
+    /// So many bytes of it are expected to return, up to its part of the cap.
+    fn give_back_code(&self, expected_bytes: usize) {
+        self.expected_code_bytes.store(expected_bytes.min(self.cap_bytes / CAP_PER_CODE), Relaxed);
+        self.code.give_back();
     }
 
     fn purge_all(&self, _turn: &MutexGuard<()>) {

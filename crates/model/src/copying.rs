@@ -62,7 +62,31 @@ fn take_keys(text: &TextDictionary, positions: &UInt32Array) -> Result<TextDicti
 pub fn look_up<T: Copy, U>(entries: &[T], positions: &[u32], convert: impl Fn(T) -> U) -> Vec<U> {
     check_bounds(positions, entries.len());
     // SAFETY: the positions have just been checked.
-    positions.iter().map(|&position| convert(unsafe { *entries.get_unchecked(position as usize) })).collect()
+    let entry = |position: u32| convert(unsafe { *entries.get_unchecked(position as usize) });
+    if size_of_val(entries) > MAX_UNPREFETCHED_BYTES {
+        prefetching(entries, positions, |position| position as usize).map(entry).collect()
+    } else {
+        positions.iter().copied().map(entry).collect()
+    }
+}
+
+/// A table up to this size is mostly in a core's own cache, and prefetching from it costs more than it saves.
+pub const MAX_UNPREFETCHED_BYTES: usize = 2 << 20;
+
+/// Yields the keys, and meanwhile starts to bring the entries of later ones into the cache.
+///
+/// The processor looks only a dozen keys ahead by itself. Where keys repeat, as a parent's do in its children's rows,
+/// that leaves few misses under way.
+#[inline(always)]
+pub fn prefetching<T, K: Copy>(entries: &[T], keys: &[K], position_of: impl Fn(K) -> usize) -> impl Iterator<Item = K> {
+    const KEYS_AHEAD: usize = 96;
+    keys.iter().take(KEYS_AHEAD).for_each(|&key| prefetch(entries, position_of(key)));
+    keys.iter().enumerate().map(move |(row, &key)| {
+        if let Some(&later) = keys.get(row + KEYS_AHEAD) {
+            prefetch(entries, position_of(later));
+        }
+        key
+    })
 }
 
 #[inline]
@@ -404,6 +428,15 @@ mod tests {
     fn strings(rows: usize) -> ArrayRef {
         let string = |row: usize| (row % 7 != 3).then(|| "é".repeat(row % 3) + &"x".repeat(row % 80));
         Arc::new(StringArray::from_iter((0..rows + 5).map(string)).slice(5, rows))
+    }
+
+    #[test]
+    fn a_large_table_gives_the_entries_of_any_number_of_positions() {
+        let entries: Vec<u32> = (0..MAX_UNPREFETCHED_BYTES as u32).collect();
+        for count in [0, 1, 95, 96, 97, 4096] {
+            let positions: Vec<u32> = (1..=count).map(|row| row * 104_729 % entries.len() as u32).collect();
+            assert_eq!(look_up(&entries, &positions, |entry| entry), positions);
+        }
     }
 
     #[test]

@@ -1,13 +1,14 @@
 //! Writes each value of some batches straight to its place among the rows of its target.
 //!
 //! Sorting positions and then [gathering](crate::copying) needs the batches joined first, and reads them in no order.
-//! Here they are read once, in order, and each target has a cursor into the output. So the only lines that must stay in
-//! the cache are one for each target, however many rows there are.
+//! Here they are read once, in order, and each target's places are filled in turn. So the only lines that must stay in
+//! the cache are one for each target, however many rows there are. A row's rank among its target's rows is found once for
+//! all columns, so that no write waits for the one before.
 //!
 //! Consecutive targets form a *page*, which has buffers of its own: all the partitions of one receiver, say.
 //!
-//! Invariant: the rows of each target are counted before any cursor is made, and every column is written by the same
-//! targets. So a cursor ends exactly where the next one began, and every place is written once.
+//! Invariant: the rows of each target are counted before any page is made, and every column is written by the same
+//! targets. So a target's places end exactly where the next one's begin, and every place is written once.
 
 use std::ops::Range;
 use std::ptr::null_mut;
@@ -29,6 +30,8 @@ const LINE_BYTES: usize = 64;
 pub struct Scattering {
     /// For each batch, the target of each row.
     targets: Vec<Vec<u16>>,
+    /// For each batch, how many earlier rows have the same target as each row.
+    ranks: Vec<Vec<u32>>,
     /// The number of rows for each target.
     counts: Vec<usize>,
     targets_per_page: usize,
@@ -38,14 +41,17 @@ pub struct Scattering {
 
 impl Scattering {
     pub fn new(targets: Vec<Vec<u16>>, pages: usize, targets_per_page: usize) -> Self {
+        assert!(u32::try_from(targets.iter().map(Vec::len).sum::<usize>()).is_ok(), "a rank must fit in 32 bits");
         let mut counts = vec![0; pages * targets_per_page];
-        for batch in &targets {
-            batch.iter().for_each(|&target| counts[usize::from(target)] += 1);
-        }
+        let mut rank = |&target: &u16| {
+            let count = &mut counts[usize::from(target)];
+            std::mem::replace(count, *count + 1) as u32
+        };
+        let ranks = targets.iter().map(|batch| batch.iter().map(&mut rank).collect()).collect();
         let has_rows =
             |page: &usize| counts[page * targets_per_page..][..targets_per_page].iter().any(|&rows| rows > 0);
         let used = (0..pages).filter(has_rows).collect();
-        Self { targets, counts, targets_per_page, used }
+        Self { targets, ranks, counts, targets_per_page, used }
     }
 
     /// The numbers of the pages that have rows. Whatever is given for each page is given for these alone.
@@ -65,15 +71,15 @@ impl Scattering {
     /// Begins a column of values of one width.
     pub fn column<T: Copy>(&self) -> ScatteredColumn<'_, T> {
         let mut pages: Vec<Vec<T>> = self.pages().map(|counts| Vec::with_capacity(counts.iter().sum())).collect();
-        let mut cursors = vec![null_mut(); self.counts.len()];
+        let mut starts = vec![null_mut(); self.counts.len()];
         for (page, targets) in pages.iter_mut().zip(self.targets_of_pages()) {
             let mut cursor = page.as_mut_ptr();
-            for (start, &count) in cursors[targets.clone()].iter_mut().zip(&self.counts[targets]) {
+            for (start, &count) in starts[targets.clone()].iter_mut().zip(&self.counts[targets]) {
                 *start = cursor;
                 cursor = cursor.wrapping_add(count);
             }
         }
-        ScatteredColumn { scattering: self, batches: 0, pages, cursors }
+        ScatteredColumn { scattering: self, batches: 0, pages, starts }
     }
 
     /// Scatters one column's flat arrays, one for each batch, and returns one for each page.
@@ -264,8 +270,8 @@ pub struct ScatteredColumn<'a, T> {
     /// How many batches it has been given.
     batches: usize,
     pages: Vec<Vec<T>>,
-    /// For each target, the place of its next value.
-    cursors: Vec<*mut T>,
+    /// For each target, the place of its first value.
+    starts: Vec<*mut T>,
 }
 
 impl<T: Copy> ScatteredColumn<'_, T> {
@@ -274,14 +280,13 @@ impl<T: Copy> ScatteredColumn<'_, T> {
     pub fn push<S: Copy>(&mut self, values: &[S], convert: impl Fn(S) -> T) {
         let targets = &self.scattering.targets[self.batches];
         assert_eq!(values.len(), targets.len(), "every row must have exactly one target");
+        let ranks = &self.scattering.ranks[self.batches];
         self.batches += 1;
-        let cursors = &mut self.cursors[..];
-        for (&value, &target) in values.iter().zip(targets) {
+        let starts = &self.starts[..];
+        for ((&value, &target), &rank) in values.iter().zip(targets).zip(ranks) {
             // SAFETY: `Scattering::new` has checked the target, and counted this row for it.
             unsafe {
-                let cursor = cursors.get_unchecked_mut(usize::from(target));
-                let place = *cursor;
-                *cursor = place.add(1);
+                let place = starts.get_unchecked(usize::from(target)).add(rank as usize);
                 prefetch_next_line(place);
                 place.write(convert(value));
             }
@@ -297,7 +302,7 @@ impl<T: Copy> ScatteredColumn<'_, T> {
     pub fn finish(mut self) -> Vec<Vec<T>> {
         assert_eq!(self.batches, self.scattering.targets.len(), "every batch must be written");
         for (page, counts) in self.pages.iter_mut().zip(self.scattering.pages()) {
-            // SAFETY: each target's cursor has passed over all of its places.
+            // SAFETY: each target's rows have had all the ranks below its count.
             unsafe { page.set_len(counts.iter().sum()) };
         }
         self.pages

@@ -52,7 +52,7 @@ pub const OLDEST_SERVED: FormatVersion = FormatVersion(NEWEST.0 - 1);
 /// The version of whatever no release has.
 pub const NEWEST: FormatVersion = FormatVersion::V6;
 /// The forms of this version and earlier ones are frozen, and have golden bytes.
-pub const LAST_RELEASED: FormatVersion = FormatVersion::V5;
+pub const LAST_RELEASED: FormatVersion = FormatVersion::V6;
 
 static SUPPORTS_NEXT: AtomicBool = AtomicBool::new(false);
 

@@ -30,6 +30,9 @@ pub struct Columns {
     pub stable_values: HashSet<Expr>,
     /// Whether a policy or a barrier keeps rows from the user. No estimate or count of the plan's rows may then be shown.
     pub has_hidden_rows: bool,
+    /// How many values the query may take from a sequence for which it also calls `setval`, if only running it can
+    /// tell whether one row's call would miss another's.
+    pub max_draws_beside_setval: Option<u64>,
     ctes: u32,
 }
 

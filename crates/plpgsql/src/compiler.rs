@@ -284,7 +284,13 @@ impl<'p> Compiler<'_, 'p> {
         }
         let field = rest.first().map_or(Ok(0), |field| self.variables.field_position(position, field))?;
         let value = convert(value, self.variables.list[position].types[field])?;
-        self.program.assign(variable, convert(value, DeclaredType::plain(variable.ty))?)
+        let mut value = convert(value, DeclaredType::plain(variable.ty))?;
+        if let Variable { content: Content::Scalar(_), types, .. } = &self.variables.list[position]
+            && let Some(program) = types[0].guard(self.environment)?
+        {
+            value = Expr::Program { program, args: vec![value] };
+        }
+        self.program.assign(variable, value)
     }
 
     fn fields(&mut self, columns: Vec<(String, DeclaredType)>) -> (Content, Vec<DeclaredType>) {
@@ -371,10 +377,13 @@ impl<'p> Compiler<'_, 'p> {
 
     fn declare(&mut self, declaration: &'p Declaration, label: Option<&str>) -> Result<()> {
         // The default cannot name the variable itself.
-        let default = declaration.default.as_ref().map(|default| self.value(default)).transpose()?;
+        let mut default = declaration.default.as_ref().map(|default| self.value(default)).transpose()?;
         let (mut content, types) = declaration.kind.empty_variable(&self.variables, self.environment)?;
+        // A domain may forbid NULL, and then its variable needs a default.
+        if matches!(content, Content::Scalar(_)) && types[0].has_constraints(self.environment) {
+            default.get_or_insert(Expr::null(types[0].ty));
+        }
         let values = match &mut content {
-            Content::Scalar(_) if types.iter().any(|ty| ty.has_constraints(self.environment)) => return Err(unfit()),
             _ if matches!(declaration.kind, Declared::Cursor(_)) => return Err(unfit()),
             Content::Scalar(value) => vec![value],
             Content::Record(fields) => fields.iter_mut().flatten().map(|(_, value)| value).collect(),

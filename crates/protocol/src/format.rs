@@ -181,6 +181,7 @@ model::formats! {
         1 => room: Vec<(HostId, u64)>,
         2 => segment_bytes: Vec<u64>,
         3 => unfillable: Vec<(SegmentId, HostId)>,
+        #[skippable(V6)] 4 => led_for_history: Vec<SegmentId>,
     }
 
     struct BackfillProgress { 0 => bytes_left: u64, 1 => bytes_per_second: u64 }

@@ -24,4 +24,6 @@ pub struct ClusterSpace {
     pub segment_bytes: Vec<u64>,
     /// The copies that lack more than their disks have room for.
     pub unfillable: Vec<(SegmentId, HostId)>,
+    /// The segments whose preferred copy stays the mirror, because it has given up more history than the primary.
+    pub led_for_history: Vec<SegmentId>,
 }

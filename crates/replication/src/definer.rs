@@ -46,20 +46,33 @@ pub struct NewSlot {
     name: String,
     subscription: Arc<Subscription>,
     is_to_be_enabled: bool,
+    is_kept: bool,
 }
 
 impl NewSlot {
     /// Makes the subscription's own slot from it. Returns what remains to be committed.
     pub async fn keep(&mut self) -> Result<Defined> {
         self.source.copy_slot(&self.temporary, &self.name).await?;
-        let enabled = self.is_to_be_enabled.then(|| self.subscription.altered(|it| it.is_enabled = true).1);
+        self.is_kept = true;
+        // Even if it stays disabled, this conflicts with a DROP that has found no slot.
+        let (_, finished) = self.subscription.altered(|it| it.is_enabled = self.is_to_be_enabled);
         let notices = vec![notice(format!("created replication slot \"{}\" on publisher", self.name))];
-        Ok(Defined { changes: Vec::from_iter(enabled), notices, new_slot: None })
+        Ok(Defined { changes: vec![finished], notices, new_slot: None })
+    }
+
+    /// Drops the slot that was kept, if its subscription is no longer in the catalog. That DROP may have come too early to find it.
+    pub async fn drop_if_orphaned(&mut self, catalog: &Catalog) -> Result<()> {
+        let is_wanted =
+            catalog.subscriptions().any(|it| it.id == self.subscription.id || it.slot.as_ref() == Some(&self.name));
+        if self.is_kept && !is_wanted {
+            self.source.drop_slot(&self.name).await?;
+        }
+        Ok(())
     }
 
     /// Takes the subscription back, since another has taken its slot's name. A DROP would remove that one's slot.
-    pub fn withdrawal(self) -> Defined {
-        let changes = vec![CatalogChange::ReplaceSubscription { old: Some(self.subscription), new: None }];
+    pub fn withdrawal(&self) -> Defined {
+        let changes = vec![CatalogChange::ReplaceSubscription { old: Some(self.subscription.clone()), new: None }];
         Defined { changes, ..Defined::default() }
     }
 }
@@ -209,6 +222,7 @@ impl Definer<'_> {
             name,
             subscription,
             is_to_be_enabled,
+            is_kept: false,
         });
         Ok(Defined { changes, notices, new_slot })
     }

@@ -158,6 +158,7 @@ const DEFINITIONS: &[Definition] = &[
     setting("ledgerline.large_blocks", "on", Kind::Bool),
     setting("ledgerline.load_round_bytes", "134217728", Kind::Integer(1, i32::MAX as i64)),
     setting("ledgerline.measured_work", "on", Kind::Bool),
+    setting("ledgerline.merged_changes", "on", Kind::Bool),
     setting("ledgerline.mirror_statements", "on", Kind::Bool),
     setting("ledgerline.motion_buffer_bytes", "2097152", Kind::Integer(1, 4 << 20)),
     setting("ledgerline.paged_dictionaries", "on", Kind::Bool),

@@ -3,18 +3,19 @@
 //! The quota is half of what the disk would have free without those files, apart from its reserve.
 //! When it runs out, the account that holds the most fails. If that is not the one that is writing, it may be an idle
 //! session or a query that is waiting, so its files are *revoked*: they are emptied at once, and fail at their next use.
+//! A query that may fit without its neighbours is run again as if it had been refused memory, and so with fewer of them.
 //!
 //! Invariant: nothing that was read from a revoked file is returned, since a hole would pass for an empty page.
 
 use std::collections::HashMap;
 use std::ops::Range;
-use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 
 use disk::{FileRange, REQUEST_BYTES};
 use memory::{Account, Service, charge_to_process};
-use model::{Result, SqlError, SqlState};
+use model::{Result, Retry, SqlError, SqlState};
 use parking_lot::Mutex;
 
 use crate::area::SpillArea;
@@ -66,17 +67,16 @@ impl SpillQuota {
             *held.entry(file.owner.account).or_default() += file.counted.load(Relaxed);
         }
         let own = held.remove(&account).unwrap_or(0);
+        let retry = |bytes: u64| if bytes <= quota / 4 * 3 { Retry::WithMoreMemory } else { Retry::Never };
         while self.used() > quota {
             // Nobody is failed for the sake of an account that would not fit even alone.
             let larger = held.iter().filter(|(_, bytes)| **bytes > own && own <= quota);
-            let Some((&largest, _)) = larger.max_by_key(|(_, bytes)| **bytes) else {
-                return Err(over_quota(format!(
-                    "They take {} MiB in one process, which is too much of its disk.",
-                    own >> 20
-                )));
+            let Some((&largest, &bytes)) = larger.max_by_key(|(_, bytes)| **bytes) else {
+                let detail = format!("They take {} MiB in one process, which is too much of its disk.", own >> 20);
+                return Err(over_quota(detail).retry(retry(own)));
             };
             held.remove(&largest);
-            files.iter().filter(|file| file.owner.account == largest).for_each(|file| file.revoke());
+            files.iter().filter(|file| file.owner.account == largest).for_each(|file| file.revoke(retry(bytes)));
         }
         Ok(())
     }
@@ -95,7 +95,8 @@ pub(crate) struct TemporaryFile {
     history: History,
     /// What it adds to [`SpillQuota::used`].
     counted: AtomicU64,
-    is_revoked: AtomicBool,
+    /// Set when it is revoked, to what its query is to do.
+    revocation: Mutex<Option<Retry>>,
 }
 
 impl TemporaryFile {
@@ -111,8 +112,8 @@ impl TemporaryFile {
                 Some(spare) => spare,
                 None => (area.write(|| area.descriptors.open(&area.dir))?, History::of_new_file()),
             };
-            let (counted, is_revoked) = Default::default();
-            let file = Arc::new(TemporaryFile { owner: owner.clone(), backing, history, counted, is_revoked });
+            let (counted, revocation) = Default::default();
+            let file = Arc::new(TemporaryFile { owner: owner.clone(), backing, history, counted, revocation });
             area.quota.files.lock().insert(Arc::as_ptr(&file).addr(), Arc::downgrade(&file));
             Ok(file)
         })
@@ -186,14 +187,13 @@ impl TemporaryFile {
     }
 
     fn check(&self) -> Result<()> {
-        if !self.is_revoked.load(SeqCst) {
-            return Ok(());
-        }
-        Err(over_quota("They were the largest in their process when its disk ran short, and were removed.".to_owned()))
+        let Some(retry) = *self.revocation.lock() else { return Ok(()) };
+        let detail = "They were the largest in their process when its disk ran short, and were removed.";
+        Err(over_quota(detail.to_owned()).retry(retry))
     }
 
-    fn revoke(&self) {
-        self.is_revoked.store(true, SeqCst);
+    fn revoke(&self, retry: Retry) {
+        *self.revocation.lock() = Some(retry);
         self.backing.empty();
         self.uncount(u64::MAX);
     }
@@ -208,7 +208,7 @@ impl TemporaryFile {
 impl Drop for TemporaryFile {
     fn drop(&mut self) {
         let area = &self.owner.area;
-        let is_sound = !self.is_revoked.load(SeqCst) && !area.is_suspect.load(Relaxed);
+        let is_sound = self.revocation.lock().is_none() && !area.is_suspect.load(Relaxed);
         area.spares.give_back(self.backing.share().filter(|_| is_sound), self.history, self.counted.load(Relaxed));
         self.uncount(u64::MAX);
         self.owner.area.quota.files.lock().remove(&std::ptr::from_ref(self).addr());
@@ -254,6 +254,16 @@ mod tests {
         assert_eq!(area.used(), 4 * MIB);
         drop(files);
         assert_eq!((area.used(), area.quota.files.lock().len()), (0, 0));
+    }
+
+    #[test]
+    fn only_a_query_that_others_have_left_too_little_room_is_run_again() {
+        for (mebibytes, expected) in [([5, 4, 3], Retry::WithMoreMemory), ([10, 1, 1], Retry::Never)] {
+            let (area, files) = files_of(mebibytes);
+            assert_eq!(area.quota.enforce(0, 11 * MIB).unwrap_err().retry, expected);
+            area.quota.enforce(1, 11 * MIB).unwrap();
+            assert_eq!(files[0].check().unwrap_err().retry, expected);
+        }
     }
 
     #[test]

@@ -106,6 +106,8 @@ pub(crate) struct Calls {
     pub draws: usize,
     /// Whether something volatile was computed while binding, and is a constant of the plan.
     pub has_volatile_constant: bool,
+    /// Whether the innermost subquery has a volatile LIMIT or OFFSET that is computed while binding.
+    pub has_count_drawn_once: bool,
     /// The columns in which the subqueries that stand for calls compute their arguments, each with
     /// the depth of the query that makes the call.
     pub arguments: HashMap<expr::ColumnId, (usize, usize)>,
@@ -179,4 +181,10 @@ pub(crate) struct LaterCalls {
     /// Whether a call so far may have changed what an equal call gives.
     pub follows_volatile: bool,
     pub conducts: HashMap<ObjectId, Conduct>,
+}
+
+pub(crate) fn makes_volatile_call(expr: &Expr) -> bool {
+    let mut found = false;
+    expr.visit(&mut |part| found |= part.is_volatile_call() && !part.is_stand_in());
+    found
 }

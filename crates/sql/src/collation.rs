@@ -213,6 +213,11 @@ impl Collations {
             {
                 let derivation = of_name.unwrap_or_else(|| self.derive(args));
                 let is_by_keys = function.uses_order();
+                // A key keeps the last blanks of such a value only by reading it twice.
+                if is_by_keys && args.iter().any(|arg| arg.ty() == Type::Char(None) && arg.is_volatile()) {
+                    let what = format!("{name} of volatile character values of several lengths under an ICU collation");
+                    return Err(SqlError::unsupported(what));
+                }
                 let call = expr::call_under(derivation.collation.or(self.locale), call)?;
                 Ok(if is_by_keys { expr::collate(call, derivation) } else { self.keeping(of_name, call) })
             }

@@ -11,8 +11,9 @@ use crate::column_names::column_positions;
 use crate::define::Definer;
 use crate::invocation::Invocation;
 use crate::parameters::Parameters;
+use crate::parsed::Parsed;
 use crate::scope::Clause;
-use crate::syntax::{Command, Name, Parsed, too_complex};
+use crate::syntax::{Command, Name, too_complex};
 use crate::{Environment, Statement, Vacancy, Write, WriteVerb};
 
 pub struct Bound {

@@ -56,8 +56,8 @@ pub trait Environment {
     fn callers_of_definers(&self) -> &[RoleId] {
         &[]
     }
-    /// Whether the order of day and month is not the database's, and no SECURITY DEFINER function has set it.
-    fn has_own_date_order(&self) -> bool {
+    /// Whether the order of day and month is not the database's, and no SECURITY DEFINER function of a trusted owner has set it.
+    fn has_own_date_order(&self, _is_trusted: &dyn Fn(RoleId) -> bool) -> bool {
         false
     }
     /// The owner of the routine in whose body the statement stands, if it stands in one.

@@ -157,6 +157,8 @@ impl Binder<'_> {
         let is_behind_barrier = !self.environment.callers_of_definers().iter().all(may_read)
             || self.views.iter().any(|view| self.catalog.access(view.id).is_some_and(|it| it.is_barrier));
         let converts_hidden_dates = hides_values && (is_behind_barrier || external.rejects.is_some());
+        // Whoever may not read the table could set the order by a function of her own.
+        let forbids_date_order = converts_hidden_dates && self.environment.has_own_date_order(&|it| may_read(&it));
         let load = CopyIn {
             table_name: table.log_label().to_owned(),
             columns,
@@ -172,7 +174,7 @@ impl Binder<'_> {
             rejects: self.reject_policy(table, external)?,
             partitions: None,
             hides_values,
-            forbids_date_order: converts_hidden_dates && self.environment.has_own_date_order(),
+            forbids_date_order,
             line: None,
         };
         let named = values.iter().map(|(name, value)| (name.as_str(), value.clone()));

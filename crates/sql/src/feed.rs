@@ -7,7 +7,7 @@
 //! another's work otherwise than by its key, binding fails with 0A000, and the session runs them so.
 
 use expr::{Column, Context, Expr, Meaning};
-use model::catalog::Table;
+use model::catalog::{Definition, Table, Volatility};
 use model::{Result, SqlError, SqlState, Type, Value};
 use plan::Columns;
 use plan::logical::{Logical, Series};
@@ -26,6 +26,8 @@ pub(crate) struct Feed {
     /// Which row's parameters a `$1` means here.
     pub row: FeedRow,
     pub has_subquery: bool,
+    /// Whether it calls a user's function, other than [one that only computes](Binder::of_row_alone).
+    pub has_call: bool,
 }
 
 pub(crate) enum FeedRow {
@@ -92,7 +94,7 @@ impl Parsed {
 
 impl Feed {
     pub fn new(rows: usize) -> Self {
-        Self { rows, row: FeedRow::At(0), has_subquery: false }
+        Self { rows, row: FeedRow::At(0), has_subquery: false, has_call: false }
     }
 
     /// `None` if there is no parameter of this index.
@@ -112,6 +114,24 @@ impl Binder<'_> {
         }
     }
 
+    /// Binds a check or a generated column. Its immutable functions cannot see other statements, unless they bring a subquery.
+    pub fn of_row_alone(
+        &mut self,
+        definition: &Definition,
+        bind: impl FnOnce(&mut Self) -> Result<Expr>,
+    ) -> Result<Expr> {
+        let had_call = self.writes.feed.as_ref().is_some_and(|feed| feed.has_call);
+        let value = bind(self)?;
+        let is_immutable = |id| self.catalog.routine(id).is_some_and(|it| it.volatility == Volatility::Immutable);
+        if let Some(feed) = &mut self.writes.feed
+            && definition.routines().all(is_immutable)
+            && value.is_immutable()
+        {
+            feed.has_call = had_call;
+        }
+        Ok(value)
+    }
+
     /// Fails if this is a feed whose statements could tell that they were run together. Otherwise [packs](pack) its values.
     pub fn finish_feed(&mut self, table: &Table, plan: &mut Logical) -> Result<()> {
         let Some(feed) = &self.writes.feed else { return Ok(()) };
@@ -120,7 +140,7 @@ impl Binder<'_> {
         let root = |id| self.catalog.root_table(id).map_or(id, |root| root.id);
         let refers_to_itself =
             self.catalog.foreign_keys_to(root(table.id)).any(|(from, _)| root(from.id) == root(table.id));
-        let reads = feed.has_subquery || self.calls.has_any || refers_to_itself;
+        let reads = feed.has_subquery || feed.has_call || refers_to_itself;
         refuse(
             can_tell || reads || table.external.is_some() || self.prepared_literals.has_any(),
             "this statement as a feed",

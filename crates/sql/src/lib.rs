@@ -4,7 +4,7 @@
 //! [`Statement`]: a logical plan, changes to the catalog, or an order to the session. Binding changes nothing, so a
 //! statement can be bound again at a later snapshot.
 //!
-//! The plain modules at the bottom hold the trees (`ast`, `command`, `statement`), and `syntax` parses text into them.
+//! The plain modules at the bottom hold the trees (`ast`, `command`, `parsed`, `statement`), and `syntax` parses text into them.
 //! Above it lies the state of binding (`binder`, `scope`), and then `scalar`, `query`, `write`, `routine` and `stored`,
 //! each of which imports only from those before it. They all add methods to one `Binder`, through which they recur
 //! into each other as the grammar does. Above them, `define` and `copy` (which may create its log) add methods to a
@@ -55,6 +55,7 @@ mod on_conflict;
 mod orphans;
 mod output_names;
 mod parameters;
+mod parsed;
 mod partition_command;
 mod partitions;
 mod past;
@@ -95,8 +96,6 @@ mod write;
 mod write_steps;
 
 pub use assertion::Assertion;
-pub use command::Parsed;
-pub use command::Summary;
 pub use database_command::Vacancy;
 pub use define::inherited_keys::{inherited_key_id, inherited_keys};
 pub use dispatch::{Bound, bind};
@@ -106,6 +105,7 @@ pub use in_memory::InMemory;
 pub use invocation::{CallKey, CallResult, Callee, Invocation, Repeats, SpilledRows};
 pub use orphans::Orphans;
 pub use parameters::Parameters;
+pub use parsed::{Parsed, Summary};
 pub use past::moment_of;
 pub use prepared_literals::read_literals;
 pub use program_builder::{Label, ProgramBuilder};

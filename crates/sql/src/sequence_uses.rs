@@ -3,12 +3,15 @@
 use std::collections::{BTreeSet, HashMap};
 
 use expr::{Aggregate, Column, ColumnId, CompareOp, Expr, Meaning};
+use model::catalog::Sequence;
 use model::{Result, SqlError, Type, Value};
 use plan::logical::{CteId, JoinKind, Logical, Query};
 use plan::{Columns, Frame, Window, WindowCall, WindowFunction};
 
 use crate::binder::Binder;
 use crate::refusal::refuse_rows;
+
+const DRAWS: [Meaning; 2] = [Meaning::NextValue, Meaning::NextIdentity];
 
 /// The sequences that a statement advances, and those whose `currval` it reads. `None` may be any.
 #[derive(Default)]
@@ -132,8 +135,13 @@ impl SequenceUses {
     /// PostgreSQL computes one row after another, and we compute one column after another. `currval` would show that.
     pub fn check_order(&self, query: &mut Query) -> Result<()> {
         self.check_subqueries(&query.root)?;
+        self.check_reads_beside_moves(query)?;
+        self.check_draws_beside_setval(query)
+    }
+
+    fn check_reads_beside_moves(&self, query: &mut Query) -> Result<()> {
         if !self.reads_what_it_moves() {
-            return self.check_draws_beside_setval(query);
+            return Ok(());
         }
         let refusal = SqlError::unsupported(
             "currval or lastval beside nextval or setval, in a write or in a query of many rows,",
@@ -155,19 +163,51 @@ impl SequenceUses {
 
     /// Every row's `nextval` would come before the first row's `setval`, or after the last.
     fn check_draws_beside_setval(&self, query: &mut Query) -> Result<()> {
-        let draws_from_what_it_sets = self.set.iter().any(|set| set.is_some() && self.advanced.contains(set));
-        if !draws_from_what_it_sets
+        if self.set.is_empty()
             || !calls_for_many_rows(&query.root, Expr::sets_sequence)
-            || !calls_for_many_rows(&query.root, |expr| expr.calls_any(&[Meaning::NextValue]))
+            || !calls_for_many_rows(&query.root, |expr| expr.calls_any(&DRAWS))
         {
             return Ok(());
         }
-        let refusal = SqlError::unsupported("nextval beside setval of the same sequence, for several rows,")
-            .hint("Make the calls for one row at a time, as in a FOR loop.");
+        let draws = arguments_of_calls(&query.root, &DRAWS);
+        let sets = arguments_of_calls(&query.root, &[Meaning::SetValue]);
+        // If each `setval` draws from its own sequence, a sequence with one draw has been used by only one row.
+        let are_paired = sets.iter().all(|set| !set[0].is_volatile() && always_draws(&set[1], &set[0]));
+        let is_sure_to_meet = |set: &&[Expr]| {
+            let may_vary = are_paired && !matches!(set[0], Expr::Literal(..));
+            !may_vary && draws.iter().any(|draw| draw[0] == set[0])
+        };
+        if !sets.iter().any(is_sure_to_meet) {
+            query.columns.max_draws_beside_setval = Some(are_paired.into());
+            return Ok(());
+        }
+        let refusal = Sequence::draw_beside_setval();
         if !calls_in_one_pass(&query.root) {
             return Err(refusal);
         }
         refuse_second_row(&mut query.root, &mut query.columns, &refusal)
+    }
+}
+
+fn arguments_of_calls<'a>(plan: &'a Logical, meanings: &[Meaning]) -> Vec<&'a [Expr]> {
+    let mut found = Vec::new();
+    plan.visit(&mut |node| {
+        for expr in node.exprs() {
+            expr.visit(&mut |part| found.extend(meanings.iter().find_map(|meaning| part.arguments_of(*meaning))));
+        }
+    });
+    found
+}
+
+/// Whether a value cannot be computed without a `nextval` of this sequence.
+fn always_draws(value: &Expr, sequence: &Expr) -> bool {
+    match value {
+        Expr::Cast { input, .. } => always_draws(input, sequence),
+        Expr::Call { args, .. } => {
+            value.arguments_of(Meaning::NextValue).is_some_and(|args| args[0] == *sequence)
+                || args.iter().any(|arg| always_draws(arg, sequence))
+        }
+        _ => false,
     }
 }
 

@@ -90,6 +90,10 @@ pub(crate) enum Verdict {
 }
 
 impl Search {
+    pub fn is_under_way(&self) -> bool {
+        self.suspects > 0
+    }
+
     pub fn committed(&mut self, batch: &Batch) {
         self.suspects = self.suspects.saturating_sub(batch.transactions);
     }

@@ -364,8 +364,13 @@ impl<'a> Follower<'a> {
     }
 
     async fn apply_pending(&mut self) -> Result<()> {
+        // Separate statements say better what is wrong, so a MERGE is used only where its failure leads to another try.
+        let may_merge = !self.search.is_under_way() && self.batch.copied_at.is_none();
         for (id, changes) in std::mem::take(&mut self.pending) {
-            self.target.apply(self.tables[&id].local, &changes).await.map_err(about(&changes.relation.name))?;
+            self.target
+                .apply(self.tables[&id].local, &changes, may_merge)
+                .await
+                .map_err(about(&changes.relation.name))?;
         }
         self.pending_bytes = 0;
         self.memory.require(0)

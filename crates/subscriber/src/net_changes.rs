@@ -98,6 +98,11 @@ impl NetChanges {
         Ok(identity)
     }
 
+    /// Without those that have come and gone.
+    pub fn rows(&self) -> impl Iterator<Item = &NetRow> {
+        self.rows.iter().filter(|row| row.old.is_some() || row.new.is_some())
+    }
+
     pub fn deletes(&self) -> impl Iterator<Item = &Tuple> {
         self.rows.iter().filter(|row| row.new.is_none()).flat_map(|row| &row.old)
     }

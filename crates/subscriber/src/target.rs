@@ -2,6 +2,7 @@
 //!
 //! New rows are copied straight into their table. Deletes and updates are copied into a temporary *stage* that is distributed
 //! like the table, and then one DELETE and one UPDATE join to that. They run as the table's owner.
+//! A statement costs milliseconds however few its rows, so a few changes by key are instead the parameters of one MERGE.
 //!
 //! Invariant: each statement changes as many rows as the source did, in a table that is as it was when the statement was written.
 
@@ -11,16 +12,18 @@ use std::sync::Arc;
 use bytes::{Bytes, BytesMut};
 use itertools::Itertools;
 use model::catalog::{Catalog, Distribution, Identity, QualifiedName, TableColumn, changed_meanwhile, with_type_names};
-use model::{ObjectId, Result, RoleId, SqlError, SqlState};
+use model::{ObjectId, Result, RoleId, SqlError, SqlState, Type, Value};
 use plan::CopyOptions;
 use replication::pgoutput::{Cell, Relation, Tuple};
 use replication::{PublishedTable, Source, quoted, quoted_name};
 use session::{CopySource, Outcome, Session, Status};
 
-use crate::net_changes::{NetChanges, write_cell};
+use crate::net_changes::{NetChanges, NetRow, write_cell};
 
 /// Each COPY has one, so that a first value which begins with a byte order mark is only data.
 const HEADER: &[u8] = b"\n";
+/// Every segment gets all of a MERGE's parameters, so larger sets are staged.
+const MAX_MERGED_BYTES: usize = 64 << 10;
 
 pub(crate) struct Target<'a> {
     pub session: &'a mut Session,
@@ -46,6 +49,8 @@ struct Mapping {
 struct MappedColumn {
     name: String,
     ty: String,
+    /// The same without a string's length, to which a cast would cut a value that COPY refuses.
+    cast: String,
     /// GENERATED ALWAYS AS IDENTITY, which no UPDATE may set.
     is_generated: bool,
 }
@@ -72,11 +77,14 @@ impl Mapping {
         let mut keys =
             table.enforced_keys().filter(|key| key.predicate.is_none()).filter_map(|key| positions(&key.columns));
         let key = keys.find(|key| key.iter().all(|&column| found[column].not_null));
+        let spell = |ty: Type| {
+            with_type_names(&system::spell_type(ty, Some(ty.modifier())), |id| catalog.name_of(id).map(quoted_name))
+        };
+        let has_strings = |ty: Type| ty.element().unwrap_or(ty).is_string();
         let map = |column: &&TableColumn| MappedColumn {
             name: quoted(&column.name),
-            ty: with_type_names(&system::spell_type(column.ty, Some(column.ty.modifier())), |id| {
-                catalog.name_of(id).map(quoted_name)
-            }),
+            ty: spell(column.ty),
+            cast: spell(if has_strings(column.ty) { column.ty.unconstrained() } else { column.ty }),
             is_generated: matches!(table.identity(column.number), Some((_, Identity::Always))),
         };
         Ok(Mapping { columns: found.iter().map(map).collect(), name, owner: access.owner, hashed_by, key })
@@ -108,13 +116,16 @@ impl Mapping {
         format!("CREATE TABLE {stage} (deletes bool, unchanged text, {columns}) DISTRIBUTED {distribution}")
     }
 
+    fn has_old_key(&self, matched: &[usize]) -> String {
+        matched.iter().map(|&at| format!("t.{} = s.o{at}", self.columns[at].name)).join(" AND ")
+    }
+
     /// The staged deletes or updates as `s`, and the condition that joins each to its row `t`.
     fn join(&self, relation: &Relation, stage: &str, deletes: bool) -> String {
         let (matched, is_key) = self.matched(relation);
         let staged = format!("{stage} WHERE deletes = {deletes}");
         if is_key {
-            let equal = matched.iter().map(|&at| format!("t.{} = s.o{at}", self.columns[at].name)).join(" AND ");
-            return format!("(SELECT * FROM {staged}) s WHERE {equal}");
+            return format!("(SELECT * FROM {staged}) s WHERE {}", self.has_old_key(matched));
         }
         // Rows may be alike, have NULLs, or have types without equality. So the nth change to a text gets the nth row with it.
         let text = |values: Vec<String>| format!("ARRAY[{}::text]::text", values.join("::text, "));
@@ -131,7 +142,8 @@ impl Mapping {
         )
     }
 
-    fn update_statement(&self, changes: &NetChanges, stage: &str) -> String {
+    /// The updates' SET list, and the conditions that a row must pass besides, each after an AND.
+    fn assignments(&self, changes: &NetChanges) -> (String, String) {
         let (matched, _) = self.matched(&changes.relation);
         let mut assignments = Vec::new();
         let mut conditions = String::new();
@@ -151,11 +163,78 @@ impl Mapping {
                 assignments.push(format!("{name} = s.n{at}"));
             }
         }
-        let (table, join) = (quoted_name(&self.name), self.join(&changes.relation, stage, false));
         // An update that changes nothing must still find its row.
         let any = self.columns.iter().min_by_key(|column| column.is_generated).filter(|_| assignments.is_empty());
         assignments.extend(any.map(|MappedColumn { name, .. }| format!("{name} = t.{name}")));
-        format!("UPDATE {table} t SET {} FROM {join}{conditions}", assignments.join(", "))
+        (assignments.join(", "), conditions)
+    }
+
+    fn update_statement(&self, changes: &NetChanges, stage: &str) -> String {
+        let (assignments, conditions) = self.assignments(changes);
+        let join = self.join(&changes.relation, stage, false);
+        format!("UPDATE {} t SET {assignments} FROM {join}{conditions}", quoted_name(&self.name))
+    }
+
+    /// Its source has a stage's columns, each from an array of texts. An insert has NULL in `deletes` and in its old key.
+    fn merge_statement(&self, changes: &NetChanges) -> String {
+        let (matched, _) = self.matched(&changes.relation);
+        let old = matched.iter().map(|&at| (format!("o{at}"), &self.columns[at].cast[..]));
+        let new = self.columns.iter().enumerate().map(|(at, column)| (format!("n{at}"), &column.cast[..]));
+        let marks = [("deletes".to_owned(), "bool"), ("unchanged".to_owned(), "text")];
+        let source = marks.into_iter().chain(old).chain(new).collect_vec();
+        let mut sql = format!(
+            "MERGE INTO {} t USING (SELECT {} FROM unnest({}) given ({})) s ON {}",
+            quoted_name(&self.name),
+            source.iter().map(|(name, ty)| format!("{name}::{ty} AS {name}")).join(", "),
+            (1..=source.len()).map(|number| format!("${number}")).join(", "),
+            source.iter().map(|(name, _)| name).join(", "),
+            self.has_old_key(matched),
+        );
+        if changes.deletes().next().is_some() {
+            sql += " WHEN MATCHED AND s.deletes THEN DELETE";
+        }
+        if changes.updates().next().is_some() {
+            let (assignments, conditions) = self.assignments(changes);
+            sql += &format!(" WHEN MATCHED AND NOT s.deletes{conditions} THEN UPDATE SET {assignments}");
+        }
+        if changes.inserts().next().is_some() {
+            sql += &format!(
+                " WHEN NOT MATCHED AND s.deletes IS NULL THEN INSERT ({}) OVERRIDING SYSTEM VALUE VALUES ({})",
+                self.columns.iter().map(|column| &column.name).join(", "),
+                (0..self.columns.len()).map(|at| format!("s.n{at}")).join(", "),
+            );
+        }
+        sql
+    }
+
+    /// The parameters of that MERGE. `None` if the changes must be staged.
+    fn merged_rows(&self, changes: &NetChanges) -> Option<Vec<(Value, Type)>> {
+        let (matched, _) = self.matched(&changes.relation);
+        // With a key here, no change counts twice. So the MERGE's one count shows that each has found its row.
+        if !self.key.as_ref()?.iter().all(|at| matched.contains(at)) {
+            return None;
+        }
+        let nulls = vec![Cell::Null; self.columns.len()];
+        let mut arrays = vec![Vec::new(); 2 + matched.len() + self.columns.len()];
+        let mut bytes = 0;
+        for NetRow { old, new } in changes.rows() {
+            let deletes = old.as_ref().map_or(Cell::Null, |_| Cell::Text(if new.is_none() { "t" } else { "f" }.into()));
+            let old = old.as_ref().unwrap_or(&nulls);
+            let new = new.as_ref().unwrap_or(&nulls);
+            let marks = [deletes, Cell::Text(unchanged_letters(new).into())];
+            for (array, cell) in
+                arrays.iter_mut().zip(marks.iter().chain(matched.iter().map(|&at| &old[at])).chain(new))
+            {
+                let text = if let Cell::Text(text) = cell { Some(&text[..]) } else { None };
+                bytes += size_of::<u32>() + text.map_or(0, <[u8]>::len);
+                if bytes > MAX_MERGED_BYTES {
+                    return None;
+                }
+                let text = text.map(str::from_utf8).transpose().ok()?;
+                array.push(text.map_or(Value::Null, |text| Value::Text(text.to_owned())));
+            }
+        }
+        Some(arrays.iter().map(|texts| (expr::array_value(Type::TEXT_ARRAY, texts), Type::TEXT_ARRAY)).collect())
     }
 
     fn staged_rows(&self, changes: &NetChanges) -> Encoded {
@@ -167,14 +246,18 @@ impl Mapping {
         {
             out.extend(if new.is_none() { b"t\t" } else { b"f\t" });
             let new = new.unwrap_or(&nulls);
-            if new.contains(&Cell::Unchanged) {
-                out.extend(new.iter().map(|cell| if *cell == Cell::Unchanged { b'u' } else { b'-' }));
-            }
+            out.extend(unchanged_letters(new));
             out.push(b'\t');
             write_row(matched.iter().map(|&at| &old[at]).chain(new), &mut out);
         }
         Encoded(out.into())
     }
+}
+
+/// It is empty if the row has all of its values.
+fn unchanged_letters(new: &Tuple) -> Vec<u8> {
+    let letter = |cell: &Cell| if *cell == Cell::Unchanged { b'u' } else { b'-' };
+    if new.contains(&Cell::Unchanged) { new.iter().map(letter).collect() } else { Vec::new() }
 }
 
 fn write_row<'a>(cells: impl Iterator<Item = &'a Cell>, out: &mut Vec<u8>) {
@@ -205,12 +288,18 @@ impl<'a> Target<'a> {
     }
 
     /// Runs one statement, as the subscription's owner unless a role is given. Returns how many rows it changed.
-    async fn run_with(&mut self, sql: &str, role: Option<RoleId>, rows: &mut impl CopySource) -> Result<u64> {
+    async fn run_with(
+        &mut self,
+        sql: &str,
+        role: Option<RoleId>,
+        parameters: &[(Value, Type)],
+        rows: &mut impl CopySource,
+    ) -> Result<u64> {
         let script = self.session.parse(sql).await?;
         let statement = script.statements.first().ok_or_else(|| SqlError::internal("a statement is empty"))?;
         let outcome = match role {
-            Some(role) => Box::pin(self.session.execute_as(role, statement, rows)).await?,
-            None => Box::pin(self.session.execute(statement, &[], rows)).await?,
+            Some(role) => Box::pin(self.session.execute_as(role, statement, parameters, rows)).await?,
+            None => Box::pin(self.session.execute(statement, parameters, rows)).await?,
         };
         Box::pin(self.session.sync()).await?;
         drop(self.session.take_notices());
@@ -220,7 +309,7 @@ impl<'a> Target<'a> {
     }
 
     async fn run(&mut self, sql: &str, role: Option<RoleId>) -> Result<u64> {
-        self.run_with(sql, role, &mut Encoded(Bytes::new())).await
+        self.run_with(sql, role, &[], &mut Encoded(Bytes::new())).await
     }
 
     /// Begins a transaction unless one is open, and returns the catalog as it now is there.
@@ -248,7 +337,7 @@ impl<'a> Target<'a> {
         let mapping = Mapping::of(&self.catalog().await?, id, &table.columns)?;
         source.begin_copy(table).await?;
         let mut rows = Copied { source, rest: BytesMut::from(HEADER), has_ended: false };
-        let copied = self.run_with(&mapping.copy_statement(), Some(mapping.owner), &mut rows).await;
+        let copied = self.run_with(&mapping.copy_statement(), Some(mapping.owner), &[], &mut rows).await;
         copied.map_err(|error| match error.state {
             SqlState::UNIQUE_VIOLATION => error.hint("Truncate the table, since a copy adds to the rows that it has."),
             _ => error,
@@ -265,15 +354,32 @@ impl<'a> Target<'a> {
         if names(self.catalog().await?)? == before { Ok(()) } else { Err(changed_meanwhile()) }
     }
 
-    pub async fn apply(&mut self, id: ObjectId, changes: &NetChanges) -> Result<()> {
+    pub async fn apply(&mut self, id: ObjectId, changes: &NetChanges, may_merge: bool) -> Result<()> {
+        let names = &changes.relation.columns;
+        let mapping = Mapping::of(&self.catalog().await?, id, names)?;
+        let needs_stage = changes.rows().any(|row| row.old.is_some());
+        if may_merge
+            && needs_stage
+            && self.session.merges_changes()
+            && let Some(parameters) = mapping.merged_rows(changes)
+        {
+            let merge = mapping.merge_statement(changes);
+            let count = self.run_with(&merge, Some(mapping.owner), &parameters, &mut Encoded(Bytes::new())).await?;
+            check_count("changed", changes.rows().count(), count)?;
+        } else {
+            self.apply_each_kind(id, changes, &mapping).await?;
+        }
+        self.check_is_unchanged(id, names, &mapping).await
+    }
+
+    async fn apply_each_kind(&mut self, id: ObjectId, changes: &NetChanges, mapping: &Mapping) -> Result<()> {
         let relation = &changes.relation;
-        let mapping = Mapping::of(&self.catalog().await?, id, &relation.columns)?;
         let owner = Some(mapping.owner);
         let deletes = changes.deletes().count();
         let updates = changes.updates().count();
         if deletes + updates > 0 {
-            let stage = self.stage(id, relation, &mapping).await?;
-            self.run_with(&format!("COPY {stage} FROM STDIN (HEADER)"), None, &mut mapping.staged_rows(changes))
+            let stage = self.stage(id, relation, mapping).await?;
+            self.run_with(&format!("COPY {stage} FROM STDIN (HEADER)"), None, &[], &mut mapping.staged_rows(changes))
                 .await?;
             if deletes > 0 {
                 let join = mapping.join(relation, &stage, true);
@@ -289,9 +395,9 @@ impl<'a> Target<'a> {
         if changes.inserts().next().is_some() {
             let mut rows = HEADER.to_vec();
             changes.inserts().for_each(|row| write_row(row.iter(), &mut rows));
-            self.run_with(&mapping.copy_statement(), owner, &mut Encoded(rows.into())).await?;
+            self.run_with(&mapping.copy_statement(), owner, &[], &mut Encoded(rows.into())).await?;
         }
-        self.check_is_unchanged(id, &relation.columns, &mapping).await
+        Ok(())
     }
 
     /// The name of an empty stage that suits the table.

@@ -24,6 +24,9 @@ pub struct Placement {
     /// The segments that were left over when hosts retired. They hold no table's present rows for long.
     spare_segments: Vec<u16>,
     rebuilding: Vec<Rebuild>,
+    /// The segments that their mirrors lead for as long as a disk is short. No command waits for that to end.
+    #[serde(skip)]
+    led_for_history: Vec<SegmentId>,
     /// All that is not yet where it belongs.
     pub moving: Vec<String>,
     /// The part of that which concerns coordinators.
@@ -78,6 +81,7 @@ impl Placement {
             racks,
             spare_segments,
             rebuilding,
+            led_for_history: led_for_history(cluster).to_vec(),
             would_not_survive: Some(layout.fatal_losses(&availability)),
             awaits_only_absent_hosts: moving.len() == lines_on_copies && can_no_copy_move(cluster, &availability),
             moving,
@@ -95,6 +99,10 @@ impl Placement {
         if !self.spare_segments.is_empty() {
             let spare = self.spare_segments.iter().copied().map(SegmentId).collect_vec();
             paragraphs.push(format!("Spare until hosts are added: {}.", name_segments(&spare)));
+        }
+        if !self.led_for_history.is_empty() {
+            let segments = name_segments(&self.led_for_history);
+            paragraphs.push(format!("Led by the copy that has more history, until the other has room: {segments}."));
         }
         if !self.moving.is_empty() {
             paragraphs.push(super::table::list("Not yet in place:", self.moving.iter().cloned()));
@@ -139,8 +147,14 @@ fn is_settled(copy: &CopyStatus) -> bool {
     copy.is_in_sync || copy.shares_damage
 }
 
-fn is_at_home(copy: &CopyStatus) -> bool {
-    is_settled(copy) && copy.is_primary == copy.is_preferred
+fn led_for_history(cluster: &ClusterStatus) -> &[SegmentId] {
+    cluster.space.as_ref().map_or(&[], |space| &space.led_for_history)
+}
+
+/// Whether a segment's copies are whole, and have the roles that the leader means them to keep.
+fn are_in_place(cluster: &ClusterStatus, copies: &[CopyStatus]) -> bool {
+    let may_be_swapped = led_for_history(cluster).contains(&copies[0].segment);
+    copies.iter().all(|copy| is_settled(copy) && (may_be_swapped || copy.is_primary == copy.is_preferred))
 }
 
 fn can_no_copy_move(cluster: &ClusterStatus, availability: &Availability) -> bool {
@@ -149,12 +163,12 @@ fn can_no_copy_move(cluster: &ClusterStatus, availability: &Availability) -> boo
             && cluster.layout.homes(copies[0].segment).iter().any(|home| !availability.hosts.contains(&home.host))
     };
     cluster.layout.planned_moves().is_empty()
-        && by_segment(cluster).all(|copies| copies.iter().all(is_at_home) || has_whole_stand_in(copies))
+        && by_segment(cluster).all(|copies| are_in_place(cluster, copies) || has_whole_stand_in(copies))
 }
 
 fn moving_copies(cluster: &ClusterStatus, availability: &Availability) -> Vec<String> {
     let layout = &cluster.layout;
-    let unsettled: Vec<_> = by_segment(cluster).filter(|copies| !copies.iter().all(is_at_home)).collect();
+    let unsettled: Vec<_> = by_segment(cluster).filter(|copies| !are_in_place(cluster, copies)).collect();
     let segments: Vec<_> = unsettled.iter().map(|copies| copies[0].segment).collect();
     let mut lines = Vec::new();
     if !segments.is_empty() {

@@ -301,3 +301,17 @@ async fn a_truncate_beside_loads_never_parts_a_file_log_from_its_table() {
         assert_eq!(session.rows("SELECT id FROM u ORDER BY id").await, ["0", "1", "2", "3"]);
     }
 }
+
+#[tokio::test]
+async fn undrop_brings_back_a_foreign_key_to_the_tables_own_file_log() {
+    let (_cluster, session, folder) = cluster_with_folder(3, 1).await;
+    write(&folder, "a.csv", "1,a.csv\n");
+    session.run("CREATE TABLE line (id int, file text)").await;
+    session.run("COPY line FROM 'a.csv' (FORMAT csv, FILE_LOG loaded)").await;
+    session.run("ALTER TABLE loaded ADD UNIQUE (filename)").await;
+    session.run("ALTER TABLE line ADD FOREIGN KEY (file) REFERENCES loaded (filename)").await;
+    session.run("DROP TABLE line").await;
+    session.run("UNDROP TABLE line").await;
+    assert_eq!(session.rows("SELECT id FROM line JOIN loaded ON file = filename").await, ["1"]);
+    assert_eq!(&session.error("INSERT INTO line VALUES (2, 'b.csv')").await[..5], "23503");
+}

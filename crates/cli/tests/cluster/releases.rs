@@ -1,19 +1,19 @@
 //! Every release's data folder, in `tests/releases`, must open with this build. `scripts/make-release-folder` makes one.
+//! So must the archive of each release that could write one, which `scripts/make-release-archive` makes.
 
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use model::config::ClusterConfig;
-use model::version::{LAST_RELEASED, supported};
+use model::version::{FormatVersion, LAST_RELEASED, supported};
 use testbed::{Cluster, Role, Session, eventually};
 
 use crate::LEDGERLINE;
 
 #[tokio::test]
 async fn the_data_folder_of_every_release_opens_with_its_contents_and_takes_writes() {
-    let names = fs::read_dir(folder_of("")).unwrap().map(|entry| entry.unwrap().file_name().into_string().unwrap());
-    let releases: Vec<_> = names.filter(|name| folder_of(name).join("answers.txt").exists()).collect();
+    let releases = releases_with("cluster.tar.xz");
     assert!(releases.len() >= usize::from(LAST_RELEASED.0));
     for release in releases {
         let cluster = start(&release).await;
@@ -31,6 +31,41 @@ async fn the_data_folder_of_every_release_opens_with_its_contents_and_takes_writ
         assert_eq!(alice.rows("SELECT * FROM books.totals ORDER BY 1").await, totals);
         cluster.assert_nothing_panicked();
     }
+}
+
+#[tokio::test]
+async fn the_archive_of_every_release_is_restored_with_its_contents_and_takes_writes() {
+    let releases = releases_with("archived/archive.tar.xz");
+    assert_eq!(releases.len(), (FormatVersion::V4.0..=LAST_RELEASED.0).len());
+    for release in releases {
+        let cluster = Cluster::reserve(LEDGERLINE, 3, 1).await;
+        cluster.up().await;
+        let archive = cluster.scratch("archive");
+        extract(&folder_of(&release).join("archived/archive.tar.xz"), &archive);
+        let archive = archive.to_str().unwrap();
+        let verified = Command::new(LEDGERLINE).args(["archive", "verify", "--from", archive]).output().unwrap();
+        assert!(verified.status.success(), "{release}: {verified:?}");
+        cluster.ledgerline(&["restore", "--from", archive]).await.unwrap();
+        let session = cluster.connect().await;
+        check_contents(&session, &format!("{release}/archived")).await;
+
+        cluster.ledgerline(&["restore", "--from", archive, "--table", "books.entries", "--as", "again"]).await.unwrap();
+        let differences =
+            "(TABLE again EXCEPT ALL TABLE books.entries) UNION ALL (TABLE books.entries EXCEPT ALL TABLE again)";
+        assert_eq!(session.rows(differences).await, [""; 0]);
+        check_writes(&session).await;
+        cluster.assert_nothing_panicked();
+    }
+}
+
+fn releases_with(file: &str) -> Vec<String> {
+    let names = fs::read_dir(folder_of("")).unwrap().map(|entry| entry.unwrap().file_name().into_string().unwrap());
+    names.filter(|name| folder_of(name).join(file).exists()).collect()
+}
+
+fn extract(packed: &Path, folder: &Path) {
+    fs::create_dir_all(folder).unwrap();
+    assert!(Command::new("tar").arg("-xJf").arg(packed).arg("-C").arg(folder).status().unwrap().success());
 }
 
 fn folder_of(release: &str) -> PathBuf {
@@ -56,14 +91,7 @@ pub async fn start(release: &str) -> Cluster {
 /// The folder gets this test's ports, as an operator would give them. It has no secrets, so `up` makes new ones.
 pub async fn unpack(release: &str) -> Cluster {
     let cluster = Cluster::reserve(LEDGERLINE, 3, 1).await;
-    fs::create_dir(cluster.dir()).unwrap();
-    let tar = Command::new("tar")
-        .arg("-xJf")
-        .arg(folder_of(release).join("cluster.tar.xz"))
-        .arg("-C")
-        .arg(cluster.dir())
-        .status();
-    assert!(tar.unwrap().success());
+    extract(&folder_of(release).join("cluster.tar.xz"), &cluster.dir());
     edit_config(&cluster, |config| config.hosts = cluster.config().hosts.clone());
     cluster
 }
@@ -178,6 +206,28 @@ async fn what_worked_at_version_5_needs_no_later_form() {
         cluster.ledgerline(&["raise-version"]).await.unwrap();
     }
     cluster.assert_nothing_panicked();
+}
+
+#[tokio::test]
+async fn the_types_keys_and_file_logs_of_release_0_5_still_govern_writes() {
+    let cluster = start("0.5").await;
+    let session = cluster.connect().await;
+    for (sql, code) in [
+        ("INSERT INTO yard.crate (weight) VALUES (0)", "23514"),
+        ("INSERT INTO yard.crate (label, stage) VALUES ('crate 1', 'packed')", "23505"),
+        ("INSERT INTO yard.town (name) VALUES ('Åre')", "23505"),
+        ("TRUNCATE yard.landed_files", "2BP01"),
+    ] {
+        assert!(session.error(sql).await.starts_with(code), "{sql}");
+    }
+    let delivered = "INSERT INTO yard.crate (label, stage) VALUES ('crate 1', 'delivered') RETURNING kilos = 0.5";
+    assert_eq!(session.value(delivered).await, "t");
+
+    // Labels are hashed again by this build, and must go to the segments that already have them.
+    session.run("INSERT INTO yard.crate (stage) SELECT unnest(enum_range(NULL::yard.stage))").await;
+    assert_eq!(session.value("SELECT count(DISTINCT (stage, gp_segment_id)) FROM yard.crate").await, "3");
+    session.run("TRUNCATE yard.landed").await;
+    assert_eq!(session.value("SELECT count(*) FROM yard.landed_files").await, "0");
 }
 
 #[tokio::test]

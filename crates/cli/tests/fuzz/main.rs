@@ -44,6 +44,7 @@ mod syntax;
 mod tables;
 mod tally;
 mod undo;
+mod user_types;
 mod volatile;
 mod window;
 mod write;

@@ -11,7 +11,7 @@ const NUMBERS: [usize; 9] = [1, 2, 4, 5, 8, 11, 50, 701, 8000];
 /// Greenplum's PARTITION BY clause, with one level or two.
 pub fn partition_clause(table: &Table, dice: &Dice) -> String {
     // A column `h` is added later, and a unique key must include the partition key, which cannot be a `jsonb`.
-    let all = &table.relation.columns;
+    let all = table.writable();
     let is_eligible = |at: &usize| {
         all[*at].sql != "h" && all[*at].kind != Kind::Jsonb && (table.key.is_empty() || table.key.contains(at))
     };

@@ -215,8 +215,10 @@ impl Round {
             round.try_dump(cluster, &mut tally).await;
         }
         must(&mut round.reference, "SET statement_timeout = 0").await;
-        let related = crate::related::compare(seed, &mut round.ours, &mut round.reference, &mut tally).await;
-        tally.findings.extend(related.err());
+        for workload in [crate::related::FOREIGN_KEYS, crate::user_types::WORKLOAD] {
+            let outcome = workload.compare(seed, &mut round.ours, &mut round.reference, &mut tally).await;
+            tally.findings.extend(outcome.err());
+        }
         round.try_under_policies(&mut tally).await;
         for wire in [&mut round.ours, &mut round.reference] {
             must(wire, &format!("DROP SCHEMA round_{seed} CASCADE")).await;

@@ -38,7 +38,7 @@ pub struct Table {
     pub relation: Relation,
     pub types: Vec<&'static str>,
     pub distribution: String,
-    /// CREATE TABLE, without the distribution.
+    /// Its domains and then CREATE TABLE, without the distribution.
     pub definition: String,
     /// The positions of the columns of its unique key, if it has one. They are `id`, the distribution key and any `jsonb`.
     pub key: Vec<usize>,
@@ -47,6 +47,27 @@ pub struct Table {
     /// Several inserts, for several files, and perhaps a delete and an update. Half of the tables are written
     /// from re-encoded batches.
     pub filling: Vec<String>,
+}
+
+/// A table's generated column has this name, and comes last.
+const GENERATED: &str = "z";
+
+impl Table {
+    /// The columns that a write may give values.
+    pub fn writable(&self) -> &[Column] {
+        let columns = &self.relation.columns;
+        &columns[..columns.len() - usize::from(columns.iter().any(|column| column.sql == GENERATED))]
+    }
+
+    pub fn is_required(&self, position: usize) -> bool {
+        let name = &self.relation.columns[position].sql;
+        let declared = [self.types[position].to_owned(), domain_name(&self.relation.sql, name)];
+        declared.iter().any(|ty| self.definition.contains(&format!("{name} {ty} NOT NULL")))
+    }
+}
+
+fn domain_name(table: &str, column: &str) -> String {
+    format!("{table}_{column}_domain")
 }
 
 pub fn tables(dice: &Dice) -> Vec<Table> {
@@ -63,6 +84,7 @@ fn table(dice: &Dice, name: String, rows: usize) -> Table {
     let (mut types, mut values) = (vec![dice.pick(&["int", "bigint"])], vec!["n".to_owned()]);
     let mut declarations = vec![format!("id {}{}", types[0], dice.pick(&["", " NOT NULL"]))];
     let mut numbers = vec!["n".to_owned()];
+    let (table_name, mut domains) = (&name, String::new());
     let others = (0..4).map(|_| dice.pick(&Kind::ALL));
     for (kind, name) in [Kind::Integer, Kind::Integer, Kind::Text].into_iter().chain(others).zip('a'..) {
         let (ty, (number, commonest)) = (dice.pick(kind.types()), number(dice, rows));
@@ -77,8 +99,14 @@ fn table(dice: &Dice, name: String, rows: usize) -> Table {
             "text" | "varchar(60)" if dice.chance(40) => format!("(ARRAY['', 'a0', 'b1', 'é2'])[1 + abs({name} % 4)]"),
             _ => kind.of_number(&name.to_string()),
         });
+        let mut declared = ty.to_owned();
+        if (rows + columns.len()).is_multiple_of(4) {
+            declared = domain_name(table_name, &name.to_string());
+            // No value breaks this check. `user_types` has a domain that writes do break.
+            domains += &format!("CREATE DOMAIN {declared} AS {ty} CHECK (VALUE::text <> 'never'); ");
+        }
         declarations
-            .push(format!("{name} {ty}{}", if null_percent == 0 && dice.chance(60) { " NOT NULL" } else { "" }));
+            .push(format!("{name} {declared}{}", if null_percent == 0 && dice.chance(60) { " NOT NULL" } else { "" }));
         let commonest = if kind == Kind::Bool { 1.0 } else { commonest.max(0.1 * f64::from(kind == Kind::Text)) };
         columns.push(Column { sql: name.to_string(), kind, commonest });
         types.push(ty);
@@ -136,7 +164,17 @@ fn table(dice: &Dice, name: String, rows: usize) -> Table {
             filling.push(format!("ALTER TABLE {name} ADD {constraint}"));
         }
     }
-    let definition = format!("CREATE TABLE {name} ({})", declarations.join(", "));
+    if rows % 3 == 1 {
+        let formulas = [(Kind::Integer, "a % 7 + b % 5"), (Kind::Text, "left(c, 2) || (id % 3)::text")];
+        let (kind, formula) = formulas[files % 2];
+        columns.push(Column::computed(GENERATED.to_owned(), kind));
+        types.push(kind.types()[0]);
+        filling.push(format!(
+            "ALTER TABLE {name} ADD {GENERATED} {} GENERATED ALWAYS AS ({formula}) STORED",
+            kind.types()[0]
+        ));
+    }
+    let definition = format!("{domains}CREATE TABLE {name} ({})", declarations.join(", "));
     Table {
         relation: Relation { sql: name, columns, rows: rows as f64 },
         types,

@@ -40,8 +40,10 @@ impl Scope<'_> {
                 let moved = self.aliased(&Relation { sql: "gone".to_owned(), ..table.relation.clone() }, None);
                 let kept = self.over(&moved).filter(None);
                 format!(
-                    "WITH gone AS ({deleted} RETURNING *) INSERT INTO {} SELECT * FROM {}{kept}",
-                    table.relation.sql, moved.sql
+                    "WITH gone AS ({deleted} RETURNING *) INSERT INTO {} SELECT {} FROM {}{kept}",
+                    table.relation.sql,
+                    crate::scope::list(&moved.columns[..table.writable().len()]),
+                    moved.sql
                 )
             }
             _ if table.key.is_empty() => self.merge(table, &target),
@@ -66,7 +68,7 @@ impl Scope<'_> {
                     _ => {
                         let value =
                             |(at, column): (usize, &Column)| table.storable(at, &scope.value(column.kind), scope);
-                        let mut values: Vec<_> = table.relation.columns.iter().enumerate().map(value).collect();
+                        let mut values: Vec<_> = table.writable().iter().enumerate().map(value).collect();
                         values[0] = table.storable(0, &source.columns[0].sql, scope);
                         format!("INSERT VALUES ({})", values.join(", "))
                     }
@@ -97,8 +99,8 @@ impl Scope<'_> {
             _ if table.key.contains(&at) => column.sql.clone(),
             _ => table.storable(at, &scope.value(column.kind), &scope),
         };
-        let values: Vec<_> = stored.columns.iter().enumerate().map(value).collect();
-        let order: Vec<_> = (1..=columns.len()).map(|position| position.to_string()).collect();
+        let values: Vec<_> = stored.columns[..table.writable().len()].iter().enumerate().map(value).collect();
+        let order: Vec<_> = (1..=values.len()).map(|position| position.to_string()).collect();
         let filter = scope.filter(Some(format!("{} % 5 < 2", stored.columns[0].sql)));
         let rows = format!("SELECT {} FROM {}{filter} ORDER BY {}", values.join(", "), stored.sql, order.join(", "));
         let key: Vec<_> = table.key.iter().map(|at| columns[*at].sql.as_str()).collect();
@@ -122,7 +124,8 @@ impl Scope<'_> {
     }
 
     fn insert(&self, table: &Table) -> String {
-        let Relation { sql: name, columns, rows } = &table.relation;
+        let Relation { sql: name, rows, .. } = &table.relation;
+        let columns = table.writable();
         let query = self.query(&columns.iter().map(|column| column.kind).collect::<Vec<_>>());
         let value = |position: usize| table.storable(position, &query.columns[position].sql, self);
         let values: Vec<_> = (0..columns.len()).map(value).collect();
@@ -151,7 +154,7 @@ impl Scope<'_> {
 
     /// They include distribution keys as often as any other column.
     fn assignments(&self, table: &Table) -> String {
-        let columns = &table.relation.columns;
+        let columns = table.writable();
         let free: Vec<_> = (0..columns.len()).filter(|position| !table.key.contains(position)).collect();
         let mut positions = self.dice.several(3, || self.dice.pick(&free));
         positions.sort_unstable();
@@ -173,7 +176,10 @@ impl Table {
             "varchar(60)" | "text" => format!("left({value}, 60)"),
             _ => column.kind.canonical(value),
         };
-        let is_required = self.definition.contains(&format!("{} {ty} NOT NULL", column.sql));
-        if is_required { format!("coalesce({value}, {})", column.kind.literal(scope.dice)) } else { value }
+        if self.is_required(position) {
+            format!("coalesce({value}, {})", column.kind.literal(scope.dice))
+        } else {
+            value
+        }
     }
 }

@@ -131,3 +131,52 @@ CREATE ROLE carol CREATEROLE;
 SET ROLE carol;
 CREATE ROLE dave;
 RESET ROLE;
+
+-- What format version 6 added.
+CREATE SCHEMA yard;
+CREATE DATABASE nordic LOCALE_PROVIDER icu ICU_LOCALE 'sv';
+CREATE DATABASE plain LOCALE 'C';
+CREATE TABLE yard.town (name text COLLATE "sv-x-icu" PRIMARY KEY, code text COLLATE "C", motto text) DISTRIBUTED BY (name);
+INSERT INTO yard.town SELECT name, name, name FROM unnest('{Ängelholm, Åre, Zinkgruvan, arboga, Örebro}'::text[]) name;
+CREATE DOMAIN yard.grams AS int NOT NULL DEFAULT 500 CHECK (VALUE > 0);
+CREATE TYPE yard.stage AS ENUM ('packed', 'delivered');
+CREATE TYPE yard.span AS (lightest int, heaviest int);
+CREATE TABLE yard.crate (
+    label text, weight yard.grams, stage yard.stage, kilos numeric GENERATED ALWAYS AS (weight / 1000.0) STORED
+) DISTRIBUTED BY (stage);
+CREATE UNIQUE INDEX one_open ON yard.crate (label) WHERE stage < 'delivered';
+INSERT INTO yard.crate SELECT 'crate ' || n % 500, n, CASE WHEN n <= 400 THEN 'packed' ELSE 'delivered' END::yard.stage FROM generate_series(1, 3000) n;
+ALTER TYPE yard.stage ADD VALUE 'shipped' BEFORE 'delivered';
+UPDATE yard.crate SET stage = 'shipped' WHERE weight <= 100;
+CREATE FUNCTION yard.weights(above yard.grams) RETURNS yard.span LANGUAGE sql STABLE
+    AS 'SELECT min(weight), max(weight) FROM yard.crate WHERE weight > above';
+GRANT HISTORY ON freight.few_parcels TO readers;
+CREATE EXTERNAL TABLE yard.lake (n int) LOCATION ('lake/metadata/1.metadata.json') FORMAT 'iceberg';
+CREATE TABLE yard.landed (n int);
+COPY yard.landed FROM 'landed.csv' (FORMAT csv, FILE_LOG 'yard.landed_files');
+
+-- Footers by column, and a patch of each such file. Forced encodings include dictionaries that are compressed by tokens.
+SELECT format('CREATE TABLE yard.wide AS SELECT n AS id, %s, %s FROM generate_series(1, 60000) n DISTRIBUTED BY (id)',
+    $$'Lagerhalle am Güterbahnhof, Tor ' || n % 3000 || ', Regal ' || n % 3000 * 7 AS address$$,
+    string_agg(format($$'column %s, value ' || n / 2000 AS c%s$$, c, c), ', ' ORDER BY c))
+FROM generate_series(1, 100) c \gexec
+UPDATE yard.wide SET c7 = 'patched' WHERE id % 4 > 0;
+SET ledgerline.force_encodings = on;
+CREATE TABLE yard.forced AS SELECT id, address, address || '.' AS dotted, c1, c7 FROM yard.wide WHERE id <= 20000 DISTRIBUTED BY (id);
+RESET ledgerline.force_encodings;
+
+-- A subscription that has copied a table, and then applied a transaction.
+\set home 'host=' :HOST ' port=' :PORT ' user=' :USER ' dbname=' :DBNAME
+CREATE TABLE invoice (id int PRIMARY KEY, cents int);
+\connect :publisher
+CREATE TABLE invoice (id int PRIMARY KEY, cents int);
+INSERT INTO invoice SELECT n, n FROM generate_series(1, 100) n;
+CREATE PUBLICATION billing FOR TABLE invoice;
+\connect :home
+CREATE SUBSCRIPTION ops CONNECTION :'publisher' PUBLICATION billing;
+DO 'BEGIN WHILE NOT EXISTS (TABLE invoice) LOOP PERFORM pg_sleep(0.1); COMMIT; END LOOP; END';
+\connect :publisher
+UPDATE invoice SET cents = 0 WHERE id <= 10;
+\connect :home
+DO 'BEGIN WHILE (SELECT min(cents) FROM invoice) > 0 LOOP PERFORM pg_sleep(0.1); COMMIT; END LOOP; END';
+ALTER SUBSCRIPTION ops DISABLE;

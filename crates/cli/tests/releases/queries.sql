@@ -34,3 +34,16 @@ SELECT count(*), sum(label), sum(depot) FROM freight.parcel FOR SYSTEM_TIME AS O
 SELECT count(*), sum(label), sum(depot) FROM freight.twin;
 SELECT indexdef FROM pg_indexes WHERE indexname = 'by_day';
 SELECT rolname, rolcreaterole FROM pg_roles WHERE rolname IN ('carol', 'dave') ORDER BY 1;
+SELECT datname, datcollate, datlocprovider, daticulocale FROM pg_database ORDER BY 1;
+SELECT name, lower(code), lower(motto) FROM yard.town ORDER BY name;
+SELECT stage, count(*), sum(weight), sum(kilos) FROM yard.crate GROUP BY 1 ORDER BY 1;
+SELECT * FROM yard.weights(7);
+SELECT typname, typtype, typnotnull, pg_get_constraintdef(k.oid) FROM pg_type t LEFT JOIN pg_constraint k ON contypid = t.oid WHERE typname IN ('grams', 'stage', 'span') ORDER BY 1;
+SELECT generation_expression, indexdef FROM information_schema.columns, pg_indexes WHERE table_name = 'crate' AND column_name = 'kilos' AND indexname = 'one_open';
+SELECT has_table_privilege('alice', 'freight.few_parcels', 'history'), has_table_privilege('bob', 'freight.few_parcels', 'history');
+SELECT filename, relname, bytes, (SELECT sum(n) FROM yard.landed) FROM yard.landed_files;
+SELECT count(*), count(DISTINCT address), md5(string_agg(address || c1 || c7 || c100, '' ORDER BY id)) FROM yard.wide;
+SELECT id, c7, c50 FROM yard.wide WHERE address LIKE '%Tor 2999,%' AND c99 = 'column 99, value 1';
+SELECT md5(string_agg(f::text, '' ORDER BY id)) FROM yard.forced f;
+SELECT subname, subenabled, subslotname, subpublications, srrelid::regclass, srsubstate FROM pg_subscription, pg_subscription_rel;
+SELECT state, latest_end_lsn, (SELECT sum(cents) FROM invoice) FROM pg_stat_subscription;

@@ -6,11 +6,15 @@ use testbed::{Cluster, Postgres, Reply, Wire};
 use crate::LEDGERLINE;
 use crate::protocol::{Message, SYNC, bind, describe, execute, parse, query};
 
-const TABLES: &str = "DROP TABLE IF EXISTS stock, product CASCADE; DROP SEQUENCE IF EXISTS ticket; CREATE SEQUENCE ticket;
+const TABLES: &str = "DROP TABLE IF EXISTS stock, product, few CASCADE; DROP SEQUENCE IF EXISTS ticket; CREATE SEQUENCE ticket;
     CREATE TABLE product (id int PRIMARY KEY, parent int REFERENCES product);
     INSERT INTO product SELECT generate_series(0, 89);
     CREATE TABLE stock (id int PRIMARY KEY, amount int CHECK (amount <> 777), label text UNIQUE, product int REFERENCES product);
-    INSERT INTO stock SELECT n, n, 'l' || n FROM generate_series(0, 60, 3) n";
+    INSERT INTO stock SELECT n, n, 'l' || n FROM generate_series(0, 60, 3) n;
+    CREATE TABLE few (id int, n int);
+    CREATE OR REPLACE FUNCTION has_room(n int) RETURNS bool IMMUTABLE LANGUAGE plpgsql
+        AS 'BEGIN RETURN (SELECT count(*) FROM few) < 3; END';
+    ALTER TABLE few ADD CHECK (has_room(n))";
 
 /// One write, so that the server has the whole batch at hand. Errors are compared by their codes.
 async fn exchange(wire: &mut Wire, messages: &[Message]) -> Vec<Reply> {
@@ -71,6 +75,8 @@ async fn each_statement_of_a_batch_has_postgresqls_result_or_error() {
         ("INSERT INTO product VALUES ($1, $2)".to_owned(), rows(4, |n| [100 + n, 100 + (n + 1) % 4])),
         ("INSERT INTO product VALUES ($1, $2)".to_owned(), rows(4, |n| [90 + n, 89 + n])),
         ("INSERT INTO stock VALUES ($1, (SELECT count(*) + $2 FROM stock))".to_owned(), rows(5, |n| [100 + n, 0])),
+        // Its check claims to be immutable, but counts the rows.
+        ("INSERT INTO few VALUES ($1, $2)".to_owned(), rows(5, |n| [n, n])),
         ("INSERT INTO stock VALUES ($1, nextval('ticket') + $2)".to_owned(), rows(30, |n| [200 - n, 0])),
     ];
     for (position, (sql, rows)) in cases.iter().enumerate() {
@@ -166,6 +172,10 @@ const KEYED_TABLES: &[[&str; 3]] = &[
         "",
         "ALTER TABLE t ENABLE ROW LEVEL SECURITY; CREATE POLICY p ON t USING (v % 7 <> 6) WITH CHECK (v <> 38)",
     ],
+    [", g bigint GENERATED ALWAYS AS (v * 2 + version) STORED NOT NULL CHECK (g <> 61), PRIMARY KEY (id))", "", ""],
+    [", g int GENERATED ALWAYS AS (v / 30 + 9000 * id) STORED UNIQUE, PRIMARY KEY (id))", "", ""],
+    [", PRIMARY KEY (id))", "", "CREATE UNIQUE INDEX ON t (part) WHERE v < 10"],
+    [", PRIMARY KEY (id))", "", "CREATE UNIQUE INDEX ON t (note) WHERE version = 3 AND id < 9 OR version > 17"],
 ];
 
 /// As psycopg sends it: a number has the smallest type that holds it, or now and then another.
@@ -204,7 +214,7 @@ async fn random_batches_of_keyed_writes_have_postgresqls_counts_errors_and_rows(
         "CREATE ROLE clerk; CREATE TABLE parts (id int PRIMARY KEY); INSERT INTO parts SELECT generate_series(0, 9)";
     tokio::join!(ours.query(once), reference.query(once));
     let mut statements = 0;
-    for [constraints, distribution, more] in KEYED_TABLES.iter().cycle().take(number("FEED_ROUNDS", 10) as usize) {
+    for [constraints, distribution, more] in KEYED_TABLES.iter().cycle().take(number("FEED_ROUNDS", 14) as usize) {
         let child = "INSERT INTO child SELECT n, (n + 1) % 30 FROM generate_series(0, 29, 4) n";
         for (wire, distribution) in [(&mut ours, *distribution), (&mut reference, "")] {
             let definitions = format!(
@@ -248,6 +258,14 @@ async fn a_batch_of_keyed_writes_is_run_as_few_statements_though_its_keys_repeat
     let merge = "MERGE INTO t USING (VALUES ($1, $2)) s (id, n) ON t.id = s.id WHEN MATCHED AND s.n % 5 = 0 THEN DELETE \
         WHEN MATCHED THEN UPDATE SET n = s.n WHEN NOT MATCHED THEN INSERT VALUES (s.id, s.n)";
     let keyed = "(id int PRIMARY KEY, n int REFERENCES parts)";
+    let generated = "(id int PRIMARY KEY, n int, twice int GENERATED ALWAYS AS (2 * n) STORED)";
+    let checked = "(id int PRIMARY KEY, n int CHECK (is_small(n)), half int GENERATED ALWAYS AS (half_of(n)) STORED)";
+    wire.query(
+        "CREATE FUNCTION is_small(n int) RETURNS bool IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN n < 999; END';
+         CREATE FUNCTION half_of(n int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT n / 2'",
+    )
+    .await;
+    let partial = "(id int PRIMARY KEY, n int, code int); CREATE UNIQUE INDEX ON t (code) WHERE n < 10";
     for (table, sql) in [
         (keyed, "UPDATE t SET n = (n + $2) % 400 WHERE id = $1"),
         ("(id int, n int)", "UPDATE t SET n = $2 WHERE id = $1 AND n < $2"),
@@ -255,6 +273,12 @@ async fn a_batch_of_keyed_writes_is_run_as_few_statements_though_its_keys_repeat
         (keyed, "DELETE FROM t WHERE id = $1 AND n < $2"),
         (keyed, "INSERT INTO t VALUES ($1, $2) ON CONFLICT (id) DO UPDATE SET n = $2 WHERE t.n < excluded.n"),
         (keyed, merge),
+        (generated, "UPDATE t SET n = twice % 7 + $2 WHERE id = $1"),
+        (generated, "INSERT INTO t VALUES ($1, $2) ON CONFLICT (id) DO UPDATE SET n = excluded.twice"),
+        (checked, "UPDATE t SET n = $2 WHERE id = $1"),
+        (checked, merge),
+        (partial, "UPDATE t SET n = 10 + $2 WHERE id = $1"),
+        (partial, "INSERT INTO t VALUES ($1, -1 - $2) ON CONFLICT (id) DO UPDATE SET n = excluded.n"),
     ] {
         for keys in [400, 7] {
             let sql = &sql.replace("$2", &format!("($2 + 0 * {keys})"));
@@ -271,6 +295,52 @@ async fn a_batch_of_keyed_writes_is_run_as_few_statements_though_its_keys_repeat
             assert!(matches!(&replies[1], Reply::Row(row) if row[0].as_deref() == Some(b"t")), "{sql}: {replies:?}");
         }
     }
+}
+
+#[tokio::test]
+async fn each_statement_of_a_batch_meets_the_generated_values_and_partial_keys_of_its_moment() {
+    let (cluster, postgres) = tokio::join!(Cluster::start(LEDGERLINE, 3, 1), Postgres::start());
+    let (mut ours, mut reference) = tokio::join!(Wire::connect(cluster.port(), ""), Wire::connect(postgres.port(), ""));
+    let function =
+        "CREATE FUNCTION is_lucky(n int) RETURNS bool IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN n <> 26; END'";
+    tokio::join!(ours.query(function), reference.query(function));
+    // Only row 1 is in the partial key, which has room for one.
+    let table = "DROP TABLE IF EXISTS t;
+        CREATE TABLE t (id int PRIMARY KEY, n int, code int DEFAULT 0, rate int GENERATED ALWAYS AS (99 / (n - 14)) STORED,
+            twice int GENERATED ALWAYS AS (2 * n) STORED CHECK (is_lucky(twice)));
+        CREATE UNIQUE INDEX ON t (code) WHERE twice < 0;
+        INSERT INTO t (id, n) VALUES (1, -1), (2, 2), (3, NULL)";
+    let statements = [
+        "UPDATE t SET n = $2 WHERE id = $1",
+        "UPDATE t SET n = twice + $2 WHERE id = $1 AND twice < 12",
+        "INSERT INTO t (id, n) VALUES ($1, $2) ON CONFLICT (id) DO UPDATE SET n = excluded.n",
+        "MERGE INTO t USING (VALUES ($1, $2)) s (id, n) ON t.id = s.id
+         WHEN MATCHED THEN UPDATE SET n = s.n WHEN NOT MATCHED THEN INSERT (id, n) VALUES (s.id, s.n)",
+        "MERGE INTO t USING (VALUES ($1, $2)) s (id, n) ON t.id = s.id
+         WHEN MATCHED THEN DELETE WHEN NOT MATCHED THEN INSERT (id, n) VALUES (s.id, s.n)",
+    ];
+    let batches: [&[[i32; 2]]; 11] = [
+        &[[1, 5], [2, -9]],
+        &[[2, -9], [1, 5]],
+        &[[3, -9], [1, 5]],
+        &[[1, 5], [4, -9]],
+        &[[4, -9], [1, 5]],
+        &[[2, -9], [2, 20]],
+        &[[4, -9], [4, 20]],
+        &[[2, 13], [2, 1]],
+        &[[2, 14], [2, 1]],
+        &[[4, 14], [4, 1]],
+        &[[2, 1], [1, -3], [2, 1], [2, 1], [4, 3], [4, 1]],
+    ];
+    for (sql, values) in itertools::iproduct!(statements, batches) {
+        let writes = [batch(sql, &rows(values.len() as i32, |n| values[n as usize]), false), vec![SYNC]].concat();
+        tokio::join!(ours.query(table), reference.query(table));
+        for messages in [writes, vec![query("TABLE t ORDER BY id")]] {
+            let (found, expected) = tokio::join!(exchange(&mut ours, &messages), exchange(&mut reference, &messages));
+            assert_eq!(found, expected, "{sql} with {values:?}");
+        }
+    }
+    cluster.assert_nothing_panicked();
 }
 
 #[tokio::test]

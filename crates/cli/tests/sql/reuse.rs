@@ -238,6 +238,25 @@ async fn a_refresh_uses_kept_groups_and_does_without_them_when_history_is_gone()
     assert_eq!(reused(&session, refresh, 3).await[1], "checked 7 kept groups from an earlier commit");
 }
 
+#[tokio::test]
+async fn a_repeated_query_does_not_wait_for_groups_that_it_never_needs() {
+    let (_cluster, session) = start().await;
+    session.run("CREATE TABLE big AS SELECT n AS id, 1 AS k FROM generate_series(1, 1000000) n; ANALYZE big").await;
+    // A trillion pairs take hours.
+    let top = "SELECT max(a.id # b.id) AS top FROM big a JOIN big b USING (k)";
+    let nothing = "(SELECT * FROM shop WHERE size % 7 = 6) s";
+    let joined = format!("SELECT id, top FROM {nothing} LEFT JOIN ({top}) pairs ON id < top");
+    session.run("SET statement_timeout = '120s'").await;
+    for _ in 0..3 {
+        // No answer is kept across a write.
+        session.run("UPDATE shop SET size = size").await;
+        assert!(session.rows(&joined).await.is_empty());
+        assert!(session.rows(&format!("SELECT id, ({top}) FROM {nothing}")).await.is_empty());
+    }
+    session.run(&format!("CREATE MATERIALIZED VIEW none_yet AS {joined}")).await;
+    assert!(session.rows("TABLE none_yet").await.is_empty());
+}
+
 /// Runs a statement on a session of its own, and returns that session's process id once it is in this state.
 async fn begin(cluster: &Cluster, admin: &Session, sql: &str, state: &str) -> (String, JoinHandle) {
     let session = reusing(cluster).await;
@@ -275,6 +294,22 @@ async fn twins_share_one_run_and_a_cancel_harms_only_its_own() {
         WHERE query LIKE '%SELECT max(id) FROM sale' AND state = 'finished'";
     let counts = eventually("all are listed", async || Some(admin.value(runs).await).filter(|it| it.starts_with("3|")));
     assert_eq!(counts.await, "3|2");
+}
+
+#[tokio::test]
+async fn groups_are_not_given_up_for_waiting_in_the_queue() {
+    let (cluster, admin) = start().await;
+    admin.run("CREATE RESOURCE GROUP narrow WITH (concurrency=1); CREATE ROLE viewer RESOURCE GROUP narrow").await;
+    admin.run("GRANT SELECT ON sale, shop TO viewer").await;
+    let sleep = "SET SESSION AUTHORIZATION viewer; SELECT pg_sleep(600 * id) FROM sale WHERE id = 1";
+    let _sleeper = begin(&cluster, &admin, sleep, "running").await;
+    let viewer = reusing(&cluster).await;
+    // A first step that is checked gets five seconds.
+    viewer.run("SET ledgerline.reuse = 'check'; SET SESSION AUTHORIZATION viewer; SET statement_timeout = '8s'").await;
+    let named = "SELECT * FROM (SELECT shop, sum(amount) FROM sale GROUP BY 1) t JOIN shop ON t.shop = id ORDER BY 1";
+    assert_eq!(&viewer.error(named).await[..5], "57014");
+    let attempt = format!("SELECT attempt FROM gp_query_history WHERE query = '{named}'");
+    assert_eq!(eventually("it is listed", async || admin.rows(&attempt).await.pop()).await, "1");
 }
 
 #[tokio::test]

@@ -20,6 +20,8 @@ const MAX_MEMBERS: usize = 256;
 
 pub(crate) struct KeptGroups {
     shapes: Mutex<Store<u64, Verdict>>,
+    /// How long the latest query of each shape that was run whole took.
+    whole_times: Mutex<Store<u64, Duration>>,
     /// By the shape, and what the update has to make up for.
     backoffs: Mutex<Store<u64, Backoff>>,
     /// By the family, and a hash of the bounds.
@@ -35,7 +37,7 @@ pub(crate) enum Verdict {
     RunWhole,
 }
 
-/// How often updates of one kind are passed over, after some that took more work than they saved.
+/// How often updates or splits of one kind are passed over, after some that took more work than they saved.
 #[derive(Clone, Copy, Default)]
 struct Backoff {
     length: u32,
@@ -63,7 +65,8 @@ pub(crate) struct Effort {
 impl KeptGroups {
     pub fn new(capacity: usize) -> Self {
         KeptGroups {
-            shapes: Mutex::new(Store::new(capacity / 8)),
+            shapes: Mutex::new(Store::new(capacity / 16)),
+            whole_times: Mutex::new(Store::new(capacity / 16)),
             backoffs: Mutex::new(Store::new(capacity / 8)),
             members: Mutex::new(Store::new(capacity / 4 * 3)),
         }
@@ -80,11 +83,19 @@ impl KeptGroups {
         false
     }
 
-    pub fn note_update(&self, kind: u64, has_paid: bool) {
+    pub fn note_try(&self, kind: u64, has_paid: bool) {
         let backoffs = &mut *self.backoffs.lock();
         let before = backoffs.peek(&kind).map_or(0, |backoff| backoff.length);
         let length = if has_paid { before / 4 } else { (2 * before + 1).min(MAX_BACKOFF) };
         backoffs.insert(kind, Backoff { length, left: if has_paid { 0 } else { length / 2 } }, 0, 1.0);
+    }
+
+    pub fn whole_time(&self, shape: u64) -> Option<Duration> {
+        self.whole_times.lock().get(&shape)
+    }
+
+    pub fn note_whole_time(&self, shape: u64, time: Duration) {
+        self.whole_times.lock().insert(shape, time, 0, 1.0);
     }
 
     pub fn verdict(&self, shape: u64) -> Option<Verdict> {

@@ -70,6 +70,15 @@ pub(super) struct Rest {
 }
 
 impl Rest {
+    /// Whether the whole query could end without all of the groups, as beside an empty input or beneath a LIMIT.
+    pub fn may_spare_part(&self) -> bool {
+        let mut may_spare = false;
+        self.query.root.visit(&mut |node| {
+            may_spare |= node.inputs().len() > 1 || matches!(node, Logical::Limit { .. } | Logical::Filter { .. });
+        });
+        may_spare
+    }
+
     pub fn over(self, part: &Part, groups: &Batch) -> Query {
         let Rest { mut query, mut position } = self;
         let columns = part.outputs();

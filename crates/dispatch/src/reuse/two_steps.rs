@@ -3,7 +3,8 @@
 //! A query whose shape has been seen before is judged once. If a [`Part`] is nearly all of its cost and has few groups,
 //! such queries are run in two steps: the part, and then the rest over its groups. The part is computed from the nearest
 //! kept member of its family, by an [update](super::update). If that would cost too much, or fails, it is computed whole.
-//! A kind of update that has not paid is tried ever more rarely.
+//! A kind of update that has not paid is tried ever more rarely. So is a split whose first step has been given up, because it
+//! took far longer than a whole query of its shape.
 //!
 //! Invariant: kept groups are exactly those of their part at the commits of their validity.
 
@@ -13,6 +14,7 @@ use std::time::Duration;
 use model::version::{self, FormatVersion};
 use model::{Batch, Result, RoleId, SqlError, SqlState};
 use plan::logical::Logical;
+use tokio::time::Instant;
 
 use super::part::{self, Part, Rest};
 use super::update::MAX_GROUPS;
@@ -32,10 +34,25 @@ const GROUPS_IN_DOUBT: f64 = 10.0;
 /// An update has paid if it took at most this share of the part's work.
 const SHARE_THAT_PAYS: f64 = 0.8;
 const MAX_CANDIDATES: usize = 3;
+/// A first step that may be needless gets this many times as long as the whole query took, and [`SLACK`] more.
+const MAX_SLOWDOWN: u32 = 4;
+const SLACK: Duration = Duration::from_secs(1);
+/// What it gets if the whole query has not been timed.
+const UNMEASURED_LIMIT: Duration = Duration::from_secs(5);
+/// How often it is asked whether the step is in the queue, where its time does not count.
+const TICK: Duration = Duration::from_millis(100);
+
 struct Split {
     part: Part,
     rest: Rest,
     family: Work,
+}
+
+struct FirstStep {
+    groups: Batch,
+    /// The planner's cost of computing them whole.
+    cost: f64,
+    is_own_record_used: bool,
 }
 
 impl Dispatch {
@@ -61,9 +78,13 @@ impl Dispatch {
             {
                 return Ok(finished);
             }
+            let began = Instant::now();
             let finished = self.run_as_written(delivery, None).await?;
             if verdict.is_none() && finished.planned.plan.cost >= MIN_COST {
                 kept.judge(shape, Some(Verdict::Seen));
+            }
+            if matches!(kept.verdict(shape), Some(Verdict::Seen | Verdict::SplitAt(_))) {
+                kept.note_whole_time(shape, began.elapsed());
             }
             Ok(finished)
         })
@@ -140,12 +161,58 @@ impl Dispatch {
     /// `None` if the query is to be run whole after all.
     async fn run_in_two_steps(&self, shape: u64, split: Split, delivery: &Delivery<'_>) -> Result<Option<Finished>> {
         let Split { part, rest, family } = split;
+        let first_step = self.first_step(shape, &part, family);
+        let first =
+            if rest.may_spare_part() { self.unless_too_slow(shape, first_step).await } else { first_step.await };
+        let Some(FirstStep { groups, cost, is_own_record_used }) = first? else { return Ok(None) };
+        let (query, memory) = self.run_planner(|| Ok(rest.over(&part, &groups)))?;
+        let rest = if is_own_record_used { self.as_new_query() } else { self.clone() };
+        let rest = Dispatch { query, _query_memory: Some(memory.into()), ..rest };
+        Ok(Some(Finished { cost_of_groups: cost, ..rest.run_as_written(delivery, None).await? }))
+    }
+
+    /// Estimates cannot tell that the whole query would end early, and so never compute the part.
+    async fn unless_too_slow(
+        &self,
+        shape: u64,
+        first_step: impl Future<Output = Result<Option<FirstStep>>>,
+    ) -> Result<Option<FirstStep>> {
+        let kept = &self.dispatcher.kept.groups;
+        if !kept.may_try(shape) {
+            return Ok(None);
+        }
+        let whole_time = kept.whole_time(shape).filter(|_| !self.reuse.is_checked);
+        let limit = whole_time.map_or(UNMEASURED_LIMIT, |time| MAX_SLOWDOWN * time + SLACK);
+        let outcome = tokio::select! {
+            biased;
+            outcome = first_step => Some(outcome),
+            () = self.spend_outside_queue(limit) => None,
+        };
+        kept.note_try(shape, outcome.is_some());
+        outcome.unwrap_or_else(|| {
+            self.record.retry(&"its groups take too long by themselves");
+            Ok(None)
+        })
+    }
+
+    /// A wait in the queue says nothing of a step, and a step that was given up there would lose its place.
+    async fn spend_outside_queue(&self, mut left: Duration) {
+        while !left.is_zero() {
+            tokio::time::sleep(TICK).await;
+            if !self.record.is_queued() {
+                left = left.saturating_sub(TICK);
+            }
+        }
+    }
+
+    /// Computes the part's groups, and keeps them.
+    async fn first_step(&self, shape: u64, part: &Part, family: Work) -> Result<Option<FirstStep>> {
         let kept = &self.dispatcher.kept.groups;
         let bounds = part.bounds();
         let mut updated = None;
         if let Some(base) = kept.nearest(family, &bounds) {
-            let groups = self.update_if_it_pays(shape, &part, &base).await?;
-            updated = groups.map(|(groups, effort)| (groups, effort, describe(&base, &part, family)));
+            let groups = self.update_if_it_pays(shape, part, &base).await?;
+            updated = groups.map(|(groups, effort)| (groups, effort, describe(&base, part, family)));
         }
         // The query's own record shows the step that does the work, or else the rest.
         let is_own_record_used = updated.is_none() && !self.reuse.is_checked;
@@ -155,7 +222,7 @@ impl Dispatch {
                 (groups, effort)
             }
             updated => {
-                let Some(whole) = self.compute_whole(shape, &part, is_own_record_used).await? else { return Ok(None) };
+                let Some(whole) = self.compute_whole(shape, part, is_own_record_used).await? else { return Ok(None) };
                 if let Some((groups, _, reused)) = updated {
                     self.check_reused(&reused, &[part.exact_columns(&groups)], &[part.exact_columns(&whole.0)])?;
                 }
@@ -165,13 +232,9 @@ impl Dispatch {
         if effort.cost >= MIN_COST || self.reuse.is_checked {
             let groups = copy_to_keep(&groups)?;
             let member = |changed_rows| Member { bounds, validity: family.validity, groups, effort, changed_rows };
-            kept.keep(family.key, memory::charge_to_process(|| Arc::new(member(self.changed_rows_of(&part)))));
+            kept.keep(family.key, memory::charge_to_process(|| Arc::new(member(self.changed_rows_of(part)))));
         }
-
-        let (query, memory) = self.run_planner(|| Ok(rest.over(&part, &groups)))?;
-        let rest = if is_own_record_used { self.as_new_query() } else { self.clone() };
-        let rest = Dispatch { query, _query_memory: Some(memory.into()), ..rest };
-        Ok(Some(Finished { cost_of_groups: effort.cost, ..rest.run_as_written(delivery, None).await? }))
+        Ok(Some(FirstStep { groups, cost: effort.cost, is_own_record_used }))
     }
 
     /// Also returns what it would have taken to compute the groups whole.
@@ -194,7 +257,7 @@ impl Dispatch {
         }
         let updated = or_nothing(self.update(part, base, whole.cost).await)?;
         let pays = |effort: &Effort| effort.work <= whole.work.mul_f64(SHARE_THAT_PAYS);
-        kept.note_update(kind, updated.as_ref().is_some_and(|(_, effort)| pays(effort)));
+        kept.note_try(kind, updated.as_ref().is_some_and(|(_, effort)| pays(effort)));
         Ok(updated.map(|(groups, _)| (groups, whole)))
     }
 

@@ -111,6 +111,7 @@ impl Dispatch {
     pub(super) fn for_tree(&self, root: Logical, outputs: Vec<Column>, columns: &Columns) -> Dispatch {
         let outputs = outputs.into_iter().map(|column| (String::new(), column)).collect();
         let other = self.as_new_query();
+        self.record.note_step(&other.record);
         Dispatch {
             query: Query { root, outputs, columns: columns.clone() },
             view: ReadView { row_naming: None, ..other.view },

@@ -126,6 +126,9 @@ impl Dispatch {
     /// It is boxed because the interpreter runs queries too.
     pub(crate) fn run_both_ways<'a>(&'a self, delivery: &'a Delivery<'a>) -> BoxFuture<'a, Result<Finished>> {
         Box::pin(async move {
+            // If the interpreter takes over, its rows get the values that the plan has taken from sequences.
+            let sequences = &self.dispatcher.sequences;
+            let _service = sequences.serve(self.record.id(), &self.view, &self.sequence_user, &self.query.columns);
             let mut planned = Box::pin(self.run_as_written(delivery, None));
             let Some(path) = path_to_interpreted(&self.query.root) else { return planned.await };
             let is_cursor = self.is_read_on_demand && path.len() == 1 && matches!(delivery, Delivery::Stream(_));
@@ -163,7 +166,7 @@ impl Dispatch {
         path: &[&'a Logical],
         delivery: &Delivery<'_>,
     ) -> Option<Result<Progress<'a>>> {
-        // A plan that loses the race leaves a gap in its sequences, which a comparison with PostgreSQL would show by chance.
+        // A plan that loses the race can leave a gap in its sequences, which a comparison with PostgreSQL would show by chance.
         let moves_sequence = |node: &Logical| node.exprs().into_iter().any(Expr::moves_sequence);
         let starts_at_once = self.options.force_probes && !contains(&self.query.root, &moves_sequence);
         while !starts_at_once && let Some(rest) = HEAD_START.checked_sub(self.running_time()) {

@@ -8,9 +8,9 @@
 
 use std::collections::{BTreeSet, HashSet};
 
+use super::changes::still_needed;
 use super::{
     Catalog, CatalogChange, DATABASE, Definition, Policy, QualifiedName, Relation, TableColumn, changed_meanwhile,
-    still_needed,
 };
 use crate::{ColumnNumber, LockMode, ObjectId, Result, Type};
 

@@ -8,7 +8,8 @@
 use std::borrow::Cow;
 use std::sync::Arc;
 
-use super::{Catalog, QualifiedName, Relation, TableColumn, no_such_schema, still_needed};
+use super::changes::still_needed;
+use super::{Catalog, QualifiedName, Relation, TableColumn, no_such_schema};
 use crate::{ObjectId, Result, SqlError, SqlState, Type};
 
 #[derive(Clone, Debug, PartialEq)]

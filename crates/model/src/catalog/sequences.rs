@@ -179,6 +179,11 @@ impl Sequence {
         let is_exhaustion = error.state == SqlState::SEQUENCE_GENERATOR_LIMIT_EXCEEDED;
         error.0.detail.take_if(|_| is_exhaustion)?.strip_prefix(LAST_ALLOCATED)?.parse().ok()
     }
+
+    pub fn draw_beside_setval() -> SqlError {
+        SqlError::unsupported("nextval beside setval of the same sequence, for several rows,")
+            .hint("Make the calls for one row at a time, as in a FOR loop.")
+    }
 }
 
 impl Table {

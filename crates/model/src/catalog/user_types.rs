@@ -9,7 +9,8 @@ use std::sync::Arc;
 
 use imbl::OrdMap;
 
-use super::{Catalog, CheckConstraint, Definition, QualifiedName, Relation, TableColumn, no_such_schema, still_needed};
+use super::changes::still_needed;
+use super::{Catalog, CheckConstraint, Definition, QualifiedName, Relation, TableColumn, no_such_schema};
 use crate::types::TYPE_PLACEHOLDER;
 use crate::{ColumnNumber, ObjectId, Result, SqlError, SqlState, Type};
 

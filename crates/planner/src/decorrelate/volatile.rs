@@ -7,7 +7,7 @@
 
 use expr::{Column, Expr, Hazard, SortKey};
 use itertools::Itertools;
-use model::{Result, Type};
+use model::{Result, SqlError, Type};
 use plan::logical::{CteId, JoinKind, Logical};
 use plan::{Columns, Frame, Window, WindowCall, WindowFunction};
 
@@ -53,6 +53,11 @@ impl Decorrelator<'_> {
             return Ok(());
         }
         let Some(readers) = rows_that_may_read(body, cte).filter(|readers| !readers.is_empty()) else { return Ok(()) };
+        let Some(readers) = readers.into_iter().collect::<Option<Vec<_>>>() else {
+            let refusal = SqlError::unsupported("an effect in a WITH query that only subqueries of these rows read")
+                .hint("Have the effect in an earlier statement, or read the WITH query in FROM.");
+            return if definition.has_effect() { Err(refusal) } else { Ok(()) };
+        };
         let mut inputs = Vec::new();
         for rows in readers.iter().dedup() {
             let input = Box::new(self.copy(rows)?.0.keep([]));
@@ -70,9 +75,9 @@ fn is_scan_of(cte: CteId, node: &Logical) -> bool {
     matches!(node, Logical::CteScan { cte: scanned, .. } if *scanned == cte)
 }
 
-/// For each subquery that reads a CTE, a plan that has a row whenever one reaches that subquery. `None` if something else
-/// reads the CTE too, or if there is no such plan that can be run by itself, and without showing.
-fn rows_that_may_read(node: &Logical, cte: CteId) -> Option<Vec<Logical>> {
+/// For each subquery that reads a CTE, a plan that has a row whenever one reaches that subquery, if there is one that can be
+/// run by itself, and without showing. `None` if something else reads the CTE too.
+fn rows_that_may_read(node: &Logical, cte: CteId) -> Option<Vec<Option<Logical>>> {
     let is_scan = |node: &Logical| is_scan_of(cte, node);
     match node {
         _ if is_scan(node) => None,
@@ -85,21 +90,23 @@ fn rows_that_may_read(node: &Logical, cte: CteId) -> Option<Vec<Logical>> {
             Some([of_reader, rows_that_may_read(body, cte)?].concat())
         }
         Logical::Join { kind, left, right, condition } if is_subquery(kind) && contains(right, &is_scan) => {
-            let mut rows = beneath_subqueries(left)?.clone();
-            if condition.columns().is_subset(&ids(&rows.outputs())) && !condition.can_fail() {
-                rows = rows.filter(condition.clone());
-            }
-            let reads_cte = contains(&rows, &|node| matches!(node, Logical::CteScan { .. }));
-            if reads_cte || rows.can_fail() || !can_be_copied(&rows) || !rows.free_columns().is_empty() {
-                return None;
-            }
-            Some([rows_that_may_read(left, cte)?, vec![rows]].concat())
+            Some([rows_that_may_read(left, cte)?, vec![rows_reaching(left, condition)]].concat())
         }
         _ => {
             let found: Option<Vec<_>> = node.inputs().into_iter().map(|input| rows_that_may_read(input, cte)).collect();
             Some(found?.concat())
         }
     }
+}
+
+fn rows_reaching(left: &Logical, guard: &Expr) -> Option<Logical> {
+    let mut rows = beneath_subqueries(left)?.clone();
+    if guard.columns().is_subset(&ids(&rows.outputs())) && !guard.can_fail() {
+        rows = rows.filter(guard.clone());
+    }
+    let reads_cte = contains(&rows, &|node| matches!(node, Logical::CteScan { .. }));
+    let runs_alone = !reads_cte && !rows.can_fail() && can_be_copied(&rows) && rows.free_columns().is_empty();
+    runs_alone.then_some(rows)
 }
 
 /// A part of a plan that has no subquery, and has a row whenever the whole does.

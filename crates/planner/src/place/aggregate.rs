@@ -30,6 +30,8 @@ const MAX_SINGLE_STAGE_GROUP_ROWS: f64 = 100_000.0;
 /// Bitmaps are worth their wider rows if there are this many distinct values in all groups, and that many for each word.
 const MIN_BITMAP_VALUES: f64 = 4096.0;
 const MIN_VALUES_IN_A_WORD: f64 = 3.0;
+/// A word's row takes over twice the bytes of a value's. Among relays it must repay that with one segment's own values.
+const MIN_LOCAL_VALUES_IN_A_WORD: f64 = 2.0;
 
 /// A partial aggregate on one site.
 #[derive(Clone, Copy)]
@@ -158,8 +160,11 @@ impl Planner<'_> {
         };
         let terms = grouping.keys.iter().map(|key| key.id.into()).chain(self.terms.find(value)).collect_vec();
         let values = groups_with(value);
+        let words = groups_with(&word);
+        let local = |groups: f64| expected_distinct(groups, self.rows_per_site(input));
         values >= MIN_BITMAP_VALUES
-            && values >= MIN_VALUES_IN_A_WORD * groups_with(&word)
+            && values >= MIN_VALUES_IN_A_WORD * words
+            && (!self.cluster.grid.has_relays() || local(values) >= MIN_LOCAL_VALUES_IN_A_WORD * local(words))
             && !input.locus.keeps_together(&terms)
     }
 

@@ -196,6 +196,13 @@ fn keys_are_not_named_by_a_scan_that_is_a_thousand_times_as_long_as_the_dimensio
 }
 
 #[test]
+fn on_48_hosts_a_distinct_count_moves_a_bitmaps_words_only_if_each_segment_fills_them() {
+    let moves_words = |sql: &str| on_48_hosts(611e3).explain(sql).contains("Hash Key: word");
+    assert!(moves_words("SELECT count(DISTINCT consignee_id) FROM shipment"));
+    assert!(!moves_words("SELECT count(DISTINCT consignee_id) FROM shipment WHERE booked_date < '2025-03-01'"));
+}
+
+#[test]
 fn on_48_hosts_every_motion_of_over_100_million_rows_crosses_the_network_once() {
     let freight = on_48_hosts(611e3);
     let load = "INSERT INTO payment SELECT shipment_id, invoice_id, invoice_date, amount FROM invoice_line".to_owned();

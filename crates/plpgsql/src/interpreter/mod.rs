@@ -34,7 +34,8 @@ struct Interpreter<'a> {
     /// The positions of FOUND and of the output parameters.
     found: usize,
     outputs: Vec<usize>,
-    row_count: u64,
+    /// `None` after an expression that may or may not have set it.
+    row_count: Option<u64>,
     /// The errors whose handlers are running, outermost first.
     handling: Vec<Exception>,
     subtransactions_begun: u64,
@@ -81,7 +82,7 @@ pub fn call<'a>(
             returned,
             found: 0,
             outputs: Vec::new(),
-            row_count: 0,
+            row_count: Some(0),
             handling: Vec::new(),
             subtransactions_begun: 0,
             failed_return: None,
@@ -205,6 +206,7 @@ impl Interpreter<'_> {
     }
 
     async fn value(&mut self, expression: &Expression) -> Result<Typed> {
+        let is_simple = expression.is_simple_expression(&*self.evaluator().await?);
         let mut cursor = self.query(expression, 2).await?;
         if cursor.columns.len() != 1 {
             return Err(grammar::syntax_error(format!("query returned {} columns", cursor.columns.len())));
@@ -212,9 +214,11 @@ impl Interpreter<'_> {
         if cursor.count > 1 {
             return Err(SqlError::new(SqlState::CARDINALITY_VIOLATION, "query returned more than one row"));
         }
-        if !expression.is_simple_expression() {
-            self.row_count = cursor.count;
-        }
+        self.row_count = match is_simple {
+            Some(true) => self.row_count,
+            Some(false) => Some(cursor.count),
+            None => self.row_count.filter(|count| *count == cursor.count),
+        };
         let (_, value, ty, _) = cursor.next().await?.unwrap_or_else(|| cursor.nulls()).remove(0);
         Ok((value, ty))
     }

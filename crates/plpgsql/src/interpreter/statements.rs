@@ -66,7 +66,7 @@ impl Interpreter<'_> {
             }
             Statement::Run { source, into: Some(into) } => self.run_into(source, into).await?,
             Statement::Run { source: Source::Dynamic { text, using }, into: None } => {
-                self.row_count = self.execute(text, using, 0).await?.count;
+                self.row_count = Some(self.execute(text, using, 0).await?.count);
             }
             Statement::Run { source: Source::Static(statement), into: None } => {
                 let reply = self.run(statement, 0).await?;
@@ -74,7 +74,7 @@ impl Interpreter<'_> {
                     return Err(syntax_error("query has no destination for result data")
                         .hint("If you want to discard the results of a SELECT, use PERFORM instead."));
                 }
-                self.row_count = reply.count;
+                self.row_count = Some(reply.count);
                 if statement.is_query_or_write() {
                     self.set_found(reply.count > 0)?;
                 }
@@ -119,7 +119,7 @@ impl Interpreter<'_> {
     }
 
     fn note_count(&mut self, count: u64) -> Result<()> {
-        self.row_count = count;
+        self.row_count = Some(count);
         self.set_found(count > 0)
     }
 
@@ -240,7 +240,7 @@ impl Interpreter<'_> {
         // EXECUTE runs its query to the end, and counts all of the rows.
         let max_rows = if is_dynamic { u64::MAX } else { 1 + u64::from(allows_one_row) };
         let mut cursor = self.open(source, max_rows).await?;
-        self.row_count = cursor.count;
+        self.row_count = Some(cursor.count);
         if !is_dynamic {
             self.set_found(cursor.count > 0)?;
         }
@@ -285,7 +285,11 @@ impl Interpreter<'_> {
                 };
                 (Value::Text(text.unwrap_or_default().to_owned()), Type::Text)
             } else {
-                (Value::Int(self.row_count.into()), Type::Int8)
+                let unknown = || {
+                    SqlError::unsupported("ROW_COUNT after a call whose overloads differ in whether they return a set")
+                        .hint("Read ROW_COUNT before that call, or make the call by SELECT INTO.")
+                };
+                (Value::Int(self.row_count.ok_or_else(unknown)?.into()), Type::Int8)
             };
             self.assign(target, value).await?;
         }

@@ -11,7 +11,7 @@ use std::time::Duration;
 use model::{Claim, DiskSpace, Epoch, HostId, SegmentId};
 
 use super::sightings::{Sightings, lacks_nothing};
-use crate::{ClusterSpace, ClusterState, CopySpace, Place};
+use crate::{ClusterSpace, ClusterState, CopySpace, Member, Place};
 
 const REVIEW_EVERY: Duration = Duration::from_millis(200);
 /// A load that is too large fills a disk only until it has been rolled back.
@@ -143,13 +143,21 @@ impl DiskBudget {
         segments.iter().copied().filter(takes_its_turn).collect()
     }
 
-    pub fn summary(&self, state: &ClusterState) -> ClusterSpace {
+    pub fn summary(&self, state: &ClusterState, sightings: &Sightings) -> ClusterSpace {
+        let is_led_for_history = |segment: &SegmentId| {
+            let membership = state.membership(*segment);
+            let shed_floor = |member: Member| sightings.last_report(*segment, member.place)?.shed_floor;
+            membership.primary.zip(membership.mirror).is_some_and(|(primary, mirror)| {
+                membership.rank(mirror.place) == 0 && shed_floor(mirror) > shed_floor(primary)
+            })
+        };
         let unfillable = self.fills.iter().filter(|(_, fill)| matches!(fill, Fill::Unfillable(_)));
         ClusterSpace {
             disks: self.accounts.iter().map(|((host, _), account)| (*host, account.space)).collect(),
             room: self.room.iter().map(|(host, room)| (*host, *room)).collect(),
             segment_bytes: state.layout().segment_ids().map(|segment| self.bytes_of(segment)).collect(),
             unfillable: unfillable.map(|((segment, place), _)| (*segment, place.host)).collect(),
+            led_for_history: state.layout().segment_ids().filter(is_led_for_history).collect(),
         }
     }
 

@@ -415,7 +415,7 @@ impl FailureDetector {
     }
 
     pub fn space(&self, state: &ClusterState) -> ClusterSpace {
-        self.budget.summary(state)
+        self.budget.summary(state, &self.sightings)
     }
 
     /// Those of the segments that can rewrite files at the same time, each with the fuller of its members' disks. Earlier

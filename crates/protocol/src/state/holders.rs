@@ -5,10 +5,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use model::catalog::{Catalog, CatalogChange, Partition, Relation, Table};
+use model::catalog::{Catalog, CatalogChange, Partition, QualifiedName, Relation, Table};
 use model::{ObjectId, StorageId};
 
-use crate::Stretch;
+use crate::{DroppedObject, Stretch, Timeline};
 
 #[derive(Default)]
 pub struct Holders {
@@ -16,6 +16,8 @@ pub struct Holders {
     held: BTreeSet<(StorageId, ObjectId, ObjectId)>,
     /// The last table to have each partition.
     last_tables: BTreeMap<ObjectId, ObjectId>,
+    /// The last name of each materialized view, which the record of its drop lacks.
+    view_names: BTreeMap<ObjectId, QualifiedName>,
 }
 
 impl Holders {
@@ -34,6 +36,9 @@ impl Holders {
 
     fn note_table(&mut self, table: &Table) {
         self.note_partitions(table.id, &table.partitioning.partitions);
+        if table.materialized.is_some() {
+            self.view_names.insert(table.id, table.name.clone());
+        }
     }
 
     fn note_partitions(&mut self, table: ObjectId, partitions: &[Partition]) {
@@ -42,6 +47,14 @@ impl Holders {
             self.held.insert((partition.storage, table, id));
             self.last_tables.insert(id, table);
         }
+    }
+
+    /// The materialized views that have been dropped, in all databases.
+    pub fn dropped_views<'a>(
+        &'a self,
+        timeline: &'a Timeline,
+    ) -> impl Iterator<Item = (&'a QualifiedName, &'a DroppedObject)> {
+        timeline.dropped.iter().filter_map(|dropped| Some((self.view_names.get(&dropped.id)?, dropped)))
     }
 
     /// Every storage that the chosen tables or their partitions have had.

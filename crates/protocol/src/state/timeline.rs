@@ -48,6 +48,7 @@ pub struct Timeline {
     /// Oldest first.
     pub dropped: Vector<DroppedObject>,
     /// Tables whose past is gone from here, though a follower may still have it. A purge can name them. Oldest first.
+    /// A materialized view is listed as soon as it is dropped, since `dropped` lacks its name.
     /// It is kept from cluster version 6, once the cluster has an archive.
     pub(crate) forgotten: Option<Vector<DroppedObject>>,
     /// When history was last given up for lack of room.
@@ -286,7 +287,7 @@ impl Timeline {
         &'a self,
         catalog: &'a Catalog,
     ) -> impl Iterator<Item = (&'a QualifiedName, &'a DroppedObject)> {
-        last_drops(self.forgotten.iter().flatten().chain(&self.dropped), catalog)
+        last_drops(self.forgotten.iter().flatten().chain(&self.dropped).filter(|it| it.table.is_some()), catalog)
     }
 
     pub fn dropped_access(&self) -> DroppedAccess {
@@ -356,10 +357,15 @@ impl Timeline {
         };
         for (id, access) in gone.iter().filter(|(id, _)| !is_minor(*id)) {
             let table = before.get(id).and_then(Relation::as_table);
+            let view = table.filter(|it| it.materialized.is_some()).map(|it| it.name.clone());
             let table = table.filter(|it| it.external.is_none() && it.materialized.is_none()).map(|it| it.name.clone());
             let schema = before.schema_holding(id).filter(|_| version >= FormatVersion::V5);
             let access = access.clone();
-            self.dropped.push_back(DroppedObject { commit, at: self.tail.until(), id, access, table, schema });
+            let dropped = DroppedObject { commit, at: self.tail.until(), id, access, table, schema };
+            if view.is_some() {
+                self.note_forgotten(DroppedObject { table: view, ..dropped.clone() });
+            }
+            self.dropped.push_back(dropped);
         }
         while self.dropped.len() > MAX_DROPPED {
             self.forget_oldest_drop();

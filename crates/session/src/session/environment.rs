@@ -85,10 +85,12 @@ impl sql::Environment for Environment<'_> {
         &self.session.routines.scope.callers_of_definers
     }
 
-    fn has_own_date_order(&self) -> bool {
+    fn has_own_date_order(&self, is_trusted: &dyn Fn(RoleId) -> bool) -> bool {
         let catalog = self.catalog();
         let running = self.session.routines.running().iter().filter_map(|id| catalog.routine(*id));
-        let of_definers = running.filter(|routine| routine.is_security_definer).flat_map(|routine| &routine.settings);
+        let definers = running.filter(|routine| routine.is_security_definer);
+        let trusted = definers.filter(|routine| catalog.access(routine.id).is_some_and(|it| is_trusted(it.owner)));
+        let of_definers = trusted.flat_map(|routine| &routine.settings);
         let of_database = catalog.database(self.session.database_id).into_iter().flat_map(|it| &it.settings);
         let mut given = of_database.chain(of_definers);
         let style = given.rfind(|(name, value)| name == DATE_STYLE && value != SAME_ORDER);

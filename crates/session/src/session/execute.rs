@@ -149,7 +149,7 @@ impl Session {
         if parsed.creates_materialized_view() {
             self.begin_statement(None)?;
             let view = self.view_for(parsed).await?;
-            return Box::pin(self.run_restricted(self.current_role(), parsed, view, client)).await;
+            return Box::pin(self.run_restricted(self.current_role(), parsed, &[], view, client)).await;
         }
         let mut locking = self.locking_by_rows();
         let (statement, view) = loop {
@@ -185,7 +185,7 @@ impl Session {
         }
         match view {
             Some(view) if let Some((owner, rest)) = statement.as_owner() => {
-                Box::pin(self.run_restricted(owner, &rest, view, client)).await
+                Box::pin(self.run_restricted(owner, &rest, &[], view, client)).await
             }
             Some(view) => match statement {
                 Statement::Query(query) => self.select(query, view, parsed.is_read_on_demand).await,

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use dispatch::ReadView;
 use model::catalog::{Catalog, Role, Table, changed_meanwhile};
-use model::{Result, RoleId, SqlError};
+use model::{Result, RoleId, SqlError, Type, Value};
 use plan::logical::Recent;
 use sql::{Parsed, Statement, Validation};
 
@@ -89,12 +89,13 @@ impl Session {
         &mut self,
         role: RoleId,
         parsed: &Parsed,
+        parameters: &[(Value, Type)],
         view: ReadView,
         client: &mut impl CopySource,
     ) -> Result<Outcome> {
         let frame = self.enter_restricted(role, &view.catalog).await?;
         drop(view);
-        let outcome = match self.resolve(parsed, &[]).await {
+        let outcome = match self.resolve(parsed, parameters).await {
             Ok((statement, Some(view))) => self.run_on_tables(statement, view, client).await,
             Ok((statement, None)) => self.run_on_session(statement).await,
             Err(error) => Err(error),

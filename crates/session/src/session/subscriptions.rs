@@ -2,7 +2,7 @@
 
 use dispatch::ReadView;
 use model::catalog::{Catalog, CatalogChange};
-use model::{Result, RoleId, SqlError, SqlState};
+use model::{Result, RoleId, SqlError, SqlState, Type, Value};
 use replication::{Defined, NewSlot};
 use sql::{Parsed, SubscriptionStatement};
 
@@ -36,6 +36,7 @@ impl Session {
         let defined = definer.run(statement).await?;
         if let Some(mut slot) = self.adopt_definition(defined).await? {
             self.commit_undisturbed().await?;
+            pause_points::reach("created").await;
             let finish = async {
                 let (rest, outcome) = match slot.keep().await {
                     Err(taken) if taken.state == SqlState::DUPLICATE_OBJECT => (slot.withdrawal(), Err(taken)),
@@ -46,7 +47,12 @@ impl Session {
                 self.adopt_definition(rest).await?;
                 self.commit_undisturbed().await.map(|()| outcome)
             };
-            let outcome = finish.await.map_err(left_unfinished)?;
+            let finished = finish.await;
+            if finished.is_err() {
+                let catalog = self.leader.snapshot().await.map_err(left_unfinished)?.catalog().clone();
+                slot.drop_if_orphaned(&catalog).await.map_err(left_unfinished)?;
+            }
+            let outcome = finished.map_err(left_unfinished)?;
             self.begin_statement(None)?;
             outcome?;
         }
@@ -72,15 +78,26 @@ impl Session {
         self.pending_checks().is_replica = true;
     }
 
+    /// Whether a subscription may write a table's few changes by one MERGE.
+    pub fn merges_changes(&self) -> bool {
+        self.settings.is_on("ledgerline.merged_changes")
+    }
+
     /// The catalog by which the open transaction's next statement would be bound.
     pub async fn catalog(&mut self) -> Result<Catalog> {
         Ok(self.open_transaction().view().await?.catalog)
     }
 
     /// Runs a write as a table's owner, so that the functions in its defaults and checks gain no rights.
-    pub async fn execute_as(&mut self, role: RoleId, parsed: &Parsed, rows: &mut impl CopySource) -> Result<Outcome> {
+    pub async fn execute_as(
+        &mut self,
+        role: RoleId,
+        parsed: &Parsed,
+        parameters: &[(Value, Type)],
+        rows: &mut impl CopySource,
+    ) -> Result<Outcome> {
         let view = self.open_transaction().view().await?;
-        let outcome = self.guard().run(Box::pin(self.run_restricted(role, parsed, view, rows))).await;
+        let outcome = self.guard().run(Box::pin(self.run_restricted(role, parsed, parameters, view, rows))).await;
         self.bound_memory = None;
         outcome
     }

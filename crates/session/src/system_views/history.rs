@@ -7,6 +7,7 @@
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
+use expr::system::Pending;
 use leader::{HistoryChange, LeaderHandle};
 use model::Type::{Bool, Interval, Text};
 use model::catalog::{DATABASE, Moment, Privileges, QualifiedName};
@@ -45,7 +46,10 @@ pub(crate) const MODULE: Module<Live> = Module {
     functions: &[
         function("ledgerline.keep_snapshot", &[Text], Bool, keep_snapshot).volatile().sees_nulls(),
         function("ledgerline.drop_snapshot", &[Text], Bool, drop_snapshot).volatile().sees_nulls(),
-        function("ledgerline.purge_history", &[Text], Bool, purge_history).volatile().sees_nulls(),
+        function("ledgerline.purge_history", &[Text], Bool, purge_history)
+            .volatile()
+            .sees_nulls()
+            .prepared_by(read_holders),
         function("ledgerline.keep_history", &[Interval], Bool, keep_history).volatile().sees_nulls(),
     ],
 };
@@ -175,6 +179,12 @@ fn drop_snapshot(live: &Live, args: Args) -> Result<Value> {
     })
 }
 
+fn read_holders(live: &Live) -> Pending<'_, ()> {
+    let leader = &live.watcher.view.leader;
+    let read = async move { leader.holders(&leader.snapshot().await?).await };
+    Box::pin(async move { live.watcher.holders.get_or_try_init(|| read).await.map(drop) })
+}
+
 /// The name means the table that has it, and every one that was dropped under it, as far as they are the caller's.
 fn purge_history(live: &Live, args: Args) -> Result<Value> {
     let mut tables = Vec::new();
@@ -192,13 +202,17 @@ fn own_tables_named(live: &Live, text: &str) -> Result<Vec<ObjectId>> {
         [schema, name] => (vec![schema.clone()], name.clone()),
         _ => return Err(invalid(format!("\"{text}\" is not the name of a table"))),
     };
+    let holders = live.watcher.holders.get().ok_or_else(|| SqlError::internal("a purge was not prepared"))?;
     for name in schemas.into_iter().map(|schema| QualifiedName { schema, name: name.clone() }) {
         let present = catalog.find(&name);
         if present.is_some_and(|relation| relation.as_table().is_none()) {
             return Err(SqlError::new(SqlState::WRONG_OBJECT_TYPE, format!("\"{text}\" is not a whole table")));
         }
         let present = present.and_then(|table| Some((table.id(), catalog.access(table.id())?.owner)));
-        let dropped = live.watcher.timeline().into_iter().flat_map(|timeline| timeline.purgeable_tables(catalog));
+        let dropped = live.watcher.timeline().into_iter().flat_map(|timeline| {
+            let views = holders.dropped_views(timeline).filter(|(_, it)| catalog.shows_under(&it.access));
+            timeline.purgeable_tables(catalog).chain(views)
+        });
         let dropped = dropped.filter(|(had, _)| **had == name).map(|(_, it)| (it.id, it.access.owner));
         let (own, others): (Vec<_>, Vec<_>) =
             present.into_iter().chain(dropped).partition(|it| live.watcher.acts_for(it.1));

@@ -93,6 +93,8 @@ pub(crate) struct Watcher {
     /// The sessions that a function may signal, listed once before the statement runs.
     sessions: OnceCell<Vec<SessionStatus>>,
     locks: OnceCell<Vec<locks::SessionsLock>>,
+    /// Where a purge finds the names of dropped materialized views.
+    holders: OnceCell<protocol::Holders>,
 }
 
 impl Watcher {
@@ -106,6 +108,7 @@ impl Watcher {
             sizes: OnceCell::new(),
             sessions: OnceCell::new(),
             locks: OnceCell::new(),
+            holders: OnceCell::new(),
         }
     }
 

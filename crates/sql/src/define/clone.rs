@@ -112,7 +112,10 @@ impl Definer<'_> {
         let keep_if_free = |old: ObjectId| if self.catalog.get(old).is_some() { self.fresh_object() } else { old };
         let copied = then.duplicate_table(source, &self.catalog, &source.name, keep_if_free)?;
         let (created, storages) = self.create_duplicate(&copied, source, Some(&numbered), true)?;
+        // A foreign key may refer to one of its logs.
+        let logs = self.duplicate_file_logs(then, source, &created, Some(&numbered), true)?;
 
+        let created = self.catalog.get(created.id).and_then(Relation::as_table).cloned().unwrap_or(created);
         let mut table = Table::clone(&created);
         for foreign in &source.foreign_keys {
             self.bring_back_foreign_key(&mut table, source, foreign, then)?;
@@ -133,7 +136,6 @@ impl Definer<'_> {
         }
         let valid = table.foreign_keys.iter().filter(|foreign| !foreign.is_unvalidated);
         let references = valid.filter_map(|foreign| Reference::find(&self.catalog, (table.id, foreign.id))).collect();
-        let logs = self.duplicate_file_logs(then, source, &table, Some(&numbered), true)?;
         Ok(self.cloned(TAG, id, table, storages, logs, references))
     }
 

@@ -101,7 +101,7 @@ impl Step {
     fn carried(&self, others: BTreeSet<ColumnId>) -> Vec<usize> {
         let values = self.change.effects.iter().flat_map(|(_, values)| values.values());
         let own = [&self.change.search, &self.change.action].into_iter().chain(values);
-        let own = own.chain(self.key.iter().map(|part| &part.stored));
+        let own = own.chain(self.key.iter().map(|part| &part.stored)).chain(&self.memberships);
         let read: BTreeSet<_> = own.flat_map(Expr::columns).chain(others).collect();
         self.old.iter().zip(&self.new).positions(|(old, new)| old != new || read.contains(&old.id)).collect()
     }

@@ -72,6 +72,8 @@ pub(super) struct Step {
     pub old: Vec<Column>,
     /// The row afterwards. A column that no effect writes is the old one.
     pub new: Vec<Column>,
+    /// Whether the old row is in each of the table's partial keys. None is ever NULL.
+    pub memberships: Vec<Expr>,
 }
 
 /// The rows to be written, with at most one action for each stored row.
@@ -190,6 +192,14 @@ impl Step {
 
         let mut faults = vec![self.changes(self.assigned().into_iter().filter(|at| self.is_of_unique_key(*at)))?];
         faults.push(Expr::And(vec![self.does(&[Effect::Insert]), exists]));
+        // A row that enters a partial key takes a value, and one that leaves it frees a value that an insert could take.
+        let moves = if self.has(Effect::Insert) { CompareOp::NotEq } else { CompareOp::Lt };
+        for before in &self.memberships {
+            let after = renamed(before, &self.old, &self.new);
+            if after != *before {
+                faults.push(when(self.does(&[Effect::Update]), expr::compare(moves, before.clone(), after)?));
+            }
+        }
         for part in &self.key {
             let stored = renamed(&part.stored, &self.old, &self.new);
             if stored != part.stored {
@@ -265,23 +275,23 @@ impl Binder<'_> {
         let (Parameters::Values(all), Some(feed)) = (self.parameters, &self.writes.feed) else {
             return Err(SqlError::internal("a feed has no values"));
         };
-        let is_generated = keyed.table.columns.iter().any(|column| column.generated.is_some());
-        let has_partial_key = keyed.table.keys().any(|key| key.predicate.is_some());
-        refuse(is_generated || has_partial_key, "a feed of changes to this table")?;
         let mut statements = Statements::new(all, feed.rows, &mut self.columns)?;
         let mut changes = Vec::new();
         for signature in &statements.signatures {
             self.set_feed_row(|| FeedRow::In(signature.parameters.clone()));
-            let mut change = bind(self)?;
-            // A row's hidden columns change when it is written, and a volatile call would be made out of turn.
-            let is_unfit = |expr: &mut Expr| {
-                let reads_hidden = keyed.target.hidden.iter().any(|field| expr.columns().contains(&field.column.id));
-                reads_hidden || expr.is_volatile() || self.deferred.any_in(expr)
-            };
-            refuse(change.exprs_mut().any(is_unfit), "this expression in a feed")?;
-            changes.push(change);
+            changes.push(bind(self)?);
         }
         let old = columns_of(&keyed.target.fields);
+        // Later statements and the checks of each version read generated columns, so these cannot wait until the row is stored.
+        for (_, values) in changes.iter_mut().flat_map(|change| &mut change.effects) {
+            self.spell_out_generated(&keyed.table, &old, values)?;
+        }
+        // A row's hidden columns change when it is written, and a volatile call would be made out of turn.
+        let is_unfit = |expr: &mut Expr| {
+            let reads_hidden = keyed.target.hidden.iter().any(|field| expr.columns().contains(&field.column.id));
+            reads_hidden || expr.is_volatile() || self.deferred.any_in(expr)
+        };
+        refuse(changes.iter_mut().flat_map(Change::exprs_mut).any(is_unfit), "this expression in a feed")?;
         let key = match &mut proposed {
             Some(proposed) => self.proposed_key(proposed, &mut statements)?,
             None => self.take_key(&mut changes, &old, &mut statements)?,
@@ -418,7 +428,13 @@ impl Binder<'_> {
         let action = self.columns.add("action", Type::Int4);
         let inserts = change.effects.iter().any(|(effect, _)| *effect == Effect::Insert);
         let searched = self.lock_partitions_of_keys(keyed, if inserts { &[] } else { &key }, statements)?;
-        Ok(Step { table: keyed.table.clone(), searched, key, fixed, change, matched: keyed.matched, action, old, new })
+        let table = keyed.table.clone();
+        let mut memberships = Vec::new();
+        for predicate in table.enforced_keys().flat_map(|key| &key.predicate) {
+            let row = self.row_of(&table, &old);
+            memberships.push(Expr::Coalesce(vec![self.check_condition(&table, predicate, row)?, Expr::FALSE]));
+        }
+        Ok(Step { table, searched, key, fixed, change, matched: keyed.matched, action, old, new, memberships })
     }
 
     /// Returns the table with only the partitions that may have some statement's key. Without a key, that is all of them.
@@ -444,7 +460,8 @@ impl Binder<'_> {
         if !step.has(Effect::Delete) {
             return Ok(());
         }
-        let may_take_freed_key = step.table.enforced_keys().any(|key| !step.is_within_chain(&key.columns));
+        let may_take_freed_key =
+            step.table.enforced_keys().any(|key| key.predicate.is_some() || !step.is_within_chain(&key.columns));
         refuse(step.has(Effect::Insert) && may_take_freed_key, "freeing and taking keys in a feed")?;
 
         let root = |id: ObjectId| self.catalog.root_table(id).map_or(id, |root| root.id);

@@ -85,9 +85,12 @@ impl Binder<'_> {
             ast::FromSource::Function(function) => self.table_function(function, alias)?,
             ast::FromSource::Sample(sample) => return self.sample(sample),
             ast::FromSource::Subquery { query, lateral } => {
+                let around = std::mem::take(&mut self.calls.has_count_drawn_once);
                 let rows =
                     if *lateral { self.query(query) } else { self.seeing(Vec::new(), |binder| binder.query(query)) }?;
                 let (plan, fields) = self.materialize(rows)?;
+                self.check_counts_are_redrawn(&plan)?;
+                self.calls.has_count_drawn_once |= around;
                 if !lateral {
                     self.note_constants(query, &fields);
                 }

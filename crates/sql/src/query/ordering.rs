@@ -9,6 +9,7 @@ use plan::{Frame, Window, WindowCall, WindowFunction};
 use super::Rows;
 use crate::binder::Binder;
 use crate::blame::blame_output;
+use crate::calls::makes_volatile_call;
 use crate::deferred::Deferred;
 use crate::scalar::{comparable, is_null, not};
 use crate::scope::Clause;
@@ -469,6 +470,7 @@ impl Binder<'_> {
             }
             let outer_columns = Vec::from_iter(rows.free_columns().into_iter().chain(self.calling_row()));
             if count.columns().is_empty() && outer_columns.is_empty() {
+                self.calls.has_count_drawn_once = true;
                 return Ok(count);
             }
             source = self.attach(source, [&count])?;
@@ -484,6 +486,15 @@ impl Binder<'_> {
         self.size.count_join()?;
         self.deferred.insert(value.id, Deferred::Subquery { kind: JoinKind::Single, plan });
         Ok(value.into())
+    }
+
+    /// Refuses a subquery that is run for each outer row, if a volatile count within it has been drawn once for all of them.
+    pub fn check_counts_are_redrawn(&self, subquery: &Logical) -> Result<()> {
+        if !self.calls.has_count_drawn_once || subquery.free_columns().is_empty() {
+            return Ok(());
+        }
+        Err(SqlError::unsupported("a volatile LIMIT or OFFSET in an uncorrelated part of a correlated subquery")
+            .hint("To draw it for each outer row, mention that row in the query that has the count."))
     }
 
     /// The value of LIMIT or OFFSET, if it is known now. NULL means that there is none.
@@ -513,10 +524,4 @@ impl Binder<'_> {
             number.into(),
         )
     }
-}
-
-fn makes_volatile_call(expr: &Expr) -> bool {
-    let mut found = false;
-    expr.visit(&mut |part| found |= part.is_volatile_call() && !part.is_stand_in());
-    found
 }

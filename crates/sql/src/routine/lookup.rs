@@ -390,6 +390,7 @@ impl Binder<'_> {
             self.denial = self.require(routine.id, Privileges::EXECUTE).err();
         }
         self.calls.has_any = true;
+        self.writes.feed.iter_mut().for_each(|feed| feed.has_call = true);
         self.relied_on.push(routine.id);
         let call = self.pass_arguments(best, values)?;
         if let Some(recorded) = self.recorder.recorded_if_on() {

@@ -180,7 +180,7 @@ impl Request<'_, '_> {
                 return self.ordered_set("percentile_cont", vec![fraction.clone()], key);
             }
             ("min" | "max", [arg]) if let Some(locale) = self.binder.collations.order_of([arg])? => {
-                let key = key_with_padding(arg.clone(), locale)?;
+                let key = key_with_padding(self.binder.evaluated_once(arg.clone()), locale)?;
                 let extreme = self.add(if name == "min" { Min } else { Max }, vec![key], Vec::new(), Type::Bytea);
                 return Ok(expr::collate(
                     text_of_key(extreme, arg.ty(), locale)?,
@@ -344,6 +344,9 @@ impl Request<'_, '_> {
         let is_padded = key.expr.ty() == Type::Char(None);
         refuse(is_padded && function == AggregateFunction::Mode, "mode of character values of several lengths")?;
         let text_type = behind_key(&key.expr);
+        // A sort key has no trailing blanks, and only a length could bring them back.
+        let loses_blanks = matches!(text_type, Some((Type::Char(None), _)));
+        refuse(loses_blanks, &format!("{name} of character values of several lengths under an ICU collation"))?;
         let chosen = ignoring_padding(key.expr.clone(), |expr| {
             let ty = expr.ty();
             self.add(function, args, vec![SortKey { expr, ..key }], ty)

@@ -31,8 +31,11 @@ impl Binder<'_> {
 
     fn named_subquery(&mut self, query: &ast::Query) -> Result<(Logical, Vec<crate::scope::Field>)> {
         self.check_subquery_is_allowed()?;
+        let around = std::mem::take(&mut self.calls.has_count_drawn_once);
         let rows = self.beyond_row_locks(|binder| binder.perhaps_unneeded(|binder| binder.query(query)));
         let (plan, fields) = self.materialize(rows?)?;
+        self.check_counts_are_redrawn(&plan)?;
+        self.calls.has_count_drawn_once = around;
         self.modifiers.of_subquery = fields.first().and_then(|field| self.columns.modifier(field.column));
         self.modifiers.note_subquery(fields.first().map(|field| field.column));
         Ok((plan, fields))

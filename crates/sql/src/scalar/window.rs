@@ -405,6 +405,8 @@ impl Binder<'_> {
 
     /// The value of an offset, which must be a constant. It is NULL if it is not known until the plan is to run.
     fn frame_offset(&mut self, offset: &Expr, which: &str) -> Result<Value> {
+        // It would be computed once, however often its query is run.
+        crate::refusal::refuse(crate::calls::makes_volatile_call(offset), "a frame offset that is volatile")?;
         let value = match self.value_now(offset) {
             Ok(value) => value,
             Err(error) => return self.reject_offset(self.without_hidden_variables(error)).map(|()| Value::Null),

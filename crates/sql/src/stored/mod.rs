@@ -171,7 +171,8 @@ impl<'a> Binder<'a> {
         definition: &Definition,
         row: Source,
     ) -> Result<Expr> {
-        self.value_from_row(&parse_expr(&exact_sql(&self.catalog, definition, &table.columns)?)?, column, row)
+        let value = parse_expr(&exact_sql(&self.catalog, definition, &table.columns)?)?;
+        self.of_row_alone(definition, |binder| binder.value_from_row(&value, column, row))
     }
 
     fn value_from_row(&mut self, value: &ast::Expr, column: &TableColumn, row: Source) -> Result<Expr> {
@@ -257,7 +258,8 @@ impl<'a> Binder<'a> {
 
     pub fn check_condition(&mut self, table: &Table, definition: &Definition, row: Source) -> Result<Expr> {
         let condition = parse_expr(&exact_sql(&self.catalog, definition, &table.columns)?)?;
-        self.in_either_reading(|binder| binder.row_condition(Clause::Check, &condition, row.clone()), |_| true)
+        let bind = |binder: &mut Self| binder.row_condition(Clause::Check, &condition, row.clone());
+        self.of_row_alone(definition, |binder| binder.in_either_reading(bind, |_| true))
     }
 
     fn default_value(&mut self, default: &ast::Expr, column: &TableColumn) -> Result<Expr> {

@@ -29,6 +29,7 @@ use text::Text;
 
 pub(crate) use crate::ast;
 pub(crate) use crate::command::*;
+use crate::parsed::{Parsed, Summary};
 
 /// Splits and parses a query string. Empty statements are left out.
 ///

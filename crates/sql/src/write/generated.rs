@@ -35,6 +35,25 @@ pub(crate) fn refuse_generated(table: &Table, row: &[Column], condition: &Expr) 
 }
 
 impl Binder<'_> {
+    /// Gives each generated column among the `assigned` its expression over the other values, or else over the `old` row.
+    pub fn spell_out_generated(
+        &mut self,
+        table: &Table,
+        old: &[Column],
+        assigned: &mut BTreeMap<usize, Expr>,
+    ) -> Result<()> {
+        for (position, column) in table.columns.iter().enumerate() {
+            let Some(definition) = column.generated.as_ref().filter(|_| assigned.contains_key(&position)) else {
+                continue;
+            };
+            let row = self.row_of(table, old);
+            let mut value = self.generated_value(table, column, definition, row)?;
+            value.replace(&mut |part| assigned.get(&old.iter().position(|it| Some(*it) == part.as_column())?).cloned());
+            assigned.insert(position, value);
+        }
+        Ok(())
+    }
+
     /// Replaces the values of a row's generated columns, at the positions that are due.
     pub fn with_generated(
         &mut self,

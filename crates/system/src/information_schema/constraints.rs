@@ -1,10 +1,12 @@
 //! Constraints. To the standard, NOT NULL is a CHECK like any other. `enforced` tells a key from a hint.
 
+use std::collections::BTreeSet;
+
 use model::ColumnNumber;
 use model::catalog::{Constraint, ForeignKey, KeyKind, Privileges, Relation, TableColumn, Timing};
 
 use super::{System, yes_or_no};
-use crate::pg_catalog::{check_clause, is_enforced, referenced_key};
+use crate::pg_catalog::{check_clause, domain_check_clause, is_enforced, referenced_key};
 use crate::snapshot::constraints;
 use crate::{Module, Snapshot, relation};
 
@@ -74,12 +76,23 @@ const TABLE_CONSTRAINTS: System = relation!(information_schema.table_constraints
     }
 );
 
+/// The schema, name and clause of each check of a table or a domain. As in PostgreSQL, equal ones are listed once.
+fn checks(snapshot: &Snapshot) -> BTreeSet<(String, String, String)> {
+    let of_tables = snapshot.owned_relations().flat_map(|table| listed(snapshot, table));
+    let of_tables = of_tables.filter_map(|it| Some((it.table.name().schema.clone(), it.name, it.clause?)));
+    let of_domains = snapshot.domain_checks().filter(|(domain, _)| snapshot.acts_as(snapshot.owner(domain.id)));
+    let of_domains = of_domains.filter_map(|(domain, check)| {
+        Some((domain.name.schema.clone(), check.name.clone(), domain_check_clause(snapshot, check, false)?))
+    });
+    of_tables.chain(of_domains).collect()
+}
+
 const CHECK_CONSTRAINTS: System = relation!(information_schema.check_constraints(13011), |snapshot|
-    for listed in snapshot.owned_relations().flat_map(|table| listed(snapshot, table)).filter(|it| it.clause.is_some()) => {
+    for (schema, name, clause) in checks(snapshot).into_iter() => {
         constraint_catalog: Name = &snapshot.asker.database,
-        constraint_schema: Name = &listed.table.name().schema,
-        constraint_name: Name = &listed.name,
-        check_clause: Varchar(None) = listed.clause.as_ref(),
+        constraint_schema: Name = schema,
+        constraint_name: Name = name,
+        check_clause: Varchar(None) = clause,
     }
 );
 

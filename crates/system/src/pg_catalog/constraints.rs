@@ -139,13 +139,17 @@ fn definition(snapshot: &Snapshot, args: Args) -> Result<Value> {
     };
     let of_domain = || {
         let (_, check) = snapshot.domain_checks().find(|(_, check)| check.id == args.object(0))?;
-        Some(format!("CHECK {}", clause(check, &snapshot.domain_expression(&check.condition, args.is_true(1))?)))
+        Some(format!("CHECK {}", domain_check_clause(snapshot, check, args.is_true(1))?))
     };
     Ok(snapshot.constraint(args.object(0)).map_or_else(of_domain, spell).into_value())
 }
 
 pub fn check_clause(snapshot: &Snapshot, table: &Relation, check: &CheckConstraint, is_pretty: bool) -> Option<String> {
     Some(clause(check, &expression(snapshot, table, &check.condition, is_pretty)?))
+}
+
+pub fn domain_check_clause(snapshot: &Snapshot, check: &CheckConstraint, is_pretty: bool) -> Option<String> {
+    Some(clause(check, &snapshot.domain_expression(&check.condition, is_pretty)?))
 }
 
 fn clause(check: &CheckConstraint, condition: &str) -> String {

@@ -27,7 +27,7 @@ pub(crate) mod types;
 mod usage;
 mod user_types;
 
-pub(crate) use constraints::{check_clause, is_enforced, referenced_key};
+pub(crate) use constraints::{check_clause, domain_check_clause, is_enforced, referenced_key};
 pub(crate) use database::collation_name;
 pub(crate) use definitions::{expression, view_definition};
 pub(crate) use routine_sql::default as parameter_default;

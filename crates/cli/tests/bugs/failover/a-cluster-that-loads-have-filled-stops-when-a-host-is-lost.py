@@ -42,17 +42,20 @@ def scrape(console):
     return urllib.request.urlopen(console.rstrip("/") + "/metrics").read().decode()
 
 
-def shows_free_bytes():
-    return all(abs(disk["free_bytes"] - shutil.disk_usage(folder).free) < 20 << 20 for disk, folder in zip(cluster.status()["disks"], folders))
+def look_at_still_disks():
+    """The status, and the free bytes of each disk. Nothing if a merge changed them meanwhile."""
+    before = [shutil.disk_usage(folder).free for folder in folders]
+    status = cluster.status()
+    is_still = all(abs(shutil.disk_usage(folder).free - free) < 1 << 20 for folder, free in zip(folders, before))
+    return (status, before) if is_still else None
 
 
 def check_figures():
-    # A merge may end between the two looks.
-    require(wait_for(shows_free_bytes, 30), "status does not show the disks' free bytes")
-    status = cluster.status()
+    status, free_bytes = wait_for(look_at_still_disks, 30) or rig.undecided("the disks never came to rest")
     require([sorted(disk) for disk in status["disks"]] == [["free_bytes", "host", "total_bytes"]] * 4, f"disks are {status['disks']}")
-    for disk, folder in zip(status["disks"], folders):
-        require((disk["host"], disk["total_bytes"]) == (folder.name, MEBIBYTES << 20), f"{folder.name} is shown as {disk}")
+    for disk, folder, free in zip(status["disks"], folders, free_bytes):
+        is_near = abs(disk["free_bytes"] - free) < 20 << 20
+        require(is_near and (disk["host"], disk["total_bytes"]) == (folder.name, MEBIBYTES << 20), f"{folder.name} is shown as {disk}")
     losses = {loss["name"] for loss in status["would_not_survive"] if "room to rebuild" in str(loss["reasons"])}
     require(losses == {folder.name for folder in folders}, f"would_not_survive counts space for {losses}")
     view = ask("SELECT count(DISTINCT dfhostname), max(total_bytes), bool_and(dfspace = free_bytes / 1024) FROM gp_toolkit.gp_disk_free")

@@ -24,4 +24,6 @@ with rig.Cluster(hosts=3, segments_per_host=1) as cluster:
         rig.undecided("the control failed")
     connection.execute("SET statement_timeout = '30s'")
     got = insert("noted")
-    rig.verdict(got != f"INSERT 0 {ROWS}", f"the INSERT gave {got}")
+    if got not in ("57014", f"INSERT 0 {ROWS}"):
+        rig.undecided(f"the INSERT gave {got}")
+    rig.verdict(got == "57014", f"the INSERT gave {got}")

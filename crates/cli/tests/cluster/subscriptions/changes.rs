@@ -6,8 +6,18 @@ const LONG: &str = "(SELECT string_agg(md5(n::text), '') FROM generate_series(1,
 
 #[tokio::test]
 async fn every_kind_of_change_leaves_the_tables_equal() {
+    make_every_kind_of_change(true).await;
+}
+
+#[tokio::test]
+async fn every_kind_of_change_leaves_the_tables_equal_when_staged() {
+    make_every_kind_of_change(false).await;
+}
+
+async fn make_every_kind_of_change(merges: bool) {
     let pair = Pair::start().await;
     let Pair { there, here, .. } = &pair;
+    here.run(&format!("ALTER ROLE CURRENT_USER SET ledgerline.merged_changes = {merges}")).await;
     pair.on_both(&format!(
         r#"{MARKS};
         CREATE TABLE keyed (id int PRIMARY KEY, long text, n int);
@@ -65,6 +75,9 @@ async fn every_kind_of_change_leaves_the_tables_equal() {
         ))
         .await;
     pair.assert_equal(&all).await;
+    // Two tables have no key. If a MERGE had failed, the next try would have staged them all.
+    let stages = here.value("SELECT count(*) FROM pg_class WHERE relname LIKE 'stage%'").await;
+    assert_eq!(stages == "2", merges, "{stages}");
 
     there
         .run(
@@ -82,6 +95,29 @@ async fn every_kind_of_change_leaves_the_tables_equal() {
     pair.catch_up().await;
     assert_eq!(here.rows("SELECT * FROM here_keyed ORDER BY id").await, ["2|after|1|mine", "3|NULL|NULL|new"]);
     pair.cluster.assert_nothing_panicked();
+}
+
+#[tokio::test]
+async fn a_narrower_column_rounds_numbers_and_refuses_long_strings() {
+    let pair = Pair::start().await;
+    let Pair { there, here, .. } = &pair;
+    pair.on_both(MARKS).await;
+    there
+        .run("CREATE TABLE t (id numeric PRIMARY KEY, code text, codes text[]); CREATE PUBLICATION p FOR ALL TABLES")
+        .await;
+    there.run("INSERT INTO t VALUES (1.26)").await;
+    here.run("CREATE TABLE t (id numeric(4, 1) PRIMARY KEY, code varchar(3), codes varchar(3)[])").await;
+    here.run(&pair.create("")).await;
+    pair.catch_up().await;
+    there.run("UPDATE t SET code = 'abc'; INSERT INTO t VALUES (2.04)").await;
+    pair.catch_up().await;
+    for change in ["code = 'abcd'", "code = 'x', codes = '{abcd}'"] {
+        there.run(&format!("UPDATE t SET {change}")).await;
+        assert_eq!(pair.stop("error_code").await, "22001");
+        here.run(&format!("ALTER SUBSCRIPTION s SKIP (lsn = '{}')", pair.stop("error_lsn").await)).await;
+        pair.catch_up().await;
+    }
+    assert_eq!(here.rows("SELECT * FROM t ORDER BY id").await, ["1.3|abc|NULL", "2.0|NULL|NULL"]);
 }
 
 #[tokio::test]

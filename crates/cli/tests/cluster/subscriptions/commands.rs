@@ -148,6 +148,25 @@ async fn a_create_that_is_cut_short_leaves_no_slot_that_a_drop_would_not_remove(
 }
 
 #[tokio::test]
+async fn a_drop_during_its_create_leaves_no_slot() {
+    let mut cluster = Cluster::reserve(LEDGERLINE, 3, 1).await;
+    let points = PausePoints::of(&mut cluster);
+    cluster.up().await;
+    let pair = Pair::around(cluster).await;
+    let Pair { there, here, cluster, .. } = &pair;
+    there.run("CREATE PUBLICATION p FOR ALL TABLES").await;
+    points.hold("created");
+    let drop = async {
+        points.await_arrival("created").await;
+        cluster.connect().await.run("DROP SUBSCRIPTION s").await;
+        points.release("created");
+    };
+    let create = pair.create("WITH (enabled = false)");
+    assert!(tokio::join!(here.try_rows(&create), drop).0.is_err());
+    assert!(there.rows(SLOTS).await.is_empty());
+}
+
+#[tokio::test]
 async fn a_create_whose_slots_name_is_taken_while_it_waits_leaves_nothing() {
     let pair = Pair::start().await;
     let Pair { publisher, there, here, .. } = &pair;

@@ -102,3 +102,23 @@ async fn a_publisher_that_no_longer_has_the_next_transaction_is_not_followed() {
     pair.here.run("ALTER SUBSCRIPTION s ENABLE").await;
     assert_eq!(pair.stop("(SELECT max(id) FROM ledger)").await, "1000");
 }
+
+/// The publisher looks a publication up as of each change, so only one that is older can give what the dropped one did not.
+#[tokio::test]
+async fn changes_that_were_made_after_a_publication_was_dropped_are_not_passed_over() {
+    let pair = Pair::start().await;
+    let Pair { there, here, .. } = &pair;
+    pair.on_both(&format!("{MARKS}; {LEDGER}")).await;
+    there.run("CREATE PUBLICATION p FOR ALL TABLES; CREATE PUBLICATION older FOR ALL TABLES").await;
+    here.run(&pair.create("")).await;
+    pair.catch_up().await;
+    there.run("DROP PUBLICATION p").await;
+    there.run("INSERT INTO ledger VALUES (1, 1)").await;
+    there.run("CREATE PUBLICATION newer FOR ALL TABLES").await;
+    assert_eq!(pair.stop("error_code").await, "42704");
+
+    here.run("ALTER SUBSCRIPTION s SET PUBLICATION newer").await;
+    eventually("it stops again", async || pair.stop("error_message").await.contains("newer").then_some(())).await;
+    here.run("ALTER SUBSCRIPTION s SET PUBLICATION older").await;
+    pair.assert_equal("ledger").await;
+}

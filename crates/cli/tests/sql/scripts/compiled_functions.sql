@@ -18,7 +18,7 @@ END $$;
 SELECT id, postage(kilos) FROM parcel WHERE id % 97 = 0 ORDER BY id;
 SELECT postage(kilos) > 15, count(*), sum(postage(kilos)) FROM parcel GROUP BY postage(kilos) > 15 ORDER BY 1;
 SELECT zone, postage(sum(kilos)) FROM parcel GROUP BY ROLLUP (zone) ORDER BY 1, 2;
-SELECT count(*) FROM parcel a JOIN parcel b ON postage(a.kilos) = b.kilos WHERE a.id < 30;
+SELECT a.id, b.id FROM parcel a JOIN parcel b ON postage(a.kilos) = b.kilos WHERE a.id < 30 ORDER BY 1, 2;
 CREATE FUNCTION size_of(n int, OUT label varchar) LANGUAGE plpgsql STRICT IMMUTABLE AS $$
 DECLARE half CONSTANT numeric(4,1) := n % 100 / 3.0; other ALIAS FOR n;
 BEGIN

@@ -127,3 +127,17 @@ BEGIN
     BEGIN pair[2] := 0; EXCEPTION WHEN check_violation THEN INSERT INTO assigned VALUES (1, pair); END;
 END $$;
 SELECT * FROM assigned;
+
+-- A function with a variable of a domain runs on the segments, and so may look rows up.
+CREATE DOMAIN share AS numeric(4, 1) NOT NULL CHECK (VALUE BETWEEN 0 AND 100);
+CREATE TABLE portion (id int, part numeric);
+INSERT INTO portion VALUES (1, 12.34), (2, 60), (3, NULL), (4, 100.04);
+CREATE FUNCTION doubled_share(wanted int) RETURNS text STABLE LANGUAGE plpgsql AS $$ DECLARE s script_domains.share := 0; BEGIN SELECT part INTO s FROM portion WHERE id = wanted; BEGIN s := 2 * s; EXCEPTION WHEN check_violation THEN RETURN s || ': ' || SQLERRM; END; RETURN s; END $$;
+SELECT id, doubled_share(id) FROM portion WHERE id <> 3 ORDER BY id;
+SELECT doubled_share(id) FROM portion;
+CREATE FUNCTION unset_share(n int) RETURNS int LANGUAGE plpgsql AS $$ BEGIN IF n > 3 THEN DECLARE s script_domains.share; BEGIN RETURN 0; END; END IF; RETURN n; END $$;
+SELECT sum(unset_share(id)) FROM portion WHERE id <= 3;
+SELECT sum(unset_share(id)) FROM portion;
+CREATE FUNCTION unread_share(n numeric) RETURNS int LANGUAGE plpgsql AS $$ DECLARE s script_domains.share := n * 2; BEGIN RETURN 1; END $$;
+SELECT sum(unread_share(part)) FROM portion WHERE id = 1;
+SELECT sum(unread_share(part)) FROM portion WHERE id <= 2;

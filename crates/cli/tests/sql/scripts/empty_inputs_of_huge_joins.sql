@@ -1,8 +1,6 @@
 -- The fuzzer found these shapes. Joining `big` to itself on `k` makes 10 billion rows, and no result needs any of them.
 SET statement_timeout = '60s';
 SET ledgerline.disabled_rules = '';
--- Keeping every group would compute the huge join's aggregate by itself, before anything is found to be empty.
-SET ledgerline.kept_groups = off;
 CREATE TABLE big (id int, k int, v int) DISTRIBUTED BY (id);
 INSERT INTO big SELECT n, 1, n % 10 * 2 FROM generate_series(1, 100000) n;
 CREATE TABLE small (id int, v int) DISTRIBUTED BY (id);

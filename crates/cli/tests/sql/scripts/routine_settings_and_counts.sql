@@ -9,6 +9,9 @@ BEGIN
     PERFORM * FROM item; x := abs(1); GET DIAGNOSTICS n = ROW_COUNT; seen := seen || n;
     PERFORM * FROM item; IF EXISTS (SELECT FROM item) THEN END IF; GET DIAGNOSTICS n = ROW_COUNT; seen := seen || n;
     PERFORM * FROM item; IF found THEN END IF; GET DIAGNOSTICS n = ROW_COUNT; seen := seen || n;
+    PERFORM * FROM item; x := count(*); GET DIAGNOSTICS n = ROW_COUNT; seen := seen || n;
+    PERFORM * FROM item; x := 1 + row_number() OVER (); GET DIAGNOSTICS n = ROW_COUNT; seen := seen || n;
+    PERFORM * FROM item; x := generate_series(1, 0); GET DIAGNOSTICS n = ROW_COUNT; seen := seen || n;
     RETURN seen;
 END $$;
 SELECT counts();

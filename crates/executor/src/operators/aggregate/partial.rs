@@ -25,6 +25,8 @@ const FREQUENT_GROUPS: usize = 64;
 const FREQUENT_SHARE: usize = 16;
 /// On their way to a motion they are never left unreduced if they have the rows of so many segments.
 const BURDENSOME_SEGMENTS: usize = 6;
+/// A key with one segment's share of the rows is likely to be among the first so many groups for each segment.
+const FIRST_GROUPS_PER_SEGMENT: usize = 2;
 /// A table grows no further for more groups than this, nor for groups with fewer rows each than that.
 const MAX_GROUPS: usize = 512 << 10;
 const MIN_ROWS_PER_GROUP: usize = 3;
@@ -119,8 +121,9 @@ impl Partial {
             let has_frequent_groups = self.table.rows_in(0..FREQUENT_GROUPS) * FREQUENT_SHARE >= batch.rows();
             let is_cheap = is_stale && (!has_strings || has_frequent_groups);
             let min_saving = if is_cheap && self.destination == Destination::Downstream { 4 } else { 2 };
+            let first_groups = FREQUENT_GROUPS.max(FIRST_GROUPS_PER_SEGMENT * self.sites);
             let would_burden = self.destination == Destination::Downstream
-                && self.table.rows_in(0..FREQUENT_GROUPS) * self.sites >= BURDENSOME_SEGMENTS * batch.rows()
+                && self.table.rows_in(0..first_groups) * self.sites >= BURDENSOME_SEGMENTS * batch.rows()
                 && is_stale;
             if self.table.groups() > rows - rows / min_saving
                 && !would_burden

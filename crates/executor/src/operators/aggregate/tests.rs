@@ -188,6 +188,23 @@ fn a_partial_aggregation_stops_trying_on_unique_keys_and_resumes_when_they_repea
 }
 
 #[test]
+fn among_many_segments_a_partial_aggregation_keeps_reducing_a_few_keys_that_have_the_rows_of_ten() {
+    const ROWS: usize = 600_000;
+    let random = &mut StdRng::seed_from_u64(0);
+    let key = |number| if random.random_ratio(1, 20) { random.random_range(-4..0) } else { number as i128 * 7919 };
+    let sample = Sample::of_rows(&[Type::Int8], (0..ROWS).map(key).map(|key| vec![Value::Int(key)]));
+    let setup = Setup { sites: 192, ..setup(1 << 30, 1) };
+    let mut partial = partial(&node(&sample, 1, &[Aggregate::count_rows()], true), &setup).unwrap();
+    let mut output = Vec::new();
+    for rows in sample.rows.chunks(4096) {
+        partial.push(Batch::from_rows(&[Type::Int8.layout()], rows)).unwrap();
+        output.extend(std::iter::from_fn(|| partial.pull().unwrap()).flat_map(|batch| rows_of(&batch)));
+    }
+    let unreduced = output.iter().filter(|row| row[0].as_int().unwrap() < 0).count();
+    assert!(unreduced < ROWS / setup.sites, "{unreduced} rows");
+}
+
+#[test]
 fn a_key_is_output_as_its_own_group_spelled_it() {
     let one = |mantissa, scale| Value::Numeric(Numeric::new(mantissa, scale));
     let rows = [vec![Value::Int(1), one(10, 1)], vec![Value::Int(2), one(100, 2)]];

@@ -3,6 +3,7 @@
 //! The denser the codes, the simpler the map. Groups are numbered from 0 without gaps.
 
 use model::batch::BATCH_ROWS;
+use model::copying::{MAX_UNPREFETCHED_BYTES, prefetching};
 
 use super::keys::{NO_CODE, NONE};
 use super::lines::{Line, Lines};
@@ -159,7 +160,22 @@ impl Index {
     pub fn find(&self, codes: &[u64], groups: &mut Vec<u32>) {
         match self {
             Index::Hashed(lines) => lines.find(codes, groups),
+            Index::Ranked(blocks) if self.looks_ahead() => {
+                self.find_by_position(prefetching(blocks, codes, |code| (code / 32) as usize), groups);
+            }
+            Index::Bits(words) | Index::Placed(words) if self.looks_ahead() => {
+                self.find_by_position(prefetching(words, codes, |code| (code / 64) as usize), groups);
+            }
             _ => self.find_by_position(codes.iter().copied(), groups),
+        }
+    }
+
+    /// Whether a look-up prefetches for later codes, and so needs a list of them.
+    pub fn looks_ahead(&self) -> bool {
+        match self {
+            Index::Hashed(_) => true,
+            Index::Ranked(_) | Index::Bits(_) | Index::Placed(_) => self.bytes() > MAX_UNPREFETCHED_BYTES,
+            Index::Direct(_) | Index::Complete(_) => false,
         }
     }
 
@@ -210,4 +226,25 @@ fn none_if_absent(words: &[u64], code: u64) -> u32 {
 #[inline(always)]
 fn clamped<T>(entries: &[T], position: u64) -> &T {
     &entries[(position as usize).min(entries.len() - 1)]
+}
+
+#[cfg(test)]
+#[test]
+fn an_index_that_looks_ahead_finds_the_same_groups_for_any_number_of_codes() {
+    const WORDS: usize = MAX_UNPREFETCHED_BYTES / size_of::<u64>() + 1;
+    let span = 64 * WORDS as u64;
+    let draw = |number: u64| model::xxh3::hash(&number.to_le_bytes(), 0);
+    let words: Vec<u64> = (0..WORDS as u64).map(draw).chain([0]).collect();
+    for index in [Index::of_bitmap(&words[..WORDS], span), Index::Bits(words.clone()), Index::Placed(words)] {
+        assert!(index.looks_ahead());
+        for count in [0, 1, 95, 96, 97, BATCH_ROWS as u64] {
+            let codes: Vec<_> =
+                (0..count).map(|row| if row % 9 == 8 { NO_CODE } else { draw(row) % (2 * span) }).collect();
+            let mut found = Vec::new();
+            let mut expected = Vec::new();
+            index.find(&codes, &mut found);
+            index.find_by_position(codes.iter().copied(), &mut expected);
+            assert_eq!(found, expected);
+        }
+    }
 }

@@ -139,7 +139,7 @@ impl Coding {
     ) {
         if let (Coding::Packed { digits, .. }, [key]) = (self, keys)
             && (key.null_count() == 0 || !nulls_equal[0])
-            && !matches!(index, Index::Hashed(_))
+            && !index.looks_ahead()
         {
             let digit = digits[0].clone();
             let start = groups.len();

@@ -12,6 +12,7 @@ use arrow::array::{Array, AsArray};
 use arrow::datatypes::{Int16Type, Int32Type, Int64Type};
 use columnar::KeyFilter;
 use memory::{Account, Reservation};
+use model::copying::prefetching;
 use model::{Batch, Layout, Result, SqlError};
 use plan::physical::{KeySpan, Node, Prefilter, RuntimeFilterId};
 
@@ -63,12 +64,15 @@ impl Bitmap {
     fn insert<T: Copy + Into<i64>>(&self, keys: &[T]) {
         let (words, first_word) = (&self.words[..], self.first_word);
         let outside = words.len() as u64 - 1;
-        let word_of = |key: i64| &words[((key >> 6).wrapping_sub(first_word) as u64).min(outside) as usize];
+        let position_of = |key: i64| (key >> 6).wrapping_sub(first_word) as u64;
+        let word_of = |key: i64| &words[position_of(key).min(outside) as usize];
         let mut new_keys = [0; STRIDE];
-        for stride in keys.chunks(STRIDE) {
+        let strides = keys.len().div_ceil(STRIDE);
+        let mut keys = prefetching(words, keys, |key| position_of(key.into()) as usize);
+        for _ in 0..strides {
             // Most keys repeat. A branch or a locked write for each new one would keep the looks from overlapping.
             let mut count = 0;
-            for &key in stride {
+            for key in keys.by_ref().take(STRIDE) {
                 let key: i64 = key.into();
                 new_keys[count % STRIDE] = key;
                 count += (!word_of(key).load(Relaxed) >> (key & 63) & 1) as usize;

@@ -5,8 +5,9 @@ use model::{Interval, Result, SqlError, SqlState, Value};
 
 use super::expression::type_name;
 use super::{Kind, Lowering, contents, malformed, options, required, value_text};
-use crate::command::{Command, Parsed};
+use crate::command::Command;
 use crate::interval_fields::interval_with_fields;
+use crate::parsed::Parsed;
 use crate::refusal::refuse;
 use crate::type_command::Prepare;
 use crate::type_name::resolve_if_built_in;
