@@ -39,6 +39,10 @@ const RELEASED: RuleSet = RuleSet::of(&[
     RecursionKeepsTable, DescriptionsLast, CommonKeyGroupSplit, ReadAhead, SharedScans, ScanEviction,
     DisjointBandLookup, UnreadJoinBypass, GroupKeyRuns, ConditionalAggregates, PackedIdentifiers, HostRouting,
     WeightedRedistribution, LoadAssistants, LearnedRequestCost,
+    Unpivoting, GroupingSetSeparation, UnionInputGrouping, CteCopying, GroupingMerging, SpeculativeArithmetic,
+    WriteRounds, FilterCascade, NamedKeys, LocalRecursion, EvaluationBeforeRepeats, EncodedFilter, CompressedSearch,
+    LengthOnlyScan, DictionaryJoinKeys, CacheSizedBuckets, SharedPartitionSort, SortedLoads, RoutingBySize,
+    StandingCredit, RootInPlace, SendBacklog, WireBlocks, LargeLoadMessages,
 ]);
 
 impl Rule {

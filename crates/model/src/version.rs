@@ -36,6 +36,8 @@ impl FormatVersion {
     pub const V5: FormatVersion = FormatVersion(5);
     /// Release 0.5.
     pub const V6: FormatVersion = FormatVersion(6);
+    /// Not yet released.
+    pub const V7: FormatVersion = FormatVersion(7);
     /// A made-up successor to the newest real version, with which upgrades are tested.
     pub const NEXT: FormatVersion = FormatVersion(NEWEST.0 + 1);
 }
@@ -50,7 +52,7 @@ const OLDEST: FormatVersion = FormatVersion::FIRST;
 /// A build runs a cluster at its own version and the one before. Older data is migrated with the cluster stopped.
 pub const OLDEST_SERVED: FormatVersion = FormatVersion(NEWEST.0 - 1);
 /// The version of whatever no release has.
-pub const NEWEST: FormatVersion = FormatVersion::V6;
+pub const NEWEST: FormatVersion = FormatVersion::V7;
 /// The forms of this version and earlier ones are frozen, and have golden bytes.
 pub const LAST_RELEASED: FormatVersion = FormatVersion::V6;
 
