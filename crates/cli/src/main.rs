@@ -88,7 +88,7 @@ enum Command {
     },
     /// Let the cluster write this build's newest formats; after that, no older build can run it
     ///
-    /// A cluster below version 5 must be stopped, and this migrates its folders. A later one must be running.
+    /// A cluster below version 6 must be stopped, and this migrates its folders. A later one must be running.
     RaiseVersion(maintenance::Options),
     /// Return when all that has been committed is in the archive
     Backup(backup::BackupOptions),

@@ -1,6 +1,6 @@
 //! A file's index of blocks, as it is stored.
 //!
-//! A short footer is stored *whole*. From cluster version 6 a longer one is stored *by column*: each column has a
+//! A short footer is stored *whole*. A longer one is stored *by column*: each column has a
 //! *part*, which is the footer that a file of that column alone would have. The file's summary has the extent of each
 //! part, so nothing else in the file is read to find or to decode one. `journal/metadata-by-column.md` has the reasons.
 //!
@@ -22,6 +22,7 @@ use model::{Result, SqlError, codec};
 
 use crate::bloom::BloomStripe;
 use crate::chunks::Output;
+use crate::Encodings;
 use crate::encoding::{PagedDictionary, SymbolTable, ill_formed};
 use crate::file::{ColumnSummary, Extent, FileBytes};
 use crate::fingerprints::FingerprintStripe;
@@ -130,7 +131,7 @@ impl Footer {
         block_starts: Vec<u32>,
         columns: Vec<(ColumnSummary, Option<ColumnIndex>)>,
         sketch: Option<Extent>,
-        is_forced: bool,
+        encodings: Encodings,
         out: &mut Output<impl Write>,
     ) -> Result<StoredFooter> {
         let (mut summaries, indexes): (Vec<_>, Vec<_>) = columns.into_iter().unzip();
@@ -141,8 +142,8 @@ impl Footer {
         let mut footer = Footer { block_starts, columns, sketch, packed_starts: Vec::new() };
         if !shares_parts {
             let whole = footer.encode()?;
-            let is_long = whole.len() > SMALL_FOOTER_BYTES as usize || is_forced;
-            if !(is_long && !written.is_empty() && version::allows(FormatVersion::V6)) {
+            let is_long = whole.len() > SMALL_FOOTER_BYTES as usize || encodings.is_forced;
+            if !is_long || written.is_empty() || encodings.whole_footers {
                 written.iter_mut().for_each(|summary| summary.part = None);
                 return Ok(StoredFooter { extent: out.append(&whole)?, is_by_column: false, columns: summaries });
             }

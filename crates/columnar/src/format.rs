@@ -84,6 +84,7 @@ model::formats! {
         #[advisory(V4)] 8 => cascades: bool,
         #[advisory(V4)] 9 => fingerprints: bool,
         #[advisory(V4)] 10 => time_order: bool,
+        #[advisory(V7)] 11 => whole_footers: bool,
     }
 
     custom BlockEntry {}

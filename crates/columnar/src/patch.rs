@@ -21,7 +21,6 @@ use memory::{Account, Reservation};
 use model::batch::{BATCH_BYTES, BATCH_ROWS, concat, flatten};
 use model::catalog::TableColumn;
 use model::copying::take;
-use model::version::{self, FormatVersion};
 use model::{Batch, ColumnNumber, Result, SqlError, Type, Value};
 
 use crate::encoding::LARGE_BLOCK_BYTES;
@@ -75,10 +74,6 @@ impl PatchPlan {
         let is_forced = options.encodings.is_forced;
         let max_bytes = MOVE_COST * changes.rows * summary.bytes / u64::from(summary.rows);
         if !is_forced && (summary.bytes < MIN_FILE_BYTES || max_bytes < summary.footer.length.into()) {
-            return Ok(None);
-        }
-        // The news of a raised version may not have reached this process yet.
-        if summary.is_by_column && !version::allows(FormatVersion::V6) {
             return Ok(None);
         }
         let stored = summary.columns.get()?;

@@ -273,8 +273,8 @@ impl<W: Write> FileWriter<W> {
         others.columns.retain(|(other, _)| written.iter().all(|(own, _)| own.number != other.number));
         others.columns.extend(written.into_iter().map(|(summary, index)| (summary, Some(index))));
         let rows = self.block_starts[self.blocks()];
-        let is_forced = self.context.encodings.is_forced;
-        let footer = Footer::store(self.block_starts, others.columns, sketch, is_forced, &mut self.out)?;
+        let encodings = self.context.encodings;
+        let footer = Footer::store(self.block_starts, others.columns, sketch, encodings, &mut self.out)?;
         let summary = FileSummary {
             rows,
             bytes: self.out.written as u64,

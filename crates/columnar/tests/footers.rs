@@ -1,6 +1,5 @@
-//! What queries read of footers, before and after the cluster version allows them to be by column.
+//! What queries read of footers that are stored whole, and of those that are stored by column.
 //!
-//! The version is the whole process's and never falls, so this is a program of its own, and writes its old files first.
 //! Every byte of a footer that is read is also decoded, so one count serves for both.
 
 #[allow(dead_code)]
@@ -19,7 +18,6 @@ use ledgerline_columnar::{
     BlockChecksum, Changes, FileBytes, PatchPlan, Patcher, Sketch, VisibleFile, WriteOptions, fuzzing,
     live_rows_as_written,
 };
-use model::version::{self, FormatVersion};
 use model::{Batch, Result, SqlState, Type, Value};
 use parking_lot::Mutex;
 use plan::logical::ScanColumn;
@@ -47,12 +45,17 @@ struct Written(VisibleFile, Vec<u8>);
 
 impl Written {
     fn new(numbers: Range<i64>) -> Written {
+        Written::with(numbers, &WriteOptions::default())
+    }
+
+    fn with(numbers: Range<i64>, options: &WriteOptions) -> Written {
         let batch = |first: i64| {
             let values = |column| (first..first + BLOCK_ROWS).map(move |row| value(column, row));
             let column = |column| Arc::new(Int64Array::from_iter_values(values(column))) as ArrayRef;
             Batch::new((0..TYPES.len()).map(column).collect(), BLOCK_ROWS as usize)
         };
-        let (file, copies) = write_batches(&TYPES, numbers.step_by(BLOCK_ROWS as usize).map(batch));
+        let batches = numbers.step_by(BLOCK_ROWS as usize).map(batch);
+        let (file, copies) = write_batches_with(&TYPES, batches, options, &account());
         Written(file, copies.own.clone())
     }
 
@@ -99,12 +102,9 @@ impl Written {
 fn old_and_new() -> &'static [Written; 2] {
     static FILES: OnceLock<[Written; 2]> = OnceLock::new();
     FILES.get_or_init(|| {
-        version::join_cluster();
-        let old = Written::new(0..ROWS);
-        // The encoder refuses any field that release 0.4 does not know.
-        model::codec::to_bytes(&*old.patched(7).0.summary).unwrap();
-        version::activate(FormatVersion::V6).unwrap();
-        [old, Written::new(0..ROWS)]
+        let mut old = WriteOptions::default();
+        old.encodings.whole_footers = true;
+        [Written::with(0..ROWS, &old), Written::new(0..ROWS)]
     })
 }
 
@@ -302,7 +302,6 @@ fn patches_of_either_form_are_by_column_and_share_the_parts_that_their_base_has(
 
 #[test]
 fn a_part_with_any_byte_changed_and_a_valid_checksum_causes_no_panic() {
-    old_and_new();
     let mut options = WriteOptions::default();
     options.encodings.is_forced = true;
     let values = ints((0..13_000).map(|row| row / 100));

@@ -15,7 +15,6 @@ use std::time::Duration;
 
 use archive::TakeArchivedManifest;
 use model::catalog::TEMP_SCHEMA_PREFIX;
-use model::version::FormatVersion;
 use model::{CommitNumber, Epoch, Result, SegmentId};
 use protocol::ClusterState;
 use tokio::time::{sleep, timeout};
@@ -130,5 +129,4 @@ fn is_down_and_archived(state: &ClusterState, segment: SegmentId) -> bool {
         && last_commit > CommitNumber(0)
         && archived.is_some_and(|archived| archived.through >= last_commit)
         && state.restore().is_none()
-        && state.version() >= FormatVersion::V6
 }

@@ -8,7 +8,6 @@ use std::time::Duration;
 use archive::{InspectRemains, Remains, SetAsideRemains, WithholdManifest};
 use futures::future::{join_all, try_join_all};
 use model::call::Call;
-use model::version::FormatVersion;
 use model::{CommitNumber, Result, SegmentId, SqlError};
 use protocol::{ClusterState, Place};
 use tokio::time::{Instant, sleep, timeout};
@@ -31,14 +30,6 @@ impl Leader {
         }
         if self.are_all_empty(state, segment) {
             return Ok(());
-        }
-        if state.version() < FormatVersion::V6 {
-            let hosts: Vec<_> = copies.iter().map(|place| name(place).as_str()).collect();
-            return Err(refusal(format!("the copies of segment {segment} are not whole, but are not empty either"))
-                .hint(format!(
-                    "Stop all of {}, move the segment's folder on each elsewhere, and start them.",
-                    hosts.join(", ")
-                )));
         }
         if self.could_become_whole(state, segment).await? {
             return Err(refusal(format!("the copies of segment {segment} are filling each other, or being filled from the archive, and may become whole"))

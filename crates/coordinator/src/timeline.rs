@@ -10,7 +10,6 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use model::version::FormatVersion;
 use model::{CommitNumber, OwnWrites, Result, RoleId, SegmentId, SqlError, StatementNumber, StorageId, codec};
 use protocol::{
     Command, MAX_CLOCK_LAG, Page, PageContents, ReadPage, Rejection, Stretch, Timeline, TimelineChange, WritePage,
@@ -188,7 +187,7 @@ impl Leader {
             let now = micros(self.log.clock.now());
             let stretch = now - unseen..given + unseen;
             let change = TimelineChange::SetBack { shown: stretch.start, given: stretch.end };
-            let must_note = now < given + unseen - MAX_CLOCK_LAG && self.applied().state.version() >= FormatVersion::V6;
+            let must_note = now < given + unseen - MAX_CLOCK_LAG;
             let noted_at = Instant::now();
             if !must_note || self.change_timeline(vec![change]).await.is_ok() {
                 self.archiver.new_setbacks.lock().extend(must_note.then_some(stretch));

@@ -10,7 +10,6 @@ use std::time::Duration;
 use interconnect::Network;
 use leader::LeaderHandle;
 use model::call::Address;
-use model::version::FormatVersion;
 use model::{SegmentId, TxnId};
 use parking_lot::Mutex;
 use roaring::RoaringBitmap;
@@ -70,7 +69,7 @@ impl Uncounted {
         let statements = &sent.statements - kept;
         sent.statements &= kept;
         let Some(txn) = self.txn else { return };
-        if statements.is_empty() || model::version::active() < FormatVersion::V6 {
+        if statements.is_empty() {
             return;
         }
         let members = sent.segments.iter().flat_map(|segment| self.leader.members(*segment)).flatten();

@@ -90,13 +90,13 @@ impl Streams {
         Self { allowance, ..self.clone() }
     }
 
-    /// The same streams, whose allowance rises to this once a sender has asked a receiver that is reading. That needs cluster version 6.
+    /// The same streams, whose allowance rises to this once a sender has asked a receiver that is reading.
     #[must_use]
     pub fn rising_to(self, allowance: usize) -> Self {
         Self { withheld: allowance.saturating_sub(self.allowance), ..self }
     }
 
-    /// The same streams, whose receivers lend larger allowances and whose rows carry refills and their senders' progress. That needs cluster version 6.
+    /// The same streams, whose receivers lend larger allowances and whose rows carry refills and their senders' progress.
     #[must_use]
     pub fn with_standing_credit(self) -> Self {
         Self { has_standing_credit: true, ..self }

@@ -20,17 +20,17 @@ enum Shape {
 
 declare_format!(struct Scan {
     0 => shape: Shape,
-    #[advisory(V6)] 1 => estimate: u64,
-    #[since(V6)] 3 => is_lazy: bool,
+    #[advisory(V7)] 1 => estimate: u64,
+    #[since(V7)] 3 => is_lazy: bool,
 });
-declare_format!(enum Shape { 0 => Line { #[since(V6)] 0 => widths: Vec<u32> }, #[since(V6)] 1 => Ring });
+declare_format!(enum Shape { 0 => Line { #[since(V7)] 0 => widths: Vec<u32> }, #[since(V7)] 1 => Ring });
 
 #[derive(Debug, PartialEq)]
 struct Sort {
     is_stable: bool,
 }
 
-declare_format!(struct Sort { #[skippable(V6)] 0 => is_stable: bool });
+declare_format!(struct Sort { #[skippable(V7)] 0 => is_stable: bool });
 
 #[test]
 fn new_forms_wait_for_the_cluster_version_and_reading_one_proves_that_it_has_risen() {
@@ -53,11 +53,11 @@ fn new_forms_wait_for_the_cluster_version_and_reading_one_proves_that_it_has_ris
     for sort in [Sort { is_stable: true }, Sort { is_stable: false }] {
         assert_eq!(from_bytes::<Sort>(&to_bytes(&sort).unwrap()).unwrap(), sort);
     }
-    assert_eq!(version::active(), FormatVersion::V5);
+    assert_eq!(version::active(), FormatVersion::V6);
     let planned_before = to_bytes(&Rules::default()).unwrap();
 
     assert_eq!(from_bytes::<Scan>(&sent_by_a_peer).unwrap(), new[0]);
-    assert_eq!(version::active(), FormatVersion::V6);
+    assert_eq!(version::active(), FormatVersion::V7);
     for scan in new.into_iter().chain([Scan { estimate: 7, ..old }]) {
         assert_eq!(from_bytes::<Scan>(&to_bytes(&scan).unwrap()).unwrap(), scan);
     }
@@ -65,9 +65,9 @@ fn new_forms_wait_for_the_cluster_version_and_reading_one_proves_that_it_has_ris
     // A statement keeps the rules of the version under which it began.
     let before: Rules = from_bytes(&planned_before).unwrap();
     let after: Rules = from_bytes(&to_bytes(&Rules::default()).unwrap()).unwrap();
-    assert_eq!((before.version(), after.version()), (FormatVersion::V5, FormatVersion::V6));
+    assert_eq!((before.version(), after.version()), (FormatVersion::V6, FormatVersion::V7));
     for &rule in Rule::ALL {
-        assert_eq!(before.is_enabled(rule), rule.since() <= FormatVersion::V5, "{rule}");
-        assert_eq!(after.is_enabled(rule), rule.since() <= FormatVersion::V6, "{rule}");
+        assert_eq!(before.is_enabled(rule), rule.since() <= FormatVersion::V6, "{rule}");
+        assert_eq!(after.is_enabled(rule), rule.since() <= FormatVersion::V7, "{rule}");
     }
 }

@@ -568,6 +568,7 @@ impl Settings {
             fingerprints: self.is_on("ledgerline.fingerprints"),
             time_order: self.is_on("ledgerline.time_order"),
             is_forced: self.is_on("ledgerline.force_encodings"),
+            whole_footers: false,
         };
         executor::Tuning {
             encodings: Some(encodings).filter(|encodings| *encodings != executor::Encodings::default()),

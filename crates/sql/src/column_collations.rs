@@ -7,26 +7,21 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use model::catalog::{Definition, Relation, Returns, Term, View};
-use model::version::{self, FormatVersion};
 use model::{Result, SqlState};
 
 use crate::binder::Binder;
 use crate::invocation::Callee;
 use crate::variables::Collation;
 
-/// What the catalog keeps for a column of this collation. Before version 6 every database has "C".
-pub(crate) fn as_stored(collation: Collation) -> Result<Option<Collation>> {
-    match collation {
-        Collation::Default => Ok(None),
-        Collation::C if !version::allows(FormatVersion::V6) => Ok(None),
-        _ => version::require(FormatVersion::V6, "a column with a collation").map(|()| Some(collation)),
-    }
+/// What the catalog keeps for a column of this collation.
+pub(crate) fn as_stored(collation: Collation) -> Option<Collation> {
+    (collation != Collation::Default).then_some(collation)
 }
 
 impl Binder<'_> {
     /// What the catalog keeps for a column of a view or a materialized view.
     pub fn collation_of_output(&self, output: expr::Column) -> Option<Collation> {
-        self.collations.passed_on_by(output).filter(|_| version::allows(FormatVersion::V6))
+        self.collations.passed_on_by(output)
     }
 
     /// One for each column.

@@ -12,7 +12,6 @@
 use std::ops::Range;
 
 use columnar::{FILE_ROWS, FileSummary, MAX_FILE_BYTES, VisibleFile};
-use model::version::{self, FormatVersion};
 use model::{Claim, ColumnNumber, DiskSpace, Result, TxnId};
 
 use crate::FileId;
@@ -71,7 +70,7 @@ pub struct Goal<'a> {
 pub fn is_old(file: &FileSummary) -> bool {
     let has_short_pieces = !file.is_chunked && file.bytes > OLD_CHUNKS_BYTES;
     let has_long_footer = !file.is_by_column && file.footer_bytes() > OLD_FOOTER_BYTES;
-    has_short_pieces || has_long_footer && version::allows(FormatVersion::V6)
+    has_short_pieces || has_long_footer
 }
 
 impl Goal<'_> {

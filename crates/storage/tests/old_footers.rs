@@ -1,4 +1,4 @@
-//! The cluster version is the whole process's and never falls, so this is a program of its own.
+//! Files whose long footer is stored whole, as releases before 0.5 wrote it.
 
 #[allow(dead_code)]
 #[path = "store/folder.rs"]
@@ -6,17 +6,18 @@ mod folder;
 
 use std::sync::Arc;
 
-use columnar::{FileList, FileWriter};
+use columnar::{FileList, FileWriter, WriteOptions};
 use folder::{Folder, TABLE};
 use ledgerline_storage::{Condition, Goal, Statement};
 use memory::Account;
-use model::version::{self, FormatVersion};
 use model::{Batch, ColumnNumber, StorageId, Type, Value};
 
-fn insert(statement: &Arc<Statement>, columns: &[ColumnNumber], rows: &[Vec<Value>]) {
+fn insert(statement: &Arc<Statement>, columns: &[ColumnNumber], rows: &[Vec<Value>], whole_footers: bool) {
     let columns: Vec<_> = columns.iter().map(|&number| (number, Type::Text)).collect();
     let file = statement.create_file(TABLE).unwrap();
-    let mut writer = FileWriter::new(file, &columns, &Account::standalone(64 << 20)).unwrap();
+    let mut options = WriteOptions::default();
+    options.encodings.whole_footers = whole_footers;
+    let mut writer = FileWriter::with_options(file, &columns, &options, &Account::standalone(64 << 20)).unwrap();
     writer.write(&Batch::from_rows(&vec![Type::Text.layout(); columns.len()], rows)).unwrap();
     let (file, summary) = writer.finish().unwrap();
     file.finish(summary).unwrap();
@@ -32,8 +33,7 @@ fn rows_of(files: FileList) -> Vec<Vec<Value>> {
 }
 
 #[test]
-fn a_file_with_a_long_footer_is_rewritten_after_the_raise_and_can_then_be_mended_and_cloned() {
-    version::join_cluster();
+fn a_file_with_a_long_footer_is_rewritten_and_can_then_be_mended_and_cloned() {
     let columns: Vec<_> = (1..=100).map(ColumnNumber).collect();
     // Each column has a dictionary in the footer.
     let text = |row: usize, column: &ColumnNumber| Value::Text(format!("value {:20} of column {column}", row % 50));
@@ -41,13 +41,10 @@ fn a_file_with_a_long_footer_is_rewritten_after_the_raise_and_can_then_be_mended
     let goal = Goal { columns: &columns, rewrites_old_files: true, ..Goal::default() };
     let files = |folder: &Folder| folder.files_at(folder.store.applied()).unwrap();
     let folder = Folder::new();
-    folder.autocommit(|it| insert(it, &columns, &rows));
+    folder.autocommit(|it| insert(it, &columns, &rows, true));
     assert!(!files(&folder)[0].summary.is_by_column);
-    assert_eq!(folder.store.storages_to_rewrite(), []);
-
-    version::activate(FormatVersion::V6).unwrap();
     assert_eq!(folder.store.storages_to_rewrite(), [TABLE]);
-    folder.autocommit(|it| insert(it, &columns, &rows_of(it.begin_compaction(TABLE, &goal).unwrap().unwrap())));
+    folder.autocommit(|it| insert(it, &columns, &rows_of(it.begin_compaction(TABLE, &goal).unwrap().unwrap()), false));
     let folder = folder.restart_after(|_| {});
     assert_eq!(folder.store.storages_to_rewrite(), []);
     folder.store.scrub(&mut |_| {}).unwrap();

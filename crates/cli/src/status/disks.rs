@@ -65,7 +65,7 @@ pub(super) async fn largest_tables(
     leader: &Address,
     version: FormatVersion,
 ) -> Vec<(String, u64)> {
-    if version < FormatVersion::V6 || version::activate(version).is_err() {
+    if version::activate(version).is_err() {
         return Vec::new();
     }
     let answer = tokio::time::timeout(MEASURE_TIMEOUT, network.call(leader, &ListLargestTables)).await;

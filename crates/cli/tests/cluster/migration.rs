@@ -1,4 +1,4 @@
-//! `raise-version` on the stopped folders of cluster versions 1 to 4, which this build does not serve.
+//! `raise-version` on the stopped folders of cluster versions 1 to 5, which this build does not serve.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -67,7 +67,7 @@ async fn assert_whole(cluster: &Cluster, release: &str, version: u16) {
 
 #[tokio::test]
 async fn a_crashed_cluster_is_left_as_it_was_until_it_is_migrated_and_then_has_every_commit() {
-    for release in ["crashed/0.1", "crashed/220bd883", "crashed/0.2-never-raised", "crashed/0.2", "crashed/0.3"] {
+    for release in ["crashed/0.1", "crashed/220bd883", "crashed/0.2-never-raised", "crashed/0.2", "crashed/0.3", "crashed/0.4"] {
         let cluster = unpack(release).await;
         let before = contents(&cluster.dir());
         let as_host = host_command(&cluster, "h1").output().await.unwrap();
@@ -155,14 +155,14 @@ async fn a_migration_that_is_killed_at_any_step_is_finished_by_the_next() {
     assert_whole(&cluster, release, newest).await;
 }
 
-/// Release 0.4 pins every folder to version 5, and only then raises the log.
+/// Release 0.5 pins every folder to version 6, and only then raises the log.
 #[tokio::test]
-async fn a_raise_that_release_0_4_left_unfinished_is_finished() {
-    let release = "crashed/0.3";
+async fn a_raise_that_release_0_5_left_unfinished_is_finished() {
+    let release = "crashed/0.4";
     for (pinned, version) in [(&HOSTS[..2], supported().newest), (&HOSTS[..], OLDEST_SERVED)] {
         let cluster = unpack(release).await;
         for host in pinned {
-            fs::rename(marker(&cluster, host, 4), marker(&cluster, host, 5)).unwrap();
+            fs::rename(marker(&cluster, host, 5), marker(&cluster, host, 6)).unwrap();
         }
         let migrated = cluster.ledgerline(&["raise-version"]).await;
         assert_eq!(migrated.is_err_and(|refusal| refusal.contains("needs no migration")), pinned == HOSTS);

@@ -139,8 +139,8 @@ async fn check_writes(session: &Session) {
     assert_eq!(session.value(homes).await, "50");
 }
 
-/// Each worked in release 0.4. A statement that uses a later form once it may belongs here.
-const WORK_OF_VERSION_5: &[&str] = &[
+/// Each worked in release 0.5. A statement that uses a later form once it may belongs here.
+const WORK_OF_VERSION_6: &[&str] = &[
     "CREATE SCHEMA work; SET search_path = work",
     "SELECT stddev(id), var_pop(amount) FROM books.entries",
     "CREATE TABLE owner (id int PRIMARY KEY, name text CHECK (name <> '') NO INHERIT, ticket serial)",
@@ -164,10 +164,6 @@ const WORK_OF_VERSION_5: &[&str] = &[
     "CREATE FUNCTION work.or_first(m int) RETURNS int LANGUAGE plpgsql STABLE AS
         'BEGIN IF m IS NULL THEN RETURN (SELECT min(n) FROM freight.sorted); END IF; RETURN m; END'",
     "SELECT sum(work.or_first(n::int)) FROM freight.sorted",
-];
-
-/// Release 0.4 could not read what these store.
-const WORK_OF_VERSION_6: &[&str] = &[
     "CREATE DOMAIN grams AS int",
     "CREATE TYPE stage AS ENUM ('packed')",
     "CREATE TYPE pair AS (a int, b int)",
@@ -178,23 +174,17 @@ const WORK_OF_VERSION_6: &[&str] = &[
 
 /// The session is on a standby, so that what it asks of the leader is encoded too.
 #[tokio::test]
-async fn what_worked_at_version_5_needs_no_later_form() {
-    let cluster = start("0.4").await;
+async fn what_worked_at_version_6_needs_no_later_form() {
+    let cluster = start("0.5").await;
     let status = cluster.await_health().await;
     let session = cluster.connect_at(&status.one(Role::Standby).host).await;
-    for version in [5, supported().newest.0] {
+    for version in [6, supported().newest.0] {
         assert_eq!(cluster.status().await.version, Some(version));
-        check_contents(&cluster.connect().await, "0.4").await;
+        check_contents(&cluster.connect().await, "0.5").await;
         let overview = cluster.status().await.console_overview().await;
         assert_eq!(overview["hosts"], serde_json::json!(["h0", "h1", "h2"]));
-        for sql in WORK_OF_VERSION_5 {
-            session.run(sql).await;
-        }
         for sql in WORK_OF_VERSION_6 {
-            match version {
-                5 => assert!(session.error(sql).await.starts_with("55000"), "{sql}"),
-                _ => _ = session.run(sql).await,
-            }
+            session.run(sql).await;
         }
         let frame = "OVER (ORDER BY n % 2 GROUPS 1 PRECEDING EXCLUDE GROUP)";
         let first = format!(

@@ -78,6 +78,8 @@ pub struct Encodings {
     pub time_order: bool,
     /// For tests: uses the others on small data too, where they do not pay.
     pub is_forced: bool,
+    /// For tests: stores a long footer whole too, as the files of cluster versions 1 to 5 have it.
+    pub whole_footers: bool,
 }
 
 impl Encodings {
@@ -93,6 +95,7 @@ impl Encodings {
         fingerprints: false,
         time_order: false,
         is_forced: false,
+        whole_footers: false,
     };
 }
 
@@ -110,6 +113,7 @@ impl Default for Encodings {
             fingerprints: true,
             time_order: true,
             is_forced: false,
+            whole_footers: false,
         }
     }
 }

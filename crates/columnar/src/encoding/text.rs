@@ -12,7 +12,6 @@ use arrow::datatypes::{BinaryType, Utf8Type};
 use model::Layout;
 use model::dictionary::DictionaryValues;
 use model::strings::from_parts;
-use model::version::{self, FormatVersion};
 
 use super::dictionary::{DictionaryBuilder, DictionaryLimits, DictionaryPages, Refusal};
 use super::frames::{self, Codec, Zstd};
@@ -155,7 +154,7 @@ impl TextEncoder {
     fn store(&mut self, dictionary: DictionaryBuilder, context: &mut EncodingContext) {
         let Encodings { token_text, zstd_text, is_forced, .. } = context.encodings;
         let all = dictionary.entries_from(0).all();
-        let mut has_tokens = token_text && self.layout == Layout::Text && version::allows(FormatVersion::V6);
+        let mut has_tokens = token_text && self.layout == Layout::Text;
         if has_tokens && is_forced {
             has_tokens = all.len() % 2 == 1;
             self.tokens = self.tokens.take().or_else(|| has_tokens.then(|| Tokens::train(all)));

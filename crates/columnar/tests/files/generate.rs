@@ -37,6 +37,7 @@ pub fn encodings(rng: &mut StdRng) -> Encodings {
         cascades: rng.random_bool(0.8),
         fingerprints: rng.random_bool(0.8),
         time_order: rng.random_bool(0.8),
+        whole_footers: false,
         is_forced: rng.random_bool(0.5),
     }
 }

@@ -28,14 +28,6 @@ pub const FUNCTIONS: &[Overload] = &[
         ok(String::from_utf8_lossy(text).into_owned())
     })
     .infallible(),
-    // Only the plans of cluster version 5 have these.
-    function("(collate_icu)", &[ANY], ANY, |r| Ok(r.cell(0)))
-        .refined(|args| args.first().map(Expr::ty))
-        .infallible()
-        .means(Meaning::Collate)
-        .under(ROOT),
-    change_of_case("(icu_lower)", Case::Lower).under(ROOT),
-    change_of_case("(icu_upper)", Case::Upper).under(ROOT),
 ];
 
 fn collator(tag: &str) -> Option<CollatorBorrowed<'static>> {

@@ -149,7 +149,7 @@ impl fmt::Debug for Function {
     }
 }
 
-/// Only the name is sent. From cluster version 6, a blank and a collation follow it, if that changes the result.
+/// Only the name is sent. A blank and a collation follow it, if that changes the result.
 impl Format for Function {
     fn encode<W: Write>(&self, encoder: &mut Encoder<W>) -> Result<(), EncodeError<W>> {
         let is_implied = self.overload().is_none_or(|it| it.collation == self.collation());

@@ -159,11 +159,6 @@ pub fn signatures() -> impl Iterator<Item = Signature> {
     })
 }
 
-/// The name of the overload that has this meaning under a collation.
-pub(crate) fn name_under(meaning: Meaning, collation: Collation) -> Option<&'static str> {
-    named_overloads().find(|(_, it)| (it.meaning, it.collation) == (Some(meaning), collation)).map(|(name, _)| name)
-}
-
 /// Whether any overload of this name is volatile, for a call that has not been resolved yet.
 pub fn names_volatile_function(name: &str) -> bool {
     overloads(name).iter().any(|overload| overload.is_volatile)

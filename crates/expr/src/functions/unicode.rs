@@ -28,13 +28,9 @@ pub const FUNCTIONS: &[Overload] = &[
         .refined(|args| args.first().map(Expr::ty))
         .infallible()
         .means(Meaning::Collate),
-    // Only the plans of cluster version 5 have these.
-    change_of_case("(unicode_lower)", Case::Lower).under(Collation::CUtf8),
-    change_of_case("(unicode_upper)", Case::Upper).under(Collation::CUtf8),
-    change_of_case("(unicode_initcap)", Case::Title).under(Collation::CUtf8),
 ];
 
-pub(super) const fn change_of_case(name: &'static str, case: Case) -> Overload {
+const fn change_of_case(name: &'static str, case: Case) -> Overload {
     let overload = match case {
         Case::Lower => writer(name, &[Text], Text, |r, out| write_in_case(r, Case::Lower, out))
             .kernel(|call, args| kernel(call, args, Case::Lower)),

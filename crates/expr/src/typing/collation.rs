@@ -2,11 +2,10 @@
 //!
 //! Operators order texts by their bytes. Under any other order, they are given *keys* in place of the texts.
 
-use model::version::{self, FormatVersion};
 use model::{IcuLocale, Result, SqlError, Type, Value};
 
 use super::{Coercion, call, coerce, compare};
-use crate::functions::{Case, Meaning, name_under};
+use crate::functions::{Case, Meaning};
 use crate::{Collation, CompareOp, Derivation, Expr, Function};
 
 /// Marks a value as having a collation. The mark hides any that are beneath it.
@@ -42,23 +41,7 @@ pub fn call_under(collation: Collation, plain: Expr) -> Result<Expr> {
         Collation::Icu(_) if function.meaning() == Some(Meaning::ChangeOfCase(Case::Title)) => {
             Err(SqlError::unsupported("initcap under an ICU collation").hint(hint))
         }
-        _ if version::allows(FormatVersion::V6) => Ok(plain.with_derivation(Derivation::implicit(collation))),
-        _ => call_of_version_5(collation, function, args).map(|call| call.unwrap_or(plain)),
-    }
-}
-
-/// That version sends no collation with a call. It has functions of their own for changes of case, and no others.
-fn call_of_version_5(collation: Collation, function: &Function, args: &[Expr]) -> Result<Option<Expr>> {
-    let letters = collation.icu_locale().map_or(collation, |_| Collation::Icu(IcuLocale::ROOT));
-    let changed = |meaning, arg: &Expr| call(name_under(meaning, letters).unwrap_or_default(), vec![arg.clone()]);
-    match function.meaning() {
-        Some(meaning @ Meaning::ChangeOfCase(_)) => changed(meaning, &args[0]).map(Some),
-        // LIKE would see the blanks that pad a `char(n)`, which a change of case drops.
-        Some(meaning @ (Meaning::ILike | Meaning::NotILike)) if !matches!(args[0].ty(), Type::Char(_)) => {
-            let lowered = args.iter().map(|arg| changed(Meaning::ChangeOfCase(Case::Lower), arg));
-            call(if meaning == Meaning::ILike { "~~" } else { "!~~" }, lowered.collect::<Result<_>>()?).map(Some)
-        }
-        _ => version::require(FormatVersion::V6, format_args!("{function} under this collation")).map(|()| None),
+        _ => Ok(plain.with_derivation(Derivation::implicit(collation))),
     }
 }
 

@@ -422,7 +422,7 @@ impl Definer<'_> {
         check_column_type(ty)?;
         let column = &mut table.columns[position];
         (column.ty, column.second_digits, column.domain) = (ty, second_digits, domain);
-        column.collation = crate::column_collations::as_stored(definition.collation)?;
+        column.collation = crate::column_collations::as_stored(definition.collation);
         // Its checks may now say otherwise.
         let locale = self.catalog.locale();
         let has_new_collation = old.collation.unwrap_or(locale) != column.collation.unwrap_or(locale);

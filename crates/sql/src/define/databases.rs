@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use model::catalog::{Access, CatalogChange, DATABASE, DEFAULT_SCHEMA, Database, ObjectClass};
-use model::version::{self, FormatVersion};
 use model::{Collation, LockMode, Result, SqlError, SqlState};
 
 use crate::database_command::DatabaseAction;
@@ -38,11 +37,7 @@ impl Definer<'_> {
     }
 
     fn create_database(&mut self, name: &str, owner: Option<&str>, locale: Option<Collation>) -> Result<()> {
-        let usual = if version::allows(FormatVersion::V6) { Database::NEW_LOCALE } else { Collation::C };
-        let locale = Some(locale.unwrap_or(usual)).filter(|locale| *locale != Collation::C);
-        if locale.is_some() {
-            version::require(FormatVersion::V6, "a locale other than C")?;
-        }
+        let locale = Some(locale.unwrap_or(Database::NEW_LOCALE)).filter(|locale| *locale != Collation::C);
         let owner = self.role(&owner.map_or(RoleName::CurrentUser, |name| RoleName::Named(name.to_owned())))?;
         self.require_may_create_databases("create")?;
         self.require_member_of(owner)?;

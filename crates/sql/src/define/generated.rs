@@ -1,7 +1,6 @@
 //! Defines generated columns and the predicates of indexes, both of which may depend on nothing but their row.
 
 use model::catalog::{Definition, Table};
-use model::version::{self, FormatVersion};
 use model::{Result, SqlError, SqlState};
 
 use crate::define::Definer;
@@ -16,7 +15,6 @@ impl Definer<'_> {
     /// Takes the positions of some of a table's columns, each with what is to generate it.
     pub(super) fn set_generated(&self, table: &mut Table, generated: &[(usize, &ast::Expr)]) -> Result<()> {
         for &(position, written) in generated {
-            version::require(FormatVersion::V6, "a generated column")?;
             let column = &table.columns[position];
             let definition = self.define_generated(table, column, written)?;
             if !self.is_immutable(table, &definition, |binder, row| {
@@ -37,7 +35,6 @@ impl Definer<'_> {
     }
 
     pub(super) fn define_predicate(&self, table: &Table, written: &ast::Expr) -> Result<Definition> {
-        version::require(FormatVersion::V6, "a partial index")?;
         let definition = self.define_check(table, written)?;
         if !self.is_immutable(table, &definition, |binder, row| binder.check_condition(table, &definition, row))? {
             return Err(invalid("functions in index predicate must be marked IMMUTABLE"));

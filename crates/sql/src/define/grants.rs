@@ -6,7 +6,6 @@
 use std::collections::BTreeSet;
 
 use model::catalog::{Access, CatalogChange, DefaultScope, Grants, ObjectClass, Privileges, Relation, no_such_schema};
-use model::version::{self, FormatVersion};
 use model::{ColumnNumber, LockMode, ObjectId, Result, RoleId, SqlError, SqlState};
 
 use super::table::check_column_name;
@@ -211,9 +210,6 @@ impl Definer<'_> {
         let is_warned = !edit.privileges.is_empty() && !self.catalog.owns(self.user(), object);
         if is_warned || !self.may_edit_grants(object, edit.verb)? {
             return Ok(());
-        }
-        if edit.verb == GrantVerb::Grant {
-            version::require(FormatVersion::V6, "GRANT HISTORY")?;
         }
         self.replace_access(object, |old| {
             let mut history = BTreeSet::from_iter(old.history.iter().copied());

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use model::catalog::{CatalogChange, ObjectClass, Privileges, Relation};
-use model::version::{self, FormatVersion};
 use model::{LockMode, Result, SqlError, SqlState};
 
 use crate::Statement;
@@ -76,7 +75,6 @@ impl Definer<'_> {
 
     /// The schema keeps its id, and so its rights. It has both names while its members move from one to the other.
     pub fn rename_schema(&mut self, old: &str, new: &str) -> Result<Statement> {
-        version::require(FormatVersion::V6, "ALTER SCHEMA ... RENAME")?;
         let id = self.schema(old)?;
         self.require_owner(id)?;
         self.require(self.catalog.current_database(), Privileges::CREATE)?;

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use model::catalog::{CatalogChange, Conninfo, Subscription};
-use model::version::{self, FormatVersion};
 use model::{Result, RoleId, SqlError};
 
 use crate::define::Definer;
@@ -13,7 +12,6 @@ use crate::{Statement, SubscriptionAction, SubscriptionStatement};
 impl Definer<'_> {
     pub fn subscription_command(&mut self, name: &str, command: &SubscriptionCommand) -> Result<Statement> {
         self.require_superuser_if(true, "manage subscriptions")?;
-        version::require(FormatVersion::V6, "a subscription")?;
         let found = self.catalog.subscription_named(name).cloned();
         match command {
             SubscriptionCommand::Rename(new) => self.change(found?.altered(|it| it.name.clone_from(new)).1)?,

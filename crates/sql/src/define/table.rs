@@ -358,7 +358,7 @@ impl Definer<'_> {
             ));
         }
         let number = table.next_column;
-        let collation = crate::column_collations::as_stored(collation)?;
+        let collation = crate::column_collations::as_stored(collation);
         let mut column =
             TableColumn { second_digits, collation, not_null, domain, ..TableColumn::new(number, name, ty) };
         column.default = self.define_default(&column, default)?;

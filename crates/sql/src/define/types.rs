@@ -8,7 +8,6 @@ use model::catalog::{
     CatalogChange, Definition, Label, ObjectClass, Privileges, QualifiedName, Relation, TableColumn, TypeKind,
     UserType, View, type_exists,
 };
-use model::version::{self, FormatVersion};
 use model::{MAX_NAME_BYTES, ObjectId, Result, SqlError, SqlState};
 
 use crate::Statement;
@@ -79,7 +78,6 @@ impl Definer<'_> {
     }
 
     pub(super) fn place_type(&mut self, name: &[String]) -> Result<QualifiedName> {
-        version::require(FormatVersion::V6, "a type of your own")?;
         let name = self.place(name, false)?;
         check_name(&name)?;
         let is_taken = self.catalog.find(&name).is_some() || self.catalog.user_type_named(&name).is_some();

@@ -1,7 +1,7 @@
 //! A bitmap as the bytes that are sent: its words, or the gaps between its ones if those take far less.
 //!
 //! The second form is the number of words, and then each gap in groups of seven bits. Its length is never a whole number of
-//! words, which is how a reader tells the two apart. It needs cluster version 6.
+//! words, which is how a reader tells the two apart.
 
 use std::borrow::Cow;
 
