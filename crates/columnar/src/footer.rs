@@ -20,9 +20,9 @@ use model::dictionary::DictionaryValues;
 use model::version::{self, FormatVersion};
 use model::{Result, SqlError, codec};
 
+use crate::Encodings;
 use crate::bloom::BloomStripe;
 use crate::chunks::Output;
-use crate::Encodings;
 use crate::encoding::{PagedDictionary, SymbolTable, ill_formed};
 use crate::file::{ColumnSummary, Extent, FileBytes};
 use crate::fingerprints::FingerprintStripe;

@@ -28,8 +28,9 @@ pub(super) struct LengthsOnly {
 
 impl Scan {
     /// Says that nothing will be read of some output columns but their lengths in bytes, and which rows are NULL.
-    /// No cursor may have started.
+    /// A scan that has been read from ignores it.
     pub fn keep_only_lengths(&self, outputs: &[usize]) {
+        let Some(_queue) = self.queue_to_arrange() else { return };
         let is_always_among = |&column: &usize| {
             self.columns[column].0.layout() == Layout::Text
                 && (0..self.output.len()).all(|output| self.output[output] != column || outputs.contains(&output))

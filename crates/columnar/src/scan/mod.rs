@@ -46,7 +46,7 @@ use memory::{Account, Reservation};
 use model::catalog::TableColumn;
 use model::tid::Tid;
 use model::{ColumnNumber, ObjectId, Result, Rule, Rules, SegmentId, SqlError, Type, Value};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use plan::Stretch;
 use plan::logical::ScanColumn;
 use roaring::RoaringBitmap;
@@ -156,6 +156,8 @@ struct Queue {
     /// The parts of the table that `files` lie in. There are none while the scan has kept to the stored order.
     stretches: Vec<Stretch>,
     visits: Visits,
+    /// Whether a cursor has asked for blocks. From then on the queue alone knows which have been handed out.
+    has_begun: bool,
 }
 
 #[derive(Clone)]
@@ -289,9 +291,22 @@ impl Scan {
         ScanCursor::new(self.clone(), None)
     }
 
+    /// Locks the queue for a cursor.
+    fn queue_to_read(&self) -> MutexGuard<'_, Queue> {
+        let mut queue = self.queue.lock();
+        queue.has_begun = true;
+        queue
+    }
+
+    /// Locks the queue in order to change what the scan reads. `None` once a cursor has begun, since rows that it has
+    /// taken could then be read again, or otherwise than the rest.
+    fn queue_to_arrange(&self) -> Option<MutexGuard<'_, Queue>> {
+        Some(self.queue.lock()).filter(|queue| !queue.has_begun)
+    }
+
     /// Takes blocks of the queue's first file, provided that it is the one that is `open`.
     fn take_morsel(&self, open: Option<&OpenFile>) -> Result<Next> {
-        let queue = &mut *self.queue.lock();
+        let queue = &mut *self.queue_to_read();
         if queue.files.front().is_some_and(|queued| self.is_past_bound(queued)) {
             queue.files.clear();
             self.give_up(queue, queue.rows);
@@ -478,4 +493,8 @@ pub fn live_rows_as_written(files: FileList, memory: &Account) -> Result<ScanCur
     }
     let columns = columns.into_iter().map(|(number, ty)| (ty, ColumnOrigin::Stored(number, Value::Null)));
     Ok(Scan::unfiltered(files, columns.collect(), Rules::default(), memory)?.cursor())
+}
+
+fn restricted_too_late() -> model::SqlError {
+    model::SqlError::internal("a scan was restricted after its first read")
 }

@@ -63,7 +63,7 @@ struct Block {
 
 impl KeyRanges {
     /// Ranges of the scan's `output`th column, if there are several and no range's blocks have over `max_rows`.
-    /// It reads every file's footer. No cursor may have started.
+    /// It reads every file's footer. It fails if the scan has been read from.
     pub fn new(scan: &Arc<Scan>, output: usize, max_rows: u64) -> Result<Option<KeyRanges>> {
         let mut reservation = scan.memory.reservation();
         let bytes = BYTES_PER_BLOCK * MORSEL_BLOCKS * scan.morsels_left();
@@ -95,7 +95,9 @@ impl KeyRanges {
 /// The blocks that the scan's filters do not rule out, with their zones in one column.
 fn blocks(scan: &Scan, column: usize) -> Result<Vec<Block>> {
     let mut blocks = Vec::new();
-    let positions: Vec<usize> = scan.queue.lock().files.iter().map(|queued| queued.position).collect();
+    let queue = scan.queue_to_arrange().ok_or_else(super::restricted_too_late)?;
+    let positions: Vec<usize> = queue.files.iter().map(|queued| queued.position).collect();
+    drop(queue);
     for (done, &position) in positions.iter().enumerate() {
         if done.is_multiple_of(FOOTERS_AT_ONCE) {
             scan.load_footers(positions[done..].iter().copied().take(FOOTERS_AT_ONCE))?;

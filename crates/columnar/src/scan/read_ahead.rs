@@ -104,6 +104,7 @@ impl Scan {
     }
 
     fn take_from_range(&self, range: &mut KeyRange) -> Result<Taken> {
+        drop(self.queue_to_read());
         let Some(morsel) = self.noting_misses(|| range.take_morsel(self))? else { return Ok(Taken::End) };
         let (stripes, _) = self.hand_out(&mut self.lock_state(), &morsel, true);
         Ok(Taken::Morsel(morsel, stripes))
@@ -112,7 +113,7 @@ impl Scan {
     /// Also returns whether the scan has come to another file or stripe.
     fn take_from_queue(&self) -> Result<(Taken, bool)> {
         let mut state = self.lock_state();
-        self.choose_next_visit(&mut self.queue.lock())?;
+        self.choose_next_visit(&mut self.queue_to_read())?;
         let mut open = state.current.clone();
         loop {
             match self.noting_misses(|| self.take_morsel(open.as_deref()))? {

@@ -97,14 +97,14 @@ impl Queue {
 }
 
 impl Scan {
-    /// Restricts the scan to one round. No cursor may have started.
+    /// Restricts the scan to one round. It fails if the scan has been read from.
     pub fn keep_round(&self, round: Arc<ScanRound>) -> Result<()> {
         let start = &round.start;
         if ![ScanPosition::START, ScanPosition::END].contains(start) && start.listing != digest_of(&self.files) {
             return Err(listings_differ());
         }
         let unread = start.unread();
-        let queue = &mut *self.queue.lock();
+        let queue = &mut *self.queue_to_arrange().ok_or_else(super::restricted_too_late)?;
         queue.round = Some(round.clone());
         self.keep_stretches(queue, unread)?;
         round.rows.get_or_init(|| queue.rows);

@@ -11,10 +11,10 @@ impl Scan {
     /// Keeps up to `blocks` evenly spaced blocks, of which the first is `offset` of the way through its share of the rows.
     /// Returns about how many rows they stand for: those of the whole scan that zones do not rule out.
     ///
-    /// It must be called before any cursor has read from the scan.
+    /// It fails if the scan has been read from.
     pub fn keep_sample(&self, blocks: usize, offset: f64) -> Result<u64> {
         assert!((0.0..1.0).contains(&offset));
-        let queue = &mut *self.queue.lock();
+        let queue = &mut *self.queue_to_arrange().ok_or_else(super::restricted_too_late)?;
         let spacing = queue.rows as f64 / blocks as f64;
         let mut sample = Queue::default();
         let mut population = 0.0;

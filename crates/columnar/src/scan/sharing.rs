@@ -153,8 +153,9 @@ pub(super) fn visit_around(file: &VisibleFile, footer: &PartialFooter, block: u3
 }
 
 impl Scan {
-    /// No cursor may have started.
+    /// A scan that has been read from ignores it.
     pub fn share(&self, sharing: Sharing) {
+        let Some(_queue) = self.queue_to_arrange() else { return };
         self.membership.sharing.get_or_init(|| sharing);
     }
 

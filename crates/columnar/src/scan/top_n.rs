@@ -42,8 +42,8 @@ pub struct TopN {
 }
 
 impl Scan {
-    /// Says that only the first `rows` in the order of the `output`th column are wanted. No cursor may have started.
-    /// If the scan can use that, it returns what must [observe](TopN::observe) the rows that reach the sort.
+    /// Says that only the first `rows` in the order of the `output`th column are wanted.
+    /// If the scan can use that, which it cannot once it has been read from, it returns what must [observe](TopN::observe) the rows that reach the sort.
     pub fn keep_first(
         &self,
         rows: u64,
@@ -58,6 +58,7 @@ impl Scan {
         let rows = rows as usize;
         let mut held = self.memory.reservation();
         held.require(2 * (rows + BATCH_ROWS) * size_of::<Rank>())?;
+        let Some(mut queue) = self.queue_to_arrange() else { return Ok(None) };
         let top_n = self.top_n.get_or_init(|| {
             Arc::new(TopN {
                 column: self.output[output],
@@ -70,7 +71,7 @@ impl Scan {
             })
         });
         let numbers = self.numbers_of([top_n.column].into_iter());
-        let files = &mut self.queue.lock().files;
+        let files = &mut queue.files;
         for queued in files.iter_mut() {
             let file = &self.files[queued.position];
             let columns = Summaries::of_columns(file, &numbers)?;

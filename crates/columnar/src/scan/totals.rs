@@ -28,13 +28,14 @@ pub(super) struct Totals {
 }
 
 impl Scan {
-    /// Lets the scan leave out any rows, provided that it counts them in these totals. No cursor may have started.
-    pub fn keep_totals(&self, wanted: Vec<Total>) -> Result<()> {
+    /// Lets the scan leave out any rows, provided that it counts them in these totals.
+    /// Returns false, and keeps no totals, if it has been read from.
+    pub fn keep_totals(&self, wanted: Vec<Total>) -> Result<bool> {
+        let Some(mut queue) = self.queue_to_arrange() else { return Ok(false) };
         self.totals.get_or_init(|| Totals { found: Mutex::new(vec![None; wanted.len()]), wanted });
-        let queue = &mut *self.queue.lock();
         // Files beyond the end of this round would be counted again in the next.
         if queue.round.is_some() {
-            return Ok(());
+            return Ok(true);
         }
         let numbers = self.numbers_of(0..self.columns.len());
         for queued in std::mem::take(&mut queue.files) {
@@ -42,12 +43,12 @@ impl Scan {
             let columns = Summaries::of_columns(file, &numbers)?;
             let stored = self.positions_among(&columns)?;
             if self.add_to_totals(&stored, file.summary.rows, file.live_rows(), |column| columns[column].zone) {
-                self.give_up(queue, queued.rows);
+                self.give_up(&mut queue, queued.rows);
             } else {
                 queue.files.push_back(queued);
             }
         }
-        Ok(())
+        Ok(true)
     }
 
     /// Returns the totals of the rows that have been left out since the last call. The extremes of no rows are NULL.

@@ -4,6 +4,7 @@ mod corruption;
 mod encoded;
 mod from_disk;
 mod generate;
+mod hints;
 mod jumps;
 mod key_filters;
 mod layout;

@@ -1,7 +1,9 @@
 //! Tells a scan how little the operator above it needs, so that it can decide more from zones and read less.
 //!
 //! A top-N needs only the first rows, and an aggregate of counts, minima and maxima needs only their totals. Of some text,
-//! only the lengths may be needed. Each segment decides this alone, after it has opened the scan and before any worker has read from it.
+//! only the lengths may be needed. Each segment decides this alone, after it has opened the scan.
+//!
+//! Invariant: a scan takes no hint once a worker has read from it.
 
 use std::sync::Arc;
 
@@ -53,7 +55,9 @@ impl Run {
             && self.local.context.rules.is_enabled(Rule::MetadataAggregation);
         let totals = node.columns.iter().map(total).collect::<Option<Vec<_>>>().filter(|_| is_allowed);
         let Some((totals, scan)) = totals.zip(self.opened_scan(&node.inputs[0])) else { return Ok(workers) };
-        scan.keep_totals(totals)?;
+        if !scan.keep_totals(totals)? {
+            return Ok(workers);
+        }
         let layouts: Arc<[Layout]> = node.columns.iter().map(|column| column.ty.layout()).collect();
         let worker = |rows: Rows| {
             let scan = scan.clone();
@@ -102,6 +106,8 @@ impl Run {
 /// lack the rows that have its value: it may not output others instead, nor miss an error.
 fn scanned<'a>(run: &Run, node: &'a Node, column: Column) -> Option<(&'a Node, usize)> {
     match &node.operator {
+        // The substitute sends this site's scanned rows to other sites.
+        _ if run.substitute_for(node).is_some() => None,
         Operator::Scan(_) => Some((node, position(column.id, &node.column_ids()).ok()?)),
         Operator::Project(exprs) if exprs.iter().all(|(_, expr)| expr.is_speculable()) => {
             let made = exprs.iter().find(|(made, _)| made.id == column.id);
