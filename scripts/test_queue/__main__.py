@@ -28,7 +28,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("patterns", nargs="*", metavar="PATTERN", help="run only the cases in whose names one of these regular expressions is found")
     parser.add_argument("--quick", action="store_true", help="run the linters, unit tests, golden plans, SQL scripts and a few failovers")
     parser.add_argument("--list", action="store_true", help="print the names of the cases, and run none")
-    parser.add_argument("--load", type=float, default=scheduler.DEFAULT_LOAD, help="a lane takes cases until so much of it is in use (default: %(default)s)")
+    parser.add_argument("--load", type=float, default=scheduler.DEFAULT_LOAD, help="cases share a lane while they use no more than this part of it (default: %(default)s)")
     parser.add_argument("--record", action="store_true", help=f"keep what each case took in {costs.RECORD.name}, which orders the queue")
     return parser.parse_args()
 

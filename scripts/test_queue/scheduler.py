@@ -1,7 +1,8 @@
 """Runs cases from one queue, longest first.
 
 The cores are divided into lanes of four, and a case stays in its lane, so its cluster sizes itself for four cores. Most tests
-mostly wait, so a lane takes another for as long as the recorded use of those in it is below `load`.
+mostly wait, so a lane takes another if their recorded use, with the newcomer's, is within `load`. An empty lane takes any case.
+The first case that must wait holds the emptiest lanes, and shorter ones may use the others meanwhile.
 journal/one-test-queue.md has the measurements.
 """
 
@@ -10,7 +11,7 @@ import os
 import queue
 import threading
 from collections import deque
-from collections.abc import Generator
+from collections.abc import Generator, Iterable
 from dataclasses import dataclass, field
 
 from .cases import Case
@@ -18,7 +19,7 @@ from .costs import UNRECORDED, Cost
 from .execution import IS_ROOT, Execution, Outcome
 
 CORES_PER_LANE = 4
-DEFAULT_LOAD = 0.65
+DEFAULT_LOAD = 0.8
 MIN_CORES = 0.3
 """What a case counts as using, at least. Even one that mostly waits works in bursts."""
 OWN_LANES = {
@@ -48,11 +49,22 @@ def make_lanes() -> list[Lane]:
     return [Lane(cores[len(cores) * number // count : len(cores) * (number + 1) // count]) for number in range(count)]
 
 
-def choose_lanes(case: Case, lanes: list[Lane], load: float) -> list[Lane]:
-    """Returns none if the case must wait."""
-    emptiest = sorted(lanes, key=lambda lane: lane.load)[: OWN_LANES.get(case.name, 1)]
-    has_room = all(not lane.running if case.name in OWN_LANES else lane.load < load for lane in emptiest)
-    return emptiest if has_room else []
+def cores_of(case: Case, costs: dict[str, Cost]) -> float:
+    return math.inf if case.name in OWN_LANES else max(MIN_CORES, costs.get(case.name, UNRECORDED).cores)
+
+
+def place(waiting: Iterable[Case], lanes: list[Lane], costs: dict[str, Cost], load: float) -> tuple[Case, list[Lane]] | None:
+    """The first case that can start, and its lanes."""
+    free = sorted(lanes, key=lambda lane: lane.load)
+    for position, case in enumerate(waiting):
+        count = min(OWN_LANES.get(case.name, 1), len(lanes))
+        cores = cores_of(case, costs)
+        chosen = free[:count]
+        if len(chosen) == count and all(not lane.running or lane.load + cores / len(lane.cores) <= load for lane in chosen):
+            return case, chosen
+        if position == 0:
+            free = free[count:]
+    return None
 
 
 def has_fixed_ports(case: Case) -> bool:
@@ -71,19 +83,20 @@ def run(cases: list[Case], costs: dict[str, Cost], load: float, started: list[Ex
         running.add(execution)
         threading.Thread(target=lambda: ended.put((execution, execution.wait()))).start()
 
-    def next_case() -> Case | None:
+    def startable() -> Iterable[Case]:
         are_ports_taken = any(has_fixed_ports(execution.case) for execution in running)
-        return next((case for case in waiting if not (are_ports_taken and has_fixed_ports(case))), None)
+        return (case for case in waiting if not (are_ports_taken and has_fixed_ports(case)))
 
     try:
         for execution in started:
             watch(execution)
         while waiting or running:
-            if (case := next_case()) and (chosen := choose_lanes(case, lanes, load)):
+            if placed := place(startable(), lanes, costs, load):
+                case, chosen = placed
                 waiting.remove(case)
                 execution = Execution(case, [core for lane in chosen for core in lane.cores])
                 for lane in chosen:
-                    lane.running[execution] = math.inf if case.name in OWN_LANES else max(MIN_CORES, costs.get(case.name, UNRECORDED).cores)
+                    lane.running[execution] = cores_of(case, costs)
                 watch(execution)
             else:
                 execution, outcome = ended.get()
