@@ -284,3 +284,20 @@ The cost is one wasted step when a shape's constants make it over four times slo
 
 Time in the queue counted at first. An independent review had an update of 0.04 s wait for its resource group: it was given up after 1.3 s, lost its place, and ran whole.
 Only time outside the queue counts now.
+
+## Groups are taken out
+
+Kept groups caused five of the bugs that independent tests found in 0.5: a hang, an error that a fresh run does not raise, two failures for memory and a passed cap.
+The tests of real clusters had them switched off, so none of ours saw those.
+
+| Option | Verdict |
+| --- | --- |
+| Keep groups only for an aggregate that the plain plan computes whole | That can be told only after conditions are pushed down and joins are reduced, and at run time for an empty input. It means moving the cut into the planner, and a second set of rules for which plans are alike. Not built. |
+| Let every step fall back on the query as written | It mends the errors, but not the hang, nor the memory that is taken before the fallback. |
+| Give the groups to the plan as a batch, and not as literals | It mends two of the five. |
+| Take them out | Chosen. It deletes 1,250 lines, and a query that runs now always has its plain plan. |
+
+**The cost**, from the measurements above and not measured again: about 8% of the rate when four fifths of the queries repeat, and most of the gain of 1.1 to 1.4 times when none does.
+A REFRESH after a small batch takes the processor time of a CREATE, which is three to five times what it took. The close is measured with reuse off, so it loses nothing.
+The last build with kept groups is the parent of the commit that deletes `dispatch/src/reuse/two_steps.rs`.
+Segments still answer the requests for a table's changes, because a coordinator of 0.5.0 sends them amid an upgrade. `ledgerline.kept_groups` is accepted and ignored, since a stored role may set it.

@@ -18,6 +18,7 @@ from tempfile import TemporaryDirectory
 sys.path.append(str(Path(__file__).resolve().parents[1]))
 
 import servers
+import harness.benchmark  # noqa: F401
 from harness.copying import copy_seconds
 
 

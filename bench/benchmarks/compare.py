@@ -24,6 +24,7 @@ from pathlib import Path
 sys.path.append(str(Path(__file__).resolve().parents[1]))
 
 import servers
+import harness.benchmark  # noqa: F401
 from harness.cluster import Cluster
 
 BENCHMARKS = Path(__file__).resolve().parent

@@ -19,6 +19,7 @@ from sink import by_jdbc, by_psycopg
 sys.path.append(str(Path(__file__).resolve().parents[1]))
 
 import servers
+import harness.benchmark  # noqa: F401
 from harness.processes import processor_seconds
 
 COLUMNS = "id, weight, mail, stage, depot, name, day"

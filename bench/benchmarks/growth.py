@@ -25,6 +25,7 @@ from typing import Any, Self
 
 sys.path.append(str(Path(__file__).resolve().parents[1]))
 
+import harness.benchmark  # noqa: F401
 from harness.cluster import Cluster
 
 CLOSE = Path(__file__).resolve().parents[1] / "robustness/close_amid_faults.py"

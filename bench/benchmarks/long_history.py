@@ -20,6 +20,7 @@ import psycopg
 
 sys.path.append(str(Path(__file__).resolve().parents[1]))
 
+import harness.benchmark  # noqa: F401
 from harness.cluster import Cluster
 from harness.processes import peak_bytes
 

@@ -21,6 +21,7 @@ import psycopg
 
 sys.path.append(str(Path(__file__).resolve().parents[1]))
 
+import harness.benchmark  # noqa: F401
 from harness.processes import processor_seconds
 
 BLOCK_ROWS = 100_000

@@ -21,6 +21,7 @@ from pathlib import Path
 sys.path.append(str(Path(__file__).resolve().parents[1]))
 
 import psycopg
+import harness.benchmark  # noqa: F401
 from harness.cluster import RELEASE_BUILD
 from harness.distant import DistantMachines
 from harness.machines import Machines, await_health, shell

@@ -15,6 +15,7 @@ from pathlib import Path
 import psycopg
 
 sys.path.insert(0, str(Path(__file__).parents[1]))
+import harness.benchmark  # noqa: F401
 from harness.cluster import BINARY
 from harness.processes import processor_seconds
 from workloads.closebench import Query

@@ -12,6 +12,7 @@ import psycopg
 sys.path.append(str(Path(__file__).resolve().parents[1]))
 
 import servers
+import harness.benchmark  # noqa: F401
 from harness.processes import processor_seconds
 
 FUNCTIONS = {

@@ -18,6 +18,7 @@ from pathlib import Path
 import psycopg
 
 sys.path.insert(0, str(Path(__file__).parents[1]))
+import harness.benchmark  # noqa: F401
 from harness.cluster import BINARY, Cluster
 from harness.processes import processor_seconds
 from workloads.closebench import Query

@@ -24,6 +24,7 @@ import psycopg
 
 sys.path.append(str(Path(__file__).resolve().parents[1]))
 
+import harness.benchmark  # noqa: F401
 from harness.cluster import Cluster
 from harness.copying import copy_seconds
 from harness.processes import pin, wait_for

@@ -20,6 +20,7 @@ import numpy as np
 sys.path.append(str(Path(__file__).resolve().parents[1]))
 
 from benchmarks.cold import CagedCluster, Close, parse_options
+import harness.benchmark  # noqa: F401
 from harness.disk import MB, Cage, Disk
 from workloads.closebench import deal
 

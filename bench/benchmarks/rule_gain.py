@@ -22,6 +22,7 @@ from closebench import Query
 
 sys.path.append(str(Path(__file__).resolve().parents[1]))
 
+import harness.benchmark  # noqa: F401
 from harness.processes import processor_seconds
 
 

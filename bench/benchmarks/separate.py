@@ -33,6 +33,7 @@ from typing import Any
 sys.path.append(str(Path(__file__).resolve().parents[1]))
 
 import psycopg
+import harness.benchmark  # noqa: F401
 from harness.cluster import BINARY
 from harness.processes import wait_for
 from workloads import closebench

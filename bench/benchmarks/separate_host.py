@@ -19,6 +19,7 @@ from pathlib import Path
 
 sys.path.append(str(Path(__file__).resolve().parents[1]))
 
+import harness.benchmark  # noqa: F401
 from harness.processes import peak_bytes, processor_seconds
 
 TICKS_A_SECOND = os.sysconf("SC_CLK_TCK")

@@ -13,6 +13,7 @@ from string import Template
 
 sys.path.append(str(Path(__file__).resolve().parents[1]))
 
+import harness.benchmark  # noqa: F401
 from harness.cluster import RELEASE_BUILD, Cluster
 from harness.processes import processor_seconds
 

@@ -20,6 +20,7 @@ from typing import Any, TypedDict
 import duckdb
 
 sys.path.insert(0, str(Path(__file__).parents[1]))
+import harness.benchmark  # noqa: F401
 from harness.cluster import BINARY, Cluster
 from harness.processes import processor_seconds
 

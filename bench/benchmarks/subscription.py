@@ -21,6 +21,7 @@ import psycopg
 sys.path.append(str(Path(__file__).resolve().parents[1]))
 
 import servers
+import harness.benchmark  # noqa: F401
 from harness import bank
 from harness.postgres import Server, server
 from harness.processes import wait_for

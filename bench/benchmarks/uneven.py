@@ -29,6 +29,7 @@ sys.path.append(str(Path(__file__).resolve().parents[1]))
 
 import psycopg
 import servers
+import harness.benchmark  # noqa: F401
 from harness.processes import limited
 from servers import pin
 

@@ -3,6 +3,7 @@
 | Module | Gives |
 | --- | --- |
 | `bank` | The tables of pgbench, and a subscription to them |
+| `benchmark` | Servers that reuse no answer, to a program that imports it |
 | `cluster` | A cluster on loopback, made by `ledgerline up` |
 | `disk` | A disk of limited speed, and a page cache of limited size |
 | `distant` | The machines of `machines`, with a delay between them |
@@ -10,9 +11,5 @@
 | `postgres` | A PostgreSQL 15 to compare with or to subscribe to |
 | `processes` | Signals, waits and peaks of memory |
 
-Its servers reuse nothing unless `LEDGERLINE_DEFAULTS` says otherwise, so a query that is repeated is measured each time.
+Its servers have the shipped defaults, unless `LEDGERLINE_DEFAULTS` gives others.
 """
-
-import os
-
-os.environ.setdefault("LEDGERLINE_DEFAULTS", "reuse=off")

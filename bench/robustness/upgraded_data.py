@@ -152,7 +152,7 @@ def main() -> None:
 
         def start(port: int, program: Path, *more: str, hosts: int = 3) -> Cluster:
             flags = ("--load-folder", scratch / "load", *more)
-            return Cluster(*flags, hosts=hosts, segments_per_host=1, port=port, program=program, env={"LEDGERLINE_DEFAULTS": "reuse=on"})
+            return Cluster(*flags, hosts=hosts, segments_per_host=1, port=port, program=program)
 
         first = stack.enter_context(start(7000, options.old, "--archive", archive))
         twin = stack.enter_context(start(9000, options.old))

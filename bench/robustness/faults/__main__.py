@@ -37,9 +37,6 @@ from random import Random
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
 sys.path.append(str(Path(__file__).resolve().parents[2]))
 
-# Every query runs amid the faults, and every answer that could be reused is checked. `reuse=check` checks kept groups too.
-os.environ.setdefault("LEDGERLINE_DEFAULTS", "reuse=check kept_groups=off")
-
 from faults import close, repertoire, soak, stalls, trial
 from faults import with_archive, with_audit, with_features, with_follower, with_growth, with_maintenance, with_policies, with_subscription, with_undo
 from faults.rig import HOSTS, PRIVATE_NAMESPACES, set_aside

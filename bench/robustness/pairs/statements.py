@@ -182,11 +182,10 @@ class Statements:
         return self.random.choice(choices)
 
     def report(self) -> Statement:
-        """One of a few aggregates, so that answers and groups are reused. Under a policy, every lane sends the same text."""
+        """One of a few aggregates, so that answers are reused. Under a policy, every lane sends the same text."""
         table = self.random.choice(OWN_TABLES)
         parent, child, bag = (f"(SELECT {COLUMNS} FROM {name} WHERE {self.mine})" for name in ("parent", "child", "bag"))
         last_day = self.random.choice((14, 17, DAYS))
-        # With ballast, this is costly enough for the cluster to keep its groups unasked.
         is_slow = "concat(note) !~ '(zz)+y' AND md5(concat(note, id)) !~ 'x.*y'"
         costly = f"SELECT count(*) - {{}}, coalesce(sum(v * sign(lane + 1)::int), 0) FROM bag WHERE lane IN (-1, {self.lane}) AND {is_slow}"
         choices = (

@@ -117,8 +117,6 @@ pub struct Finished {
     pub reports: Reports,
     /// The rows, if they were to be kept.
     pub spool: Spool,
-    /// The planner's cost of the groups that its plan was given as values.
-    pub(crate) cost_of_groups: f64,
 }
 
 impl Finished {
@@ -225,7 +223,7 @@ impl Attempt<'_> {
             tokio::spawn(tokio::time::timeout(grace, calls.count()));
         }
         let (earlier_rounds, statement) = self.checkpoints.statements_of_success();
-        Ok(Finished { planned, statement, earlier_rounds, earlier_rows, reports, spool, cost_of_groups: 0.0 })
+        Ok(Finished { planned, statement, earlier_rounds, earlier_rows, reports, spool })
     }
 
     /// Takes a number for each round that the attempt may have, and returns the first.

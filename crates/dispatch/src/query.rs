@@ -85,8 +85,6 @@ pub struct Dispatch {
     pub reuse: Reuse,
     /// Set for a batch of writes.
     pub kept_plans: Option<Arc<KeptPlans>>,
-    /// It fails, instead of running a plan that is expected to cost more.
-    pub max_cost: Option<f64>,
     /// Whether its reader may stop before its last row.
     pub is_read_on_demand: bool,
     pub sequence_user: SequenceUser,
@@ -166,7 +164,6 @@ impl Dispatch {
         let run = async {
             match client_data {
                 None if self.may_be_run_row_by_row() => self.run_both_ways(delivery).await,
-                None if !matches!(delivery, Delivery::Discard) => self.run_with_kept_groups(delivery).await,
                 client_data => self.run_as_written(delivery, client_data).await,
             }
         };
@@ -342,9 +339,6 @@ impl Dispatch {
             Some(planned) => planned,
             None => self.plan_in(&self.context, options, rewritten, &history.feedback).await?,
         };
-        if self.max_cost.is_some_and(|max_cost| planned.plan.cost > max_cost) {
-            return Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, "the plan would cost too much"));
-        }
         planned.revisions.clone_from(&history.revisions);
         let may_resume =
             matches!(delivery, Delivery::Stream(_)) && self.resumption != Resumption::Off && self.may_keep_work();

@@ -6,7 +6,7 @@
 //!
 //! Invariant: each site is counted at most once in a status, and only for the current attempt.
 
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use executor::{JobProgress, JobReport, LoadCounters};
@@ -66,8 +66,6 @@ pub struct QueryRecord {
     status: Mutex<QueryStatus>,
     /// A few of the segments that run its latest attempt.
     sampled_segments: Mutex<Vec<Address>>,
-    /// The latest query that has been made to compute its groups.
-    step: Mutex<Weak<QueryRecord>>,
     /// It may read rows that its session's role may not, so that role is not shown its counts.
     pub(crate) has_owners_rights: bool,
     /// Its text without what may be a secret.
@@ -213,7 +211,6 @@ impl QueryRecord {
         Arc::new(QueryRecord {
             status: Mutex::new(status),
             sampled_segments: Mutex::default(),
-            step: Mutex::default(),
             has_owners_rights,
             logged_text,
         })
@@ -222,16 +219,6 @@ impl QueryRecord {
     /// The record of another query, which does a part of this one's work.
     pub(crate) fn for_part(&self, id: QueryId) -> Arc<QueryRecord> {
         QueryRecord::new(id, self.status().origin, self.logged_text.clone(), self.has_owners_rights)
-    }
-
-    pub(crate) fn note_step(&self, step: &Arc<QueryRecord>) {
-        *self.step.lock() = Arc::downgrade(step);
-    }
-
-    /// Whether it waits in the queue, or its latest step does.
-    pub(crate) fn is_queued(&self) -> bool {
-        let step = self.step.lock().upgrade();
-        [self].into_iter().chain(step.as_deref()).any(|record| record.status.lock().state == QueryState::Queued)
     }
 
     pub(crate) fn sampled_segments(&self) -> Vec<Address> {

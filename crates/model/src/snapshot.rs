@@ -73,6 +73,7 @@ pub enum Since {
     /// The rows that others have committed after this.
     Commit(CommitNumber),
     /// The rows that the snapshot has and this commit's lacked. One that has only moved is among them.
+    /// Only a coordinator of 0.5.0 asks for this and the next two.
     Added(CommitNumber),
     /// Not new rows, but those that this commit's snapshot had and the statement's lacks. One that has only moved is among them.
     Removed(CommitNumber),

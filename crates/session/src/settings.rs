@@ -154,6 +154,7 @@ const DEFINITIONS: &[Definition] = &[
     setting("ledgerline.grid_host_size", "0", Kind::Integer(0, u16::MAX as i64)),
     setting("ledgerline.grid_width", "0", Kind::Integer(0, u16::MAX as i64)),
     setting("ledgerline.hot_keys", "on", Kind::Bool),
+    // It has no effect. Roles and databases that release 0.5 stored may have it among their settings.
     setting("ledgerline.kept_groups", "on", Kind::Bool),
     setting("ledgerline.large_blocks", "on", Kind::Bool),
     setting("ledgerline.load_round_bytes", "134217728", Kind::Integer(1, i32::MAX as i64)),
@@ -212,7 +213,7 @@ pub(crate) const AS_OF: &str = "ledgerline.as_of";
 
 const REUSE: &str = "ledgerline.reuse";
 
-/// Gives `ledgerline.*` settings other defaults on one coordinator, as in `reuse=off kept_groups=off`.
+/// Gives `ledgerline.*` settings other defaults on one coordinator, as in `reuse=off`.
 const DEFAULTS_VARIABLE: &str = "LEDGERLINE_DEFAULTS";
 
 fn defaults_from_environment() -> Result<Vec<(String, String)>> {
@@ -550,9 +551,11 @@ impl Settings {
     }
 
     pub(crate) fn reuse(&self) -> dispatch::Reuse {
-        let answers = self.text(REUSE) != "off";
-        let groups = answers && self.is_on("ledgerline.kept_groups");
-        dispatch::Reuse { answers, groups, is_checked: self.text(REUSE) == "check" }
+        match self.text(REUSE) {
+            "off" => dispatch::Reuse::Off,
+            "check" => dispatch::Reuse::Check,
+            _ => dispatch::Reuse::On,
+        }
     }
 
     pub(crate) fn tuning(&self) -> executor::Tuning {

@@ -97,10 +97,6 @@ impl Cluster {
     /// The program with these arguments, and `--dir`.
     pub fn command(&self, dir: &Path, arguments: &[&str]) -> tokio::process::Command {
         let mut command = tokio::process::Command::new(&self.program);
-        // Every query then runs, as a test that watches it expects, and every answer that could be reused is checked.
-        if std::env::var_os("LEDGERLINE_DEFAULTS").is_none() {
-            command.env("LEDGERLINE_DEFAULTS", "reuse=check kept_groups=off");
-        }
         command.args(arguments).arg("--dir").arg(dir).envs(self.environment.clone()).kill_on_drop(true);
         command
     }

@@ -90,6 +90,8 @@ async fn show(cluster: &up::Options, rows: u64) -> Result<()> {
 async fn connect(dsn: &str) -> Result<Client> {
     let (client, connection) = tokio_postgres::connect(dsn, NoTls).await.context("cannot connect to the cluster")?;
     tokio::spawn(connection);
+    // The second close repeats the first, and kept answers would show nothing of a failover.
+    client.batch_execute("SET ledgerline.reuse = off").await?;
     Ok(client)
 }
 

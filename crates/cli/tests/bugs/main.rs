@@ -95,7 +95,6 @@ fn check(path: &Path, state: State) -> Result<(), Failed> {
     let mut command = Command::new(format!("{REPOSITORY}/.venv/bin/python"));
     command.current_dir(REPOSITORY).arg(folder().join("run")).arg(path);
     command.env("LEDGERLINE", env!("CARGO_BIN_EXE_ledgerline"));
-    command.env("LEDGERLINE_DEFAULTS", "reuse=check kept_groups=off");
 
     let mut printed = Vec::new();
     for _ in 0..RUNS {

@@ -67,7 +67,9 @@ async fn assert_whole(cluster: &Cluster, release: &str, version: u16) {
 
 #[tokio::test]
 async fn a_crashed_cluster_is_left_as_it_was_until_it_is_migrated_and_then_has_every_commit() {
-    for release in ["crashed/0.1", "crashed/220bd883", "crashed/0.2-never-raised", "crashed/0.2", "crashed/0.3", "crashed/0.4"] {
+    for release in
+        ["crashed/0.1", "crashed/220bd883", "crashed/0.2-never-raised", "crashed/0.2", "crashed/0.3", "crashed/0.4"]
+    {
         let cluster = unpack(release).await;
         let before = contents(&cluster.dir());
         let as_host = host_command(&cluster, "h1").output().await.unwrap();

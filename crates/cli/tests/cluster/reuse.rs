@@ -1,4 +1,4 @@
-//! Kept answers and groups stay right while hosts are lost and added, and tables are restored.
+//! Kept answers stay right while hosts are lost and added, and tables are restored.
 
 use testbed::{Cluster, Session, eventually};
 
@@ -6,11 +6,11 @@ use crate::LEDGERLINE;
 
 const TOTALS: &str = "SELECT n % 3, count(*), sum(n) FROM t GROUP BY 1 ORDER BY 1";
 
-/// The first run may give a kept answer, and the second may bring groups up to date, which it checks.
+/// The first run may give a kept answer, and the second checks it.
 async fn assert_is_right(session: &Session) -> Vec<String> {
     let mut answers = Vec::new();
     for mode in ["on", "check", "off"] {
-        session.run(&format!("SET ledgerline.kept_groups = on; SET ledgerline.reuse = '{mode}'")).await;
+        session.run(&format!("SET ledgerline.reuse = '{mode}'")).await;
         answers.push(session.rows(TOTALS).await);
     }
     assert!(answers.iter().all(|answer| *answer == answers[2]), "{answers:?}");

@@ -40,7 +40,7 @@ const STATEMENTS_PER_MIRRORING: usize = 30;
 const STATEMENTS_PER_RESUMING: usize = 40;
 /// Likewise for checkpoints, which only a long query has.
 const STATEMENTS_PER_CHECKPOINTING: usize = 20;
-/// Once in so many statements, the latest few aggregates are run again, from groups that were kept before the last writes.
+/// Once in so many statements, the latest few aggregates are run again, and held against any answers that were kept.
 const STATEMENTS_PER_REPEAT: usize = 50;
 const REPEATED_QUERIES: usize = 4;
 /// A statement that PostgreSQL answers within `REFERENCE_OPTIONS`' timeout, and Ledgerline not within this, has hung.
@@ -306,9 +306,9 @@ impl Round {
         self.on_both(&format!("RESET ROLE; SET statement_timeout = 0; DROP OWNED BY {role}; DROP ROLE {role}")).await;
     }
 
-    /// Each query is repeated twice: to keep its groups, and after more writes to bring them up to date.
+    /// Each query is repeated twice: at once, and after more writes.
     async fn repeat_aggregates(&mut self, tally: &mut Tally) {
-        let switches = "RESET ALL; SET ledgerline.reuse = 'check'; SET ledgerline.kept_groups = on";
+        let switches = "RESET ALL; SET ledgerline.reuse = 'check'";
         self.on_both(switches).await;
         self.disabled = RuleSet::default();
         let count = crate::variable("FUZZ_REPEATED", REPEATED_QUERIES) / 2;
@@ -319,7 +319,7 @@ impl Round {
                 Outcome::Differed(how) | Outcome::TimedOut(how) => {
                     tally.findings.push(self.report(seed, switches, &statement.sql, &how));
                 }
-                _ => tally.count("aggregates that were repeated with kept groups"),
+                _ => tally.count("aggregates that were repeated"),
             }
         }
         self.on_both("RESET ALL").await;

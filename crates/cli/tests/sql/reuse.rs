@@ -27,7 +27,7 @@ async fn start() -> (Cluster, Session) {
 
 async fn reusing(cluster: &Cluster) -> Session {
     let session = cluster.connect().await;
-    session.run("SET ledgerline.reuse = on; SET ledgerline.kept_groups = on").await;
+    session.run("SET ledgerline.reuse = on").await;
     session
 }
 
@@ -197,31 +197,21 @@ const WRITES: &[&str] = &[
 ];
 
 #[tokio::test]
-async fn groups_that_are_brought_up_to_date_are_those_that_are_computed_afresh() {
-    let (cluster, session) = start().await;
-    session.run("SET ledgerline.reuse = 'check'").await;
-    let mut texts = Vec::new();
+async fn repeated_aggregates_amid_writes_are_those_that_are_computed_afresh() {
+    let (_cluster, session) = start().await;
     for step in 0..2 * WRITES.len() {
         let day = format!("date '2025-01-01' + {}", [20, 20, 23, 12, 45, 0, 19][step % 7]);
         for query in AGGREGATES {
             let query = query.replace('$', &day);
             let rows = sorted(&session, &query).await;
             assert_eq!(rows, afresh(&session, &query).await, "{query} at step {step}");
-            texts.push(query);
         }
         session.run(&WRITES[step % WRITES.len()].replace('$', &step.to_string())).await;
     }
-    // These were the runs with another range, after changes to `sale` and `refund`.
-    for query in &texts[2 * AGGREGATES.len()..3 * AGGREGATES.len()] {
-        let runs = 2 * texts.iter().filter(|text| *text == query).count();
-        let checked = reused(&session, query, runs).await.remove(0);
-        assert!(checked.ends_with("kept groups from another range and an earlier commit"), "{query}: {checked}");
-    }
-    assert!(!cluster.logs().iter().any(|(_, log)| log.contains("does without kept groups")));
 }
 
 #[tokio::test]
-async fn a_refresh_uses_kept_groups_and_does_without_them_when_history_is_gone() {
+async fn a_refresh_is_right_after_deletes_and_when_history_is_gone() {
     let (_cluster, session) = start().await;
     let query = "SELECT shop, sum(amount) FROM sale GROUP BY 1";
     let refresh = "REFRESH MATERIALIZED VIEW totals";
@@ -235,7 +225,6 @@ async fn a_refresh_uses_kept_groups_and_does_without_them_when_history_is_gone()
         session.run(refresh).await;
         assert_eq!(sorted(&session, "TABLE totals").await, afresh(&session, query).await);
     }
-    assert_eq!(reused(&session, refresh, 3).await[1], "checked 7 kept groups from an earlier commit");
 }
 
 #[tokio::test]
@@ -294,22 +283,6 @@ async fn twins_share_one_run_and_a_cancel_harms_only_its_own() {
         WHERE query LIKE '%SELECT max(id) FROM sale' AND state = 'finished'";
     let counts = eventually("all are listed", async || Some(admin.value(runs).await).filter(|it| it.starts_with("3|")));
     assert_eq!(counts.await, "3|2");
-}
-
-#[tokio::test]
-async fn groups_are_not_given_up_for_waiting_in_the_queue() {
-    let (cluster, admin) = start().await;
-    admin.run("CREATE RESOURCE GROUP narrow WITH (concurrency=1); CREATE ROLE viewer RESOURCE GROUP narrow").await;
-    admin.run("GRANT SELECT ON sale, shop TO viewer").await;
-    let sleep = "SET SESSION AUTHORIZATION viewer; SELECT pg_sleep(600 * id) FROM sale WHERE id = 1";
-    let _sleeper = begin(&cluster, &admin, sleep, "running").await;
-    let viewer = reusing(&cluster).await;
-    // A first step that is checked gets five seconds.
-    viewer.run("SET ledgerline.reuse = 'check'; SET SESSION AUTHORIZATION viewer; SET statement_timeout = '8s'").await;
-    let named = "SELECT * FROM (SELECT shop, sum(amount) FROM sale GROUP BY 1) t JOIN shop ON t.shop = id ORDER BY 1";
-    assert_eq!(&viewer.error(named).await[..5], "57014");
-    let attempt = format!("SELECT attempt FROM gp_query_history WHERE query = '{named}'");
-    assert_eq!(eventually("it is listed", async || admin.rows(&attempt).await.pop()).await, "1");
 }
 
 #[tokio::test]

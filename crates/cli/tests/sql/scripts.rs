@@ -147,12 +147,12 @@ enum Queries {
 
 #[tokio::test]
 async fn so_it_does_with_every_table_on_only_some_of_the_segments_and_answers_reused() {
-    run_scripts(5, 1, "-c ledgerline.table_segments=3 -c ledgerline.reuse=on").await;
+    run_scripts(5, 1, "-c ledgerline.table_segments=3").await;
 }
 
 #[tokio::test]
-async fn so_it_does_with_tables_of_several_partitions_and_every_group_kept() {
-    run_scripts(2, 1, "-c ledgerline.table_partitions=6 -c ledgerline.kept_groups=on").await;
+async fn so_it_does_with_tables_of_several_partitions_and_kept_answers_checked() {
+    run_scripts(2, 1, "-c ledgerline.table_partitions=6 -c ledgerline.reuse=check").await;
 }
 
 async fn run_scripts(hosts: u16, segments_per_host: u16, options: &str) -> (Cluster, Postgres) {

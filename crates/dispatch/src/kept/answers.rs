@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
+use model::catalog::Tenant;
 use model::{Batch, CommitNumber, RoleId};
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -18,8 +19,9 @@ struct State {
     flights: HashMap<FlightKey, watch::Receiver<Option<Arc<Answer>>>>,
 }
 
-/// The work, its tables' version, and the resource group. Nobody waits in the queue of another group.
-type FlightKey = (WorkKey, CommitNumber, RoleId);
+/// The work, its tables' version, the resource group and the role. Each role has its own turn in a group's queue, and
+/// its own share of the workers, so nobody waits for another role's query.
+type FlightKey = (WorkKey, CommitNumber, RoleId, RoleId);
 
 pub(crate) struct Answer {
     pub validity: Validity,
@@ -65,12 +67,12 @@ impl Answers {
         self.0.lock().kept_for(work)
     }
 
-    pub fn find(&self, work: Work, group: RoleId) -> Found<'_> {
+    pub fn find(&self, work: Work, tenant: Tenant) -> Found<'_> {
         let state = &mut *self.0.lock();
         if let Some(answer) = state.kept_for(work) {
             return Found::Kept(answer);
         }
-        let key = (work.key, work.validity.from, group);
+        let key = (work.key, work.validity.from, tenant.group, tenant.role);
         if let Some(flight) = state.flights.get(&key) {
             return Found::InFlight(flight.clone());
         }

@@ -1,7 +1,6 @@
 //! The results that one coordinator keeps for [reuse](crate::reuse), within a share of its memory.
 
 mod answers;
-mod groups;
 mod store;
 mod work;
 
@@ -9,30 +8,28 @@ use arrow::array::UInt32Array;
 use model::{Batch, Result};
 
 pub(crate) use answers::{Answer, Flight, Found};
-pub(crate) use groups::{Effort, Member, Verdict, hash_of};
 pub(crate) use work::{Validity, Work, WorkKey};
 
 /// What a query may take from earlier ones, and leave for later ones.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Reuse {
-    pub answers: bool,
-    pub groups: bool,
-    /// Whether whatever could be reused is computed afresh too, and compared. Groups are then kept however cheap they are.
-    pub is_checked: bool,
+pub enum Reuse {
+    #[default]
+    Off,
+    On,
+    /// Whatever could be reused is computed afresh too, and compared.
+    Check,
 }
 
 /// All that one coordinator keeps.
 pub(crate) struct Kept {
     pub answers: answers::Answers,
-    pub groups: groups::KeptGroups,
     cap_bytes: usize,
 }
 
 impl Kept {
     /// It takes at most a sixteenth of the process's cap.
     pub fn new(cap_bytes: usize) -> Kept {
-        let answers = answers::Answers::new(cap_bytes / 32);
-        Kept { answers, groups: groups::KeptGroups::new(cap_bytes / 32), cap_bytes }
+        Kept { answers: answers::Answers::new(cap_bytes / 16), cap_bytes }
     }
 
     /// Forgets all results if a query has been refused memory, or the process is getting full.
@@ -44,7 +41,6 @@ impl Kept {
 
     pub fn clear(&self) {
         self.answers.clear();
-        self.groups.clear();
     }
 }
 

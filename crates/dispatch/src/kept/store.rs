@@ -4,7 +4,6 @@
 //! So the cheapest to lose goes first, and one that is no longer used is overtaken in the end.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::RangeInclusive;
 
 /// What the two trees take for an entry.
 const ENTRY_BYTES: usize = 512;
@@ -33,10 +32,6 @@ impl<K: Ord + Copy, V: Clone> Store<K, V> {
     /// Does not count as a use.
     pub fn peek(&self, key: &K) -> Option<&V> {
         Some(&self.entries.get(key)?.value)
-    }
-
-    pub fn range(&self, keys: RangeInclusive<K>) -> impl Iterator<Item = (&K, &V)> {
-        self.entries.range(keys).map(|(key, entry)| (key, &entry.value))
     }
 
     pub fn get(&mut self, key: &K) -> Option<V> {

@@ -3,13 +3,14 @@
 //! The first of some twins runs as any query does, and the others wait for it without a place in admission. If it is
 //! cancelled, one of them takes over. If it fails, or its answer is too large to be held back from its client, each runs alone.
 //!
-//! Invariant: a query waits only for one that no client can hold up, and only if its session holds nothing that the other may need.
+//! Invariant: a query waits only for one of its own tenant that no client can hold up, and only if its session holds nothing
+//! that the other may need.
 
 use std::sync::Arc;
 
 use model::Result;
 
-use crate::kept::{Answer, Flight, Found, Work, copy_to_keep};
+use crate::kept::{Answer, Flight, Found, Reuse, Work, copy_to_keep};
 use crate::outlet::Outlet;
 use crate::query::Dispatch;
 use crate::rows::Delivery;
@@ -31,7 +32,7 @@ impl Dispatch {
     }
 
     fn work_of_answer(&self) -> Option<Work> {
-        if !self.reuse.answers || self.may_be_run_row_by_row() {
+        if self.reuse == Reuse::Off || self.may_be_run_row_by_row() {
             return None;
         }
         let outputs: Vec<_> = self.query.outputs.iter().map(|(_, column)| *column).collect();
@@ -40,7 +41,7 @@ impl Dispatch {
 
     async fn reuse_or_compute(&self, work: Work, outlet: &Outlet) -> Result<()> {
         let answers = &self.dispatcher.kept.answers;
-        if self.reuse.is_checked {
+        if self.reuse == Reuse::Check {
             let kept = answers.kept(work).filter(|_| self.query.root.is_repeatable());
             let computed = self.compute(work, outlet, None).await?;
             return match (kept.as_ref().and_then(|kept| kept.rows.as_ref()), &computed.rows) {
@@ -49,7 +50,7 @@ impl Dispatch {
             };
         }
         let (answer, source) = loop {
-            match answers.find(work, self.terms.tenant.group) {
+            match answers.find(work, self.terms.tenant) {
                 Found::Kept(answer) => break (Some(answer), KEPT_ANSWER),
                 Found::Nothing(flight) => return self.compute(work, outlet, Some(flight)).await.map(drop),
                 Found::InFlight(_) if !self.may_wait_for_twin() => break (None, SHARED_ANSWER),
@@ -79,7 +80,7 @@ impl Dispatch {
         let answer = |rows| memory::charge_to_process(|| Arc::new(Answer { validity: work.validity, rows }));
         let mut land = |answer: &Arc<Answer>| flight.take().map(|it| it.land(answer.clone()));
         let delivery = Delivery::Stream(outlet);
-        let mut run = Box::pin(self.run_with_kept_groups(&delivery));
+        let mut run = Box::pin(self.run_as_written(&delivery, None));
         let outcome = tokio::select! {
             biased;
             outcome = &mut run => outcome,
@@ -91,7 +92,7 @@ impl Dispatch {
         let finished = outcome.inspect_err(|_| _ = land(&answer(None)))?;
         let rows = outlet.whole_result().await.and_then(|rows| rows.iter().map(|it| copy_to_keep(it).ok()).collect());
         let computed = answer(rows);
-        self.dispatcher.kept.answers.keep(work.key, &computed, finished.planned.plan.cost + finished.cost_of_groups);
+        self.dispatcher.kept.answers.keep(work.key, &computed, finished.planned.plan.cost);
         land(&computed);
         Ok(computed)
     }

@@ -43,7 +43,6 @@ impl Dispatch {
             is_read_on_demand: _,
             reuse: _,
             kept_plans: _,
-            max_cost: _,
             memory: _,
             _query_memory,
         } = self;
@@ -65,7 +64,7 @@ impl Dispatch {
 }
 
 /// A commit since which a scan's table has not changed in this view. `None` if the view shows it otherwise than a commit left it.
-pub(super) fn version_of(scan: &Scan, view: &ReadView) -> Option<CommitNumber> {
+fn version_of(scan: &Scan, view: &ReadView) -> Option<CommitNumber> {
     let is_lasting = |it: StorageId| !it.is_temporary() && !it.is_scratch() && it.split_moment().is_none();
     let mut own: Vec<_> = view.work.changed_rows.keys().flatten().chain(&view.work.later_than_snapshot).collect();
     own.sort_unstable();
@@ -321,6 +320,6 @@ impl<'a> Hasher<'a> {
 }
 
 /// Computes an expression's constants as the planner will. It must not be volatile, nor need the coordinator.
-pub(super) fn folded(expr: Expr, context: &Context) -> Expr {
+fn folded(expr: Expr, context: &Context) -> Expr {
     expr::simplify(expr, &Context { rules: context.rules.unfired(), system: None, ..context.clone() })
 }

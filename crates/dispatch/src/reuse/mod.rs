@@ -4,11 +4,6 @@
 //! |---|---|
 //! | `key` | says when two pieces of work are the same, and for which snapshots a result holds |
 //! | `answers` | gives a query the answer of its twin, which has ended or is still running |
-//! | `two_steps` | keeps an aggregate's groups, and brings them up to date instead of computing them again |
-//! | `part` | finds such an aggregate in a query |
-//! | `update` | runs the queries that bring its groups up to date |
-//! | `difference` | makes their plans, which compute what has changed in its input |
-//! | `groups` | applies those changes |
 //!
 //! Every query is bound first, so its rights have been checked, and today's views, functions and policies are in its tree.
 //! Nothing is ever invalidated. A result says for which commits it holds, and each reader compares that with its own snapshot.
@@ -16,25 +11,19 @@
 //! Invariant: a query gets the answer that it could have got by running alone. Losing what is kept costs only time.
 
 mod answers;
-mod difference;
-mod groups;
 mod key;
-mod part;
-mod two_steps;
-mod update;
 
 use model::{Batch, Result, SqlError};
 
+use crate::kept::Reuse;
 use crate::query::Dispatch;
 use crate::resume::fingerprint::{self, Digest};
 
 impl Dispatch {
     /// Says what the query would reuse if it were run now, unless that could tell of rows that are hidden from it.
     pub fn reusable(&self) -> Option<String> {
-        if self.reuse.is_checked || self.query.columns.has_hidden_rows {
-            return None;
-        }
-        self.has_kept_answer().then(|| answers::KEPT_ANSWER.to_owned()).or_else(|| self.describe_kept_groups())
+        let may_tell = self.reuse == Reuse::On && !self.query.columns.has_hidden_rows;
+        (may_tell && self.has_kept_answer()).then(|| answers::KEPT_ANSWER.to_owned())
     }
 
     /// Fails unless the two are the same multiset of rows.

@@ -10,12 +10,11 @@ use icu_locale_core::subtags::{Language, Region};
 use model::Type::{Bytea, Text};
 use model::{IcuLocale, Result, SqlError};
 
+use super::Meaning;
 use super::call::Row;
-use super::overload::{ANY, Overload, WRITTEN, function, ok, writer};
-use super::unicode::change_of_case;
-use super::{Case, Meaning};
+use super::overload::{Overload, WRITTEN, function, ok, writer};
+use crate::Collation;
 use crate::vector::cell::Written;
-use crate::{Collation, Expr};
 
 const ROOT: Collation = Collation::Icu(IcuLocale::ROOT);
 

@@ -62,7 +62,6 @@ pub(crate) use self::handle::resolve_decoded;
 pub use self::identifiers::{parse_identifier, split_identifiers};
 pub use self::meaning::{Case, Meaning, Operator};
 use self::overload::Overload;
-use crate::Collation;
 use crate::system::Signature;
 
 static FAMILIES: &[&[Overload]] = &[

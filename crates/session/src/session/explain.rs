@@ -44,11 +44,7 @@ impl Session {
             disabled.insert(Rule::CommonKeyGroupSplit);
         }
         let setting = ("ledgerline.disabled_rules".to_owned(), disabled.to_string());
-        // A write must show its own plan too.
-        let whole = analyze.then(|| ("ledgerline.kept_groups".to_owned(), "off".to_owned()));
-        let whole = whole.filter(|_| matches!(statement, Statement::Write(_)));
-        let settings: Vec<_> = [setting].into_iter().chain(whole).collect();
-        let overridden = self.settings_to_change().override_with(&settings, None);
+        let overridden = self.settings_to_change().override_with(&[setting], None);
         let outcome = self.plan_or_run(statement, analyze, style, view).await;
         self.settings.restore(overridden);
         outcome

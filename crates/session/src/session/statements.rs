@@ -94,7 +94,6 @@ impl Session {
             resumption: self.settings.resumption(),
             reuse: self.settings.reuse(),
             kept_plans: self.feeding_with.clone(),
-            max_cost: None,
             sequence_user: SequenceUser {
                 role: self.current_role(),
                 is_read_only: self.is_read_only(),

@@ -160,7 +160,6 @@ impl<'a> Step<'a> {
             resumption: Resumption::Off,
             reuse: dispatch::Reuse::default(),
             kept_plans: None,
-            max_cost: None,
             sequence_user: SequenceUser {
                 role: RoleId::BOOTSTRAP,
                 is_read_only: true,
