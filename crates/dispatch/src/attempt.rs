@@ -47,6 +47,9 @@ const SMALL_HOLDING_BYTES: usize = 16 << 20;
 /// After a streamed query's last row, late reports are collected for this fraction of its running time.
 const GRACE_DIVISOR: u32 = 5;
 const MAX_GRACE: Duration = Duration::from_millis(100);
+/// A streamed query that ends sooner has spilled little if anything, and its client does not wait for its reports.
+const WORTH_REPORTS: Duration = Duration::from_millis(100);
+const MAX_WAIT_FOR_REPORTS: Duration = Duration::from_secs(2);
 /// An attempt that has run for longer waits to see whether a silent host comes back, rather than lose its work.
 const LITTLE_TO_LOSE: Duration = Duration::from_secs(2);
 /// How long a query that was refused memory waits for half of the pool, and after a second refusal for all that it may have.
@@ -171,6 +174,23 @@ struct Participants {
     routes: Vec<Route>,
 }
 
+/// Gathers the reports that are just behind a streamed query's last rows, and then stops any segment that is still at work.
+/// The history takes its figures as the statement ends, so a long query waits here, unless a limit may have cut it short.
+async fn await_last_reports(calls: impl Stream + Send + 'static, plan: &Plan, elapsed: Duration) {
+    let mut has_limit = false;
+    let mut sorts = false;
+    plan.root.visit(&mut |node| {
+        has_limit |= matches!(node.operator, Operator::Limit { .. });
+        sorts |= matches!(node.operator, Operator::Sort { .. });
+    });
+    if elapsed >= WORTH_REPORTS && (sorts || !has_limit) {
+        // The rows are complete, so neither a failure nor a time-out matters to the client.
+        let _ = tokio::time::timeout(MAX_WAIT_FOR_REPORTS.min(elapsed / GRACE_DIVISOR), calls.count()).await;
+    } else {
+        tokio::spawn(tokio::time::timeout(MAX_GRACE.min(elapsed / GRACE_DIVISOR), calls.count()));
+    }
+}
+
 impl Attempt<'_> {
     pub(crate) async fn run(mut self, planned: Arc<Planned>, client_data: Option<ClientData>) -> Result<Finished> {
         let segments = planned.participants();
@@ -218,9 +238,7 @@ impl Attempt<'_> {
             _ => self.blame_copied_stages(error),
         })?;
         if !have_all_reported {
-            // The last reports are just behind the last rows. Any segment that is still at work after this is stopped.
-            let grace = MAX_GRACE.min(began.elapsed() / GRACE_DIVISOR);
-            tokio::spawn(tokio::time::timeout(grace, calls.count()));
+            await_last_reports(calls, &planned.plan, began.elapsed()).await;
         }
         let (earlier_rounds, statement) = self.checkpoints.statements_of_success();
         Ok(Finished { planned, statement, earlier_rounds, earlier_rows, reports, spool })

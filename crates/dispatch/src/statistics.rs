@@ -1,7 +1,8 @@
 //! The planner's statistics, gathered from the segments when they are missing or stale.
 //!
 //! Every file carries its own sketch, so gathering reads no rows, and nobody has to remember ANALYZE.
-//! Statistics only steer plans: if a segment is down or slow, the others stand in for it.
+//! Statistics only steer plans: if a segment is down or slow, the others stand in for it,
+//! but only until all can be asked again.
 //!
 //! Invariant: a table is given as empty only if every segment has said so, and no row may have come since.
 
@@ -26,6 +27,8 @@ const TIMEOUT: Duration = Duration::from_secs(5);
 /// Bounds the sketches in the coordinator's memory at once.
 const CONCURRENT_CALLS: usize = 32;
 const FEW_ROWS: u64 = 100;
+/// Partial statistics serve for so many times as long as they took, which bounds what a slow segment costs the queries.
+const PAUSE_FACTOR: u32 = 4;
 
 /// Those of all a table's partitions. They name its rows: after a TRUNCATE, or with other partitions, it has others.
 pub type Storages = Vec<StorageId>;
@@ -47,12 +50,26 @@ struct Known {
     statistics: Arc<TableStatistics>,
     /// [`leader::Snapshot::rows_changed`] of the snapshot at which they were gathered.
     gathered_at: (Term, u64),
+    /// If some segments did not answer, the time from which they are worth asking again.
+    partial_until: Option<Instant>,
+}
+
+struct Gathered {
+    statistics: Arc<TableStatistics>,
+    partial_until: Option<Instant>,
 }
 
 impl Known {
+    fn new(gathered: &Gathered, gathered_at: (Term, u64)) -> Known {
+        Known { statistics: gathered.statistics.clone(), gathered_at, partial_until: gathered.partial_until }
+    }
+
     /// Rows are counted afresh in each term, so nobody knows how many changed at the end of the last. Statistics from
     /// then are gathered again, but only once the failover is over, when that holds no query up.
     fn is_stale(&self, (term, changed): (Term, u64), own_rows: u64, is_every_segment_up: impl Fn() -> bool) -> bool {
+        if self.partial_until.is_some_and(|until| until <= Instant::now()) && is_every_segment_up() {
+            return true;
+        }
         let (gathered_in, changed_before) = self.gathered_at;
         let changed_since = match term.cmp(&gathered_in) {
             Ordering::Less => 0,
@@ -92,7 +109,7 @@ impl Statistics {
         let table = whole.as_deref().unwrap_or(table);
         let storages: Storages = table.storages().collect();
         if view.past_commit().is_some() || storages.iter().any(|storage| storage.split_moment().is_some()) {
-            return self.gather(table, view).await;
+            return Some(self.gather(table, view).await?.statistics);
         }
         // Rows of a partition are also its table's, and the other way round.
         let own: HashSet<_> = storages.iter().take_while(|_| !view.work.changed_rows.is_empty()).collect();
@@ -116,27 +133,27 @@ impl Statistics {
             if let Some(statistics) = fresh() {
                 return Some(statistics);
             }
-            self.gather(table, view).await.inspect(|statistics| {
-                *entry.known.lock() = Some(Known { statistics: statistics.clone(), gathered_at: now });
-            })
+            self.gather(table, view).await.inspect(|gathered| *entry.known.lock() = Some(Known::new(gathered, now)))
         } else {
             self.gather(table, view).await
         };
-        gathered.or_else(|| Some(known()?.statistics).filter(|stale| stale.rows > 0.0))
+        gathered
+            .map(|gathered| gathered.statistics)
+            .or_else(|| Some(known()?.statistics).filter(|stale| stale.rows > 0.0))
     }
 
     /// Those of just the rows that `view` sees, however few have changed since they were last gathered.
     pub async fn current(&self, table: &Table, view: &ReadView) -> Option<Arc<TableStatistics>> {
-        let statistics = self.gather(table, view).await?;
+        let gathered = self.gather(table, view).await?;
         if view.is_fresh && view.work.changed_rows.is_empty() {
             let storages: Storages = table.storages().collect();
-            let known = Known { statistics: statistics.clone(), gathered_at: view.snapshot.rows_changed(&storages) };
+            let known = Known::new(&gathered, view.snapshot.rows_changed(&storages));
             let entry = self.entry(storages, &view.catalog);
             // An earlier gathering must not replace these.
             let _gathering = entry.gathering.lock().await;
             *entry.known.lock() = Some(known);
         }
-        Some(statistics)
+        Some(gathered.statistics)
     }
 
     fn of_committed_rows<'a>(
@@ -174,7 +191,7 @@ impl Statistics {
         self.of(table, view).await.is_some_and(|given| Arc::ptr_eq(&given, &current))
     }
 
-    async fn gather(&self, table: &Table, view: &ReadView) -> Option<Arc<TableStatistics>> {
+    async fn gather(&self, table: &Table, view: &ReadView) -> Option<Gathered> {
         let slices = if table.distribution == Distribution::Replicated { 1 } else { table.segments };
         let began = Instant::now();
         let mut segments = view.leader.up_among((0..table.segments).map(SegmentId).collect(), TIMEOUT).await;
@@ -187,11 +204,17 @@ impl Statistics {
         let timeout = TIMEOUT.saturating_sub(began.elapsed());
         let Description { sketch, slices: answered } = Description::of_all(parts, timeout).await;
         let mut statistics = sketch.statistics();
+        if answered == slices {
+            return Some(Gathered { statistics: Arc::new(statistics), partial_until: None });
+        }
         // Segments without a row cannot stand in for the others.
-        (answered == slices || statistics.rows > 0.0).then(|| {
-            statistics.rows *= f64::from(slices) / f64::from(answered);
-            Arc::new(statistics)
-        })
+        if statistics.rows == 0.0 {
+            return None;
+        }
+        let key = if let Distribution::Hashed(key) = &table.distribution { &key[..] } else { &[] };
+        statistics.extrapolate(f64::from(slices) / f64::from(answered), key);
+        let partial_until = Some(Instant::now() + began.elapsed() * PAUSE_FACTOR);
+        Some(Gathered { statistics: Arc::new(statistics), partial_until })
     }
 
     async fn ask(&self, segments: Vec<SegmentId>, table: &Table, view: &ReadView) -> Option<Description> {

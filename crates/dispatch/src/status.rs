@@ -117,6 +117,7 @@ pub struct Counters {
     pub(crate) coordinators_progress: Option<f64>,
     /// The most that the query holds on any one site.
     pub memory_bytes: u64,
+    /// This includes what was reported of earlier attempts.
     pub spilled_bytes: u64,
     pub load: LoadCounters,
 }
@@ -284,7 +285,7 @@ impl QueryRecord {
         let mut status = self.status.lock();
         let failed = status.id;
         status.id.attempt += 1;
-        status.counters = Counters::default();
+        status.counters = Counters { spilled_bytes: status.counters.spilled_bytes, ..Counters::default() };
         status.change_stages(Stages::restart_all);
         status.enter(QueryState::Planning);
         drop(status);
