@@ -6,4 +6,4 @@
 
 **Fix.** A run is shared only within one role of one group. That also keeps a twin from running at another role's share of the workers. Keying by `Tenant::share` was not enough, since the roles of a named group have one share but separate turns.
 
-**Test.** The reproduction of this name, which holds the queue with sleeping queries instead of a backlog. **Cost.** Twins of different roles that arrive together each run. They still share an answer once one has ended.
+**Test.** The reproduction of this name, which holds the queue with a sleeping query, and asks the history whose run each twin waited for. **Cost.** Twins of different roles that arrive together each run. They still share an answer once one has ended.

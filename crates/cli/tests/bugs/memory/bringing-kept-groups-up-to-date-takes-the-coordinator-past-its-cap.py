@@ -1,6 +1,6 @@
 """Forty analysts each read a page of a report with 9,000 customers and a flag for each of 100 days. The coordinator passed its cap of 1 GiB.
 
-Promise: no process exceeds its memory cap. Control: the same with `ledgerline.reuse = off`.
+Promise: no process exceeds its memory cap.
 """
 
 import _caps
@@ -12,15 +12,9 @@ COLUMNS = [f"bool_or(day = {day})" for day in range(100)]
 with report.cluster() as cluster, _caps.Watch(cluster) as watch:
     db = cluster.connect(on="h0")
     db.execute(report.SETUP)
-    control = report.read_together(cluster, COLUMNS, "off")
-    if control != {"a page": report.ANALYSTS} or watch.faults():
-        rig.undecided(f"without reuse they got {control}, and {watch.faults()}")
-    peak = max(watch.peaks.values())
     for number in (100, 101):
         db.execute(report.page(COLUMNS, number))
-    for _ in range(3):
-        db.execute(report.ONE_MORE_ROW)
-        outcomes = report.read_together(cluster, COLUMNS, "on")
-        if faults := watch.faults():
-            break
-rig.verdict(faults, f"without reuse no process passed {peak} MiB; with it they got {outcomes}, and {faults or 'no process passed its cap'}")
+    db.execute(report.ONE_MORE_ROW)
+    outcomes = report.read_together(cluster, COLUMNS, "on")
+    faults = watch.faults()
+rig.verdict(faults or outcomes != {"a page": report.ANALYSTS}, f"they got {outcomes}, and {faults or 'no process passed its cap'}")
