@@ -439,7 +439,6 @@ impl Leader {
                 let (creation, log) = copy_into(&target, &log, &name)?;
                 changes.extend(creation.into_iter().chain([log.give_file_log(owner)]));
             }
-            changes.extend(archived.note_missing_file_logs(source, &copy, &[]));
             let premises = present.premises(&changes).into_iter().collect();
             let domains = copy.columns.iter().flat_map(|column| present.domains(column.domain));
             Ok(RestoredDefinition { changes, premises, domains: domains.map(|(ty, _)| ty.clone()).collect() })

@@ -16,13 +16,14 @@ use model::config::ArchiveSettings;
 use model::{HostId, Result, SqlError, SqlState};
 use plan::{FileVersion, LoadFile};
 
-use crate::export_parts::SeenExports;
+use crate::export_parts::{MAX_MANIFEST_BYTES, SeenExports, despite_late_files};
 use crate::listed::{Listed, Skip, is_hidden, is_match, join, split_name};
 use crate::table_formats::{MAX_LOG_ENTRIES, TableFormat, refuse_table_formats};
 
 /// The list is part of the plan, which every segment holds.
 pub(crate) const MAX_FILES: usize = 20_000;
-pub(crate) const MAX_DIRECTORIES: usize = 20_000;
+/// Each file may have several levels of folders to itself.
+pub(crate) const MAX_DIRECTORIES: usize = 4 * MAX_FILES;
 const FAULT_OF_FOLDER: &str = "The fault lies in the load folder, and not in the cluster's own disks.";
 
 #[derive(Clone)]
@@ -35,6 +36,10 @@ pub struct LoadFolder {
 impl LoadFolder {
     /// The files that a path names or a glob matches, and all those beneath the directories that it does.
     pub fn list(&self, pattern: &str, skip: Option<Skip>) -> Result<Vec<Listed>> {
+        despite_late_files(|| self.list_once(pattern, skip))
+    }
+
+    fn list_once(&self, pattern: &str, skip: Option<Skip>) -> Result<Vec<Listed>> {
         let (root, steps) = self.steps(pattern)?;
         let mut walk = Walk {
             root,
@@ -45,17 +50,31 @@ impl LoadFolder {
             exports: SeenExports::default(),
         };
         let mut matches = vec![String::new()];
-        for step in steps {
-            matches = walk.step(&matches, &step)?;
+        for step in &steps {
+            matches = walk.step(&matches, step)?;
         }
         while let Some(name) = matches.pop() {
             matches.extend(walk.take(name)?);
         }
         let is_one_named_file = walk.directories == 0;
-        if !is_one_named_file {
-            refuse_table_formats(&walk.files, |folder, format| walk.has_log(folder, format))?;
+        if is_one_named_file {
+            return Ok(walk.files);
         }
-        walk.exports.only_complete(walk.files)
+        refuse_table_formats(&walk.files, |folder, format| walk.has_log(folder, format))?;
+        let globs = steps.iter().map(|step| glob_of(step)).collect::<Result<Vec<_>>>()?;
+        let read = |paths: &[&str]| paths.iter().map(|path| self.read_manifest(path)).collect();
+        walk.exports.only_complete(walk.files, &globs, &read)
+    }
+
+    fn read_manifest(&self, path: &str) -> Result<Option<Vec<u8>>> {
+        let Some(version) = self.find(path)? else { return Ok(None) };
+        if version.bytes > MAX_MANIFEST_BYTES {
+            return Err(too_many_files());
+        }
+        let file = LoadFile { version, host: None, readers: Vec::new(), real_name: None, iceberg: None };
+        let mut text = Vec::new();
+        self.open(&file)?.take(MAX_MANIFEST_BYTES).read_to_end(&mut text).map_err(|error| unreadable(path, error))?;
+        Ok(Some(text))
     }
 
     /// The one file that a path names, which is no pattern.
@@ -200,7 +219,7 @@ impl Walk<'_> {
         let Some(skip) = self.skip else { return Ok(names) };
         let gives_value = |path: &String| split_name(path).1.contains('=') && self.root.join(path).is_dir();
         let (mut folders, others): (Vec<_>, Vec<_>) = names.into_iter().partition(gives_value);
-        skip(&mut folders);
+        self.exports.skip(skip, &mut folders, "");
         Ok([folders, others].concat())
     }
 

@@ -231,7 +231,7 @@ fn a_want_of_memory_fails_a_load_of_parquet_and_rejects_no_row() {
     ledgerline_copy::begin_export(&export, &folder).unwrap();
     let mut exporter = Exporter::new(&export, &folder, "writer".to_owned(), &context, &ample);
     exporter.write(&Batch::from_rows(&[Type::Text.layout()], &[vec![Value::Text(large_document())]])).unwrap();
-    ledgerline_copy::publish_export(&export, &folder, &exporter.finish().unwrap()).unwrap();
+    ledgerline_copy::publish_export(&export, &folder, &exporter.finish().unwrap(), &|| Ok(())).unwrap();
 
     let version = folder.list("documents", None).unwrap().remove(0).version;
     let file =

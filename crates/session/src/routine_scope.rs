@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use dispatch::ReadView;
 use memory::Account;
-use model::catalog::{Catalog, Relation, Table, changed_meanwhile};
+use model::catalog::{Catalog, Table, changed_meanwhile};
 use model::{CommitNumber, ObjectId, Result, RoleId, SqlError};
 use monitor::Guard;
 use plan::logical::Logical;
@@ -93,7 +93,7 @@ impl Scope {
     /// Whoever owns a log or its schema could meanwhile have put code of her own behind its name.
     pub fn check_logs_are_the_same(&self, catalog: &Catalog) -> Result<()> {
         let is_the_same = |log: &Arc<Table>| {
-            let now = catalog.find(&log.name).and_then(Relation::as_table);
+            let now = catalog.find(&log.name).and_then(|it| catalog.table_of(it));
             now.is_some_and(|now| now.id == log.id && now.columns == log.columns && now.checks == log.checks)
         };
         if self.logs.iter().all(is_the_same) { Ok(()) } else { Err(changed_meanwhile()) }

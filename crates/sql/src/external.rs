@@ -104,7 +104,6 @@ fn partition_keys(given: &[(String, OptionValue)], columns: &[String], file_name
         [(_, value)] => value,
         _ => return Err(crate::syntax::syntax_error("conflicting or redundant options")),
     };
-    model::version::require(model::version::FormatVersion::V6, "PARTITION_BY")?;
     check_distinct_columns(columns)?;
     let keys = crate::copy_options::positions("partition_by", value, columns)?;
     let fault = match () {

@@ -6,20 +6,24 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt};
 use model::{Result, SqlState};
-use object_store::ObjectMeta;
+use object_store::{ObjectMeta, ObjectStoreExt};
 use plan::FileVersion;
 
 use super::{Key, REQUESTS_AT_ONCE};
-use crate::export_parts::SeenExports;
-use crate::folder::{MAX_DIRECTORIES, MAX_FILES, glob_of, too_many_files};
+use crate::export_parts::{MAX_MANIFEST_BYTES, SeenExports, despite_late_files};
+use crate::folder::{MAX_FILES, glob_of, too_many_files};
 use crate::listed::{Listed, Skip, is_hidden, is_match, join, split_name, steps_of};
 use crate::table_formats::{MAX_LOG_ENTRIES, TABLE_FORMATS, TableFormat, refuse_table_formats};
 
 /// Counts those that the pattern or a filter will pass over too.
-const MAX_FOLDERS_OF_A_LEVEL: usize = 10 * MAX_DIRECTORIES;
+const MAX_FOLDERS_OF_A_LEVEL: usize = 10 * MAX_FILES;
 
 /// The objects that a key names or a glob matches, and all those beneath the folders that it does.
 pub fn list_bucket(bucket: &str, pattern: &str, skip: Option<Skip>) -> Result<Vec<Listed>> {
+    despite_late_files(|| list_once(bucket, pattern, skip))
+}
+
+fn list_once(bucket: &str, pattern: &str, skip: Option<Skip>) -> Result<Vec<Listed>> {
     let steps: Vec<_> = pattern.split('/').filter(|step| !step.is_empty()).collect();
     let plain = steps.iter().take_while(|step| !step.contains(['*', '?', '['])).count();
     let globs = steps[plain..].iter().map(|step| glob_of(step)).collect::<Result<Vec<_>>>()?;
@@ -51,15 +55,37 @@ pub fn list_bucket(bucket: &str, pattern: &str, skip: Option<Skip>) -> Result<Ve
             real_name: None,
         }
     };
-    let is_listing = objects.iter().any(|object| object.location != start.path);
+    let is_one_named_file = !objects.is_empty() && objects.iter().all(|object| object.location == start.path);
     let files: Vec<_> = without_bare_markers(objects).map(listed).collect();
-    if is_listing {
+    if is_one_named_file {
+        return Ok(files);
+    }
+    if !files.is_empty() {
         let above = (0..plain).map(|depth| steps[..depth].join("/"));
         let logs = above.flat_map(|folder| TABLE_FORMATS.iter().map(move |format| join(&folder, format.log_folder)));
         walk.look_into_logs(logs)?;
         refuse_table_formats(&files, |folder, format| Ok(walk.seen.borrow().has_log(folder, format)))?;
     }
-    walk.seen.into_inner().exports.only_complete(files)
+    let plain_steps = ["s3:", "", bucket].into_iter().chain(steps[..plain].iter().copied());
+    let plain_globs = plain_steps.map(|step| glob_of(&crate::pattern_for(step)));
+    let pattern = plain_globs.chain(globs.into_iter().map(Ok)).collect::<Result<Vec<_>>>()?;
+    walk.seen.into_inner().exports.only_complete(files, &pattern, &|urls| read_manifests(&start, urls))
+}
+
+fn read_manifests(start: &Key, urls: &[&str]) -> Result<Vec<Option<Vec<u8>>>> {
+    // Files that were moved up may have their manifest's place above the bucket itself.
+    let key = |url| plan::bucket_and_key(url).filter(|(bucket, _)| *bucket == start.bucket).map(|(_, key)| key);
+    let keys = urls.iter().map(|url| key(url).map(|key| Key::new(&start.bucket, key)).transpose());
+    let keys = keys.collect::<Result<Vec<_>>>()?;
+    let read = async |key: &Option<Key>| {
+        let Some(key) = key else { return Ok(None) };
+        match key.store.get(&key.path).await {
+            Err(object_store::Error::NotFound { .. }) => Ok(None),
+            Ok(found) if found.meta.size > MAX_MANIFEST_BYTES => Ok(Some(Err(too_many_files()))),
+            found => Ok(Some(Ok(found?.bytes().await?.to_vec()))),
+        }
+    };
+    start.wait(futures::future::try_join_all(keys.iter().map(read)))?.into_iter().map(Option::transpose).collect()
 }
 
 /// Goes down a level at a time for as long as a folder may be passed over, and then lists all that is beneath.
@@ -75,7 +101,7 @@ impl Walk<'_> {
         let mut folders = vec![start.path.to_string()];
         let mut globs = globs.iter();
         while !folders.is_empty() {
-            if folders.len() > MAX_DIRECTORIES {
+            if folders.len() > MAX_FILES {
                 return Err(too_many_files());
             }
             let glob = globs.next();
@@ -92,7 +118,9 @@ impl Walk<'_> {
             let is_log = |path: &&String| TABLE_FORMATS.iter().any(|format| format.log_folder == split_name(path).1);
             self.look_into_logs(folders.iter().filter(is_log).cloned())?;
             folders.retain(|path| is_wanted(glob, split_name(path).1, true));
-            self.skip.inspect(|skip| skip(&mut folders));
+            if let Some(skip) = self.skip {
+                self.seen.borrow_mut().exports.skip(skip, &mut folders, &format!("s3://{}/", self.bucket));
+            }
         }
         Ok(objects)
     }

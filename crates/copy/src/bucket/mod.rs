@@ -12,7 +12,7 @@ use std::error::Error;
 use std::io::{self, Write};
 use std::sync::Arc;
 
-use futures::{StreamExt, TryStreamExt};
+use futures::{FutureExt, StreamExt, TryStreamExt};
 use model::{Result, SqlError, SqlState};
 use object_store::path::Path;
 use object_store::{GetOptions, MultipartUpload, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, RetryError};
@@ -156,9 +156,10 @@ impl Key {
         self.wait(self.store.put(&self.path, bytes.into())).map(drop)
     }
 
-    pub fn put_empty(&self) -> Result<(), MoveFailure> {
+    /// Like [`Key::put`], but a failure says whether the object may yet appear.
+    pub fn put_marker(&self, bytes: Vec<u8>) -> Result<(), MoveFailure> {
         let mut is_in_doubt = false;
-        let put = self.store.put(&self.path, Vec::new().into());
+        let put = self.store.put(&self.path, bytes.into());
         let put = self.wait(async { put.await.inspect_err(|error| is_in_doubt = !is_refusal(error)) });
         put.map(drop).map_err(|error| MoveFailure { error, is_in_doubt })
     }
@@ -191,22 +192,24 @@ impl Key {
         })
     }
 
-    /// After a failure no more copies begin, and those under way are awaited.
-    pub fn copy_all(pairs: &[(Key, Key)]) -> Result<(), MoveFailure> {
+    /// `may_go_on` is asked before each copy. After a failure no more copies begin, and those under way are awaited.
+    pub fn copy_all(pairs: &[(Key, Key)], may_go_on: &dyn Fn() -> Result<()>) -> Result<(), MoveFailure> {
         let Some((first, _)) = pairs.first() else { return Ok(()) };
         let failure = Mutex::new(None);
         let is_in_doubt = Cell::new(false);
         let copy = async |(from, to): &(Key, Key)| {
-            let has_failed = failure.lock().is_some();
-            if !has_failed && let Err(error) = from.copy_to(to).await {
-                is_in_doubt.set(is_in_doubt.get() || !is_refusal(&error));
+            if failure.lock().is_some() {
+                return;
+            }
+            if let Err(error) = may_go_on() {
                 failure.lock().get_or_insert(error);
+            } else if let Err(error) = from.copy_to(to).await {
+                is_in_doubt.set(is_in_doubt.get() || !is_refusal(&error));
+                failure.lock().get_or_insert(self::failure(&first.url(), error));
             }
         };
-        let copied = first.wait(async {
-            futures::stream::iter(pairs).for_each_concurrent(REQUESTS_AT_ONCE, copy).await;
-            failure.lock().take().map_or(Ok(()), Err)
-        });
+        let copies = futures::stream::iter(pairs).for_each_concurrent(REQUESTS_AT_ONCE, copy);
+        let copied = first.wait(copies.map(Ok)).and_then(|()| failure.lock().take().map_or(Ok(()), Err));
         copied.map_err(|error| MoveFailure { error, is_in_doubt: is_in_doubt.get() })
     }
 

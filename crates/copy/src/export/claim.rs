@@ -26,7 +26,8 @@ pub(super) struct Claim<'a> {
 }
 
 impl<'a> Claim<'a> {
-    /// Waits for the claim, and fails if the folder has files.
+    /// Waits for the claim, and fails if the folder has files. It removes the markers of earlier exports, which would
+    /// vouch for this one's files.
     pub fn take(export: &'a Export, folder: &'a Destination) -> Result<Self> {
         let claim = Claim { export, folder };
         let mut holder = None;
@@ -44,7 +45,10 @@ impl<'a> Claim<'a> {
             }
             std::thread::sleep(LOOK_EVERY);
         }
-        check_is_empty(export, folder).map(|()| claim)
+        let stale = folder.markers()?;
+        check_is_empty(export, folder)?;
+        stale.iter().try_for_each(|name| claim.check_is_held().and_then(|()| folder.remove(name)))?;
+        Ok(claim)
     }
 
     /// The holder's drafts go first, so that it can publish no more of them if it is only slow.

@@ -11,7 +11,8 @@ use plan::bucket_and_key;
 
 use crate::LoadFolder;
 use crate::bucket::{Key, MARK_BYTES, MoveFailure, ObjectWriter, PART_BYTES};
-use crate::folder::folder_failure;
+use crate::export_parts::is_marker;
+use crate::folder::{MAX_FILES, folder_failure};
 use crate::listed::{is_hidden, join, split_name, steps_of};
 
 const BUFFER_BYTES: usize = 256 << 10;
@@ -81,6 +82,23 @@ impl Destination {
         }
     }
 
+    /// The names of the files here that say of some export that it is complete.
+    pub fn markers(&self) -> Result<Vec<String>> {
+        match self {
+            Destination::Local(path) => {
+                let names = fs::read_dir(path).and_then(|entries| entries.map_ok(|it| it.file_name()).collect());
+                let names: Vec<_> = names.map_err(|error| unwritable(path, error))?;
+                Ok(names.into_iter().filter_map(|name| name.into_string().ok()).filter(|it| is_marker(it)).collect())
+            }
+            Destination::Remote(key) => {
+                let is_wanted =
+                    |name: &str| name.split('/').count() == key.depth() + 1 && is_marker(split_name(name).1);
+                let found = key.beneath(MAX_FILES, is_wanted)?;
+                Ok(found.iter().map(|object| split_name(object.location.as_ref()).1.to_owned()).collect())
+            }
+        }
+    }
+
     pub fn create(&self, name: &str) -> Result<Sink> {
         Ok(match self.join(name)? {
             Destination::Local(path) => {
@@ -97,8 +115,19 @@ impl Destination {
     pub fn create_empty(&self, name: &str) -> Result<(), MoveFailure> {
         match self {
             Destination::Local(folder) => Ok(self.create(name)?.finish().and_then(|()| flush_folder(folder))?),
-            Destination::Remote(key) => key.join(name)?.put_empty(),
+            Destination::Remote(key) => key.join(name)?.put_marker(Vec::new()),
         }
+    }
+
+    /// Makes a file that no reader sees in part.
+    pub fn create_whole(&self, drafts: &Destination, name: &str, bytes: Vec<u8>) -> Result<(), MoveFailure> {
+        if let Destination::Remote(key) = self {
+            return key.join(name)?.put_marker(bytes);
+        }
+        let mut draft = drafts.create(name)?;
+        draft.write_all(&bytes).map_err(write_failure)?;
+        draft.finish()?;
+        self.take_from(drafts, &[(name.to_owned(), name.to_owned())], &|| Ok(()))
     }
 
     /// Makes a file unless there is one of that name. Of several that try at once, each with its `mark`, one is told true.
@@ -130,11 +159,17 @@ impl Destination {
         }
     }
 
-    /// Brings files here from another folder, each under a new name.
-    pub fn take_from(&self, other: &Destination, names: &[(String, String)]) -> Result<(), MoveFailure> {
+    /// Brings files here from another folder, each under a new name. `may_go_on` is asked before each.
+    pub fn take_from(
+        &self,
+        other: &Destination,
+        names: &[(String, String)],
+        may_go_on: &dyn Fn() -> Result<()>,
+    ) -> Result<(), MoveFailure> {
         match (other, self) {
             (Destination::Local(from), Destination::Local(to)) => {
                 for (old, new) in names {
+                    may_go_on()?;
                     fs::rename(from.join(old), to.join(new)).map_err(|error| unwritable(&to.join(new), error))?;
                 }
                 let folders = names.iter().map(|(_, new)| split_name(new).0).dedup();
@@ -142,7 +177,7 @@ impl Destination {
             }
             (Destination::Remote(from), Destination::Remote(to)) => {
                 let pair = |(old, new): &(String, String)| Ok((from.join(old)?, to.join(new)?));
-                Key::copy_all(&names.iter().map(pair).collect::<Result<Vec<_>>>()?)
+                Key::copy_all(&names.iter().map(pair).collect::<Result<Vec<_>>>()?, may_go_on)
             }
             _ => Err(SqlError::internal("drafts must lie beside their files").into()),
         }

@@ -13,6 +13,9 @@ mod file;
 mod partitions;
 mod to_parquet;
 
+use std::cell::Cell;
+use std::time::{Duration, Instant};
+
 use expr::Context;
 use itertools::Itertools;
 use memory::Account;
@@ -24,13 +27,15 @@ use self::destination::Destination;
 use self::file::FileWriter;
 use crate::LoadFolder;
 use crate::bucket::MoveFailure;
-use crate::export_parts::{SUCCESS, drafts_name, part_name};
-use crate::folder::MAX_FILES;
+use crate::export_parts::{MAX_MANIFEST_BYTES, SUCCESS, drafts_name, manifest_name, part_name};
+use crate::folder::{MAX_DIRECTORIES, MAX_FILES};
 use crate::folder_threads::close_later;
 use crate::listed::{join, split_name};
 
 /// A file ends once it is this large, so that many can read the export at once.
 const FILE_BYTES: u64 = 256 << 20;
+/// For so long after it has been confirmed that the session has its locks, moves begin without asking again.
+const CONFIRM_LOCKS_EVERY: Duration = Duration::from_millis(100);
 
 /// One writer's share of an export. Every method blocks.
 pub struct Exporter {
@@ -72,7 +77,7 @@ impl Exporter {
             if partition != self.partition {
                 self.close()?;
                 self.partition = partition;
-                check_count(self.drafts.len() + 1)?;
+                check_limit(self.drafts.len() + 1, MAX_FILES, "files")?;
             }
             self.append(&batch.project(stored).slice(first, rows))?;
             first += rows;
@@ -125,12 +130,25 @@ impl Drop for Exporter {
 }
 
 /// No statement could read more.
-fn check_count(files: usize) -> Result<()> {
-    if files <= MAX_FILES {
+fn check_limit(count: usize, limit: usize, what: &str) -> Result<()> {
+    if count <= limit {
         return Ok(());
     }
-    let message = format!("an export with PARTITION_BY can write at most {MAX_FILES} files");
+    let message = format!("an export with PARTITION_BY can write at most {limit} {what}");
     Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message).hint("Partition by columns that have fewer values."))
+}
+
+/// The text that lists a partitioned export's files, or `None` if it has none.
+fn manifest_of(export: &Export, names: &[(String, String)]) -> Result<Option<Vec<u8>>> {
+    if export.partition_by.is_empty() || names.is_empty() {
+        return Ok(None);
+    }
+    check_limit(names.len(), MAX_FILES, "files")?;
+    let folders = names.iter().flat_map(|(_, name)| name.match_indices('/').map(|(end, _)| &name[..end]));
+    check_limit(1 + folders.unique().count(), MAX_DIRECTORIES, "folders")?;
+    let text: String = names.iter().flat_map(|(_, name)| [name.as_str(), "\n"]).collect();
+    check_limit(text.len(), MAX_MANIFEST_BYTES as usize, "bytes of paths")?;
+    Ok(Some(text.into_bytes()))
 }
 
 fn drafts_of(export: &Export, folder: &LoadFolder) -> Result<Destination> {
@@ -158,13 +176,14 @@ fn check_is_empty(export: &Export, destination: &Destination) -> Result<()> {
 }
 
 /// Moves the drafts into place. An error other than 08007 means that none of them is there.
-pub fn publish_export(export: &Export, folder: &LoadFolder, drafts: &[String]) -> Result<()> {
-    if !export.partition_by.is_empty() {
-        check_count(drafts.len())?;
-    }
-    let source = drafts_of(export, folder)?;
-    let destination = Destination::find(folder, &export.folder)?;
-    let claim = export.needs_empty_folder.then(|| Claim::take(export, &destination)).transpose()?;
+///
+/// `confirm_locks` fails if the session has lost its locks. Nothing more is published then, and the rest is taken back.
+pub fn publish_export(
+    export: &Export,
+    folder: &LoadFolder,
+    drafts: &[String],
+    confirm_locks: &dyn Fn() -> Result<()>,
+) -> Result<()> {
     let mut names = Vec::new();
     let by_partition = drafts.iter().map(|draft| split_name(draft)).into_group_map();
     for (partition, drafts) in by_partition.iter().sorted() {
@@ -173,14 +192,37 @@ pub fn publish_export(export: &Export, folder: &LoadFolder, drafts: &[String]) -
             names.push(((*draft).to_owned(), join(partition, &name)));
         }
     }
+    let manifest = manifest_of(export, &names)?;
+    let source = drafts_of(export, folder)?;
+    let destination = Destination::find(folder, &export.folder)?;
+    let confirmed_at = Cell::new(Instant::now());
+    let may_move = || {
+        if confirmed_at.get().elapsed() >= CONFIRM_LOCKS_EVERY {
+            confirm_locks()?;
+            confirmed_at.set(Instant::now());
+        }
+        Ok(())
+    };
+    let claim = export.needs_empty_folder.then(|| Claim::take(export, &destination)).transpose()?;
     let partitions = by_partition.into_keys().filter(|partition| !partition.is_empty()).collect_vec();
     let made = destination.make_partitions(folder, &export.folder, &partitions);
-    let moved = made.map_err(MoveFailure::from).and_then(|()| destination.take_from(&source, &names));
+    let moved = made.map_err(MoveFailure::from).and_then(|()| destination.take_from(&source, &names, &may_move));
     let is_in_doubt = moved.as_ref().is_err_and(|failure| failure.is_in_doubt);
     // A lost claim is also the reason for a draft that has gone.
     let moved = claim.as_ref().map_or(Ok(()), Claim::check_is_held).and(moved.map_err(|failure| failure.error));
-    let has_begun_success = claim.is_some() && moved.is_ok();
-    let published = if has_begun_success { destination.create_empty(SUCCESS) } else { moved.map_err(Into::into) };
+    // The markers that have been begun, which must go before any file does.
+    let mut markers = Vec::new();
+    let mut published = moved.and_then(|()| if claim.is_some() { confirm_locks() } else { Ok(()) });
+    if let (Ok(()), Some(text)) = (&published, manifest) {
+        markers.push(manifest_name(&export.token));
+        published = destination.create_whole(&source, &markers[0], text).map_err(|failure| failure.error);
+        published = published.and_then(|()| may_move());
+    }
+    let mut published = published.map_err(MoveFailure::from);
+    if published.is_ok() && claim.is_some() {
+        markers.insert(0, SUCCESS.to_owned());
+        published = destination.create_empty(SUCCESS);
+    }
     let Err(MoveFailure { error, is_in_doubt: may_yet_succeed }) = published else { return Ok(()) };
     let is_undone = if may_yet_succeed {
         // Nothing can stop a late `_SUCCESS`, so the files stay to make it true.
@@ -189,11 +231,10 @@ pub fn publish_export(export: &Export, folder: &LoadFolder, drafts: &[String]) -
         // The file that it has replaced cannot be brought back.
         !is_in_doubt && !names.iter().any(|(draft, name)| destination.may_have_taken(&source, draft, name))
     } else {
+        let is_unmarked = markers.iter().all(|name| destination.remove(name).is_ok());
         // A copy that the store is still making fails once its draft is gone.
         let may_yet_appear = source.remove_all().is_err() && is_in_doubt;
-        let success = has_begun_success.then_some(SUCCESS);
-        let mut made = success.into_iter().chain(names.iter().map(|(_, name)| name.as_str()));
-        made.all(|name| destination.remove(name).is_ok()) && !may_yet_appear
+        is_unmarked && names.iter().all(|(_, name)| destination.remove(name).is_ok()) && !may_yet_appear
     };
     if is_undone {
         destination.remove_partitions(&partitions);

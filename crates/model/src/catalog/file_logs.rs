@@ -3,11 +3,10 @@
 //! Invariant: a log that belongs to a table is never emptied, dropped, cloned or restored without it. So no load needs to
 //! ask whether the two still match.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use super::{Catalog, CatalogChange, Privileges, QualifiedName, Relation, Table};
-use crate::version::{self, FormatVersion};
 use crate::{MAX_NAME_BYTES, ObjectId, Result, SqlError, SqlState};
 
 #[derive(Clone, Debug, PartialEq)]
@@ -101,30 +100,6 @@ impl Catalog {
             owner.former_names.push(own.clone());
         }
         Ok((name, owner))
-    }
-
-    /// The change by which `copy` remembers the logs that it does not get, if there are any.
-    ///
-    /// They are those of `table` that are `withheld`, and all that belong to no table, since any of these may be its.
-    pub fn note_missing_file_logs(
-        &self,
-        table: &Table,
-        copy: &Arc<Table>,
-        withheld: &[Arc<Table>],
-    ) -> Option<CatalogChange> {
-        let is_free = |log: &&Arc<Table>| self.table_of_file_log(log).is_none() && self.may_be_file_log_of(log, table);
-        let mut names = BTreeSet::from_iter(table.missing_file_logs.iter().cloned());
-        let prefix = format!("{}_", table.name.name);
-        let named_after_it = table.missing_file_logs.iter().filter(|name| name.starts_with(&prefix));
-        names.extend(named_after_it.map(|name| name_for_copy(name, table, copy)));
-        for log in self.tables().filter(|log| log.has_columns_of_file_log()).filter(is_free).chain(withheld) {
-            names.extend([log.name.name.clone(), name_for_copy(&log.name.name, table, copy)]);
-            names.extend(log.file_log_of.iter().flat_map(|of| of.former_names.clone()));
-        }
-        (!names.is_empty() && version::allows(FormatVersion::V6)).then(|| {
-            let new = Table { missing_file_logs: Vec::from_iter(names), ..Table::clone(copy) };
-            CatalogChange::Replace { old: Relation::Table(copy.clone()), new: Relation::Table(Arc::new(new)) }
-        })
     }
 }
 

@@ -37,7 +37,7 @@ pub struct Table {
     pub log_of: Option<ObjectId>,
     /// Set if it lists the files that were loaded into another table.
     pub file_log_of: Option<FileLogOf>,
-    /// The names of file logs that may list its rows, but did not come along when it was copied. No load creates one of these.
+    /// Only release 0.5 reads or sets this. It is carried along so that coordinators of two builds have equal catalogs.
     pub missing_file_logs: Vec<String>,
     /// Whether each column is known to have always had its number. A table that was once a partition may have taken
     /// its parent's, and below cluster version 5 that left no trace.

@@ -4,6 +4,7 @@
 //!
 //! Publishing the files is a commit of its own, and the statement's point of no return. It is the statement's last step,
 //! no cancel undoes it, and after it no error in that transaction tells the client that it is safe to try again.
+//! A session that loses its locks meanwhile publishes nothing more, and takes back what it has.
 //! If its folder hangs, a cancel ends only the wait for it, and the client is told that the outcome is unknown.
 
 use std::sync::Arc;
@@ -15,6 +16,7 @@ use model::{HostId, Result, SqlError, SqlState};
 use parking_lot::Mutex;
 use plan::logical::Query;
 use plan::{Export, bucket_and_key};
+use tokio::sync::mpsc;
 
 use super::Session;
 use super::rejects::run_within_limits;
@@ -22,6 +24,9 @@ use crate::kept_work::failed_after_export;
 
 /// How long a statement that has been interrupted still waits to learn whether its files were published.
 const PUBLISHING_GRACE: Duration = Duration::from_secs(15);
+
+/// The thread that publishes asks the session whether it still has its locks, and blocks until it is answered here.
+type LockQuestion = std::sync::mpsc::Sender<Result<()>>;
 
 impl Session {
     /// Starts a query. One that may leave rows out is run to its end first, since only then is it known if it may.
@@ -85,26 +90,44 @@ impl Session {
         self.guard.check()?;
         self.guard.defer_interruptions(true);
         let folder = drafts.export.folder.clone();
+        let guard = self.guard();
         let given_up = async {
-            let reason = self.guard.interrupted().await;
+            let reason = guard.interrupted().await;
             tokio::time::sleep(PUBLISHING_GRACE).await;
             reason
         };
+        let (asker, mut questions) = mpsc::unbounded_channel::<LockQuestion>();
+        let asker = self.has_locks().then_some(asker);
+        let answer = async {
+            while let Some(question) = questions.recv().await {
+                let _ = question.send(self.confirm_locks().await);
+            }
+            std::future::pending().await
+        };
         let outcome = tokio::select! {
             biased;
-            outcome = drafts.publish(thread) => outcome,
+            outcome = drafts.publish(thread, asker) => outcome,
             reason = given_up => Err(still_publishing(&folder, &reason)),
+            never = answer => never,
         };
         // A routine has more to do, and must be stoppable. A client's statement has only its result left to send.
         self.guard.defer_interruptions(!self.routines.is_running());
         outcome?;
         self.kept_work.note_export();
+        // The last move may have outlasted the locks, and 57P01 would say that the statement has not run.
+        if self.advisory.holds_any() {
+            self.confirm_locks().await.map_err(failed_after_export)?;
+        }
         self.guard.check().map_err(failed_after_export)
+    }
+
+    fn has_locks(&mut self) -> bool {
+        self.advisory.holds_any() || self.open_transaction().has_locked_or_written()
     }
 
     /// Publishing is a commit that the leader has no part in, so it is asked whether the session still has its locks.
     async fn confirm_locks(&mut self) -> Result<()> {
-        if self.advisory.holds_any() || self.open_transaction().has_locked_or_written() {
+        if self.has_locks() {
             self.leader.snapshot().await?;
         }
         self.advisory.check_are_held().await?;
@@ -159,10 +182,16 @@ impl Drafts {
         Arc::new(Mutex::new(Exporter::new(&self.export, &self.folder, "coordinator".to_owned(), context, memory)))
     }
 
-    async fn publish(mut self, thread: Thread) -> Result<()> {
+    async fn publish(mut self, thread: Thread, asker: Option<mpsc::UnboundedSender<LockQuestion>>) -> Result<()> {
+        let confirm_locks = move || {
+            let Some(asker) = &asker else { return Ok(()) };
+            let (question, answer) = std::sync::mpsc::channel();
+            let answer = asker.send(question).ok().and_then(|()| answer.recv().ok());
+            answer.unwrap_or_else(|| Err(SqlError::new(SqlState::QUERY_CANCELED, "the export's statement has ended")))
+        };
         thread
             .run(move || {
-                copy::publish_export(&self.export, &self.folder, &self.names)?;
+                copy::publish_export(&self.export, &self.folder, &self.names, &confirm_locks)?;
                 self.is_removed = copy::remove_drafts(&self.export, &self.folder).is_ok();
                 drop(self);
                 Ok(())

@@ -18,7 +18,7 @@ use sql::{Parsed, Statement, Write};
 
 use super::Session;
 use super::file_aliases::{Aliases, logged_name};
-use super::file_log_adoption::{STORAGES, has_storages, storages_value};
+use super::file_log_adoption::{STORAGES, has_storages, relname_of, storages_value};
 use super::file_log_lookup::{FoundLog, not_a_log};
 use crate::copy_in::{CopySource, FILE_ROUND_FACTOR, Input};
 use crate::outcome::{Outcome, Tag};
@@ -53,8 +53,10 @@ impl Session {
     ) -> Result<Outcome> {
         self.check_may_commit("COPY with FILE_LOG")?;
         let load = match Box::pin(self.prepare_load(copy, log, client)).await {
-            // Another load has created the log meanwhile.
-            Err(error) if error.state == SqlState::DUPLICATE_TABLE => {
+            // Another load may have created the log meanwhile, and given the table its first rows.
+            Err(error)
+                if [SqlState::DUPLICATE_TABLE, SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE].contains(&error.state) =>
+            {
                 self.roll_back();
                 Box::pin(self.prepare_load(copy, log, client)).await?
             }
@@ -140,10 +142,7 @@ impl Session {
         }
         drop(dispatch);
         let rows = if unloaded.is_empty() { 0 } else { self.load_and_log(copy, &log, &unloaded, client).await? };
-        if let Some(change) = adoption {
-            let view = self.open_transaction().view().await?;
-            self.open_transaction().change_catalog(&view, vec![change], None)?;
-        }
+        self.adopt_file_log(adoption).await?;
         Ok((unloaded.len(), rows))
     }
 
@@ -172,8 +171,7 @@ impl Session {
             return Ok(written.rows);
         }
         let mut columns = "host, filename, bytes, modified_ns, relname, loaded_at".to_owned();
-        let mut values =
-            format!("*, {}, pg_catalog.now()", literal(&format!("{}.{}", table.name.schema, table.name.name)));
+        let mut values = format!("*, {}, pg_catalog.now()", literal(&relname_of(&table.name)));
         if has_storages(log) {
             columns += &format!(", {STORAGES}");
             values += &format!(", {}", storages_value(&table, &written, log));

@@ -6,18 +6,17 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use model::catalog::{Catalog, CatalogChange, Privileges, QualifiedName, Relation, Table};
-use model::version::{self, FormatVersion};
 use model::{Result, SqlError, SqlState};
 
 use super::Session;
 use super::environment::Environment;
 use super::file_log::quoted;
-use super::file_log_adoption::{STORAGES, has_storages};
 use crate::copy_in::CopySource;
 use crate::provisions::Provisions;
 
-const COLUMNS: &str =
-    "host text, filename text, relname text, bytes bigint, modified_ns bigint, loaded_at timestamptz, storages text";
+/// What follows the name in a log's CREATE TABLE.
+pub(super) const DEFINITION: &str = "(host text, filename text, relname text, bytes bigint, modified_ns bigint, \
+    loaded_at timestamptz, storages text) DISTRIBUTED BY (filename)";
 
 pub(super) struct FoundLog {
     pub name: QualifiedName,
@@ -29,7 +28,7 @@ impl Session {
     pub(super) async fn find_file_log(
         &mut self,
         written: &str,
-        table: &Table,
+        table: &Arc<Table>,
         view: &dispatch::ReadView,
         client: &mut impl CopySource,
     ) -> Result<FoundLog> {
@@ -50,7 +49,16 @@ impl Session {
         let rank = |log: &Arc<Table>| (is_of_other_partition(log), !is_visible(log), log.name.name != name);
         let own = logs_named(name, table, catalog).into_iter().min_by_key(rank);
         let hides_free_log = |log: &Arc<Table>| schema.is_none() && !is_of_other_partition(log);
-        let found = match own.filter(|log| hides_free_log(log) || visible.is_none_or(is_anothers)) {
+        let is_own_used = match (&own, visible) {
+            (None, _) => false,
+            (Some(own), Some(named)) if !hides_free_log(own) && !is_anothers(named) => match named.as_table() {
+                // An empty namesake, such as a failed load of release 0.5 left, must not hide the log that has the files.
+                Some(free) if free.has_columns_of_file_log() => !self.has_entries(free, client).await?,
+                _ => false,
+            },
+            (Some(_), _) => true,
+        };
+        let found = match own.filter(|_| is_own_used) {
             Some(own) => Some(own),
             None => {
                 let found = visible.or(named_in(&table.name.schema).filter(|_| schema.is_none()));
@@ -63,14 +71,11 @@ impl Session {
             }
         };
         let Some(log) = found else {
-            if table.missing_file_logs.iter().any(|it| it == name) {
-                return Err(left_behind(name, table));
-            }
             let may_create = |schema| catalog.privileges(self.current_role(), schema).contains(Privileges::CREATE);
             let is_beside =
                 path.contains(&table.name.schema) && catalog.schema_id(&table.name.schema).is_some_and(may_create);
             let schema = schema.or(is_beside.then(|| table.name.schema.clone()));
-            return self.create_file_log(schema, name, client).await;
+            return self.create_file_log(schema, name, table, client).await;
         };
         if !log.has_columns_of_file_log() {
             return Err(not_a_log(&log.name));
@@ -80,11 +85,6 @@ impl Session {
         let is_strangers = !is_visible(&log) && !catalog.access(log.id).is_some_and(|it| is_trusted(it.owner));
         if is_strangers && may_run_code(&log) {
             return Err(in_another_log(&log));
-        }
-        let needs_storages = !has_storages(&log) && log.file_log_of.is_none() && !version::allows(FormatVersion::V6);
-        if needs_storages && !is_strangers && catalog.owns(self.current_role(), log.id) {
-            self.run_sql(&format!("ALTER TABLE {} ADD IF NOT EXISTS {STORAGES} text", quoted(&log.name)), client)
-                .await?;
         }
         Ok(FoundLog { name: log.name.clone(), strangers: is_strangers.then_some(log) })
     }
@@ -109,30 +109,38 @@ impl Session {
                     .is_some_and(|it| catalog.privileges(it.owner, table.id).contains(Privileges::INSERT))
         };
         let Some(other) = catalog.tables().find(may_have_them) else { return Ok(()) };
-        let has_entries = match found {
-            Some(log) => {
-                !self.query_log(&format!("SELECT 1 FROM {} LIMIT 1", quoted(&log.name)), client).await?.is_empty()
-            }
-            None => false,
-        };
-        if has_entries { Ok(()) } else { Err(in_another_log(other)) }
+        match found {
+            Some(log) if self.has_entries(log, client).await? => Ok(()),
+            _ => Err(in_another_log(other)),
+        }
     }
 
+    async fn has_entries(&mut self, log: &Table, client: &mut impl CopySource) -> Result<bool> {
+        Ok(!self.query_log(&format!("SELECT 1 FROM {} LIMIT 1", quoted(&log.name)), client).await?.is_empty())
+    }
+
+    /// The log is its table's from the start. If it may not be begun, the error takes its creation back.
     async fn create_file_log(
         &mut self,
         schema: Option<String>,
         name: &str,
+        table: &Arc<Table>,
         client: &mut impl CopySource,
     ) -> Result<FoundLog> {
         let schema = schema.as_deref().map(|it| if it == self.temp_schema.name() { "pg_temp" } else { it });
         let written = schema.into_iter().chain([name]).map(expr::quote_identifier).join(".");
-        self.run_sql(&format!("CREATE TABLE {written} ({COLUMNS}) DISTRIBUTED BY (filename)"), client).await?;
+        self.run_sql(&format!("CREATE TABLE {written} {DEFINITION}"), client).await?;
         let view = self.open_transaction().view().await?;
         let created = view.work.catalog.iter().rev().find_map(|change| match change {
-            CatalogChange::Create(log, _) => Some(log.name().clone()),
+            CatalogChange::Create(log, _) => view.catalog.get(log.id())?.as_table().cloned(),
             _ => None,
         });
-        Ok(FoundLog { name: created.ok_or_else(|| SqlError::internal("no log was created"))?, strangers: None })
+        let log = created.ok_or_else(|| SqlError::internal("no log was created"))?;
+        let catalog = view.catalog.clone();
+        drop(view);
+        let adoption = self.begin_file_log(&log, table, &catalog, client).await?;
+        self.adopt_file_log(adoption).await?;
+        Ok(FoundLog { name: log.name.clone(), strangers: None })
     }
 
     fn search_path_at(&self, view: &dispatch::ReadView) -> Vec<String> {
@@ -161,14 +169,6 @@ fn logs_named(name: &str, table: &Table, catalog: &Catalog) -> Vec<Arc<Table>> {
 fn may_run_code(table: &Table) -> bool {
     let has_expression = table.columns.iter().any(|column| column.expression().is_some() || column.domain.is_some());
     has_expression || !table.checks.is_empty() || table.partitioning.is_declared()
-}
-
-fn left_behind(name: &str, table: &Table) -> SqlError {
-    let name = expr::quote_identifier(name);
-    let message = format!("{} was cloned or restored without file log {name}", quoted(&table.name));
-    SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
-        .detail("That log belonged to no table then, or the clone's maker could not read it. A new one would load its files again.")
-        .hint(format!("Clone or restore the log as of the same moment. To load every file, run: CREATE TABLE {name} ({COLUMNS})"))
 }
 
 fn in_another_log(log: &Table) -> SqlError {

@@ -24,7 +24,6 @@ fn check_locations(external: &External) -> Result<()> {
     if !is_iceberg(external) {
         return external.locations.iter().try_for_each(|location| Location::parse(location).map(drop));
     }
-    model::version::require(model::version::FormatVersion::V6, "an Iceberg table")?;
     refuse(external.is_writable, "writing to an Iceberg table")?;
     refuse(external.rejects.is_some(), "a reject limit for an Iceberg table")?;
     refuse(external.locations.len() != 1, "an Iceberg table with several locations")?;

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::time::UNIX_EPOCH;
 
 use model::catalog::{Catalog, FileLogOf, PastUse, Relation, Split, Table};
-use model::version::{self, FormatVersion};
 use model::{LockMode, ObjectId, Result, SqlError, SqlState};
 
 use super::Definer;
@@ -28,7 +27,6 @@ impl Definer<'_> {
             log.file_log_of = None;
             return Ok(());
         };
-        version::require(FormatVersion::V6, "file_log_of")?;
         let table = self.table(&crate::syntax::parse_name(name)?)?;
         self.require_owner(table.id)?;
         self.lock(table.id, LockMode::Append);
@@ -77,7 +75,6 @@ impl Definer<'_> {
         is_undrop: bool,
     ) -> Result<Vec<ClonedRows>> {
         let mut cloned = Vec::new();
-        let mut withheld = Vec::new();
         for log in then.file_logs(source.id) {
             let may_read = match past {
                 Some(it) => it.past.check_may_read(self.user(), &Relation::Table(log.clone()), PastUse::Whole).is_ok(),
@@ -86,7 +83,6 @@ impl Definer<'_> {
             if !is_undrop && !may_read {
                 let message = format!("the clone does not get file log \"{}\", which you may not read", log.name.name);
                 self.notice(SqlState::WARNING, message);
-                withheld.push(log);
                 continue;
             }
             past.map_or(Ok(()), |numbered| numbered.past.check_is_kept(&log))?;
@@ -96,9 +92,6 @@ impl Definer<'_> {
             let (table, storages) = self.create_duplicate(&copied, &log, past, is_undrop)?;
             self.change(table.give_file_log(owner))?;
             cloned.push(ClonedRows { table, storages });
-        }
-        if let Some(note) = then.note_missing_file_logs(source, copy, &withheld) {
-            self.change(note)?;
         }
         Ok(cloned)
     }

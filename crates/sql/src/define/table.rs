@@ -440,7 +440,6 @@ impl Definer<'_> {
                 )?;
             }
             let mut new = self.emptied(&old);
-            new.missing_file_logs.clear();
             super::reshape::end_move(&mut new);
             self.replace(Relation::Table(old), Relation::Table(Arc::new(new)))?;
             self.truncate_file_logs(id)?;

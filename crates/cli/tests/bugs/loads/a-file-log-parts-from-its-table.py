@@ -109,12 +109,17 @@ with tempfile.TemporaryDirectory() as folder:
 
         load("*", "55000", "hers")
         db.execute("CREATE TABLE scan_files (LIKE second_files)")
+        load("*", "55000", "hers")
+        db.execute("ALTER TABLE scan_files SET (file_log_of = hers)")
         load("*", "COPY 3", "hers")
 
         begin("another role's log")
         db.execute("ALTER TABLE scan_files RESET (file_log_of); UPDATE scan_files SET storages = ''")
-        db.execute("GRANT SELECT, INSERT, DELETE ON scan_files TO ann; GRANT pg_read_server_files TO ann; SET ROLE ann; CREATE TABLE hers (day int)")
+        db.execute("GRANT SELECT, INSERT, UPDATE, DELETE ON scan_files TO ann; GRANT pg_read_server_files TO ann; SET ROLE ann; CREATE TABLE hers (day int)")
+        load(1, "55000", "hers")
+        db.execute("UPDATE scan_files SET relname = 'public.hers'")
         load(1, "COPY 0", "hers")
+        db.execute("UPDATE scan_files SET relname = 'public.scan'")
         db.execute("DROP TABLE hers; RESET ROLE")
         is_whole(1)
 
@@ -168,6 +173,8 @@ with tempfile.TemporaryDirectory() as folder:
         expect("TABLE low_files", "42P01")
 
         begin("restores", PARTITIONED)
+        load(3, "55000", "high", "high_files")
+        db.execute("CREATE TABLE high_files (LIKE scan_files); ALTER TABLE high_files SET (file_log_of = high)")
         load(3, "COPY 1", "high", "high_files")
         db.execute("DELETE FROM scan WHERE day = 2; DELETE FROM scan_files WHERE filename = '2.csv'")
         [(moment,)] = db.execute("SELECT clock_timestamp()::text")

@@ -1,10 +1,9 @@
 """A FILE_LOG from cluster version 5 or earlier belongs to no table. Its next load must adopt it if it matches, and give 55000 if that cannot be shown.
 
-Promise: docs/loading.md: "no file is doubled or missed". An entry from before version 4 is staged by clearing its `storages`.
+Promise: docs/loading.md: "no file is doubled or missed". Such a log is staged by RESET after each load,
+and an entry from before version 4 by clearing its `storages`.
 """
 
-import re
-import subprocess
 import tempfile
 from pathlib import Path
 
@@ -25,17 +24,14 @@ COPIED += ["CREATE TABLE kept AS TABLE {0}_files; TRUNCATE {0}_files; INSERT INT
 CHANGES = MATCHING + LOSING + [OLDER + change for change in LOSING] + COPIED + ["ALTER TABLE {0}_files DROP storages"]
 
 
-class Cluster(rig.Cluster):
-    def up(self):
-        subprocess.run(["tar", "-xJf", Path(__file__).parents[2] / "releases/0.4/cluster.tar.xz", "-C", self.dir], check=True)
-        self.options = []
-        for config in self.dir.glob("**/cluster.toml"):
-            config.write_text(f'load_folder = "{files}"\n' + re.sub(r"(?m)^load_folder.*\n", "", config.read_text()))
-        super().up()
-
-
 def load(table, days=1, log=None):
     return rig.attempt(db, f"COPY {table} FROM '{days}.csv' (FORMAT csv, FILE_LOG {log or f'{table}_files'})")
+
+
+def load_as_of_old(table, days=1):
+    outcome = load(table, days)
+    db.execute(f"ALTER TABLE {table}_files RESET (file_log_of)")
+    return outcome
 
 
 def expect(what, found, wanted):
@@ -55,32 +51,27 @@ with tempfile.TemporaryDirectory() as folder:
     files.mkdir()
     for day in 1, 2:
         (files / f"{day}.csv").write_text(f"{day}\n")
-    with Cluster() as cluster:
-        cluster.command("archive set", "--to", archive).check_returncode()
+    with rig.Cluster("--archive", archive, "--load-folder", files, hosts=3, segments_per_host=1) as cluster:
         db = cluster.connect()
         changes = {f"t{number}": change for number, change in enumerate(CHANGES)}
         for table, change in changes.items():
             db.execute(CREATE.format(table))
-            expect("the first load", load(table), "COPY 1")
+            expect("the first load", load_as_of_old(table), "COPY 1")
             db.execute(change.format(table))
-            expect(f"at version 5, {change}", load(table), "COPY 0" if change in MATCHING else "55000")
+            expect(f"at first, {change}", load_as_of_old(table), "COPY 0" if change in MATCHING else "55000")
 
         restored = ["rows_alone", "log_alone", "again"]
         for table in *restored, "early":
             db.execute(CREATE.format(table))
-            load(table)
+            load_as_of_old(table)
         db.execute("UPDATE log_alone_files SET storages = ''")
         [(moment,)] = db.execute("SELECT clock_timestamp()::text")
-        expect("the second loads", [load(table, 2) for table in restored], ["COPY 1"] * 3)
+        expect("the second loads", [load_as_of_old(table, 2) for table in restored], ["COPY 1"] * 3)
         cluster.command("backup").check_returncode()
         restore("rows_alone", "log_alone_files", "again", "again_files")
         db.execute("UPDATE again_files SET storages = '', loaded_at = now()")
-        expect("a log that was vouched for", load("again", "*"), "COPY 1")
+        expect("a log that was vouched for", load_as_of_old("again", "*"), "COPY 1")
         restore("again_files")
-        expect("at version 5, restores", [load(table, 2) for table in restored], ["55000"] * 3)
-
-        if not rig.processes.wait_for(lambda: cluster.command("raise-version").returncode == 0, 120, every=0.5):
-            rig.undecided("the version was not raised")
         expect("restores", [load(table, 2) for table in restored], ["55000"] * 3)
         for table, change in changes.items():
             if change not in MATCHING:
