@@ -23,6 +23,23 @@ A load now locks its table before its log, as TRUNCATE does. The reverse order w
 **Cost.** A job that truncates a staging table now empties its log too, and must use DELETE. An old log that outlived a dropped partition needs one ALTER.
 A table that comes back from before its log's adoption needs that log back too. Entries still record storages, since a cluster at version 5 cannot store the link.
 
+## A missing log is no licence to load
+
+**Problem.** A load that found no log made one, so each way of losing a log had to leave a mark on the table. An independent test found five ways that left none, and a rename was a sixth.
+
+| Option | Verdict |
+| --- | --- |
+| More marks | A dump cannot carry them, and each new statement is another way. |
+| Never create a log | Every first load would need DDL, though an empty table has nothing to double. |
+| **Begin an empty log only for an empty table** | Chosen. It asks the table and not its history. The marks are gone, though their field stays until no build reads it. |
+
+An "empty" log is one that has no entry about this table's rows, so a log of other tables' files counts as one. A log that belongs to the table is never in doubt: its owner may empty it by DELETE.
+A loader may have only INSERT, so the rows are looked for as the bootstrap superuser, to whom no policy applies. The loader learns only that there are some.
+
+A refused load leaves no log behind. Leaving it would have made the remedy one ALTER, but the log would be the loader's, which the table's owner may not alter, and it would hold the name that the true log needs.
+
+A staging table that is emptied by DELETE and then loses its log still loads every file again. Nothing is left to show that it should not.
+
 ## The earlier design, which inferred it
 
 **Problem.** After `TRUNCATE`, a load with `FILE_LOG` skipped every file and left the table empty. So it did after DROP and CREATE, or the loss of a partition.

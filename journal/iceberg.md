@@ -89,4 +89,4 @@ That server asks for no token and has no prefix. **No catalog with OAuth has bee
 | **Redistribute by the columns, and sort** | One open file, and one writer for each folder. With fewer values than segments, some segments are idle. |
 
 A name's count is that of its own folder, since a reader may list only some folders. The whole is hidden while its root has the drafts and lacks `_SUCCESS`.
-That relies on the folder having been empty, so a writable external table refuses the option. A reader whose location lies below the root, or whose listing of the root spans the end of the publishing, has only the counts.
+That relies on the folder having been empty, so a writable external table refuses the option. That was not enough, and [a manifest](export-manifests.md) replaced it.

@@ -90,16 +90,15 @@ struct Place {
 }
 
 impl Place {
-    fn of(file: &Listed) -> Option<Self> {
+    fn of(file: &Listed, links: &HashSet<String>) -> Option<Self> {
         let reached = file.version.name.as_str();
         let Part { token, levels, .. } = Part::parse(split_name(reached).1)?;
         let levels = levels?;
         let real = file.real_name.as_deref().unwrap_or(reached);
         let above = |path, steps| (0..steps).fold(path, |path, _| split_name(path).0);
         let root = above(real, levels + 1);
-        // A link may stand for any folder on the way, so only the last steps of the two names need be alike.
-        let alike = reached.rsplit('/').zip(real.rsplit('/')).take_while(|(one, other)| one == other).count();
-        let alike = alike.clamp(1, levels + 1);
+        // A link may stand for any folder on the way, and only the steps after it are alike in the two names.
+        let alike = (0..=levels).find(|steps| links.contains(above(reached, *steps))).unwrap_or(levels + 1).max(1);
         let within = above(real, alike)[root.len()..].trim_start_matches('/');
         Some(Place {
             manifest: join(root, &manifest_name(token)),
@@ -131,6 +130,7 @@ pub(crate) struct SeenExports {
     /// The folders that have [`SUCCESS`].
     succeeded: BTreeSet<String>,
     manifests: BTreeSet<String>,
+    links: HashSet<String>,
     /// The folders that the query's conditions have ruled out.
     skipped: HashSet<String>,
 }
@@ -159,6 +159,11 @@ impl SeenExports {
         }
     }
 
+    /// Must be told of the last link in the path of each file that has one.
+    pub fn add_link(&mut self, path: &str) {
+        self.links.insert(path.to_owned());
+    }
+
     /// Removes the folders that need not be entered, and remembers them. `prefix` makes their names those of the listing.
     pub fn skip(&mut self, skip: Skip, folders: &mut Vec<String>, prefix: &str) {
         let all = folders.clone();
@@ -181,7 +186,7 @@ impl SeenExports {
         let mut kept = Vec::new();
         let mut unfinished = None;
         for file in files {
-            let is_published = Place::of(&file).is_none_or(|place| !unpublished.contains(&place));
+            let is_published = Place::of(&file, &self.links).is_none_or(|place| !unpublished.contains(&place));
             if is_published && self.is_readable(&file.version.name)? {
                 kept.push(file);
             } else {
@@ -204,7 +209,7 @@ impl SeenExports {
         // Each place has one of its files that was listed.
         let mut places = BTreeMap::new();
         for file in files {
-            places.extend(Place::of(file).map(|place| (place, Some(file.version.name.as_str()))));
+            places.extend(Place::of(file, &self.links).map(|place| (place, Some(file.version.name.as_str()))));
         }
         // The conditions may have ruled out every folder but one that has lost its file.
         for manifest in self.manifests.iter().filter(|_| !self.skipped.is_empty()) {

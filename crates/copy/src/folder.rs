@@ -191,6 +191,10 @@ impl Walk<'_> {
         }
         let real_name = path.strip_prefix(&self.root).ok().and_then(Path::to_str);
         let real_name = real_name.filter(|real| *real != name).map(str::to_owned);
+        let mut ways = Path::new(&name).ancestors().filter(|_| real_name.is_some());
+        if let Some(link) = ways.find(|way| self.root.join(way).is_symlink()) {
+            self.exports.add_link(&link.to_string_lossy());
+        }
         self.files.push(Listed {
             version: version_of(name, &metadata)?,
             inode: metadata.ino(),

@@ -93,6 +93,8 @@ with tempfile.TemporaryDirectory() as folder, rig.Cluster("--load-folder", folde
 
     for form, good, bad in [("csv", b"a,1\nb\n", b"a;1\n"), ("parquet", parquet({"depot": ["a"], "n": [1]}), parquet({"depot": ["a"], "n": [2**40]}))]:
         load = f"COPY t FROM '{form}' (FORMAT {form}, FILE_LOG {form}_files) WHERE n > 0 {LIMIT}"
+        db.execute(f"CREATE TABLE {form}_files (host text, filename text, relname text, bytes bigint, modified_ns bigint, loaded_at timestamptz, storages text)")
+        db.execute(f"ALTER TABLE {form}_files SET (file_log_of = t)")
         save(f"{form}/good", good)
         save(f"{form}/bad", bad)
         expect(load, "COPY 1")

@@ -11,7 +11,6 @@ import rig
 
 PARTITIONS = "PARTITION BY LIST (day); CREATE TABLE one PARTITION OF scan FOR VALUES IN (1); CREATE TABLE two PARTITION OF scan FOR VALUES IN (2)"
 DROP_LOG = "ALTER TABLE files RESET (file_log_of); DROP TABLE files"
-HIDE_ROWS = "ALTER TABLE scan ENABLE ROW LEVEL SECURITY; CREATE POLICY blind ON scan USING (false) WITH CHECK (true)"
 wrong = []
 
 
@@ -46,13 +45,11 @@ with tempfile.TemporaryDirectory() as folder, rig.Cluster("--load-folder", folde
     db, loader = cluster.connect(), cluster.connect()
     db.execute("CREATE ROLE loader IN ROLE pg_read_server_files")
     loader.execute("SET SESSION AUTHORIZATION loader")
-    for loss in DROP_LOG, "ALTER TABLE files RENAME TO kept", "ALTER TABLE files RESET (file_log_of); DELETE FROM files", f"{DROP_LOG}; {HIDE_ROWS}":
+    for loss in DROP_LOG, "ALTER TABLE files RENAME TO kept", "ALTER TABLE files RESET (file_log_of); DELETE FROM files":
         begin()
         if load(1)[0] != "COPY 1":
             rig.undecided("the first load failed")
         db.execute(loss)
-        if HIDE_ROWS in loss and load(1)[0] == "0A000":
-            continue  # COPY FROM takes no policies.
         is_refused_until_vouched_for(loss)
 
     # A new partition may begin a log, which must not then stand for the older ones.
