@@ -126,7 +126,7 @@ impl LoadFolder {
     }
 
     /// Where the folder really is, and the names that lead from there along a path.
-    fn steps(&self, pattern: &str) -> Result<(PathBuf, Vec<String>)> {
+    pub(crate) fn steps(&self, pattern: &str) -> Result<(PathBuf, Vec<String>)> {
         let (spelled, root) = self.root()?;
         let path = Path::new(pattern);
         let inside = path.strip_prefix(spelled).or(path.strip_prefix(&root)).unwrap_or(path);

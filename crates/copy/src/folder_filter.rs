@@ -15,7 +15,7 @@ use crate::listed::{Listed, Skip};
 pub struct FolderFilter {
     /// One for each place in the query that reads the files.
     pub readers: Vec<FilteredReader>,
-    /// `None` for Parquet. Only release 0.4 reads this field and `columns`.
+    /// `None` for Parquet. Only release 0.4 reads this field.
     pub options: Option<CopyOptions>,
     pub context: Context,
     /// Those of all the tables that read the files.
@@ -61,10 +61,7 @@ impl FolderFilter {
     /// Whether the folders of a path show that the query wants no row from there.
     pub fn drops_all_of(&self, path: &str) -> bool {
         let drops = |reader: &FilteredReader| {
-            reader
-                .conditions
-                .iter()
-                .any(|it| reader.verdict(it, path, &self.context).is_some_and(|it| it != Value::Bool(true)))
+            reader.conditions.iter().any(|it| reader.verdict(it, path, self).is_some_and(|it| it != Value::Bool(true)))
         };
         path.contains('=') && self.readers.iter().all(drops)
     }
@@ -72,11 +69,12 @@ impl FolderFilter {
 
 impl FilteredReader {
     /// The condition's value for every row of a file at `path`, if its folders give all the columns that it reads.
-    fn verdict(&self, condition: &Expr, path: &str, context: &Context) -> Option<Value> {
+    fn verdict(&self, condition: &Expr, path: &str, filter: &FolderFilter) -> Option<Value> {
+        let context = &filter.context;
         let used = condition.columns();
         let mut condition = condition.clone();
         for (column, name) in self.columns.iter().filter(|(column, _)| used.contains(&column.id)) {
-            let literal = Expr::Literal(certain_value(path, name, column.ty, context)?, column.ty);
+            let literal = Expr::Literal(certain_value(path, name, &filter.columns, column.ty, context)?, column.ty);
             condition.replace(&mut |part| (part.as_column() == Some(*column)).then(|| literal.clone()));
         }
         (!used.is_empty() && condition.columns().is_empty()).then(|| expr::evaluate_constant(&condition, context))?.ok()

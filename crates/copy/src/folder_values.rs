@@ -5,26 +5,28 @@
 
 use arrow::array::{ArrayRef, Scalar};
 use arrow::compute::kernels::cmp::distinct;
-use expr::{Context, ValueReader};
+use expr::{Context, Format, ValueReader};
 use model::{Batch, Result, SqlError, SqlState, Type, Value};
 use plan::logical::CopyIn;
 
 use crate::exact::read_exactly;
 use crate::listed::split_name;
-use crate::names::is_same_name;
+use crate::names::names_column;
 
 pub(crate) const NULL_IN_A_FOLDERS_NAME: &str = "__HIVE_DEFAULT_PARTITION__";
 
 /// What follows `=` in each folder above a file that names this column, outermost first.
-fn folders_of<'a>(path: &'a str, column: &str) -> impl Iterator<Item = &'a str> {
+///
+/// Here and below, `all` has the table's columns, or at least those whose names are alike, such as `day` and `"Day"`.
+fn folders_of<'a>(path: &'a str, column: &str, all: &[String]) -> impl Iterator<Item = &'a str> {
     let folders = split_name(path).0.split('/').filter_map(|folder| folder.split_once('='));
-    let is_named = |name: &str| is_same_name(&String::from_utf8_lossy(&unescape(name.as_bytes(), b"%")), column);
+    let is_named = |name: &str| names_column(&String::from_utf8_lossy(&unescape(name.as_bytes(), b"%")), column, all);
     folders.filter_map(move |(name, value)| is_named(name).then_some(value))
 }
 
 /// The text of a column's value, if a folder gives one. The inner `None` is NULL.
-pub fn spelling_in_path(path: &str, column: &str) -> Option<Option<Vec<u8>>> {
-    folders_of(path, column).next().map(spelling_of)
+pub fn spelling_in_path(path: &str, column: &str, all: &[String]) -> Option<Option<Vec<u8>>> {
+    folders_of(path, column, all).next().map(spelling_of)
 }
 
 fn spelling_of(value: &str) -> Option<Vec<u8>> {
@@ -32,8 +34,8 @@ fn spelling_of(value: &str) -> Option<Vec<u8>> {
 }
 
 /// The value that a folder gives a column, if that is the same for any file.
-pub fn certain_value(path: &str, column: &str, ty: Type, context: &Context) -> Option<Value> {
-    read_certainly(folders_of(path, column).next()?, ty, context)
+pub fn certain_value(path: &str, column: &str, all: &[String], ty: Type, context: &Context) -> Option<Value> {
+    read_certainly(folders_of(path, column, all).next()?, ty, context)
 }
 
 fn read_certainly(value: &str, ty: Type, context: &Context) -> Option<Value> {
@@ -45,6 +47,23 @@ fn read_certainly(value: &str, ty: Type, context: &Context) -> Option<Value> {
     }
 }
 
+/// What a folder may mean if that depends on its writer, or if the type rounds it. There is nothing if it is not of the type.
+fn possible_values(value: &str, ty: Type, context: &Context) -> Vec<Value> {
+    let text = unescape(value.as_bytes(), b"%");
+    let mut values = Vec::from_iter(as_sql(&text, ty, context).ok().map(|array| Value::from_array(&array, 0)));
+    values.extend((value == "NULL").then_some(Value::Null));
+    if ty == Type::Bytea {
+        values.extend([Value::Bytes(unescape(&text, b"\\x")), Value::Bytes(text)]);
+    }
+    values
+}
+
+/// An array of the one value that COPY's text format would read.
+pub fn as_sql(text: &[u8], ty: Type, context: &Context) -> Result<ArrayRef> {
+    let mut reader = ValueReader::new(ty, Format::Text, context)?;
+    reader.push(Some(text)).map(|()| reader.finish())
+}
+
 /// Fails if some rows of a file, or a folder above it, disagree with the outermost folder that names a column.
 pub fn check_against_folders(path: &str, rows: &Batch, copy: &CopyIn, context: &Context) -> Result<()> {
     // An Iceberg table's folders keep the names that its partition fields once had, and mean nothing.
@@ -53,7 +72,7 @@ pub fn check_against_folders(path: &str, rows: &Batch, copy: &CopyIn, context: &
     }
     let is_same = |one: &Value, other: &Value| one == other || one.compare(other).is_some_and(|it| it.is_eq());
     for ((column, name), values) in copy.columns.iter().zip(rows.columns()) {
-        let mut folders = folders_of(path, name);
+        let mut folders = folders_of(path, name, &copy.options.column_names);
         let Some(outermost) = folders.next() else { continue };
         let read = |value| read_certainly(value, column.ty, context);
         let value = read(outermost);
@@ -66,7 +85,11 @@ pub fn check_against_folders(path: &str, rows: &Batch, copy: &CopyIn, context: &
             distinct(values, &expected).is_ok_and(|differs| differs.true_count() == 0)
                 || (0..rows.rows()).all(|row| is_same(&Value::from_array(values, row), value))
         };
-        if !folders.all(repeats_it) || !value.as_ref().is_none_or(fills_rows) {
+        let agrees = match &value {
+            Some(value) => fills_rows(value),
+            None => possible_values(outermost, column.ty, context).iter().any(fills_rows),
+        };
+        if !folders.all(repeats_it) || !agrees {
             let message = format!("column \"{name}\" of file \"{path}\" contradicts its folder's name");
             return Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
                 .detail("The outermost folder that names a column gives its value in all the rows beneath it.")
@@ -77,20 +100,27 @@ pub fn check_against_folders(path: &str, rows: &Batch, copy: &CopyIn, context: &
 }
 
 /// An array of the one value that a folder gives a column of a Parquet file, whose footer names its `writer`.
-pub fn value_in_path(path: &str, writer: &str, column: &str, ty: Type, context: &Context) -> Result<Option<ArrayRef>> {
-    let Some(spelling) = spelling_in_path(path, column) else { return Ok(None) };
-    let is_word_for_null = folders_of(path, column).next() == Some("NULL") && writes_null_as_a_word(writer);
+pub fn value_in_path(
+    path: &str,
+    writer: &str,
+    column: &str,
+    all: &[String],
+    ty: Type,
+    context: &Context,
+) -> Result<Option<ArrayRef>> {
+    let Some(spelling) = spelling_in_path(path, column, all) else { return Ok(None) };
+    let is_word_for_null = folders_of(path, column, all).next() == Some("NULL") && writes_null_as_a_word(writer);
     let Some(spelling) = spelling.filter(|_| !is_word_for_null) else {
         return Ok(Some(Value::to_array(ty.layout(), &[Value::Null])));
     };
-    let as_sql = ValueReader::check_encoding(&spelling).and_then(|text| read_exactly(text, ty, context));
+    let exact = ValueReader::check_encoding(&spelling).and_then(|text| read_exactly(text, ty, context));
     let Some(bytes) = (ty == Type::Bytea).then(|| bytes_meant_by(writer, &spelling)).flatten() else {
-        return as_sql.map(Some);
+        return exact.map(Some);
     };
     let meant = Value::Bytes(bytes);
     // A folder that was named by hand may hold PostgreSQL's hexadecimal, whoever wrote its files.
-    if spelling.starts_with(b"\\x") && as_sql.is_ok_and(|array| Value::from_array(&array, 0) != meant) {
-        let value = folders_of(path, column).next().unwrap_or_default();
+    if spelling.starts_with(b"\\x") && exact.is_ok_and(|array| Value::from_array(&array, 0) != meant) {
+        let value = folders_of(path, column, all).next().unwrap_or_default();
         let message = format!("the bytea value \"{value}\" in a folder's name has two readings");
         return Err(SqlError::new(SqlState::INVALID_TEXT_REPRESENTATION, message)
             .hint("Load it into a text column, and then use decode or convert_to."));

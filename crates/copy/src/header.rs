@@ -5,24 +5,24 @@ use plan::{CopyFormat, CopyOptions};
 
 use crate::encoding::to_utf8;
 use crate::folder_values::spelling_in_path;
-use crate::names::is_same_name;
+use crate::names::{is_same_name, names_column};
 use crate::{bad_format, fields};
 
 /// Whether a file that begins with these bytes lacks the columns that the folders above it name.
 pub fn lacks_folders_columns(start: &[u8], path: &str, options: &CopyOptions) -> bool {
     let (in_path, stored): (Vec<_>, Vec<_>) =
-        options.column_names.iter().partition(|name| spelling_in_path(path, name).is_some());
+        options.column_names.iter().partition(|name| spelling_in_path(path, name, &options.column_names).is_some());
     if in_path.is_empty() || options.format == CopyFormat::Binary {
         return false;
     }
     if options.format == CopyFormat::Json {
         return true;
     }
-    // A short first row says nothing if rows may be short.
+    // Rows may be short, and either reading gives them their folders' values. Otherwise a `WidthVote` decides.
     if options.fills_missing_fields && !options.header {
         return false;
     }
-    let is_in_path = |name: &String| in_path.iter().any(|column| is_same_name(name, column));
+    let is_in_path = |name: &String| in_path.iter().any(|column| names_column(name, column, &options.column_names));
     names_in(start, options)
         .is_ok_and(|first| first.len() == stored.len() && !(options.header && first.iter().any(is_in_path)))
 }
@@ -44,19 +44,19 @@ impl DoubtfulField {
     pub fn all_in_header(start: &[u8], path: &str, options: &CopyOptions) -> Result<Vec<Self>> {
         let columns = &options.column_names;
         let (in_path, stored): (Vec<_>, Vec<_>) =
-            columns.iter().partition(|name| spelling_in_path(path, name).is_some());
+            columns.iter().partition(|name| spelling_in_path(path, name, &options.column_names).is_some());
         if !options.header || in_path.is_empty() || stored.is_empty() {
             return Ok(Vec::new());
         }
         let Ok(names) = names_in(start, options) else { return Ok(Vec::new()) };
-        let is_named = |column: &&String| names.iter().any(|name| is_same_name(name, column));
+        let is_named = |column: &&String| names.iter().any(|name| names_column(name, column, columns));
         let Some(unnamed) = in_path.iter().find(|column| !is_named(column)) else { return Ok(Vec::new()) };
         let may_be_spare = stored.iter().all(is_named) || names.last().is_some_and(|name| name.is_empty());
         if names.len() <= stored.len() || !may_be_spare {
             return Ok(Vec::new());
         }
         let doubtful = |(position, (name, column)): (usize, (&String, &String))| {
-            let in_folder = spelling_in_path(path, column).filter(|_| !name.is_empty())?;
+            let in_folder = spelling_in_path(path, column, columns).filter(|_| !name.is_empty())?;
             Some(Self { position, name: name.clone(), column: column.clone(), in_folder })
         };
         let misnamed = names.iter().zip(columns).enumerate().filter(|(_, (name, column))| !is_same_name(name, column));
@@ -74,18 +74,22 @@ impl DoubtfulField {
         if values.len() != options.column_names.len() && !options.fills_missing_fields {
             return Ok(());
         }
-        let value = to_utf8(values.get(self.position).map_or(&[], Vec::as_slice), options.encoding);
-        let agrees = match &self.in_folder {
-            Some(spelling) => without_padding(spelling) == without_padding(&value),
-            None => fields::first_row(options.null.as_bytes(), options).is_ok_and(|null| null[0] == *value),
-        };
-        if agrees {
+        if repeats(values.get(self.position).map_or(&[], Vec::as_slice), self.in_folder.as_deref(), options) {
             return Ok(());
         }
         let Self { name, column, .. } = self;
         Err(bad_format(format!("cannot tell whether field \"{name}\" is column \"{column}\", which a folder names"))
             .detail("The field stands in that column's place, but a row's value there is not the folder's.")
             .hint("Remove that field, or give it the column's name in the header."))
+    }
+}
+
+/// Whether a field has the value that a folder spells so. `None` is NULL.
+fn repeats(field: &[u8], in_folder: Option<&[u8]>, options: &CopyOptions) -> bool {
+    let value = to_utf8(field, options.encoding);
+    match in_folder {
+        Some(spelling) => without_padding(spelling) == without_padding(&value),
+        None => fields::first_row(options.null.as_bytes(), options).is_ok_and(|null| null[0] == *value),
     }
 }
 
@@ -98,30 +102,57 @@ fn without_padding(value: &[u8]) -> &[u8] {
     rest
 }
 
-/// Tells whether a file without a header lacks its folders' columns, where any one row may be bad. Each row has a vote.
+/// Tells whether a file without a header lacks its folders' columns, where any one row may be bad or short. Each row has a vote.
 pub struct WidthVote {
     /// The fields of a row that lacks those columns, and of one that has them.
     widths: [usize; 2],
     rows: [u64; 2],
+    /// If rows may be short, the positions and the folders' values of those columns.
+    in_folders: Vec<(usize, Option<Vec<u8>>)>,
+    /// Whether a short row has those values in those places, and so could be read both ways.
+    has_doubtful_row: bool,
 }
 
 impl WidthVote {
     /// `None` if there is no choice, or the first line may make it.
     pub fn new(path: &str, options: &CopyOptions) -> Option<Self> {
         let all = options.column_names.len();
-        let stored = options.column_names.iter().filter(|name| spelling_in_path(path, name).is_none()).count();
+        let stored = options
+            .column_names
+            .iter()
+            .filter(|name| spelling_in_path(path, name, &options.column_names).is_none())
+            .count();
         let is_delimited = matches!(options.format, CopyFormat::Text | CopyFormat::Csv);
-        let rows_decide = options.may_reject_rows() && !options.header && !options.fills_missing_fields;
-        (stored < all && is_delimited && rows_decide).then_some(Self { widths: [stored, all], rows: [0; 2] })
+        let names = options.column_names.iter().enumerate().filter(|_| options.fills_missing_fields);
+        let in_folders: Vec<_> =
+            names.filter_map(|(at, name)| Some((at, spelling_in_path(path, name, &options.column_names)?))).collect();
+        // Columns that come last are filled in, whether or not the file is said to lack them.
+        let rows_decide = in_folders.first().map_or(options.may_reject_rows(), |(first, _)| *first < stored);
+        let vote = Self { widths: [stored, all], rows: [0; 2], in_folders, has_doubtful_row: false };
+        (stored < all && is_delimited && rows_decide && !options.header).then_some(vote)
     }
 
     pub fn count<'a>(&mut self, rows: impl Iterator<Item = &'a [u8]>, options: &CopyOptions) {
         let mut scratch = Vec::new();
-        for width in rows.filter_map(|row| fields::width(row, options, &mut scratch)) {
-            if let Some(choice) = self.widths.iter().position(|&it| it == width) {
-                self.rows[choice] += 1;
+        for (row, width) in rows.filter_map(|row| Some((row, fields::width(row, options, &mut scratch)?))) {
+            let [short, full] = self.widths;
+            let may_be_short = !self.in_folders.is_empty();
+            if width == full || may_be_short && (short + 1..full).contains(&width) {
+                self.rows[1] += 1;
+            } else if width == short && may_be_short && self.has_folders_values(row, options) {
+                self.has_doubtful_row = true;
+            } else if width == short {
+                self.rows[0] += 1;
             }
         }
+    }
+
+    fn has_folders_values(&self, row: &[u8], options: &CopyOptions) -> bool {
+        let values = fields::first_row(row, options).unwrap_or_default();
+        self.in_folders.iter().all(|(position, in_folder)| {
+            let is_null = |field| in_folder.as_deref() == Some(b"NULL") && repeats(field, None, options);
+            values.get(*position).is_none_or(|field| repeats(field, in_folder.as_deref(), options) || is_null(field))
+        })
     }
 
     pub fn lacks_folders_columns(&self) -> bool {
@@ -131,19 +162,26 @@ impl WidthVote {
     /// Fails unless most rows of the whole file agree with how it was read.
     pub fn confirm(&self, was_taken_to_lack: bool) -> Result<()> {
         let [lacking, having] = self.rows;
-        if lacking + having == 0 || lacking != having && self.lacks_folders_columns() == was_taken_to_lack {
+        if lacking + having == 0 && !self.has_doubtful_row
+            || lacking != having && self.lacks_folders_columns() == was_taken_to_lack
+        {
             return Ok(());
         }
         let [short, full] = self.widths;
+        let detail = match lacking + having {
+            0 => format!("Its rows have {short} fields of {full}, with the folders' values in those columns' places."),
+            _ => format!("It has {lacking} rows of {short} fields, and {having} of {full}."),
+        };
         Err(bad_format("cannot tell whether the file has the columns that its folders name")
-            .detail(format!("It has {lacking} rows of {short} fields, and {having} of {full}."))
+            .detail(detail)
             .hint("Give it a header, or correct the rows that have the wrong number of fields."))
     }
 }
 
 /// HEADER MATCH. The columns that the folders of `path` name are not expected.
 pub fn check_names(header: &[u8], path: Option<&str>, options: &CopyOptions) -> Result<()> {
-    let is_stored = |name: &&String| path.is_none_or(|path| spelling_in_path(path, name).is_none());
+    let is_stored =
+        |name: &&String| path.is_none_or(|path| spelling_in_path(path, name, &options.column_names).is_none());
     let expected: Vec<_> = options.column_names.iter().filter(is_stored).collect();
     let names = names_in(header, options)?;
     if names.len() != expected.len() {

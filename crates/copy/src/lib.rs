@@ -37,7 +37,7 @@ mod table_formats;
 mod writer;
 mod yields;
 
-pub use self::parquet::ParquetReader;
+pub use self::parquet::{ParquetReader, ParquetScan};
 pub use bucket::{is_of_bucket, list_bucket};
 pub use export::{Exporter, begin_export, publish_export, remove_drafts};
 pub use folder::{LoadFolder, is_of_load_folder, no_load_folder, pattern_for};

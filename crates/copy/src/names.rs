@@ -30,6 +30,11 @@ pub(crate) fn is_same_name(one: &str, other: &str) -> bool {
     likeness(one, other).is_some()
 }
 
+/// Whether a name means this column, and none of the table's `columns` more closely.
+pub(crate) fn names_column(name: &str, column: &str, columns: &[String]) -> bool {
+    likeness(name, column).is_some_and(|own| columns.iter().filter_map(|it| likeness(name, it)).all(|it| own <= it))
+}
+
 /// With whether they are alike only once they are truncated, which ranks after any other likeness.
 fn likeness(name: &str, candidate: &str) -> Option<(bool, Likeness)> {
     let is_long = name.len().max(candidate.len()) > MAX_NAME_BYTES;

@@ -3,13 +3,13 @@
 //! Nearly every field runs plainly from one delimiter to the next, and is read where it lies. Only one with a quote or
 //! a backslash is decoded byte by byte. Lines are not counted until an error needs its line's number.
 
-use expr::{Context, Format, ValueReader};
+use expr::{Context, Format, ValueReader, ValueWriter};
 use model::{Batch, Result, SqlError, Type};
 use plan::logical::CopyIn;
 use plan::{CopyFormat, CopyOptions};
 
 use crate::encoding::to_utf8;
-use crate::folder_values::spelling_in_path;
+use crate::folder_values::{as_sql, spelling_in_path};
 use crate::json_lines::{self, Keys};
 use crate::marks::Marks;
 use crate::partitions::PartitionCheck;
@@ -29,6 +29,7 @@ pub struct Parser {
     partitions: Option<PartitionCheck>,
     decoded: Vec<u8>,
     keys: Keys,
+    context: Context,
 }
 
 struct Column {
@@ -41,6 +42,17 @@ struct Column {
     filler: Option<Vec<u8>>,
     /// Whether the spelling of NULL means NULL when it is bare, and when it is quoted.
     is_null_if: [bool; 2],
+}
+
+impl Column {
+    /// Its folder's value, as the binary format spells it.
+    fn in_binary_from_folder(&self, context: &Context) -> Result<Option<Vec<u8>>> {
+        let Some(Some(text)) = &self.from_folder else { return Ok(None) };
+        let value = as_sql(text, self.ty, context)?;
+        let mut bytes = Vec::new();
+        let is_valid = ValueWriter::new(&value, self.ty, Format::Binary, context)?.write(0, &mut bytes);
+        Ok(is_valid.then_some(bytes))
+    }
 }
 
 /// An error, and where it was met.
@@ -68,6 +80,7 @@ impl Parser {
             not_null: copy.not_null.clone(),
             partitions: PartitionCheck::new(copy, context)?,
             decoded: Vec::new(),
+            context: context.clone(),
             keys: Keys::new(copy.columns.iter().map(|(_, name)| name)),
         })
     }
@@ -75,9 +88,10 @@ impl Parser {
     /// Says which file the next pieces are of, and whether their rows lack the columns that its folders name.
     pub fn take_columns_from(&mut self, path: Option<&str>, lacks_them: bool) {
         for column in &mut self.columns {
-            let spelling = path.and_then(|path| spelling_in_path(path, &column.name));
+            let spelling = path.and_then(|path| spelling_in_path(path, &column.name, &self.options.column_names));
             column.filler = spelling.clone().flatten();
-            column.from_folder = spelling.filter(|_| lacks_them);
+            // A binary row says itself how many fields it has.
+            column.from_folder = spelling.filter(|_| lacks_them || self.options.format == CopyFormat::Binary);
         }
     }
 
@@ -325,16 +339,26 @@ impl Parser {
         }
         let mut rows = 0;
         let expected = self.columns.len();
+        let stored = self.columns.iter().filter(|column| column.from_folder.is_none()).count();
+        let mut of_folders = None;
         while !rest.is_empty() {
             let place = || format!("{}, line {}", place(Some(&self.table), file), first_line + rows as i64);
             let count = integer(&mut rest, 2).map_err(|error| error.context(place()))?;
-            if count != expected as i32 {
+            let is_short = count != expected as i32;
+            if is_short && count != stored as i32 {
                 return Err(bad_format(format!("row field count is {count}, expected {expected}")).context(place()));
             }
-            for column in &mut self.columns {
-                let value = integer(&mut rest, 4).and_then(|length| {
-                    (length != i32::from(ABSENT)).then(|| take(&mut rest, length as usize)).transpose()
-                });
+            if is_short && of_folders.is_none() {
+                let values = self.columns.iter().map(|column| column.in_binary_from_folder(&self.context));
+                of_folders = Some(values.collect::<Result<Vec<_>>>().map_err(|error| error.context(place()))?);
+            }
+            for (position, column) in self.columns.iter_mut().enumerate() {
+                let value = match of_folders.as_ref().filter(|_| is_short && column.from_folder.is_some()) {
+                    Some(values) => Ok(values[position].as_deref()),
+                    None => integer(&mut rest, 4).and_then(|length| {
+                        (length != i32::from(ABSENT)).then(|| take(&mut rest, length as usize)).transpose()
+                    }),
+                };
                 let pushed = value.and_then(|value| column.reader.push(value));
                 pushed.map_err(|error| error.context(format!("{}, column {}", place(), column.name)))?;
             }

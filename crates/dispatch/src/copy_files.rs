@@ -123,8 +123,8 @@ impl Dispatch {
                 self.context.rules.record(Rule::PartitionPruning);
             }
             let context = |error: SqlError| error.context(format!("external table {}", load.table_name));
-            if let (Some(_), [location]) = (load.origin.iceberg(), &locations[..]) {
-                let filled = self.fill_in_iceberg(query.to_mut(), (load, location), filter.as_ref(), segments);
+            if load.origin.iceberg().is_some() {
+                let filled = self.fill_in_iceberg(query.to_mut(), (load, locations), filter.as_ref(), segments);
                 filled.boxed().await.map_err(context)?;
                 continue;
             }

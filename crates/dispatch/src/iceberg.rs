@@ -15,25 +15,25 @@ use crate::query::Dispatch;
 
 /// The snapshots that one statement has found, by their tables' locations.
 #[derive(Clone, Default)]
-pub struct IcebergSnapshots(Arc<tokio::sync::Mutex<HashMap<String, Arc<IcebergSnapshot>>>>);
+pub struct IcebergSnapshots(Arc<tokio::sync::Mutex<HashMap<Vec<String>, Arc<IcebergSnapshot>>>>);
 
 impl Dispatch {
     /// Replaces each scan in `query` that is like `table`.
     pub(crate) async fn fill_in_iceberg(
         &self,
         query: &mut Query,
-        (table, location): (&CopyIn, &str),
+        (table, locations): (&CopyIn, &[String]),
         filter: Option<&FolderFilter>,
         segments: u16,
     ) -> Result<()> {
-        let lake = Lake { config: self.dispatcher.config.clone(), memory: self.memory.clone() };
+        let lake = Lake::new(self.dispatcher.config.clone(), self.memory.clone());
         let mut found = self.view.iceberg_snapshots.0.lock().await;
-        if !found.contains_key(location) {
-            found.insert(location.to_owned(), Arc::new(IcebergSnapshot::current(location, &lake).await?));
+        if !found.contains_key(locations) {
+            found.insert(locations.to_vec(), Arc::new(IcebergSnapshot::current(locations, &lake).await?));
         }
-        let snapshot = found[location].clone();
+        let snapshot = found[locations].clone();
         drop(found);
-        let files = snapshot.files(filter, segments, &lake).await?;
+        let files = snapshot.files(filter, query.columns.has_hidden_rows, segments, &lake).await?;
         replace_scans(&mut query.root, table, &files, &mut query.columns)
     }
 }

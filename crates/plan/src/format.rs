@@ -75,6 +75,7 @@ model::formats! {
         2 => aliases: Option<Vec<String>>,
         3 => default: Option<String>,
         4 => children: Vec<IcebergField>,
+        #[skippable(V7)] 5 => ty: Option<Type>,
     }
     struct IcebergFile { 0 => constants: Vec<(i64, Option<String>)>, 1 => deletes: Vec<usize>, 2 => path: String }
     struct PositionDeletes { 0 => version: FileVersion, 1 => vector: Option<(u64, u64)> }

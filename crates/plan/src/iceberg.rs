@@ -1,6 +1,6 @@
 //! What the segments are told of an Iceberg table, whose metadata only the coordinator reads.
 
-use model::{Result, SqlError, SqlState};
+use model::{Result, SqlError, SqlState, Type};
 
 use crate::{FileVersion, Location};
 
@@ -22,6 +22,8 @@ pub struct IcebergField {
     pub default: Option<String>,
     /// A struct's fields, a list's element, or a map's key and value.
     pub children: Vec<IcebergField>,
+    /// Its type in the table, if that is a primitive one. Every value is of this type before it is read as the declared one.
+    pub ty: Option<Type>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq)]

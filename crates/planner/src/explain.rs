@@ -166,6 +166,10 @@ impl Writer<'_> {
         match operator {
             Operator::Scan(scan) => self.scan(scan),
             Operator::Fetch(fetch) => vec![("Columns", fetch.columns.len().to_string())],
+            // The reader's conditions prune files by the values of rows that she may not see.
+            Operator::SplitFiles { .. } | Operator::ReadParquet { .. } if self.planned.columns.has_hidden_rows => {
+                Vec::new()
+            }
             Operator::SplitFiles { files, .. } | Operator::ReadParquet { files, .. } => {
                 vec![("Files", files.len().to_string())]
             }

@@ -58,9 +58,10 @@ impl Definer<'_> {
         let columns: Vec<_> =
             stored.map(|column| (self.columns.add(&column.name, column.ty), column.name.clone())).collect();
         let origin = origin(copy)?;
+        let names = columns.iter().map(|(_, name)| name.clone()).collect_vec();
         let options = match origin {
-            CopyOrigin::Files { is_parquet: true, .. } => parquet_options(&copy.options, true)?,
-            _ => options(&copy.options, &columns.iter().map(|(_, name)| name.clone()).collect_vec(), true)?,
+            CopyOrigin::Files { is_parquet: true, .. } => parquet_options(&copy.options, &names, true)?,
+            _ => options(&copy.options, &names, true)?,
         };
         if let Some((name, value)) = copy.options.iter().find(|(name, _)| name == "freeze") {
             self.writes.frozen = value.boolean(name)?.then(|| table.clone());

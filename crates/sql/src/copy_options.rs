@@ -80,8 +80,12 @@ pub(crate) fn options(given: &[(String, OptionValue)], columns: &[String], is_in
 }
 
 /// Parquet takes no option but FILL MISSING FIELDS, and that only for reading.
-pub(crate) fn parquet_options(given: &[(String, OptionValue)], is_in: bool) -> Result<CopyOptions> {
+pub(crate) fn parquet_options(given: &[(String, OptionValue)], columns: &[String], is_in: bool) -> Result<CopyOptions> {
     let mut options = CopyOptions::new(CopyFormat::Text);
+    // A scan keeps only the columns that it uses, but must still know which of two alike names a folder means.
+    if is_in && !columns.iter().map(|name| name.to_lowercase()).all_unique() {
+        options.column_names = columns.to_vec();
+    }
     for (name, value) in given {
         match name.as_str() {
             "format" if text(name, value)?.eq_ignore_ascii_case("parquet") => {}

@@ -91,7 +91,7 @@ fn file_format(given: &[(String, OptionValue)], columns: &[String], is_in: bool)
     if !rest.iter().any(|(name, value)| name == "format" && is(value, "parquet")) {
         return Ok(FileFormat { is_parquet: false, options: options(&rest, columns, is_in)?, compression });
     }
-    let options = parquet_options(&rest, is_in)?;
+    let options = parquet_options(&rest, columns, is_in)?;
     check_distinct_columns(columns)?;
     Ok(FileFormat { is_parquet: true, options, compression })
 }
@@ -135,6 +135,11 @@ impl Binder<'_> {
     ) -> Result<(Logical, Source)> {
         if external.is_writable {
             return Err(is_external(table));
+        }
+        if self.past_in_force().is_some() && self.denial.is_none() {
+            let message = format!("external table \"{}\" cannot be read as of another moment", table.name.name);
+            let error = SqlError::new(SqlState::WRONG_OBJECT_TYPE, message).detail("Its files have no history.");
+            self.denial = Some(error.hint("RESET ledgerline.as_of, and read the other tables FOR SYSTEM_TIME AS OF."));
         }
         let alias = alias.unwrap_or(&table.name.name);
         let FileFormat { is_parquet, options, .. } = format_of(table, external)?;

@@ -209,6 +209,8 @@ async fn what_is_not_understood_or_not_whole_is_refused() {
 
 /// A REST catalog with one table, which has each of these versions in turn. `loads` counts the requests for it.
 async fn serve_catalog(listener: TcpListener, versions: Vec<String>, loads: Arc<AtomicUsize>) {
+    let mut has_been_busy = false;
+    let moved = format!("http://{}/moved", listener.local_addr().unwrap());
     loop {
         let (mut socket, _) = listener.accept().await.unwrap();
         let mut request = String::new();
@@ -221,10 +223,16 @@ async fn serve_catalog(listener: TcpListener, versions: Vec<String>, loads: Arc<
                 (200, r#"{"access_token": "granted"}"#.to_owned())
             }
             _ if !has_token => (401, String::new()),
-            "/v1/config?warehouse=main" => (200, r#"{"defaults": {}, "overrides": {"prefix": "w/1"}}"#.to_owned()),
-            "/v1/w/1/namespaces/freight%1Feu/tables/scans?snapshots=refs" => (
+            _ if !std::mem::replace(&mut has_been_busy, true) => (503, String::new()),
+            "/v1/config?warehouse=main" => {
+                (200, format!(r#"{{"defaults": null, "overrides": {{"prefix": "w/1", "uri": "{moved}"}}}}"#))
+            }
+            "/moved/v1/w/1/namespaces/freight%1Feu%2B/tables/scans?snapshots=refs" => (
                 200,
-                format!(r#"{{"metadata": {}}}"#, versions[loads.fetch_add(1, Ordering::Relaxed) % versions.len()]),
+                format!(
+                    r#"{{"config": null, "metadata": {}}}"#,
+                    versions[loads.fetch_add(1, Ordering::Relaxed) % versions.len()]
+                ),
             ),
             _ => (404, String::new()),
         };
@@ -276,7 +284,7 @@ async fn a_statement_and_its_retries_read_the_one_snapshot_that_a_catalog_gave()
     let _server = start_with_bucket(&cluster, &inputs, &variables).await;
     let session = cluster.connect().await;
     for (name, location) in
-        [("scans", "lake/freight/eu/scans"), ("absent", "lake/a/b"), ("denied", "stale/freight/eu/scans")]
+        [("scans", "lake/freight/eu+/scans"), ("absent", "lake/a/b"), ("denied", "stale/freight/eu/scans")]
     {
         session
             .run(&format!("CREATE EXTERNAL TABLE {name} (id int) LOCATION ('iceberg://{location}') FORMAT 'iceberg'"))

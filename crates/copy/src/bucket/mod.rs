@@ -69,7 +69,7 @@ impl Key {
         self.path.parts().count()
     }
 
-    fn url(&self) -> String {
+    pub fn url(&self) -> String {
         format!("s3://{}/{}", self.bucket, self.path)
     }
 

@@ -1,6 +1,8 @@
 //! The parts of a table's `metadata.json` that decide its rows.
 
-use model::{Result, SqlError};
+use std::collections::HashMap;
+
+use model::{Result, SqlError, Type};
 use plan::IcebergField;
 use serde::Deserialize;
 
@@ -22,9 +24,9 @@ pub(super) struct Metadata {
     partition_specs: Vec<Spec>,
     partition_spec: Option<Vec<PartitionField>>,
     current_snapshot_id: Option<i64>,
-    #[serde(default)]
+    #[serde(default, deserialize_with = "or_default")]
     snapshots: Vec<Snapshot>,
-    #[serde(default)]
+    #[serde(default, deserialize_with = "or_default")]
     properties: Properties,
 }
 
@@ -83,6 +85,7 @@ struct Snapshot {
     snapshot_id: i64,
     manifest_list: Option<String>,
     key_id: Option<String>,
+    summary: Option<HashMap<String, serde_json::Value>>,
 }
 
 /// An entry of the name mapping, which gives ids to the columns of files that have none.
@@ -93,6 +96,11 @@ struct MappedField {
     names: Vec<String>,
     #[serde(default)]
     fields: Vec<MappedField>,
+}
+
+/// Some writers spell an empty map or list as null.
+fn or_default<'de, T: Default + Deserialize<'de>, D: serde::Deserializer<'de>>(from: D) -> Result<T, D::Error> {
+    Option::deserialize(from).map(Option::unwrap_or_default)
 }
 
 fn invalid(what: &str) -> SqlError {
@@ -119,6 +127,18 @@ impl Metadata {
         }
         let list = snapshot.manifest_list.as_deref();
         list.map(Some).ok_or_else(|| SqlError::unsupported("an Iceberg snapshot without a manifest list"))
+    }
+
+    /// How many data files and delete files the current snapshot says that it has.
+    pub fn total_files(&self) -> [Option<i64>; 2] {
+        let snapshot = self.snapshots.iter().find(|it| Some(it.snapshot_id) == self.current_snapshot_id);
+        let total = |name| snapshot?.summary.as_ref()?.get(name)?.as_str()?.parse().ok();
+        ["total-data-files", "total-delete-files"].map(total)
+    }
+
+    /// Whether files that other programs wrote may have been taken in as they were.
+    pub fn has_name_mapping(&self) -> bool {
+        self.properties.name_mapping.is_some()
     }
 
     pub fn columns(&self) -> Result<&[Field]> {
@@ -149,6 +169,14 @@ impl Field {
     /// `None` unless its values can be compared and spelt.
     pub fn kind(&self) -> Option<Kind> {
         if let FieldType::Primitive(name) = &self.ty { Kind::named(name) } else { None }
+    }
+
+    fn sql_type(&self) -> Option<Type> {
+        match &self.ty {
+            FieldType::Primitive(name) if name == "timestamp_ns" => Some(Type::Timestamp),
+            FieldType::Primitive(name) if name == "timestamptz_ns" => Some(Type::TimestampTz),
+            _ => self.kind().map(Kind::sql_type),
+        }
     }
 
     fn children(&self) -> Vec<Field> {
@@ -186,6 +214,7 @@ impl Field {
             name: self.name.clone(),
             aliases: own.map(|entry| entry.map(|entry| entry.names.clone()).unwrap_or_default()),
             default,
+            ty: self.sql_type(),
             children: self.children().iter().map(|child| child.describe(inner, false)).collect::<Result<_>>()?,
         })
     }

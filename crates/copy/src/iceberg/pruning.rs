@@ -2,9 +2,13 @@
 //!
 //! Each of those gives an [`Extent`] of one column. Whatever is not understood rules out nothing.
 
+use std::cmp::Ordering;
+use std::collections::{BTreeMap, HashMap};
+
 use expr::{Coercion, Column, CompareOp, Context, Expr};
 use jiff::civil::Date;
 use model::{Type, Value};
+use parking_lot::Mutex;
 
 use super::manifests::Record;
 use super::metadata::{Metadata, PartitionField};
@@ -13,6 +17,10 @@ use crate::names::best_matches;
 use crate::{FilteredReader, FolderFilter};
 
 const MICROSECONDS_AN_HOUR: i128 = 3_600_000_000;
+/// Each file is put to every part of a test, so a longer AND or OR is replaced by a weaker one.
+const MAX_PARTS: usize = 256;
+/// The milliseconds from 1970 to the year 10000.
+const MAX_MILLISECONDS: i128 = 253_402_300_800_000;
 
 /// A condition that every wanted row passes.
 pub(super) enum Test {
@@ -22,9 +30,37 @@ pub(super) enum Test {
 }
 
 pub(super) enum ColumnTest {
+    /// Never by equality.
     Compare(CompareOp, Value),
+    OneOf(ValueSet),
     IsNull,
     IsNotNull,
+}
+
+/// The values that a column may equal, in order.
+pub(super) struct ValueSet {
+    values: Vec<Value>,
+    /// The buckets that have them, by the number of buckets. `None` if that is not certain for some value.
+    buckets: Mutex<HashMap<u32, Option<Vec<Value>>>>,
+}
+
+fn sorted(mut values: Vec<Value>) -> Vec<Value> {
+    values.sort_by(|one, other| one.compare(other).unwrap_or(Ordering::Equal));
+    values
+}
+
+impl ValueSet {
+    fn test(id: i64, kind: Kind, values: Vec<Value>) -> Test {
+        Test::Column(id, kind, ColumnTest::OneOf(Self { values: sorted(values), buckets: Mutex::default() }))
+    }
+
+    fn may_be_in_buckets(&self, kind: Kind, count: u32, extent: &Extent) -> bool {
+        let bucket = |value| kind.bucket(value, count).map(Value::Int);
+        let mut known = self.buckets.lock();
+        let buckets =
+            known.entry(count).or_insert_with(|| self.values.iter().map(bucket).collect::<Option<_>>().map(sorted));
+        buckets.as_ref().is_none_or(|buckets| extent.allows_one_of(buckets))
+    }
 }
 
 /// What some rows may have in one column, or in a partition field that is made from it.
@@ -33,12 +69,20 @@ pub(super) struct Extent {
     high: Option<Value>,
     may_have_null: bool,
     may_have_value: bool,
+    /// Whether `high` is only the first bytes of the highest value.
+    is_high_a_prefix: bool,
 }
 
 impl Extent {
     pub fn of_value(value: &Value) -> Self {
         let bound = Some(value.clone()).filter(|value| !value.is_null());
-        Self { may_have_null: bound.is_none(), may_have_value: bound.is_some(), low: bound.clone(), high: bound }
+        Self {
+            may_have_null: bound.is_none(),
+            may_have_value: bound.is_some(),
+            low: bound.clone(),
+            high: bound,
+            is_high_a_prefix: false,
+        }
     }
 
     /// Takes the summary of a partition field in a manifest. `kind` is that of its column.
@@ -48,7 +92,13 @@ impl Extent {
         let kind = if keeps_type { kind } else { Kind::Int };
         let bound = |name| kind.read_bound(summary.bytes(name).filter(|_| has_no_nan)?);
         let may_have_null = !summary.is_false("contains_null");
-        Self { low: bound("lower_bound"), high: bound("upper_bound"), may_have_null, may_have_value: true }
+        Self {
+            low: bound("lower_bound"),
+            high: bound("upper_bound"),
+            may_have_null,
+            may_have_value: true,
+            is_high_a_prefix: false,
+        }
     }
 
     pub fn of_column(file: Record, column: i64, kind: Kind) -> Self {
@@ -62,14 +112,43 @@ impl Extent {
             high: bound("upper_bounds"),
             may_have_null: nulls != Some(0),
             may_have_value: nulls.is_none() || nulls != count("value_counts"),
+            is_high_a_prefix: false,
         }
     }
 
+    /// Some writers take in another program's file with bounds in that file's unit, which the manifest does not name.
+    pub fn in_any_unit(self, kind: Kind) -> Self {
+        if !matches!(kind, Kind::Timestamp | Kind::TimestampTz | Kind::Time) {
+            return self;
+        }
+        let readings = |bound: Option<Value>| {
+            let time = bound?.as_int().filter(|time| kind != Kind::Time && time.abs() <= 1000 * MAX_MILLISECONDS)?;
+            Some([time, if time.abs() <= MAX_MILLISECONDS { 1000 * time } else { time }])
+        };
+        // Nanoseconds are rounded when they are read, and a writer may have cut them off.
+        let low = readings(self.low.clone()).map(|[one, other]| Value::Int(one.min(other) - 1));
+        let high = readings(self.high.clone()).map(|[one, other]| Value::Int(one.max(other) + 1));
+        Self { low, high, ..self }
+    }
+
+    /// How the highest value compares with this one, if that is known.
+    fn high_against(&self, value: &Value) -> Option<Ordering> {
+        match (self.high.as_ref()?, value) {
+            (Value::Bytes(prefix), Value::Bytes(bytes)) if self.is_high_a_prefix && bytes.starts_with(prefix) => None,
+            (high, _) => high.compare(value),
+        }
+    }
+
+    /// The values are in order, so only the first that is not too low need be tried.
+    fn allows_one_of(&self, values: &[Value]) -> bool {
+        let first = values.partition_point(|value| !self.allows(CompareOp::LtEq, value));
+        values.get(first).is_some_and(|value| self.allows(CompareOp::GtEq, value))
+    }
+
     fn allows(&self, operator: CompareOp, value: &Value) -> bool {
-        let order = |bound: &Option<Value>| bound.as_ref()?.compare(value);
-        let (low, high) = (order(&self.low), order(&self.high));
+        let low = self.low.as_ref().and_then(|low| low.compare(value));
+        let high = self.high_against(value);
         match operator {
-            CompareOp::Eq => low.is_none_or(|it| it.is_le()) && high.is_none_or(|it| it.is_ge()),
             CompareOp::Lt => low.is_none_or(|it| it.is_lt()),
             CompareOp::LtEq => low.is_none_or(|it| it.is_le()),
             CompareOp::Gt => high.is_none_or(|it| it.is_gt()),
@@ -104,21 +183,24 @@ impl ColumnTest {
         let (name, width) = transform.trim_end_matches(']').split_once('[').unwrap_or((transform, "0"));
         let is_known = matches!(name, "identity" | "bucket" | "truncate" | "hour" | "day" | "month" | "year");
         let Some(width) = width.parse::<u32>().ok().filter(|_| is_known) else { return true };
-        let (operator, value) = match self {
+        match self {
             Self::IsNull => return extent.may_have_null,
             _ if !extent.may_have_value => return false,
             Self::IsNotNull => return true,
-            Self::Compare(operator, value) => (*operator, value),
+            Self::OneOf(set) if name == "bucket" => return set.may_be_in_buckets(kind, width, &extent),
+            Self::OneOf(_) | Self::Compare(..) => {}
+        }
+        let allows = |extent: Extent| match self {
+            Self::OneOf(set) => extent.allows_one_of(&set.values),
+            Self::Compare(operator, value) => extent.allows(*operator, value),
+            Self::IsNull | Self::IsNotNull => true,
         };
         let int = |bound: &Option<Value>| Some(i128::from(i64::try_from(bound.as_ref()?.as_int()?).ok()?));
         let (low, high) = match name {
-            "identity" => return extent.allows(operator, value),
-            "bucket" => {
-                let bucket = kind.bucket(value, width).filter(|_| operator == CompareOp::Eq);
-                return bucket.is_none_or(|bucket| extent.allows(operator, &Value::Int(bucket)));
-            }
-            "truncate" if let Some(Value::Bytes(prefix)) = &extent.high => {
-                (extent.low.clone(), Some(Value::Bytes([prefix, &[0xff][..]].concat())))
+            "identity" => return allows(extent),
+            "bucket" => return true,
+            "truncate" if matches!(extent.high, Some(Value::Bytes(_))) => {
+                return allows(Extent { is_high_a_prefix: true, ..extent });
             }
             "truncate" => {
                 // The lowest numbers of a type wrap around to its highest when they are truncated.
@@ -137,7 +219,7 @@ impl ColumnTest {
                 (low.map(Value::Int), high.map(Value::Int))
             }
         };
-        Extent { low, high, ..extent }.allows(operator, value)
+        allows(Extent { low, high, ..extent })
     }
 }
 
@@ -147,9 +229,47 @@ impl Test {
         let Some(FolderFilter { readers, context, .. }) = filter else { return Test::All(Vec::new()) };
         let of_reader = |reader| {
             let translator = Translator { reader, metadata, context };
-            Test::All(reader.conditions.iter().filter_map(|condition| translator.test(condition)).collect())
+            Test::all(reader.conditions.iter().filter_map(|condition| translator.test(condition)).collect())
         };
         Test::Any(readers.iter().map(of_reader).collect())
+    }
+
+    fn all(mut parts: Vec<Test>) -> Self {
+        parts.truncate(MAX_PARTS);
+        Test::All(parts)
+    }
+
+    /// The equalities of each column become one look-up.
+    fn any(alternatives: Vec<Test>) -> Self {
+        let mut sets = BTreeMap::new();
+        let mut parts = Vec::new();
+        for alternative in alternatives {
+            match alternative {
+                Test::Column(id, kind, ColumnTest::OneOf(set)) => {
+                    sets.entry(id).or_insert((kind, Vec::new())).1.extend(set.values)
+                }
+                other => parts.push(other),
+            }
+        }
+        parts.extend(sets.into_iter().map(|(id, (kind, values))| ValueSet::test(id, kind, values)));
+        if parts.len() <= MAX_PARTS {
+            return Test::Any(parts);
+        }
+        // Such as a list of pairs. A column that each part limits to some values must have one of them all.
+        let of_all = |(id, kind, _): (i64, Kind, &ValueSet)| {
+            let sets = parts.iter().map(|part| part.value_sets().find(|set| set.0 == id).map(|set| &set.2.values));
+            Some(ValueSet::test(id, kind, sets.collect::<Option<Vec<_>>>()?.into_iter().flatten().cloned().collect()))
+        };
+        Test::all(parts[0].value_sets().filter_map(of_all).collect())
+    }
+
+    /// Those that every row which passes has a value in, with their columns.
+    fn value_sets(&self) -> impl Iterator<Item = (i64, Kind, &ValueSet)> {
+        let parts = if let Test::All(parts) = self { &parts[..] } else { std::slice::from_ref(self) };
+        parts.iter().filter_map(|part| match part {
+            Test::Column(id, kind, ColumnTest::OneOf(set)) => Some((*id, *kind, set)),
+            _ => None,
+        })
     }
 
     pub fn may_pass(&self, of_column: &impl Fn(i64, Kind, &ColumnTest) -> bool) -> bool {
@@ -181,14 +301,14 @@ impl Translator<'_> {
     fn test(&self, condition: &Expr) -> Option<Test> {
         let null_test = |operand, test| self.column(operand).map(|(id, kind)| Test::Column(id, kind, test));
         match condition {
-            Expr::And(parts) => Some(Test::All(parts.iter().filter_map(|part| self.test(part)).collect())),
-            Expr::Or(parts) => parts.iter().map(|part| self.test(part)).collect::<Option<_>>().map(Test::Any),
+            Expr::And(parts) => Some(Test::all(parts.iter().filter_map(|part| self.test(part)).collect())),
+            Expr::Or(parts) => parts.iter().map(|part| self.test(part)).collect::<Option<_>>().map(Test::any),
             Expr::IsNull(operand) => null_test(operand, ColumnTest::IsNull),
             Expr::Not(inner) if let Expr::IsNull(operand) = &**inner => null_test(operand, ColumnTest::IsNotNull),
             Expr::Column(_) => self.comparison(CompareOp::Eq, condition, &Expr::TRUE),
             Expr::InList(sought, items) => {
                 let equalities = items.iter().map(|item| self.comparison(CompareOp::Eq, sought, item));
-                equalities.collect::<Option<_>>().map(Test::Any)
+                equalities.collect::<Option<_>>().map(Test::any)
             }
             Expr::Compare(operator, left, right) => {
                 self.comparison(*operator, left, right).or_else(|| self.comparison(operator.mirrored(), right, left))
@@ -221,6 +341,9 @@ impl Translator<'_> {
         let is_exact =
             as_type(Expr::Literal(value.clone(), kind.sql_type()), constant.ty())?.compare(&written)?.is_eq();
         let value = if let Value::Text(text) = value { Value::Bytes(text.into_bytes()) } else { value };
-        is_exact.then_some(Test::Column(id, kind, ColumnTest::Compare(operator, value)))
+        is_exact.then(|| match operator {
+            CompareOp::Eq => ValueSet::test(id, kind, vec![value]),
+            _ => Test::Column(id, kind, ColumnTest::Compare(operator, value)),
+        })
     }
 }

@@ -17,6 +17,8 @@ use url::Url;
 use super::metadata::Metadata;
 
 const TIMEOUT: Duration = Duration::from_secs(30);
+/// The pauses before a request is sent again to a server that says that it is busy.
+const PAUSES_MS: [u64; 5] = [100, 200, 400, 800, 1600];
 /// Stands between the levels of a namespace.
 const SEPARATOR: &str = "\x1f";
 
@@ -25,20 +27,25 @@ struct Token {
     access_token: String,
 }
 
+/// Servers write an empty map as null, or leave it out.
+type Properties = Option<HashMap<String, Option<String>>>;
+
+fn pairs(properties: Properties) -> impl Iterator<Item = (String, String)> {
+    properties.into_iter().flatten().filter_map(|(name, value)| Some((name, value?)))
+}
+
 #[derive(Deserialize)]
 struct Configuration {
-    #[serde(default)]
-    defaults: HashMap<String, String>,
-    #[serde(default)]
-    overrides: HashMap<String, String>,
+    defaults: Properties,
+    overrides: Properties,
 }
 
 #[derive(Deserialize)]
 #[serde(rename_all = "kebab-case")]
 struct LoadedTable {
     metadata: Metadata,
-    #[serde(default)]
-    config: HashMap<String, String>,
+    metadata_location: Option<String>,
+    config: Properties,
     read_restrictions: Option<HashMap<String, IgnoredAny>>,
 }
 
@@ -47,8 +54,8 @@ struct Catalog<'a> {
     memory: &'a Account,
 }
 
-/// `names` are those of the catalog, of the namespace's levels, and of the table.
-pub(super) async fn load_table(names: &[&str], memory: &Account) -> Result<Metadata> {
+/// `names` are those of the catalog, of the namespace's levels, and of the table. Also returns where the metadata is kept.
+pub(super) async fn load_table(names: &[&str], memory: &Account) -> Result<(Metadata, Option<String>)> {
     let [name, namespace @ .., table] = names else { return Err(SqlError::internal("a location names no table")) };
     let catalog = Catalog { name, memory };
     let base = catalog.setting("URI").ok_or_else(|| {
@@ -69,19 +76,21 @@ pub(super) async fn load_table(names: &[&str], memory: &Account) -> Result<Metad
 
     let mut url = catalog.url(&base, &["v1", "config"])?;
     catalog.setting("WAREHOUSE").inspect(|warehouse| _ = url.query_pairs_mut().append_pair("warehouse", warehouse));
-    let Configuration { mut defaults, overrides } = catalog.ask(get(url), "configuration").await?;
-    defaults.extend(overrides);
+    let Configuration { defaults, overrides } = catalog.ask(get(url), "configuration").await?;
+    let overrides: HashMap<_, _> = pairs(overrides).collect();
+    let base = overrides.get("uri").cloned().unwrap_or(base);
+    let mut defaults: HashMap<_, _> = pairs(defaults).chain(overrides).collect();
     // The prefix is a piece of a URL already.
     let prefixed = format!("{}/v1/{}", base.trim_end_matches('/'), defaults.get("prefix").map_or("", String::as_str));
     let mut url = catalog.url(&prefixed, &["namespaces", &namespace.join(SEPARATOR), "tables", table])?;
     url.set_query(Some("snapshots=refs"));
     let loaded: LoadedTable = catalog.ask(get(url), &format!("table \"{}\"", names[1..].join("."))).await?;
-    defaults.extend(loaded.config);
+    defaults.extend(pairs(loaded.config));
     let is_planned_by_server = defaults.get("scan-planning-mode").is_some_and(|mode| mode == "server");
     if is_planned_by_server || loaded.read_restrictions.is_some_and(|restrictions| !restrictions.is_empty()) {
         return Err(SqlError::unsupported("an Iceberg table whose catalog restricts or plans its scans"));
     }
-    Ok(loaded.metadata)
+    Ok((loaded.metadata, loaded.metadata_location))
 }
 
 impl Catalog<'_> {
@@ -101,7 +110,13 @@ impl Catalog<'_> {
     fn url(&self, base: &str, steps: &[&str]) -> Result<Url> {
         let mut url = Url::parse(base).map_err(|error| self.failure(error))?;
         if !steps.is_empty() {
-            url.path_segments_mut().map_err(|()| self.failure("Its URI has no path."))?.pop_if_empty().extend(steps);
+            // Servers decode a name as a form's field, so a plus must be escaped too.
+            let escaped = |step: &&str| {
+                url::form_urlencoded::byte_serialize(step.as_bytes()).collect::<String>().replace('+', "%20")
+            };
+            let path =
+                format!("{}/{}", url.path().trim_end_matches('/'), itertools::join(steps.iter().map(escaped), "/"));
+            url.set_path(&path);
         }
         Ok(url)
     }
@@ -123,7 +138,16 @@ impl Catalog<'_> {
             let causes = std::iter::successors(Some(&error as &dyn std::error::Error), |cause| cause.source());
             self.failure(itertools::join(causes, ": "))
         };
-        let mut reply = request.timeout(TIMEOUT).send().await.map_err(failed)?;
+        let request = request.timeout(TIMEOUT);
+        let mut pauses = PAUSES_MS.into_iter();
+        let mut reply = loop {
+            let attempt = request.try_clone().ok_or_else(|| self.failure("Its request is not valid."))?;
+            let reply = attempt.send().await.map_err(failed)?;
+            match pauses.next().filter(|_| matches!(reply.status().as_u16(), 429 | 502..=504)) {
+                Some(pause) => tokio::time::sleep(Duration::from_millis(pause)).await,
+                None => break reply,
+            }
+        };
         let name = self.name;
         match reply.status() {
             StatusCode::OK => {}

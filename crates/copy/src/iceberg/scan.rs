@@ -1,12 +1,13 @@
 //! Pairs a snapshot's data files with their deletes, and makes the plan that reads them.
 //!
 //! Positions are deleted by the reader of each data file. Equality deletes may be more than memory holds, and apply to many
-//! files, so they are read as a table of their own, for an anti join.
+//! files, so they are read as a table of their own, for an anti join. A barrier above that keeps each condition that can fail
+//! from the rows that the table no longer has.
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
-use expr::{Column, CompareOp, Expr};
+use expr::{Coercion, Column, CompareOp, Expr};
 use itertools::Itertools;
 use memory::Reservation;
 use model::{Result, SegmentId, SqlError, SqlState, Type, Value};
@@ -14,7 +15,7 @@ use plan::logical::{CopyIn, JoinKind, Logical};
 use plan::{Columns, CopyOrigin, IcebergField, IcebergFile, IcebergScan, LoadFile, PositionDeletes};
 
 use super::pruning::Test;
-use super::snapshot::{Content, Entry, IcebergSnapshot};
+use super::snapshot::{Content, Entries, Entry, IcebergSnapshot, Selection};
 use super::storage::Lake;
 use crate::names::best_matches;
 use crate::{FolderFilter, Listed};
@@ -87,16 +88,32 @@ impl<'a> DeleteIndex<'a> {
 }
 
 impl IcebergSnapshot {
+    /// With `hides_rows`, the plan has the same operators whatever the filter rules out, so that it tells nothing of the rows.
     pub async fn files(
         self: Arc<Self>,
         filter: Option<&FolderFilter>,
+        hides_rows: bool,
         segments: u16,
         lake: &Lake,
     ) -> Result<IcebergFiles> {
-        let (entries, mut held) = self.entries(Test::new(filter, &self.metadata), lake).await?;
-        let (files, pairing) = lake.memory.reservation().weigh(|| self.pair(&entries, segments))?;
+        let selection = Selection { test: Test::new(filter, &self.metadata), wants_other_equalities: hides_rows };
+        let (Entries { wanted, other_equalities }, mut held) = self.entries(selection, lake).await?;
+        let (mut files, pairing) = lake.memory.reservation().weigh(|| self.pair(&wanted, segments))?;
         held.require(pairing.size())?;
+        let equalities = wanted.iter().filter(|_| hides_rows).filter_map(|entry| match &entry.content {
+            Content::Equalities(ids) => Some((entry.partition.0, ids.clone())),
+            _ => None,
+        });
+        for (spec, ids) in equalities.chain(other_equalities) {
+            files.2.entry(self.compared_columns(spec, &ids)?).or_default();
+        }
         Ok(IcebergFiles { data: files.0, positions: files.1, equalities: files.2, snapshot: self, _memory: held })
+    }
+
+    /// The columns by which an equality delete finds its rows, among which is [`PARTITION`] unless it applies to all.
+    fn compared_columns(&self, spec: i64, ids: &[i64]) -> Result<Vec<i64>> {
+        let is_global = self.metadata.spec(spec)?.iter().all(|field| field.transform == "void");
+        Ok(ids.iter().copied().chain((!is_global).then_some(PARTITION)).sorted().dedup().collect())
     }
 
     #[expect(clippy::type_complexity, reason = "they are the fields of `IcebergFiles`")]
@@ -122,10 +139,10 @@ impl IcebergSnapshot {
         let mut equalities = BTreeMap::<_, Vec<_>>::new();
         for entry in entries {
             let Content::Equalities(ids) = &entry.content else { continue };
-            let is_global = self.metadata.spec(entry.partition.0)?.iter().all(|field| field.transform == "void");
+            let compared = self.compared_columns(entry.partition.0, ids)?;
+            let is_global = !compared.contains(&PARTITION);
             let oldest = if is_global { oldest_of_all } else { partitions.get(&entry.partition).map(|it| it.1) };
             if oldest.is_some_and(|oldest| oldest < entry.sequence) {
-                let compared = ids.iter().copied().chain((!is_global).then_some(PARTITION)).sorted().dedup().collect();
                 let file = IcebergFile { constants: numbers(entry), ..IcebergFile::default() };
                 equalities.entry(compared).or_default().push((entry, file));
             }
@@ -171,13 +188,48 @@ impl IcebergSnapshot {
     }
 }
 
+/// Whether a cast gives what the file's reader would, or fails where it would without quoting the value. The cast can wait
+/// until the deleted rows are gone.
+fn narrows_by_cast(own: Type, declared: Type) -> bool {
+    match (own, declared) {
+        (Type::Int8, Type::Int4) | (Type::Int8 | Type::Int4, Type::Int2 | Type::Decimal { .. }) => true,
+        (Type::Decimal { scale: own_scale, .. }, Type::Decimal { scale, .. }) => own != declared && scale >= own_scale,
+        (Type::Text, Type::Varchar(Some(_))) => true,
+        _ => false,
+    }
+}
+
+fn narrowed(column: Column, declared: Type) -> Result<Expr> {
+    let mut value = Expr::from(column);
+    if let (Type::Text, Type::Varchar(Some(limit))) = (column.ty, declared) {
+        // A cast would cut off spaces at the end, so a text that is too long gets a last character that it cannot cut.
+        let limit = Expr::Literal(Value::Int(limit.into()), Type::Int4);
+        let is_too_long = expr::compare(CompareOp::Gt, expr::call("length", vec![value.clone()])?, limit)?;
+        let marked = expr::call("||", vec![value.clone(), Expr::Literal(Value::Text(".".to_owned()), Type::Text)])?;
+        value = Expr::Case { branches: vec![(is_too_long, marked)], otherwise: Box::new(value) };
+    }
+    if column.ty == declared { Ok(value) } else { expr::coerce(value, declared, Coercion::Assignment) }
+}
+
 impl IcebergFiles {
     /// Takes a scan of the table, and returns a plan that has the same columns.
     pub fn plan(&self, load: &CopyIn, names: &mut Columns) -> Result<Logical> {
-        let fields = load.columns.iter().map(|(_, name)| self.field_named(name, load)).try_collect()?;
+        let fields = load.columns.iter().map(|(_, name)| self.field_named(name, load)).collect::<Result<Vec<_>>>()?;
+        let own_types = fields.iter().map(|field| field.ty).collect_vec();
         let mut data = self.scan(load, IcebergScan { fields, deletes: self.positions.clone() }, &self.data);
+        if self.equalities.is_empty() {
+            return Ok(Logical::CopyIn(data));
+        }
+        let mut outputs = Vec::new();
+        for ((column, name), own) in data.columns.iter_mut().zip(own_types) {
+            let declared = *column;
+            if let Some(own) = own.filter(|own| narrows_by_cast(*own, declared.ty)) {
+                *column = names.add(&*name, own);
+            }
+            outputs.push((declared, narrowed(*column, declared.ty)?));
+        }
         let mut own = HashMap::new();
-        for &id in self.equalities.keys().flatten().chain(self.equalities.keys().take(1).map(|_| &SEQUENCE)).unique() {
+        for &id in self.equalities.keys().flatten().chain([&SEQUENCE]).unique() {
             own.insert(id, self.read_also(&mut data, id, names)?);
         }
         let mut plan = Logical::CopyIn(data);
@@ -195,7 +247,7 @@ impl IcebergFiles {
             }
             plan = plan.join(JoinKind::Anti, Logical::CopyIn(deletes), Expr::all(conditions));
         }
-        Ok(if own.is_empty() { plan } else { plan.keep(load.outputs()) })
+        Ok(Logical::Barrier { input: Box::new(plan) }.project(outputs))
     }
 
     fn scan(&self, load: &CopyIn, scan: IcebergScan, files: &[LoadFile]) -> CopyIn {

@@ -1,12 +1,14 @@
 //! Finds a table's current snapshot, and lists those of its files that a query may need.
 
+use std::collections::BTreeSet;
 use std::io::Read;
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt};
 use memory::Reservation;
+use model::version::{self, FormatVersion};
 use model::{Result, SqlError, SqlState, Value};
-use plan::{FileVersion, IcebergLocation, PositionDeletes, bucket_and_key};
+use plan::{FileVersion, IcebergLocation, Location, PositionDeletes, bucket_and_key};
 
 use super::manifests::{Record, read_records};
 use super::metadata::{Metadata, PartitionField};
@@ -15,6 +17,7 @@ use super::rest;
 use super::storage::{Lake, damaged, path_of};
 use super::types::Kind;
 use crate::folder::MAX_FILES;
+use crate::listed::split_name;
 
 const MANIFESTS_AT_ONCE: usize = 8;
 
@@ -24,6 +27,22 @@ pub struct IcebergSnapshot {
     folder: Option<String>,
     /// Its metadata's path, or its location in a catalog.
     source: String,
+    /// The folders in which its metadata may name files: its own, and those that the external table adds.
+    reach: Vec<String>,
+}
+
+/// What a statement may need of a snapshot.
+#[derive(Default)]
+pub(super) struct Entries {
+    pub wanted: Vec<Entry>,
+    /// The spec and the compared columns of the equality deletes that were ruled out, if those are asked for.
+    pub other_equalities: BTreeSet<(i64, Vec<i64>)>,
+}
+
+/// Which files a statement wants.
+pub(super) struct Selection {
+    pub test: Test,
+    pub wants_other_equalities: bool,
 }
 
 /// A live file of the snapshot.
@@ -97,12 +116,41 @@ fn hinted_metadata(lake: &Lake, folder: &str) -> Result<FileVersion> {
     Ok(newest)
 }
 
+/// The folder of the table that has this metadata file, if the file is where writers put it.
+fn table_folder(metadata: &str) -> Option<&str> {
+    let (table, last) = split_name(split_name(metadata).0);
+    (last == "metadata").then_some(table)
+}
+
 impl IcebergSnapshot {
-    pub async fn current(location: &str, lake: &Lake) -> Result<Self> {
+    /// The first of `locations` names the table. The others are folders in which it has further files.
+    pub async fn current(locations: &[String], lake: &Lake) -> Result<Self> {
+        let (location, further) = locations.split_first().ok_or_else(|| SqlError::internal("a table is nowhere"))?;
+        let mut snapshot = Self::at(location, lake).await?;
+        for folder in further {
+            snapshot.reach.push(Location::parse(folder)?.path);
+        }
+        for folder in &mut snapshot.reach {
+            let path = folder.clone();
+            *folder = lake.run(folder, move |lake| lake.name_of(&path)).await?;
+        }
+        Ok(snapshot)
+    }
+
+    async fn at(location: &str, lake: &Lake) -> Result<Self> {
         let path = match IcebergLocation::parse(location)? {
             IcebergLocation::Catalog(names) => {
-                let metadata = rest::load_table(&names, &lake.memory).await?.without_history();
-                return Ok(Self { metadata, folder: None, source: location.to_owned() });
+                let (metadata, file) = rest::load_table(&names, &lake.memory).await?;
+                // The table's writer chooses its `location`, but only the catalog says where it keeps the metadata.
+                let own =
+                    file.as_deref().map_or(&*metadata.location, |it| table_folder(it).unwrap_or(split_name(it).0));
+                let reach = vec![path_of(own)?];
+                return Ok(Self {
+                    metadata: metadata.without_history(),
+                    folder: None,
+                    source: location.to_owned(),
+                    reach,
+                });
             }
             IcebergLocation::Path(path) => path,
         };
@@ -115,10 +163,9 @@ impl IcebergSnapshot {
                 let name = file.name.clone();
                 let metadata: Metadata =
                     lake.read(file, |bytes| serde_json::from_reader(bytes).map_err(|it| damaged(&name, it)))?;
-                let (folder, _) = crate::listed::split_name(&name);
-                let (table, last) = crate::listed::split_name(folder);
-                let folder = (last == "metadata").then(|| table.to_owned());
-                Ok(Self { metadata: metadata.without_history(), folder, source: name })
+                let folder = table_folder(&name).map(str::to_owned);
+                let reach = vec![folder.clone().unwrap_or_else(|| split_name(&name).0.to_owned())];
+                Ok(Self { metadata: metadata.without_history(), folder, source: name, reach })
             }
         };
         lake.run(&path, read).await
@@ -143,38 +190,57 @@ impl IcebergSnapshot {
         Ok(place)
     }
 
+    /// Whoever writes the metadata must not be able to show a file that the external table's owner has not named.
+    fn find(&self, place: &str, bytes: Option<u64>, lake: &Lake) -> Result<FileVersion> {
+        let name = lake.name_of(place)?;
+        let holds = |folder: &String| match folder.is_empty() {
+            true => bucket_and_key(&name).is_none(),
+            false => name.strip_prefix(folder).is_some_and(|rest| rest.starts_with('/')),
+        };
+        // Below version 7, no further folder can be named.
+        if !self.reach.iter().any(holds) && version::allows(FormatVersion::V7) {
+            return Err(SqlError::denied(format!("file \"{place}\" lies outside its Iceberg table's folder"))
+                .hint("If it belongs to the table, name its folder too, as in LOCATION ('table', 'folder')."));
+        }
+        lake.find(place, bytes)
+    }
+
     /// The live files that may have or delete a row which passes the test, with the memory that they take.
-    pub(super) async fn entries(self: &Arc<Self>, test: Test, lake: &Lake) -> Result<(Vec<Entry>, Reservation)> {
+    pub(super) async fn entries(self: &Arc<Self>, selection: Selection, lake: &Lake) -> Result<(Entries, Reservation)> {
         let mut held = lake.memory.reservation();
-        let Some(list) = self.metadata.manifest_list()? else { return Ok((Vec::new(), held)) };
+        let Some(list) = self.metadata.manifest_list()? else { return Ok((Entries::default(), held)) };
         let list = self.place_of(list, &self.source)?;
-        let test = Arc::new(test);
-        let shared = (self.clone(), test.clone(), list.clone());
+        let selection = Arc::new(selection);
+        let shared = (self.clone(), selection.clone(), list.clone());
         let manifests = lake.run(&list, move |lake| shared.0.manifests(&shared.2, &shared.1, lake)).await?;
         let read = |manifest: Manifest| {
-            let shared = (self.clone(), test.clone());
+            let shared = (self.clone(), selection.clone());
             async move {
                 let path = manifest.path.clone();
                 lake.run(&path, move |lake| shared.0.entries_of(&manifest, &shared.1, lake)).await
             }
         };
         let mut of_manifests = futures::stream::iter(manifests).map(read).buffered(MANIFESTS_AT_ONCE);
-        let mut entries = Vec::new();
+        let mut entries = Entries::default();
         while let Some(more) = of_manifests.try_next().await? {
             held.require(
-                held.size() + more.iter().map(|entry| size_of::<Entry>() + 4 * entry.path.len()).sum::<usize>(),
+                held.size() + more.wanted.iter().map(|entry| size_of::<Entry>() + 4 * entry.path.len()).sum::<usize>(),
             )?;
-            entries.extend(more);
-            if entries.len() > MAX_FILES {
+            entries.wanted.extend(more.wanted);
+            entries.other_equalities.extend(more.other_equalities);
+            if entries.wanted.len() > MAX_FILES {
                 return Err(too_many_files());
             }
         }
         Ok((entries, held))
     }
 
-    fn manifests(&self, list: &str, test: &Test, lake: &Lake) -> Result<Vec<Manifest>> {
+    fn manifests(&self, list: &str, selection: &Selection, lake: &Lake) -> Result<Vec<Manifest>> {
         let mut manifests = Vec::new();
+        // Of data files and of delete files, for as long as each manifest gives its count.
+        let mut totals = [Some(0_i64); 2];
         let take = |record: Record| {
+            lake.check_is_awaited()?;
             let spec_id = record.int("partition_spec_id").ok_or_else(|| record.lacks("partition_spec_id"))?;
             let spec = self.metadata.spec(spec_id)?;
             let may_pass = |id, kind, test: &ColumnTest| {
@@ -189,7 +255,10 @@ impl IcebergSnapshot {
                 record.int(&format!("{status}_files_count")).or(record.int(&format!("{status}_data_files_count")))
             };
             let entries = count("added").zip(count("existing")).map(|(added, existing)| added.saturating_add(existing));
-            if test.may_pass(&may_pass) {
+            let has_deletes = record.int("content") == Some(1);
+            let total = &mut totals[usize::from(has_deletes)];
+            *total = total.zip(entries).map(|(total, entries)| total.saturating_add(entries));
+            if selection.test.may_pass(&may_pass) || has_deletes && selection.wants_other_equalities {
                 manifests.push(Manifest {
                     path: self.place_of(record.text("manifest_path")?, list)?,
                     bytes: record.size("manifest_length")?,
@@ -200,16 +269,24 @@ impl IcebergSnapshot {
             }
             Ok(())
         };
-        lake.read(lake.find(list, None)?, |bytes| read_records(list, bytes, take))?;
+        lake.read(self.find(list, None, lake)?, |bytes| read_records(list, bytes, take))?;
+        // An Avro file that has been cut between two blocks is still valid.
+        let is_short = |(found, stated): (Option<i64>, Option<i64>)| {
+            found.zip(stated).is_some_and(|(found, stated)| found < stated)
+        };
+        if totals.into_iter().zip(self.metadata.total_files()).any(is_short) {
+            return Err(damaged(list, "It has fewer files than its snapshot's summary says."));
+        }
         Ok(manifests)
     }
 
-    fn entries_of(&self, manifest: &Manifest, test: &Test, lake: &Lake) -> Result<Vec<Entry>> {
+    fn entries_of(&self, manifest: &Manifest, selection: &Selection, lake: &Lake) -> Result<Entries> {
         const DELETED: i64 = 2;
         let spec = self.metadata.spec(manifest.spec)?;
-        let mut entries = Vec::new();
+        let mut entries = Entries::default();
         let mut live = 0;
         let take = |record: Record| {
+            lake.check_is_awaited()?;
             if record.int("status").ok_or_else(|| record.lacks("status"))? == DELETED {
                 return Ok(());
             }
@@ -221,26 +298,39 @@ impl IcebergSnapshot {
             }
             // The bounds of a delete file say nothing of the rows that it deletes.
             let is_data = file.int("content").unwrap_or(0) == 0;
-            let may_pass = |id, kind, test: &ColumnTest| {
-                partitions_allow(spec, (id, kind, test), |at| Some(Extent::of_value(&values[at])))
-                    && (!is_data || test.may_pass(kind, "identity", Extent::of_column(file, id, kind)))
+            let bounds = |id, kind| match Extent::of_column(file, id, kind) {
+                extent if self.metadata.has_name_mapping() => extent.in_any_unit(kind),
+                extent => extent,
             };
-            if !test.may_pass(&may_pass) {
+            let may_pass = |id, kind, test: &ColumnTest| {
+                // Such a column has its partition's value, whatever the file holds.
+                let is_constant = spec.iter().any(|field| field.source_id == Some(id) && field.transform == "identity");
+                partitions_allow(spec, (id, kind, test), |at| Some(Extent::of_value(&values[at])))
+                    && (!is_data || is_constant || test.may_pass(kind, "identity", bounds(id, kind)))
+            };
+            if !selection.test.may_pass(&may_pass) {
+                if selection.wants_other_equalities
+                    && !is_data
+                    && let Content::Equalities(ids) = content_of(file)?
+                {
+                    entries.other_equalities.insert((manifest.spec, ids));
+                }
                 return Ok(());
             }
             let path = file.text("file_path")?;
             let place = self.place_of(path, &manifest.path)?;
-            entries.push(Entry {
+            entries.wanted.push(Entry {
                 path: path.to_owned(),
                 content: content_of(file)?,
-                version: lake.find(&place, Some(file.size("file_size_in_bytes")?))?,
+                version: self.find(&place, Some(file.size("file_size_in_bytes")?), lake)?,
                 sequence: record.int("sequence_number").unwrap_or(manifest.sequence),
                 partition: (manifest.spec, values),
             });
-            if entries.len() > MAX_FILES { Err(too_many_files()) } else { Ok(()) }
+            if entries.wanted.len() > MAX_FILES { Err(too_many_files()) } else { Ok(()) }
         };
-        lake.read(lake.find(&manifest.path, Some(manifest.bytes))?, |bytes| read_records(&manifest.path, bytes, take))?;
-        // An Avro file that has been cut between two blocks is still valid.
+        lake.read(self.find(&manifest.path, Some(manifest.bytes), lake)?, |bytes| {
+            read_records(&manifest.path, bytes, take)
+        })?;
         if manifest.entries.is_some_and(|listed| listed != live) {
             return Err(damaged(&manifest.path, "It does not have as many files as its snapshot says."));
         }

@@ -1,7 +1,7 @@
 //! Finds and reads the files that Iceberg's metadata names. They may lie only in the load folder or in the cluster's buckets.
 
 use std::io::{self, BufRead, BufReader, Read};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::SystemTime;
 
 use memory::Account;
@@ -15,9 +15,11 @@ use crate::{FolderThread, LoadFolder};
 
 #[derive(Clone)]
 pub struct Lake {
-    pub config: Arc<ClusterConfig>,
+    config: Arc<ClusterConfig>,
     /// Pays for what is decoded.
-    pub memory: Account,
+    pub(super) memory: Account,
+    /// On a thread that does a statement's work, it lives for as long as the statement awaits that.
+    awaiter: Option<Weak<()>>,
 }
 
 pub(super) fn damaged(path: &str, error: impl std::fmt::Display) -> SqlError {
@@ -40,6 +42,26 @@ pub(super) fn path_of(url: &str) -> Result<String> {
 }
 
 impl Lake {
+    pub fn new(config: Arc<ClusterConfig>, memory: Account) -> Self {
+        Self { config, memory, awaiter: None }
+    }
+
+    /// Fails if the statement has been cancelled, or has failed for another reason.
+    pub(super) fn check_is_awaited(&self) -> Result<()> {
+        match self.awaiter.as_ref().is_none_or(|awaiter| awaiter.strong_count() > 0) {
+            true => Ok(()),
+            false => Err(SqlError::new(SqlState::QUERY_CANCELED, "the statement has ended")),
+        }
+    }
+
+    /// The one spelling of a path, by which it can be told whether it lies within another. It opens no file.
+    pub(super) fn name_of(&self, path: &str) -> Result<String> {
+        match bucket_and_key(path) {
+            Some((bucket, key)) => Ok(Key::new(bucket, key)?.url().trim_end_matches('/').to_owned()),
+            None => self.folder().steps(path).map(|(_, steps)| steps.join("/")),
+        }
+    }
+
     /// Every host sees the same there.
     fn folder(&self) -> LoadFolder {
         LoadFolder { host: HostId(0), path: self.config.load_folder.clone() }
@@ -51,7 +73,8 @@ impl Lake {
         path: &str,
         work: impl FnOnce(&Lake) -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        let lake = self.clone();
+        let awaiter = Arc::new(());
+        let lake = Lake { awaiter: Some(Arc::downgrade(&awaiter)), ..self.clone() };
         let work = move || lake.memory.guarded(|| work(&lake));
         if bucket_and_key(path).is_none() {
             return FolderThread::acquire().await.run(work).await;
@@ -67,7 +90,12 @@ impl Lake {
                 return Err(SqlError::denied(format!("permission denied to read \"{path}\""))
                     .detail("The cluster's configuration names no load_folder that all hosts share."));
             }
-            None => self.folder().find(path)?,
+            None => match self.folder().find(path)? {
+                Some(found) if bytes.is_some_and(|listed| found.bytes < listed) && path.ends_with(".avro") => {
+                    return Err(damaged(path, "It is shorter than its snapshot says."));
+                }
+                found => found,
+            },
             Some((bucket, key)) => {
                 self.config.check_bucket(bucket)?;
                 let bytes = if bytes.is_some() { bytes } else { Key::new(bucket, key)?.size()? };

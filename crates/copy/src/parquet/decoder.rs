@@ -18,7 +18,7 @@ use parquet::file::metadata::{FileMetaData, ParquetMetaData};
 
 use super::footer::{Footer, Source, with_views};
 use super::pages::Pages;
-use super::{convert, leaves, nested, wide_deltas};
+use super::{convert, field_values, leaves, nested, wide_deltas};
 use crate::first_null;
 
 /// A file, as the rows of a table.
@@ -123,6 +123,7 @@ impl Decoder {
                         )?
                     } else {
                         let leaf = leaves::next(&mut leaves.iter())?;
+                        let values = field_values::promote(&values, column.field.as_ref())?;
                         convert::convert(&values, column.ty, leaf, &mapping.context, &mut fault)?
                     }
                 }

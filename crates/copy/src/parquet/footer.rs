@@ -11,14 +11,14 @@ use parquet::arrow::{ArrowBinaryType, ArrowStringType};
 use parquet::basic::{ConvertedType, Type as PhysicalType};
 use parquet::errors::ParquetError;
 use parquet::schema::types::{SchemaDescriptor, Type as StoredType, TypePtr};
-use plan::{IcebergField, IcebergFile};
+use plan::{CopyOptions, IcebergField, IcebergFile};
 
+use super::calendar::Calendar;
 use super::leaves::{self, Leaf};
 use super::pages::Pages;
-use super::{convert, field_ids, intervals, nested, schema, spark};
-use crate::exact::read_exactly;
-use crate::folder_values::value_in_path;
-use crate::names::best_matches;
+use super::{convert, field_ids, field_values, intervals, nested, schema, spark};
+use crate::folder_values::{spelling_in_path, value_in_path};
+use crate::names::{best_matches, names_column};
 use crate::source::OpenFile;
 
 pub struct Footer {
@@ -82,13 +82,19 @@ impl Footer {
         Ok(Self { file, metadata, declared, _pages: pages })
     }
 
-    fn stored(&self, field: usize, ty: Type) -> Result<Source> {
+    fn stored(&self, field: usize, of_table: Option<&IcebergField>, ty: Type) -> Result<Source> {
         let about_file = self.metadata.metadata().file_metadata();
         let mut leaves = leaves::of(&self.declared[field], about_file)?;
         if let (Type::Interval, [leaf]) = (ty, &mut leaves[..]) {
             leaf.duration_unit = intervals::duration_unit(about_file, field);
         }
-        match self.metadata.schema().field(field).data_type() {
+        let mut stored = self.metadata.schema().field(field).data_type().clone();
+        if let Some(of_table) = of_table {
+            // Iceberg's own readers, bounds and deletes take a file's days as they are, whoever wrote it.
+            leaves.iter_mut().for_each(|leaf| leaf.calendar = Calendar::Gregorian);
+            stored = field_values::promoted_type(&stored, of_table);
+        }
+        match &stored {
             stored if nested::is_wanted(stored, ty) => nested::check(stored, &mut leaves.iter(), 0)?,
             stored => convert::check(stored, ty, leaves::next(&mut leaves.iter())?)?,
         }
@@ -102,27 +108,33 @@ impl Footer {
         ty: Type,
         context: &Context,
     ) -> Result<Source> {
-        let constant = |text: &Option<String>| match text {
-            Some(text) => read_exactly(text, ty, context).map(Source::Constant),
-            None => Ok(Source::Constant(Value::to_array(ty.layout(), &[Value::Null]))),
-        };
+        let constant =
+            |text: &Option<String>| field_values::constant(text.as_deref(), field, ty, context).map(Source::Constant);
         if let Some((_, text)) = file.iter().flat_map(|file| &file.constants).find(|(id, _)| *id == field.id) {
             return constant(text);
         }
         let columns = self.declared.iter().map(|column| column.get_basic_info());
         let columns = columns.map(|about| (about.has_id().then(|| about.id().into()), about.name()));
-        field_ids::position_of(field, columns)?.map_or_else(|| constant(&field.default), |at| self.stored(at, ty))
+        field_ids::position_of(field, columns)?
+            .map_or_else(|| constant(&field.default), |at| self.stored(at, Some(field), ty))
     }
 
-    pub fn source(&self, name: &str, ty: Type, may_be_missing: bool, context: &Context) -> Result<Source> {
+    pub fn source(&self, name: &str, ty: Type, options: &CopyOptions, context: &Context) -> Result<Source> {
         let about_file = self.metadata.metadata().file_metadata();
-        if let Some(field) = self.find_column(name)? {
-            return self.stored(field, ty);
+        let path = &self.file.version.name;
+        let all = &options.column_names;
+        // The file's `day` is not the table's "Day", if the table has both and a folder names the latter.
+        let is_own = |field: &usize| {
+            names_column(self.metadata.schema().field(*field).name(), name, all)
+                || spelling_in_path(path, name, all).is_none()
+        };
+        if let Some(field) = self.find_column(name)?.filter(is_own) {
+            return self.stored(field, None, ty);
         }
         let writer = about_file.created_by().unwrap_or_default();
-        match value_in_path(&self.file.version.name, writer, name, ty, context)? {
+        match value_in_path(path, writer, name, all, ty, context)? {
             Some(value) => Ok(Source::Constant(value)),
-            None if may_be_missing => Ok(Source::Constant(Value::to_array(ty.layout(), &[Value::Null]))),
+            None if options.fills_missing_fields => Ok(Source::Constant(Value::to_array(ty.layout(), &[Value::Null]))),
             None => Err(SqlError::new(SqlState::UNDEFINED_COLUMN, format!("Parquet file has no column \"{name}\""))
                 .hint("List the columns to load after the table's name, or add FILL MISSING FIELDS to get NULL.")),
         }

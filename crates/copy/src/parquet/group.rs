@@ -43,6 +43,11 @@ impl GroupReader {
         Self { position, rows, width, decoder: None, passes: Vec::new(), passed_columns: 0 }
     }
 
+    /// Its position in the file, and the numbers of the rows that have not been returned.
+    pub fn into_place(self) -> (usize, Range<i64>) {
+        (self.position, self.rows)
+    }
+
     pub fn step(&mut self, mapping: &Mapping) -> Result<Step> {
         let all = mapping.columns.len();
         if !self.passes.is_empty() && self.passed_columns == all {

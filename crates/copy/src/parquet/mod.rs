@@ -5,6 +5,7 @@ mod convert;
 mod decoder;
 mod deletes;
 mod field_ids;
+mod field_values;
 mod footer;
 mod group;
 mod intervals;
@@ -28,6 +29,7 @@ use plan::logical::CopyIn;
 
 use self::decoder::{Faults, Mapping, TableColumn};
 use self::deletes::DeletedRows;
+pub use self::deletes::ParquetScan;
 use self::footer::Footer;
 use self::group::{GroupReader, Step};
 use crate::partitions::PartitionCheck;
@@ -47,7 +49,7 @@ pub struct ParquetReader {
 }
 
 impl ParquetReader {
-    /// `turn` is this segment's position among the file's readers.
+    /// `turn` is this segment's position among the file's readers. A file that has deletes is opened by a [`ParquetScan`].
     pub fn open(
         folder: &LoadFolder,
         load: &LoadFile,
@@ -56,16 +58,26 @@ impl ParquetReader {
         context: &Context,
         memory: &Account,
     ) -> Result<Self> {
+        Self::open_without(None, (load, turn), folder, copy, context, memory)
+    }
+
+    fn open_without(
+        deleted: Option<DeletedRows>,
+        (load, turn): (&LoadFile, usize),
+        folder: &LoadFolder,
+        copy: &CopyIn,
+        context: &Context,
+        memory: &Account,
+    ) -> Result<Self> {
+        let has_deletes = load.iceberg.as_deref().is_some_and(|file| !file.deletes.is_empty());
+        assert_eq!(deleted.is_some(), has_deletes, "a file is read without its deletes");
         let place = place(Some(&copy.table_name), Some(&load.version.name));
-        // It comes first, so that two files' pages are not held at once.
-        let with_deletes = load.iceberg.as_deref().filter(|file| !file.deletes.is_empty());
-        let deleted = with_deletes.map(|file| DeletedRows::read(folder, file, copy, context, memory)).transpose()?;
         let footer = Footer::read(OpenFile::open(folder, load)?, memory).map_err(|error| error.context(&place))?;
         let column = |(position, (column, name)): (usize, &(expr::Column, String))| {
             let field = copy.origin.iceberg().and_then(|scan| scan.fields.iter().find(|field| field.name == *name));
             let source = match field {
                 Some(field) => footer.source_by_id(field, load.iceberg.as_deref(), column.ty, context),
-                None => footer.source(name, column.ty, copy.options.fills_missing_fields, context),
+                None => footer.source(name, column.ty, &copy.options, context),
             };
             Ok(TableColumn {
                 name: name.clone(),
@@ -89,6 +101,25 @@ impl ParquetReader {
             mapping: Mapping { footer, columns, place, context: context.clone(), memory: memory.clone() },
             decoded: None,
         })
+    }
+
+    /// Passes over the row groups in which the first column, of text, has no value between the two that `may_have` is given.
+    /// It must be called before any row is decoded.
+    fn keep_groups(&mut self, may_have: impl Fn(&[u8], &[u8]) -> bool) {
+        let Mapping { footer, columns, .. } = &self.mapping;
+        let footer::Source::Stored(field, _) = columns[0].source else { return };
+        let name = footer.metadata.schema().field(field).name();
+        let is_wanted = |(position, _): &(usize, Range<i64>)| {
+            let chunks = footer.metadata.metadata().row_group(*position).columns();
+            let chunk = chunks.iter().find(|chunk| chunk.column_path().parts() == std::slice::from_ref(name));
+            let bounds = chunk.and_then(|chunk| chunk.statistics()).filter(|it| !it.is_min_max_deprecated());
+            bounds
+                .and_then(|it| it.min_bytes_opt().zip(it.max_bytes_opt()))
+                .is_none_or(|(low, high)| may_have(low, high))
+        };
+        let first = self.group.take().map(GroupReader::into_place);
+        self.groups = Vec::from_iter(first.into_iter().chain(&mut self.groups).filter(is_wanted)).into_iter();
+        self.group = self.groups.next().map(|(position, rows)| GroupReader::new(position, rows, columns.len()));
     }
 
     /// Does the next batch's worth of the work that reads the file. Returns false once all is done.

@@ -12,8 +12,8 @@ use parquet::arrow::PARQUET_FIELD_ID_META_KEY;
 use plan::IcebergField;
 
 use super::convert::{self, Fault};
-use super::field_ids;
 use super::leaves::{self, Leaf};
+use super::{field_ids, field_values};
 
 const MAX_DEPTH: usize = 32;
 
@@ -129,7 +129,13 @@ impl Values {
             return Ok(Self::Lists(array.clone(), starts, elements));
         }
         let leaf = leaves::next(leaves)?;
-        let column = Column { id: ColumnId(0), ty: natural_type(array.data_type(), leaf) };
+        let array = &field_values::promote(array, shape)?;
+        // A file may not say that its bytes are a string or a UUID, nor whether its INT96 is an instant.
+        let of_table = shape.and_then(|shape| shape.ty).filter(|ty| {
+            matches!(ty, Type::Text | Type::Uuid | Type::Timestamp)
+                && convert::check(array.data_type(), *ty, leaf).is_ok()
+        });
+        let column = Column { id: ColumnId(0), ty: of_table.unwrap_or_else(|| natural_type(array.data_type(), leaf)) };
         let scalars = Batch::new(vec![convert::convert(array, column.ty, leaf, context, fault)?], array.len());
         let to_json = Evaluator::new(&expr::call("to_json", vec![column.into()])?, &[column.id], context)?;
         Ok(Self::Scalars(model::batch::flatten(&to_json.evaluate(&scalars)?)?.as_string().clone()))

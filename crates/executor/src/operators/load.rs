@@ -90,18 +90,18 @@ pub fn read_parquet(local: &SiteContext, node: &Node, files: &[LoadFile], copy: 
     let Setup { context, memory, .. } = local.setup(node, 1);
     let load = copy.clone();
     let session = local.context.clone();
-    let shared = Arc::new((folder, copy.clone(), context_for(copy, &context), memory.clone()));
+    let mut scan = copy::ParquetScan::new(folder, files, copy, context_for(copy, &context), &memory);
     let mut rejects = Rejects::new(local, node, copy)?;
     let wanted = local.tasks.wanted.clone();
     let bytes_read = local.file_bytes.clone();
     let rows = stream::generate(|output| async move {
-        for (file, turn) in files {
+        for at in 0.. {
+            let Some(file) = scan.file(at) else { break };
             let waiter = Waiter::for_path(&file.version.name, &memory, &wanted);
             let path = file.version.name.clone();
             let bytes = file.version.bytes / file.readers.len() as u64;
-            let shared = shared.clone();
-            let open = move || ParquetReader::open(&shared.0, &file, turn, &shared.1, &shared.2, &shared.3);
-            let mut reader = waiter.read(open).await?;
+            let mut reader;
+            (reader, scan) = waiter.read(move || Ok((scan.open(at)?, scan))).await?;
             while let (rest, true) = waiter.run_on(reader, ParquetReader::decode).await? {
                 reader = rest;
                 let batch = reader.take_batch(&mut |row| match &mut rejects {

@@ -284,6 +284,9 @@ impl Planner<'_> {
         let outputs = copy.outputs();
         // An external table may be joined, and then it matters that it is small.
         let min_rows = if matches!(copy.origin, CopyOrigin::External { .. }) { 1.0 } else { COPY_ROWS };
+        // Hidden rows decide which files the reader's conditions leave, so the plan must not depend on those.
+        let hides_files =
+            self.columns.has_hidden_rows && copy.hides_values && matches!(copy.origin, CopyOrigin::External { .. });
         let (source, sites, rows) = match &mut copy.origin {
             // Its size is unknown and it cannot be run again, so every segment must be ready for full buffers.
             CopyOrigin::Client => {
@@ -292,7 +295,10 @@ impl Planner<'_> {
             CopyOrigin::Files { files, is_parquet, .. } | CopyOrigin::External { files, is_parquet, .. } => {
                 let files = std::mem::take(files);
                 let bytes: f64 = files.iter().map(|file| file.version.bytes as f64).sum();
-                let rows = (bytes / (outputs.len().max(1) as f64 * FILE_VALUE_BYTES)).max(min_rows);
+                let rows = match hides_files {
+                    true => COPY_ROWS.max(COPY_ROWS_A_SEGMENT * self.cluster.segments),
+                    false => (bytes / (outputs.len().max(1) as f64 * FILE_VALUE_BYTES)).max(min_rows),
+                };
                 match is_parquet {
                     true => (Operator::ReadParquet { files, copy: copy.clone() }, Sites::Spread, rows),
                     false => (Operator::SplitFiles { files, options: copy.options.clone() }, Sites::Spread, rows),
@@ -308,7 +314,7 @@ impl Planner<'_> {
         let columns = columns.into_iter().chain(copy.line.map(|_| ("first row", Type::Int8)));
         let has_values_in_path = |file: &LoadFile| file.version.name.contains('=');
         let may_use_folders = matches!(&source, Operator::SplitFiles { files, options }
-            if !options.column_names.is_empty() && files.iter().any(has_values_in_path));
+            if !options.column_names.is_empty() && (hides_files || files.iter().any(has_values_in_path)));
         let columns = columns.chain(may_use_folders.then_some(("uses folders", Type::Bool)));
         let columns: Vec<_> = columns.map(|(name, ty)| self.columns.add(name, ty)).collect();
         let data = Path::new(source, Vec::new(), sites.into(), rows, 0.0);

@@ -26,8 +26,14 @@ fn check_locations(external: &External) -> Result<()> {
     }
     refuse(external.is_writable, "writing to an Iceberg table")?;
     refuse(external.rejects.is_some(), "a reject limit for an Iceberg table")?;
-    refuse(external.locations.len() != 1, "an Iceberg table with several locations")?;
-    IcebergLocation::parse(&external.locations[0]).map(drop)
+    let Some((table, folders)) = external.locations.split_first() else { return Err(syntax_error("no location")) };
+    for folder in folders {
+        model::version::require(model::version::FormatVersion::V7, "a further folder of an Iceberg table")?;
+        let path = Location::parse(folder)?.path;
+        refuse(path.contains('*') || path.contains(".metadata.json"), "an Iceberg table with several locations")
+            .map_err(|error| error.hint("Any location after the first names a folder in which the table has files."))?;
+    }
+    IcebergLocation::parse(table).map(drop)
 }
 
 impl Definer<'_> {
