@@ -16,7 +16,7 @@ The aim was right answers. Nothing here was timed, and unless a number is given,
 
 **Its file reader could not be trusted.** Of 212 manifest lists with one byte changed, one made it spin for ever, on a block that had more bytes than its records, and one gave no rows and no error.
 It also takes a file that is cut within a block for a shorter file, which for a manifest list is a wrong answer. The first test of a cut file had passed only because manifests' entries are counted.
-So `avro.rs` reads the blocks, and the library only decodes records. A manifest list that is cut exactly between two blocks still cannot be told from a whole one.
+So `avro.rs` reads the blocks, and the library only decodes records. A manifest list that is cut exactly between two blocks is told by the totals in its snapshot's summary.
 Of 324 more such changes, none hung. One gave another count, since an uncompressed Avro file has no checksum and the changed record was still valid.
 
 Files that were made to be large showed no crash, on a coordinator with a cap of 1 GiB:
@@ -37,13 +37,30 @@ The price is the leaf's limit: the list is in every segment's plan, so at most 2
 
 | Deletes | How | Why not otherwise |
 | --- | --- | --- |
-| By position, and vectors | A bitmap in the reader of each data file | A join by path and position would move every row. A delete file that spans a partition is read once for each data file there, though. |
+| By position, and vectors | A bitmap in the reader of each data file | A join by path and position would move every row. |
 | By equality | An anti join, which the coordinator adds to the plan, with the files' sequence numbers and partitions as constant columns | A set in each reader would grow in memory with the data, and read each delete file for each data file. The planner reduces the deletes to one row for each key by itself. |
-
-A row that an equality delete removes is converted first. So it can fail a query whose declared type is narrower than the table's.
 
 A struct is read as JSON, whose keys would have been the names in the *file*. After a nested rename that is a wrong answer, so nested fields go by id too.
 The names of folders are ignored, since they keep the names that partition fields once had.
+
+## One value for each field
+
+An independent test found that a value changed with its source: a file of an older type, a partition, or a default. Each had its own way to the declared type.
+
+| Option | Why it lost or won |
+| --- | --- |
+| Demand the table's own type | It refuses declarations that work, such as `int` for a `long`. |
+| Read the table's type, and cast in the plan | A cast rounds and cuts where a load must not, and quotes hidden values. It is used only where it does neither, to come after equality deletes. |
+| **Make each value a file's value of the table's type** | Chosen. One conversion follows, with one set of checks. |
+
+## A delete file that many data files share
+
+| Option | Why it lost or won |
+| --- | --- |
+| Skip row groups and pages by their bounds | Not enough. Spark puts millions of deletes in one group, and cuts a page's bounds to 64 bytes, which paths share. |
+| Merge with the data files in the order of their paths | A file that is not sorted would be found out only after its deleted rows had been returned. |
+| Keep all positions for the scan | Memory would grow with the data. |
+| **Gather for the next files, up to 8 MiB** | Chosen. It needs no order. A segment reads the file again for each 64 million of its rows at most, if they are in large files. |
 
 ## One snapshot
 

@@ -3,9 +3,11 @@
 //! It opens no file. The readers [refuse](crate::check_against_folders) a row that disagrees with its folder.
 
 use std::cell::Cell;
+use std::collections::HashSet;
 
-use expr::{Column, Context, Expr};
-use model::{Result, Value};
+use expr::{Column, Context, Evaluator, Expr};
+use itertools::Itertools;
+use model::{Batch, Result, Value};
 use plan::CopyOptions;
 
 use crate::folder_values::certain_value;
@@ -39,7 +41,7 @@ pub fn list_filtered(
     let has_skipped = Cell::new(false);
     let mut files = list(Some(&|folders| {
         let all = folders.len();
-        folders.retain(|folder| !filter.drops_all_of(&format!("{folder}/")));
+        filter.retain_wanted(folders, |folder| format!("{folder}/"));
         has_skipped.set(has_skipped.get() || folders.len() < all);
     }))?;
     if files.is_empty() && has_skipped.get() {
@@ -58,25 +60,58 @@ impl FolderFilter {
         self.readers.iter().all(|reader| !reader.conditions.is_empty())
     }
 
-    /// Whether the folders of a path show that the query wants no row from there.
-    pub fn drops_all_of(&self, path: &str) -> bool {
-        let drops = |reader: &FilteredReader| {
-            reader.conditions.iter().any(|it| reader.verdict(it, path, self).is_some_and(|it| it != Value::Bool(true)))
-        };
-        path.contains('=') && self.readers.iter().all(drops)
+    /// Leaves out the items whose folders show that the query wants no row from there.
+    pub fn retain_wanted<T>(&self, items: &mut Vec<T>, path_of: impl Fn(&T) -> String) {
+        let paths = items.iter().map(path_of).collect_vec();
+        let mut is_wanted = paths.iter().map(|path| !path.contains('=')).collect_vec();
+        for reader in &self.readers {
+            let mut open = (0..paths.len()).filter(|at| !is_wanted[*at]).collect_vec();
+            for condition in &reader.conditions {
+                let dropped = reader.dropped_by(condition, open.iter().map(|at| (*at, paths[*at].as_str())), self);
+                open.retain(|at| !dropped.contains(at));
+            }
+            open.into_iter().for_each(|at| is_wanted[at] = true);
+        }
+        let mut is_wanted = is_wanted.into_iter();
+        items.retain(|_| is_wanted.next() == Some(true));
     }
 }
 
 impl FilteredReader {
-    /// The condition's value for every row of a file at `path`, if its folders give all the columns that it reads.
-    fn verdict(&self, condition: &Expr, path: &str, filter: &FolderFilter) -> Option<Value> {
-        let context = &filter.context;
-        let used = condition.columns();
-        let mut condition = condition.clone();
-        for (column, name) in self.columns.iter().filter(|(column, _)| used.contains(&column.id)) {
-            let literal = Expr::Literal(certain_value(path, name, &filter.columns, column.ty, context)?, column.ty);
-            condition.replace(&mut |part| (part.as_column() == Some(*column)).then(|| literal.clone()));
+    /// The numbers of the paths whose folders give all the columns that the condition reads, and do not pass it.
+    ///
+    /// They are evaluated together, since a condition may be as long as they are many.
+    fn dropped_by<'a>(
+        &self,
+        condition: &Expr,
+        paths: impl ExactSizeIterator<Item = (usize, &'a str)>,
+        filter: &FolderFilter,
+    ) -> HashSet<usize> {
+        if paths.len() == 0 {
+            return HashSet::new();
         }
-        (!used.is_empty() && condition.columns().is_empty()).then(|| expr::evaluate_constant(&condition, context))?.ok()
+        let used = condition.columns();
+        let columns = self.columns.iter().filter(|(column, _)| used.contains(&column.id)).collect_vec();
+        let values = |(number, path)| {
+            let value = |(column, name): &&(Column, String)| {
+                certain_value(path, name, &filter.columns, column.ty, &filter.context)
+            };
+            Some((number, columns.iter().map(value).collect::<Option<Vec<_>>>()?))
+        };
+        let (numbers, rows): (Vec<_>, Vec<_>) = paths.filter_map(values).unzip();
+        let (ids, layouts): (Vec<_>, Vec<_>) =
+            columns.iter().map(|(column, _)| (column.id, column.ty.layout())).unzip();
+        if rows.is_empty() || used.is_empty() || !used.iter().all(|id| ids.contains(id)) {
+            return HashSet::new();
+        }
+        let Ok(evaluator) = Evaluator::new(condition, &ids, &filter.context) else { return HashSet::new() };
+        let fails = |rows: &[Vec<Value>]| -> Result<Vec<bool>> {
+            let verdicts = model::batch::flatten(&evaluator.evaluate(&Batch::from_rows(&layouts, rows))?)?;
+            Ok((0..rows.len()).map(|row| Value::from_array(&verdicts, row) != Value::Bool(true)).collect())
+        };
+        // A folder for which the condition gives an error is left to its readers.
+        let one_by_one = |_| rows.chunks(1).map(|row| fails(row).is_ok_and(|fails| fails[0])).collect();
+        let failing = fails(&rows).unwrap_or_else(one_by_one);
+        numbers.into_iter().zip(failing).filter_map(|(number, fails)| fails.then_some(number)).collect()
     }
 }

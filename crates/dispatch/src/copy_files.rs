@@ -153,7 +153,7 @@ impl Dispatch {
         let mut has_any = false;
         let mut keep_wanted = |files: &mut Vec<copy::Listed>| {
             has_any |= !files.is_empty();
-            files.retain(|file| !filter.is_some_and(|filter| filter.drops_all_of(&file.version.name)));
+            filter.inspect(|filter| filter.retain_wanted(files, |file| file.version.name.clone()));
         };
         let location = Location::parse(location)?;
         let Dispatch { dispatcher, view: ReadView { leader, .. }, .. } = self;

@@ -252,6 +252,9 @@ impl Test {
             }
         }
         parts.extend(sets.into_iter().map(|(id, (kind, values))| ValueSet::test(id, kind, values)));
+        if parts.len() == 1 {
+            return parts.remove(0);
+        }
         if parts.len() <= MAX_PARTS {
             return Test::Any(parts);
         }

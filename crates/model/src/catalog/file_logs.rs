@@ -7,7 +7,7 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use super::{Catalog, CatalogChange, Privileges, QualifiedName, Relation, Table};
-use crate::{MAX_NAME_BYTES, ObjectId, Result, SqlError, SqlState};
+use crate::{MAX_NAME_BYTES, ObjectId, Result, RoleId, SqlError, SqlState};
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct FileLogOf {
@@ -77,37 +77,55 @@ impl Catalog {
         target: &Catalog,
         copy: &Table,
     ) -> Result<(QualifiedName, FileLogOf)> {
+        let name = target.name_for_file_log(log, table, &copy.name, target.access(copy.id).map(|it| it.owner));
+        self.owner_of_file_log_copy((log, &name), table, target, copy).map(|owner| (name, owner))
+    }
+
+    /// The owner alone, for a copy of the log that has this name.
+    pub fn owner_of_file_log_copy(
+        &self,
+        (log, name): (&Table, &QualifiedName),
+        table: &Table,
+        target: &Catalog,
+        copy: &Table,
+    ) -> Result<FileLogOf> {
         let family = |catalog: &Catalog, root| catalog.descendants(root).into_iter().chain([root]);
         let mut pairs = family(self, table.id).zip(family(target, copy.id));
         let found = log.file_log_of.clone().and_then(|of| Some((pairs.find(|(old, _)| *old == of.table)?.1, of)));
         let (new_table, mut owner) = found.ok_or_else(|| SqlError::internal("a file log is of no copied table"))?;
         owner.table = new_table;
 
-        let may_create = |(access, schema): (&super::Access, ObjectId)| {
-            target.privileges(access.owner, schema).contains(Privileges::CREATE)
-        };
-        let keeps_schema = copy.name == table.name
-            && target.access(copy.id).zip(target.schema_id(&log.name.schema)).is_some_and(may_create);
-        let beside = if keeps_schema { &log.name } else { &copy.name };
-        let own = &log.name.name;
-        let wanted = name_for_copy(own, table, copy);
+        if name.name != log.name.name && !owner.former_names.contains(&log.name.name) {
+            owner.former_names.push(log.name.name.clone());
+        }
+        Ok(owner)
+    }
+
+    /// A free name for the copy of `table`'s log, if the copy of the table has this name and owner.
+    pub fn name_for_file_log(
+        &self,
+        log: &Table,
+        table: &Table,
+        copy: &QualifiedName,
+        owner: Option<RoleId>,
+    ) -> QualifiedName {
+        let may_create = |(owner, schema)| self.privileges(owner, schema).contains(Privileges::CREATE);
+        let keeps_schema = *copy == table.name && owner.zip(self.schema_id(&log.name.schema)).is_some_and(may_create);
+        let beside = if keeps_schema { &log.name } else { copy };
+        let wanted = name_for_copy(&log.name.name, &table.name.name, &copy.name);
         let numbered = |number: usize| {
             let suffix = if number == 0 { String::new() } else { number.to_string() };
             beside.sibling(&format!("{}{suffix}", &wanted[..wanted.floor_char_boundary(MAX_NAME_BYTES - suffix.len())]))
         };
-        let name = (0..).map(numbered).find(|name| !target.is_name_taken(name)).expect("numbers do not run out");
-        if name.name != *own && !owner.former_names.contains(own) {
-            owner.former_names.push(own.clone());
-        }
-        Ok((name, owner))
+        (0..).map(numbered).find(|name| !self.is_name_taken(name)).expect("numbers do not run out")
     }
 }
 
 /// Such as `twin_files` for `shipment_files`.
-fn name_for_copy(log: &str, table: &Table, copy: &Table) -> String {
-    if copy.name.name == table.name.name {
+fn name_for_copy(log: &str, table: &str, copy: &str) -> String {
+    if copy == table {
         return log.to_owned();
     }
-    let name = format!("{}_{}", copy.name.name, log.strip_prefix(&format!("{}_", table.name.name)).unwrap_or(log));
+    let name = format!("{copy}_{}", log.strip_prefix(&format!("{table}_")).unwrap_or(log));
     name[..name.floor_char_boundary(MAX_NAME_BYTES)].to_owned()
 }

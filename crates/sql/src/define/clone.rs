@@ -62,7 +62,7 @@ impl Definer<'_> {
         if !source.foreign_keys.is_empty() {
             self.notice(SqlState::SUCCESSFUL_COMPLETION, "a clone does not get the table's foreign keys".to_owned());
         }
-        let logs = self.duplicate_file_logs(&catalog, &source, &table, past.as_ref(), false)?;
+        let logs = self.duplicate_file_logs(&catalog, &source, &table, past.as_ref(), None)?;
         Ok(self.cloned(TAG, source.id, table, storages, logs, Vec::new()))
     }
 
@@ -108,12 +108,13 @@ impl Definer<'_> {
             let message = format!("relation \"{}\" already exists", source.name.name);
             return Err(SqlError::new(SqlState::DUPLICATE_TABLE, message).hint("Rename it, and then UNDROP again."));
         }
+        let early = self.undrop_logs_of_policies(then, source, &source.name, &numbered)?;
         // A partition or a sequence may have left the table in the transaction that dropped it, and so live on.
         let keep_if_free = |old: ObjectId| if self.catalog.get(old).is_some() { self.fresh_object() } else { old };
         let copied = then.duplicate_table(source, &self.catalog, &source.name, keep_if_free)?;
         let (created, storages) = self.create_duplicate(&copied, source, Some(&numbered), true)?;
         // A foreign key may refer to one of its logs.
-        let logs = self.duplicate_file_logs(then, source, &created, Some(&numbered), true)?;
+        let logs = self.duplicate_file_logs(then, source, &created, Some(&numbered), Some(early))?;
 
         let created = self.catalog.get(created.id).and_then(Relation::as_table).cloned().unwrap_or(created);
         let mut table = Table::clone(&created);

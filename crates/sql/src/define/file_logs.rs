@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::UNIX_EPOCH;
 
-use model::catalog::{Catalog, FileLogOf, PastUse, Relation, Split, Table};
+use model::catalog::{Access, Catalog, FileLogOf, PastUse, QualifiedName, Relation, Split, Table};
 use model::{LockMode, ObjectId, Result, SqlError, SqlState};
 
 use super::Definer;
@@ -65,15 +65,54 @@ impl Definer<'_> {
         Ok(())
     }
 
+    /// Brings back the logs that a dropped table's policies read, which must be there before it is. `name` is its next name.
+    pub(super) fn undrop_logs_of_policies(
+        &mut self,
+        then: &Catalog,
+        source: &Table,
+        name: &QualifiedName,
+        past: &NumberedPast,
+    ) -> Result<Vec<ClonedRows>> {
+        let family = then.descendants(source.id).into_iter().chain([source.id]);
+        let conditions = family.filter_map(|id| then.access(id)).flat_map(Access::definitions);
+        let read: BTreeSet<_> = conditions.flat_map(|condition| condition.relations()).collect();
+        let mut cloned = Vec::new();
+        for log in then.file_logs(source.id) {
+            if read.contains(&log.id) && self.catalog.get(log.id).is_none() {
+                let name =
+                    self.catalog.name_for_file_log(&log, source, name, then.access(source.id).map(|it| it.owner));
+                cloned.push(self.duplicate_file_log(then, &log, &name, Some(past), true)?);
+            }
+        }
+        Ok(cloned)
+    }
+
+    fn duplicate_file_log(
+        &mut self,
+        then: &Catalog,
+        log: &Table,
+        name: &QualifiedName,
+        past: Option<&NumberedPast>,
+        is_undrop: bool,
+    ) -> Result<ClonedRows> {
+        past.map_or(Ok(()), |numbered| numbered.past.check_is_kept(log))?;
+        let new_id = |old| if is_undrop && self.catalog.get(old).is_none() { old } else { self.fresh_object() };
+        let copied = then.duplicate_table(log, &self.catalog, name, new_id)?;
+        self.create_duplicate(&copied, log, past, is_undrop).map(|(table, storages)| ClonedRows { table, storages })
+    }
+
     /// Gives `copy` the logs that `source` has in `then`. A clone gets only those that its maker may read.
+    ///
+    /// For UNDROP, `undropped` has those of them that are back already.
     pub(super) fn duplicate_file_logs(
         &mut self,
         then: &Catalog,
         source: &Table,
         copy: &Arc<Table>,
         past: Option<&NumberedPast>,
-        is_undrop: bool,
+        mut undropped: Option<Vec<ClonedRows>>,
     ) -> Result<Vec<ClonedRows>> {
+        let is_undrop = undropped.is_some();
         let mut cloned = Vec::new();
         for log in then.file_logs(source.id) {
             let may_read = match past {
@@ -85,13 +124,16 @@ impl Definer<'_> {
                 self.notice(SqlState::WARNING, message);
                 continue;
             }
-            past.map_or(Ok(()), |numbered| numbered.past.check_is_kept(&log))?;
-            let (name, owner) = then.place_file_log(&log, source, &self.catalog, copy)?;
-            let new_id = |old| if is_undrop && self.catalog.get(old).is_none() { old } else { self.fresh_object() };
-            let copied = then.duplicate_table(&log, &self.catalog, &name, new_id)?;
-            let (table, storages) = self.create_duplicate(&copied, &log, past, is_undrop)?;
-            self.change(table.give_file_log(owner))?;
-            cloned.push(ClonedRows { table, storages });
+            let rows = match undropped.as_mut().and_then(|all| all.extract_if(.., |it| it.table.id == log.id).next()) {
+                Some(rows) => rows,
+                None => {
+                    let (name, _) = then.place_file_log(&log, source, &self.catalog, copy)?;
+                    self.duplicate_file_log(then, &log, &name, past, is_undrop)?
+                }
+            };
+            let owner = then.owner_of_file_log_copy((&log, &rows.table.name), source, &self.catalog, copy)?;
+            self.change(rows.table.give_file_log(owner))?;
+            cloned.push(rows);
         }
         Ok(cloned)
     }
