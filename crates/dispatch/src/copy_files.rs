@@ -123,8 +123,8 @@ impl Dispatch {
                 self.context.rules.record(Rule::PartitionPruning);
             }
             let context = |error: SqlError| error.context(format!("external table {}", load.table_name));
-            if let (Some(_), [location]) = (load.origin.iceberg(), &locations[..]) {
-                let filled = self.fill_in_iceberg(query.to_mut(), (load, location), filter.as_ref(), segments);
+            if load.origin.iceberg().is_some() {
+                let filled = self.fill_in_iceberg(query.to_mut(), (load, locations), filter.as_ref(), segments);
                 filled.boxed().await.map_err(context)?;
                 continue;
             }
@@ -153,7 +153,7 @@ impl Dispatch {
         let mut has_any = false;
         let mut keep_wanted = |files: &mut Vec<copy::Listed>| {
             has_any |= !files.is_empty();
-            files.retain(|file| !filter.is_some_and(|filter| filter.drops_all_of(&file.version.name)));
+            filter.inspect(|filter| filter.retain_wanted(files, |file| file.version.name.clone()));
         };
         let location = Location::parse(location)?;
         let Dispatch { dispatcher, view: ReadView { leader, .. }, .. } = self;
