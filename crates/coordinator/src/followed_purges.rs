@@ -44,8 +44,8 @@ impl Leader {
         let goal = translation.catalog(&way.catalog)?;
         holders.note(&Stretch::default(), &goal);
         note_titles(&goal);
-        let dropped = timeline.dropped_tables(&goal).chain(holders.dropped_views(timeline));
-        titles.extend(dropped.map(|(name, it)| (it.id, (name.clone(), it.access.owner))));
+        let dropped = timeline.dropped_tables(&goal).chain(holders.dropped_views(timeline, &goal));
+        titles.extend(dropped.map(|(name, it)| (it.id, (name, it.access.owner))));
 
         let purged: BTreeSet<_> = way.purges.iter().filter_map(|(_, purge)| purge.table).collect();
         let purged_titles: BTreeSet<_> = purged.iter().filter_map(|id| titles.get(id)).collect();

@@ -81,7 +81,8 @@ impl Expr {
         self.may_be_tried() && !self.any_node(|node| node.can_fail_itself() && !is_arithmetic(node))
     }
 
-    fn can_fail_itself(&self) -> bool {
+    /// Whether its outermost operation can fail, whatever its operands do.
+    pub fn can_fail_itself(&self) -> bool {
         match self {
             Expr::Cast { input, to, .. } => {
                 let is_total = matches!(to, Type::Text | Type::Varchar(None))

@@ -19,11 +19,15 @@ pub fn is_allowed(root: &Logical, has_outputs: bool, columns: &Columns, environm
     environment.rules().is_enabled(Rule::SpeculativeArithmetic)
         // A plan that replaces a failed one is the last, whichever speculation failed.
         && !environment.options.exact_subqueries
-        && !columns.has_hidden_rows
+        && may_fail_unnoticed(root, columns)
         && (reads_all_input_first(root) || writes(root) && !has_outputs)
         && !root.is_volatile()
-        && !root.has_effect()
-        && root.loads().is_empty()
+}
+
+/// Whether a needless error would come to nothing, because the statement can be run again and hides nothing that the
+/// second run would tell of. Every kind of speculation that risks an error asks this.
+pub fn may_fail_unnoticed(root: &Logical, columns: &Columns) -> bool {
+    !columns.has_hidden_rows && !root.has_effect() && root.loads().is_empty()
 }
 
 fn reads_all_input_first(node: &Logical) -> bool {

@@ -8,7 +8,7 @@ use expr::program::is_ledgerlines_own;
 use expr::{Coercion, Column, CompareOp, Expr};
 use model::catalog::Returns;
 use model::{Result, SqlError, SqlState, Type, Value};
-use sql::{Callee, Content, DeclaredType, Environment, Label, Parsed, ProgramBuilder, Variable, Variables};
+use sql::{Callee, Content, DeclaredType, Label, Parsed, ProgramBuilder, Variable, Variables};
 
 use crate::conditions::state_named;
 use crate::program::*;
@@ -27,7 +27,6 @@ struct Enclosing<'p> {
 
 struct Compiler<'c, 'p> {
     program: &'c mut dyn ProgramBuilder,
-    environment: &'c dyn Environment,
     callee: &'c Callee,
     settings: Settings,
     variables: Variables,
@@ -78,7 +77,6 @@ impl Runtime {
         &self,
         callee: &Callee,
         arguments: &[Column],
-        environment: &dyn Environment,
         settings: Settings,
         program: &mut dyn ProgramBuilder,
     ) -> Result<()> {
@@ -92,7 +90,6 @@ impl Runtime {
         program.assign(found, Expr::FALSE)?;
         let mut compiler = Compiler {
             program,
-            environment,
             callee,
             settings,
             variables: Variables { on_conflict, numbered: routine.parameters.len(), ..Variables::default() },
@@ -286,7 +283,7 @@ impl<'p> Compiler<'_, 'p> {
         let value = convert(value, self.variables.list[position].types[field])?;
         let mut value = convert(value, DeclaredType::plain(variable.ty))?;
         if let Variable { content: Content::Scalar(_), types, .. } = &self.variables.list[position]
-            && let Some(program) = types[0].guard(self.environment)?
+            && let Some(program) = self.program.types().guard(types[0])?
         {
             value = Expr::Program { program, args: vec![value] };
         }
@@ -378,9 +375,9 @@ impl<'p> Compiler<'_, 'p> {
     fn declare(&mut self, declaration: &'p Declaration, label: Option<&str>) -> Result<()> {
         // The default cannot name the variable itself.
         let mut default = declaration.default.as_ref().map(|default| self.value(default)).transpose()?;
-        let (mut content, types) = declaration.kind.empty_variable(&self.variables, self.environment)?;
+        let (mut content, types) = declaration.kind.empty_variable(&self.variables, &self.program.types())?;
         // A domain may forbid NULL, and then its variable needs a default.
-        if matches!(content, Content::Scalar(_)) && types[0].has_constraints(self.environment) {
+        if matches!(content, Content::Scalar(_)) && self.program.types().guard(types[0])?.is_some() {
             default.get_or_insert(Expr::null(types[0].ty));
         }
         let values = match &mut content {

@@ -3,7 +3,7 @@
 use expr::Expr;
 pub(crate) use expr::program::Condition;
 use model::{Result, SqlError, SqlState};
-use sql::{Content, DeclaredType, Environment, NameConflict, Parsed, Variables};
+use sql::{Content, DeclaredType, NameConflict, Parsed, TypeResolver, Variables};
 
 /// A dotted name.
 pub(crate) type Name = Vec<String>;
@@ -52,7 +52,7 @@ impl Declared {
     pub fn empty_variable(
         &self,
         variables: &Variables,
-        environment: &dyn Environment,
+        types: &TypeResolver,
     ) -> Result<(Content, Vec<DeclaredType>)> {
         let scalar = |declared: DeclaredType| (Content::Scalar(Expr::null(declared.ty)), vec![declared]);
         let row = |columns: Vec<(String, DeclaredType)>| {
@@ -60,9 +60,9 @@ impl Declared {
             (Content::Record(Some(fields)), types)
         };
         Ok(match self {
-            Declared::Type(text, as_name) => match (DeclaredType::parse(text, environment), as_name) {
-                (Err(_), Some(table)) if let Ok(columns) = sql::column_types(environment, table) => row(columns),
-                (declared, _) => scalar(declared.map_err(|error| sql::refuse_row_type(environment, error))?),
+            Declared::Type(text, as_name) => match (types.parse(text), as_name) {
+                (Err(_), Some(table)) if let Ok(columns) = types.column_types(table) => row(columns),
+                (declared, _) => scalar(declared?),
             },
             Declared::TypeOf(other) if let Some((position, [])) = variables.find(other) => scalar(
                 *variables.list[position]
@@ -73,11 +73,11 @@ impl Declared {
             ),
             Declared::TypeOf(path) => {
                 let (column, table) = path.split_last().expect("a name has a part");
-                let columns = if table.is_empty() { Vec::new() } else { sql::column_types(environment, table)? };
+                let columns = if table.is_empty() { Vec::new() } else { types.column_types(table)? };
                 let missing = || grammar::syntax_error(format!("invalid type name \"{}%TYPE\"", path.join(".")));
                 scalar(columns.into_iter().find(|(name, _)| name == column).ok_or_else(missing)?.1)
             }
-            Declared::RowOf(table) => row(sql::column_types(environment, table)?),
+            Declared::RowOf(table) => row(types.column_types(table)?),
             Declared::Record | Declared::Cursor(_) => (Content::Record(None), Vec::new()),
             Declared::Alias(other) => (Content::Alias(variables.find_target(other)?.0), Vec::new()),
             Declared::AliasForParameter(number) if (1..=variables.numbered).contains(number) => {

@@ -2,7 +2,8 @@
 //!
 //! There are three roles, which are usually the same. The one that logged in never changes. If it is a superuser, SET
 //! SESSION AUTHORIZATION can make any role the *session user*. SET ROLE makes the *current user* any role of which the
-//! session user is a member. They are kept among the settings, so that a rollback undoes them.
+//! session user is a member. They are kept among the settings, so that a rollback undoes them. Within a SECURITY DEFINER
+//! function its owner is the current user, and the settings go on naming the caller.
 //!
 //! Invariant: a session keeps only which roles these are. What they may do is looked up afresh for each statement.
 
@@ -14,6 +15,8 @@ pub(crate) struct Identity {
     session: Named,
     /// Set by SET ROLE.
     role: Option<Named>,
+    /// Whose rights are borrowed, as a SECURITY DEFINER function borrows its owner's.
+    lender: Option<Named>,
 }
 
 /// A role, with what SHOW says about it. Like PostgreSQL's, that is as of when it was set.
@@ -32,7 +35,7 @@ impl Named {
 
 impl Identity {
     pub(crate) fn of(role: &Role) -> Self {
-        Self { session: Named::of(role), role: None }
+        Self { session: Named::of(role), role: None, lender: None }
     }
 
     pub(crate) fn user_name(&self) -> &str {
@@ -47,7 +50,16 @@ impl Identity {
         self.session.id
     }
 
+    /// Whether the current user was a superuser when it became that.
+    pub(crate) fn has_superusers_rights(&self) -> bool {
+        self.current().is_superuser
+    }
+
     fn current(&self) -> &Named {
+        self.lender.as_ref().unwrap_or(self.caller())
+    }
+
+    fn caller(&self) -> &Named {
         self.role.as_ref().unwrap_or(&self.session)
     }
 
@@ -56,14 +68,14 @@ impl Identity {
         match name {
             "session_authorization" => Some(&self.session.name),
             "role" => Some(self.role.as_ref().map_or("none", |role| &role.name)),
-            "is_superuser" => Some(if self.current().is_superuser { "on" } else { "off" }),
+            "is_superuser" => Some(if self.caller().is_superuser { "on" } else { "off" }),
             _ => None,
         }
     }
 
     /// Inside a function that has its owner's rights.
     pub(crate) fn acting_as(&self, owner: &Role) -> Self {
-        Self { session: self.session.clone(), role: Some(Named::of(owner)) }
+        Self { lender: Some(Named::of(owner)), ..self.clone() }
     }
 
     /// After SET ROLE.
@@ -72,7 +84,7 @@ impl Identity {
         if let Some(role) = role.as_ref().filter(|role| !roles.is_member_of(self.session.id, role.id)) {
             return Err(SqlError::denied(format!("permission denied to set role \"{}\"", role.name)));
         }
-        Ok(Self { role, session: self.session.clone() })
+        Ok(Self { role, session: self.session.clone(), lender: None })
     }
 
     /// After SET SESSION AUTHORIZATION, for a session that began as this.
@@ -82,7 +94,7 @@ impl Identity {
         if session.id != self.session.id && !roles.is_superuser(self.session.id) {
             return Err(SqlError::denied(format!("permission denied to set session authorization \"{name}\"")));
         }
-        Ok(Self { session, role: None })
+        Ok(Self { session, role: None, lender: None })
     }
 }
 

@@ -167,7 +167,7 @@ impl<'a> Binder<'a> {
     }
 
     /// A binder for text that the catalog keeps, which has no parameters and nothing of this statement in scope.
-    /// Its denial is not the statement's, so what it binds must need no right, or never run.
+    /// It has this one's role, search path, catalog, moment and locale. Its denial is not the statement's, so what it binds must need no right, or never run.
     pub fn for_stored_text(&self) -> Binder<'a> {
         let binder = Binder::new(self.environment, Parameters::Values(&[]));
         let calls = Calls { frame: self.calls.frame.clone(), ..Calls::default() };
@@ -176,6 +176,8 @@ impl<'a> Binder<'a> {
             is_only_checked: true,
             calls,
             new_schema: self.new_schema.clone(),
+            other_moment: self.other_moment.clone(),
+            collations: self.collations.of_same_locale(),
             ..binder
         }
     }

@@ -20,6 +20,8 @@ use crate::scope::Source;
 pub(crate) struct Collations {
     /// The database's.
     locale: Collation,
+    /// Whether that may order texts otherwise than by their bytes.
+    is_locale_icu: bool,
     /// The first column that was made after the statement met a collation that is unlike the database's, if it has.
     first_suspect: Option<ColumnId>,
     known: HashMap<ColumnId, Collation>,
@@ -38,11 +40,26 @@ fn may_hold_text(value: &Expr) -> bool {
 
 impl Collations {
     pub fn new(locale: Collation) -> Self {
+        Self::empty(locale, locale.icu_locale().is_some())
+    }
+
+    /// Whatever needs the letters of the database's locale is refused, and so is whatever needs its order if that is in doubt too.
+    pub fn of_unknown_locale(has_unknown_order: bool) -> Self {
+        Self::empty(Collation::Indeterminate, has_unknown_order)
+    }
+
+    /// For a binder whose columns are others.
+    pub fn of_same_locale(&self) -> Self {
+        Self::empty(self.locale, self.is_locale_icu)
+    }
+
+    fn empty(locale: Collation, is_locale_icu: bool) -> Self {
         Self {
             locale,
+            is_locale_icu,
             first_suspect: None,
             known: HashMap::new(),
-            has_icu: locale.icu_locale().is_some(),
+            has_icu: is_locale_icu,
             has_explicit: false,
             name_of_c: None,
             sought: Vec::new(),
@@ -160,7 +177,7 @@ impl Collations {
     pub fn order_of<'e>(&self, values: impl IntoIterator<Item = &'e Expr> + Clone) -> Result<Option<IcuLocale>> {
         let is_jsonb = |value: &Expr| value.ty().element().unwrap_or(value.ty()) == Type::Jsonb;
         // Its strings are ordered by the database's locale, whatever COLLATE says.
-        if self.locale.icu_locale().is_some() && values.clone().into_iter().any(is_jsonb) {
+        if self.is_locale_icu && values.clone().into_iter().any(is_jsonb) {
             return Err(SqlError::unsupported("ordering jsonb in a database with an ICU locale")
                 .hint("Take the value out with ->> or a cast, and order that."));
         }

@@ -8,16 +8,16 @@ use std::sync::Arc;
 use expr::program::{Action, Program, Step};
 use expr::{Coercion, Column, ColumnId, Expr};
 use itertools::Itertools;
-use model::catalog::{Catalog, CheckConstraint, DOMAIN_VALUE, Definition, Domain, Table, Term, UserType};
+use model::catalog::{Catalog, CheckConstraint, DOMAIN_VALUE, Definition, Domain, Table, TableColumn, Term, UserType};
 use model::{ColumnNumber, ObjectId, Result, SqlError, SqlState, StorageId, Type, Value};
 use plan::logical::Check;
 
 use crate::binder::Binder;
-use crate::parameters::Parameters;
 use crate::relation::empty_table;
 use crate::scalar::{not, round_time};
+use crate::scope::Source;
 use crate::syntax::too_complex;
-use crate::{Collation, DeclaredType, Environment};
+use crate::Collation;
 
 /// A domain's NOT NULL or CHECK, as a check of one column.
 pub(crate) struct DomainConstraint {
@@ -58,17 +58,6 @@ pub(crate) fn as_table(ty: &UserType, domain: &Domain) -> Table {
     Table { columns: vec![domain.value.clone()], checks: domain.checks.clone(), ..table }
 }
 
-impl DeclaredType {
-    /// What each value of a variable must pass through, if it is of a domain with constraints.
-    pub fn guard(self, environment: &dyn Environment) -> Result<Option<Arc<Program>>> {
-        self.domain.map_or(Ok(None), |domain| Binder::new(environment, Parameters::Values(&[])).domain_guard(domain))
-    }
-
-    pub fn has_constraints(self, environment: &dyn Environment) -> bool {
-        self.domain.is_some_and(|domain| has_constraints(environment.catalog(), domain))
-    }
-}
-
 impl Binder<'_> {
     /// For a row with these values. As in PostgreSQL, one that it keeps from the `old` row is not checked again.
     pub fn domain_checks(&mut self, table: &Table, values: &[Column], old: &[Column]) -> Result<Vec<Check>> {
@@ -79,10 +68,22 @@ impl Binder<'_> {
             self.relied_on.extend(self.catalog.domains(column.domain).map(|(ty, _)| ty.id));
             for DomainConstraint { check, error } in constraints(&self.catalog, column.domain, column.number) {
                 let row = self.row_of(table, values);
-                checks.push(Check { violated: not(self.check_condition(table, &check.condition, row)?), error });
+                checks.push(Check { violated: not(self.domain_condition(table, &check.condition, row)?), error });
             }
         }
         Ok(checks)
+    }
+
+    /// Binds one of a column's [`constraints`]. VALUE has the domain's collation, which is the database's, and not the column's.
+    pub fn domain_condition(&mut self, table: &Table, condition: &Definition, row: Source) -> Result<Expr> {
+        let collated = row.fields.iter().zip(&table.columns).filter(|(_, stored)| stored.collation.is_some());
+        let collated = collated.map(|(field, stored)| (field.column, stored)).collect_vec();
+        for (value, stored) in &collated {
+            self.note_stored_collation(*value, &TableColumn { collation: None, ..(*stored).clone() });
+        }
+        let bound = self.check_condition(table, condition, row);
+        collated.into_iter().for_each(|(value, stored)| self.note_stored_collation(value, stored));
+        bound
     }
 
     /// Fits a value of a domain's base type to its length and its constraints.
@@ -103,7 +104,7 @@ impl Binder<'_> {
         expr::coerce(value, ty, Coercion::Assignment)
     }
 
-    fn domain_guard(&mut self, id: ObjectId) -> Result<Option<Arc<Program>>> {
+    pub fn domain_guard(&mut self, id: ObjectId) -> Result<Option<Arc<Program>>> {
         let all = constraints(&self.catalog, Some(id), DOMAIN_VALUE);
         let table = self.catalog.domains(Some(id)).next().map(|(ty, domain)| as_table(ty, domain));
         let Some(table) = table.filter(|_| !all.is_empty()) else { return Ok(None) };

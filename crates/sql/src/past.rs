@@ -221,7 +221,8 @@ impl Binder<'_> {
     fn relation_at(&self, name: &[String], past: &Past) -> Result<Relation> {
         let today = self.find_relation(name)?;
         refuse(today.as_ref().is_some_and(|it| it.name().is_temporary()), "the history of a temporary table")?;
-        let by_name = self.candidates(name)?.find_map(|candidate| past.catalog.find(&candidate));
+        let in_renamed_schema = |name| past.catalog.find(&past.catalog.name_from(&self.catalog, &name));
+        let by_name = self.candidates(name)?.find_map(|it| past.catalog.find(&it).or_else(|| in_renamed_schema(it)));
         let relation = today.and_then(|today| past.catalog.get(today.id())).or(by_name);
         relation.cloned().ok_or_else(|| no_such_relation(name).detail("It did not exist at that moment."))
     }

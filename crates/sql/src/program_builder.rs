@@ -4,7 +4,7 @@ use expr::program::{Condition, Handler};
 use expr::{Column, Expr};
 use model::{Result, SqlState, Type};
 
-use crate::Parsed;
+use crate::{Parsed, TypeResolver};
 use crate::variables::{DeclaredType, Variables};
 
 /// A place in a program, to which steps may jump before it is known.
@@ -32,6 +32,7 @@ pub struct StepScope {
 /// A method fails if the body is not one that a program can stand for. The call is then interpreted.
 pub trait ProgramBuilder {
     fn scope(&mut self) -> &mut StepScope;
+    fn types(&self) -> TypeResolver<'_>;
     fn variable(&mut self, name: &str, ty: Type) -> Column;
     fn label(&mut self) -> Label;
     /// Puts a label at the next step.

@@ -40,13 +40,14 @@ impl Binder<'_> {
     /// It is a plain filter, so zones may answer it.
     pub fn violations(
         &mut self,
-        Validation { role, rows, checked, check, among, .. }: &Validation,
+        Validation { role, rows, checked, check, error, among }: &Validation,
     ) -> Result<Statement> {
         assert_eq!(self.user(), *role, "a check is bound as the role that answers for it");
         let (scan, values) = self.scan_as(rows, checked)?;
         let plan = Logical::Scan(Scan { recent: *among, ..scan });
         let row = self.row_of(checked, &values);
-        let violated = not(self.check_condition(checked, &check.condition, row)?);
+        let bind = if error.is_some() { Self::domain_condition } else { Self::check_condition };
+        let violated = not(bind(self, checked, &check.condition, row)?);
         let root = self.filter(plan, violated)?;
         Ok(Statement::Query(Query { root, outputs: Vec::new(), columns: self.columns.clone() }))
     }

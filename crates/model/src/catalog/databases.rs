@@ -135,6 +135,25 @@ impl Catalog {
         self.schema_in(self.database_of(relation), &self.get(relation)?.name().schema)
     }
 
+    /// The name of a schema, in whichever database that is.
+    pub fn schema_name(&self, schema: ObjectId) -> Option<&str> {
+        let database = self.access(schema)?.database;
+        let schemas = if let Some(id) = database { &self.namespaces.get(&id)?.schemas } else { &self.schemas };
+        schemas.iter().find(|(_, id)| **id == schema).map(|(name, _)| name.as_str())
+    }
+
+    /// A name that was given within `schema`, as it reads here. It follows a rename of that schema, unless that is gone.
+    pub fn name_within(&self, schema: Option<ObjectId>, name: &QualifiedName) -> QualifiedName {
+        let is_renamed = |id: &ObjectId| self.schema_id(&name.schema) != Some(*id);
+        let renamed = schema.filter(is_renamed).and_then(|id| self.schema_name(id));
+        QualifiedName { schema: renamed.unwrap_or(&name.schema).to_owned(), name: name.name.clone() }
+    }
+
+    /// The same for a name of the catalog of another commit.
+    pub fn name_from(&self, other: &Catalog, name: &QualifiedName) -> QualifiedName {
+        self.name_within(other.schema_id(&name.schema), name)
+    }
+
     pub(super) fn schema_in(&self, database: Option<ObjectId>, name: &str) -> Option<ObjectId> {
         let schemas = if let Some(id) = database { &self.namespaces.get(&id)?.schemas } else { &self.schemas };
         schemas.get(name).copied()

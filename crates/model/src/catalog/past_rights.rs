@@ -88,7 +88,10 @@ impl Drift {
         }
         let needs_no_grant = roles.has_privileges_of(role, RoleId::READ_ALL_DATA)
             || self.now.privileges_under(RoleId::PUBLIC, last).contains(Privileges::SELECT);
-        let stands = self.now.find(dropped.name()).map_or(needs_no_grant, |heir| {
+        // Its schema may have been renamed since, and another may have taken that one's name.
+        let names = [self.now.name_from(&self.then, dropped.name()), dropped.name().clone()];
+        let heirs = Vec::from_iter(names.iter().filter_map(|name| self.now.find(name)));
+        let confirms = |heir: &&Relation| {
             let owner = self.now.access(heir.id()).map(|access| access.owner);
             let schema = self.now.schema_id(&heir.name().schema);
             // A query may hide what the old rows show. An old view stores none, and lends no rights once it is dropped.
@@ -98,7 +101,8 @@ impl Drift {
                 && is_alike
                 && self.now.may_read_all_of(role, heir.id())
                 && schema.is_some_and(|schema| self.now.privileges(role, schema).contains(Privileges::USAGE))
-        });
+        };
+        let stands = if heirs.is_empty() { needs_no_grant } else { heirs.iter().all(confirms) };
         if stands {
             return Ok(());
         }

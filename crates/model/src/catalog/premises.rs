@@ -17,6 +17,10 @@ use crate::{ColumnNumber, LockMode, ObjectId, Result, Type};
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Premise {
     Exists(ObjectId),
+    /// A schema has this name, by which its new member refers to it.
+    SchemaNamed(ObjectId, String),
+    /// A schema that is being renamed has no other members than these.
+    HoldsOnly(ObjectId, BTreeSet<ObjectId>),
     /// A table's column has this type, and these digits of a second.
     Column(ObjectId, ColumnNumber, Type, Option<u8>),
     /// These columns of a table determine its others.
@@ -32,6 +36,7 @@ impl Premise {
         match self {
             Premise::Exists(id) | Premise::Column(id, ..) | Premise::PrimaryKey(id, _) => *id,
             Premise::Numbered(id, ..) | Premise::ReadOnlyBy(id, _) => *id,
+            Premise::SchemaNamed(id, _) | Premise::HoldsOnly(id, _) => *id,
         }
     }
 }
@@ -55,6 +60,8 @@ impl Catalog {
     pub fn holds(&self, premise: &Premise) -> bool {
         match premise {
             Premise::Exists(id) => self.access(*id).is_some(),
+            Premise::SchemaNamed(id, name) => self.schema_name(*id) == Some(name),
+            Premise::HoldsOnly(id, members) => self.members_of(*id).is_subset(members),
             Premise::Column(table, number, ..) => self.column_premise(*table, *number).as_ref() == Some(premise),
             Premise::PrimaryKey(table, _) => self.key_premise(*table).as_ref() == Some(premise),
             Premise::Numbered(id, name, number) => {
@@ -62,6 +69,12 @@ impl Catalog {
             }
             Premise::ReadOnlyBy(id, views) => self.readers_of(*id).is_subset(views),
         }
+    }
+
+    fn members_of(&self, schema: ObjectId) -> BTreeSet<ObjectId> {
+        let name = self.schema_name(schema);
+        let database = self.within(self.database_of(schema).unwrap_or(DATABASE));
+        database.schema_members().filter(|(_, it)| Some(it.schema.as_str()) == name).map(|(id, _)| id).collect()
     }
 
     /// Those of a definition that is being made. One that is there already follows its columns to new numbers.
@@ -116,11 +129,16 @@ impl Catalog {
 
     /// What these changes, which are to be made to this catalog, take for granted.
     pub fn premises(&self, changes: &[CatalogChange]) -> HashSet<Premise> {
-        let in_schema =
-            |name: &QualifiedName| self.schema_id(&name.schema).filter(|_| !name.is_temporary()).map(Premise::Exists);
+        let in_schema = |name: &QualifiedName| {
+            let schema = self.schema_id(&name.schema).filter(|_| !name.is_temporary())?;
+            Some(Premise::SchemaNamed(schema, name.schema.clone()))
+        };
         let mut premises = HashSet::new();
         for change in changes {
             match change {
+                CatalogChange::CreateSchema { id, .. } if self.access(*id).is_some() => {
+                    premises.insert(Premise::HoldsOnly(*id, self.members_of(*id)));
+                }
                 CatalogChange::Create(new, access) => {
                     premises.extend(in_schema(new.name()));
                     premises.extend(new.used_types().map(Premise::Exists).filter(|premise| self.holds(premise)));

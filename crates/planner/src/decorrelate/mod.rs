@@ -20,6 +20,8 @@
 //! fail on one of them. An *exact* subquery does not. It uses the domain of just the rows that reach it, and has
 //! [`gate`]s. That costs more, so a subquery is exact only if it has a guard and a [`Hazard`]. If the others do raise
 //! an error, the session plans the statement again without speculation, and reports only what that plan raises.
+//! Where that would be noticed, they are exact from the start. In an exact one, [`selection`] keeps the rows that no outer row
+//! asks for away from the joins above them.
 //!
 //! Invariant: afterwards no node uses a column that its inputs do not output, and every mark's test is TRUE.
 
@@ -31,6 +33,7 @@ mod marks;
 mod postpone;
 mod reuse;
 mod samples;
+mod selection;
 #[cfg(test)]
 mod tests;
 mod turns;
@@ -49,7 +52,7 @@ use samples::Partners;
 pub use turns::Turns;
 use volatile::{is_evaluated_anew, joins_effect, joins_sequence_read, varies_by_outer_row};
 
-use crate::Options;
+use crate::{Options, speculation};
 use crate::rewrite::{self, Pushdown, contains};
 use crate::scalar::{ColumnSet, only_if};
 use crate::subquery_joins::{correlated_columns, is_subquery, joins_subquery};
@@ -71,7 +74,9 @@ pub fn decorrelate(
         }
     });
     root.visit_mut(&mut volatile::move_into_reader);
-    let speculates = !options.exact_subqueries && may_speculate(&root, &context.rules);
+    let speculates = !options.exact_subqueries
+        && may_speculate(&root, &context.rules)
+        && (speculation::may_fail_unnoticed(&root, columns) || !needless_rows_may_fail(&root));
     let mut decorrelator = Decorrelator {
         columns,
         rules: &context.rules,
@@ -167,9 +172,28 @@ pub fn may_fail_needlessly(root: &Logical, rules: &Rules) -> bool {
 
 /// Whether anything that speculation computes for needless rows has one of these hazards.
 fn speculation_risks(root: &Logical, hazards: &[Hazard]) -> bool {
+    any_speculative_node(root, &|node| node.node_risks(hazards))
+}
+
+/// Whether a speculative plan could fail for a row that the statement does not ask for. A load cannot be run again, so for
+/// that any error counts. Otherwise one that reads no column, as that of `current_setting`, tells of no row.
+fn needless_rows_may_fail(root: &Logical) -> bool {
+    if !root.loads().is_empty() {
+        return speculation_risks(root, Hazard::FAILURES);
+    }
+    any_speculative_node(root, &|node| {
+        let mut fails = !node.own_errors().is_empty();
+        for expr in node.exprs() {
+            expr.visit(&mut |part| fails |= part.can_fail_itself() && !part.columns().is_empty());
+        }
+        fails
+    })
+}
+
+fn any_speculative_node(root: &Logical, test: &impl Fn(&Logical) -> bool) -> bool {
     contains(root, &|node| match node {
-        Logical::Join { right, .. } => (node.node_risks(hazards) || right.risks(hazards)) && joins_subquery(node),
-        Logical::With { definition, body, .. } => definition.risks(hazards) && contains(body, &joins_subquery),
+        Logical::Join { right, .. } => (test(node) || contains(right, test)) && joins_subquery(node),
+        Logical::With { definition, body, .. } => contains(definition, test) && contains(body, &joins_subquery),
         _ => false,
     })
 }

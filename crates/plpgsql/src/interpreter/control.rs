@@ -5,6 +5,7 @@ use futures::future::BoxFuture;
 use memory::Reservation;
 use model::{Result, SqlError, SqlState, Type, Value};
 use sql::Content;
+use sql::TypeResolver;
 
 use super::cursor::{Cursor, Reader};
 use super::frame::Slot;
@@ -140,10 +141,10 @@ impl Interpreter<'_> {
             None => None,
         };
         let evaluator = self.evaluator().await?;
-        let (content, types) = kind.empty_variable(&self.frame.variables, &*evaluator)?;
+        let (content, types) = kind.empty_variable(&self.frame.variables, &TypeResolver::of_session(&*evaluator))?;
         let query = if let Declared::Cursor(query) = kind { query.clone() } else { None };
         let guard = match (&content, &types[..]) {
-            (sql::Content::Scalar(_), [ty]) => evaluator.guarded(|_| ty.guard(&*evaluator))?,
+            (sql::Content::Scalar(_), [ty]) => evaluator.guarded(|_| TypeResolver::of_session(&*evaluator).guard(*ty))?,
             _ => None,
         };
         // A domain may forbid NULL, and then its variable needs a default.

@@ -53,8 +53,10 @@ impl Holders {
     pub fn dropped_views<'a>(
         &'a self,
         timeline: &'a Timeline,
-    ) -> impl Iterator<Item = (&'a QualifiedName, &'a DroppedObject)> {
-        timeline.dropped.iter().filter_map(|dropped| Some((self.view_names.get(&dropped.id)?, dropped)))
+        catalog: &'a Catalog,
+    ) -> impl Iterator<Item = (QualifiedName, &'a DroppedObject)> {
+        let name_of = |it: &DroppedObject| Some(catalog.name_within(it.schema, self.view_names.get(&it.id)?));
+        timeline.dropped.iter().filter_map(move |dropped| Some((name_of(dropped)?, dropped)))
     }
 
     /// Every storage that the chosen tables or their partitions have had.

@@ -274,11 +274,11 @@ impl Timeline {
         self.snapshots.get(name).ok_or_else(|| no_such_snapshot(name))
     }
 
-    /// The last drop of each table that `catalog` lacks, newest first.
+    /// The last drop of each table that `catalog` lacks, newest first. Its schema has the name that it has there.
     pub fn dropped_tables<'a>(
         &'a self,
         catalog: &'a Catalog,
-    ) -> impl Iterator<Item = (&'a QualifiedName, &'a DroppedObject)> {
+    ) -> impl Iterator<Item = (QualifiedName, &'a DroppedObject)> {
         last_drops(self.dropped.iter(), catalog)
     }
 
@@ -286,7 +286,7 @@ impl Timeline {
     pub fn purgeable_tables<'a>(
         &'a self,
         catalog: &'a Catalog,
-    ) -> impl Iterator<Item = (&'a QualifiedName, &'a DroppedObject)> {
+    ) -> impl Iterator<Item = (QualifiedName, &'a DroppedObject)> {
         last_drops(self.forgotten.iter().flatten().chain(&self.dropped).filter(|it| it.table.is_some()), catalog)
     }
 
@@ -405,11 +405,11 @@ impl Timeline {
 fn last_drops<'a>(
     drops: impl DoubleEndedIterator<Item = &'a DroppedObject>,
     catalog: &'a Catalog,
-) -> impl Iterator<Item = (&'a QualifiedName, &'a DroppedObject)> {
+) -> impl Iterator<Item = (QualifiedName, &'a DroppedObject)> {
     let mut seen = std::collections::HashSet::new();
     let shown = drops.rev().filter(|it| catalog.shows_under(&it.access));
     let last = shown.filter(move |it| catalog.get(it.id).is_none() && seen.insert(it.id));
-    last.filter_map(|dropped| Some((dropped.table.as_ref()?, dropped)))
+    last.filter_map(|dropped| Some((catalog.name_within(dropped.schema, dropped.table.as_ref()?), dropped)))
 }
 
 pub fn no_such_snapshot(name: &str) -> SqlError {

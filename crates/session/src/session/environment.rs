@@ -73,7 +73,7 @@ impl sql::Environment for Environment<'_> {
         let dropped = self.view.snapshot.state().timeline().into_iter().flat_map(|it| it.dropped_tables(catalog));
         // Otherwise anyone could hide a table from its owner, by dropping another of that name.
         let is_anothers = |owner| !catalog.roles().has_privileges_of(self.current_role(), owner);
-        let found = dropped.filter(|(had, _)| *had == name).min_by_key(|(_, it)| is_anothers(it.access.owner));
+        let found = dropped.filter(|(had, _)| had == name).min_by_key(|(_, it)| is_anothers(it.access.owner));
         Ok(found.map(|(_, it)| (it.id, it.commit, it.access.owner)))
     }
 
@@ -173,7 +173,7 @@ impl sql::Environment for Environment<'_> {
         program: &mut dyn sql::ProgramBuilder,
     ) -> Result<()> {
         let settings = self.session.settings.of_plpgsql();
-        self.session.routines.runtime.compile_for_batches(callee, arguments, self, settings, program)
+        self.session.routines.runtime.compile_for_batches(callee, arguments, settings, program)
     }
 
     fn returned_query(&self, routine: &Arc<Routine>) -> Result<Option<(sql::Parsed, sql::NameConflict)>> {

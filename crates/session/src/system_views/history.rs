@@ -136,7 +136,7 @@ impl Watcher {
         let Some(timeline) = self.timeline() else { return Vec::new() };
         let catalog = self.view.snapshot.catalog().within(self.view.catalog.current_database());
         let tables = timeline.dropped_tables(&catalog);
-        tables.filter(|(_, it)| it.commit > timeline.floor).map(|(name, it)| (name.clone(), it.clone())).collect()
+        tables.filter(|(_, it)| it.commit > timeline.floor).map(|(name, it)| (name, it.clone())).collect()
     }
 
     fn acts_for(&self, owner: RoleId) -> bool {
@@ -210,10 +210,10 @@ fn own_tables_named(live: &Live, text: &str) -> Result<Vec<ObjectId>> {
         }
         let present = present.and_then(|table| Some((table.id(), catalog.access(table.id())?.owner)));
         let dropped = live.watcher.timeline().into_iter().flat_map(|timeline| {
-            let views = holders.dropped_views(timeline).filter(|(_, it)| catalog.shows_under(&it.access));
+            let views = holders.dropped_views(timeline, catalog).filter(|(_, it)| catalog.shows_under(&it.access));
             timeline.purgeable_tables(catalog).chain(views)
         });
-        let dropped = dropped.filter(|(had, _)| **had == name).map(|(_, it)| (it.id, it.access.owner));
+        let dropped = dropped.filter(|(had, _)| *had == name).map(|(_, it)| (it.id, it.access.owner));
         let (own, others): (Vec<_>, Vec<_>) =
             present.into_iter().chain(dropped).partition(|it| live.watcher.acts_for(it.1));
         if present.is_some_and(|table| others.contains(&table)) || own.is_empty() && !others.is_empty() {

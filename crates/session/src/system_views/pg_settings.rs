@@ -135,7 +135,7 @@ fn set_config(live: &Live, args: Args) -> Result<Value> {
         let message = format!("a statement may call set_config at most {MAX_ASSIGNMENTS} times");
         return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
     }
-    settings::check_allowed(&name, settings.is_on("is_superuser"))?;
+    settings::check_allowed(&name, settings.identity().has_superusers_rights())?;
     let in_use = live.settings.in_use.contains(&name).then(|| settings.get(&name).ok().map(|it| it.to_string()));
     settings.set(&name, value, is_local)?;
     if in_use.is_some_and(|before| before != settings.get(&name).ok().map(|it| it.to_string())) {

@@ -104,13 +104,14 @@ impl Definer<'_> {
         if source.file_log_of.as_ref().is_some_and(|of| self.catalog.get(of.table).is_none()) {
             then.check_is_no_file_log(source, "undrop")?;
         }
-        if self.catalog.is_name_taken(&source.name) {
+        let name = self.catalog.name_from(then, &source.name);
+        if self.catalog.is_name_taken(&name) {
             let message = format!("relation \"{}\" already exists", source.name.name);
             return Err(SqlError::new(SqlState::DUPLICATE_TABLE, message).hint("Rename it, and then UNDROP again."));
         }
         // A partition or a sequence may have left the table in the transaction that dropped it, and so live on.
         let keep_if_free = |old: ObjectId| if self.catalog.get(old).is_some() { self.fresh_object() } else { old };
-        let copied = then.duplicate_table(source, &self.catalog, &source.name, keep_if_free)?;
+        let copied = then.duplicate_table(source, &self.catalog, &name, keep_if_free)?;
         let (created, storages) = self.create_duplicate(&copied, source, Some(&numbered), true)?;
         // A foreign key may refer to one of its logs.
         let logs = self.duplicate_file_logs(then, source, &created, Some(&numbered), true)?;
@@ -191,7 +192,7 @@ impl Definer<'_> {
             }
         }
         let table = created.ok_or_else(|| SqlError::internal("a duplicate has no table"))?;
-        self.check_still_binds(copied)?;
+        self.check_ignores_locale(copied)?;
         let pair = |(from, to)| Ok((past.map_or(Ok(from), |past| past.storage(from))?, to));
         let storages = source.storages().zip(table.storages()).map(pair).collect::<Result<_>>()?;
         Ok((table, storages))
@@ -208,11 +209,13 @@ impl Definer<'_> {
         let parent_in = |catalog: &Catalog| catalog.get(foreign.table).and_then(|relation| catalog.table_of(relation));
         let has_columns =
             |it: &Arc<Table>| foreign.referenced.iter().all(|n| it.columns.iter().any(|c| c.number == *n));
-        let parent = parent_in(&self.catalog).filter(has_columns).or_else(|| parent_in(then));
+        let living = parent_in(&self.catalog).filter(has_columns);
+        let parent = living.clone().or_else(|| parent_in(then));
         let parent = parent.ok_or_else(|| SqlError::internal("a foreign key refers to no table"))?;
+        let name = living.map_or_else(|| self.catalog.name_from(then, &parent.name), |it| it.name.clone());
         let definition = ForeignKeyDefinition {
             columns: names_of(old, &foreign.columns),
-            table: vec![parent.name.schema.clone(), parent.name.name.clone()],
+            table: vec![name.schema, name.name],
             referenced: names_of(&parent, &foreign.referenced),
             options: foreign.options,
             set_on_delete: names_of(old, &foreign.set_on_delete),

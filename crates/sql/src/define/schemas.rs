@@ -84,6 +84,8 @@ impl Definer<'_> {
         self.lock(id, LockMode::Exclusive);
         let before = self.catalog.clone();
         let access = before.access(id).cloned().ok_or_else(|| SqlError::internal("a schema has no owner"))?;
+        // The next change writes the rights back, so the commit must fail if a GRANT or a REVOKE has changed them.
+        self.change(CatalogChange::replace_access(id, access.clone(), access.clone()))?;
         self.change(CatalogChange::CreateSchema { name: new.to_owned(), id, access })?;
         for (member, _) in before.schema_members().filter(|(_, name)| name.schema == old) {
             self.lock(member, LockMode::Exclusive);

@@ -17,7 +17,7 @@ use plan::logical::Logical;
 use super::inline::{Body, as_expression, first_row};
 use super::joined_queries::JoinedQuery;
 use super::lookup::Call;
-use crate::Parsed;
+use crate::{Parsed, TypeResolver};
 use crate::binder::Binder;
 use crate::calls::CallingRow;
 use crate::program_builder::{Label, ProgramBuilder, QueryRow, StepScope};
@@ -84,6 +84,10 @@ fn is_portable_in_query(expr: &Expr) -> bool {
 impl ProgramBuilder for Builder<'_, '_> {
     fn scope(&mut self) -> &mut StepScope {
         &mut self.scope
+    }
+
+    fn types(&self) -> TypeResolver<'_> {
+        TypeResolver::within(self.binder)
     }
 
     fn variable(&mut self, name: &str, ty: Type) -> Column {

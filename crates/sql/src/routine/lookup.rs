@@ -8,12 +8,9 @@ use model::catalog::{Catalog, Parameter, Privileges, Returns, Routine, Signature
 use model::{ColumnNumber, Registry, Result, SqlError, SqlState, Type};
 
 use super::borrowed::is_borrowed;
-use crate::Environment;
 use crate::binder::Binder;
 use crate::invocation::Callee;
 use crate::node_id::NodeId;
-use crate::parameters::Parameters;
-use crate::relation::no_such_relation;
 use crate::scalar::{no_such_function, round_time};
 use crate::syntax::{ast, syntax_error};
 use crate::variables::{Collation, DeclaredType};
@@ -56,37 +53,10 @@ impl DeclaredType {
         Self { ty, second_digits, collation: Some(collation), domain: None }
     }
 
-    pub fn parse(text: &str, environment: &dyn Environment) -> Result<Self> {
-        let written = crate::syntax::parse_type_name(text)?;
-        let named = match crate::type_name::resolve_if_built_in(&written)? {
-            Some(built_in) => built_in,
-            None => Binder::new(environment, Parameters::Values(&[])).named_type(&written)?,
-        };
-        Ok(Self { ty: named.ty, second_digits: named.second_digits, collation: None, domain: named.domain })
-    }
-
     /// Casts as an assignment does.
     pub fn assign(self, value: Expr) -> Result<Expr> {
         round_time(expr::coerce(value, self.ty, Coercion::Assignment)?, self.second_digits)
     }
-}
-
-/// The columns of a table or view, for `%TYPE` and `%ROWTYPE`.
-pub fn column_types(environment: &dyn Environment, name: &[String]) -> Result<Vec<(String, DeclaredType)>> {
-    let binder = Binder::new(environment, Parameters::Values(&[]));
-    let relation = binder.find_relation(name)?.ok_or_else(|| no_such_relation(name))?;
-    let declared = |(it, collation): (&TableColumn, Collation)| {
-        (
-            it.name.clone(),
-            DeclaredType { ty: it.ty, second_digits: it.second_digits, collation: Some(collation), domain: it.domain },
-        )
-    };
-    Ok(relation.own_columns().iter().zip(binder.collations_of_columns(&relation)?).map(declared).collect())
-}
-
-/// Turns the error for an unknown type into a refusal, if it is a relation's row type.
-pub fn refuse_row_type(environment: &dyn Environment, error: SqlError) -> SqlError {
-    Binder::new(environment, Parameters::Values(&[])).refuse_row_type(error)
 }
 
 /// A column has an empty name if it is to be named after the function.

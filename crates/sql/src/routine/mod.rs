@@ -27,7 +27,7 @@ mod volatility;
 pub use borrowed::is_borrowed;
 use expr::{Column, Expr};
 pub(crate) use lookup::as_column;
-pub use lookup::{callee_of, column_types, refuse_row_type};
+pub use lookup::callee_of;
 use model::catalog::{Relation, Returns, Routine, Volatility};
 use model::{ObjectId, Result, SqlError, SqlState};
 use plan::logical::Logical;

@@ -7,12 +7,14 @@
 //!
 //! Invariant: the changes only create, so nothing that the other catalog has is altered.
 
-use std::collections::{BTreeMap, BTreeSet, HashSet};
+mod expressions;
+
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use super::{Access, Catalog, CatalogChange, CheckConstraint, Definition, Grants, Part, QualifiedName, Relation};
-use super::{RangeIndex, Renumbering, Routine, Subject, Table, TableColumn, Term};
-use crate::{ColumnNumber, MAX_NAME_BYTES, ObjectId, Registry, Result, RoleId, SqlError, SqlState, Type, Value};
+use super::{Access, Catalog, CatalogChange, CheckConstraint, Grants, Part, QualifiedName, Relation};
+use super::{Subject, Table};
+use crate::{Collation, MAX_NAME_BYTES, ObjectId, Result, RoleId, SqlError, SqlState, Type};
 
 /// What a catalog is to the one in which its table is made anew.
 #[derive(Clone, Copy, PartialEq)]
@@ -27,8 +29,8 @@ enum Origin {
 
 pub struct CopiedTable {
     pub changes: Vec<CatalogChange>,
-    /// Its expressions that use a column or a function whose type is not what it was. They must be bound again.
-    pub retyped: HashSet<Definition>,
+    /// That of the database which it comes from, if the target's is another. No expression may then depend on it.
+    pub other_locale: Option<Collation>,
 }
 
 impl Catalog {
@@ -104,8 +106,8 @@ impl Catalog {
             }
         }
         let names = BTreeSet::from([name.clone()]);
-        let (is_on_record, retyped) = (self.relations().any(is_of_version_5), HashSet::new());
-        let mut copy = TableCopy { source: self, target, origin, is_on_record, table, name, ids, names, retyped };
+        let is_on_record = self.relations().any(expressions::is_of_version_5);
+        let mut copy = TableCopy { source: self, target, origin, is_on_record, table, name, ids, names };
         let mut changes = Vec::new();
         for relation in family {
             let new = copy.relation(relation)?;
@@ -115,7 +117,7 @@ impl Catalog {
             let access = self.access(relation.id()).ok_or_else(|| SqlError::internal("a relation has no owner"))?;
             let mut access = copy.access(access)?;
             // Nobody asked for a file log to leave its schema, which may have been all that kept its grantees out.
-            if table.file_log_of.is_some() && name.schema != table.name.schema {
+            if table.file_log_of.is_some() && name.schema != copy.present_name(&table.name).schema {
                 access.grants = None;
                 access.columns.clear();
             }
@@ -125,33 +127,7 @@ impl Catalog {
             changes.extend(copy.subject(subject).map(|subject| CatalogChange::Comment(subject, Some(text.into()))));
         }
         target.with(&changes)?;
-        Ok(CopiedTable { changes, retyped: copy.retyped })
-    }
-}
-
-fn renumberings(relation: &Relation) -> &[Renumbering] {
-    match relation {
-        Relation::Table(table) => &table.renumberings,
-        Relation::Partition(partition) => &partition.renumberings,
-        _ => &[],
-    }
-}
-
-/// Whether it bears a mark that only cluster version 5 leaves.
-fn is_of_version_5(relation: &Relation) -> bool {
-    relation.as_table().is_some_and(|table| table.has_first_numbers) || !renumberings(relation).is_empty()
-}
-
-fn numbered(relation: &Relation, number: ColumnNumber) -> Option<&TableColumn> {
-    relation.columns().iter().find(|it| it.number == number)
-}
-
-/// A renumbering copies the rows, so a relation that still has one of its storages has had none.
-fn has_kept_storage(source: &Catalog, old: &Relation, target: &Catalog, new: &Relation) -> bool {
-    match source.table_of(old).zip(target.table_of(new)) {
-        Some((old, new)) => old.storages().any(|storage| new.storages().any(|it| it == storage)),
-        // Only tables are renumbered.
-        None => true,
+        Ok(CopiedTable { changes, other_locale: Some(self.locale()).filter(|it| *it != target.locale()) })
     }
 }
 
@@ -167,7 +143,6 @@ struct TableCopy<'a> {
     ids: BTreeMap<ObjectId, ObjectId>,
     /// The names that the copy has taken so far.
     names: BTreeSet<QualifiedName>,
-    retyped: HashSet<Definition>,
 }
 
 impl TableCopy<'_> {
@@ -203,7 +178,7 @@ impl TableCopy<'_> {
         table.name = self.name.clone();
         // Its checks and policies must go on meaning what they did.
         if self.source.locale() != self.target.locale() {
-            for column in table.columns.iter_mut().filter(|column| column.ty.is_collatable()) {
+            for column in table.columns.iter_mut().filter(|it| it.ty.is_collatable() && it.ty != Type::Name) {
                 column.collation.get_or_insert(self.source.locale());
             }
         }
@@ -218,6 +193,7 @@ impl TableCopy<'_> {
         }
         self.rewrite_checks(&mut table.checks)?;
         for column in &mut table.columns {
+            column.generated.iter().try_for_each(|it| self.check_is_still_immutable(it))?;
             column.default.iter_mut().chain(&mut column.generated).try_for_each(|it| self.rewrite(it))?;
             column.ty = self.ty(column.ty)?;
             column.domain = column.domain.map(|domain| self.domain(domain)).transpose()?;
@@ -225,147 +201,12 @@ impl TableCopy<'_> {
         Ok(())
     }
 
-    /// The target's enum must hold each value as the source's did.
-    fn ty(&self, ty: Type) -> Result<Type> {
-        let Some(old) = ty.enum_id().and_then(|id| self.source.user_type(id)) else { return Ok(ty) };
-        let new = self.target.user_type(self.object(old.id)?).filter(|new| new.as_domain().is_none());
-        let new = new.filter(|new| old.labels().iter().all(|label| new.labels().contains(label)));
-        let lacking = || self.lacks(&format!("type {} with its labels, added in the same order", old.name.name));
-        let element = new.ok_or_else(lacking)?.base();
-        Ok(element.array().filter(|_| ty.element().is_some()).unwrap_or(element))
-    }
-
-    /// The rows are not read, so the target's domain must ask nothing of them that the source's did not.
-    fn domain(&mut self, old: ObjectId) -> Result<ObjectId> {
-        let (source, target) = (self.source, self.target);
-        let new = self.object(old)?;
-        let mut kept = Vec::new();
-        for check in source.domains(Some(old)).flat_map(|(ty, _)| ty.checks()).filter(|it| !it.is_unvalidated) {
-            let mut condition = check.condition.clone();
-            kept.extend(self.rewrite(&mut condition).is_ok().then_some(condition));
-        }
-        let base = |catalog: &Catalog, id| {
-            catalog.domains(Some(id)).next().map(|(_, it)| (it.value.ty, it.value.second_digits))
-        };
-        let old_base = base(source, old).map(|(ty, digits)| self.ty(ty).map(|ty| (ty, digits))).transpose()?;
-        let is_not_null = |catalog: &Catalog, id| catalog.domains(Some(id)).any(|(_, it)| it.value.not_null);
-        let mut checks = target.domains(Some(new)).flat_map(|(ty, _)| ty.checks());
-        if base(target, new) == old_base
-            && (is_not_null(source, old) || !is_not_null(target, new))
-            && checks.all(|check| check.is_unvalidated || kept.contains(&check.condition))
-        {
-            return Ok(new);
-        }
-        let problem = format!("table \"{}\" may not fit {} as that is now", self.table.name.name, target.describe(new));
-        Err(SqlError::new(SqlState::DATATYPE_MISMATCH, problem)
-            .hint("Give the domain the base type that it had, and drop its newer constraints until the table is back."))
-    }
-
-    fn rewrite_checks(&mut self, checks: &mut [CheckConstraint]) -> Result<()> {
+    fn rewrite_checks(&self, checks: &mut [CheckConstraint]) -> Result<()> {
         for check in checks {
             check.id = self.object(check.id)?;
             self.rewrite(&mut check.condition)?;
         }
         Ok(())
-    }
-
-    fn rewrite(&mut self, definition: &mut Definition) -> Result<()> {
-        let mut is_retyped = false;
-        for (index, entry) in (0..).map(RangeIndex).zip(definition.range_table.clone().iter()) {
-            is_retyped |= self.rewrite_columns(Arc::make_mut(&mut definition.terms), index, entry.relation)?;
-        }
-        for id in definition.routines() {
-            let signature = |it: &Arc<Routine>| (it.parameters.clone(), it.returns, it.returns_set, it.is_procedure);
-            is_retyped |=
-                self.source.routine(id).map(signature) != self.target.routine(self.object(id)?).map(signature);
-        }
-        let entries = Arc::make_mut(&mut definition.range_table).iter_mut().map(|entry| &mut entry.relation);
-        for id in entries.chain(Arc::make_mut(&mut definition.dependencies)) {
-            *id = self.object(*id)?;
-        }
-        for term in Arc::make_mut(&mut definition.terms) {
-            match term {
-                Term::Routine(id) | Term::Type(id) => *id = self.object(*id)?,
-                Term::Constant(Value::Int(oid), Type::Reg(Registry::Role)) => {
-                    let role = RoleId(*oid as u32);
-                    *oid = self
-                        .role(role)
-                        .or_else(|| self.namesake_of(role))
-                        .ok_or_else(|| self.lacks("a role"))?
-                        .0
-                        .into();
-                }
-                Term::Constant(Value::Int(oid), Type::Reg(_)) => *oid = self.object(ObjectId(*oid as u32))?.0.into(),
-                Term::Constant(_, ty) => *ty = self.ty(*ty)?,
-                _ => {}
-            }
-        }
-        for id in &mut definition.keyed_tables {
-            *id = self.object(*id)?;
-        }
-        self.retyped.extend(is_retyped.then(|| definition.clone()));
-        Ok(())
-    }
-
-    /// Gives the columns of one FROM item their numbers in the target. Returns whether any has another type there.
-    fn rewrite_columns(&self, terms: &mut [Term], item: RangeIndex, relation: ObjectId) -> Result<bool> {
-        let old = self.source.get(relation).filter(|_| !self.ids.contains_key(&relation));
-        let (Some(old), Some(new)) = (old, self.target.get(self.object(relation)?)) else { return Ok(false) };
-        let mut is_retyped = false;
-        // The fields of a whole row go by their positions.
-        if terms.windows(2).any(|pair| matches!(pair, [Term::Qualifier(of), Term::Sql(_)] if *of == item)) {
-            let (old_columns, new_columns) = (old.columns().iter(), new.columns().iter());
-            if old.id() != new.id()
-                && !old_columns.clone().map(|it| &it.name).eq(new_columns.clone().map(|it| &it.name))
-            {
-                return Err(self.lacks(&format!("{} with the columns that it had", self.source.describe(relation))));
-            }
-            is_retyped = !old_columns.map(|it| it.ty).eq(new_columns.map(|it| it.ty));
-        }
-        for term in terms {
-            if let Term::Column(Some(of), number) = term
-                && *of == item
-            {
-                let (was, is) = self.column(old, new, *number)?;
-                is_retyped |= was.ty != is.ty;
-                *number = is.number;
-            }
-        }
-        Ok(is_retyped)
-    }
-
-    /// A column of `old`, and the one of `new` that stands for it.
-    fn column<'r>(
-        &self,
-        old: &'r Relation,
-        new: &'r Relation,
-        number: ColumnNumber,
-    ) -> Result<(&'r TableColumn, &'r TableColumn)> {
-        let was = numbered(old, number).ok_or_else(|| SqlError::internal("an expression reads no column"))?;
-        let namesake = new.columns().iter().find(|it| it.name == was.name);
-        // A table that is attached as a partition takes its parent's numbers, and keeps them if it is detached.
-        let steps = renumberings(new).strip_prefix(renumberings(old));
-        let step = |number, step: &Renumbering| step.iter().find(|(from, _)| *from == number).map(|(_, to)| *to);
-        let followed = steps.and_then(|steps| numbered(new, steps.iter().try_fold(number, step)?));
-        let is_namesake = old.id() != new.id() || self.origin == Origin::OtherCluster;
-        // Below cluster version 5 a renumbering left no record.
-        let is_certain = is_namesake || self.is_on_record || has_kept_storage(self.source, old, self.target, new);
-        let found = if is_namesake { namesake } else { followed.filter(|_| is_certain) };
-        found.map(|found| (was, found)).ok_or_else(|| {
-            let problem = format!(
-                "table \"{}\" needs the column \"{}\" that {} had",
-                self.table.name.name,
-                was.name,
-                self.target.describe(new.id())
-            );
-            let error = SqlError::new(SqlState::UNDEFINED_COLUMN, problem);
-            match is_certain {
-                true => error.hint("FOR SYSTEM_TIME AS OF can still read its rows."),
-                false => error
-                    .detail("That table has been rewritten since, and no record says which column this has become.")
-                    .hint("Replace that table by a new one of its name. Its columns are then found by name."),
-            }
-        })
     }
 
     /// Whether the target has this very object, which is no part of the table.
@@ -379,13 +220,17 @@ impl TableCopy<'_> {
         if let Some(new) = self.ids.get(&id).copied().or((id.0 < crate::FIRST_ID || self.lives_on(id)).then_some(id)) {
             return Ok(new);
         }
+        let names = |old: &QualifiedName| [self.present_name(old), old.clone()].into_iter();
         let found = if let Some(relation) = self.source.get(id) {
-            self.target.find(relation.name()).filter(|found| found.noun() == relation.noun()).map(Relation::id)
+            let found = names(relation.name()).find_map(|name| self.target.find(&name));
+            found.filter(|found| found.noun() == relation.noun()).map(Relation::id)
         } else if let Some(routine) = self.source.routine(id) {
-            let mut namesakes = self.target.routines_named(&routine.name.name);
-            namesakes.find(|it| it.name == routine.name && it.input_types().eq(routine.input_types())).map(|it| it.id)
+            let inputs = routine.input_types().map(|ty| self.signature_type(ty)).collect::<Result<Vec<_>>>()?;
+            let overloads = || self.target.routines_named(&routine.name.name);
+            let alike = || overloads().filter(|it| it.input_types().eq(inputs.iter().copied()));
+            names(&routine.name).find_map(|name| alike().find(|it| it.name == name)).map(|it| it.id)
         } else if let Some(ty) = self.source.user_type(id) {
-            self.target.user_type_named(&ty.name).map(|it| it.id)
+            names(&ty.name).find_map(|name| self.target.user_type_named(&name)).map(|it| it.id)
         } else if let Some((schema, _)) = self.source.schemas().find(|(_, schema)| *schema == id) {
             self.target.schema_id(schema)
         } else {
@@ -417,8 +262,13 @@ impl TableCopy<'_> {
         SqlError::new(SqlState::UNDEFINED_OBJECT, problem).hint("Create it first.")
     }
 
+    /// A name of the source's, with what its schema is called in the target.
+    fn present_name(&self, old: &QualifiedName) -> QualifiedName {
+        if self.origin == Origin::OtherCluster { old.clone() } else { self.target.name_from(self.source, old) }
+    }
+
     fn is_clone(&self) -> bool {
-        self.origin == Origin::History && self.table.name != *self.name
+        self.origin == Origin::History && self.present_name(&self.table.name) != *self.name
     }
 
     /// What lay in the table's schema follows the table, as does all of a clone. A name that is taken gets a number, as
@@ -426,7 +276,7 @@ impl TableCopy<'_> {
     fn free_name(&mut self, old: &QualifiedName) -> QualifiedName {
         let wanted = self.name_of_part(&old.name);
         let follows_table = self.is_clone() || old.schema == self.table.name.schema;
-        let mut name = if follows_table { self.name } else { old }.sibling(&wanted);
+        let mut name = if follows_table { self.name.sibling(&wanted) } else { self.present_name(old).sibling(&wanted) };
         let mut number = 0;
         while self.target.is_name_taken(&name) || !self.names.insert(name.clone()) {
             number += 1;
@@ -462,7 +312,7 @@ impl TableCopy<'_> {
 
     /// The first superuser stands in for an owner who is gone, and grants to roles that are gone are left out.
     /// So is a policy whose roles are all gone.
-    fn access(&mut self, access: &Access) -> Result<Access> {
+    fn access(&self, access: &Access) -> Result<Access> {
         let access = match self.role(access.owner) {
             Some(_) => access.clone(),
             None => access.owned_by(RoleId::BOOTSTRAP),
