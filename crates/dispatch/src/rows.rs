@@ -41,7 +41,7 @@ impl Field {
     /// The type modifier that a client is told. A computed value has none, since its scale may depend on what the
     /// statement's calls and parameters turn out to be, and a driver would round to it.
     pub fn described_modifier(&self) -> i32 {
-        match self.modifier {
+        match self.modifier.map(|it| (it.ty, it.second_digits)) {
             Some((Type::Time | Type::Timestamp | Type::TimestampTz, Some(second_digits))) => second_digits.into(),
             modifier => modifier.map_or(self.ty.unconstrained(), |(ty, _)| ty).modifier(),
         }

@@ -182,7 +182,7 @@ impl LeaderHandle {
             _ if is_at_end => (at_end, Stretch::default()),
             Some(page) => (self.page(page, now).await?.catalog.clone(), stretch),
             None if stretch.after == CommitNumber(0) => {
-                (Catalog::founded_with(at_end.of_all_databases().locale()), stretch)
+                (Catalog::before_first(stretch.ddl().flat_map(|(_, changes)| changes), &at_end), stretch)
             }
             None => return Err(in_gap()),
         };

@@ -3,6 +3,7 @@
 use std::collections::{HashMap, HashSet};
 
 use expr::{Collation, Column, ColumnId, Expr};
+use model::catalog::TableColumn;
 use model::{ColumnNumber, ObjectId, Type};
 
 use crate::logical::CteId;
@@ -36,8 +37,30 @@ pub struct Columns {
     ctes: u32,
 }
 
-/// A type with its length, precision or scale, and the digits of a second that it keeps.
-pub type Modifier = (Type, Option<u8>);
+/// What a value's type was declared as, beyond what its [`Type`] in a plan says.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Modifier {
+    /// With its length, precision or scale.
+    pub ty: Type,
+    pub second_digits: Option<u8>,
+    /// Set if the value is known to be of this domain, whose base type the others then are.
+    pub domain: Option<ObjectId>,
+}
+
+impl Modifier {
+    pub fn plain(ty: Type, second_digits: Option<u8>) -> Self {
+        Self { ty, second_digits, domain: None }
+    }
+
+    pub fn of_stored(column: &TableColumn) -> Self {
+        Self { ty: column.ty, second_digits: column.second_digits, domain: column.domain }
+    }
+
+    /// Whether it says more than the bare type does.
+    pub fn is_limit(&self) -> bool {
+        self.ty != self.ty.unconstrained() || self.second_digits.is_some() || self.domain.is_some()
+    }
+}
 
 impl Columns {
     pub fn add(&mut self, name: impl Into<String>, ty: Type) -> Column {
@@ -64,8 +87,7 @@ impl Columns {
     }
 
     pub fn set_modifier(&mut self, column: Column, modifier: Option<Modifier>) {
-        let limits_it =
-            |(ty, digits): &Modifier| ty.oid() == column.ty.oid() && (*ty != ty.unconstrained() || digits.is_some());
+        let limits_it = |modifier: &Modifier| modifier.ty.oid() == column.ty.oid() && modifier.is_limit();
         match modifier.filter(limits_it) {
             Some(modifier) => self.modifiers.insert(column.id, modifier),
             None => self.modifiers.remove(&column.id),
@@ -74,7 +96,7 @@ impl Columns {
 
     /// The type of a table's column or a record's field that is made from this one.
     pub fn declared_type(&self, column: Column) -> Modifier {
-        self.modifier(column).unwrap_or((column.ty.unconstrained(), None))
+        self.modifier(column).unwrap_or(Modifier::plain(column.ty.unconstrained(), None))
     }
 
     pub fn add_cte(&mut self) -> CteId {

@@ -8,7 +8,7 @@ use expr::program::is_ledgerlines_own;
 use expr::{Coercion, Column, CompareOp, Expr};
 use model::catalog::Returns;
 use model::{Result, SqlError, SqlState, Type, Value};
-use sql::{Callee, Content, DeclaredType, Label, Parsed, ProgramBuilder, Variable, Variables};
+use sql::{Callee, Content, DeclaredType, Label, Parsed, ProgramBuilder, Strictness, Variable, Variables};
 
 use crate::conditions::state_named;
 use crate::program::*;
@@ -108,7 +108,8 @@ impl Runtime {
             if let Some(argument) = argument.filter(|it| *it != variable) {
                 compiler.program.assign(variable, convert(argument.into(), DeclaredType::plain(ty))?)?;
             }
-            compiler.name(&parameter.name, Some(&routine.name.name), variable);
+            let types = vec![compiler.program.types().of_parameter(parameter.ty, ty)];
+            compiler.add(&parameter.name, Some(&routine.name.name), Content::Scalar(variable.into()), types, None);
             compiler.output = compiler.output.or(parameter.is_output().then_some(variable));
         }
         compiler.name("found", Some(&routine.name.name), found);
@@ -264,14 +265,18 @@ impl<'p> Compiler<'_, 'p> {
     }
 
     fn assign(&mut self, target: &[String], value: Expr) -> Result<()> {
+        self.assign_as(target, value, Strictness::Full)
+    }
+
+    fn assign_as(&mut self, target: &[String], value: Expr, strictness: Strictness) -> Result<()> {
         let (position, rest) = self.variables.find_target(target)?;
         if self.declarations[position].is_some_and(|it| it.is_constant) {
             return Err(unfit());
         }
-        self.store(position, rest, value)
+        self.store(position, rest, value, strictness)
     }
 
-    fn store(&mut self, position: usize, rest: &[String], mut value: Expr) -> Result<()> {
+    fn store(&mut self, position: usize, rest: &[String], mut value: Expr, strictness: Strictness) -> Result<()> {
         let variable = self.variables.value(position, rest)?.as_column().ok_or_else(unfit)?;
         if let Some(declaration) = self.declarations[position].filter(|it| it.is_not_null) {
             value = self.keep(value)?.into();
@@ -280,13 +285,12 @@ impl<'p> Compiler<'_, 'p> {
             self.require(is_not_null(value.clone()), SqlState::NULL_VALUE_NOT_ALLOWED, &message)?;
         }
         let field = rest.first().map_or(Ok(0), |field| self.variables.field_position(position, field))?;
-        let value = convert(value, self.variables.list[position].types[field])?;
-        let mut value = convert(value, DeclaredType::plain(variable.ty))?;
-        if let Variable { content: Content::Scalar(_), types, .. } = &self.variables.list[position]
-            && let Some(program) = self.program.types().guard(types[0])?
-        {
+        let declared = self.variables.list[position].types[field];
+        let mut value = convert(value, declared)?;
+        if let Some(program) = self.program.types().guard(declared, strictness)? {
             value = Expr::Program { program, args: vec![value] };
         }
+        let value = convert(value, DeclaredType::plain(variable.ty))?;
         self.program.assign(variable, value)
     }
 
@@ -314,6 +318,7 @@ impl<'p> Compiler<'_, 'p> {
             self.require_at_most_one(row.count, SqlState::TOO_MANY_ROWS)?;
         }
         let mut targets = targets.clone();
+        let mut strictness = Strictness::Full;
         if let [only] = &targets[..]
             && let (position, []) = self.variables.find_target(only)?
             && matches!(self.variables.list[position].content, Content::Record(_))
@@ -331,10 +336,11 @@ impl<'p> Compiler<'_, 'p> {
             if (1..names.len()).any(|position| names[..position].contains(&names[position])) {
                 return Err(unfit());
             }
+            strictness = Strictness::OfStoredRow;
             targets = names.into_iter().map(|field| [&only[..], &[field]].concat()).collect();
         }
         let values = values.into_iter().chain(std::iter::repeat(Expr::null(Type::Text)));
-        targets.iter().zip(values).try_for_each(|(target, value)| self.assign(target, value))
+        targets.iter().zip(values).try_for_each(|(target, value)| self.assign_as(target, value, strictness))
     }
 
     /// The caller forgets its variables.
@@ -377,7 +383,7 @@ impl<'p> Compiler<'_, 'p> {
         let mut default = declaration.default.as_ref().map(|default| self.value(default)).transpose()?;
         let (mut content, types) = declaration.kind.empty_variable(&self.variables, &self.program.types())?;
         // A domain may forbid NULL, and then its variable needs a default.
-        if matches!(content, Content::Scalar(_)) && self.program.types().guard(types[0])?.is_some() {
+        if matches!(content, Content::Scalar(_)) && self.program.types().guard(types[0], Strictness::Full)?.is_some() {
             default.get_or_insert(Expr::null(types[0].ty));
         }
         let values = match &mut content {
@@ -390,7 +396,7 @@ impl<'p> Compiler<'_, 'p> {
             *value = self.keep(value.clone())?.into();
         }
         self.add(&declaration.name, label, content, types, Some(declaration));
-        default.map_or(Ok(()), |default| self.store(self.declarations.len() - 1, &[], default))
+        default.map_or(Ok(()), |default| self.store(self.declarations.len() - 1, &[], default, Strictness::Full))
     }
 
     fn choose(

@@ -72,6 +72,7 @@ pub(crate) struct Binder<'a> {
     pub past_reads: u32,
     /// Set while a part is bound that is of another moment than the statement. `catalog` is then of that one.
     pub other_moment: Option<crate::past::OtherMoment>,
+    pub enums_of_pasts: Vec<model::catalog::Enums>,
     pub sequence_uses: SequenceUses,
     /// The outputs of queries that have one value in all their rows.
     pub constant_columns: std::collections::HashSet<ColumnId>,
@@ -113,6 +114,8 @@ pub(crate) struct Writes {
     /// The table that is loaded with COPY FREEZE.
     pub frozen: Option<Arc<Table>>,
     pub feed: Option<Feed>,
+    /// Whether each value that is stored already is of its column's domain. As in PostgreSQL, it is then not checked again.
+    pub has_values_of_domains: bool,
     /// Whether the write that is being bound looks at its target's values.
     pub reads_target: bool,
     /// Set while `excluded` is in scope, after the target.
@@ -161,6 +164,7 @@ impl<'a> Binder<'a> {
             locks_rows: false,
             past_reads: 0,
             other_moment: None,
+            enums_of_pasts: Vec::new(),
             notices: Vec::new(),
             size: StatementSize::default(),
         }
@@ -293,6 +297,7 @@ impl<'a> Binder<'a> {
             let is_new = self.environment.catalog().get(relation.id()).is_none();
             is_new.then(|| Expr::Literal(expr::reg_value(relation.id().0, &relation.name().name), *to))
         });
+        self.read_enums_of_moment(&mut expr)?;
         self.evaluate_in_place(&expr)
     }
 

@@ -5,13 +5,14 @@
 use std::sync::Arc;
 
 use expr::program::Program;
-use model::Result;
-use model::catalog::TableColumn;
+use model::catalog::{SignatureType, TableColumn};
+use model::{Result, Type};
+use plan::Modifier;
 
 use crate::binder::Binder;
 use crate::parameters::Parameters;
 use crate::relation::no_such_relation;
-use crate::{Collation, DeclaredType, Environment};
+use crate::{Collation, DeclaredType, Environment, Strictness};
 
 /// A compiler gets one from its [`crate::ProgramBuilder`], and has no session to ask instead.
 pub struct TypeResolver<'a>(Binder<'a>);
@@ -43,7 +44,15 @@ impl<'a> TypeResolver<'a> {
     }
 
     /// What each value of a variable must pass through, if it is of a domain with constraints.
-    pub fn guard(&mut self, declared: DeclaredType) -> Result<Option<Arc<Program>>> {
-        declared.domain.map_or(Ok(None), |domain| self.0.domain_guard(domain))
+    pub fn guard(&mut self, declared: DeclaredType, strictness: Strictness) -> Result<Option<Arc<Program>>> {
+        declared.domain.map_or(Ok(None), |domain| self.0.domain_guard(domain, strictness))
+    }
+
+    /// The type of the variable that a parameter is. Unlike a plain type, a domain keeps its length or precision.
+    pub fn of_parameter(&self, written: SignatureType, plain: Type) -> DeclaredType {
+        match self.0.modifier_of_domain(written.domain()) {
+            Some(Modifier { ty, second_digits, domain }) => DeclaredType { ty, second_digits, collation: None, domain },
+            None => DeclaredType::plain(plain),
+        }
     }
 }

@@ -122,6 +122,7 @@ impl Definer<'_> {
         let command = parsed.command();
         self.begin_calls(parsed);
         self.writes.feed = parsed.feed_rows.map(crate::feed::Feed::new);
+        self.parameter_uses.domains = parsed.parameter_domains.clone();
         self.prepared_literals.context = parsed.prepared_in.clone();
         self.command(command).or_else(|error| self.stand_in_for(command).ok_or(error))
     }

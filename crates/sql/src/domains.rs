@@ -14,7 +14,7 @@ use plan::logical::Check;
 
 use crate::binder::Binder;
 use crate::relation::empty_table;
-use crate::scalar::{not, round_time};
+use crate::scalar::{is_null, not, round_time};
 use crate::scope::Source;
 use crate::syntax::too_complex;
 use crate::Collation;
@@ -23,6 +23,15 @@ use crate::Collation;
 pub(crate) struct DomainConstraint {
     pub check: CheckConstraint,
     pub error: SqlError,
+}
+
+/// Which of a domain's constraints a value must pass.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub enum Strictness {
+    Full,
+    /// For a part of a row that may come from a column of the same domain, which PostgreSQL would not check again.
+    /// So only what holds for all such values is asked: not NOT VALID checks, nothing of a NULL, and no check that needs a query.
+    OfStoredRow,
 }
 
 /// In the order in which PostgreSQL tests them: NOT NULL, and then the checks by name, from the innermost domain outwards.
@@ -62,6 +71,9 @@ impl Binder<'_> {
     /// For a row with these values. As in PostgreSQL, one that it keeps from the `old` row is not checked again.
     pub fn domain_checks(&mut self, table: &Table, values: &[Column], old: &[Column]) -> Result<Vec<Check>> {
         let mut checks = Vec::new();
+        if self.writes.has_values_of_domains {
+            return Ok(checks);
+        }
         for (column, _) in
             table.columns.iter().zip(values).filter(|(it, value)| it.domain.is_some() && !old.contains(value))
         {
@@ -88,6 +100,10 @@ impl Binder<'_> {
 
     /// Fits a value of a domain's base type to its length and its constraints.
     pub fn within_domain(&mut self, value: Expr, domain: Option<ObjectId>) -> Result<Expr> {
+        self.within_domain_as(value, domain, Strictness::Full)
+    }
+
+    pub fn within_domain_as(&mut self, value: Expr, domain: Option<ObjectId>, strictness: Strictness) -> Result<Expr> {
         let Some((id, base)) = self.catalog.domains(domain).next().map(|(ty, it)| (ty.id, it.value.clone())) else {
             return Ok(value);
         };
@@ -96,7 +112,7 @@ impl Binder<'_> {
         self.relied_on.extend(self.catalog.domains(domain).map(|(ty, _)| ty.id));
         // A definition is only checked, and its cast is bound again when it is used.
         if !self.recorder.is_on()
-            && let Some(program) = self.domain_guard(id)?
+            && let Some(program) = self.domain_guard(id, strictness)?
         {
             let collation = self.collations.of(&value);
             value = self.result_under_collation(Expr::Program { program, args: vec![value] }, collation);
@@ -104,8 +120,10 @@ impl Binder<'_> {
         expr::coerce(value, ty, Coercion::Assignment)
     }
 
-    pub fn domain_guard(&mut self, id: ObjectId) -> Result<Option<Arc<Program>>> {
-        let all = constraints(&self.catalog, Some(id), DOMAIN_VALUE);
+    pub fn domain_guard(&mut self, id: ObjectId, strictness: Strictness) -> Result<Option<Arc<Program>>> {
+        let is_full = strictness == Strictness::Full;
+        let mut all = constraints(&self.catalog, Some(id), DOMAIN_VALUE);
+        all.retain(|it| is_full || !it.check.is_unvalidated && it.error.state != SqlState::NOT_NULL_VIOLATION);
         let table = self.catalog.domains(Some(id)).next().map(|(ty, domain)| as_table(ty, domain));
         let Some(table) = table.filter(|_| !all.is_empty()) else { return Ok(None) };
         // A check may cast to its own domain.
@@ -118,10 +136,17 @@ impl Binder<'_> {
         binder.collations.note_as(value, Collation::Default);
         let variable = Expr::Column(Column { id: ColumnId(0), ..value });
         let mut actions = Vec::new();
+        if !is_full {
+            actions.push(Action::JumpUnless { condition: is_null(variable.clone()), target: 2 });
+            actions.push(Action::Return(variable.clone()));
+        }
         for DomainConstraint { check, error } in all {
             let row = binder.row_of(&table, &[value]);
             let mut condition = not(binder.check_condition(&table, &check.condition, row)?);
             if binder.deferred.any_in(&condition) || condition.is_volatile() || condition.needs_coordinator() {
+                if !is_full {
+                    continue;
+                }
                 let what =
                     format!("a value of domain {} outside a table, given its check {},", table.name.name, check.name);
                 return Err(SqlError::unsupported(what).hint("Use the base type, or a check that only computes."));

@@ -24,6 +24,15 @@ impl Binder<'_> {
             let value = value.and_then(|value| self.evaluate_constant(value));
             Some(Expr::Literal(value.map_err(|error| outcome = Err(error)).ok()?, part.ty()))
         };
+        if !self.enums_of_pasts.is_empty() {
+            let mut of_moments = Ok(());
+            plan.visit_mut(&mut |node| {
+                if of_moments.is_ok() {
+                    of_moments = node.exprs_mut().into_iter().try_for_each(|expr| self.read_enums_of_moment(expr));
+                }
+            });
+            of_moments?;
+        }
         if self.catalog.enums().is_some() {
             plan.visit_mut(&mut |node| node.exprs_mut().into_iter().for_each(|expr| expr.replace(&mut read)));
         }
@@ -43,7 +52,7 @@ impl Binder<'_> {
         let Some(ty @ Type::Enum(id)) = args.iter().map(Expr::ty).find(|ty| *ty != Type::Unknown) else {
             return Ok(None);
         };
-        let labels = self.catalog.user_type(id).ok_or_else(|| type_is_gone(id))?.labels();
+        let labels = self.enum_in_force(id).ok_or_else(|| type_is_gone(id))?.labels();
         let mut values = Vec::from_iter(labels.iter().map(|label| label.value()));
         self.modifiers.stable_values += 1;
         match (name, args) {

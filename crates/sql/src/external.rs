@@ -180,7 +180,7 @@ impl Binder<'_> {
         let named = values.iter().map(|(name, value)| (name.as_str(), value.clone()));
         let (plan, values) = self.project(Logical::CopyIn(load), named)?;
         for (value, stored) in values.iter().zip(&table.columns) {
-            self.columns.set_modifier(*value, Some((stored.ty, stored.second_digits)));
+            self.columns.set_modifier(*value, Some(plan::Modifier::of_stored(stored)));
         }
         Ok((plan, self.row_of(table, &values)))
     }

@@ -1,4 +1,4 @@
-//! Type modifiers: the precision, scale or length that PostgreSQL says a value has.
+//! Type modifiers: the precision, scale, length or domain that PostgreSQL says a value has.
 //!
 //! CREATE TABLE AS gives its columns these, and PL/pgSQL the fields of a record. A bound expression cannot tell: a cast
 //! that changes nothing binds to its operand, and a sum has a scale that nobody declared. So a modifier is worked out from
@@ -13,14 +13,14 @@ use std::collections::{HashMap, HashSet};
 
 use expr::{Column, ColumnId, Expr};
 use itertools::Itertools;
-use model::{Type, Value};
+use model::{ObjectId, Type, Value};
 use plan::Modifier;
 
 use crate::binder::Binder;
 use crate::node_id::NodeId;
 use crate::scope::Field;
 use crate::syntax::ast;
-use crate::type_name;
+use crate::{DeclaredType, type_name};
 
 #[derive(Default)]
 pub(crate) struct Modifiers {
@@ -29,6 +29,8 @@ pub(crate) struct Modifiers {
     folded_of_nodes: HashMap<NodeId, Modifier>,
     /// Each with whether an outer query sees it too, as it does if PostgreSQL merges the two.
     folded_of_columns: HashMap<ColumnId, (Modifier, bool)>,
+    /// For each call of a user's function, the domain that it returns.
+    pub domains_of_calls: HashMap<NodeId, ObjectId>,
     /// For each output of the SELECT or VALUES that was bound last, the constant that merging puts in its place.
     pub constant_outputs: Vec<Option<Value>>,
     /// That of the first output of the subquery that was bound last.
@@ -103,10 +105,15 @@ pub(crate) fn is_choice(node: &ast::Expr) -> bool {
 }
 
 /// The modifier for a value of this type. An array has that of its elements.
-fn fitted((ty, digits): Modifier, value: Type) -> Option<Modifier> {
-    let forms = [Some(ty), ty.element(), ty.array().filter(|_| digits.is_none())];
+fn fitted(modifier: Modifier, value: Type) -> Option<Modifier> {
+    let own = modifier.ty;
+    let forms = [Some(own), own.element(), own.array().filter(|_| modifier.second_digits.is_none())];
     let ty = forms.into_iter().flatten().find(|form| form.oid() == value.oid())?;
-    (ty != ty.unconstrained() || digits.is_some()).then_some((ty, digits))
+    Some(Modifier { ty, domain: modifier.domain.filter(|_| ty == own), ..modifier }).filter(Modifier::is_limit)
+}
+
+fn without_domain(modifier: Modifier) -> Modifier {
+    Modifier { domain: None, ..modifier }
 }
 
 /// The operands of an AND or an OR, with those in parentheses that have the same operator.
@@ -269,15 +276,21 @@ impl Binder<'_> {
         self.columns.modifier(value.as_column()?)
     }
 
+    pub fn modifier_of_domain(&self, domain: Option<ObjectId>) -> Option<Modifier> {
+        let (_, own) = self.catalog.domains(domain).next()?;
+        Some(Modifier { domain, ..Modifier::of_stored(&own.value) })
+    }
+
     /// That of a field of a relation's row.
     pub fn modifier_of_field(&self, row: &Expr, name: &str) -> Option<Modifier> {
         let relation = self.catalog.get(self.shapes.shape_of(row.ty())?.relation?)?;
-        relation.columns().iter().find(|column| column.name == name).map(|column| (column.ty, column.second_digits))
+        relation.columns().iter().find(|column| column.name == name).map(Modifier::of_stored)
     }
 
     /// That of a variable, or of the field at a position of a record.
     pub fn modifier_of_variable(&self, variable: usize, field: usize) -> Option<Modifier> {
-        self.calls.variables.list[variable].types.get(field).map(|declared| (declared.ty, declared.second_digits))
+        let DeclaredType { ty, second_digits, domain, .. } = *self.calls.variables.list[variable].types.get(field)?;
+        Some(Modifier { ty, second_digits, domain })
     }
 
     fn derive_modifier(
@@ -297,7 +310,14 @@ impl Binder<'_> {
                 self.modifier_of_variable(variable, field)
             }
             Node::Cast(_, written) if !written.modifiers.is_empty() => {
-                type_name::resolve(written).ok().map(|named| (named.ty, named.second_digits))
+                type_name::resolve(written).ok().map(|named| Modifier::plain(named.ty, named.second_digits))
+            }
+            Node::Cast(_, written) if self.catalog.enums().is_some() => {
+                self.modifier_of_domain(self.named_type(written).ok()?.domain)
+            }
+            Node::Parameter(number) => self.modifier_of_domain(self.domain_of_parameter(*number)),
+            Node::Call(_) if let Some(domain) = self.modifiers.domains_of_calls.get(&node.id()) => {
+                self.modifier_of_domain(Some(*domain))
             }
             Node::Collate(operand, _) => of(operand),
             Node::Case { branches, otherwise, .. } => {
@@ -308,14 +328,14 @@ impl Binder<'_> {
             Node::Access(_, path) if path.iter().any(|step| matches!(step, ast::Access::Field(..))) => {
                 self.modifiers.of_field
             }
-            Node::Access(array, _) => of(array),
+            Node::Access(array, _) => of(array).map(without_domain),
             Node::Call(call) => match (call.name.as_str(), call.args.as_slice()) {
                 ("coalesce" | "greatest" | "least", args) => agreed(args.iter().map(of)),
-                ("nullif", [first, _]) => of(first),
+                ("nullif", [first, _]) => of(first).map(without_domain),
                 (
                     "current_timestamp" | "localtimestamp" | "localtime",
                     [ast::Expr { kind: Node::Literal(ast::Literal::Number(digits)), .. }],
-                ) => Some((value.ty(), digits.parse().ok().map(type_name::second_digits))),
+                ) => Some(Modifier::plain(value.ty(), digits.parse().ok().map(type_name::second_digits))),
                 _ => None,
             },
             _ => None,

@@ -24,6 +24,8 @@ pub(crate) struct ParameterUses {
     pub is_in_postgres_order: bool,
     /// For each parameter, how often it was used without a given type.
     untyped: Vec<u32>,
+    /// See [`crate::Parsed::declared_with`].
+    pub domains: std::sync::Arc<[Option<model::ObjectId>]>,
 }
 
 impl ParameterUses {
@@ -39,6 +41,17 @@ impl Binder<'_> {
     }
 
     pub fn parameter(&mut self, number: i32) -> Result<Expr> {
+        let value = self.parameter_as_given(number)?;
+        self.within_domain(value, self.domain_of_parameter(number))
+    }
+
+    /// Only one of the statement's own has a domain here. A routine's was fitted to its own when it was passed.
+    pub fn domain_of_parameter(&self, number: i32) -> Option<model::ObjectId> {
+        let is_statements = self.calls.inlining.is_empty() && self.calls.variables.numbered == 0;
+        self.parameter_uses.domains.get(index_of(number)?).copied().flatten().filter(|_| is_statements)
+    }
+
+    fn parameter_as_given(&mut self, number: i32) -> Result<Expr> {
         let missing = || SqlError::new(SqlState::UNDEFINED_PARAMETER, format!("there is no parameter ${number}"));
         let index = index_of(number).ok_or_else(missing)?;
         let variables = self.calls.variables.clone();

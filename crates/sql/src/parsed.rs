@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::fmt;
 use std::sync::Arc;
 
+use model::{ObjectId, Type};
 use model::{RoleId, SqlError, Value};
 
 use crate::command::{Command, CreateTable, TableContent};
@@ -25,6 +26,8 @@ pub struct Parsed {
     pub(crate) earlier_values: HashMap<ExprSite, Value>,
     /// The time zone and clock by which its literals are read, if it was prepared.
     pub(crate) prepared_in: Option<Arc<expr::Context>>,
+    /// The domain that each of its parameters was declared with, if it was prepared with any.
+    pub(crate) parameter_domains: Arc<[Option<ObjectId>]>,
     /// Set if no more of its rows will be read.
     pub(crate) max_rows: Option<u64>,
     /// Set if it stands for so many statements: see [`crate::feed`].
@@ -58,6 +61,7 @@ impl Parsed {
             defining_calls: 0,
             earlier_values: HashMap::new(),
             prepared_in: None,
+            parameter_domains: Arc::default(),
             max_rows: None,
             feed_rows: None,
             is_read_on_demand: false,
@@ -111,6 +115,18 @@ impl Parsed {
         let has_query = self.has_query();
         let prepared_in = self.prepared_in.or_else(|| has_query.then(|| Arc::new(context.clone())));
         Self { prepared_in, ..self }
+    }
+
+    /// Takes the types that a client has declared, where a user's type [may be a domain](Type::from_oid_or_enum).
+    #[must_use]
+    pub fn declared_with(self, types: &[Type]) -> Self {
+        let user_type = |ty: &Type| if let Type::Enum(id) = ty { Some(*id) } else { None };
+        self.with_parameter_domains(types.iter().map(user_type).collect())
+    }
+
+    pub(crate) fn with_parameter_domains(self, domains: Vec<Option<ObjectId>>) -> Self {
+        let is_first = self.parameter_domains.is_empty() && domains.iter().any(Option::is_some);
+        if is_first { Self { parameter_domains: domains.into(), ..self } } else { self }
     }
 
     /// Whether PostgreSQL looks up its names when it is prepared, and not only when it runs.

@@ -72,7 +72,12 @@ impl Binder<'_> {
         refuse(is_cte, "FOR SYSTEM_TIME of a WITH query")?;
         let Some(numbered) = self.past_at(&read.moment)? else { return self.read_relation(&read.name, alias) };
         let relation = self.relation_at(&read.name, &numbered.past)?;
+        self.note_enums_of(&numbered.past.catalog);
         if matches!(relation, Relation::View(_)) {
+            if numbered.past.catalog.locale() != self.catalog.locale() {
+                return Err(SqlError::unsupported("FOR SYSTEM_TIME of a view from before the database had its locale")
+                    .hint("SET ledgerline.as_of instead."));
+            }
             if let Err(denial) = numbered.past.check_may_name(self.reader(), &relation) {
                 self.deny(denial);
             }

@@ -45,10 +45,7 @@ impl PreparedLiterals {
         expr.replace(&mut |part| {
             let Expr::Cast { input, to, .. } = part else { return None };
             let Expr::Literal(Value::Text(text), Type::Unknown) = &**input else { return None };
-            let element = to.element().unwrap_or(*to);
-            let is_of_time =
-                matches!(element, Type::Date | Type::Time | Type::Timestamp | Type::TimestampTz | Type::Interval);
-            if !is_of_time || !self.texts.contains(text) {
+            if !expr::is_read_by_settings(*to) || !self.texts.contains(text) {
                 return None;
             }
             let value = expr::evaluate_constant(part, context).map_err(|error| outcome = Err(error)).ok()?;

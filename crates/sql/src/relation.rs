@@ -267,7 +267,7 @@ impl Binder<'_> {
         let mut fields = Vec::new();
         for stored in &table.columns {
             let column = self.columns.add(format!("{alias}.{}", stored.name), stored.ty);
-            self.columns.set_modifier(column, Some((stored.ty, stored.second_digits)));
+            self.columns.set_modifier(column, Some(plan::Modifier::of_stored(stored)));
             self.note_stored_collation(column, stored);
             columns.push((column, ScanColumn::Stored(stored.clone())));
             fields.push(Field { name: stored.name.clone(), column });

@@ -81,10 +81,11 @@ impl Binder<'_> {
         let resolve = |written| {
             let NamedType { ty, domain, .. } = self.named_type(written)?;
             let has_constraints = domain.is_some_and(|id| crate::domains::has_constraints(&self.catalog, id));
-            refuse(has_constraints, "a parameter of a domain with constraints").map(|()| ty)
+            refuse(has_constraints, "a parameter of a domain with constraints").map(|()| (ty, domain))
         };
-        let parameter_types = parameter_types.iter().map(resolve).collect::<Result<_>>()?;
-        Ok(Statement::Prepare { name: name.clone(), parameter_types, statement: statement.clone() })
+        let (parameter_types, domains) = parameter_types.iter().map(resolve).collect::<Result<_>>()?;
+        let statement = statement.clone().with_parameter_domains(domains);
+        Ok(Statement::Prepare { name: name.clone(), parameter_types, statement })
     }
 
     /// Names the users' types of which a message speaks.

@@ -3,6 +3,8 @@
 /// What rules and estimates may assume of a function, beyond its signature.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Meaning {
+    /// Casts its first argument, or gives NULL if that value cannot be cast.
+    TryCast,
     /// Takes a unit and a timestamp, and gives the start of the timestamp's period of that unit.
     PeriodStart,
     /// Takes a unit and a timestamp, and gives that field of the timestamp.

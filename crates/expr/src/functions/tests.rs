@@ -78,7 +78,7 @@ fn awkward(random: &mut StdRng, ty: Type) -> Value {
         Type::Record(_) => {
             let types = [Type::TimestampTz, Type::Jsonb, Type::TEXT_ARRAY];
             let fields = types.map(|ty| Expr::Literal(awkward(random, ty), ty));
-            let heading = crate::record_heading(types.map(|ty| ("é", ty)));
+            let heading = crate::record_heading(types.map(|ty| ("é", ty, None)));
             evaluate_constant(
                 &call("(row)", [heading].into_iter().chain(fields).collect()).unwrap(),
                 &Context::default(),

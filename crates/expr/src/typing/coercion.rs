@@ -141,6 +141,13 @@ fn is_read_otherwise_by(other: &Clock, value: &Value, from: Type, to: Type) -> b
     read(&Clock::default()).ok() != read(other).ok()
 }
 
+/// Whether the time zone, the clock or a style may decide what a quoted literal of this type means. If one does, [`coerce`]
+/// leaves a cast of the untyped text, and whatever keeps the expression for later must read that first.
+pub fn is_read_by_settings(to: Type) -> bool {
+    let element = to.element().unwrap_or(to);
+    matches!(element, Type::Date | Type::Time | Type::Timestamp | Type::TimestampTz | Type::Interval)
+}
+
 fn depends_on_session(value: &Value, from: Type, to: Type) -> bool {
     let from = from.element().unwrap_or(from);
     let to = to.element().unwrap_or(to);

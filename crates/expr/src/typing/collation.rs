@@ -110,6 +110,6 @@ pub fn behind_key(key: &Expr) -> Option<(Type, IcuLocale)> {
 /// Undoes [`key_of_text`] of a value of that type.
 pub fn text_of_key(key: Expr, ty: Type, locale: IcuLocale) -> Result<Expr> {
     let text = call("(icu_text)", vec![key])?;
-    let value = if let Type::Char(_) = ty { coerce(text, ty, Coercion::Explicit)? } else { text };
+    let value = if let Type::Char(_) | Type::Varchar(_) = ty { coerce(text, ty, Coercion::Explicit)? } else { text };
     Ok(collate(value, Derivation::implicit(Collation::Icu(locale))))
 }

@@ -15,7 +15,7 @@ mod scaled;
 mod system_function;
 
 pub use array::{array_type, compare_any, empty_array, ignoring_subscripts};
-pub use coercion::{Coercion, coerce, common_type, key_of, unify};
+pub use coercion::{Coercion, coerce, common_type, is_read_by_settings, key_of, unify};
 pub use collation::{behind_key, call_under, collate, compare_by_keys, key_of_text, key_with_padding, text_of_key};
 pub(crate) use comparison::bare_operand;
 pub use comparison::{compare, in_list, items_of_in};

@@ -214,8 +214,9 @@ pub fn write_record_text(record: &[u8], ty: Type, style: Style, out: &mut Vec<u8
 pub fn write_record_binary(record: &[u8], ty: Type, out: &mut Vec<u8>) {
     let fields = fields_of(record, ty);
     out.extend((fields.len() as u32).to_be_bytes());
+    let mut declared = matches!(ty, Type::Record(_)).then(|| crate::record::fields(record)).into_iter().flatten();
     for (cell, ty) in fields {
-        out.extend(ty.oid().to_be_bytes());
+        out.extend(declared.next().map_or(ty.oid(), |field| field.oid).to_be_bytes());
         write_with_length(&cell, ty, out);
     }
 }

@@ -10,7 +10,7 @@ use std::sync::{Arc, OnceLock};
 
 use imbl::OrdMap;
 
-use super::{Access, Catalog, ObjectClass, QualifiedName};
+use super::{Access, Catalog, CatalogChange, ObjectClass, QualifiedName};
 use crate::{Collation, ObjectId, Result, SqlError, SqlState};
 
 /// The database that a cluster starts with. It cannot be dropped or renamed.
@@ -26,7 +26,7 @@ pub struct Database {
     pub name: String,
     /// What its sessions start with, by lower-case name.
     pub settings: Vec<(String, String)>,
-    /// The collation of its texts, which never changes. `None` is "C", which all had before cluster version 6.
+    /// The collation of its texts, which can change only while it is empty. `None` is "C", which all had before cluster version 6.
     pub locale: Option<Collation>,
 }
 
@@ -69,6 +69,15 @@ impl Catalog {
                 .insert(DATABASE, Arc::new(Database { locale: Some(locale), ..Database::clone(first_database()) }));
         }
         catalog
+    }
+
+    /// The same, for a cluster that all these changes have brought to `latest`.
+    pub fn before_first<'c>(mut changes: impl Iterator<Item = &'c CatalogChange>, latest: &Catalog) -> Catalog {
+        let first_locale = changes.find_map(|change| match change {
+            CatalogChange::ReplaceDatabase { old, .. } if old.id == DATABASE => Some(old.locale()),
+            _ => None,
+        });
+        Catalog::founded_with(first_locale.unwrap_or(latest.of_all_databases().locale()))
     }
 
     /// What [`Collation::Default`] stands for in the current database.

@@ -10,9 +10,9 @@ use std::collections::{BTreeSet, HashSet};
 
 use super::changes::still_needed;
 use super::{
-    Catalog, CatalogChange, DATABASE, Definition, Policy, QualifiedName, Relation, TableColumn, changed_meanwhile,
+    Catalog, CatalogChange, DATABASE, Definition, Policy, QualifiedName, Relation, TEMPLATE, TableColumn, changed_meanwhile,
 };
-use crate::{ColumnNumber, LockMode, ObjectId, Result, Type};
+use crate::{Collation, ColumnNumber, LockMode, ObjectId, Result, Type};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Premise {
@@ -21,6 +21,10 @@ pub enum Premise {
     SchemaNamed(ObjectId, String),
     /// A schema that is being renamed has no other members than these.
     HoldsOnly(ObjectId, BTreeSet<ObjectId>),
+    /// The first database has this locale, under which a new definition and its rows were checked.
+    FirstLocale(Collation),
+    /// The first database holds nothing, and so may take another locale.
+    FirstIsEmpty,
     /// A table's column has this type, and these digits of a second.
     Column(ObjectId, ColumnNumber, Type, Option<u8>),
     /// These columns of a table determine its others.
@@ -37,8 +41,16 @@ impl Premise {
             Premise::Exists(id) | Premise::Column(id, ..) | Premise::PrimaryKey(id, _) => *id,
             Premise::Numbered(id, ..) | Premise::ReadOnlyBy(id, _) => *id,
             Premise::SchemaNamed(id, _) | Premise::HoldsOnly(id, _) => *id,
+            Premise::FirstLocale(_) | Premise::FirstIsEmpty => FIRST_LOCALE,
         }
     }
+}
+
+/// Stands for the first database's locale among the guards. It is the id of a database that is never altered.
+const FIRST_LOCALE: ObjectId = TEMPLATE;
+
+fn changes_locale(change: &CatalogChange) -> bool {
+    matches!(change, CatalogChange::ReplaceDatabase { old, new } if old.locale != new.locale)
 }
 
 /// An object's guard is locked by an id that no object has, so nothing but a commit ever waits for one.
@@ -61,6 +73,8 @@ impl Catalog {
         match premise {
             Premise::Exists(id) => self.access(*id).is_some(),
             Premise::SchemaNamed(id, name) => self.schema_name(*id) == Some(name),
+            Premise::FirstLocale(locale) => self.within(DATABASE).locale() == *locale,
+            Premise::FirstIsEmpty => self.within(DATABASE).schema_members().next().is_none(),
             Premise::HoldsOnly(id, members) => self.members_of(*id).is_subset(members),
             Premise::Column(table, number, ..) => self.column_premise(*table, *number).as_ref() == Some(premise),
             Premise::PrimaryKey(table, _) => self.key_premise(*table).as_ref() == Some(premise),
@@ -135,7 +149,11 @@ impl Catalog {
         };
         let mut premises = HashSet::new();
         for change in changes {
+            if let CatalogChange::Create(_, access) | CatalogChange::CreateType(_, access) = change {
+                premises.extend(access.database.is_none().then(|| Premise::FirstLocale(self.locale())));
+            }
             match change {
+                _ if changes_locale(change) => _ = premises.insert(Premise::FirstIsEmpty),
                 CatalogChange::CreateSchema { id, .. } if self.access(*id).is_some() => {
                     premises.insert(Premise::HoldsOnly(*id, self.members_of(*id)));
                 }
@@ -198,6 +216,7 @@ impl Catalog {
         let mut exclusive = self.disturbed(changes);
         // A cycle may be closed anywhere, so views are redefined one at a time.
         exclusive.extend(changes.iter().find_map(redefined_view).map(|_| DATABASE));
+        exclusive.extend(changes.iter().any(changes_locale).then_some(FIRST_LOCALE));
         let mut all = exclusive.clone();
         all.extend(premises.iter().map(|premise| self.whole(premise.object())));
         let mode = |id| if exclusive.contains(&id) { LockMode::Exclusive } else { LockMode::Append };

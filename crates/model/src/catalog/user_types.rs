@@ -86,6 +86,14 @@ impl Enums {
         })
     }
 
+    pub fn of(ty: &Arc<UserType>) -> Enums {
+        Enums(OrdMap::unit(ty.id, ty.clone()))
+    }
+
+    pub fn get(&self, id: ObjectId) -> Option<&Arc<UserType>> {
+        self.0.get(&id)
+    }
+
     /// `None` if none of these is among them.
     pub fn only(&self, ids: impl IntoIterator<Item = ObjectId>) -> Option<Enums> {
         let chosen = OrdMap::from_iter(ids.into_iter().filter_map(|id| Some((id, self.0.get(&id)?.clone()))));

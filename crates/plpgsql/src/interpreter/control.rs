@@ -5,7 +5,7 @@ use futures::future::BoxFuture;
 use memory::Reservation;
 use model::{Result, SqlError, SqlState, Type, Value};
 use sql::Content;
-use sql::TypeResolver;
+use sql::{Strictness, TypeResolver};
 
 use super::cursor::{Cursor, Reader};
 use super::frame::Slot;
@@ -143,17 +143,19 @@ impl Interpreter<'_> {
         let evaluator = self.evaluator().await?;
         let (content, types) = kind.empty_variable(&self.frame.variables, &TypeResolver::of_session(&*evaluator))?;
         let query = if let Declared::Cursor(query) = kind { query.clone() } else { None };
-        let guard = match (&content, &types[..]) {
-            (sql::Content::Scalar(_), [ty]) => evaluator.guarded(|_| TypeResolver::of_session(&*evaluator).guard(*ty))?,
-            _ => None,
+        let is_guarded = match (&content, &types[..]) {
+            (sql::Content::Scalar(_), [ty]) => {
+                evaluator.guarded(|_| self.frame.guard(*ty, Strictness::Full, &evaluator))?.is_some()
+            }
+            _ => false,
         };
         // A domain may forbid NULL, and then its variable needs a default.
-        let value = value.or(guard.as_ref().map(|_| (Value::Null, Type::Text)));
-        let is_checked = *is_not_null || guard.is_some();
-        let slot = Slot { types, is_not_null: *is_not_null, guard, query, ..Slot::default() };
+        let value = value.or(is_guarded.then_some((Value::Null, Type::Text)));
+        let is_checked = *is_not_null || is_guarded;
+        let slot = Slot { types, is_not_null: *is_not_null, query, ..Slot::default() };
         let position = self.frame.declare(name, label, content, slot);
         if let Some(value) = value.filter(|value| !value.0.is_null() || is_checked) {
-            evaluator.guarded(|context| self.frame.assign(std::slice::from_ref(name), value, context))?;
+            evaluator.guarded(|_| self.frame.assign(std::slice::from_ref(name), value, &evaluator))?;
         }
         self.frame.slots[position].is_constant = *is_constant;
         Ok(())

@@ -1,13 +1,16 @@
 //! The variables of one call.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
+use expr::program::Program;
 use expr::{Coercion, Context, Expr, Format, ValueWriter};
 use memory::Reservation;
-use model::{Result, SqlError, SqlState, Type, Value};
-use sql::{Content, DeclaredType, Parsed, Variable, Variables};
+use model::{ObjectId, Result, SqlError, SqlState, Type, Value};
+use sql::{Content, DeclaredType, Parsed, Strictness, TypeResolver, Variable, Variables};
 
 use super::cursor::Cursor;
+use crate::evaluator::Evaluator;
 pub(super) use crate::evaluator::Row;
 
 pub(super) type Typed = (Value, Type);
@@ -19,8 +22,6 @@ pub(super) struct Slot {
     pub types: Vec<DeclaredType>,
     pub is_constant: bool,
     pub is_not_null: bool,
-    /// What checks each value of a scalar whose domain has constraints.
-    pub guard: Option<Arc<expr::program::Program>>,
     /// The query of a bound cursor.
     pub query: Option<Parsed>,
     pub cursor: Option<Cursor>,
@@ -36,6 +37,8 @@ pub(super) struct Frame {
     pub slots: Vec<Slot>,
     /// Accounts for the values of the variables.
     pub memory: Reservation,
+    /// What checks the values of each domain that has been assigned to so far, if it has constraints.
+    pub guards: HashMap<(ObjectId, Strictness), Option<Arc<Program>>>,
 }
 
 fn bytes_of<'a>(values: impl Iterator<Item = &'a Value>) -> usize {
@@ -80,8 +83,20 @@ impl Frame {
         self.slots.len() - 1
     }
 
-    pub fn declare_scalar(&mut self, name: &str, label: Option<&str>, (value, ty): Typed) -> Result<usize> {
-        let slot = Slot { types: vec![DeclaredType::plain(ty)], ..Slot::default() };
+    pub fn declare_scalar(&mut self, name: &str, label: Option<&str>, value: Typed) -> Result<usize> {
+        let declared = DeclaredType::plain(value.1);
+        self.declare_as(name, label, value, declared)
+    }
+
+    /// The first value is taken as it is. Later ones are converted to `declared`.
+    pub fn declare_as(
+        &mut self,
+        name: &str,
+        label: Option<&str>,
+        (value, ty): Typed,
+        declared: DeclaredType,
+    ) -> Result<usize> {
+        let slot = Slot { types: vec![declared], ..Slot::default() };
         let position = self.declare(name, label, Content::Scalar(Expr::null(ty)), slot);
         self.put(position, Content::Scalar(Expr::Literal(value, ty))).map(|()| position)
     }
@@ -133,7 +148,31 @@ impl Frame {
         Err(SqlError::new(SqlState::ERROR_IN_ASSIGNMENT, message))
     }
 
-    pub fn assign(&mut self, name: &[String], value: Typed, context: &Context) -> Result<()> {
+    pub fn guard(
+        &mut self,
+        declared: DeclaredType,
+        strictness: Strictness,
+        evaluator: &Evaluator,
+    ) -> Result<Option<Arc<Program>>> {
+        let Some(domain) = declared.domain else { return Ok(None) };
+        if let Some(known) = self.guards.get(&(domain, strictness)) {
+            return Ok(known.clone());
+        }
+        let guard = TypeResolver::of_session(evaluator).guard(declared, strictness)?;
+        self.guards.insert((domain, strictness), guard.clone());
+        Ok(guard)
+    }
+
+    /// Converts a value to a variable's or a field's type, and holds it to that type's domain.
+    pub fn fit(&mut self, value: Typed, to: DeclaredType, strictness: Strictness, evaluator: &Evaluator) -> Result<Expr> {
+        let value = Expr::Literal(convert(value, to, &evaluator.context)?, to.ty);
+        if let Some(program) = self.guard(to, strictness, evaluator)? {
+            expr::evaluate_constant(&Expr::Program { program, args: vec![value.clone()] }, &evaluator.context)?;
+        }
+        Ok(value)
+    }
+
+    pub fn assign(&mut self, name: &[String], value: Typed, evaluator: &Evaluator) -> Result<()> {
         let (position, rest) = self.find(name)?;
         self.check_is_variable(position)?;
         let ty = self.variables.value(position, rest)?.ty();
@@ -146,10 +185,7 @@ impl Frame {
         let declared = self.variables.list[position].types.get(field.unwrap_or(0)).copied();
         let mut declared = declared.unwrap_or(DeclaredType::plain(ty.unconstrained()));
         declared.ty = declared.ty.with_subscripts_of(value.1);
-        let value = Expr::Literal(convert(value, declared, context)?, declared.ty);
-        if let Some(program) = slot.guard.clone() {
-            expr::evaluate_constant(&Expr::Program { program, args: vec![value.clone()] }, context)?;
-        }
+        let value = self.fit(value, declared, Strictness::Full, evaluator)?;
         let Some(field) = field else { return self.put(position, Content::Scalar(value)) };
         let mut fields = self.variables.fields(position)?.to_vec();
         fields[field].1 = value;
@@ -159,7 +195,8 @@ impl Frame {
     /// The value of a variable that a domain constrains.
     pub fn guarded_value(&self, name: &[String]) -> Result<Option<Typed>> {
         let (position, rest) = self.find(name)?;
-        let is_guarded = self.slots[position].guard.is_some();
+        let field = rest.first().map_or(Ok(0), |field| self.variables.field_position(position, field))?;
+        let is_guarded = self.variables.list[position].types.get(field).is_some_and(|it| it.domain.is_some());
         is_guarded.then(|| Ok(literal_of(self.variables.value(position, rest)?))).transpose()
     }
 
@@ -195,7 +232,7 @@ impl Frame {
     }
 
     /// Gives a row to a record, or its fields to a list of variables. Those that it lacks become NULL.
-    pub fn assign_row(&mut self, targets: &[Vec<String>], row: Row, context: &Context) -> Result<()> {
+    pub fn assign_row(&mut self, targets: &[Vec<String>], row: Row, evaluator: &Evaluator) -> Result<()> {
         let record = if let [only] = targets { self.record(only) } else { None };
         if let Some(position) = record.filter(|position| self.slots[*position].types.is_empty()) {
             self.check_is_variable(position)?;
@@ -208,12 +245,12 @@ impl Frame {
         let mut values =
             row.into_iter().map(|(_, value, ty, _)| (value, ty)).chain(std::iter::repeat((Value::Null, Type::Text)));
         let Some(position) = record else {
-            return targets.iter().zip(values).try_for_each(|(target, value)| self.assign(target, value, context));
+            return targets.iter().zip(values).try_for_each(|(target, value)| self.assign(target, value, evaluator));
         };
         self.check_is_variable(position)?;
         let mut fields = self.variables.fields(position)?.to_vec();
-        for (((_, field), declared), value) in fields.iter_mut().zip(&self.slots[position].types).zip(&mut values) {
-            *field = Expr::Literal(convert(value, *declared, context)?, declared.ty);
+        for (((_, field), declared), value) in fields.iter_mut().zip(self.slots[position].types.clone()).zip(&mut values) {
+            *field = self.fit(value, declared, Strictness::OfStoredRow, evaluator)?;
         }
         self.put(position, Content::Record(Some(fields)))
     }

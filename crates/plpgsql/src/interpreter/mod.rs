@@ -12,7 +12,7 @@ use futures::future::BoxFuture;
 use memory::Account;
 use model::catalog::{Language, Returns};
 use model::{Result, SqlError, SqlState, Type, Value};
-use sql::{Callee, DeclaredType, Parsed, Variables};
+use sql::{Callee, DeclaredType, Parsed, TypeResolver, Variables};
 
 use self::cursor::Cursor;
 use self::frame::{Frame, Typed, convert, literal_of, text_of};
@@ -73,7 +73,7 @@ pub fn call<'a>(
             ..Variables::default()
         });
         let memory = host.runtime().memory.require(CALL_BYTES)?;
-        let frame = Frame { variables, slots: Vec::new(), memory };
+        let frame = Frame { variables, slots: Vec::new(), memory, guards: Default::default() };
         let returned = Returned::new(callee, may_spill, &host.runtime().memory);
         let mut interpreter = Interpreter {
             host,
@@ -88,7 +88,7 @@ pub fn call<'a>(
             failed_return: None,
         };
         if !(routine.is_strict && arguments.iter().any(Value::is_null)) {
-            interpreter.declare_parameters(arguments)?;
+            interpreter.declare_parameters(arguments).await?;
             interpreter.block(&compiled.program.block).await.map_err(|exception| exception.error)?;
             interpreter.finish()?;
         }
@@ -105,9 +105,11 @@ impl Interpreter<'_> {
         self.host.runtime().memory.clone()
     }
 
-    fn declare_parameters(&mut self, arguments: Vec<Value>) -> Result<()> {
+    async fn declare_parameters(&mut self, arguments: Vec<Value>) -> Result<()> {
         let routine = &self.callee.routine;
         let is_sql = routine.language == Language::Sql;
+        let has_domain = routine.parameters.iter().any(|parameter| parameter.ty.domain().is_some());
+        let evaluator = if has_domain { Some(self.evaluator().await?) } else { None };
         let mut arguments = arguments.into_iter().enumerate();
         for parameter in routine.parameters.iter().filter(|parameter| parameter.is_input() || !is_sql) {
             let value = if parameter.is_input() { arguments.next() } else { None };
@@ -119,7 +121,11 @@ impl Interpreter<'_> {
                 (Some((_, value)), ty) => (value, ty),
                 (None, ty) => (Value::Null, ty),
             };
-            let position = self.frame.declare_scalar(&parameter.name, Some(&routine.name.name), value)?;
+            let declared = match &evaluator {
+                Some(evaluator) => TypeResolver::of_session(&**evaluator).of_parameter(parameter.ty, value.1),
+                None => DeclaredType::plain(value.1),
+            };
+            let position = self.frame.declare_as(&parameter.name, Some(&routine.name.name), value, declared)?;
             self.outputs.extend(parameter.is_output().then_some(position));
         }
         Arc::make_mut(&mut self.frame.variables).numbered = self.frame.slots.len();
@@ -141,8 +147,13 @@ impl Interpreter<'_> {
     }
 
     fn return_outputs(&mut self) -> Result<()> {
-        let value = |position: &usize| self.frame.variables.value(*position, &[]).map(|value| literal_of(value).0);
-        let row = self.memory().guarded(|| self.outputs.iter().map(value).collect())?;
+        // A variable of a domain has that one's scale, and a result has none.
+        let value = |(position, (_, ty)): (&usize, &(String, Type))| {
+            let value = literal_of(self.frame.variables.value(*position, &[])?);
+            let has_domain = self.frame.slots[*position].types[0].domain.is_some();
+            if has_domain { convert(value, DeclaredType::plain(*ty), &expr::Context::default()) } else { Ok(value.0) }
+        };
+        let row = self.memory().guarded(|| self.outputs.iter().zip(&self.callee.columns).map(value).collect())?;
         self.returned.push(row)
     }
 
@@ -240,7 +251,7 @@ impl Interpreter<'_> {
 
     async fn assign(&mut self, target: &[String], value: Typed) -> Result<()> {
         let evaluator = self.evaluator().await?;
-        evaluator.guarded(|context| self.frame.assign(target, value, context))
+        evaluator.guarded(|_| self.frame.assign(target, value, &evaluator))
     }
 
     async fn assign_row(&mut self, targets: &[Vec<String>], mut row: frame::Row) -> Result<()> {
@@ -256,7 +267,7 @@ impl Interpreter<'_> {
             for (_, value, ty, _) in row.iter_mut().filter(|_| self.frame.variables.may_have_stale_names) {
                 *value = expr::name_anew(std::mem::replace(value, Value::Null), *ty, context)?;
             }
-            self.frame.assign_row(targets, row, context)
+            self.frame.assign_row(targets, row, &evaluator)
         })
     }
 }

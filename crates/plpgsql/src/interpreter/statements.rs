@@ -221,11 +221,19 @@ impl Interpreter<'_> {
         Ok(())
     }
 
-    async fn return_converted(&mut self, row: Row) -> Result<()> {
+    async fn return_converted(&mut self, mut row: Row) -> Result<()> {
         if row.len() != self.callee.columns.len() {
             return Err(wrong_structure());
         }
         let evaluator = self.evaluator().await?;
+        // A function's result is held to its domain by the plan that calls it. A procedure has no such plan.
+        let outputs = self.callee.routine.outputs().filter(|_| self.callee.routine.is_procedure);
+        for ((_, value, ty, _), output) in row.iter_mut().zip(outputs).filter(|(_, it)| it.ty.domain().is_some()) {
+            let declared = sql::TypeResolver::of_session(&*evaluator).of_parameter(output.ty, *ty);
+            let given = (std::mem::replace(value, Value::Null), *ty);
+            let fitted = evaluator.guarded(|_| self.frame.fit(given, declared, sql::Strictness::Full, &evaluator))?;
+            (*value, *ty) = literal_of(&fitted);
+        }
         let converted = |((_, value, from, _), (_, to)): ((String, Value, Type, _), &(String, Type))| {
             convert((value, from), DeclaredType::plain(*to), &evaluator.context)
         };

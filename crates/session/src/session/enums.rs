@@ -27,14 +27,14 @@ pub(super) fn read_by(query: &Query, all: &Enums) -> Option<Enums> {
 
 impl Session {
     /// Reads a parameter of an enum. A label that is committed never changes, so a snapshot is needed only for a new one.
+    /// A session keeps none of its own, since a rollback of the cluster may take one back.
     pub async fn read_enum(&mut self, read: impl Fn(&Self, &Context) -> Result<Value>) -> Result<Value> {
-        if let Ok(value) = read(self, &Context { enums: self.committed_enums.clone(), ..Context::default() }) {
+        if let Ok(value) = read(self, &Context { enums: self.leader.latest_catalog().enums(), ..Context::default() }) {
             return Ok(value);
         }
         self.arm();
         self.begin_statement(None)?;
         let view = self.guard().run(self.view_of_definitions()).await?;
-        self.committed_enums = view.snapshot.catalog().enums();
         read(self, &Context { enums: view.catalog.enums(), ..Context::default() })
     }
 }

@@ -77,6 +77,7 @@ impl Session {
         self.prepared.check_name_is_free(name)?;
         // As in PostgreSQL, the length or precision of a parameter's type means nothing.
         let types = &Vec::from_iter(types.iter().map(|ty| ty.unconstrained()));
+        let statement = statement.map(|parsed| parsed.declared_with(types));
         let (parameter_types, fields) = match statement.as_ref().map(|parsed| (parsed, parsed.as_session_statement())) {
             None => (types.to_vec(), None),
             Some((_, Some(statement))) => (types.to_vec(), self.fields_of(&statement)),

@@ -128,8 +128,6 @@ pub struct Session {
     settings_read_early: Vec<String>,
     setting_reads: crate::system_views::pg_settings::SettingReads,
     computed_ahead: computed_ahead::ComputedAhead,
-    /// As of the last time that a parameter was not among them.
-    committed_enums: Option<model::catalog::Enums>,
     layout_change: PendingLayoutChange,
     history_requests: PendingHistoryRequests,
     transaction: Option<Transaction>,
@@ -201,7 +199,6 @@ impl Session {
             settings_read_early: Vec::new(),
             setting_reads: Default::default(),
             computed_ahead: Default::default(),
-            committed_enums: None,
             layout_change: PendingLayoutChange::default(),
             history_requests: PendingHistoryRequests::default(),
             transaction: None,

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use model::catalog::{Access, CatalogChange, DATABASE, DEFAULT_SCHEMA, Database, ObjectClass};
+use model::catalog::{Access, CatalogChange, DATABASE, DATABASE_NAME, DEFAULT_SCHEMA, Database, ObjectClass};
 use model::version::{self, FormatVersion};
 use model::{Collation, LockMode, Result, SqlError, SqlState};
 
@@ -15,6 +15,9 @@ use crate::{Statement, Vacancy};
 impl Definer<'_> {
     pub fn database_statement(&mut self, name: &str, action: &DatabaseAction) -> Result<Statement> {
         match action {
+            DatabaseAction::Create { locale: Some(locale), .. } if self.is_first_of_other_locale(name, *locale) => {
+                self.give_first_database(*locale)?
+            }
             DatabaseAction::Create { owner, locale } => self.create_database(name, owner.as_deref(), *locale)?,
             DatabaseAction::Rename(new) => self.rename_database(name, new)?,
             DatabaseAction::Give(owner) => self.give_database(name, owner)?,
@@ -51,6 +54,26 @@ impl Definer<'_> {
         self.change(CatalogChange::CreateDatabase(database, Access::new(ObjectClass::Database, owner)))?;
         let access = Access { database: Some(id), ..Access::of_default_schema(owner) };
         self.change(CatalogChange::CreateSchema { name: DEFAULT_SCHEMA.to_owned(), id: self.fresh_object(), access })
+    }
+
+    fn is_first_of_other_locale(&self, name: &str, locale: Collation) -> bool {
+        self.catalog.database_named(name).is_ok_and(|it| it.id == DATABASE && it.locale() != locale)
+    }
+
+    /// The first database cannot be dropped and made anew, so while it is empty it takes the locale that a dump asks for.
+    fn give_first_database(&mut self, locale: Collation) -> Result<()> {
+        self.require_may_create_databases("create")?;
+        let old = self.own_database(DATABASE_NAME)?;
+        if self.catalog.within(DATABASE).schema_members().next().is_some() {
+            let message = format!("database \"{DATABASE_NAME}\" already exists, with another locale");
+            return Err(SqlError::new(SqlState::DUPLICATE_DATABASE, message)
+                .detail("Checks, keys and policies that are loaded into it may mean something else.")
+                .hint("It takes this locale if it has no tables, views, sequences, functions or types."));
+        }
+        let message = format!("database \"{DATABASE_NAME}\" exists and is empty, so it takes this locale");
+        self.notice(SqlState::DUPLICATE_DATABASE, message);
+        let new = Database { locale: Some(locale).filter(|it| *it != Collation::C), ..Database::clone(&old) };
+        self.change(CatalogChange::ReplaceDatabase { old, new: Arc::new(new) })
     }
 
     fn rename_database(&mut self, name: &str, new: &str) -> Result<()> {

@@ -46,7 +46,7 @@ impl Definer<'_> {
         refuse(is_temporary || create.unlogged, "a materialized view that is or reads a temporary or unlogged table")?;
 
         let column = |field: &Field| {
-            let (ty, second_digits) = binder.columns.declared_type(field.column);
+            let plan::Modifier { ty, second_digits, .. } = binder.columns.declared_type(field.column);
             TableElement::Column(plain_column(
                 field.name.clone(),
                 ty,

@@ -38,7 +38,7 @@ use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
 
 use model::catalog::{
-    Access, CatalogChange, ObjectClass, Privileges, QualifiedName, Relation, Sequence, Table, no_such_schema,
+    Access, CatalogChange, ObjectClass, Privileges, QualifiedName, Relation, Sequence, Table, TableColumn, no_such_schema,
 };
 use model::{LockMode, ObjectId, Result, RoleId, SqlError, SqlState};
 
@@ -128,6 +128,7 @@ impl<'a> Definer<'a> {
             }
             _ => {}
         }
+        self.check_types_exist(&change)?;
         memory::checkpoint();
         self.catalog = self.catalog.with(std::slice::from_ref(&change))?;
         // The catalog's copy has its columns, so no view of the transaction needs a copy of its own.
@@ -138,6 +139,20 @@ impl<'a> Definer<'a> {
         }
         self.changes.push(change);
         Ok(())
+    }
+
+    /// A column of the past may have a type that is gone. That is no conflict, and running the statement again cannot help.
+    fn check_types_exist(&self, change: &CatalogChange) -> Result<()> {
+        let CatalogChange::Create(new, _) = change else { return Ok(()) };
+        let is_gone = |id| self.catalog.user_type(id).is_none();
+        match new.columns().iter().find(|column| column.user_type().is_some_and(is_gone)) {
+            None => Ok(()),
+            Some(TableColumn { name, .. }) => {
+                let message = format!("the type of column \"{name}\" has been dropped");
+                Err(SqlError::new(SqlState::UNDEFINED_OBJECT, message)
+                    .hint("Cast the column to text, and from there to a type that exists if need be."))
+            }
+        }
     }
 
     /// ALTER DOMAIN must wait for a new column of its domain to commit, or it would not check that column's values.

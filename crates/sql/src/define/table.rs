@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use itertools::Itertools;
-use model::catalog::{
+use model::catalog::{Definition, ObjectClass, 
     Bounds, CatalogChange, Distribution, Part, Partition, Privileges, QualifiedName, RangeBound, Relation, Subject,
     Table, TableColumn,
 };
@@ -18,7 +18,7 @@ use crate::define::Definer;
 use crate::query::Rows;
 use crate::relation::{SEGMENT_ID, empty_table};
 use crate::scope::Field;
-use crate::syntax::{
+use crate::syntax::{ast, 
     ColumnDefinition, ColumnSequence, CreateTable, DistributedBy, Including, Name, SequenceClauses, TableContent,
     TableElement, syntax_error,
 };
@@ -45,15 +45,6 @@ pub(super) fn plain_column(
         generated: None,
         sequence: None,
         constraints: Vec::new(),
-    }
-}
-
-/// A table is not in the catalog while its defaults are bound.
-fn refuse_own_name(table: &QualifiedName, error: SqlError) -> SqlError {
-    let is_missing = |name: &str| expr::no_such_object(model::Registry::Class, name).message == error.message;
-    match is_missing(&table.name) || is_missing(&format!("{}.{}", table.schema, table.name)) {
-        true => SqlError::unsupported("a default that names its own table").hint("Set it with ALTER TABLE."),
-        false => error,
     }
 }
 
@@ -180,7 +171,7 @@ impl Definer<'_> {
     ) -> Result<Statement> {
         let (plan, fields) = self.materialize(rows)?;
         let column = |field: &Field| {
-            let (ty, second_digits) = self.columns.declared_type(field.column);
+            let plan::Modifier { ty, second_digits, .. } = self.columns.declared_type(field.column);
             let collation = self.collations.passed_on_by(field.column);
             if collation == Some(Collation::Indeterminate) {
                 let problem = format!("storing column \"{}\", whose collation is not certain,", field.name);
@@ -189,7 +180,13 @@ impl Definer<'_> {
             Ok(TableElement::Column(plain_column(field.name.clone(), ty, second_digits, collation)))
         };
         let columns = fields.iter().map(column).collect::<Result<Vec<_>>>()?;
-        let table = Table { is_unlogged, ..self.table_from_elements(name, &columns)? };
+        let mut table = Table { is_unlogged, ..self.table_from_elements(name, &columns)? };
+        // Old rows may not fit what their domains have become, and a temporary domain would take its column along.
+        let lasts = |id: &model::ObjectId| self.catalog.user_type(*id).is_some_and(|it| !it.name.is_temporary());
+        for (column, field) in table.columns.iter_mut().zip(&fields).filter(|_| self.past_reads == 0) {
+            column.domain = self.columns.declared_type(field.column).domain.filter(lasts);
+        }
+        self.writes.has_values_of_domains = true;
         let table = self.create(table, distribution, Distribution::Random)?;
         self.store_all(plan, &fields, table, WriteVerb::CreateTableAs)
     }
@@ -235,8 +232,7 @@ impl Definer<'_> {
         }
         // A default may name the sequence of any column.
         for (position, default) in defaults {
-            let default = self.define_default(&table.columns[position], Some(default));
-            table.columns[position].default = default.map_err(|error| refuse_own_name(&table.name, error))?;
+            table.columns[position].default = self.default_of_new_table(&table, position, default)?;
         }
         if table.columns.is_empty() {
             return Err(SqlError::unsupported("a table without columns"));
@@ -245,6 +241,20 @@ impl Definer<'_> {
         self.set_generated(&mut table, &generated)?;
         self.add_first_constraints(&mut table, constraints)?;
         Ok(table)
+    }
+
+    /// A default may name its own table, which is not in the catalog yet.
+    fn default_of_new_table(&self, table: &Table, position: usize, default: &ast::Expr) -> Result<Option<Definition>> {
+        let column = &table.columns[position];
+        self.define_default(column, Some(default)).or_else(|error| {
+            let access = self.catalog.access_of_new(ObjectClass::Relation, self.user(), None);
+            let creation = || CatalogChange::Create(Relation::Table(Arc::new(table.clone())), access);
+            let is_name_missing = error.state == SqlState::UNDEFINED_TABLE;
+            let Some(Ok(catalog)) = is_name_missing.then(|| self.catalog.with(&[creation()])) else { return Err(error) };
+            let mut binder = self.for_stored_text();
+            binder.catalog = catalog;
+            binder.define_default(column, Some(default))
+        })
     }
 
     /// What LIKE ... INCLUDING COMMENTS gives the columns and checks of a table that is about to be made.

@@ -31,7 +31,7 @@ impl Definer<'_> {
         refuse(fields.iter().any(|field| field.column.ty.has_records()), "a view's column that holds rows")?;
 
         let column = |(number, field): (u16, &Field)| {
-            let (number, name, (ty, second_digits)) =
+            let (number, name, plan::Modifier { ty, second_digits, .. }) =
                 (ColumnNumber(number), field.name.clone(), binder.columns.declared_type(field.column));
             let collation = binder.collation_of_output(field.column);
             TableColumn {

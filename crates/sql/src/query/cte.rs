@@ -266,7 +266,7 @@ impl Binder<'_> {
         for (((column, first), (_, later)), field) in seed.outputs.iter().zip(&step.outputs).zip(&fields) {
             let modifiers = [first, later].map(|output| self.modifier_of_column(output));
             self.columns.set_modifier(field.column, crate::modifiers::agreed(modifiers));
-            if let [Some((first @ Type::Decimal { .. }, _)), Some((later, _))] = modifiers
+            if let [Some(first @ Type::Decimal { .. }), Some(later)] = modifiers.map(|it| Some(it?.ty))
                 && first != later
             {
                 let message = format!("recursive query \"{name}\" changes the precision or scale of \"{column}\"");

@@ -69,7 +69,7 @@ impl Binder<'_> {
             let args = vec![self.copy_of(&object)?, Expr::Literal(Value::Text(key.clone()), Type::Text)];
             let value = round_time(expr::call_as(&format!("({ty}_to_record)"), args, to)?, second_digits)?;
             let value = self.within_domain(value, domain)?;
-            modifiers.push(Some((to, second_digits)));
+            modifiers.push(Some(plan::Modifier { ty: to, second_digits, domain }));
             values.push((key, self.under_collation(value, collation)));
         }
         values.extend(ordinality.map(|ordinality| ("ordinality".to_owned(), ordinality)));

@@ -6,6 +6,7 @@ use expr::{Coercion, Expr};
 use itertools::Itertools;
 use model::catalog::{Catalog, Parameter, Privileges, Returns, Routine, SignatureType, TableColumn};
 use model::{ColumnNumber, Registry, Result, SqlError, SqlState, Type};
+use plan::Modifier;
 
 use super::borrowed::is_borrowed;
 use crate::binder::Binder;
@@ -48,9 +49,9 @@ impl DeclaredType {
     }
 
     /// That of a query's column.
-    pub fn of_column(ty: Type, modifier: Option<plan::Modifier>, collation: Collation) -> Self {
-        let (ty, second_digits) = modifier.unwrap_or((ty.unconstrained(), None));
-        Self { ty, second_digits, collation: Some(collation), domain: None }
+    pub fn of_column(ty: Type, modifier: Option<Modifier>, collation: Collation) -> Self {
+        let Modifier { ty, second_digits, domain } = modifier.unwrap_or(Modifier::plain(ty.unconstrained(), None));
+        Self { ty, second_digits, collation: Some(collation), domain }
     }
 
     /// Casts as an assignment does.

@@ -28,11 +28,12 @@ pub use borrowed::is_borrowed;
 use expr::{Column, Expr};
 pub(crate) use lookup::as_column;
 pub use lookup::callee_of;
-use model::catalog::{Relation, Returns, Routine, Volatility};
+use model::catalog::{Returns, Routine, Volatility};
 use model::{ObjectId, Result, SqlError, SqlState};
 use plan::logical::Logical;
 
 use crate::binder::Binder;
+use crate::domains::Strictness;
 use crate::invocation::Repeats;
 use crate::node_id::NodeId;
 use crate::refusal::refuse;
@@ -91,6 +92,9 @@ impl Binder<'_> {
         match self.resolve_call(node, name, args, false)? {
             lookup::Resolved::BuiltIn(value) => Ok(Some(value)),
             lookup::Resolved::Routine(call) => {
+                if let Some(domain) = self.domains_of_result(&call.callee.routine)?.pop().flatten() {
+                    self.modifiers.domains_of_calls.insert(node, domain);
+                }
                 let outer = std::mem::replace(&mut self.calls.follows_planned_effect, follows_effect);
                 let value = self.value_of_written_call(node, call, awaited);
                 self.calls.follows_planned_effect = outer;
@@ -154,25 +158,25 @@ impl Binder<'_> {
         Ok(match routine.returns {
             Returns::Value(ty) => vec![ty.domain()],
             Returns::Outputs => routine.outputs().map(|output| output.ty.domain()).collect(),
-            // A table's rows have been checked, and a composite type's have not.
-            Returns::Row(id) => {
-                let is_composite = self.catalog.get(id).is_some_and(Relation::is_composite);
-                self.catalog.row_columns(id)?.iter().map(|column| column.domain.filter(|_| is_composite)).collect()
-            }
+            Returns::Row(id) => self.catalog.row_columns(id)?.iter().map(|column| column.domain).collect(),
         })
     }
 
+    /// A column that the body is known to take from one of the same domain is left alone, so conditions can still pass it.
     fn within_domains(
         &mut self,
         plan: Logical,
         columns: &mut [Column],
-        domains: Vec<Option<ObjectId>>,
+        domains: &[Option<ObjectId>],
+        strictness: Strictness,
     ) -> Result<Logical> {
         let mut checked = Vec::new();
         for (column, domain) in columns.iter_mut().zip(domains).filter(|(_, domain)| domain.is_some()) {
-            let value = self.within_domain((*column).into(), domain)?;
-            *column = self.columns.add_like(*column);
-            checked.push((*column, value));
+            if self.columns.declared_type(*column).domain != *domain {
+                let value = self.within_domain_as((*column).into(), *domain, strictness)?;
+                *column = self.columns.add_like(*column);
+                checked.push((*column, value));
+            }
         }
         Ok(if checked.is_empty() { plan } else { plan.extend(checked) })
     }
@@ -253,8 +257,10 @@ impl Binder<'_> {
                     let inlined = if with_ordinality { None } else { binder.inline_rows(&call)? };
                     inlined.map_or_else(|| binder.interpreted_rows(call), Ok)
                 })?;
-                let plan = self.within_domains(plan, &mut columns, domains)?;
-                let plan = self.as_declared(plan, &mut columns, row_type)?;
+                let is_of_table = row_type.and_then(|id| self.catalog.get(id)).is_some_and(|it| !it.is_composite());
+                let strictness = if is_of_table { Strictness::OfStoredRow } else { Strictness::Full };
+                let plan = self.within_domains(plan, &mut columns, &domains, strictness)?;
+                let plan = self.as_declared(plan, &mut columns, &domains, row_type)?;
                 columns.iter().zip(collation).for_each(|(column, it)| self.give_collation(*column, it));
                 (plan, columns, names)
             }
@@ -270,9 +276,17 @@ impl Binder<'_> {
         Ok((plan, Source { name: vec![own_name.to_owned()], row, ..Source::anonymous(fields) }))
     }
 
-    /// The outputs of a function have no modifiers, unless they are a relation's columns.
-    fn as_declared(&mut self, plan: Logical, columns: &mut [Column], row_type: Option<ObjectId>) -> Result<Logical> {
-        columns.iter().for_each(|column| self.columns.set_modifier(*column, None));
+    /// The outputs of a function have no modifiers, unless they are of domains or a relation's columns.
+    fn as_declared(
+        &mut self,
+        plan: Logical,
+        columns: &mut [Column],
+        domains: &[Option<ObjectId>],
+        row_type: Option<ObjectId>,
+    ) -> Result<Logical> {
+        for (position, column) in columns.iter().enumerate() {
+            self.columns.set_modifier(*column, self.modifier_of_domain(domains.get(position).copied().flatten()));
+        }
         let Some(relation) = row_type else { return Ok(plan) };
         let mut rounded = Vec::new();
         for (column, stored) in columns.iter_mut().zip(self.catalog.row_columns(relation)?.iter()) {
@@ -281,7 +295,7 @@ impl Binder<'_> {
                 *column = self.columns.add_like(*column);
                 rounded.push((*column, value));
             }
-            self.columns.set_modifier(*column, Some((stored.ty, stored.second_digits)));
+            self.columns.set_modifier(*column, Some(plan::Modifier::of_stored(stored)));
         }
         Ok(if rounded.is_empty() { plan } else { plan.extend(rounded) })
     }

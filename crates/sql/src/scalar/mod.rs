@@ -111,10 +111,15 @@ impl Binder<'_> {
             value.map(long_constant::without_overflow)
         });
         self.modifiers.is_in_choice = was_in_choice;
-        let value = value.map_err(|error| expr.blame(error))?;
-        self.check_object_names(&value, 2)?;
+        let mut value = value.map_err(|error| expr.blame(error))?;
         // A variable stands for the caller's own expression.
-        if !matches!(expr.kind, ast::ExprKind::Column(_) | ast::ExprKind::Parameter(_)) {
+        let is_variable = matches!(expr.kind, ast::ExprKind::Column(_) | ast::ExprKind::Parameter(_));
+        if !is_variable {
+            self.read_stored_intervals(&mut value);
+            self.read_enums_of_moment(&mut value)?;
+        }
+        self.check_object_names(&value, 2)?;
+        if !is_variable {
             self.check_suits_frame(&value)?;
         }
         self.calls.tables_read.extend(crate::system_state::state_read_by(&value));
@@ -312,8 +317,10 @@ impl Binder<'_> {
         let mut results = vec![Expr::null(Type::Unknown)];
         for (condition, result) in branches {
             conditions.push(match &operand {
-                Some(operand) => expr::compare(CompareOp::Eq, self.copy_of(operand)?, self.scalar(condition)?)
-                    .map_err(|error| condition.blame_value(error))?,
+                Some(operand) => self.record_part(|binder| {
+                    expr::compare(CompareOp::Eq, binder.copy_of(operand)?, binder.scalar(condition)?)
+                        .map_err(|error| condition.blame_value(error))
+                })?,
                 None => self.boolean("CASE/WHEN", condition)?,
             });
             let holds = conditions.last_mut().filter(|_| is_reached_once).and_then(|it| self.decide(it));

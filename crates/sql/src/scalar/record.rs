@@ -47,7 +47,11 @@ impl Binder<'_> {
             args.push(expr::coerce(value, ty, Coercion::Implicit)?);
         }
         refuse(shape.depth > MAX_DEPTH, &format!("nesting rows and arrays more than {MAX_DEPTH} deep"))?;
-        args.insert(0, expr::record_heading(shape.fields.iter().map(|(name, ty)| (name.as_str(), *ty))));
+        let columns = relation.and_then(|id| self.catalog.row_columns(id).ok()).unwrap_or_default();
+        let entries = shape.fields.iter().enumerate().map(|(position, (name, ty))| {
+            (name.as_str(), *ty, columns.get(position).and_then(|column| column.domain))
+        });
+        args.insert(0, expr::record_heading(entries));
         expr::call_as("(row)", args, self.shapes.intern(shape))
     }
 
@@ -90,7 +94,7 @@ impl Binder<'_> {
             let has_aliases = fields.iter().zip(columns.iter()).any(|((name, _), column)| *name != column.name);
             if has_aliases && (self.taken_apart == Some(node.id()) || self.row_reading.is_earlier()) {
                 heading =
-                    Some(expr::record_heading(columns.iter().map(|it| (it.name.as_str(), it.ty.unconstrained()))));
+                    Some(expr::record_heading(columns.iter().map(|it| (it.name.as_str(), it.ty.unconstrained(), it.domain))));
             } else {
                 fields.iter_mut().zip(columns.iter()).for_each(|((name, _), column)| name.clone_from(&column.name));
             }

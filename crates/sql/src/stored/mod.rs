@@ -188,6 +188,8 @@ impl<'a> Binder<'a> {
         bind: impl FnOnce(&mut Self, Source) -> Result<Expr>,
     ) -> Result<bool> {
         let mut binder = self.describing();
+        // Each call stays one, so no function's body is judged in its place.
+        binder.calls.are_only_defined = true;
         let values: Vec<_> = table.columns.iter().map(|it| binder.columns.add(&it.name, it.ty)).collect();
         let row = binder.row_of(table, &values);
         let mut value = bind(&mut binder, row)?;

@@ -7,7 +7,7 @@
 //! their text with the literals that were still untyped. Each use of a text, copies included, must have a cast to one
 //! and the same type. Otherwise there is no telling which literal is the moment, and the definition is refused.
 
-use expr::Expr;
+use expr::{Context, Expr};
 use itertools::Itertools;
 use model::{Registry, Result, Type};
 use plan::logical::Logical;
@@ -25,9 +25,9 @@ fn session_literal(expr: &Expr) -> Option<(&str, Type)> {
     let Expr::Cast { input, to, .. } = expr else { return None };
     let text = untyped_text(input)?;
     let is_of_session = match to.element().unwrap_or(*to) {
-        Type::Date | Type::Time | Type::Timestamp | Type::TimestampTz | Type::Enum(_) => true,
+        Type::Enum(_) => true,
         Type::Reg(registry) => is_stored_by_oid(registry),
-        _ => false,
+        _ => expr::is_read_by_settings(*to),
     };
     is_of_session.then_some((text, *to))
 }
@@ -77,6 +77,17 @@ impl Binder<'_> {
                 }
             });
         }
+    }
+
+    /// Release 0.5 kept an interval's literal as it was written. It is read in the default style, whatever the session's is.
+    pub fn read_stored_intervals(&self, value: &mut Expr) {
+        if self.environment.context().interval_style == Context::default().interval_style || !self.is_in_stored_text() {
+            return;
+        }
+        value.replace(&mut |part| {
+            let (_, ty) = session_literal(part).filter(|(_, ty)| ty.element().unwrap_or(*ty) == Type::Interval)?;
+            Some(Expr::Literal(expr::evaluate_constant(part, &Context::default()).ok()?, ty))
+        });
     }
 
     /// Notes the literals in a row of VALUES, or in the outputs of a set operation's arm, once they have their types.
@@ -139,6 +150,18 @@ impl Binder<'_> {
         let others = recorded.settle(literals, start.readings)?;
         if has_operands_in_plan(node) {
             recorded.in_plan.extend(others);
+        }
+        Ok(bound)
+    }
+
+    /// Binds a part of a node that gives its literals their types by itself, as each WHEN of a simple CASE does.
+    pub fn record_part(&mut self, bind: impl FnOnce(&mut Self) -> Result<Expr>) -> Result<Expr> {
+        let start = self.recorder.mark();
+        let mut bound = bind(self)?;
+        if self.recorder.is_on() {
+            let literals = self.recorder.recorded().untyped.split_off(start.untyped);
+            self.read_literals(&mut bound)?;
+            self.recorder.recorded().settle(literals, start.readings)?;
         }
         Ok(bound)
     }

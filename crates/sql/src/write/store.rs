@@ -76,7 +76,7 @@ impl Binder<'_> {
     ) -> Result<(Logical, Source)> {
         let row = self.row_of(table, &values);
         for (stored, value) in table.columns.iter().zip(&values) {
-            self.columns.set_modifier(*value, Some((stored.ty, stored.second_digits)));
+            self.columns.set_modifier(*value, Some(plan::Modifier::of_stored(stored)));
         }
         let mut checks = self.row_checks(table, &values, old)?;
         checks.extend(self.partition_checks(table, &values)?);

@@ -1,7 +1,6 @@
 """A partitioned table has a default that names one of its partitions. The restore fails with 0A000, and the partition is missing.
 
 Promise: docs/greenplum.md: "`pg_dump` and `pg_restore` work, in every format".
-Likely cause: the dump makes the partition as a table with that default, and "a default that names its own table is not supported".
 Control: the same table with a default that names another.
 """
 

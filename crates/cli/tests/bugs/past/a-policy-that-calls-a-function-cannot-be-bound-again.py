@@ -2,7 +2,6 @@
 and say to change a type back. So do they, and UNDROP, if a parameter is renamed, or a column that such a policy reads is widened.
 
 Promise: docs/undo.md: policies "go on using the tables and functions that they used".
-Cause: `check_still_binds` in crates/sql/src/rebinding.rs binds a policy while `is_in_stored_text` is false, so that no user's function is found.
 Control: with CONTROL=1 the default stays as it was.
 """
 

@@ -221,7 +221,7 @@ async fn what_is_still_shown_today_can_be_read_in_the_past() {
 }
 
 #[tokio::test]
-async fn what_comes_back_finds_its_columns_by_name_and_is_bound_again() {
+async fn what_comes_back_finds_its_columns_by_name_and_needs_the_same_types() {
     let (_cluster, db, clerk) = with_clerk().await;
     start_afresh(&db).await;
     let remake = async |ty: &str| {
@@ -234,9 +234,13 @@ async fn what_comes_back_finds_its_columns_by_name_and_is_bound_again() {
     db.run("DROP TABLE t, assigned; CREATE TABLE assigned AS SELECT 2 AS desk, 'clerk' AS login").await;
     assert_eq!(state_of(&db, "UNDROP TABLE t").await, "42703");
     db.run("ALTER TABLE assigned ADD id bigint DEFAULT 1; GRANT SELECT ON assigned TO clerk").await;
-    remake("text").await;
     assert_eq!(state_of(&db, "UNDROP TABLE t").await, "42804");
-    remake("bigint").await;
+    db.run("ALTER TABLE assigned ALTER id TYPE int").await;
+    for other in ["text", "bigint"] {
+        remake(other).await;
+        assert_eq!(state_of(&db, "UNDROP TABLE t").await, "42804");
+    }
+    remake("int").await;
     db.run("UNDROP TABLE t").await;
     assert_eq!(clerk.rows("SELECT secret FROM t").await, ["XX00"]);
     assert_eq!(state_of(&db, "INSERT INTO t VALUES (0)").await, "23514");

@@ -127,12 +127,13 @@ async fn a_policy_that_comes_back_reads_its_own_table_and_no_strangers_namesake(
 
     db.run("RESET ROLE; DROP TABLE payment; ALTER TABLE listed ALTER id TYPE text").await;
     assert_eq!(state_of(&db, "UNDROP TABLE payment").await, "42804");
-    db.run("ALTER TABLE listed ALTER id TYPE numeric USING id::numeric; UNDROP TABLE payment; SET ROLE clerk").await;
+    db.run("ALTER TABLE listed ALTER id TYPE numeric USING id::numeric").await;
+    assert_eq!(state_of(&db, "UNDROP TABLE payment").await, "42804");
+    db.run("ALTER TABLE listed ALTER id TYPE int; UNDROP TABLE payment; SET ROLE clerk").await;
     assert_eq!(db.value("SELECT count(*) FROM payment").await, "1");
 
     db.run("RESET ROLE; DROP TABLE payment; ALTER TABLE listed DROP id").await;
     assert_eq!(state_of(&db, "UNDROP TABLE payment").await, "42703");
-    db.run("ALTER TABLE allowed ALTER id TYPE numeric").await;
     db.run("DROP TABLE listed; ALTER TABLE allowed ADD note text; ALTER TABLE allowed RENAME TO listed").await;
     assert_eq!(state_of(&db, "UNDROP TABLE payment").await, "42501");
     db.run("ALTER TABLE listed OWNER TO CURRENT_USER; UNDROP TABLE payment").await;

@@ -1,0 +1,30 @@
+-- A condition on an outer value restricts its table before any join, grouping or view above that can fail for the other rows.
+CREATE TABLE setting (customer int, key text, value text);
+INSERT INTO setting SELECT n, 'home', n FROM generate_series(1, 300) n;
+INSERT INTO setting SELECT n, 'spare', 2 * n FROM generate_series(1, 300) n;
+INSERT INTO setting SELECT n, 'iban', 'DE' || n FROM generate_series(1, 300) n;
+CREATE TABLE depot AS SELECT generate_series(1, 10) AS id;
+CREATE TABLE wanted AS SELECT * FROM (VALUES ('home'), ('spare')) it (name);
+CREATE TABLE kind AS SELECT * FROM (VALUES ('home'), ('spare'), ('iban')) it (key);
+CREATE VIEW numbered AS SELECT key, value::int AS number FROM setting;
+CREATE VIEW total AS SELECT key, sum(value::int) FROM setting GROUP BY key;
+CREATE VIEW ranked AS SELECT key, rank() OVER (PARTITION BY key ORDER BY value::int) FROM setting;
+CREATE VIEW doubled AS SELECT * FROM numbered UNION ALL SELECT key, value::int + 1 FROM setting;
+ANALYZE;
+
+SELECT name, (SELECT count(*) FROM setting JOIN depot ON value::int = id WHERE key = name) FROM wanted;
+SELECT name, (SELECT count(*) FROM depot JOIN setting ON value::int = id AND key = name) FROM wanted;
+SELECT name, (SELECT count(*) FROM depot, setting WHERE value::int = id AND upper(key) = upper(name)) FROM wanted;
+SELECT name, (SELECT count(*) FROM depot JOIN setting ON customer = id WHERE value::int > 3 AND key = name) FROM wanted;
+SELECT name, (SELECT count(value) FROM depot LEFT JOIN setting ON key = name AND value::int = id) FROM wanted;
+SELECT name, (SELECT count(id) FROM setting LEFT JOIN depot ON value::int = id WHERE key = name) FROM wanted;
+SELECT name, (SELECT count(*) FROM numbered JOIN depot ON number = id WHERE key = name) FROM wanted;
+SELECT name, (SELECT count(*) FROM doubled JOIN depot ON number = id WHERE key = name) FROM wanted;
+SELECT name, (SELECT sum FROM total WHERE key = name) FROM wanted;
+SELECT name, (SELECT max(rank) FROM ranked WHERE key = name) FROM wanted;
+SELECT name, (SELECT count(*) FROM kind JOIN setting USING (key) WHERE kind.key = name AND value::int > 3) FROM wanted;
+SELECT name, (SELECT count(*) FROM setting WHERE key = name AND value::int IN (SELECT id FROM depot)) FROM wanted;
+SELECT name, (SELECT count(*) FROM setting WHERE key = name AND EXISTS (SELECT FROM depot WHERE id = value::int)) FROM wanted;
+SELECT name FROM wanted WHERE EXISTS (SELECT FROM setting JOIN depot ON value::int = id WHERE key = name);
+SELECT name, n FROM wanted, LATERAL (SELECT count(*) AS n FROM setting JOIN depot ON value::int = id WHERE key = name) it;
+SELECT name, (WITH own AS (SELECT key, value::int AS n FROM setting) SELECT count(*) FROM own JOIN depot ON n = id WHERE key = name) FROM wanted;
