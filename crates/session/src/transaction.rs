@@ -311,7 +311,11 @@ impl Transaction {
         let past = released.map(|fixed| Arc::new(PastReads { as_of: Some(fixed.commit), moments: Vec::new() }));
         let snapshot = pinned.unwrap_or(latest);
         // Another transaction may have taken a name that this one has used, and then this one can never commit.
-        let apply = || committed.with(&crate::role_changes::rebased(&work.catalog, committed.roles()));
+        let apply = || {
+            let is_outdated = || self.premises.iter().any(|(_, premise)| !committed.holds(premise));
+            let applied = committed.with(&crate::role_changes::rebased(&work.catalog, committed.roles()));
+            applied.map_err(|error| if is_outdated() { model::catalog::changed_meanwhile() } else { error })
+        };
         // A change of a few bytes may stand for thousands of partitions, which each view has anew.
         let (catalog, catalog_memory) = match work.catalog.is_empty() {
             true => (committed, None),

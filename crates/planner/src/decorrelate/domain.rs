@@ -21,7 +21,6 @@ use plan::logical::{CteId, JoinKind, Logical};
 
 use super::gate::rows_that_ask;
 use super::reuse::{Kept, can_be_copied};
-use super::selection::select_before_joins;
 use super::turns::order_of_calls;
 use super::volatile::{is_evaluated_anew, varies_by_outer_row};
 use super::{
@@ -169,7 +168,7 @@ impl Decorrelator<'_> {
             kept.push(self.store(&mut values)?);
         }
         if outer.is_exact {
-            select_before_joins(&mut right, outer);
+            self.select_first(&mut right, outer, &values)?;
             self.add_gates(&mut right, &values, false)?;
         }
         let mut conjuncts = Vec::new();

@@ -21,7 +21,7 @@
 //! [`gate`]s. That costs more, so a subquery is exact only if it has a guard and a [`Hazard`]. If the others do raise
 //! an error, the session plans the statement again without speculation, and reports only what that plan raises.
 //! Where that would be noticed, they are exact from the start. In an exact one, [`selection`] keeps the rows that no outer row
-//! asks for away from the joins above them.
+//! asks for away from what can fail.
 //!
 //! Invariant: afterwards no node uses a column that its inputs do not output, and every mark's test is TRUE.
 

@@ -34,7 +34,7 @@ pub use aggregates::{
     Combination, bitmap_word, combine, compute_arguments_first, expand_postponed, is_postponed,
     lower as lower_aggregates, may_be_single_stage,
 };
-pub use barriers::remove as remove_barriers;
+pub use barriers::{leakproof_outputs, remove as remove_barriers};
 pub use ctes::inline as inline_ctes;
 pub use dependent_keys::eliminate as eliminate_dependent_keys;
 pub use early_limits::add as add_early_limits;

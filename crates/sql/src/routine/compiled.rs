@@ -207,6 +207,7 @@ impl<'b, 'a> Builder<'b, 'a> {
     /// An expression of the binder's columns, as one of the variables' numbers.
     fn own(&self, mut expr: Expr) -> Result<Expr> {
         refuse(!is_portable(&expr), "this expression in a program")?;
+        self.binder.read_enums_of_moment(&mut expr)?;
         expr.replace(&mut |part| part.as_column().map(|it| Column { id: self.number(it), ..it }.into()));
         // As a constant, `now()::date` would miss the change.
         if self.binder.calls.sets_time_style && !expr.is_immutable() {

@@ -28,7 +28,7 @@ pub use borrowed::is_borrowed;
 use expr::{Column, Expr};
 pub(crate) use lookup::as_column;
 pub use lookup::callee_of;
-use model::catalog::{Returns, Routine, Volatility};
+use model::catalog::{Returns, Routine, SignatureType, Volatility};
 use model::{ObjectId, Result, SqlError, SqlState};
 use plan::logical::Logical;
 
@@ -92,15 +92,26 @@ impl Binder<'_> {
         match self.resolve_call(node, name, args, false)? {
             lookup::Resolved::BuiltIn(value) => Ok(Some(value)),
             lookup::Resolved::Routine(call) => {
-                if let Some(domain) = self.domains_of_result(&call.callee.routine)?.pop().flatten() {
+                let chosen = self.domain_of_polymorphic_result(&call.callee.routine, args);
+                if let Some(domain) = self.domains_of_result(&call.callee.routine)?.pop().flatten().or(chosen) {
                     self.modifiers.domains_of_calls.insert(node, domain);
                 }
                 let outer = std::mem::replace(&mut self.calls.follows_planned_effect, follows_effect);
                 let value = self.value_of_written_call(node, call, awaited);
                 self.calls.follows_planned_effect = outer;
-                value.map(Some)
+                self.within_domain_as(value?, chosen, Strictness::OfStoredRow).map(Some)
             }
         }
+    }
+
+    /// The domain that all of a call's `anyelement` arguments are known to have, if it returns that type.
+    fn domain_of_polymorphic_result(&self, routine: &Routine, args: &[ast::Expr]) -> Option<ObjectId> {
+        if routine.returns != Returns::Value(SignatureType::AnyElement) || routine.returns_set {
+            return None;
+        }
+        let polymorphic = routine.inputs().zip(args).filter(|(parameter, _)| parameter.ty.is_polymorphic());
+        let typed = polymorphic.filter(|(_, arg)| !matches!(arg.kind, ast::ExprKind::Literal(ast::Literal::Null)));
+        crate::modifiers::agreed(typed.map(|(_, arg)| self.modifiers.of_node(arg)))?.domain
     }
 
     /// Binds a call in an expression, if a user's function replaces the built-in set-returning one.

@@ -182,8 +182,9 @@ impl Request<'_, '_> {
             ("min" | "max", [arg]) if let Some(locale) = self.binder.collations.order_of([arg])? => {
                 let key = key_with_padding(self.binder.evaluated_once(arg.clone()), locale)?;
                 let extreme = self.add(if name == "min" { Min } else { Max }, vec![key], Vec::new(), Type::Bytea);
+                let ty = if let Type::Varchar(_) = arg.ty() { Type::Text } else { arg.ty() };
                 return Ok(expr::collate(
-                    text_of_key(extreme, arg.ty(), locale)?,
+                    text_of_key(extreme, ty, locale)?,
                     Derivation::implicit(self.binder.collations.of(arg)),
                 ));
             }

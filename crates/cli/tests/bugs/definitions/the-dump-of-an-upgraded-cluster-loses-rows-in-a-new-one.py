@@ -11,6 +11,7 @@ BIN = "/usr/lib/postgresql/15/bin"
 
 with rig.Cluster(hosts=3, segments_per_host=1) as old, rig.Cluster(hosts=3, segments_per_host=1, port=13000) as new:
     db = old.connect()
+    db.execute("CREATE SCHEMA first")
     (before,) = db.execute("SELECT now()::text").fetchone()
     db.execute("CREATE DATABASE ledgerline LOCALE 'C'")
     db.execute("CREATE TABLE town (name text CHECK (name = lower(name))); INSERT INTO town VALUES ('Ä')")

@@ -51,7 +51,6 @@ CREATE PROCEDURE netted(a int, b int, c int) LANGUAGE sql AS 'SELECT a + b - c';
 DROP PROCEDURE netted(int, int, int);
 DROP PROCEDURE netted(IN int, int, int);
 DROP PROCEDURE netted(int, int, int);
--- expect: 0A000
 CREATE TABLE vain (name text DEFAULT 'vain'::regclass::text);
 -- expect: 0A000
 CREATE FUNCTION first_of(shipper[]) RETURNS int LANGUAGE sql AS 'SELECT 1';

@@ -44,7 +44,6 @@ SELECT '2025-06-01' AS label, * FROM generate_series('2025-06-01', timestamptz '
 SELECT (at, amount) IN (('2025-01-31 20:00', 100), ('2025-01-31 20:00', 10)), (at, amount) < ('2025-01-31 21:00', 0) FROM bill;
 -- expect: 0A000
 CREATE VIEW two_types AS SELECT (at, due) < ('2025-02-01', '2025-02-01') FROM bill;
--- expect: 0A000
 CREATE VIEW two_types AS SELECT CASE at WHEN '2025-02-01' THEN '2025-02-01' END FROM bill;
 -- Each column of a set operation or of VALUES gives the same text its own type.
 SELECT at, due, 'text' FROM bill UNION ALL SELECT '1900-01-01', '1900-01-01', '1900-01-01';

@@ -52,3 +52,6 @@ CREATE TABLE joined AS SELECT item.price FROM generate_series(1, 3) n LEFT JOIN 
 SELECT * FROM joined;
 CREATE TABLE united AS SELECT price FROM item UNION ALL SELECT 1;
 INSERT INTO united VALUES (-1.005) RETURNING *;
+
+CREATE FUNCTION third(it anyelement) RETURNS anyelement LANGUAGE plpgsql AS $$BEGIN RETURN it / 3; END$$;
+SELECT third(1::price), third(price), third(1.0) FROM item;

@@ -10,6 +10,7 @@ CREATE VIEW numbered AS SELECT key, value::int AS number FROM setting;
 CREATE VIEW total AS SELECT key, sum(value::int) FROM setting GROUP BY key;
 CREATE VIEW ranked AS SELECT key, rank() OVER (PARTITION BY key ORDER BY value::int) FROM setting;
 CREATE VIEW doubled AS SELECT * FROM numbered UNION ALL SELECT key, value::int + 1 FROM setting;
+CREATE VIEW guarded WITH (security_barrier) AS SELECT key, value::int AS number FROM setting;
 ANALYZE;
 
 SELECT name, (SELECT count(*) FROM setting JOIN depot ON value::int = id WHERE key = name) FROM wanted;
@@ -28,3 +29,8 @@ SELECT name, (SELECT count(*) FROM setting WHERE key = name AND EXISTS (SELECT F
 SELECT name FROM wanted WHERE EXISTS (SELECT FROM setting JOIN depot ON value::int = id WHERE key = name);
 SELECT name, n FROM wanted, LATERAL (SELECT count(*) AS n FROM setting JOIN depot ON value::int = id WHERE key = name) it;
 SELECT name, (WITH own AS (SELECT key, value::int AS n FROM setting) SELECT count(*) FROM own JOIN depot ON n = id WHERE key = name) FROM wanted;
+SELECT name, (SELECT count(*) FROM guarded JOIN depot ON number = id WHERE key = name) FROM wanted;
+SELECT name, (SELECT count(*) FROM setting WHERE key = name AND value::int = customer) FROM wanted;
+SELECT name, (SELECT count(*) FROM setting WHERE key = name AND value::int = length(name)) FROM wanted;
+SELECT name, (SELECT count(*) FROM depot WHERE EXISTS (SELECT FROM setting WHERE key = name AND value::int = id)) FROM wanted;
+SELECT name FROM wanted WHERE 3 IN (SELECT value::int FROM setting WHERE key = name);
