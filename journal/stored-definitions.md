@@ -44,8 +44,8 @@ with 0A000 and a hint to add casts. This is the weakest part of the design: an i
 Only literals that need the session are stored as values: `timestamptz`, moments that mention the present, arrays of those,
 `regclass`, `regtype` and `regnamespace`. A `regrole` is refused, as in PostgreSQL. A `regproc` stays as text, and
 always names a built-in function. Release 0.1 kept a `regnamespace` as text too, which overlooked DROP SCHEMA. The binder now finds such a dependency among the
-terms. It is not in the list of dependencies, where 0.1 expects only relations, and not checked by the catalog, whose copies must all decide alike. DateStyle and IntervalStyle have one value each, so other literals stay as text. If either gets a second value,
-the stored text must go on being read in the first.
+terms. It is not in the list of dependencies, where 0.1 expects only relations, and not checked by the catalog, whose copies must all decide alike. A literal that DateStyle or IntervalStyle could change is stored as its value, and
+[an older interval](bugs/a-stored-interval-is-read-again-under-each-sessions-style.md) is read in the default style.
 
 ## What went wrong
 

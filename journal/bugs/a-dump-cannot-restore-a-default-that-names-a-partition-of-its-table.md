@@ -1,7 +1,8 @@
-# A dump cannot restore a default that names a partition of its table (open)
+# A dump could not restore a default that names a partition of its table
 
-- **Found by** an independent test of the fixes of dumps.
-- **How it shows.** The restore fails with "a default that names its own table is not supported", and that partition and its rows are missing.
-- **Likely cause.** The dump makes a partition as a table with all its defaults before attaching it, and a table's default may not name that table.
-- **Tried.** Nothing yet.
-- **Test.** The reproduction of this name, an expected failure.
+- **Found by** an independent test of dumps.
+- **How it showed.** The restore failed with "a default that names its own table is not supported", and that partition was missing.
+- **Cause.** The dump makes the partition as a table with that default, and a table was not in the catalog while its defaults were bound.
+- **Fix.** A default that lacks a name is bound again with its table there.
+- **Tests.** The reproduction of this name.
+- **Cost.** None.

@@ -85,9 +85,10 @@ pub use tree::{Column, ColumnId, CompareOp, Expr, Function};
 pub use type_properties::{equal_means_same, is_immutable_cast, is_lossless_cast, needs_key};
 pub use typing::{
     Coercion, ParameterInference, Scaled, array_type, behind_key, bound, call, call_as, call_system_function,
-    call_under, coerce, collate, is_read_by_settings, common_type, compare, compare_any, compare_by_keys, empty_array, fits, fixed_scale,
-    ignoring_subscripts, in_list, is_passable, items_of_in, keep_best_overloads, key_of, key_of_text, key_with_padding,
-    number_literal, operand_types, spell_casts_to_text, split_scales, text_of_key, unify,
+    call_under, coerce, collate, common_type, compare, compare_any, compare_by_keys, empty_array, fits, fixed_scale,
+    ignoring_subscripts, in_list, is_passable, is_read_by_settings, items_of_in, keep_best_overloads, key_of,
+    key_of_text, key_with_padding, number_literal, operand_types, spell_casts_to_text, split_scales, text_of_key,
+    unify,
 };
 pub use unnest::Unnester;
 pub use value_formats::text::read_bool;

@@ -49,11 +49,7 @@ pub(crate) enum Declared {
 
 impl Declared {
     /// A variable of this kind before it is given a value, with the type of it or of each of its fields.
-    pub fn empty_variable(
-        &self,
-        variables: &Variables,
-        types: &TypeResolver,
-    ) -> Result<(Content, Vec<DeclaredType>)> {
+    pub fn empty_variable(&self, variables: &Variables, types: &TypeResolver) -> Result<(Content, Vec<DeclaredType>)> {
         let scalar = |declared: DeclaredType| (Content::Scalar(Expr::null(declared.ty)), vec![declared]);
         let row = |columns: Vec<(String, DeclaredType)>| {
             let (fields, types) = columns.into_iter().map(|(name, it)| ((name, Expr::null(it.ty)), it)).unzip();

@@ -12,12 +12,12 @@ use model::catalog::{Catalog, CheckConstraint, DOMAIN_VALUE, Definition, Domain,
 use model::{ColumnNumber, ObjectId, Result, SqlError, SqlState, StorageId, Type, Value};
 use plan::logical::Check;
 
+use crate::Collation;
 use crate::binder::Binder;
 use crate::relation::empty_table;
 use crate::scalar::{is_null, not, round_time};
 use crate::scope::Source;
 use crate::syntax::too_complex;
-use crate::Collation;
 
 /// A domain's NOT NULL or CHECK, as a check of one column.
 pub(crate) struct DomainConstraint {

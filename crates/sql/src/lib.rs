@@ -108,13 +108,13 @@ pub use for_update::search_for_locked_rows;
 pub use in_memory::InMemory;
 pub use invocation::{CallKey, CallResult, Callee, Invocation, Repeats, SpilledRows};
 pub use orphans::Orphans;
+pub use other_locale::check_restored_table;
 pub use parameters::Parameters;
 pub use parsed::{Parsed, Summary};
 pub use past::moment_of;
 pub use prepared_literals::read_literals;
 pub use program_builder::{Label, ProgramBuilder};
 pub use proposed_keys::{contested_keys, recorded_values};
-pub use other_locale::check_restored_table;
 pub use routine::{callee_of, is_borrowed};
 pub use scan_of_rows::ScanOfRows;
 pub use statement::{

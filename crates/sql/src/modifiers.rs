@@ -316,7 +316,7 @@ impl Binder<'_> {
                 self.modifier_of_domain(self.named_type(written).ok()?.domain)
             }
             Node::Parameter(number) => self.modifier_of_domain(self.domain_of_parameter(*number)),
-            Node::Call(_) if let Some(domain) = self.modifiers.domains_of_calls.get(&node.id()) => {
+            Node::Call(call) if let Some(domain) = self.modifiers.domains_of_calls.get(&call.id()) => {
                 self.modifier_of_domain(Some(*domain))
             }
             Node::Collate(operand, _) => of(operand),

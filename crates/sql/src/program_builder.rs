@@ -4,8 +4,8 @@ use expr::program::{Condition, Handler};
 use expr::{Column, Expr};
 use model::{Result, SqlState, Type};
 
-use crate::{Parsed, TypeResolver};
 use crate::variables::{DeclaredType, Variables};
+use crate::{Parsed, TypeResolver};
 
 /// A place in a program, to which steps may jump before it is known.
 #[derive(Clone, Copy)]

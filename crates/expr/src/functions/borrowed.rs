@@ -14,7 +14,11 @@ use crate::vector::cell::Cell;
 
 pub const FUNCTIONS: &[Overload] = &[
     // The second argument is a NULL of the type that is wanted.
-    function("(try_cast)", &[ANY, ANY], ANY, try_cast).means(super::Meaning::TryCast).sees_nulls().stable().refined(|args| args.get(1).map(Expr::ty)),
+    function("(try_cast)", &[ANY, ANY], ANY, try_cast)
+        .means(super::Meaning::TryCast)
+        .sees_nulls()
+        .stable()
+        .refined(|args| args.get(1).map(Expr::ty)),
     function("(datediff)", &[Type::Interval, Timestamp, Timestamp], Int8, date_difference),
 ];
 

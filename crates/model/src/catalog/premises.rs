@@ -10,7 +10,8 @@ use std::collections::{BTreeSet, HashSet};
 
 use super::changes::still_needed;
 use super::{
-    Catalog, CatalogChange, DATABASE, Definition, Policy, QualifiedName, Relation, TEMPLATE, TableColumn, changed_meanwhile,
+    Catalog, CatalogChange, DATABASE, Definition, Policy, QualifiedName, Relation, TEMPLATE, TableColumn,
+    changed_meanwhile,
 };
 use crate::{Collation, ColumnNumber, LockMode, ObjectId, Result, Type};
 

@@ -52,10 +52,10 @@ use samples::Partners;
 pub use turns::Turns;
 use volatile::{is_evaluated_anew, joins_effect, joins_sequence_read, varies_by_outer_row};
 
-use crate::{Options, speculation};
 use crate::rewrite::{self, Pushdown, contains};
 use crate::scalar::{ColumnSet, only_if};
 use crate::subquery_joins::{correlated_columns, is_subquery, joins_subquery};
+use crate::{Options, speculation};
 
 pub fn decorrelate(
     mut root: Logical,

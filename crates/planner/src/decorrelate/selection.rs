@@ -39,7 +39,7 @@ impl Decorrelator<'_> {
         let feeds_risk =
             is_at_risk || !node.own_errors().is_empty() || node.exprs().into_iter().any(|it| by.fails_by_rows(it));
         let mut handed = by.hand_down(node, &mut conjuncts).into_iter();
-        // An inner subquery has its turn when it is joined in. 
+        // An inner subquery has its turn when it is joined in.
         let has_subquery = joins_subquery(node);
         let feeds_risk = feeds_risk || has_subquery && node.inputs()[1].can_fail();
         for input in node.inputs_mut().into_iter().take(if has_subquery { 1 } else { usize::MAX }) {
@@ -73,7 +73,8 @@ impl Decorrelator<'_> {
     fn semi_joined(&mut self, rows: Logical, conjuncts: &[Expr], by: &Selector) -> Result<Logical> {
         let (values, renamed) = self.copy(by.domain)?;
         let mut condition = Expr::all(conjuncts.to_vec());
-        condition.replace(&mut |part| Some(renamed[&part.as_column().filter(|it| by.outer.contains(&it.id))?.id].into()));
+        condition
+            .replace(&mut |part| Some(renamed[&part.as_column().filter(|it| by.outer.contains(&it.id))?.id].into()));
         Ok(Logical::Barrier { input: Box::new(rows.join(JoinKind::Semi, values, condition)) })
     }
 }

@@ -164,7 +164,13 @@ impl Frame {
     }
 
     /// Converts a value to a variable's or a field's type, and holds it to that type's domain.
-    pub fn fit(&mut self, value: Typed, to: DeclaredType, strictness: Strictness, evaluator: &Evaluator) -> Result<Expr> {
+    pub fn fit(
+        &mut self,
+        value: Typed,
+        to: DeclaredType,
+        strictness: Strictness,
+        evaluator: &Evaluator,
+    ) -> Result<Expr> {
         let value = Expr::Literal(convert(value, to, &evaluator.context)?, to.ty);
         if let Some(program) = self.guard(to, strictness, evaluator)? {
             expr::evaluate_constant(&Expr::Program { program, args: vec![value.clone()] }, &evaluator.context)?;
@@ -249,7 +255,9 @@ impl Frame {
         };
         self.check_is_variable(position)?;
         let mut fields = self.variables.fields(position)?.to_vec();
-        for (((_, field), declared), value) in fields.iter_mut().zip(self.slots[position].types.clone()).zip(&mut values) {
+        for (((_, field), declared), value) in
+            fields.iter_mut().zip(self.slots[position].types.clone()).zip(&mut values)
+        {
             *field = self.fit(value, declared, Strictness::OfStoredRow, evaluator)?;
         }
         self.put(position, Content::Record(Some(fields)))

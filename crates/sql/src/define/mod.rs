@@ -38,7 +38,8 @@ use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
 
 use model::catalog::{
-    Access, CatalogChange, ObjectClass, Privileges, QualifiedName, Relation, Sequence, Table, TableColumn, no_such_schema,
+    Access, CatalogChange, ObjectClass, Privileges, QualifiedName, Relation, Sequence, Table, TableColumn,
+    no_such_schema,
 };
 use model::{LockMode, ObjectId, Result, RoleId, SqlError, SqlState};
 

@@ -4,9 +4,9 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use itertools::Itertools;
-use model::catalog::{Definition, ObjectClass, 
-    Bounds, CatalogChange, Distribution, Part, Partition, Privileges, QualifiedName, RangeBound, Relation, Subject,
-    Table, TableColumn,
+use model::catalog::{
+    Bounds, CatalogChange, Definition, Distribution, ObjectClass, Part, Partition, Privileges, QualifiedName,
+    RangeBound, Relation, Subject, Table, TableColumn,
 };
 use model::{Collation, ObjectId, Result, SqlError, SqlState, Type, Value};
 
@@ -18,9 +18,9 @@ use crate::define::Definer;
 use crate::query::Rows;
 use crate::relation::{SEGMENT_ID, empty_table};
 use crate::scope::Field;
-use crate::syntax::{ast, 
+use crate::syntax::{
     ColumnDefinition, ColumnSequence, CreateTable, DistributedBy, Including, Name, SequenceClauses, TableContent,
-    TableElement, syntax_error,
+    TableElement, ast, syntax_error,
 };
 use crate::type_name::NamedType;
 use crate::{Statement, WriteVerb};
@@ -250,7 +250,9 @@ impl Definer<'_> {
             let access = self.catalog.access_of_new(ObjectClass::Relation, self.user(), None);
             let creation = || CatalogChange::Create(Relation::Table(Arc::new(table.clone())), access);
             let is_name_missing = error.state == SqlState::UNDEFINED_TABLE;
-            let Some(Ok(catalog)) = is_name_missing.then(|| self.catalog.with(&[creation()])) else { return Err(error) };
+            let Some(Ok(catalog)) = is_name_missing.then(|| self.catalog.with(&[creation()])) else {
+                return Err(error);
+            };
             let mut binder = self.for_stored_text();
             binder.catalog = catalog;
             binder.define_default(column, Some(default))

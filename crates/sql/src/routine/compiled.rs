@@ -17,7 +17,6 @@ use plan::logical::Logical;
 use super::inline::{Body, as_expression, first_row};
 use super::joined_queries::JoinedQuery;
 use super::lookup::Call;
-use crate::{Parsed, TypeResolver};
 use crate::binder::Binder;
 use crate::calls::CallingRow;
 use crate::program_builder::{Label, ProgramBuilder, QueryRow, StepScope};
@@ -27,6 +26,7 @@ use crate::scalar::resolve_unknown;
 use crate::scope::Clause;
 use crate::syntax::Command;
 use crate::variables::{Collation, Variables};
+use crate::{Parsed, TypeResolver};
 
 /// Over all the calls of a statement, since each function may call others many times.
 const MAX_STEPS: usize = 5000;

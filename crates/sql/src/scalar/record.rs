@@ -48,9 +48,10 @@ impl Binder<'_> {
         }
         refuse(shape.depth > MAX_DEPTH, &format!("nesting rows and arrays more than {MAX_DEPTH} deep"))?;
         let columns = relation.and_then(|id| self.catalog.row_columns(id).ok()).unwrap_or_default();
-        let entries = shape.fields.iter().enumerate().map(|(position, (name, ty))| {
-            (name.as_str(), *ty, columns.get(position).and_then(|column| column.domain))
-        });
+        let entries =
+            shape.fields.iter().enumerate().map(|(position, (name, ty))| {
+                (name.as_str(), *ty, columns.get(position).and_then(|column| column.domain))
+            });
         args.insert(0, expr::record_heading(entries));
         expr::call_as("(row)", args, self.shapes.intern(shape))
     }
@@ -93,8 +94,9 @@ impl Binder<'_> {
             let columns = self.catalog.row_columns(id)?;
             let has_aliases = fields.iter().zip(columns.iter()).any(|((name, _), column)| *name != column.name);
             if has_aliases && (self.taken_apart == Some(node.id()) || self.row_reading.is_earlier()) {
-                heading =
-                    Some(expr::record_heading(columns.iter().map(|it| (it.name.as_str(), it.ty.unconstrained(), it.domain))));
+                heading = Some(expr::record_heading(
+                    columns.iter().map(|it| (it.name.as_str(), it.ty.unconstrained(), it.domain)),
+                ));
             } else {
                 fields.iter_mut().zip(columns.iter()).for_each(|((name, _), column)| name.clone_from(&column.name));
             }
