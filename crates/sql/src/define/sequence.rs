@@ -201,10 +201,6 @@ impl Definer<'_> {
             return Err(syntax_error("conflicting or redundant options"));
         }
         range_of(column.ty)?;
-        if column.domain.is_some() && identity.is_some() {
-            let message = "identity column type must be smallint, integer, or bigint";
-            return Err(SqlError::new(SqlState::INVALID_PARAMETER_VALUE, message));
-        }
         let problem = match table.identity(column.number) {
             _ if !column.not_null => Some("must be declared NOT NULL before identity can be added"),
             Some(_) => Some("is already an identity column"),
