@@ -35,8 +35,8 @@ def meaning(cluster, tables):
 def differences(locale):
     with rig.Cluster(hosts=3, segments_per_host=1, port=13000) as new:
         new.connect().execute(f"CREATE ROLE ann; CREATE DATABASE books {locale}")
-        restore = lambda table: new.command("restore", "--from", archive, "--database", "books", "--table", table).returncode == 0
-        tables = [table for table in ("parcel", "claim", "town") if restore(table)]  # a refusal is right too
+        restore = ("restore", "--from", archive, "--database", "books", "--table")
+        tables = [table for table in ("parcel", "claim", "town") if new.command(*restore, table).returncode == 0]  # a refusal is right too
         before, after = meaning(old, tables), meaning(new, tables)
         return tables, [f"{label} {after[label]}, not {before[label]}" for label in before if before[label] != after[label]]
 
