@@ -12,26 +12,17 @@ use model::catalog::{Catalog, CheckConstraint, DOMAIN_VALUE, Definition, Domain,
 use model::{ColumnNumber, ObjectId, Result, SqlError, SqlState, StorageId, Type, Value};
 use plan::logical::Check;
 
-use crate::Collation;
 use crate::binder::Binder;
 use crate::relation::empty_table;
 use crate::scalar::{is_null, not, round_time};
 use crate::scope::Source;
 use crate::syntax::too_complex;
+use crate::{Collation, Strictness};
 
 /// A domain's NOT NULL or CHECK, as a check of one column.
 pub(crate) struct DomainConstraint {
     pub check: CheckConstraint,
     pub error: SqlError,
-}
-
-/// Which of a domain's constraints a value must pass.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-pub enum Strictness {
-    Full,
-    /// For a part of a row that may come from a column of the same domain, which PostgreSQL would not check again.
-    /// So only what holds for all such values is asked: not NOT VALID checks, nothing of a NULL, and no check that needs a query.
-    OfStoredRow,
 }
 
 /// In the order in which PostgreSQL tests them: NOT NULL, and then the checks by name, from the innermost domain outwards.

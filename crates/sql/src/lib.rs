@@ -102,7 +102,6 @@ pub use database_command::Vacancy;
 pub use declarations::TypeResolver;
 pub use define::inherited_keys::{inherited_key_id, inherited_keys};
 pub use dispatch::{Bound, bind};
-pub use domains::Strictness;
 pub use environment::{Environment, Survey};
 pub use for_update::search_for_locked_rows;
 pub use in_memory::InMemory;
@@ -127,5 +126,5 @@ pub use syntax::{parse, parse_for_client, parse_name, parse_type, without_passwo
 pub use system_state::{SESSION_SETTINGS, SYSTEM_STATE, state_read_in};
 pub use type_name::ROW_ARRAY_OFFSET;
 pub use type_name::is_built_in_type;
-pub use variables::{Collation, Content, DeclaredType, NameConflict, Variable, Variables};
+pub use variables::{Collation, Content, DeclaredType, NameConflict, Strictness, Variable, Variables};
 pub use write_steps::steps_of_write;

@@ -18,6 +18,15 @@ pub struct DeclaredType {
     pub domain: Option<model::ObjectId>,
 }
 
+/// Which of a domain's constraints a value must pass.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub enum Strictness {
+    Full,
+    /// For a part of a row that may come from a column of the same domain, which PostgreSQL would not check again.
+    /// So only what holds for all such values is asked: not NOT VALID checks, nothing of a NULL, and no check that needs a query.
+    OfStoredRow,
+}
+
 #[derive(Clone, Default)]
 pub struct Variables {
     /// Outermost first, so a later one hides an earlier one of its name.

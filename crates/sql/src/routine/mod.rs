@@ -33,14 +33,13 @@ use model::{ObjectId, Result, SqlError, SqlState};
 use plan::logical::Logical;
 
 use crate::binder::Binder;
-use crate::domains::Strictness;
 use crate::invocation::Repeats;
 use crate::node_id::NodeId;
 use crate::refusal::refuse;
 use crate::scalar::round_time;
 use crate::scope::{Clause, Field, Source, WholeRow};
 use crate::syntax::ast;
-use crate::variables::NameConflict;
+use crate::variables::{NameConflict, Strictness};
 use crate::{Parsed, Statement};
 
 impl Binder<'_> {
