@@ -8,7 +8,7 @@ use expr::program::is_ledgerlines_own;
 use expr::{Coercion, Column, CompareOp, Expr};
 use model::catalog::Returns;
 use model::{Result, SqlError, SqlState, Type, Value};
-use sql::{Callee, Content, DeclaredType, Environment, Label, Parsed, ProgramBuilder, Variable, Variables};
+use sql::{Callee, Content, DeclaredType, Label, Parsed, ProgramBuilder, Strictness, Variable, Variables};
 
 use crate::conditions::state_named;
 use crate::program::*;
@@ -27,7 +27,6 @@ struct Enclosing<'p> {
 
 struct Compiler<'c, 'p> {
     program: &'c mut dyn ProgramBuilder,
-    environment: &'c dyn Environment,
     callee: &'c Callee,
     settings: Settings,
     variables: Variables,
@@ -78,7 +77,6 @@ impl Runtime {
         &self,
         callee: &Callee,
         arguments: &[Column],
-        environment: &dyn Environment,
         settings: Settings,
         program: &mut dyn ProgramBuilder,
     ) -> Result<()> {
@@ -92,7 +90,6 @@ impl Runtime {
         program.assign(found, Expr::FALSE)?;
         let mut compiler = Compiler {
             program,
-            environment,
             callee,
             settings,
             variables: Variables { on_conflict, numbered: routine.parameters.len(), ..Variables::default() },
@@ -111,7 +108,8 @@ impl Runtime {
             if let Some(argument) = argument.filter(|it| *it != variable) {
                 compiler.program.assign(variable, convert(argument.into(), DeclaredType::plain(ty))?)?;
             }
-            compiler.name(&parameter.name, Some(&routine.name.name), variable);
+            let types = vec![compiler.program.types().of_parameter(parameter.ty, ty)];
+            compiler.add(&parameter.name, Some(&routine.name.name), Content::Scalar(variable.into()), types, None);
             compiler.output = compiler.output.or(parameter.is_output().then_some(variable));
         }
         compiler.name("found", Some(&routine.name.name), found);
@@ -267,14 +265,18 @@ impl<'p> Compiler<'_, 'p> {
     }
 
     fn assign(&mut self, target: &[String], value: Expr) -> Result<()> {
+        self.assign_as(target, value, Strictness::Full)
+    }
+
+    fn assign_as(&mut self, target: &[String], value: Expr, strictness: Strictness) -> Result<()> {
         let (position, rest) = self.variables.find_target(target)?;
         if self.declarations[position].is_some_and(|it| it.is_constant) {
             return Err(unfit());
         }
-        self.store(position, rest, value)
+        self.store(position, rest, value, strictness)
     }
 
-    fn store(&mut self, position: usize, rest: &[String], mut value: Expr) -> Result<()> {
+    fn store(&mut self, position: usize, rest: &[String], mut value: Expr, strictness: Strictness) -> Result<()> {
         let variable = self.variables.value(position, rest)?.as_column().ok_or_else(unfit)?;
         if let Some(declaration) = self.declarations[position].filter(|it| it.is_not_null) {
             value = self.keep(value)?.into();
@@ -283,13 +285,12 @@ impl<'p> Compiler<'_, 'p> {
             self.require(is_not_null(value.clone()), SqlState::NULL_VALUE_NOT_ALLOWED, &message)?;
         }
         let field = rest.first().map_or(Ok(0), |field| self.variables.field_position(position, field))?;
-        let value = convert(value, self.variables.list[position].types[field])?;
-        let mut value = convert(value, DeclaredType::plain(variable.ty))?;
-        if let Variable { content: Content::Scalar(_), types, .. } = &self.variables.list[position]
-            && let Some(program) = types[0].guard(self.environment)?
-        {
+        let declared = self.variables.list[position].types[field];
+        let mut value = convert(value, declared)?;
+        if let Some(program) = self.program.types().guard(declared, strictness)? {
             value = Expr::Program { program, args: vec![value] };
         }
+        let value = convert(value, DeclaredType::plain(variable.ty))?;
         self.program.assign(variable, value)
     }
 
@@ -317,6 +318,7 @@ impl<'p> Compiler<'_, 'p> {
             self.require_at_most_one(row.count, SqlState::TOO_MANY_ROWS)?;
         }
         let mut targets = targets.clone();
+        let mut strictness = Strictness::Full;
         if let [only] = &targets[..]
             && let (position, []) = self.variables.find_target(only)?
             && matches!(self.variables.list[position].content, Content::Record(_))
@@ -334,10 +336,11 @@ impl<'p> Compiler<'_, 'p> {
             if (1..names.len()).any(|position| names[..position].contains(&names[position])) {
                 return Err(unfit());
             }
+            strictness = Strictness::OfStoredRow;
             targets = names.into_iter().map(|field| [&only[..], &[field]].concat()).collect();
         }
         let values = values.into_iter().chain(std::iter::repeat(Expr::null(Type::Text)));
-        targets.iter().zip(values).try_for_each(|(target, value)| self.assign(target, value))
+        targets.iter().zip(values).try_for_each(|(target, value)| self.assign_as(target, value, strictness))
     }
 
     /// The caller forgets its variables.
@@ -378,9 +381,9 @@ impl<'p> Compiler<'_, 'p> {
     fn declare(&mut self, declaration: &'p Declaration, label: Option<&str>) -> Result<()> {
         // The default cannot name the variable itself.
         let mut default = declaration.default.as_ref().map(|default| self.value(default)).transpose()?;
-        let (mut content, types) = declaration.kind.empty_variable(&self.variables, self.environment)?;
+        let (mut content, types) = declaration.kind.empty_variable(&self.variables, &self.program.types())?;
         // A domain may forbid NULL, and then its variable needs a default.
-        if matches!(content, Content::Scalar(_)) && types[0].has_constraints(self.environment) {
+        if matches!(content, Content::Scalar(_)) && self.program.types().guard(types[0], Strictness::Full)?.is_some() {
             default.get_or_insert(Expr::null(types[0].ty));
         }
         let values = match &mut content {
@@ -393,7 +396,7 @@ impl<'p> Compiler<'_, 'p> {
             *value = self.keep(value.clone())?.into();
         }
         self.add(&declaration.name, label, content, types, Some(declaration));
-        default.map_or(Ok(()), |default| self.store(self.declarations.len() - 1, &[], default))
+        default.map_or(Ok(()), |default| self.store(self.declarations.len() - 1, &[], default, Strictness::Full))
     }
 
     fn choose(

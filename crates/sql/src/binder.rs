@@ -72,6 +72,7 @@ pub(crate) struct Binder<'a> {
     pub past_reads: u32,
     /// Set while a part is bound that is of another moment than the statement. `catalog` is then of that one.
     pub other_moment: Option<crate::past::OtherMoment>,
+    pub enums_of_pasts: Vec<model::catalog::Enums>,
     pub sequence_uses: SequenceUses,
     /// The outputs of queries that have one value in all their rows.
     pub constant_columns: std::collections::HashSet<ColumnId>,
@@ -113,6 +114,8 @@ pub(crate) struct Writes {
     /// The table that is loaded with COPY FREEZE.
     pub frozen: Option<Arc<Table>>,
     pub feed: Option<Feed>,
+    /// Whether each value that is stored already is of its column's domain. As in PostgreSQL, it is then not checked again.
+    pub has_values_of_domains: bool,
     /// Whether the write that is being bound looks at its target's values.
     pub reads_target: bool,
     /// Set while `excluded` is in scope, after the target.
@@ -161,13 +164,14 @@ impl<'a> Binder<'a> {
             locks_rows: false,
             past_reads: 0,
             other_moment: None,
+            enums_of_pasts: Vec::new(),
             notices: Vec::new(),
             size: StatementSize::default(),
         }
     }
 
     /// A binder for text that the catalog keeps, which has no parameters and nothing of this statement in scope.
-    /// Its denial is not the statement's, so what it binds must need no right, or never run.
+    /// It has this one's role, search path, catalog, moment and locale. Its denial is not the statement's, so what it binds must need no right, or never run.
     pub fn for_stored_text(&self) -> Binder<'a> {
         let binder = Binder::new(self.environment, Parameters::Values(&[]));
         let calls = Calls { frame: self.calls.frame.clone(), ..Calls::default() };
@@ -176,6 +180,8 @@ impl<'a> Binder<'a> {
             is_only_checked: true,
             calls,
             new_schema: self.new_schema.clone(),
+            other_moment: self.other_moment.clone(),
+            collations: self.collations.of_same_locale(),
             ..binder
         }
     }
@@ -291,6 +297,7 @@ impl<'a> Binder<'a> {
             let is_new = self.environment.catalog().get(relation.id()).is_none();
             is_new.then(|| Expr::Literal(expr::reg_value(relation.id().0, &relation.name().name), *to))
         });
+        self.read_enums_of_moment(&mut expr)?;
         self.evaluate_in_place(&expr)
     }
 

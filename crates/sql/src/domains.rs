@@ -8,16 +8,16 @@ use std::sync::Arc;
 use expr::program::{Action, Program, Step};
 use expr::{Coercion, Column, ColumnId, Expr};
 use itertools::Itertools;
-use model::catalog::{Catalog, CheckConstraint, DOMAIN_VALUE, Definition, Domain, Table, Term, UserType};
+use model::catalog::{Catalog, CheckConstraint, DOMAIN_VALUE, Definition, Domain, Table, TableColumn, Term, UserType};
 use model::{ColumnNumber, ObjectId, Result, SqlError, SqlState, StorageId, Type, Value};
 use plan::logical::Check;
 
 use crate::binder::Binder;
-use crate::parameters::Parameters;
 use crate::relation::empty_table;
-use crate::scalar::{not, round_time};
+use crate::scalar::{is_null, not, round_time};
+use crate::scope::Source;
 use crate::syntax::too_complex;
-use crate::{Collation, DeclaredType, Environment};
+use crate::{Collation, Strictness};
 
 /// A domain's NOT NULL or CHECK, as a check of one column.
 pub(crate) struct DomainConstraint {
@@ -58,35 +58,43 @@ pub(crate) fn as_table(ty: &UserType, domain: &Domain) -> Table {
     Table { columns: vec![domain.value.clone()], checks: domain.checks.clone(), ..table }
 }
 
-impl DeclaredType {
-    /// What each value of a variable must pass through, if it is of a domain with constraints.
-    pub fn guard(self, environment: &dyn Environment) -> Result<Option<Arc<Program>>> {
-        self.domain.map_or(Ok(None), |domain| Binder::new(environment, Parameters::Values(&[])).domain_guard(domain))
-    }
-
-    pub fn has_constraints(self, environment: &dyn Environment) -> bool {
-        self.domain.is_some_and(|domain| has_constraints(environment.catalog(), domain))
-    }
-}
-
 impl Binder<'_> {
     /// For a row with these values. As in PostgreSQL, one that it keeps from the `old` row is not checked again.
     pub fn domain_checks(&mut self, table: &Table, values: &[Column], old: &[Column]) -> Result<Vec<Check>> {
         let mut checks = Vec::new();
+        if self.writes.has_values_of_domains {
+            return Ok(checks);
+        }
         for (column, _) in
             table.columns.iter().zip(values).filter(|(it, value)| it.domain.is_some() && !old.contains(value))
         {
             self.relied_on.extend(self.catalog.domains(column.domain).map(|(ty, _)| ty.id));
             for DomainConstraint { check, error } in constraints(&self.catalog, column.domain, column.number) {
                 let row = self.row_of(table, values);
-                checks.push(Check { violated: not(self.check_condition(table, &check.condition, row)?), error });
+                checks.push(Check { violated: not(self.domain_condition(table, &check.condition, row)?), error });
             }
         }
         Ok(checks)
     }
 
+    /// Binds one of a column's [`constraints`]. VALUE has the domain's collation, which is the database's, and not the column's.
+    pub fn domain_condition(&mut self, table: &Table, condition: &Definition, row: Source) -> Result<Expr> {
+        let collated = row.fields.iter().zip(&table.columns).filter(|(_, stored)| stored.collation.is_some());
+        let collated = collated.map(|(field, stored)| (field.column, stored)).collect_vec();
+        for (value, stored) in &collated {
+            self.note_stored_collation(*value, &TableColumn { collation: None, ..(*stored).clone() });
+        }
+        let bound = self.check_condition(table, condition, row);
+        collated.into_iter().for_each(|(value, stored)| self.note_stored_collation(value, stored));
+        bound
+    }
+
     /// Fits a value of a domain's base type to its length and its constraints.
     pub fn within_domain(&mut self, value: Expr, domain: Option<ObjectId>) -> Result<Expr> {
+        self.within_domain_as(value, domain, Strictness::Full)
+    }
+
+    pub fn within_domain_as(&mut self, value: Expr, domain: Option<ObjectId>, strictness: Strictness) -> Result<Expr> {
         let Some((id, base)) = self.catalog.domains(domain).next().map(|(ty, it)| (ty.id, it.value.clone())) else {
             return Ok(value);
         };
@@ -95,7 +103,7 @@ impl Binder<'_> {
         self.relied_on.extend(self.catalog.domains(domain).map(|(ty, _)| ty.id));
         // A definition is only checked, and its cast is bound again when it is used.
         if !self.recorder.is_on()
-            && let Some(program) = self.domain_guard(id)?
+            && let Some(program) = self.domain_guard(id, strictness)?
         {
             let collation = self.collations.of(&value);
             value = self.result_under_collation(Expr::Program { program, args: vec![value] }, collation);
@@ -103,8 +111,10 @@ impl Binder<'_> {
         expr::coerce(value, ty, Coercion::Assignment)
     }
 
-    fn domain_guard(&mut self, id: ObjectId) -> Result<Option<Arc<Program>>> {
-        let all = constraints(&self.catalog, Some(id), DOMAIN_VALUE);
+    pub fn domain_guard(&mut self, id: ObjectId, strictness: Strictness) -> Result<Option<Arc<Program>>> {
+        let is_full = strictness == Strictness::Full;
+        let mut all = constraints(&self.catalog, Some(id), DOMAIN_VALUE);
+        all.retain(|it| is_full || !it.check.is_unvalidated && it.error.state != SqlState::NOT_NULL_VIOLATION);
         let table = self.catalog.domains(Some(id)).next().map(|(ty, domain)| as_table(ty, domain));
         let Some(table) = table.filter(|_| !all.is_empty()) else { return Ok(None) };
         // A check may cast to its own domain.
@@ -117,10 +127,17 @@ impl Binder<'_> {
         binder.collations.note_as(value, Collation::Default);
         let variable = Expr::Column(Column { id: ColumnId(0), ..value });
         let mut actions = Vec::new();
+        if !is_full {
+            actions.push(Action::JumpUnless { condition: is_null(variable.clone()), target: 2 });
+            actions.push(Action::Return(variable.clone()));
+        }
         for DomainConstraint { check, error } in all {
             let row = binder.row_of(&table, &[value]);
             let mut condition = not(binder.check_condition(&table, &check.condition, row)?);
             if binder.deferred.any_in(&condition) || condition.is_volatile() || condition.needs_coordinator() {
+                if !is_full {
+                    continue;
+                }
                 let what =
                     format!("a value of domain {} outside a table, given its check {},", table.name.name, check.name);
                 return Err(SqlError::unsupported(what).hint("Use the base type, or a check that only computes."));

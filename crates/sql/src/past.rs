@@ -72,7 +72,12 @@ impl Binder<'_> {
         refuse(is_cte, "FOR SYSTEM_TIME of a WITH query")?;
         let Some(numbered) = self.past_at(&read.moment)? else { return self.read_relation(&read.name, alias) };
         let relation = self.relation_at(&read.name, &numbered.past)?;
+        self.note_enums_of(&numbered.past.catalog);
         if matches!(relation, Relation::View(_)) {
+            if numbered.past.catalog.locale() != self.catalog.locale() {
+                return Err(SqlError::unsupported("FOR SYSTEM_TIME of a view from before the database had its locale")
+                    .hint("SET ledgerline.as_of instead."));
+            }
             if let Err(denial) = numbered.past.check_may_name(self.reader(), &relation) {
                 self.deny(denial);
             }
@@ -221,7 +226,8 @@ impl Binder<'_> {
     fn relation_at(&self, name: &[String], past: &Past) -> Result<Relation> {
         let today = self.find_relation(name)?;
         refuse(today.as_ref().is_some_and(|it| it.name().is_temporary()), "the history of a temporary table")?;
-        let by_name = self.candidates(name)?.find_map(|candidate| past.catalog.find(&candidate));
+        let in_renamed_schema = |name| past.catalog.find(&past.catalog.name_from(&self.catalog, &name));
+        let by_name = self.candidates(name)?.find_map(|it| past.catalog.find(&it).or_else(|| in_renamed_schema(it)));
         let relation = today.and_then(|today| past.catalog.get(today.id())).or(by_name);
         relation.cloned().ok_or_else(|| no_such_relation(name).detail("It did not exist at that moment."))
     }

@@ -10,7 +10,7 @@ use std::sync::{Arc, OnceLock};
 
 use imbl::OrdMap;
 
-use super::{Access, Catalog, ObjectClass, QualifiedName};
+use super::{Access, Catalog, CatalogChange, ObjectClass, QualifiedName};
 use crate::{Collation, ObjectId, Result, SqlError, SqlState};
 
 /// The database that a cluster starts with. It cannot be dropped or renamed.
@@ -26,7 +26,7 @@ pub struct Database {
     pub name: String,
     /// What its sessions start with, by lower-case name.
     pub settings: Vec<(String, String)>,
-    /// The collation of its texts, which never changes. `None` is "C", which all had before cluster version 6.
+    /// The collation of its texts, which can change only while it is empty. `None` is "C", which all had before cluster version 6.
     pub locale: Option<Collation>,
 }
 
@@ -69,6 +69,15 @@ impl Catalog {
                 .insert(DATABASE, Arc::new(Database { locale: Some(locale), ..Database::clone(first_database()) }));
         }
         catalog
+    }
+
+    /// The same, for a cluster that all these changes have brought to `latest`.
+    pub fn before_first<'c>(mut changes: impl Iterator<Item = &'c CatalogChange>, latest: &Catalog) -> Catalog {
+        let first_locale = changes.find_map(|change| match change {
+            CatalogChange::ReplaceDatabase { old, .. } if old.id == DATABASE => Some(old.locale()),
+            _ => None,
+        });
+        Catalog::founded_with(first_locale.unwrap_or(latest.of_all_databases().locale()))
     }
 
     /// What [`Collation::Default`] stands for in the current database.
@@ -133,6 +142,25 @@ impl Catalog {
     /// The schema of a relation, in whichever database that is.
     pub fn schema_holding(&self, relation: ObjectId) -> Option<ObjectId> {
         self.schema_in(self.database_of(relation), &self.get(relation)?.name().schema)
+    }
+
+    /// The name of a schema, in whichever database that is.
+    pub fn schema_name(&self, schema: ObjectId) -> Option<&str> {
+        let database = self.access(schema)?.database;
+        let schemas = if let Some(id) = database { &self.namespaces.get(&id)?.schemas } else { &self.schemas };
+        schemas.iter().find(|(_, id)| **id == schema).map(|(name, _)| name.as_str())
+    }
+
+    /// A name that was given within `schema`, as it reads here. It follows a rename of that schema, unless that is gone.
+    pub fn name_within(&self, schema: Option<ObjectId>, name: &QualifiedName) -> QualifiedName {
+        let is_renamed = |id: &ObjectId| self.schema_id(&name.schema) != Some(*id);
+        let renamed = schema.filter(is_renamed).and_then(|id| self.schema_name(id));
+        QualifiedName { schema: renamed.unwrap_or(&name.schema).to_owned(), name: name.name.clone() }
+    }
+
+    /// The same for a name of the catalog of another commit.
+    pub fn name_from(&self, other: &Catalog, name: &QualifiedName) -> QualifiedName {
+        self.name_within(other.schema_id(&name.schema), name)
     }
 
     pub(super) fn schema_in(&self, database: Option<ObjectId>, name: &str) -> Option<ObjectId> {

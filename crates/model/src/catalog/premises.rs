@@ -10,13 +10,22 @@ use std::collections::{BTreeSet, HashSet};
 
 use super::changes::still_needed;
 use super::{
-    Catalog, CatalogChange, DATABASE, Definition, Policy, QualifiedName, Relation, TableColumn, changed_meanwhile,
+    Catalog, CatalogChange, DATABASE, Definition, Policy, QualifiedName, Relation, TEMPLATE, TableColumn,
+    changed_meanwhile,
 };
-use crate::{ColumnNumber, LockMode, ObjectId, Result, Type};
+use crate::{Collation, ColumnNumber, LockMode, ObjectId, Result, Type};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Premise {
     Exists(ObjectId),
+    /// A schema has this name, by which its new member refers to it.
+    SchemaNamed(ObjectId, String),
+    /// A schema that is being renamed has no other members than these.
+    HoldsOnly(ObjectId, BTreeSet<ObjectId>),
+    /// The first database has this locale, under which a new definition and its rows were checked.
+    FirstLocale(Collation),
+    /// The first database holds nothing, and so may take another locale.
+    FirstIsEmpty,
     /// A table's column has this type, and these digits of a second.
     Column(ObjectId, ColumnNumber, Type, Option<u8>),
     /// These columns of a table determine its others.
@@ -32,8 +41,17 @@ impl Premise {
         match self {
             Premise::Exists(id) | Premise::Column(id, ..) | Premise::PrimaryKey(id, _) => *id,
             Premise::Numbered(id, ..) | Premise::ReadOnlyBy(id, _) => *id,
+            Premise::SchemaNamed(id, _) | Premise::HoldsOnly(id, _) => *id,
+            Premise::FirstLocale(_) | Premise::FirstIsEmpty => FIRST_LOCALE,
         }
     }
+}
+
+/// Stands for the first database's locale among the guards. It is the id of a database that is never altered.
+const FIRST_LOCALE: ObjectId = TEMPLATE;
+
+fn changes_locale(change: &CatalogChange) -> bool {
+    matches!(change, CatalogChange::ReplaceDatabase { old, new } if old.locale != new.locale)
 }
 
 /// An object's guard is locked by an id that no object has, so nothing but a commit ever waits for one.
@@ -55,6 +73,10 @@ impl Catalog {
     pub fn holds(&self, premise: &Premise) -> bool {
         match premise {
             Premise::Exists(id) => self.access(*id).is_some(),
+            Premise::SchemaNamed(id, name) => self.schema_name(*id) == Some(name),
+            Premise::FirstLocale(locale) => self.within(DATABASE).locale() == *locale,
+            Premise::FirstIsEmpty => self.within(DATABASE).schema_members().next().is_none(),
+            Premise::HoldsOnly(id, members) => self.members_of(*id).is_subset(members),
             Premise::Column(table, number, ..) => self.column_premise(*table, *number).as_ref() == Some(premise),
             Premise::PrimaryKey(table, _) => self.key_premise(*table).as_ref() == Some(premise),
             Premise::Numbered(id, name, number) => {
@@ -62,6 +84,12 @@ impl Catalog {
             }
             Premise::ReadOnlyBy(id, views) => self.readers_of(*id).is_subset(views),
         }
+    }
+
+    fn members_of(&self, schema: ObjectId) -> BTreeSet<ObjectId> {
+        let name = self.schema_name(schema);
+        let database = self.within(self.database_of(schema).unwrap_or(DATABASE));
+        database.schema_members().filter(|(_, it)| Some(it.schema.as_str()) == name).map(|(id, _)| id).collect()
     }
 
     /// Those of a definition that is being made. One that is there already follows its columns to new numbers.
@@ -116,11 +144,20 @@ impl Catalog {
 
     /// What these changes, which are to be made to this catalog, take for granted.
     pub fn premises(&self, changes: &[CatalogChange]) -> HashSet<Premise> {
-        let in_schema =
-            |name: &QualifiedName| self.schema_id(&name.schema).filter(|_| !name.is_temporary()).map(Premise::Exists);
+        let in_schema = |name: &QualifiedName| {
+            let schema = self.schema_id(&name.schema).filter(|_| !name.is_temporary())?;
+            Some(Premise::SchemaNamed(schema, name.schema.clone()))
+        };
         let mut premises = HashSet::new();
         for change in changes {
+            if let CatalogChange::Create(_, access) | CatalogChange::CreateType(_, access) = change {
+                premises.extend(access.database.is_none().then(|| Premise::FirstLocale(self.locale())));
+            }
             match change {
+                _ if changes_locale(change) => _ = premises.insert(Premise::FirstIsEmpty),
+                CatalogChange::CreateSchema { id, .. } if self.access(*id).is_some() => {
+                    premises.insert(Premise::HoldsOnly(*id, self.members_of(*id)));
+                }
                 CatalogChange::Create(new, access) => {
                     premises.extend(in_schema(new.name()));
                     premises.extend(new.used_types().map(Premise::Exists).filter(|premise| self.holds(premise)));
@@ -180,6 +217,7 @@ impl Catalog {
         let mut exclusive = self.disturbed(changes);
         // A cycle may be closed anywhere, so views are redefined one at a time.
         exclusive.extend(changes.iter().find_map(redefined_view).map(|_| DATABASE));
+        exclusive.extend(changes.iter().any(changes_locale).then_some(FIRST_LOCALE));
         let mut all = exclusive.clone();
         all.extend(premises.iter().map(|premise| self.whole(premise.object())));
         let mode = |id| if exclusive.contains(&id) { LockMode::Exclusive } else { LockMode::Append };

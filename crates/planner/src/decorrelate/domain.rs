@@ -168,6 +168,7 @@ impl Decorrelator<'_> {
             kept.push(self.store(&mut values)?);
         }
         if outer.is_exact {
+            self.select_first(&mut right, outer, &values)?;
             self.add_gates(&mut right, &values, false)?;
         }
         let mut conjuncts = Vec::new();

@@ -17,7 +17,6 @@ use plan::logical::Logical;
 use super::inline::{Body, as_expression, first_row};
 use super::joined_queries::JoinedQuery;
 use super::lookup::Call;
-use crate::Parsed;
 use crate::binder::Binder;
 use crate::calls::CallingRow;
 use crate::program_builder::{Label, ProgramBuilder, QueryRow, StepScope};
@@ -27,6 +26,7 @@ use crate::scalar::resolve_unknown;
 use crate::scope::Clause;
 use crate::syntax::Command;
 use crate::variables::{Collation, Variables};
+use crate::{Parsed, TypeResolver};
 
 /// Over all the calls of a statement, since each function may call others many times.
 const MAX_STEPS: usize = 5000;
@@ -84,6 +84,10 @@ fn is_portable_in_query(expr: &Expr) -> bool {
 impl ProgramBuilder for Builder<'_, '_> {
     fn scope(&mut self) -> &mut StepScope {
         &mut self.scope
+    }
+
+    fn types(&self) -> TypeResolver<'_> {
+        TypeResolver::within(self.binder)
     }
 
     fn variable(&mut self, name: &str, ty: Type) -> Column {
@@ -203,6 +207,7 @@ impl<'b, 'a> Builder<'b, 'a> {
     /// An expression of the binder's columns, as one of the variables' numbers.
     fn own(&self, mut expr: Expr) -> Result<Expr> {
         refuse(!is_portable(&expr), "this expression in a program")?;
+        self.binder.read_enums_of_moment(&mut expr)?;
         expr.replace(&mut |part| part.as_column().map(|it| Column { id: self.number(it), ..it }.into()));
         // As a constant, `now()::date` would miss the change.
         if self.binder.calls.sets_time_style && !expr.is_immutable() {

@@ -27,8 +27,8 @@ mod volatility;
 pub use borrowed::is_borrowed;
 use expr::{Column, Expr};
 pub(crate) use lookup::as_column;
-pub use lookup::{callee_of, column_types, refuse_row_type};
-use model::catalog::{Relation, Returns, Routine, Volatility};
+pub use lookup::callee_of;
+use model::catalog::{Returns, Routine, SignatureType, Volatility};
 use model::{ObjectId, Result, SqlError, SqlState};
 use plan::logical::Logical;
 
@@ -39,7 +39,7 @@ use crate::refusal::refuse;
 use crate::scalar::round_time;
 use crate::scope::{Clause, Field, Source, WholeRow};
 use crate::syntax::ast;
-use crate::variables::NameConflict;
+use crate::variables::{NameConflict, Strictness};
 use crate::{Parsed, Statement};
 
 impl Binder<'_> {
@@ -91,12 +91,26 @@ impl Binder<'_> {
         match self.resolve_call(node, name, args, false)? {
             lookup::Resolved::BuiltIn(value) => Ok(Some(value)),
             lookup::Resolved::Routine(call) => {
+                let chosen = self.domain_of_polymorphic_result(&call.callee.routine, args);
+                if let Some(domain) = self.domains_of_result(&call.callee.routine)?.pop().flatten().or(chosen) {
+                    self.modifiers.domains_of_calls.insert(node, domain);
+                }
                 let outer = std::mem::replace(&mut self.calls.follows_planned_effect, follows_effect);
                 let value = self.value_of_written_call(node, call, awaited);
                 self.calls.follows_planned_effect = outer;
-                value.map(Some)
+                self.within_domain_as(value?, chosen, Strictness::OfStoredRow).map(Some)
             }
         }
+    }
+
+    /// The domain that all of a call's `anyelement` arguments are known to have, if it returns that type.
+    fn domain_of_polymorphic_result(&self, routine: &Routine, args: &[ast::Expr]) -> Option<ObjectId> {
+        if routine.returns != Returns::Value(SignatureType::AnyElement) || routine.returns_set {
+            return None;
+        }
+        let polymorphic = routine.inputs().zip(args).filter(|(parameter, _)| parameter.ty.is_polymorphic());
+        let typed = polymorphic.filter(|(_, arg)| !matches!(arg.kind, ast::ExprKind::Literal(ast::Literal::Null)));
+        crate::modifiers::agreed(typed.map(|(_, arg)| self.modifiers.of_node(arg)))?.domain
     }
 
     /// Binds a call in an expression, if a user's function replaces the built-in set-returning one.
@@ -154,25 +168,25 @@ impl Binder<'_> {
         Ok(match routine.returns {
             Returns::Value(ty) => vec![ty.domain()],
             Returns::Outputs => routine.outputs().map(|output| output.ty.domain()).collect(),
-            // A table's rows have been checked, and a composite type's have not.
-            Returns::Row(id) => {
-                let is_composite = self.catalog.get(id).is_some_and(Relation::is_composite);
-                self.catalog.row_columns(id)?.iter().map(|column| column.domain.filter(|_| is_composite)).collect()
-            }
+            Returns::Row(id) => self.catalog.row_columns(id)?.iter().map(|column| column.domain).collect(),
         })
     }
 
+    /// A column that the body is known to take from one of the same domain is left alone, so conditions can still pass it.
     fn within_domains(
         &mut self,
         plan: Logical,
         columns: &mut [Column],
-        domains: Vec<Option<ObjectId>>,
+        domains: &[Option<ObjectId>],
+        strictness: Strictness,
     ) -> Result<Logical> {
         let mut checked = Vec::new();
         for (column, domain) in columns.iter_mut().zip(domains).filter(|(_, domain)| domain.is_some()) {
-            let value = self.within_domain((*column).into(), domain)?;
-            *column = self.columns.add_like(*column);
-            checked.push((*column, value));
+            if self.columns.declared_type(*column).domain != *domain {
+                let value = self.within_domain_as((*column).into(), *domain, strictness)?;
+                *column = self.columns.add_like(*column);
+                checked.push((*column, value));
+            }
         }
         Ok(if checked.is_empty() { plan } else { plan.extend(checked) })
     }
@@ -253,8 +267,10 @@ impl Binder<'_> {
                     let inlined = if with_ordinality { None } else { binder.inline_rows(&call)? };
                     inlined.map_or_else(|| binder.interpreted_rows(call), Ok)
                 })?;
-                let plan = self.within_domains(plan, &mut columns, domains)?;
-                let plan = self.as_declared(plan, &mut columns, row_type)?;
+                let is_of_table = row_type.and_then(|id| self.catalog.get(id)).is_some_and(|it| !it.is_composite());
+                let strictness = if is_of_table { Strictness::OfStoredRow } else { Strictness::Full };
+                let plan = self.within_domains(plan, &mut columns, &domains, strictness)?;
+                let plan = self.as_declared(plan, &mut columns, &domains, row_type)?;
                 columns.iter().zip(collation).for_each(|(column, it)| self.give_collation(*column, it));
                 (plan, columns, names)
             }
@@ -270,9 +286,17 @@ impl Binder<'_> {
         Ok((plan, Source { name: vec![own_name.to_owned()], row, ..Source::anonymous(fields) }))
     }
 
-    /// The outputs of a function have no modifiers, unless they are a relation's columns.
-    fn as_declared(&mut self, plan: Logical, columns: &mut [Column], row_type: Option<ObjectId>) -> Result<Logical> {
-        columns.iter().for_each(|column| self.columns.set_modifier(*column, None));
+    /// The outputs of a function have no modifiers, unless they are of domains or a relation's columns.
+    fn as_declared(
+        &mut self,
+        plan: Logical,
+        columns: &mut [Column],
+        domains: &[Option<ObjectId>],
+        row_type: Option<ObjectId>,
+    ) -> Result<Logical> {
+        for (position, column) in columns.iter().enumerate() {
+            self.columns.set_modifier(*column, self.modifier_of_domain(domains.get(position).copied().flatten()));
+        }
         let Some(relation) = row_type else { return Ok(plan) };
         let mut rounded = Vec::new();
         for (column, stored) in columns.iter_mut().zip(self.catalog.row_columns(relation)?.iter()) {
@@ -281,7 +305,7 @@ impl Binder<'_> {
                 *column = self.columns.add_like(*column);
                 rounded.push((*column, value));
             }
-            self.columns.set_modifier(*column, Some((stored.ty, stored.second_digits)));
+            self.columns.set_modifier(*column, Some(plan::Modifier::of_stored(stored)));
         }
         Ok(if rounded.is_empty() { plan } else { plan.extend(rounded) })
     }
