@@ -6,11 +6,11 @@ use std::time::Duration;
 use bytes::{Buf, Bytes, BytesMut};
 use fallible_iterator::FallibleIterator;
 use memory::{Account, Reservation};
-use model::catalog::Conninfo;
+use model::catalog::{Conninfo, Lsn};
 use model::{Result, SqlError, SqlState};
 use postgres_protocol::authentication::md5_hash;
 use postgres_protocol::authentication::sasl::{ChannelBinding, SCRAM_SHA_256, ScramSha256};
-use postgres_protocol::message::backend::{ErrorResponseBody, Header, Message};
+use postgres_protocol::message::backend::{ErrorFields, Header, Message};
 use postgres_protocol::message::frontend;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
@@ -28,7 +28,7 @@ const LONGEST_DESCRIPTION: usize = 1 << 20;
 const COPY_BOTH_RESPONSE: u8 = b'W';
 /// Values must print as Ledgerline reads them, and no timeout or row policy of the role's may cut a copy short.
 /// The source frees the slot of a coordinator that has fallen silent after `wal_sender_timeout`.
-const SETTINGS: [(&str, &str); 12] = [
+const SETTINGS: [(&str, &str); 15] = [
     ("client_encoding", "UTF8"),
     ("DateStyle", "ISO"),
     ("IntervalStyle", "postgres"),
@@ -38,7 +38,10 @@ const SETTINGS: [(&str, &str); 12] = [
     ("standard_conforming_strings", "on"),
     ("search_path", "pg_catalog"),
     ("row_security", "off"),
+    ("client_min_messages", "warning"),
     ("statement_timeout", "0"),
+    ("lock_timeout", "0"),
+    ("idle_session_timeout", "0"),
     ("idle_in_transaction_session_timeout", "0"),
     ("wal_sender_timeout", "20s"),
 ];
@@ -54,6 +57,8 @@ pub(crate) struct Connection {
     memory: Reservation,
     /// What is left of a row that there was no memory for. The connection can go on after that error.
     pub unread: usize,
+    /// The change that the source was decoding when it failed.
+    pub failed_at: Option<Lsn>,
 }
 
 pub(crate) fn lost(error: impl std::fmt::Display) -> SqlError {
@@ -81,8 +86,13 @@ impl Connection {
         let is_tls_required = conninfo.get("sslmode").is_some_and(|mode| mode != "prefer");
         let open = async {
             let socket = dial(host, port, tls, is_tls_required).await.map_err(failed)?;
-            let mut connection =
-                Connection { socket, received: BytesMut::new(), memory: memory.reservation(), unread: 0 };
+            let mut connection = Connection {
+                socket,
+                received: BytesMut::new(),
+                memory: memory.reservation(),
+                unread: 0,
+                failed_at: None,
+            };
             connection.log_in(conninfo, name, is_walsender).await?;
             Ok(connection)
         };
@@ -166,14 +176,23 @@ impl Connection {
                 self.received[0] = postgres_protocol::message::backend::COPY_OUT_RESPONSE_TAG;
             }
             match Message::parse(&mut self.received).ok().flatten().ok_or_else(unexpected)? {
+                // PostgreSQL 18 warns and leaves a change out, where earlier versions fail.
+                Message::NoticeResponse(body) if Report::of(body.fields()).change().is_some() => {
+                    return Err(self.fail(&Report::of(body.fields())));
+                }
                 Message::NoticeResponse(_) | Message::ParameterStatus(_) => {}
-                Message::ErrorResponse(body) => return Err(error_of(&body)),
+                Message::ErrorResponse(body) => return Err(self.fail(&Report::of(body.fields()))),
                 message => return Ok(message),
             }
         }
     }
 
-    /// The rows of all the statements in `sql`. After an error the connection is of no more use.
+    fn fail(&mut self, report: &Report) -> SqlError {
+        self.failed_at = report.change();
+        report.error()
+    }
+
+    /// The rows of all the statements in `sql`. After an error the connection must [`Connection::finish`] them.
     pub async fn query(&mut self, sql: &str) -> Result<Vec<Row>> {
         self.send(|out| frontend::query(sql, out)).await?;
         self.rows().await
@@ -201,7 +220,7 @@ impl Connection {
         if let Message::CopyOutResponse(_) = self.receive().await? { Ok(()) } else { Err(unexpected()) }
     }
 
-    /// `None` at the end, which [`Connection::end_copy`] must then confirm. It is safe to cancel.
+    /// `None` at the end, which [`Connection::finish`] must then confirm. It is safe to cancel.
     pub async fn copied(&mut self) -> Result<Option<Bytes>> {
         match self.receive().await? {
             Message::CopyData(data) => Ok(Some(data.into_bytes())),
@@ -210,7 +229,8 @@ impl Connection {
         }
     }
 
-    pub async fn end_copy(&mut self) -> Result<()> {
+    /// Waits until the source is ready for another statement.
+    pub async fn finish(&mut self) -> Result<()> {
         self.rows().await.map(drop)
     }
 
@@ -244,17 +264,34 @@ async fn dial(
     }
 }
 
-fn error_of(body: &ErrorResponseBody) -> SqlError {
-    let field = |code: u8| {
-        let field = body.fields().find(|field| Ok(field.type_() == code)).ok().flatten()?;
-        Some(String::from_utf8_lossy(field.value_bytes()).into_owned())
-    };
-    let state = match field(b'C').and_then(|code| SqlState::parse(&code)) {
-        // These would tell a client that its own connection has ended.
-        Some(state) if !state.as_str().starts_with("57P") => state,
-        _ => SqlState::CONNECTION_FAILURE,
-    };
-    let error = SqlError::new(state, format!("the publisher says: {}", field(b'M').unwrap_or_default()));
-    let error = field(b'D').into_iter().fold(error, SqlError::detail);
-    field(b'H').into_iter().fold(error, SqlError::hint)
+/// The fields of an error or a warning, by their letters.
+struct Report(Vec<(u8, String)>);
+
+impl Report {
+    fn of(fields: ErrorFields) -> Report {
+        let fields = fields.iterator().map_while(Result::ok);
+        Report(fields.map(|it| (it.type_(), String::from_utf8_lossy(it.value_bytes()).into_owned())).collect())
+    }
+
+    fn field(&self, letter: u8) -> Option<&str> {
+        self.0.iter().find(|(it, _)| *it == letter).map(|(_, text)| &text[..])
+    }
+
+    /// The position that the output plugin was at, if the report is that one's. Its context has it in any language.
+    fn change(&self) -> Option<Lsn> {
+        let context = self.field(b'W')?.lines().rfind(|line| line.contains("pgoutput"))?;
+        context.rsplit(|c: char| c != '/' && !c.is_ascii_hexdigit()).find_map(Lsn::parse)
+    }
+
+    fn error(&self) -> SqlError {
+        let state = match self.field(b'C').and_then(SqlState::parse) {
+            _ if self.field(b'R') == Some("LoadPublications") => SqlState::UNDEFINED_OBJECT,
+            // These would tell a client that its own connection has ended.
+            Some(state) if !state.as_str().starts_with("57P") => state,
+            _ => SqlState::CONNECTION_FAILURE,
+        };
+        let error = SqlError::new(state, format!("the publisher says: {}", self.field(b'M').unwrap_or_default()));
+        let error = self.field(b'D').into_iter().fold(error, SqlError::detail);
+        self.field(b'H').into_iter().fold(error, SqlError::hint)
+    }
 }

@@ -7,21 +7,15 @@
 //! Invariant: only the subscription's own site drops its slot, and no other becomes that while the slot is in use.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use leader::LeaderHandle;
 use memory::Account;
-use model::catalog::{
-    Catalog, CatalogChange, FailureKind, Lsn, Progress, QualifiedName, Relation, SourcePosition, SubscribedTable,
-    Subscription,
-};
-use model::{ObjectId, Result, SqlError, SqlState};
+use model::catalog::{Catalog, CatalogChange, Lsn, Progress, SourcePosition, Subscription};
+use model::{Result, SqlError, SqlState};
 use sql::{Refresh, SubscriptionAction as Action, SubscriptionOptions, SubscriptionStatement};
 
 use crate::conninfo;
-use crate::source::{Source, quoted_name};
-
-const POLL_INTERVAL: Duration = Duration::from_millis(100);
+use crate::source::{COPY_AGAIN, Source};
 
 pub struct Definer<'a> {
     pub catalog: &'a Catalog,
@@ -77,22 +71,6 @@ impl NewSlot {
     }
 }
 
-/// The table here that takes the rows of the source's table with this name.
-pub fn local_table(catalog: &Catalog, name: &QualifiedName) -> Result<ObjectId> {
-    let stores_rows = |relation: &Relation| {
-        let table = catalog.root_table(relation.id());
-        table.is_some_and(|table| table.external.is_none() && table.materialized.is_none())
-    };
-    let problem =
-        |state, problem| SqlError::new(state, format!("relation \"{}.{}\" {problem}", name.schema, name.name));
-    let error = match catalog.find(name) {
-        Some(relation) if stores_rows(relation) => return Ok(relation.id()),
-        Some(_) => problem(SqlState::WRONG_OBJECT_TYPE, "is not a table that stores rows"),
-        None => problem(SqlState::UNDEFINED_TABLE, "does not exist"),
-    };
-    Err(error.table(&name.schema, &name.name).hint("Create each published table here, under the same name."))
-}
-
 fn notice(message: String) -> SqlError {
     SqlError::new(SqlState::SUCCESSFUL_COMPLETION, message)
 }
@@ -139,8 +117,10 @@ impl Definer<'_> {
                     && before.last.is_some_and(|last| last.finish == lsn) =>
             {
                 let followed_from = before.position.map(|position| position.lsn);
-                let vouched =
-                    new.advance(&before, Progress { last: None, followed_from, failure: None, ..before.clone() });
+                let vouched = new.advance(
+                    &before,
+                    Progress { last: None, followed_from, earlier: Vec::new(), failure: None, ..before.clone() },
+                );
                 let altered = CatalogChange::ReplaceSubscription { old: Some(old), new: Some(Arc::new(new)) };
                 return Ok(Defined { changes: vec![altered, vouched], ..Defined::default() });
             }
@@ -153,15 +133,8 @@ impl Definer<'_> {
                 new.skip = lsn;
             }
         }
-        let has_new_publication = new.publications.iter().any(|name| !old.publications.contains(name));
-        if refresh.is_some() || has_new_publication && old.is_enabled {
-            let mut source = Source::connect(&new, self.memory).await?;
-            if let Some(refresh) = refresh {
-                self.list_tables(&mut source, &mut new, refresh).await?;
-            }
-            if has_new_publication {
-                self.await_position(&old, source.end_of_log().await?.lsn).await;
-            }
+        if refresh.is_some() || new.publications != old.publications && !old.tables.is_empty() {
+            self.list_again(&old, &mut new, refresh).await?;
         }
         let altered = CatalogChange::ReplaceSubscription { old: Some(old), new: Some(Arc::new(new)) };
         Ok(Defined { changes: vec![altered], ..Defined::default() })
@@ -194,7 +167,7 @@ impl Definer<'_> {
         let mut temporary_slot = None;
         if connects {
             let mut source = Source::connect(&new, self.memory).await?;
-            let end = self.list_tables(&mut source, &mut new, Refresh { copies_data }).await?;
+            let end = self.list_first(&mut source, &mut new, Refresh { copies_data }).await?;
             let start = match &new.slot {
                 Some(slot) if creates_slot => {
                     source.check_slot_name(slot).await?;
@@ -227,49 +200,6 @@ impl Definer<'_> {
         Ok(Defined { changes, notices, new_slot })
     }
 
-    /// A table stays as it is if it is the same one on both sides. Returns the end of the source's log.
-    async fn list_tables(&self, source: &mut Source, new: &mut Subscription, how: Refresh) -> Result<SourcePosition> {
-        // A table that is published after this has no change before it.
-        let end = source.end_of_log().await?;
-        let mut tables = Vec::new();
-        for published in source.published_tables(&new.publications).await? {
-            let known = new.tables.iter().find(|it| it.source == published.id && self.catalog.get(it.local).is_some());
-            let (local, needs_copy) = match known {
-                Some(known) => (known.local, known.needs_copy),
-                None => (local_table(self.catalog, &published.name)?, how.copies_data),
-            };
-            if let Some(other) = tables.iter().find(|it: &&SubscribedTable| it.local == local) {
-                let [one, other] = [&other.name, &published.name].map(quoted_name);
-                let message = format!("the published tables {one} and {other} would be written to the same table here");
-                return Err(SqlError::new(SqlState::DUPLICATE_TABLE, message)
-                    .hint("Rename the table here as it was renamed at the publisher, and create the other."));
-            }
-            tables.push(SubscribedTable { source: published.id, name: published.name, local, needs_copy });
-        }
-        new.tables = tables;
-        new.listed_at = Some(end.lsn);
-        Ok(end)
-    }
-
-    /// PostgreSQL looks a publication up as of each change, and fails for good on one from before it was made. So a
-    /// subscription that runs gets a new publication only once it has passed those.
-    async fn await_position(&self, subscription: &Arc<Subscription>, lsn: Lsn) {
-        if !subscription.is_enabled || subscription.obstacle(self.leader.config().cluster_id).is_some() {
-            return;
-        }
-        loop {
-            let catalog = self.leader.latest_catalog();
-            let progress = catalog.progress_of(subscription.id);
-            if catalog.subscription(subscription.id) != Some(subscription)
-                || progress.failure.is_some_and(|failure| failure.kind != FailureKind::Transient)
-                || progress.position.is_some_and(|position| position.lsn >= lsn)
-            {
-                return;
-            }
-            tokio::time::sleep(POLL_INTERVAL).await;
-        }
-    }
-
     async fn enable(&self, new: &mut Subscription) -> Result<()> {
         let slot =
             new.slot.as_ref().ok_or_else(|| refusal("cannot enable subscription that does not have a slot name"))?;
@@ -280,7 +210,7 @@ impl Definer<'_> {
             if let Some(confirmed) = confirmed.filter(|confirmed| *confirmed > position && position != Lsn(0)) {
                 let message =
                     format!("slot \"{slot}\" has moved on to {confirmed}, and the tables here are at {position}");
-                return Err(refusal(message).hint("Drop the subscription, truncate its tables, and create it again."));
+                return Err(refusal(message).hint(COPY_AGAIN));
             }
         }
         (new.site, new.is_enabled) = (here, true);

@@ -3,8 +3,10 @@
 //! | Module | Holds |
 //! |---|---|
 //! | `definer` | what CREATE, ALTER and DROP SUBSCRIPTION ask of the source, and change in the catalog |
+//! | `listing` | which tables a subscription follows, and from where other publications take over |
 //! | `stream` | the changes of a slot, and the feedback that lets the source drop its log |
-//! | `source` | the questions about slots and publications, and the snapshot for a copy |
+//! | `source`, `publications` | the questions about the log and slots, and about publications and their tables |
+//! | `snapshot` | the rows for a copy |
 //! | `pgoutput` | the decoder of changes |
 //! | `connection`, `tls`, `conninfo` | the wire, its encryption, and the connection string |
 //!
@@ -15,13 +17,18 @@
 mod connection;
 mod conninfo;
 mod definer;
+mod listing;
 pub mod pgoutput;
+mod publications;
+mod snapshot;
 mod source;
 mod stream;
 mod tls;
 
-pub use definer::{Defined, Definer, NewSlot, local_table};
-pub use source::{PublishedTable, Source, quoted, quoted_name};
+pub use definer::{Defined, Definer, NewSlot};
+pub use listing::{local_table, shared_table};
+pub use publications::PublishedTable;
+pub use source::{COPY_AGAIN, Moment, Source, quoted, quoted_name};
 pub use stream::Stream;
 
 /// The `application_name` of the session that applies a subscription.

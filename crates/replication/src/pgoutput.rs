@@ -9,19 +9,18 @@ use model::{Result, SqlError, SqlState};
 /// PostgreSQL counts microseconds from the year 2000.
 const EPOCH_MICROS: i64 = 946_684_800_000_000;
 
-/// Times are by the source's clock, in microseconds since 1970.
 #[derive(Debug, PartialEq)]
 pub enum Event {
     /// Every transaction that finished before `lsn` has been sent.
     Keepalive {
         lsn: Lsn,
-        time: i64,
         wants_reply: bool,
     },
     /// It begins the transaction that finishes at this position.
     Begin(Lsn),
     Commit {
         end: Lsn,
+        /// By the source's clock, in microseconds since 1970.
         time: i64,
     },
     /// It comes before a table's first change, and again whenever the table may have been altered.
@@ -39,6 +38,8 @@ pub struct Relation {
     pub id: u32,
     pub name: QualifiedName,
     pub columns: Vec<String>,
+    /// Each column's type and modifier. When those change, the same value may come as another text.
+    pub types: Vec<u64>,
     /// The positions of the columns by which an update or a delete names its row.
     pub identity: Vec<usize>,
     /// REPLICA IDENTITY FULL, under which rows may be alike.
@@ -86,7 +87,11 @@ impl Event {
 
 fn event(input: &mut Bytes) -> Option<Event> {
     match byte(input)? {
-        b'k' => Some(Event::Keepalive { lsn: lsn(input)?, time: time(input)?, wants_reply: byte(input)? == 1 }),
+        b'k' => {
+            let lsn = lsn(input)?;
+            let _time_of_sending = time(input)?;
+            Some(Event::Keepalive { lsn, wants_reply: byte(input)? == 1 })
+        }
         b'w' => take(input, 24).and_then(|_positions_and_time| logical_message(input)),
         _ => None,
     }
@@ -128,11 +133,12 @@ fn relation(input: &mut Bytes) -> Option<Relation> {
     let id = input.try_get_u32().ok()?;
     let name = QualifiedName { schema: string(input)?, name: string(input)? };
     let has_full_identity = byte(input)? == b'f';
-    let mut relation = Relation { id, name, columns: Vec::new(), identity: Vec::new(), has_full_identity };
+    let mut relation =
+        Relation { id, name, columns: Vec::new(), types: Vec::new(), identity: Vec::new(), has_full_identity };
     for position in 0..input.try_get_u16().ok()? {
         relation.identity.extend((byte(input)? & 1 == 1).then_some(usize::from(position)));
         relation.columns.push(string(input)?);
-        let _type_and_modifier = take(input, 8)?;
+        relation.types.push(input.try_get_u64().ok()?);
     }
     Some(relation)
 }

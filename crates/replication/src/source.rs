@@ -1,9 +1,7 @@
-//! The questions that are put to the source about its log, slots and publications, and the snapshot for a copy.
+//! The questions that are put to the source about its log and its slots.
 
 use std::time::Duration;
 
-use bytes::Bytes;
-use itertools::Itertools;
 use memory::Account;
 use model::catalog::{Lsn, QualifiedName, SourcePosition, Subscription};
 use model::{Result, SqlError, SqlState};
@@ -12,11 +10,16 @@ use crate::connection::{Connection, Row, unexpected};
 
 /// Earlier ones have no column lists or row filters in `pg_publication_tables`.
 const OLDEST_SOURCE: u32 = 15;
+const FIRST_WITH_TRANSACTION_TIMEOUT: u32 = 17;
 const EVICTION_TRIES: u32 = 50;
 const EVICTION_PAUSE: Duration = Duration::from_millis(100);
+/// The remedy when changes cannot be had any more.
+pub const COPY_AGAIN: &str = "Drop the subscription, truncate its tables, and create it again.";
 
 pub struct Source {
     pub(crate) connection: Connection,
+    /// PostgreSQL's major version.
+    pub(crate) version: u32,
 }
 
 pub struct Slot {
@@ -25,12 +28,12 @@ pub struct Slot {
     pub is_active: bool,
 }
 
-pub struct PublishedTable {
-    pub id: u32,
-    pub name: QualifiedName,
-    pub columns: Vec<String>,
-    /// The FROM and WHERE clauses that give its published rows.
-    rows: String,
+/// Every transaction that had committed by `time` finishes before `lsn`.
+#[derive(Clone, Copy, Debug)]
+pub struct Moment {
+    /// By the source's clock, in microseconds since 1970.
+    pub time: i64,
+    pub lsn: Lsn,
 }
 
 pub fn quoted(name: &str) -> String {
@@ -45,11 +48,11 @@ pub(crate) fn literal(text: &str) -> String {
     format!("'{}'", text.replace('\'', "''"))
 }
 
-fn text(row: &Row, column: usize) -> Result<&str> {
+pub(crate) fn text(row: &Row, column: usize) -> Result<&str> {
     row.get(column).and_then(Option::as_deref).ok_or_else(unexpected)
 }
 
-fn number<T: std::str::FromStr>(row: &Row, column: usize) -> Result<T> {
+pub(crate) fn number<T: std::str::FromStr>(row: &Row, column: usize) -> Result<T> {
     text(row, column)?.parse().map_err(|_| unexpected())
 }
 
@@ -60,27 +63,56 @@ fn lsn(row: &Row, column: usize) -> Result<Lsn> {
 impl Source {
     /// A connection that takes the commands of replication as well as SQL.
     pub async fn connect(subscription: &Subscription, memory: &Account) -> Result<Source> {
-        let connection = Connection::open(&subscription.connection, &subscription.name, true, memory).await?;
-        let mut source = Source { connection };
-        if number::<u32>(&source.row("SHOW server_version_num").await?, 0)? < OLDEST_SOURCE * 10_000 {
-            return Err(SqlError::unsupported(format!("a publisher older than PostgreSQL {OLDEST_SOURCE}")));
-        }
-        Ok(source)
+        Source::open(subscription, true, memory).await
     }
 
     /// A connection that takes only SQL, and none of the source's few `max_wal_senders`.
     pub async fn connect_for_sql(subscription: &Subscription, memory: &Account) -> Result<Source> {
-        Ok(Source { connection: Connection::open(&subscription.connection, &subscription.name, false, memory).await? })
+        Source::open(subscription, false, memory).await
     }
 
-    async fn row(&mut self, sql: &str) -> Result<Row> {
+    async fn open(subscription: &Subscription, is_walsender: bool, memory: &Account) -> Result<Source> {
+        let connection = Connection::open(&subscription.connection, &subscription.name, is_walsender, memory).await?;
+        let mut source = Source { connection, version: 0 };
+        source.version = number::<u32>(&source.row("SHOW server_version_num").await?, 0)? / 10_000;
+        if source.version < OLDEST_SOURCE {
+            return Err(SqlError::unsupported(format!("a publisher older than PostgreSQL {OLDEST_SOURCE}")));
+        }
+        if source.version >= FIRST_WITH_TRANSACTION_TIMEOUT {
+            source.connection.query("SET transaction_timeout = 0").await?;
+        }
+        Ok(source)
+    }
+
+    pub(crate) async fn row(&mut self, sql: &str) -> Result<Row> {
         self.connection.query(sql).await?.pop().ok_or_else(unexpected)
     }
 
-    /// The end of what the source has flushed.
-    pub async fn end_of_log(&mut self) -> Result<SourcePosition> {
+    /// The end of what the source has flushed. Fails unless `position` is in the same log.
+    pub async fn end_of_log(&mut self, position: Option<SourcePosition>) -> Result<SourcePosition> {
         let row = self.row("IDENTIFY_SYSTEM").await?;
-        Ok(SourcePosition { system: number(&row, 0)?, timeline: number(&row, 1)?, lsn: lsn(&row, 2)? })
+        let end = SourcePosition { system: number(&row, 0)?, timeline: number(&row, 1)?, lsn: lsn(&row, 2)? };
+        if position.is_none_or(|it| (it.system, it.timeline) == (end.system, end.timeline)) {
+            return Ok(end);
+        }
+        let message = "the publisher is another server than before, or has been restored or promoted";
+        Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
+            .hint(format!("Point the subscription at the former server. If that is gone: {COPY_AGAIN}")))
+    }
+
+    pub async fn is_standby(&mut self) -> Result<bool> {
+        Ok(text(&self.row("SELECT pg_is_in_recovery()").await?, 0)? == "t")
+    }
+
+    /// The latest that the source can vouch for. A standby knows only of the last commit that it has replayed, if any.
+    pub async fn latest_moment(&mut self) -> Result<Option<Moment>> {
+        let sql = "SELECT (1e6 * extract(epoch FROM
+                       CASE WHEN is_standby THEN pg_last_xact_replay_timestamp() ELSE statement_timestamp() END))::int8,
+                       CASE WHEN is_standby THEN pg_last_wal_replay_lsn() ELSE pg_current_wal_flush_lsn() END
+                   FROM pg_is_in_recovery() is_standby";
+        let row = self.row(sql).await?;
+        let lsn = lsn(&row, 1)?;
+        Ok(number(&row, 0).ok().map(|time| Moment { time, lsn }))
     }
 
     /// `None` if this database has no such slot of `pgoutput`, or the source has given up its log.
@@ -136,90 +168,33 @@ impl Source {
         self.connection.query(&sql).await.map(drop)
     }
 
-    /// Ends the connection that is using the slot, if any. Returns whether there was such a slot.
+    /// Waits for the open writes. Every transaction that finishes after the position returned has begun after this call.
+    pub(crate) async fn await_open_writes(&mut self) -> Result<Lsn> {
+        let (slot, lsn) = self.create_temporary_slot("nothing").await?;
+        self.connection.query(&format!("DROP_REPLICATION_SLOT {slot}")).await.map(|_| lsn)
+    }
+
+    /// Ends each connection that uses the slot, until it can be dropped. Returns whether there was such a slot.
     pub(crate) async fn drop_slot(&mut self, name: &str) -> Result<bool> {
-        let slot =
-            format!("FROM pg_replication_slots WHERE slot_name = {} AND database = current_database()", literal(name));
-        for _ in 0..EVICTION_TRIES {
-            let evicted = self.connection.query(&format!("SELECT pg_terminate_backend(active_pid) {slot}")).await?;
-            match evicted.first().and_then(|row| row.first()) {
-                None => return Ok(false),
-                Some(None) => break,
-                Some(Some(_)) => tokio::time::sleep(EVICTION_PAUSE).await,
+        let evict = format!(
+            "SELECT pg_terminate_backend(active_pid) FROM pg_replication_slots
+             WHERE slot_name = {} AND database = current_database()",
+            literal(name)
+        );
+        let mut tries = 0;
+        while let Some(evicted) = self.connection.query(&evict).await?.pop() {
+            tries += 1;
+            if evicted == [None] || tries >= EVICTION_TRIES {
+                match self.connection.query(&format!("DROP_REPLICATION_SLOT {}", quoted(name))).await {
+                    // A worker that was connecting has taken it meanwhile.
+                    Err(error) if error.state == SqlState::OBJECT_IN_USE && tries < EVICTION_TRIES => {
+                        self.connection.finish().await?;
+                    }
+                    dropped => return dropped.map(|_| true),
+                }
             }
+            tokio::time::sleep(EVICTION_PAUSE).await;
         }
-        self.connection.query(&format!("DROP_REPLICATION_SLOT {}", quoted(name))).await.map(|_| true)
-    }
-
-    /// Fails if a publication is missing.
-    pub async fn published_tables(&mut self, publications: &[String]) -> Result<Vec<PublishedTable>> {
-        let names = publications.iter().map(|name| literal(name)).join(", ");
-        let absent = format!("SELECT unnest(ARRAY[{names}]) EXCEPT SELECT pubname::text FROM pg_publication");
-        if let Some(row) = self.connection.query(&absent).await?.pop() {
-            let message = format!("publication \"{}\" does not exist on the publisher", text(&row, 0)?);
-            return Err(SqlError::new(SqlState::UNDEFINED_OBJECT, message));
-        }
-        // A row is sent if any publication's filter passes it, and as a row of its topmost published ancestor.
-        let sql = format!(
-            "WITH published AS (
-                 SELECT c.oid, c.relkind, p.* FROM pg_publication_tables p
-                 JOIN pg_namespace n ON n.nspname = p.schemaname
-                 JOIN pg_class c ON c.relnamespace = n.oid AND c.relname = p.tablename
-                 WHERE p.pubname IN ({names}))
-             SELECT p.oid, schemaname, tablename, CASE WHEN relkind = 'p' THEN '' ELSE 'ONLY' END,
-                 CASE WHEN bool_or(rowfilter IS NULL) THEN 'true' ELSE string_agg('(' || rowfilter || ')', ' OR ') END,
-                 (SELECT json_agg(attname ORDER BY attnum) FROM pg_attribute
-                  WHERE attrelid = p.oid AND attnum > 0 AND attgenerated = '' AND attname = ANY (max(p.attnames)))
-             FROM published p
-             WHERE NOT EXISTS (
-                 SELECT FROM pg_partition_ancestors(p.oid) a WHERE a.relid <> p.oid AND a.relid IN (SELECT oid FROM published))
-             GROUP BY 1, 2, 3, 4 ORDER BY 1"
-        );
-        let table = |row: &Row| {
-            let name = QualifiedName { schema: text(row, 1)?.to_owned(), name: text(row, 2)?.to_owned() };
-            let rows = format!("FROM {} {} WHERE {}", text(row, 3)?, quoted_name(&name), text(row, 4)?);
-            let columns = text(row, 5).map_err(|_| SqlError::unsupported("a published table without columns"))?;
-            let columns = serde_json::from_str(columns).map_err(|_| unexpected())?;
-            Ok(PublishedTable { id: number(row, 0)?, name, columns, rows })
-        };
-        self.connection.query(&sql).await?.iter().map(table).collect()
-    }
-
-    /// Begins a transaction that sees just those that finished before the position which is returned.
-    pub async fn take_snapshot(&mut self) -> Result<Lsn> {
-        self.connection.query("BEGIN READ ONLY ISOLATION LEVEL REPEATABLE READ").await?;
-        Ok(self.create_temporary_slot("use").await?.1)
-    }
-
-    /// A table that is truncated or rewritten looks empty to an older snapshot. This keeps that from happening to these.
-    pub async fn hold(&mut self, tables: &[PublishedTable]) -> Result<()> {
-        for table in tables {
-            let column = table.columns.first().map_or("1".to_owned(), |column| quoted(column));
-            // Unlike LOCK TABLE, a query needs the right to read only some columns.
-            self.connection.query(&format!("SELECT {column} {} LIMIT 0", table.rows)).await?;
-        }
-        let sql = format!(
-            "SELECT c.oid FROM unnest('{{{}}}'::oid[]) t LEFT JOIN LATERAL pg_partition_tree(t) part ON true
-             JOIN pg_class c ON c.oid = coalesce(part.relid, t)
-             WHERE c.relkind = 'r' AND c.relfilenode IS DISTINCT FROM pg_relation_filenode(c.oid)",
-            tables.iter().map(|table| table.id).join(",")
-        );
-        if self.connection.query(&sql).await?.is_empty() {
-            return Ok(());
-        }
-        Err(SqlError::new(SqlState::SERIALIZATION_FAILURE, "the publisher rewrote a table as its copy began"))
-    }
-
-    pub async fn begin_copy(&mut self, table: &PublishedTable) -> Result<()> {
-        let columns = table.columns.iter().map(|column| quoted(column)).join(", ");
-        self.connection.begin_copy(&format!("COPY (SELECT {columns} {}) TO STDOUT", table.rows)).await
-    }
-
-    /// The next row of the copy, in COPY's text format.
-    pub async fn copied_row(&mut self) -> Result<Option<Bytes>> {
-        match self.connection.copied().await? {
-            None => self.connection.end_copy().await.map(|()| None),
-            row => Ok(row),
-        }
+        Ok(false)
     }
 }

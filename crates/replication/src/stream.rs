@@ -17,7 +17,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::connection::{Connection, lost};
 use crate::pgoutput::Event;
-use crate::source::{Source, literal, quoted};
+use crate::source::{COPY_AGAIN, Source, literal, quoted};
 
 /// So much is read ahead, which lets the source decode while earlier changes are applied.
 const BUFFER_BYTES: usize = 16 << 20;
@@ -26,7 +26,7 @@ const STATUS_INTERVAL: Duration = Duration::from_millis(500);
 const RECEIVE_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// An event, the memory that it takes, and its room in the buffer.
-type Buffered = (Event, usize, OwnedSemaphorePermit);
+type Buffered = (Event, usize, Option<OwnedSemaphorePermit>);
 
 pub struct Stream {
     events: mpsc::UnboundedReceiver<Result<Buffered>>,
@@ -53,7 +53,15 @@ impl Stream {
         let confirmed = Arc::<AtomicU64>::default();
         let mut receiver = Receiver { connection, received: from, confirmed: confirmed.clone() };
         let task = tokio::spawn(async move {
-            let Err(error) = receiver.run(&sender).await;
+            let Err(mut error) = receiver.run(&sender).await;
+            // The transaction that cannot be decoded finishes after its change, and all before it have been sent.
+            if let Some(lsn) = receiver.connection.failed_at.filter(|_| error.state == SqlState::UNDEFINED_OBJECT) {
+                let _unless_dropped = sender.send(Ok((Event::Keepalive { lsn, wants_reply: false }, 0, None)));
+                error = error.hint(format!(
+                    "If it was renamed, or another has had the tables all along, name that by SET PUBLICATION. \
+                     Otherwise: {COPY_AGAIN}"
+                ));
+            }
             let _unless_dropped = sender.send(Err(error));
         });
         Ok(Stream { events, confirmed, _receiver: AbortOnDropHandle::new(task), _memory })
@@ -98,7 +106,7 @@ impl Receiver {
                 }
                 Ok(room) = buffer.clone().acquire_many_owned(wanted.unwrap_or(0)), if wanted.is_some() => {
                     let (event, bytes) = waiting.take().expect("room was wanted for it");
-                    let _unless_dropped = sender.send(Ok((event, bytes, room)));
+                    let _unless_dropped = sender.send(Ok((event, bytes, Some(room))));
                     heard = Instant::now();
                 }
                 message = self.connection.copied(), if wanted.is_none() => {
@@ -111,7 +119,7 @@ impl Receiver {
                     };
                     let length = message.len();
                     let event = Event::decode(message)?;
-                    if let Event::Keepalive { lsn, wants_reply, .. } = event {
+                    if let Event::Keepalive { lsn, wants_reply } = event {
                         self.received = self.received.max(lsn);
                         if wants_reply {
                             // A source that is shutting down waits until all is flushed, or else received if it is

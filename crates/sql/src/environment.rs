@@ -93,6 +93,10 @@ pub trait Environment {
     fn new_table_partitions(&self) -> u32 {
         1
     }
+    /// Whether the transaction applies another database's changes, which include what that one's foreign keys did.
+    fn is_replica(&self) -> bool {
+        false
+    }
     /// Whether the transaction is READ ONLY.
     fn is_read_only(&self) -> bool {
         false

@@ -7,6 +7,7 @@
 //! another's work otherwise than by its key, binding fails with 0A000, and the session runs them so.
 
 use expr::{Column, Context, Expr, Meaning};
+use itertools::Itertools;
 use model::catalog::{Definition, Table, Volatility};
 use model::{Result, SqlError, SqlState, Type, Value};
 use plan::Columns;
@@ -46,6 +47,35 @@ pub(crate) fn tells_statements_apart(expr: &Expr) -> bool {
     let mut reads_start = false;
     expr.visit(&mut |part| reads_start |= part.meaning() == Some(Meaning::StatementStart));
     reads_start || expr.has_effect() || expr.sets_sequence() || expr.reads_sequence()
+}
+
+/// Whether two calls in one statement may take from the same sequence. A feed makes each call for all its statements in
+/// turn, so a later statement would get a lower number.
+fn may_share_sequence(plan: &Logical) -> bool {
+    // Each call by its place, which is the same in every row of a list. A sequence that is computed is `None`.
+    let mut calls = Vec::new();
+    let mut nodes = 0;
+    plan.visit(&mut |node| {
+        nodes += 1;
+        let exprs = match node {
+            Logical::Values { rows, .. } => rows.iter().flat_map(|row| row.iter().enumerate()).collect_vec(),
+            _ => node.exprs().into_iter().enumerate().collect(),
+        };
+        for (position, expr) in exprs {
+            let mut nth = 0;
+            expr.visit(&mut |part| {
+                if let Some([sequence, ..]) = part.arguments_of(Meaning::NextValue) {
+                    nth += 1;
+                    let sequence = if let Expr::Literal(id, _) = sequence { id.as_int() } else { None };
+                    calls.push((sequence, (nodes, position, nth)));
+                }
+            });
+        }
+    });
+    let calls = calls.into_iter().unique().collect_vec();
+    let has_computed = calls.iter().any(|(sequence, _)| sequence.is_none());
+    !calls.iter().map(|(sequence, _)| sequence).all_unique()
+        || has_computed && !calls.iter().map(|(_, place)| place).all_equal()
 }
 
 fn is_one_row(query: &ast::Query) -> bool {
@@ -135,7 +165,7 @@ impl Binder<'_> {
     /// Fails if this is a feed whose statements could tell that they were run together. Otherwise [packs](pack) its values.
     pub fn finish_feed(&mut self, table: &Table, plan: &mut Logical) -> Result<()> {
         let Some(feed) = &self.writes.feed else { return Ok(()) };
-        let mut can_tell = false;
+        let mut can_tell = may_share_sequence(plan);
         plan.visit(&mut |node| can_tell |= node.exprs().into_iter().any(tells_statements_apart));
         let root = |id| self.catalog.root_table(id).map_or(id, |root| root.id);
         let refers_to_itself =

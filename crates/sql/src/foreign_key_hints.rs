@@ -29,6 +29,9 @@ impl Binder<'_> {
         new: Option<&[Column]>,
     ) -> Result<Logical> {
         self.writes.updated_rows.extend(new.map(|new| (new.to_vec(), old.to_vec())));
+        if self.environment.is_replica() {
+            return Ok(plan);
+        }
         let catalog = self.catalog.clone();
         for (child, foreign) in catalog.foreign_keys_to(table.id).filter(|(_, foreign)| !foreign.is_enforced) {
             let options = foreign.options;

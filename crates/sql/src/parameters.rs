@@ -46,7 +46,12 @@ impl Binder<'_> {
             _ if index < variables.numbered => self.variable(index, &[]),
             _ if !self.calls.inlining.is_empty() => Err(missing()),
             Parameters::Values(values) if let Some(feed) = &self.writes.feed => {
-                feed.parameter(index, values).ok_or_else(missing)
+                let parameter = feed.parameter(index, values).ok_or_else(missing)?;
+                // A constant of this type has that collation, and so must the column that stands for one.
+                if let Some(column) = parameter.as_column().filter(|column| column.ty == Type::Name) {
+                    self.give_collation(column, self.collations.of_names());
+                }
+                Ok(parameter)
             }
             Parameters::Values(values) => {
                 self.mention(|| Mention::Parameter(index));

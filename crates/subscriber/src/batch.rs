@@ -5,11 +5,14 @@
 use std::time::{Duration, Instant};
 
 use model::catalog::Lsn;
+use replication::Moment;
 
 /// A commit costs about the same for one row as for thousands, so transactions are gathered for this long.
 const GATHER_FOR: Duration = Duration::from_millis(500);
 /// An idle subscription commits its position this often, since the source may drop only what is behind that.
 const IDLE_COMMIT_INTERVAL: Duration = Duration::from_secs(5);
+/// So long before that, the source is asked for its time, which gives the stream a moment to get there.
+const PROBE_LEAD: Duration = Duration::from_secs(1);
 
 #[derive(Debug)]
 pub(crate) struct Batch {
@@ -17,6 +20,9 @@ pub(crate) struct Batch {
     pub reached: Lsn,
     /// The source's time at `reached`, if the batch has learned it.
     pub source_time: Option<i64>,
+    /// A moment that `reached` has yet to pass. A keepalive's own time would not do, since it may be sent amid a backlog.
+    awaited: Option<Moment>,
+    has_probed: bool,
     /// Where the transaction finishes that is being received.
     pub open: Option<Lsn>,
     /// The snapshot of the tables that were copied in this batch.
@@ -29,8 +35,22 @@ pub(crate) struct Batch {
 
 impl Batch {
     pub fn new(position: Lsn, now: Instant) -> Batch {
-        let due = now + IDLE_COMMIT_INTERVAL;
-        Batch { reached: position, source_time: None, open: None, copied_at: None, first: None, transactions: 0, due }
+        Batch {
+            reached: position,
+            source_time: None,
+            awaited: None,
+            has_probed: false,
+            open: None,
+            copied_at: None,
+            first: None,
+            transactions: 0,
+            due: now + IDLE_COMMIT_INTERVAL,
+        }
+    }
+
+    /// The one that follows it, once it is committed.
+    pub fn next(&self, now: Instant) -> Batch {
+        Batch { awaited: self.awaited, ..Batch::new(self.reached, now) }
     }
 
     pub fn begin(&mut self, finish: Lsn, now: Instant) {
@@ -44,21 +64,36 @@ impl Batch {
 
     pub fn commit(&mut self, end: Lsn, time: i64) {
         self.open = None;
-        self.reached = self.reached.max(end);
-        self.source_time = Some(time);
+        self.source_time = self.source_time.max(Some(time));
+        self.reach(end);
     }
 
     /// A source that has just been connected to reads its log again from before the position.
-    pub fn keepalive(&mut self, lsn: Lsn, time: i64) {
-        if self.open.is_none() && lsn >= self.reached {
-            self.reached = lsn;
-            // Amid transactions, the source may be sending them long after they were made.
-            self.source_time = if self.is_empty() { Some(time) } else { self.source_time };
+    pub fn reach(&mut self, lsn: Lsn) {
+        if self.open.is_none() {
+            self.reached = self.reached.max(lsn);
+            let passed = self.awaited.take_if(|moment| moment.lsn <= self.reached);
+            self.source_time = self.source_time.max(passed.map(|moment| moment.time));
         }
+    }
+
+    /// Whether the source is to be asked for its time, since no transaction tells it.
+    pub fn needs_probe(&self, now: Instant) -> bool {
+        self.is_empty() && !self.has_probed && self.awaited.is_none() && now + PROBE_LEAD >= self.due
+    }
+
+    pub fn probed(&mut self, moment: Option<Moment>) {
+        self.has_probed = true;
+        self.awaited = moment;
+        self.reach(self.reached);
     }
 
     pub fn is_empty(&self) -> bool {
         self.transactions == 0
+    }
+
+    pub fn has_several(&self) -> bool {
+        self.transactions > 1
     }
 
     /// Has it end as soon as it may.
@@ -118,15 +153,29 @@ mod tests {
         let (start, search) = (Instant::now(), Search::default());
         let late = start + 10 * IDLE_COMMIT_INTERVAL;
         let mut batch = Batch { copied_at: Some(Lsn(50)), ..Batch::new(Lsn(10), start) };
-        batch.keepalive(Lsn(5), 1);
+        batch.reach(Lsn(5));
         assert_eq!((batch.reached, batch.source_time), (Lsn(10), None));
-        batch.keepalive(Lsn(49), 2);
+        batch.reach(Lsn(49));
         assert!(!batch.is_due(&search, late));
         batch.begin(Lsn(60), start);
-        batch.keepalive(Lsn(70), 3);
+        batch.reach(Lsn(70));
         assert!(!batch.is_due(&search, late) && batch.reached == Lsn(49));
         batch.commit(Lsn(61), 4);
         assert!(batch.is_due(&search, start));
+    }
+
+    #[test]
+    fn a_time_counts_only_once_its_position_is_reached() {
+        let now = Instant::now();
+        let mut batch = Batch::new(Lsn(10), now);
+        batch.probed(Some(Moment { time: 7, lsn: Lsn(50) }));
+        batch.reach(Lsn(49));
+        assert_eq!(batch.source_time, None);
+        let mut batch = batch.next(now);
+        assert!(!batch.needs_probe(now + IDLE_COMMIT_INTERVAL));
+        batch.reach(Lsn(50));
+        assert_eq!(batch.source_time, Some(7));
+        assert!(batch.needs_probe(now + IDLE_COMMIT_INTERVAL) && !batch.needs_probe(now));
     }
 
     #[test]

@@ -1,42 +1,41 @@
-//! One try at following the source: it makes sure of the slot, copies the tables that need it, and applies the stream.
+//! One try at following the source: it copies the tables that need it, and applies the stream.
 //!
 //! Tables are copied from a snapshot that is ahead of the position. The same batch then takes the other tables as far as that
 //! snapshot, so readers never see the new tables at a later moment than the old.
+//!
+//! A try reads by one list of publications, and ends where the next list takes over.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use leader::LeaderHandle;
-use memory::Reservation;
+use memory::Account;
 use model::catalog::{
-    Failure, FailureKind, LastTransaction, Lsn, Progress, QualifiedName, SourcePosition, SubscribedTable, Subscription,
+    Failure, FailureKind, LastTransaction, Lsn, Progress, SourcePosition, Stretch, SubscribedTable, Subscription,
 };
+use model::version::{self, FormatVersion};
 use model::{Result, SqlError, SqlState};
-use replication::pgoutput::{Change, Event, Relation};
-use replication::{Source, Stream};
+use replication::pgoutput::Event;
+use replication::{Source, shared_table};
 use tokio::sync::Mutex;
 
 use crate::batch::{Batch, Search};
 use crate::confirmations::Confirmations;
-use crate::net_changes::NetChanges;
-use crate::overlap::{Finding, Overlap};
-use crate::target::Target;
+use crate::membership::{Copy, Destination, Membership};
+use crate::pending::Pending;
+use crate::relations::{Relations, Shape, out_of_order};
+use crate::resume::{Resumed, Resumption};
+use crate::target::{Target, about};
+use crate::worker::is_transient;
 
-/// Changes are applied when they take this much, also in the middle of a transaction. That is some 100,000 short rows.
-const SET_BYTES: usize = 96 << 20;
-/// A change is held as it came, again as its identity or its old version, and once more as COPY's text.
-const CHANGE_COPIES: usize = 3;
-const RESERVE_STEP: usize = 1 << 20;
-/// The source takes a moment to notice that the last try has hung up.
-const SLOT_TRIES: u32 = 40;
-const SLOT_PAUSE: Duration = Duration::from_millis(50);
-const COPY_AGAIN: &str = "Drop the subscription, truncate its tables, and create it again.";
+const PROBE_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub(crate) struct Follower<'a> {
     subscription: &'a Arc<Subscription>,
     leader: &'a LeaderHandle,
     target: Target<'a>,
+    memory: Account,
     /// Held during a commit, which must not be abandoned.
     committing: &'a Mutex<()>,
     pub search: &'a mut Search,
@@ -45,29 +44,14 @@ pub(crate) struct Follower<'a> {
     pub has_diverged: bool,
     /// As last committed.
     progress: Progress,
-    /// The last transaction that the stream has given, in this try or an earlier one.
-    last: Option<LastTransaction>,
-    /// Those that the stream has. They are the former ones until their overlap has been checked.
-    publications: Vec<String>,
-    followed_from: Option<Lsn>,
-    /// Set until the stream has come as far as the position.
-    overlap: Option<Overlap>,
+    /// The same with the publications of this try, and with the last transaction that the stream has given.
+    current: Progress,
+    /// Set if the publications of this try are former ones.
+    stretch: Option<&'a Stretch>,
     confirmations: Confirmations,
-    /// These are by the source's ids.
-    tables: HashMap<u32, &'a SubscribedTable>,
-    relations: HashMap<u32, Arc<Relation>>,
-    unsubscribed: HashSet<u32>,
-    pending: BTreeMap<u32, NetChanges>,
-    pending_bytes: usize,
-    memory: Reservation,
-}
-
-fn broken(message: String) -> SqlError {
-    SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message).hint(COPY_AGAIN)
-}
-
-fn about(name: &QualifiedName) -> impl Fn(SqlError) -> SqlError {
-    |error| error.table(&name.schema, &name.name)
+    membership: Membership<'a>,
+    relations: Relations,
+    pending: Pending,
 }
 
 impl<'a> Follower<'a> {
@@ -79,64 +63,105 @@ impl<'a> Follower<'a> {
         search: &'a mut Search,
         committing: &'a Mutex<()>,
     ) -> Follower<'a> {
+        let position = progress.position.map(|position| position.lsn).unwrap_or_default();
+        let stretch = subscription.stretch_at(position);
+        let publications = stretch.map_or(&subscription.publications, |stretch| &stretch.publications);
+        let mut current = Progress { publications: publications.clone(), ..progress.clone() };
+        if !progress.publications.is_empty() && progress.publications != *publications {
+            current.earlier.push(Stretch { publications: progress.publications.clone(), until: position });
+        }
+        let memory = target.session.memory().clone();
+        let membership = Membership::new(subscription, leader, memory.clone());
+        let has_handover = membership.has_handover(&leader.latest_catalog().within(subscription.database));
         Follower {
             subscription,
             leader,
-            memory: target.session.memory().reservation(),
             target,
+            pending: Pending::new(memory.reservation(), has_handover),
+            memory,
             committing,
             search,
-            batch: Batch::new(Lsn(0), Instant::now()),
+            batch: Batch::new(position, Instant::now()),
             has_diverged: false,
-            last: progress.last,
-            publications: if progress.publications.is_empty() {
-                &subscription.publications
-            } else {
-                &progress.publications
-            }
-            .clone(),
-            followed_from: progress.followed_from,
-            overlap: None,
             progress,
+            current,
+            stretch,
             confirmations: Confirmations::default(),
-            tables: subscription.tables.iter().map(|table| (table.source, table)).collect(),
-            relations: HashMap::new(),
-            unsubscribed: HashSet::new(),
-            pending: BTreeMap::new(),
-            pending_bytes: 0,
+            membership,
+            relations: Relations::default(),
         }
     }
 
-    /// Returns without an error only when it has committed a copy, which changes the subscription's definition, or has
-    /// taken up other publications.
+    /// Returns without an error only when it has committed a copy, which changes the subscription's definition, or when
+    /// other publications take over.
     pub async fn run(&mut self) -> Result<()> {
-        let (mut stream, position, end_of_log) = self.connect().await?;
+        let resumption = Resumption {
+            subscription: self.subscription,
+            progress: &self.current,
+            memory: &self.memory,
+            has_diverged: &mut self.has_diverged,
+        };
+        let mut stream = resumption.run().await?;
+        // Version 6 cannot store the earlier stretches, which have just been checked.
+        if !version::allows(FormatVersion::V7) && !std::mem::take(&mut self.current.earlier).is_empty() {
+            self.current.last = None;
+            self.current.followed_from = Some(stream.position.lsn);
+        }
+        match Box::pin(self.follow(&mut stream)).await {
+            Err(error) if stream.is_checked() && self.may_switch_early(&error).await? => self.switch_early().await,
+            outcome => outcome,
+        }
+    }
+
+    async fn follow(&mut self, stream: &mut Resumed) -> Result<()> {
+        let position = stream.position;
         self.batch = Batch::new(position.lsn, Instant::now());
         self.confirmations.note(self.leader.snapshot().await?.commit(), position.lsn, Instant::now());
         if self.progress.position.is_none() || self.progress.failure.iter().any(|it| it.kind == FailureKind::Transient)
         {
             self.commit(position).await?;
         }
-        if self.publications != self.subscription.publications {
-            return self.change_publications(&mut stream, position).await;
-        }
-        let needs_copy = self.tables.values().any(|table| table.needs_copy);
+        let tables = &self.subscription.tables;
+        let needs_copy = self.stretch.is_none() && tables.iter().any(|table| table.needs_copy);
         // A transaction that cannot be applied is better found before a long copy than after it.
-        let copy_from = if self.tables.values().all(|table| table.needs_copy) { position.lsn } else { end_of_log };
+        let copy_from = if tables.iter().all(|table| table.needs_copy) { position.lsn } else { stream.end_of_log };
         loop {
-            if needs_copy && self.batch.copied_at.is_none() && self.batch.reached >= copy_from {
+            if needs_copy && self.batch.copied_at.is_none() && self.batch.reached >= copy_from && stream.is_checked() {
                 if self.batch.is_empty() {
-                    self.copy_tables().await?;
+                    self.copy_tables(position).await?;
                 }
                 self.batch.hurry(Instant::now());
             }
-            let (event, bytes) = stream.next().await?;
-            if !self.is_new(&event)? {
+            let (event, bytes, is_new) = match stream.next().await {
+                // Other publications may go on from the last transaction that these could give.
+                Err(error) if error.state == SqlState::UNDEFINED_OBJECT && self.stretch.is_some() => {
+                    if self.batch.open.is_none() {
+                        self.commit(position).await?;
+                    }
+                    return Err(error);
+                }
+                next => next?,
+            };
+            self.relations.observe(&event);
+            if !is_new {
                 continue;
+            }
+            if let (Event::Begin(lsn) | Event::Keepalive { lsn, .. }, Some(stretch)) = (&event, self.stretch)
+                && *lsn >= stretch.until
+                && self.batch.open.is_none()
+            {
+                self.batch.reach(stretch.until);
+                return self.commit(position).await;
             }
             let is_keepalive = matches!(event, Event::Keepalive { .. });
             self.take(event, bytes).await?;
-            if self.batch.open.is_none() && self.batch.is_due(self.search, Instant::now()) {
+            if self.batch.needs_probe(Instant::now()) {
+                self.probe().await;
+            }
+            if self.batch.open.is_none()
+                && self.batch.is_due(self.search, Instant::now())
+                && self.membership.is_copy_whole(self.batch.reached)?
+            {
                 let has_copy = self.batch.copied_at.is_some();
                 self.commit(position).await?;
                 if has_copy {
@@ -145,7 +170,7 @@ impl<'a> Follower<'a> {
             }
             if is_keepalive || self.batch.is_empty() {
                 pause_points::reach("confirm").await;
-                self.confirm(&stream);
+                self.confirm(stream);
                 pause_points::reach("confirmed").await;
             }
         }
@@ -153,227 +178,148 @@ impl<'a> Follower<'a> {
 
     /// A rollback takes positions back while commit numbers go on, so the archive can pass a commit whose position it lacks.
     /// The archive is therefore believed only if, after it was asked, the catalog still has this try's progress.
-    fn confirm(&mut self, stream: &Stream) {
+    fn confirm(&mut self, stream: &Resumed) {
         let archived = self.leader.archive().map(|(archive, _)| archive.last.map(|it| it.through).unwrap_or_default());
         if self.leader.latest_catalog().progress_of(self.subscription.id) == self.progress {
             self.confirmations.take(archived, Instant::now()).inspect(|lsn| stream.confirm(*lsn));
         }
     }
 
-    /// Returns a stream that leaves out no transaction, the tables' position, and the end of the source's log.
-    async fn connect(&mut self) -> Result<(Stream, SourcePosition, Lsn)> {
-        let Subscription { slot, .. } = &**self.subscription;
-        let slot = slot.as_deref().ok_or_else(|| SqlError::internal("an enabled subscription has no slot"))?;
-        let memory = self.target.session.memory().clone();
-        let mut source = Source::connect(self.subscription, &memory).await?;
-        let end = source.end_of_log().await?;
-        if self.progress.position.is_some_and(|it| (it.system, it.timeline) != (end.system, end.timeline)) {
-            let error =
-                broken("the publisher is another server than before, or has been restored or promoted".to_owned());
-            return Err(
-                error.hint(format!("Point the subscription at the former server. If that is gone: {COPY_AGAIN}"))
-            );
-        }
-        let lost = || broken(format!("the publisher has no replication slot \"{slot}\", or has given up its log"));
-        let mut found = source.slot(slot).await?.ok_or_else(lost)?;
-        for _ in 0..SLOT_TRIES {
-            if found.is_active {
-                tokio::time::sleep(SLOT_PAUSE).await;
-                found = source.slot(slot).await?.ok_or_else(lost)?;
-            }
-        }
-        let position = self.progress.position.unwrap_or(SourcePosition { lsn: found.confirmed, ..end });
-        if self.progress.position.is_some() && end.lsn < position.lsn {
-            // Its log will grow past the position, with other transactions than were applied.
-            self.has_diverged = true;
-            return Err(broken(format!("the publisher's log has gone back to {}, from {}", end.lsn, position.lsn)));
-        }
-        let check = |confirmed: Lsn| match confirmed > position.lsn {
-            true => Err(broken(format!(
-                "slot \"{slot}\" has moved on to {confirmed}, and the tables here are at {}",
-                position.lsn
-            ))),
-            false => Ok(()),
-        };
-        check(found.confirmed)?;
-        let overlap = |confirmed: Lsn| {
-            Overlap::new(self.last.as_ref(), confirmed.max(self.followed_from.unwrap_or(confirmed)), position.lsn)
-        };
-        let (_, start) = overlap(found.confirmed);
-        let stream = Stream::start(source, slot, start, &self.publications, &memory).await?;
-        // Only now that the slot is held can nobody else move it.
-        let mut witness = Source::connect_for_sql(self.subscription, &memory).await?;
-        let confirmed = witness.slot(slot).await?.ok_or_else(lost)?.confirmed;
-        check(confirmed)?;
-        self.overlap = Some(overlap(confirmed).0);
-        Ok((stream, position, end.lsn))
+    /// If it fails, the lag only looks greater. A connection that was kept would hold up a smart shutdown of the source.
+    async fn probe(&mut self) {
+        let (subscription, memory) = (self.subscription, &self.memory);
+        let ask = async { Source::connect_for_sql(subscription, memory).await?.latest_moment().await };
+        let moment = tokio::time::timeout(PROBE_TIMEOUT, ask).await.ok().and_then(Result::ok).flatten();
+        self.batch.probed(moment);
     }
 
-    /// Checks the overlap of the former publications, and then commits the new ones, whose transactions may differ.
-    async fn change_publications(&mut self, stream: &mut Stream, position: SourcePosition) -> Result<()> {
-        while let Some(overlap) = &self.overlap {
-            match stream.next().await {
-                // A publication that has been dropped gives nothing after the position.
-                Err(error) if error.state == SqlState::UNDEFINED_OBJECT && overlap.has_seen_last() => break,
-                event => self.is_new(&event?.0)?,
-            };
+    /// Whether the former publications cannot give the very next transaction, and the next ones have all that they would.
+    async fn may_switch_early(&mut self, error: &SqlError) -> Result<bool> {
+        let Subscription { former_publications, publications, tables, slot, .. } = &**self.subscription;
+        let (Some(stretch), Some(slot)) = (self.stretch, slot) else { return Ok(false) };
+        if is_transient(error) || self.batch.has_several() {
+            return Ok(false);
         }
-        self.publications.clone_from(&self.subscription.publications);
-        self.last = None;
-        self.followed_from = Some(position.lsn);
-        self.commit(position).await
+        let next = former_publications.iter().find(|next| next.until > stretch.until);
+        let next = next.map_or(publications, |next| &next.publications);
+        let mut source = Source::connect_for_sql(self.subscription, &self.memory).await?;
+        // A stop that can be mended is not given up for a publication that may be missing. One that was renamed looks new.
+        let added = Vec::from_iter(next.iter().filter(|name| !stretch.publications.contains(name)).cloned());
+        if error.state != SqlState::UNDEFINED_OBJECT && !source.are_older_than_slot(slot, &added).await? {
+            return Ok(false);
+        }
+        source.have_had_throughout(slot, next, &Vec::from_iter(tables.iter().filter(|table| !table.needs_copy))).await
     }
 
-    /// False for what the tables have already. The source describes a table only once, so its description always counts.
-    fn is_new(&mut self, event: &Event) -> Result<bool> {
-        match self.overlap.as_mut().map(|overlap| overlap.take(event)) {
-            Some(Finding::Known) => return Ok(matches!(event, Event::Relation(_))),
-            Some(Finding::Diverged) => {
-                let name = &self.subscription.name;
-                let way_on = self.last.map_or_else(String::new, |LastTransaction { finish, .. }| {
-                    format!(
-                        " If instead a publication was altered during the last transaction, \
-                         go on with ALTER SUBSCRIPTION {name} SKIP (lsn = '{finish}'), which loses nothing."
-                    )
-                });
-                let remedy = format!("If its disk was put back: {COPY_AGAIN}{way_on}");
-                return Err(broken("the publisher's log no longer has what was applied".to_owned()).hint(remedy));
-            }
-            Some(Finding::Past) | None => self.overlap = None,
-        }
-        Ok(true)
+    /// The session's transaction may have failed, so this commits without it.
+    async fn switch_early(&mut self) -> Result<()> {
+        let until = self.stretch.map(|stretch| stretch.until);
+        let (switched, change) =
+            self.subscription.altered(|it| it.former_publications.retain(|it| Some(it.until) > until));
+        let catalog =
+            vec![change, switched.advance(&self.progress, Progress { failure: None, ..self.progress.clone() })];
+        let _committing = self.committing.lock().await;
+        self.leader.begin().await?.commit(leader::Changes { catalog, ..Default::default() }).await
     }
 
-    async fn copy_tables(&mut self) -> Result<()> {
-        let mut source = Source::connect(self.subscription, self.target.session.memory()).await?;
+    async fn copy_tables(&mut self, position: SourcePosition) -> Result<()> {
+        let awaiting = Vec::from_iter(self.subscription.tables.iter().filter(|table| table.needs_copy));
+        for table in &awaiting {
+            self.check_has_no_earlier_rows(table).await.map_err(about(&table.name))?;
+        }
+        let mut source = Source::connect(self.subscription, &self.memory).await?;
+        source.end_of_log(Some(position)).await?;
+        self.batch.probed(source.latest_moment().await?);
         let snapshot = source.take_snapshot().await?;
         let mut published = source.published_tables(&self.subscription.publications).await?;
-        published.retain(|table| self.tables.get(&table.id).is_some_and(|table| table.needs_copy));
-        let listed: HashSet<_> = published.iter().map(|table| table.id).collect();
-        if let Some(table) = self.tables.values().find(|table| table.needs_copy && !listed.contains(&table.source)) {
+        published.retain(|table| self.membership.listed(table.id).is_some_and(|table| table.needs_copy));
+        let found: HashSet<_> = published.iter().map(|table| table.id).collect();
+        if let Some(table) = awaiting.iter().find(|table| !found.contains(&table.source)) {
             let error = SqlError::new(SqlState::UNDEFINED_TABLE, "a table that is to be copied is no longer published");
             return Err(about(&table.name)(error.hint("Run ALTER SUBSCRIPTION ... REFRESH PUBLICATION.")));
         }
-        source.hold(&published).await?;
-        for table in &published {
-            self.target.copy(self.tables[&table.id].local, table, &mut source).await.map_err(about(&table.name))?;
+        let emptied = source.hold(&published).await?;
+        let held_at = source.end_of_log(Some(position)).await?.lsn;
+        for table in published.iter().filter(|table| !emptied.contains(&table.id)) {
+            let local = self.membership.listed(table.id).expect("the others were left out").local;
+            self.target.copy(local, table, &mut source).await.map_err(about(&table.name))?;
         }
         self.batch.copied_at = Some(snapshot);
+        self.membership.note_copy(Copy { snapshot, emptied, held_at });
+        Ok(())
+    }
+
+    /// Fails if a copy would add to rows that this subscription has written.
+    async fn check_has_no_earlier_rows(&mut self, table: &SubscribedTable) -> Result<()> {
+        let catalog = self.target.catalog().await?;
+        let former = self.subscription.former_tables.iter().map(|former| former.table.local);
+        // Version 6 cannot store the former tables, so any may be one once the subscription has shown something.
+        let may_be_former = !version::allows(FormatVersion::V7) && self.progress.source_time.is_some();
+        for former in former.chain(may_be_former.then_some(table.local)) {
+            if let Some(shared) = shared_table(&catalog, former, table.local)
+                && self.target.has_rows(shared).await?
+            {
+                let message = format!("{} still has the rows of an earlier copy", catalog.describe(shared));
+                return Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
+                    .hint("Truncate it here, and it is copied anew."));
+            }
+        }
         Ok(())
     }
 
     async fn take(&mut self, event: Event, bytes: usize) -> Result<()> {
+        let is_skipped = self.batch.open.is_some() && self.batch.open == self.subscription.skip;
         match event {
-            Event::Keepalive { lsn, time, .. } => self.batch.keepalive(lsn, time),
+            Event::Keepalive { lsn, .. } => self.batch.reach(lsn),
             Event::Begin(finish) => self.batch.begin(finish, Instant::now()),
             Event::Commit { end, time } => {
-                self.last = self.batch.open.map(|finish| LastTransaction { finish, time });
+                self.current.last = self.batch.open.map(|finish| LastTransaction { finish, time });
+                self.current.earlier.clear();
                 self.batch.commit(end, time);
             }
-            Event::Relation(relation) => self.describe(relation).await?,
-            Event::Row(id, change) if self.is_wanted(id).await? => {
-                // A partitioned table may have no identity though its partitions have, as with REPLICA IDENTITY FULL on each.
-                if self.relations[&id].identity.is_empty() && !matches!(change, Change::Insert(_)) {
-                    let relation = Relation::clone(&self.relations[&id]);
-                    let identity = (0..relation.columns.len()).collect();
-                    self.describe(Relation { identity, has_full_identity: true, ..relation }).await?;
+            Event::Relation(_) | Event::Other => {}
+            _ if is_skipped => {}
+            Event::Row(id, change) => {
+                if let Some((shape, to)) = self.admit(id).await? {
+                    self.pending.add(&shape, to, change)?;
                 }
-                let relation = &self.relations[&id];
-                let pending = self.pending.entry(id).or_insert_with(|| NetChanges::new(relation.clone()));
-                pending.add(change).map_err(about(&relation.name))?;
             }
-            Event::Truncate(ids) => self.truncate(ids).await?,
-            Event::TooLarge(bytes) if self.batch.open.is_none() || self.batch.open != self.subscription.skip => {
+            Event::Truncate(ids) => {
+                for id in ids {
+                    self.membership.note_truncate(id, self.batch.open.ok_or_else(out_of_order)?);
+                    if let Some((shape, to)) = self.admit(id).await? {
+                        self.pending.truncate(&shape, to);
+                    }
+                }
+            }
+            Event::TooLarge(bytes) => {
                 let message = format!("there is no memory for a published row of {bytes} bytes");
                 return Err(SqlError::new(SqlState::OUT_OF_MEMORY, message)
                     .hint("To avoid more such rows, leave the long column out of the publication."));
             }
-            Event::Row(..) | Event::TooLarge(_) | Event::Other => {}
         }
-        if self.pending.is_empty() {
-            return Ok(());
-        }
-        // A change keeps the buffer that it was received in, so those that were passed over count too.
-        self.pending_bytes += CHANGE_COPIES * bytes;
-        let has_room =
-            self.pending_bytes <= self.memory.size() || self.memory.try_resize(self.pending_bytes + RESERVE_STEP);
-        if !has_room || self.pending_bytes >= SET_BYTES {
+        if !self.pending.count(bytes) {
             self.batch.hurry(Instant::now());
             self.apply_pending().await?;
         }
         Ok(())
     }
 
-    /// Notes the shape of a table's next changes, which cannot share a set with those of another shape.
-    async fn describe(&mut self, relation: Relation) -> Result<()> {
-        if self.pending.get(&relation.id).is_some_and(|pending| *pending.relation != relation) {
+    /// Makes way for a change of the open transaction to this table of the source, unless it is passed over.
+    async fn admit(&mut self, id: u32) -> Result<Option<(Arc<Shape>, Destination)>> {
+        let finish: Lsn = self.batch.open.ok_or_else(out_of_order)?;
+        let shape = self.relations.shape(id)?;
+        let Some(to) = self.membership.destination(&shape, finish).await? else { return Ok(None) };
+        if self.pending.must_precede(&shape, to) {
             self.apply_pending().await?;
         }
-        self.relations.insert(relation.id, Arc::new(relation));
-        Ok(())
-    }
-
-    /// Whether the open transaction's changes to this table of the source are to be applied.
-    async fn is_wanted(&mut self, id: u32) -> Result<bool> {
-        let (Some(finish), Some(relation)) = (self.batch.open, self.relations.get(&id)) else {
-            return Err(SqlError::new(SqlState::PROTOCOL_VIOLATION, "the publisher sent a change out of order"));
-        };
-        if self.subscription.skip == Some(finish) {
-            return Ok(false);
-        }
-        if let Some(table) = self.tables.get(&id) {
-            return Ok(!table.needs_copy || self.batch.copied_at.is_some_and(|snapshot| finish >= snapshot));
-        }
-        // It has left the publication since, or is waiting for a REFRESH, which will copy it.
-        if Some(finish) < self.subscription.listed_at || self.unsubscribed.contains(&id) {
-            return Ok(false);
-        }
-        let stop = |problem: &str, remedy: &str| {
-            let error = SqlError::new(SqlState::UNDEFINED_TABLE, format!("table \"{}\" {problem}", relation.name.name));
-            Err(about(&relation.name)(
-                error.hint(format!("{remedy}, and run ALTER SUBSCRIPTION ... REFRESH PUBLICATION.")),
-            ))
-        };
-        let catalog = self.leader.snapshot().await?.catalog().within(self.subscription.database);
-        match replication::local_table(&catalog, &relation.name) {
-            Err(_) => stop("is published, but does not exist here", "Create it"),
-            Ok(local) if self.tables.values().any(|table| table.local == local) => {
-                let remedy = "If the former was renamed there, rename it here too and create the new one. Otherwise truncate it here";
-                stop("has been replaced by another at the publisher", remedy)
-            }
-            Ok(_) => {
-                let (subscription, table) = (&self.subscription.name, &relation.name.name);
-                tracing::warn!(subscription, table, "a published table is not followed until REFRESH PUBLICATION");
-                self.unsubscribed.insert(id);
-                Ok(false)
-            }
-        }
-    }
-
-    async fn truncate(&mut self, ids: Vec<u32>) -> Result<()> {
-        let mut tables = Vec::new();
-        for id in ids {
-            if self.is_wanted(id).await? {
-                self.pending.remove(&id);
-                tables.push(self.tables[&id]);
-            }
-        }
-        let Some(first) = tables.first() else { return Ok(()) };
-        let locals = Vec::from_iter(tables.iter().map(|table| table.local));
-        self.target.truncate(&locals).await.map_err(about(&first.name))
+        Ok(Some((shape, to)))
     }
 
     async fn apply_pending(&mut self) -> Result<()> {
         // Separate statements say better what is wrong, so a MERGE is used only where its failure leads to another try.
         let may_merge = !self.search.is_under_way() && self.batch.copied_at.is_none();
-        for (id, changes) in std::mem::take(&mut self.pending) {
-            self.target
-                .apply(self.tables[&id].local, &changes, may_merge)
-                .await
-                .map_err(about(&changes.relation.name))?;
-        }
-        self.pending_bytes = 0;
-        self.memory.require(0)
+        Box::pin(self.pending.apply(&mut self.target, &self.membership, may_merge)).await
     }
 
     /// Commits the batch, as of a later point in the same log as `log`.
@@ -381,18 +327,18 @@ impl<'a> Follower<'a> {
         self.apply_pending().await?;
         let lsn = self.batch.reached;
         let has_copy = self.batch.copied_at.is_some();
-        let awaits_copy = !has_copy && self.tables.values().any(|table| table.needs_copy);
+        let tables = &self.subscription.tables;
+        let awaits_copy = !has_copy && tables.iter().any(|table| table.needs_copy);
+        let shows_nothing = awaits_copy && tables.iter().all(|table| table.needs_copy);
         let is_unresolved = |failure: &Arc<Failure>| {
             failure.kind != FailureKind::Transient && failure.transaction.map_or(awaits_copy, |finish| finish >= lsn)
         };
         let progress = Progress {
             position: Some(SourcePosition { lsn, ..log }),
-            source_time: self.batch.source_time.or(self.progress.source_time),
+            source_time: self.batch.source_time.filter(|_| !shows_nothing).or(self.progress.source_time),
             applied_time: Some(model::clock::now_micros()),
             failure: self.progress.failure.clone().filter(is_unresolved),
-            last: self.last,
-            publications: self.publications.clone(),
-            followed_from: self.followed_from,
+            ..self.current.clone()
         };
         let mut changes = vec![self.subscription.advance(&self.progress, progress.clone())];
         if has_copy {
@@ -403,7 +349,7 @@ impl<'a> Follower<'a> {
         drop(committing);
         self.progress = progress;
         self.search.committed(&self.batch);
-        self.batch = Batch::new(lsn, Instant::now());
+        self.batch = self.batch.next(Instant::now());
         self.confirmations.note(self.leader.snapshot().await?.commit(), lsn, Instant::now());
         Ok(())
     }

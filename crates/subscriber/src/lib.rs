@@ -7,13 +7,18 @@
 //! | Module | Holds |
 //! |---|---|
 //! | `worker` | the tries of one subscription, and what is recorded when one fails |
-//! | `follower` | one try: it checks the slot, copies tables, and follows the stream |
-//! | `target` | the statements that write the tables |
+//! | `follower` | one try: it copies tables, and follows the stream |
+//! | `resume` | the checks of the slot and the log, with which a try begins |
+//! | `membership` | which changes are applied, which are passed over, and which stop it |
+//! | `pending` | the changes that have yet to be written, and the order of their tables |
+//! | `target`, `mapping` | running the statements that write the tables, and their text |
+//! | `relations` | the shape of a table's changes, and the columns that name a row |
+//! | `overlap` | whether the source's log still has what was applied |
 //! | `batch` | when a batch ends, and the search for a transaction that cannot be applied |
 //! | `net_changes` | what a run of changes to one table comes to |
 //! | `confirmations` | when the source may drop its log |
 //!
-//! The last three are pure. `docs/subscriptions.md` is the manual, and `journal/subscriptions.md` has the reasons.
+//! The last five are pure. `docs/subscriptions.md` is the manual, and `journal/subscriptions.md` has the reasons.
 //!
 //! Invariant: the tables are those of the source as of the committed position. A worker that cannot get the very next
 //! transaction, or cannot apply it, stays where it is.
@@ -24,8 +29,13 @@
 mod batch;
 mod confirmations;
 mod follower;
+mod mapping;
+mod membership;
 mod net_changes;
 mod overlap;
+mod pending;
+mod relations;
+mod resume;
 mod target;
 mod worker;
 

@@ -3,19 +3,34 @@
 //! A row is followed through its versions by its identity, which an update may change. What is left is the identity by which
 //! the table knows the row, and its last version. So the changes no longer depend on each other, and can be applied as sets.
 //!
-//! Invariant: applying the deletes, then all the updates at once, then the inserts gives what the changes give one by one.
+//! The source may send only a part of its key, or one that is unique only within a partition. So an identity that a change
+//! has brought, and that a later one names, is *assumed* to be new to the table, and that is checked.
+//!
+//! Invariant: if the table has no assumed identity, then applying the deletes, then all the updates at once, then the inserts
+//! gives what the changes give one by one.
 
 use std::collections::HashMap;
 use std::sync::Arc;
 
 use model::{Result, SqlError, SqlState};
+use replication::COPY_AGAIN;
 use replication::pgoutput::{Cell, Change, Relation, Tuple};
 
 pub(crate) struct NetChanges {
     pub relation: Arc<Relation>,
     rows: Vec<NetRow>,
-    /// The rows that exist after the changes so far, by their identity. Several may share one that is no key.
-    live: HashMap<Vec<u8>, Vec<usize>>,
+    by_identity: HashMap<Vec<u8>, Bearers>,
+}
+
+/// What the changes so far have shown of one identity.
+#[derive(Default)]
+struct Bearers {
+    /// The rows that have it now. Several may share a full identity.
+    live: Vec<usize>,
+    /// The table has it, as the count of some update or delete will show.
+    is_stored: bool,
+    /// Its cells, if it is assumed.
+    assumed: Option<Box<[Cell]>>,
 }
 
 #[derive(Debug, PartialEq)]
@@ -45,20 +60,31 @@ fn unsent_value() -> SqlError {
         .hint("A row that comes to pass a row filter lacks them, unless its table has REPLICA IDENTITY FULL.")
 }
 
+pub(crate) fn unclear_identity() -> SqlError {
+    SqlError::new(
+        SqlState::CARDINALITY_VIOLATION,
+        "the publisher's replica identity does not say which row has changed",
+    )
+    .hint(format!("Give the table, or each of its partitions, REPLICA IDENTITY FULL there. {COPY_AGAIN}"))
+}
+
 impl NetChanges {
     pub fn new(relation: Arc<Relation>) -> NetChanges {
-        NetChanges { relation, rows: Vec::new(), live: HashMap::new() }
+        NetChanges { relation, rows: Vec::new(), by_identity: HashMap::new() }
     }
 
     pub fn add(&mut self, change: Change) -> Result<()> {
         let (old, mut new) = match change {
             Change::Insert(new) if new.contains(&Cell::Unchanged) => return Err(unsent_value()),
             Change::Insert(new) => (None, Some(new)),
+            Change::Update { old: None, .. } if self.relation.has_full_identity => return Err(unclear_identity()),
             Change::Update { old, new } => (Some(old.unwrap_or_else(|| new.clone())), Some(new)),
             Change::Delete(old) => (Some(old), None),
         };
-        let lacks_identity = old.is_some() && self.relation.identity.is_empty();
-        if lacks_identity || old.iter().chain(&new).any(|row| row.len() != self.relation.columns.len()) {
+        if old.is_some() && self.relation.identity.is_empty() {
+            return Err(unclear_identity());
+        }
+        if old.iter().chain(&new).any(|row| row.len() != self.relation.columns.len()) {
             return Err(SqlError::new(
                 SqlState::PROTOCOL_VIOLATION,
                 "the publisher sent a row that does not fit its table",
@@ -70,7 +96,7 @@ impl NetChanges {
         let earlier = old.as_ref().map(|old| self.take_live(old)).transpose()?.flatten();
         let position = earlier.unwrap_or(self.rows.len());
         if let Some(new) = new.as_ref().filter(|_| !self.relation.identity.is_empty()) {
-            self.live.entry(self.identity_of(new)?).or_default().push(position);
+            self.by_identity.entry(self.identity_of(new)?).or_default().live.push(position);
         }
         let Some(row) = self.rows.get_mut(position) else {
             self.rows.push(NetRow { old, new });
@@ -83,7 +109,25 @@ impl NetChanges {
 
     fn take_live(&mut self, row: &Tuple) -> Result<Option<usize>> {
         let identity = self.identity_of(row)?;
-        Ok(self.live.get_mut(&identity).and_then(Vec::pop))
+        let bearers = self.by_identity.entry(identity).or_default();
+        let found = bearers.live.pop();
+        // Rows with the same full identity are alike, so any of them will do.
+        if self.relation.has_full_identity {
+            return Ok(found);
+        }
+        if !bearers.live.is_empty() {
+            return Err(unclear_identity());
+        }
+        bearers.is_stored |= found.is_none();
+        if !bearers.is_stored {
+            bearers.assumed.get_or_insert_with(|| self.relation.identity.iter().map(|&at| row[at].clone()).collect());
+        }
+        Ok(found)
+    }
+
+    /// The cells of each assumed identity, and whether a row is written with it.
+    pub fn assumed(&self) -> impl Iterator<Item = (&[Cell], bool)> {
+        self.by_identity.values().filter_map(|it| Some((it.assumed.as_deref()?, !it.live.is_empty())))
     }
 
     fn identity_of(&self, row: &Tuple) -> Result<Vec<u8>> {
@@ -101,6 +145,11 @@ impl NetChanges {
     /// Without those that have come and gone.
     pub fn rows(&self) -> impl Iterator<Item = &NetRow> {
         self.rows.iter().filter(|row| row.old.is_some() || row.new.is_some())
+    }
+
+    /// Whether any is an update or a delete.
+    pub fn has_old_rows(&self) -> bool {
+        self.rows.iter().any(|row| row.old.is_some())
     }
 
     pub fn deletes(&self) -> impl Iterator<Item = &Tuple> {
@@ -138,6 +187,24 @@ mod tests {
         itertools::sorted(rows.iter().map(|row| format!("{row:?}"))).collect()
     }
 
+    fn changes_of(identity: Vec<usize>, has_full_identity: bool) -> NetChanges {
+        let name = QualifiedName { schema: "s".into(), name: "t".into() };
+        let columns = vec!["key".into(), "long".into()];
+        NetChanges::new(Arc::new(Relation { id: 1, name, columns, types: vec![0; 2], identity, has_full_identity }))
+    }
+
+    #[test]
+    fn an_identity_is_not_taken_to_be_unique_unchecked() {
+        let row = || vec![cell(1), cell(2)];
+        let mut net = changes_of(vec![0], false);
+        net.add(Change::Insert(row())).unwrap();
+        net.add(Change::Delete(row())).unwrap();
+        assert_eq!(Vec::from_iter(net.assumed()), [(&[cell(1)][..], false)]);
+        net.add(Change::Insert(row())).unwrap();
+        net.add(Change::Insert(row())).unwrap();
+        assert_eq!(net.add(Change::Delete(row())), Err(unclear_identity()));
+    }
+
     proptest! {
         #[test]
         fn the_sets_give_what_the_changes_give_one_by_one(
@@ -145,9 +212,7 @@ mod tests {
             steps in prop::collection::vec((0..4u8, 0..8usize, 1..6u8, 0..3u8), 0..30),
         ) {
             let identity = if has_full_identity { vec![0, 1] } else { vec![0] };
-            let name = QualifiedName { schema: "s".into(), name: "t".into() };
-            let relation = Relation { id: 1, name, columns: vec!["key".into(), "long".into()], identity, has_full_identity };
-            let mut net = NetChanges::new(Arc::new(relation));
+            let mut net = changes_of(identity, has_full_identity);
             let mut target = vec![vec![cell(1), cell(1)], vec![cell(2), cell(2)], vec![cell(3), cell(0)]];
             let mut source = target.clone();
             for (verb, row, key, value) in steps {
@@ -169,6 +234,7 @@ mod tests {
                 };
                 net.add(change).unwrap();
             }
+            prop_assert!(net.assumed().all(|(key, _)| target.iter().all(|row| row[0] != key[0])));
             let mut take = |old: &Tuple| {
                 let at = target.iter().position(|row| net.relation.identity.iter().all(|&it| row[it] == old[it]));
                 target.swap_remove(at.unwrap())

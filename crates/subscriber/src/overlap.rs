@@ -4,7 +4,7 @@
 //! goes back too, though. So a stream begins with an *overlap*: the part before the tables' position that the slot still
 //! has, from the last transaction that was applied. That part must hold exactly that transaction, with the same commit time.
 //!
-//! Invariant: no change of the overlap is applied.
+//! Invariant: no change of the overlap is applied, and no position is confirmed until it has been checked.
 
 use model::catalog::{LastTransaction, Lsn};
 use replication::pgoutput::Event;
@@ -28,7 +28,8 @@ pub(crate) enum Finding {
 impl Overlap {
     /// Also returns where the stream is to start. The slot has nothing before `confirmed`.
     pub fn new(last: Option<&LastTransaction>, confirmed: Lsn, end: Lsn) -> (Overlap, Lsn) {
-        let expected = last.map(|last| (last.finish, last.time)).filter(|(finish, _)| *finish >= confirmed);
+        let expected =
+            last.map(|last| (last.finish, last.time)).filter(|(finish, _)| (confirmed..end).contains(finish));
         (Overlap { end, expected, open: None }, expected.map_or(confirmed, |(finish, _)| finish))
     }
 

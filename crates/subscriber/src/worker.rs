@@ -41,7 +41,7 @@ pub(crate) struct Worker {
 }
 
 /// Whether another try may succeed with nobody doing anything.
-fn is_transient(error: &SqlError) -> bool {
+pub(crate) fn is_transient(error: &SqlError) -> bool {
     const STATES: [SqlState; 6] = [
         SqlState::CONNECTION_FAILURE,
         SqlState::TRANSACTION_RESOLUTION_UNKNOWN,

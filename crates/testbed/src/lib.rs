@@ -34,7 +34,7 @@ pub use ldap_server::LdapServer;
 pub use object_server::ObjectServer;
 pub use pausing::PausePoints;
 pub use postgres::Postgres;
-pub use publisher::Publisher;
+pub use publisher::{Publisher, PublisherVersion};
 pub use seeds::{assert_some_seed_fails, run_seeds};
 pub use session::{Session, sqlstate};
 pub use status::{Process, Processes, Role, Status};

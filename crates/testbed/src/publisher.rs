@@ -1,9 +1,11 @@
-//! A PostgreSQL 15 to subscribe to, which can be stopped, killed and put back to an earlier state.
+//! A PostgreSQL to subscribe to, which can be stopped, killed and put back to an earlier state.
 
 use std::os::unix::fs::{PermissionsExt, chown};
 use std::os::unix::process::CommandExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
+
+use nix::unistd::geteuid;
 
 use crate::ports::Ports;
 use crate::postgres::{NOBODY, programs};
@@ -14,7 +16,47 @@ const JANITOR: &str = r#"read _; "$0/pg_ctl" stop -D data -m immediate >/dev/nul
 /// Tests log in without a password. A subscriber needs TLS and SCRAM.
 const ACCESS: &str = "host all ledgerline 127.0.0.1/32 trust\nhostssl all feed 127.0.0.1/32 scram-sha-256\n";
 
+/// The oldest and the newest PostgreSQL that subscriptions are tested with.
+#[derive(Clone, Copy)]
+pub enum PublisherVersion {
+    V15,
+    V18,
+}
+
+/// The folder of PostgreSQL's programs.
+struct Programs(PathBuf);
+
+impl Programs {
+    fn of(version: PublisherVersion) -> Programs {
+        let installed = concat!(env!("CARGO_MANIFEST_DIR"), "/../../target/postgresql-18/bin");
+        let folder = match version {
+            PublisherVersion::V15 => programs(),
+            PublisherVersion::V18 => std::env::var("PG18_BIN").unwrap_or_else(|_| installed.to_owned()),
+        };
+        Programs(Path::new(&folder).canonicalize().unwrap_or_else(|_| panic!("there is no {folder}; run scripts/test")))
+    }
+
+    /// PostgreSQL refuses to run as root. If no other user can reach its programs, root only takes another name.
+    fn user(&self) -> Option<u32> {
+        let is_open = |folder: &Path| folder.metadata().is_ok_and(|it| it.permissions().mode() & 0o001 != 0);
+        (geteuid().is_root() && self.0.ancestors().all(is_open)).then_some(NOBODY)
+    }
+
+    fn shell(&self, dir: &Path, script: &str) -> Command {
+        let mut command = Command::new("sh");
+        if let Some(user) = self.user() {
+            command.uid(user).gid(user);
+        } else if geteuid().is_root() {
+            command = Command::new("unshare");
+            command.args([&format!("--map-user={NOBODY}"), "sh"]);
+        }
+        command.args(["-c", script]).arg(&self.0).current_dir(dir).process_group(0).env("LC_ALL", "C");
+        command
+    }
+}
+
 pub struct Publisher {
+    programs: Programs,
     dir: PathBuf,
     janitor: Child,
     ports: Ports,
@@ -23,7 +65,8 @@ pub struct Publisher {
 impl Publisher {
     pub const PASSWORD: &str = "hunter2-of-the-feed";
 
-    pub async fn start() -> Publisher {
+    pub async fn start(version: PublisherVersion) -> Publisher {
+        let programs = Programs::of(version);
         let ports = eventually("a port is free", async || Ports::try_reserve(1)).await;
         let dir = tempfile::Builder::new().prefix("ledgerline-publisher-").tempdir().expect("a folder").keep();
         let identity = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).expect("a certificate");
@@ -36,10 +79,10 @@ impl Publisher {
         for path in own {
             std::fs::set_permissions(&path, PermissionsExt::from_mode(if path == dir { 0o700 } else { 0o600 }))
                 .unwrap();
-            chown(path, nix::unistd::geteuid().is_root().then_some(NOBODY), None).expect("the server's files");
+            chown(path, programs.user(), None).expect("the server's files");
         }
-        let janitor = shell(&dir, JANITOR).stdin(Stdio::piped()).spawn().expect("sh");
-        let publisher = Publisher { dir, janitor, ports };
+        let janitor = programs.shell(&dir, JANITOR).stdin(Stdio::piped()).spawn().expect("sh");
+        let publisher = Publisher { programs, dir, janitor, ports };
         publisher.run(r#""$0/initdb" -D data -U ledgerline --locale=C -E UTF8 --no-sync"#).await;
         let role = format!("CREATE ROLE feed LOGIN REPLICATION PASSWORD '{}' IN ROLE pg_read_all_data", Self::PASSWORD);
         let single = r#""$0/postgres" --single -F -D data postgres"#;
@@ -50,7 +93,7 @@ impl Publisher {
 
     /// Runs a script in its folder, with the folder of PostgreSQL's programs as `$0`.
     pub async fn run(&self, script: &str) {
-        let output = tokio::process::Command::from(shell(&self.dir, script)).output().await.expect("sh");
+        let output = tokio::process::Command::from(self.programs.shell(&self.dir, script)).output().await.expect("sh");
         assert!(output.status.success(), "{script}: {output:?}");
     }
 
@@ -85,7 +128,7 @@ impl Publisher {
     }
 
     pub fn pgbench(&self, arguments: &str) -> tokio::process::Command {
-        let mut command = tokio::process::Command::new(format!("{}/pgbench", programs()));
+        let mut command = tokio::process::Command::new(self.programs.0.join("pgbench"));
         command
             .args(arguments.split(' '))
             .arg(self.dsn())
@@ -94,15 +137,6 @@ impl Publisher {
             .kill_on_drop(true);
         command
     }
-}
-
-fn shell(dir: &std::path::Path, script: &str) -> Command {
-    let mut command = Command::new("sh");
-    command.args(["-c", script, &programs()]).current_dir(dir).process_group(0).env("LC_ALL", "C");
-    if nix::unistd::geteuid().is_root() {
-        command.uid(NOBODY).gid(NOBODY);
-    }
-    command
 }
 
 impl Drop for Publisher {

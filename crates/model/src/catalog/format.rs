@@ -28,7 +28,8 @@ use crate::catalog::sequences::{
 };
 use crate::catalog::spreading::Spreading;
 use crate::catalog::subscriptions::{
-    Conninfo, Failure, FailureKind, LastTransaction, Lsn, Progress, SourcePosition, SubscribedTable, Subscription,
+    Conninfo, Failure, FailureKind, FormerTable, LastTransaction, Lsn, Progress, SourcePosition, Stretch,
+    SubscribedTable, Subscription,
 };
 use crate::catalog::user_types::{Domain, Enums, Label, TypeKind, UserType};
 use crate::catalog::{
@@ -389,7 +390,12 @@ crate::formats! {
         11 => skip: Option<Lsn>,
         12 => listed_at: Option<Lsn>,
         13 => tables: Vec<SubscribedTable>,
+        #[since(V7)] 14 => former_publications: Vec<Stretch>,
+        #[since(V7)] 15 => former_tables: Vec<FormerTable>,
     }
+
+    struct Stretch { 0 => publications: Vec<String>, 1 => until: Lsn }
+    struct FormerTable { 0 => table: SubscribedTable, 1 => until: Lsn, 2 => takes_backlog: bool }
 
     struct Progress {
         0 => position: Option<SourcePosition>,
@@ -399,13 +405,20 @@ crate::formats! {
         4 => last: Option<LastTransaction>,
         5 => publications: Vec<String>,
         6 => followed_from: Option<Lsn>,
+        #[since(V7)] 7 => earlier: Vec<Stretch>,
     }
 
     struct LastTransaction { 0 => finish: Lsn, 1 => time: i64 }
 
     newtype Lsn(u64)
     newtype Conninfo(Vec<(String, String)>)
-    struct SubscribedTable { 0 => source: u32, 1 => name: QualifiedName, 2 => local: ObjectId, 3 => needs_copy: bool }
+    struct SubscribedTable {
+        0 => source: u32,
+        1 => name: QualifiedName,
+        2 => local: ObjectId,
+        3 => needs_copy: bool,
+        #[since(V7)] 4 => publications: Vec<u32>,
+    }
     struct SourcePosition { 0 => system: u64, 1 => timeline: u32, 2 => lsn: Lsn }
     struct Failure { 0 => error: SqlError, 1 => transaction: Option<Lsn>, 2 => kind: FailureKind }
     enum FailureKind { 0 => Transient, 1 => Lasting, 2 => Final }

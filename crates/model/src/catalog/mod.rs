@@ -75,7 +75,8 @@ pub use routines::{Language, Parameter, ParameterMode, Returns, Routine, Signatu
 pub use sequences::{Counter, Identity, OwnedSequence, Position, Run, Sequence, SequenceOperation, SequenceOptions};
 pub use spreading::{REJECT_LOG_COLUMNS, Spreading};
 pub use subscriptions::{
-    Conninfo, Failure, FailureKind, LastTransaction, Lsn, Progress, SourcePosition, SubscribedTable, Subscription,
+    Conninfo, Failure, FailureKind, FormerTable, LastTransaction, Lsn, Progress, SourcePosition, Stretch,
+    SubscribedTable, Subscription,
 };
 pub use table_copy::CopiedTable;
 pub use translation::Translation;

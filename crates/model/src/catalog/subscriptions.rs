@@ -80,6 +80,26 @@ pub struct Subscription {
     /// Where the source's log ended when `tables` were listed. Unset until they first are.
     pub listed_at: Option<Lsn>,
     pub tables: Vec<SubscribedTable>,
+    /// Those that are followed before `publications`, oldest first.
+    pub former_publications: Vec<Stretch>,
+    /// Those that have left `tables`. They keep their rows, to which no later copy may add.
+    pub former_tables: Vec<FormerTable>,
+}
+
+/// A part of the source's log, and the publications by which it is read. It begins where the one before it ends.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Stretch {
+    pub publications: Vec<String>,
+    pub until: Lsn,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct FormerTable {
+    pub table: SubscribedTable,
+    /// Its *backlog* is the transactions that finish before this.
+    pub until: Lsn,
+    /// Unset if the backlog could not be applied, or a copy replaces it.
+    pub takes_backlog: bool,
 }
 
 /// Both sides are known by their ids, so either may be renamed.
@@ -90,6 +110,8 @@ pub struct SubscribedTable {
     pub name: QualifiedName,
     pub local: ObjectId,
     pub needs_copy: bool,
+    /// The source's ids of the publications that have had it at each listing since it was first followed.
+    pub publications: Vec<u32>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -101,11 +123,14 @@ pub struct Progress {
     /// When they came to show it, by this cluster's clock.
     pub applied_time: Option<i64>,
     pub failure: Option<Arc<Failure>>,
-    /// The last transaction that `publications` gave before the position.
+    /// The last transaction that the source gave before the position.
     pub last: Option<LastTransaction>,
-    /// Those that were followed when the position was stored, and from where.
+    /// Those that were followed when the position was stored.
     pub publications: Vec<String>,
+    /// The log before this is never read again to check it.
     pub followed_from: Option<Lsn>,
+    /// The stretches from `last` on that were read by other publications, oldest first.
+    pub earlier: Vec<Stretch>,
 }
 
 /// Tells one transaction of the source from any that another history could have in its place.
@@ -157,6 +182,11 @@ impl Subscription {
     pub fn advance(&self, from: &Progress, to: Progress) -> CatalogChange {
         let from = from.position.map(|position| position.lsn);
         CatalogChange::AdvanceSubscription { id: self.id, revision: self.revision, from, to: Box::new(to) }
+    }
+
+    /// The stretch in which the log goes on from a position, unless that is read by `publications`.
+    pub fn stretch_at(&self, position: Lsn) -> Option<&Stretch> {
+        self.former_publications.iter().find(|stretch| position < stretch.until)
     }
 
     /// Why this cluster leaves it alone though it is enabled, if it does.
@@ -267,6 +297,8 @@ mod tests {
             skip: None,
             listed_at: None,
             tables: Vec::new(),
+            former_publications: Vec::new(),
+            former_tables: Vec::new(),
         });
         let create = CatalogChange::ReplaceSubscription { old: None, new: Some(subscription.clone()) };
         (subscription, Catalog::default().with(&[create]).unwrap())

@@ -158,6 +158,10 @@ impl sql::Environment for Environment<'_> {
         self.session.settings.table_partitions()
     }
 
+    fn is_replica(&self) -> bool {
+        self.view.work.pending_checks.is_replica
+    }
+
     fn is_read_only(&self) -> bool {
         self.session.is_read_only()
     }

@@ -73,9 +73,11 @@ impl Session {
         outcome
     }
 
-    /// Has the open transaction treat foreign keys [as a replica's](dispatch::PendingChecks::is_replica).
+    /// Has the open transaction treat foreign keys [as a replica's](dispatch::PendingChecks::is_replica). Its statements
+    /// may end in the middle of the source's, so deferrable keys are checked at COMMIT too.
     pub fn act_as_replica(&mut self) {
         self.pending_checks().is_replica = true;
+        self.pending_checks().set_deferred(None, true);
     }
 
     /// Whether a subscription may write a table's few changes by one MERGE.

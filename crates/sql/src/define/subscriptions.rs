@@ -52,6 +52,8 @@ impl Definer<'_> {
             skip: None,
             listed_at: None,
             tables: Vec::new(),
+            former_publications: Vec::new(),
+            former_tables: Vec::new(),
         });
         // A name that is taken must fail before a slot is made.
         self.catalog.with(&[CatalogChange::ReplaceSubscription { old: None, new: Some(subscription.clone()) }])?;

@@ -1,21 +1,27 @@
 //! Each kind of table and of change arrives as the publisher has it.
 
-use super::rig::{MARKS, Pair};
+use testbed::PublisherVersion;
+
+use super::rig::{MARKS, Pair, on_each_version};
+
+on_each_version!(
+    every_kind_of_change_leaves_the_tables_equal,
+    every_kind_of_change_leaves_the_tables_equal_when_staged,
+    a_narrower_column_rounds_numbers_and_refuses_long_strings
+);
 
 const LONG: &str = "(SELECT string_agg(md5(n::text), '') FROM generate_series(1, 300) n)";
 
-#[tokio::test]
-async fn every_kind_of_change_leaves_the_tables_equal() {
-    make_every_kind_of_change(true).await;
+async fn every_kind_of_change_leaves_the_tables_equal(version: PublisherVersion) {
+    make_every_kind_of_change(version, true).await;
 }
 
-#[tokio::test]
-async fn every_kind_of_change_leaves_the_tables_equal_when_staged() {
-    make_every_kind_of_change(false).await;
+async fn every_kind_of_change_leaves_the_tables_equal_when_staged(version: PublisherVersion) {
+    make_every_kind_of_change(version, false).await;
 }
 
-async fn make_every_kind_of_change(merges: bool) {
-    let pair = Pair::start().await;
+async fn make_every_kind_of_change(version: PublisherVersion, merges: bool) {
+    let pair = Pair::start(version).await;
     let Pair { there, here, .. } = &pair;
     here.run(&format!("ALTER ROLE CURRENT_USER SET ledgerline.merged_changes = {merges}")).await;
     pair.on_both(&format!(
@@ -97,9 +103,8 @@ async fn make_every_kind_of_change(merges: bool) {
     pair.cluster.assert_nothing_panicked();
 }
 
-#[tokio::test]
-async fn a_narrower_column_rounds_numbers_and_refuses_long_strings() {
-    let pair = Pair::start().await;
+async fn a_narrower_column_rounds_numbers_and_refuses_long_strings(version: PublisherVersion) {
+    let pair = Pair::start(version).await;
     let Pair { there, here, .. } = &pair;
     pair.on_both(MARKS).await;
     there
@@ -122,7 +127,7 @@ async fn a_narrower_column_rounds_numbers_and_refuses_long_strings() {
 
 #[tokio::test]
 async fn a_transaction_larger_than_the_coordinators_memory_is_seen_whole_or_not_at_all() {
-    let pair = Pair::start().await;
+    let pair = Pair::start(PublisherVersion::V15).await;
     let Pair { there, here, .. } = &pair;
     pair.on_both(&format!("{MARKS}; CREATE TABLE wide (id int PRIMARY KEY, filler text)")).await;
     there.run("CREATE PUBLICATION p FOR ALL TABLES").await;

@@ -1,15 +1,22 @@
 //! CREATE, ALTER and DROP SUBSCRIPTION, who may run them, and what they show.
 
-use testbed::{Cluster, PausePoints, Publisher, Role, Session, dumps, eventually};
+use testbed::{Cluster, PausePoints, Publisher, PublisherVersion, Role, Session, dumps, eventually};
 
-use super::rig::{MARKS, Pair};
+use super::rig::{MARKS, Pair, on_each_version};
 use crate::LEDGERLINE;
+
+on_each_version!(
+    a_subscription_is_altered_and_dropped_as_in_postgresql,
+    a_create_that_is_cut_short_leaves_no_slot_that_a_drop_would_not_remove,
+    a_drop_during_its_create_leaves_no_slot,
+    a_create_whose_slots_name_is_taken_while_it_waits_leaves_nothing,
+    a_subscription_lends_nobody_its_password_or_its_rights
+);
 
 const SLOTS: &str = "SELECT slot_name FROM pg_replication_slots WHERE NOT temporary";
 
-#[tokio::test]
-async fn a_subscription_is_altered_and_dropped_as_in_postgresql() {
-    let pair = Pair::start().await;
+async fn a_subscription_is_altered_and_dropped_as_in_postgresql(version: PublisherVersion) {
+    let pair = Pair::start(version).await;
     let Pair { there, here, .. } = &pair;
     pair.on_both(&format!("{MARKS}; CREATE TABLE a (id int PRIMARY KEY, n int); CREATE TABLE b (id int PRIMARY KEY)"))
         .await;
@@ -111,12 +118,11 @@ async fn a_subscription_is_altered_and_dropped_as_in_postgresql() {
     pair.cluster.assert_nothing_panicked();
 }
 
-#[tokio::test]
-async fn a_create_that_is_cut_short_leaves_no_slot_that_a_drop_would_not_remove() {
+async fn a_create_that_is_cut_short_leaves_no_slot_that_a_drop_would_not_remove(version: PublisherVersion) {
     let mut cluster = Cluster::reserve(LEDGERLINE, 3, 1).await;
     let points = PausePoints::of(&mut cluster);
     cluster.up().await;
-    let pair = Pair::around(cluster).await;
+    let pair = Pair::around(cluster, version).await;
     let Pair { there, here, cluster, .. } = &pair;
     pair.on_both(MARKS).await;
     there.run("CREATE PUBLICATION p FOR ALL TABLES").await;
@@ -147,12 +153,11 @@ async fn a_create_that_is_cut_short_leaves_no_slot_that_a_drop_would_not_remove(
     assert_eq!(here.rows("SELECT subname FROM pg_subscription").await, ["s"]);
 }
 
-#[tokio::test]
-async fn a_drop_during_its_create_leaves_no_slot() {
+async fn a_drop_during_its_create_leaves_no_slot(version: PublisherVersion) {
     let mut cluster = Cluster::reserve(LEDGERLINE, 3, 1).await;
     let points = PausePoints::of(&mut cluster);
     cluster.up().await;
-    let pair = Pair::around(cluster).await;
+    let pair = Pair::around(cluster, version).await;
     let Pair { there, here, cluster, .. } = &pair;
     there.run("CREATE PUBLICATION p FOR ALL TABLES").await;
     points.hold("created");
@@ -166,9 +171,8 @@ async fn a_drop_during_its_create_leaves_no_slot() {
     assert!(there.rows(SLOTS).await.is_empty());
 }
 
-#[tokio::test]
-async fn a_create_whose_slots_name_is_taken_while_it_waits_leaves_nothing() {
-    let pair = Pair::start().await;
+async fn a_create_whose_slots_name_is_taken_while_it_waits_leaves_nothing(version: PublisherVersion) {
+    let pair = Pair::start(version).await;
     let Pair { publisher, there, here, .. } = &pair;
     pair.on_both(MARKS).await;
     there.run("CREATE PUBLICATION p FOR ALL TABLES").await;
@@ -186,9 +190,8 @@ async fn a_create_whose_slots_name_is_taken_while_it_waits_leaves_nothing() {
     assert_eq!(there.rows(SLOTS).await, ["s"]);
 }
 
-#[tokio::test]
-async fn a_subscription_lends_nobody_its_password_or_its_rights() {
-    let pair = Pair::start().await;
+async fn a_subscription_lends_nobody_its_password_or_its_rights(version: PublisherVersion) {
+    let pair = Pair::start(version).await;
     let Pair { there, here, cluster, .. } = &pair;
     pair.on_both(&format!("{MARKS}; CREATE TABLE owned (id int PRIMARY KEY, n int)")).await;
     there.run("INSERT INTO owned VALUES (1, 1); CREATE PUBLICATION p FOR ALL TABLES").await;

@@ -3,10 +3,12 @@
 use std::cell::Cell;
 use std::time::Duration;
 
-use testbed::{Role, Session, eventually};
+use testbed::{PublisherVersion, Role, Session, eventually};
 use tokio::time::sleep;
 
-use super::rig::{MARKS, Pair, catch_up};
+use super::rig::{MARKS, Pair, catch_up, on_each_version};
+
+on_each_version!(balances_add_up_in_every_snapshot_amid_kills_of_either_side);
 
 const TABLES: &str = "
     CREATE TABLE pgbench_accounts (aid int PRIMARY KEY, bid int, abalance int, filler char(84));
@@ -19,9 +21,8 @@ const BOOKS: &str = "SELECT (SELECT count(*) FROM pgbench_history), (SELECT coun
     (SELECT coalesce(sum(abalance), 0) FROM pgbench_accounts), (SELECT coalesce(sum(tbalance), 0) FROM pgbench_tellers),
     (SELECT coalesce(sum(bbalance), 0) FROM pgbench_branches), (SELECT coalesce(sum(delta), 0) FROM pgbench_history)";
 
-#[tokio::test]
-async fn balances_add_up_in_every_snapshot_amid_kills_of_either_side() {
-    let pair = Pair::start().await;
+async fn balances_add_up_in_every_snapshot_amid_kills_of_either_side(version: PublisherVersion) {
+    let pair = Pair::start(version).await;
     let Pair { publisher, cluster, .. } = &pair;
     assert!(publisher.pgbench("-i -q").status().await.unwrap().success());
     pair.on_both(MARKS).await;

@@ -1,8 +1,26 @@
 //! What the tests of subscriptions share.
 
-use testbed::{Cluster, Publisher, Session, eventually};
+use testbed::{Cluster, Publisher, PublisherVersion, Session, eventually};
 
 use crate::LEDGERLINE;
+
+/// Makes two tests of each function that takes a publisher's version.
+macro_rules! on_each_version {
+    ($($test:ident),+ $(,)?) => {$(
+        mod $test {
+            #[tokio::test]
+            async fn on_15() {
+                super::$test(testbed::PublisherVersion::V15).await;
+            }
+
+            #[tokio::test]
+            async fn on_18() {
+                super::$test(testbed::PublisherVersion::V18).await;
+            }
+        }
+    )+};
+}
+pub(super) use on_each_version;
 
 /// A publisher and a cluster, with a session on each.
 pub struct Pair {
@@ -13,12 +31,12 @@ pub struct Pair {
 }
 
 impl Pair {
-    pub async fn start() -> Pair {
-        Pair::around(Cluster::start(LEDGERLINE, 3, 1).await).await
+    pub async fn start(version: PublisherVersion) -> Pair {
+        Pair::around(Cluster::start(LEDGERLINE, 3, 1).await, version).await
     }
 
-    pub async fn around(cluster: Cluster) -> Pair {
-        let publisher = Publisher::start().await;
+    pub async fn around(cluster: Cluster, version: PublisherVersion) -> Pair {
+        let publisher = Publisher::start(version).await;
         Pair { there: publisher.connect().await, here: cluster.connect().await, publisher, cluster }
     }
 

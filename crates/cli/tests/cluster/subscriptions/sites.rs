@@ -1,6 +1,6 @@
 //! A subscription goes on at a promoted follower or a restored cluster, or says why not. A clone leaves the slot alone.
 
-use testbed::{Cluster, PausePoints, Session, eventually};
+use testbed::{Cluster, PausePoints, PublisherVersion, Session, eventually};
 
 use super::rig::{MARKS, Pair, catch_up, stop};
 use crate::LEDGERLINE;
@@ -15,7 +15,7 @@ async fn archived_subscription() -> (Pair, String) {
 async fn archived_subscription_on(first: Cluster) -> (Pair, String) {
     let archive = first.scratch("archive").display().to_string();
     first.try_up(&["--archive", &archive]).await.unwrap();
-    let pair = Pair::around(first).await;
+    let pair = Pair::around(first, PublisherVersion::V15).await;
     let Pair { there, here, cluster, .. } = &pair;
     pair.on_both(MARKS).await;
     there.run("CREATE PUBLICATION p FOR ALL TABLES").await;

@@ -1,14 +1,19 @@
 //! A subscription that cannot have or apply the very next transaction stops, says why, and skips nothing.
 
-use testbed::eventually;
+use testbed::{PublisherVersion, eventually};
 
-use super::rig::{MARKS, Pair};
+use super::rig::{MARKS, Pair, on_each_version};
+
+on_each_version!(
+    a_change_that_cannot_be_applied_is_named_and_all_before_it_are_applied,
+    a_publisher_that_no_longer_has_the_next_transaction_is_not_followed,
+    changes_that_were_made_after_a_publication_was_dropped_are_not_passed_over
+);
 
 const LEDGER: &str = "CREATE TABLE ledger (id int PRIMARY KEY, n int)";
 
-#[tokio::test]
-async fn a_change_that_cannot_be_applied_is_named_and_all_before_it_are_applied() {
-    let pair = Pair::start().await;
+async fn a_change_that_cannot_be_applied_is_named_and_all_before_it_are_applied(version: PublisherVersion) {
+    let pair = Pair::start(version).await;
     let Pair { there, here, .. } = &pair;
     pair.on_both(&format!("{MARKS}; {LEDGER}")).await;
     here.run("ALTER TABLE ledger ADD CONSTRAINT small CHECK (n < 100)").await;
@@ -61,9 +66,8 @@ async fn a_change_that_cannot_be_applied_is_named_and_all_before_it_are_applied(
     pair.cluster.assert_nothing_panicked();
 }
 
-#[tokio::test]
-async fn a_publisher_that_no_longer_has_the_next_transaction_is_not_followed() {
-    let mut pair = Pair::start().await;
+async fn a_publisher_that_no_longer_has_the_next_transaction_is_not_followed(version: PublisherVersion) {
+    let mut pair = Pair::start(version).await;
     pair.on_both(&format!("{MARKS}; {LEDGER}")).await;
     pair.there.run("CREATE PUBLICATION p FOR ALL TABLES").await;
     pair.here.run(&pair.create("")).await;
@@ -104,9 +108,8 @@ async fn a_publisher_that_no_longer_has_the_next_transaction_is_not_followed() {
 }
 
 /// The publisher looks a publication up as of each change, so only one that is older can give what the dropped one did not.
-#[tokio::test]
-async fn changes_that_were_made_after_a_publication_was_dropped_are_not_passed_over() {
-    let pair = Pair::start().await;
+async fn changes_that_were_made_after_a_publication_was_dropped_are_not_passed_over(version: PublisherVersion) {
+    let pair = Pair::start(version).await;
     let Pair { there, here, .. } = &pair;
     pair.on_both(&format!("{MARKS}; {LEDGER}")).await;
     there.run("CREATE PUBLICATION p FOR ALL TABLES; CREATE PUBLICATION older FOR ALL TABLES").await;
