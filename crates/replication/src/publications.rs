@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 
 use itertools::Itertools;
-use model::catalog::{QualifiedName, SubscribedTable};
+use model::catalog::{LastTransaction, QualifiedName, SubscribedTable};
 use model::{Result, SqlError, SqlState};
 
 use crate::connection::{Row, unexpected};
@@ -146,6 +146,24 @@ impl Source {
             literal(slot)
         );
         Ok(self.ids(&sql).await?.len() == publications.len())
+    }
+
+    /// Whether a transaction that was sent may be left out when the slot is read again, though the log still has it.
+    ///
+    /// PostgreSQL may judge a transaction by a publication that was widened while it was open, or by the one before that,
+    /// depending on what it has just decoded. A server that has run ever since the commit has not had its disk put back.
+    pub async fn may_not_send_again(&mut self, slot: &str, publications: &[String], last: LastTransaction) -> Result<bool> {
+        let sql = format!(
+            "SELECT p.oid FROM pg_publication p, pg_replication_slots, LATERAL (
+                 SELECT p.xmin UNION ALL SELECT xmin FROM pg_publication_rel WHERE prpubid = p.oid
+                 UNION ALL SELECT xmin FROM pg_publication_namespace WHERE pnpubid = p.oid) altered (xid)
+             WHERE pubname IN ({}) AND slot_name = {} AND age(altered.xid) <= age(catalog_xmin)
+             AND 1e6 * extract(epoch FROM pg_postmaster_start_time()) < {}",
+            list(publications),
+            literal(slot),
+            last.time
+        );
+        Ok(!self.ids(&sql).await?.is_empty())
     }
 
     /// Whether these publications can be shown to have had each table for every change that the slot still has.

@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::BufMut;
 use itertools::Itertools;
 use memory::{Account, Reservation};
-use model::catalog::Lsn;
+use model::catalog::{Lsn, Subscription};
 use model::{Result, SqlError, SqlState};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::time::{Instant, MissedTickBehavior};
@@ -17,13 +17,14 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::connection::{Connection, lost};
 use crate::pgoutput::Event;
-use crate::source::{COPY_AGAIN, Source, literal, quoted};
+use crate::source::{COPY_AGAIN, Source, literal, number, quoted};
 
 /// So much is read ahead, which lets the source decode while earlier changes are applied.
 const BUFFER_BYTES: usize = 16 << 20;
 const STATUS_INTERVAL: Duration = Duration::from_millis(500);
-/// Each status asks for a reply, and even a source that is busy decoding sends one every ten seconds.
+/// Each status asks for a reply, and a source that is busy decoding mostly sends one every ten seconds.
 const RECEIVE_TIMEOUT: Duration = Duration::from_secs(60);
+const SILENT_STATUS_INTERVAL: Duration = Duration::from_secs(10);
 
 /// An event, the memory that it takes, and its room in the buffer.
 type Buffered = (Event, usize, Option<OwnedSemaphorePermit>);
@@ -38,20 +39,23 @@ pub struct Stream {
 impl Stream {
     /// If the slot has been confirmed beyond `from`, the source silently starts there instead.
     pub async fn start(
-        source: Source,
+        mut source: Source,
+        subscription: &Subscription,
         slot: &str,
         from: Lsn,
         publications: &[String],
         memory: &Account,
     ) -> Result<Stream> {
         let _memory = memory.require(BUFFER_BYTES)?;
+        let pid = number(&source.row("SELECT pg_backend_pid()").await?, 0)?;
+        let peer = Peer { subscription: subscription.clone(), pid, memory: memory.clone() };
         let mut connection = source.connection;
         let names = literal(&publications.iter().map(|name| quoted(name)).join(","));
         let options = format!("proto_version '1', publication_names {names}");
         connection.begin_copy(&format!("START_REPLICATION SLOT {} LOGICAL {from} ({options})", quoted(slot))).await?;
         let (sender, events) = mpsc::unbounded_channel();
         let confirmed = Arc::<AtomicU64>::default();
-        let mut receiver = Receiver { connection, received: from, confirmed: confirmed.clone() };
+        let mut receiver = Receiver { connection, peer, received: from, confirmed: confirmed.clone() };
         let task = tokio::spawn(async move {
             let Err(mut error) = receiver.run(&sender).await;
             // The transaction that cannot be decoded finishes after its change, and all before it have been sent.
@@ -80,8 +84,25 @@ impl Stream {
     }
 }
 
+/// The source's process that sends the stream.
+struct Peer {
+    subscription: Subscription,
+    pid: i32,
+    memory: Account,
+}
+
+impl Peer {
+    /// PostgreSQL 15 says nothing while it passes over a large rewrite. One that had lost this end would have given up its slot.
+    async fn is_at_work(&self) -> bool {
+        let sql = format!("SELECT FROM pg_replication_slots WHERE active_pid = {}", self.pid);
+        let ask = async { Source::connect_for_sql(&self.subscription, &self.memory).await?.row(&sql).await };
+        tokio::time::timeout(RECEIVE_TIMEOUT, ask).await.is_ok_and(|row| row.is_ok())
+    }
+}
+
 struct Receiver {
     connection: Connection,
+    peer: Peer,
     received: Lsn,
     confirmed: Arc<AtomicU64>,
 }
@@ -99,7 +120,11 @@ impl Receiver {
                 biased;
                 _ = statuses.tick() => {
                     if wanted.is_none() && heard.elapsed() > RECEIVE_TIMEOUT {
-                        return Err(lost("it has fallen silent"));
+                        if !self.peer.is_at_work().await {
+                            return Err(lost("it has fallen silent"));
+                        }
+                        // More statuses would only fill the socket.
+                        statuses.reset_after(SILENT_STATUS_INTERVAL);
                     }
                     // Replies that are not being read would pile up.
                     self.send_status(Lsn(self.confirmed.load(Relaxed)), wanted.is_none()).await?;

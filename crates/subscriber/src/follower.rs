@@ -72,12 +72,11 @@ impl<'a> Follower<'a> {
         }
         let memory = target.session.memory().clone();
         let membership = Membership::new(subscription, leader, memory.clone());
-        let has_handover = membership.has_handover(&leader.latest_catalog().within(subscription.database));
         Follower {
             subscription,
             leader,
             target,
-            pending: Pending::new(memory.reservation(), has_handover),
+            pending: Pending::new(memory.reservation(), membership.has_handover()),
             memory,
             committing,
             search,

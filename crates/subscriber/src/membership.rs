@@ -23,6 +23,8 @@ pub(crate) struct Membership<'a> {
     subscription: &'a Subscription,
     leader: &'a LeaderHandle,
     memory: Account,
+    /// As of the try's start.
+    catalog: Catalog,
     listed: HashMap<u32, &'a SubscribedTable>,
     listed_here: HashSet<ObjectId>,
     former: HashMap<u32, &'a FormerTable>,
@@ -72,6 +74,7 @@ impl<'a> Membership<'a> {
             subscription,
             leader,
             memory,
+            catalog: leader.latest_catalog().within(subscription.database),
             listed: subscription.tables.iter().map(|table| (table.source, table)).collect(),
             listed_here: subscription.tables.iter().map(|table| table.local).collect(),
             // The newest comes first, and must win.
@@ -124,7 +127,8 @@ impl<'a> Membership<'a> {
             };
         }
         if let Some(former) = self.former.get(&id).filter(|former| finish < former.until) {
-            return Ok(former.takes_backlog.then_some(Destination { local: former.table.local, is_former: true }));
+            let is_wanted = former.takes_backlog && self.catalog.get(former.table.local).is_some();
+            return Ok(is_wanted.then_some(Destination { local: former.table.local, is_former: true }));
         }
         if self.unlisted.get(&id).is_none_or(|known| !Arc::ptr_eq(&known.shape, shape)) {
             let found = self.look_up(shape).await?;
@@ -180,9 +184,9 @@ impl<'a> Membership<'a> {
     }
 
     /// Whether some former table that takes its backlog shares rows with a listed one, so that their order matters.
-    pub fn has_handover(&self, catalog: &Catalog) -> bool {
+    pub fn has_handover(&self) -> bool {
         let shares = |former: &FormerTable| {
-            self.listed_here.iter().any(|listed| shared_table(catalog, former.table.local, *listed).is_some())
+            self.listed_here.iter().any(|listed| shared_table(&self.catalog, former.table.local, *listed).is_some())
         };
         self.former.values().any(|former| former.takes_backlog && shares(former))
     }

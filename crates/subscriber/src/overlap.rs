@@ -13,6 +13,8 @@ pub(crate) struct Overlap {
     end: Lsn,
     /// The transaction that has yet to come, by its position and time.
     expected: Option<(Lsn, i64)>,
+    /// Set if the source may leave that one out, though it has it.
+    pub is_excused: bool,
     open: Option<Lsn>,
 }
 
@@ -30,7 +32,7 @@ impl Overlap {
     pub fn new(last: Option<&LastTransaction>, confirmed: Lsn, end: Lsn) -> (Overlap, Lsn) {
         let expected =
             last.map(|last| (last.finish, last.time)).filter(|(finish, _)| (confirmed..end).contains(finish));
-        (Overlap { end, expected, open: None }, expected.map_or(confirmed, |(finish, _)| finish))
+        (Overlap { end, expected, is_excused: false, open: None }, expected.map_or(confirmed, |(finish, _)| finish))
     }
 
     pub fn has_seen_last(&self) -> bool {
@@ -40,7 +42,7 @@ impl Overlap {
     pub fn take(&mut self, event: &Event) -> Finding {
         match *event {
             Event::Begin(lsn) | Event::Keepalive { lsn, .. } if lsn >= self.end && self.open.is_none() => {
-                return if self.expected.is_none() { Finding::Past } else { Finding::Diverged };
+                return if self.expected.is_none() || self.is_excused { Finding::Past } else { Finding::Diverged };
             }
             Event::Begin(finish) => self.open = Some(finish),
             Event::Commit { time, .. } if self.open.take().map(|finish| (finish, time)) != self.expected.take() => {

@@ -136,11 +136,15 @@ impl Resumption<'_> {
             Ok(Overlap::new(progress.last.as_ref(), confirmed.max(from), until.unwrap_or(position.lsn)))
         };
         let (_, start) = overlap(found.confirmed)?;
-        let stream = Stream::start(source, slot, start, publications, memory).await?;
+        let stream = Stream::start(source, subscription, slot, start, publications, memory).await?;
         // Only now that the slot is held can nobody else move it.
         let mut witness = Source::connect_for_sql(subscription, memory).await?;
         let confirmed = witness.slot(slot).await?.ok_or_else(lost)?.confirmed;
-        let overlap = Some(overlap(confirmed)?.0);
+        let (mut overlap, _) = overlap(confirmed)?;
+        if let Some(last) = progress.last.filter(|_| !overlap.has_seen_last()) {
+            overlap.is_excused = witness.may_not_send_again(slot, publications, last).await?;
+        }
+        let overlap = Some(overlap);
         Ok(Resumed { stream, overlap, divergence: self.divergence(), confirmed, position, end_of_log: end.lsn })
     }
 

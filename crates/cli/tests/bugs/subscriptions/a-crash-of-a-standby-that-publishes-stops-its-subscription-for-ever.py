@@ -6,7 +6,7 @@ import time
 
 import psycopg
 import rig
-from _publishers import pairs, publisher, wait_for
+from _subscriptions import pairs, publisher, wait_for
 
 
 def let_slots_be_made(primary):
@@ -37,7 +37,7 @@ with pairs(18) as each:
             standby.start()
             wait_for(lambda: pair.status("state = 'stopped' OR error_message LIKE '%has yet to replay%'"))
             pair.check(pair.status("state = 'retrying' AND error_message LIKE '%has yet to replay%'"), "it waits")
-            for sql in "ALTER SYSTEM RESET ALL", "SELECT pg_reload_conf()":
+            for sql in "ALTER SYSTEM RESET recovery_min_apply_delay", "SELECT pg_reload_conf()":
                 psycopg.connect(standby.dsn, autocommit=True).execute(sql)
             pair.there.execute("INSERT INTO t VALUES (3)")
             pair.check_equal("t")

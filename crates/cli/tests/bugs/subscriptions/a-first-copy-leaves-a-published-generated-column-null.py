@@ -1,6 +1,6 @@
 """PostgreSQL 18 publishes a generated column by an option or by a column list, and the first copy must have it just then."""
 
-from _publishers import pairs, rows
+from _subscriptions import pairs, rows
 
 with pairs(18) as each:
     for pair in each:

@@ -3,7 +3,7 @@
 import threading
 
 import rig
-from _publishers import pairs, rows, wait_for
+from _subscriptions import pairs, rows, wait_for
 
 RELOADING = "DO $$ BEGIN LOOP TRUNCATE rates; INSERT INTO rates SELECT txid_current() FROM pg_sleep(0.3); COMMIT; END LOOP; END $$"
 

@@ -1,6 +1,6 @@
 """A table here has the publisher's cascading foreign key as a hint. The publisher sends what its cascades did, and that must arrive."""
 
-from _publishers import pairs
+from _subscriptions import pairs
 
 with pairs(15) as each:
     for pair in each:

@@ -1,7 +1,7 @@
 """PostgreSQL 15 does not send the generated column of a key. Such a table is refused, and one that gets such a key later stops the subscription."""
 
 import rig
-from _publishers import pairs, rows
+from _subscriptions import pairs, rows
 
 with pairs(15) as each:
     for pair in each:

@@ -1,6 +1,6 @@
 """One statement shifts a deferrable key in more rows than are applied at once, so the key does not hold between two sets."""
 
-from _publishers import pairs
+from _subscriptions import pairs
 
 with pairs(15) as each:
     for pair in each:

@@ -1,6 +1,6 @@
 """One transaction changes a row, widens a column so that its values print otherwise, and changes the row again."""
 
-from _publishers import pairs
+from _subscriptions import pairs
 
 with pairs(15) as each:
     for pair in each:

@@ -1,6 +1,6 @@
 """The publications change after the last change was applied. A crash of the publisher must pass, and a disk that is put back must not."""
 
-from _publishers import pairs
+from _subscriptions import pairs
 
 with pairs(15) as each:
     for pair in each:

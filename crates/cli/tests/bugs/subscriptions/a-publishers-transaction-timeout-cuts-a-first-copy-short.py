@@ -1,7 +1,7 @@
 """The publisher's role has every kind of timeout, and the first copy takes longer than those, since it waits for a lock here."""
 
 import rig
-from _publishers import pairs, wait_for
+from _subscriptions import pairs, wait_for
 
 with pairs(18) as each:
     for pair in each:

@@ -1,7 +1,7 @@
 """A table is published through its root, whose replica identity is not that of its partition. Rows change several times in one transaction."""
 
 import rig
-from _publishers import pairs
+from _subscriptions import pairs
 
 TABLES = {
     "full_root": ("PRIMARY KEY", "FULL", ""),

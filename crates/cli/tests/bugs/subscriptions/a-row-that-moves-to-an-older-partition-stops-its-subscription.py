@@ -1,6 +1,6 @@
 """Partitions are published one by one, and a key here spans them. Rows move in both directions."""
 
-from _publishers import pairs
+from _subscriptions import pairs
 
 with pairs(15) as each:
     for pair in each:

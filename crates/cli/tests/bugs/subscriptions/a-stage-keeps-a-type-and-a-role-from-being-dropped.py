@@ -1,7 +1,7 @@
 """The worker has staged updates of a table. Its type and its owner can be dropped once the table no longer needs them."""
 
 import rig
-from _publishers import pairs
+from _subscriptions import pairs
 
 with pairs(15) as each:
     for pair in each:

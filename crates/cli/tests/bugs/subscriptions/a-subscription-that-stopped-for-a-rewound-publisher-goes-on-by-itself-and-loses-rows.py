@@ -1,7 +1,7 @@
 """A publisher's disk is put back, and its new log has a transaction before the position. Nothing may be confirmed, or the next try could not tell."""
 
 import rig
-from _publishers import pairs, wait_for
+from _subscriptions import pairs, wait_for
 
 WORKER = "SELECT 1 FROM pg_stat_activity WHERE application_name LIKE 'subscription %'"
 SLOT = "SELECT confirmed_flush_lsn FROM pg_replication_slots"

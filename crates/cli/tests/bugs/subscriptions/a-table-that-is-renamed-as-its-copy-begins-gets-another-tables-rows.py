@@ -1,6 +1,6 @@
 """The publisher swaps the names of two tables, in a transaction that is open at the first copy's snapshot. Each must get its own rows."""
 
-from _publishers import pairs
+from _subscriptions import pairs
 
 with pairs(15, 18) as each:
     for pair in each:

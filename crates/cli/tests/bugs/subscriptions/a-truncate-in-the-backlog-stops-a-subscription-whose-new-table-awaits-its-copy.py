@@ -1,6 +1,6 @@
 """The backlog truncates a followed table together with one that refers to it, and that has yet to be copied."""
 
-from _publishers import pairs
+from _subscriptions import pairs
 
 with pairs(15) as each:
     for pair in each:

@@ -1,7 +1,7 @@
 """A transaction alters a followed table, for which the worker then waits, and adds a publication. It must not wait for the worker."""
 
 import rig
-from _publishers import PATIENCE, pairs
+from _subscriptions import PATIENCE, pairs
 
 with pairs(15) as each:
     for pair in each:

@@ -1,6 +1,6 @@
 """A table without a key has a row of 9 MB, which COPY takes. Its updates and its delete must arrive too."""
 
-from _publishers import pairs
+from _subscriptions import pairs
 
 with pairs(15) as each:
     for pair in each:

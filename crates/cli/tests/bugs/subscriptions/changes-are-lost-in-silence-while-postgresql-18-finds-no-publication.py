@@ -1,6 +1,6 @@
 """PostgreSQL 18 only warns of a publication that is missing as of a change. No change may be lost by that."""
 
-from _publishers import pairs
+from _subscriptions import pairs
 
 with pairs(15, 18, settings=["client_min_messages=error"]) as each:
     for pair in each:

@@ -1,6 +1,6 @@
 """Publications change twice while the subscription is behind. Each change arrives, also the last ones of a table that leaves."""
 
-from _publishers import pairs
+from _subscriptions import pairs
 
 with pairs(15, 18) as each:
     for pair in each:

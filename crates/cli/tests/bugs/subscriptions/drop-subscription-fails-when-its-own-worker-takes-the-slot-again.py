@@ -5,7 +5,7 @@ import socket
 import threading
 
 import rig
-from _publishers import pairs, wait_for
+from _subscriptions import pairs, wait_for
 
 SLOT = "SELECT 1 FROM pg_replication_slots WHERE slot_name = 's'"
 armed = threading.Event()

@@ -4,7 +4,7 @@ import signal
 import time
 
 import rig
-from _publishers import PATIENCE, pairs, wait_for
+from _subscriptions import PATIENCE, pairs, wait_for
 
 SENDER = "SELECT active_pid FROM pg_replication_slots WHERE active AND NOT temporary"
 

@@ -7,7 +7,7 @@ import os
 import random
 
 import rig
-from _publishers import pairs, wait_for
+from _subscriptions import pairs, wait_for
 
 SEEDS = [int(seed) for seed in os.environ.get("SEEDS", "0 1 3").split()]
 STEPS = 30

@@ -1,6 +1,6 @@
 """A table is made anew at the publisher, or leaves and comes back. Its copy must not add to the earlier one, though it may to other rows."""
 
-from _publishers import pairs, rows, wait_for
+from _subscriptions import pairs, rows, wait_for
 
 with pairs(15) as each:
     for pair in each:

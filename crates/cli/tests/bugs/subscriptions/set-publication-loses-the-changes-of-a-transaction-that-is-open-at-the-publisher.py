@@ -1,6 +1,6 @@
 """A subscription moves to another publication while a transaction is open, which wrote before that one had the table, or existed."""
 
-from _publishers import pairs
+from _subscriptions import pairs
 
 with pairs(15, 18) as each:
     for pair in each:

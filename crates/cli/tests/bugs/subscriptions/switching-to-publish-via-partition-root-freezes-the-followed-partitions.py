@@ -1,6 +1,6 @@
 """The same rows' changes begin to come under the root's name, or under the partition's again. That stops the subscription, and the remedy works."""
 
-from _publishers import pairs
+from _subscriptions import pairs
 
 with pairs(15, 18) as each:
     for pair in each:

@@ -1,7 +1,7 @@
 """A parent and its child by inheritance are a table and its partition here, from the start or later. A TRUNCATE ONLY must not empty the child."""
 
 import rig
-from _publishers import pairs
+from _subscriptions import pairs
 
 with pairs(15) as each:
     for pair in each:
