@@ -170,6 +170,8 @@ The price is that one transaction, which may be large, is sent again at a reconn
 An independent review then found a false alarm: PostgreSQL may not send a transaction again if a publication was altered while it was open.
 Skipping the check whenever the published tables have changed would have cured that, but would also have let a real snapshot pass, so the stop stays. It is not final, and SKIP of that transaction vouches for the log.
 
+The stop has since been narrowed. The transaction may be absent if the publication is newer than the slot's `catalog_xmin` *and* the server has run ever since that commit, which rules out a disk that was put back.
+
 ## Three loose ends
 
 - **A DROP during CREATE left a slot.** The DROP found none yet, and the CREATE then made it. The CREATE's second commit now always conflicts with a DROP, and it removes its slot if the subscription has gone.
@@ -177,3 +179,5 @@ Skipping the check whenever the published tables have changed would have cured t
 - **A copy of a cluster's folders can take the slot, but neither side then misses a change.** This is from reading the code. CREATE stores the position, and a worker compares the slot with it again once it holds the slot, when nobody else can move that.
   So whichever is behind stops, as in the test of a slot that has moved on. Nothing in the folders tells a copy from a cluster that was moved.
 - **A newer publication cannot replace a dropped one for the changes between them.** The publisher looks it up as of each change. To pass over those would lose them, so the stop stays, and has a test.
+
+[Membership and identity](subscription-membership.md) has what was changed after release 0.5.

@@ -152,7 +152,12 @@ impl Source {
     ///
     /// PostgreSQL may judge a transaction by a publication that was widened while it was open, or by the one before that,
     /// depending on what it has just decoded. A server that has run ever since the commit has not had its disk put back.
-    pub async fn may_not_send_again(&mut self, slot: &str, publications: &[String], last: LastTransaction) -> Result<bool> {
+    pub async fn may_not_send_again(
+        &mut self,
+        slot: &str,
+        publications: &[String],
+        last: LastTransaction,
+    ) -> Result<bool> {
         let sql = format!(
             "SELECT p.oid FROM pg_publication p, pg_replication_slots, LATERAL (
                  SELECT p.xmin UNION ALL SELECT xmin FROM pg_publication_rel WHERE prpubid = p.oid

@@ -53,6 +53,15 @@ pub struct SubscriptionStatement {
 }
 
 impl SubscriptionStatement {
+    /// Whether it lists tables or drops a slot for a subscription that exists, which takes a while.
+    pub fn works_at_source(&self) -> bool {
+        use SubscriptionAction::{AddPublications, Drop, DropPublications, Refresh, SetPublications};
+        matches!(
+            self.action,
+            SetPublications(..) | AddPublications(..) | DropPublications(..) | Refresh(_) | Drop { .. }
+        )
+    }
+
     pub fn tag(&self) -> &'static str {
         match self.action {
             SubscriptionAction::Create { .. } => "CREATE SUBSCRIPTION",

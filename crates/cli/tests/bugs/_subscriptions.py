@@ -2,7 +2,7 @@
 
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing, contextmanager
+from contextlib import contextmanager
 
 import psycopg
 import rig
@@ -60,7 +60,7 @@ class Pair:
             altering.result()
 
     def status(self, columns="state, error_code, error_message"):
-        found = self.here.execute(f"SELECT {columns} FROM pg_stat_subscription").fetchone()
+        found = self.here.execute(f"SELECT {columns} FROM pg_stat_subscription WHERE subname = 's'").fetchone()
         return found[0] if found and len(found) == 1 else found
 
     def check(self, holds, claim):
@@ -119,17 +119,12 @@ def publisher(version, *settings):
         yield source
 
 
-@contextmanager
-def pairs(*versions, settings=(), **options):
-    """Yields a pair for each version in turn, and gives the verdict if no check has."""
-
-    def each(cluster):
+def run(check, *versions, settings=(), **options):
+    """Calls `check` with a pair for each version in turn, and gives the verdict if that has not."""
+    with rig.Cluster(hosts=3, segments_per_host=1, **options) as cluster:
         for version in versions:
             with publisher(version, *settings) as source:
                 pair = Pair(source, cluster, version)
-                yield pair
+                check(pair)
                 pair.here.execute("DROP SUBSCRIPTION IF EXISTS s")
-
-    with rig.Cluster(hosts=3, segments_per_host=1, **options) as cluster, closing(each(cluster)) as made:
-        yield made
     rig.verdict(False, "every check has held")

@@ -27,13 +27,10 @@ impl Session {
         // It may wait long for the source, and must not hold a snapshot meanwhile.
         let catalog = view.catalog.clone();
         drop(view);
-        let definer = replication::Definer {
-            catalog: &catalog,
-            leader: &self.leader,
-            memory: &self.memory,
-            is_alone: self.check_may_commit(tag),
-        };
-        let defined = definer.run(statement).await?;
+        if statement.works_at_source() && self.check_may_commit(tag).is_ok() {
+            return Box::pin(self.redefine_alone(statement, catalog)).await.and(done(tag));
+        }
+        let defined = self.define(statement, &catalog).await?;
         if let Some(mut slot) = self.adopt_definition(defined).await? {
             self.commit_undisturbed().await?;
             pause_points::reach("created").await;
@@ -57,6 +54,35 @@ impl Session {
             outcome?;
         }
         done(tag)
+    }
+
+    async fn define(&self, statement: SubscriptionStatement, catalog: &Catalog) -> Result<Defined> {
+        let is_alone = self.check_may_commit(statement.tag());
+        replication::Definer { catalog, leader: &self.leader, memory: &self.memory, is_alone }.run(statement).await
+    }
+
+    /// Runs and commits it, and again if the subscription has changed meanwhile, as when its worker has finished a copy.
+    async fn redefine_alone(&mut self, mut statement: SubscriptionStatement, mut catalog: Catalog) -> Result<()> {
+        let mut is_first = true;
+        loop {
+            let mut defined = self.define(statement.clone(), &catalog).await?;
+            defined.notices.retain(|_| is_first);
+            is_first = false;
+            pause_points::reach("redefined").await;
+            let commit = async {
+                self.adopt_definition(defined).await?;
+                self.commit_undisturbed().await
+            };
+            let error = match commit.await {
+                Err(error) if error.state == SqlState::SERIALIZATION_FAILURE => error,
+                outcome => return outcome.and_then(|()| self.begin_statement(None)),
+            };
+            catalog = self.leader.snapshot().await?.catalog().within(statement.subscription.database);
+            let changed = catalog.subscription(statement.subscription.id).filter(|now| **now != statement.subscription);
+            statement.subscription = changed.ok_or(error)?.clone();
+            self.roll_back();
+            self.begin_statement(None)?;
+        }
     }
 
     async fn adopt_definition(&mut self, Defined { changes, notices, new_slot }: Defined) -> Result<Option<NewSlot>> {

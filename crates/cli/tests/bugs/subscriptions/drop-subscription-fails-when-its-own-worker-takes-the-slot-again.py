@@ -5,7 +5,7 @@ import socket
 import threading
 
 import rig
-from _subscriptions import pairs, wait_for
+from _subscriptions import run, wait_for
 
 SLOT = "SELECT 1 FROM pg_replication_slots WHERE slot_name = 's'"
 armed = threading.Event()
@@ -31,15 +31,17 @@ def serve(listener, pair):
             threading.Thread(target=pass_on, args=(*ends, pair), daemon=True).start()
 
 
-with pairs(15) as each:
-    for pair in each:
-        pair.both("CREATE TABLE t (n int PRIMARY KEY)")
+def check(pair):
+    pair.both("CREATE TABLE t (n int PRIMARY KEY)")
 
-        pair.there.execute("CREATE PUBLICATION p FOR TABLE t")
-        link = socket.create_server(("127.0.0.1", 0))
-        threading.Thread(target=serve, args=(link, pair), daemon=True).start()
-        through_link = f"host=127.0.0.1 port={link.getsockname()[1]} user=ledgerline dbname=postgres sslmode=disable"
-        pair.here.execute(pair.creation(options="WITH (copy_data = false)").replace(pair.source.dsn, through_link))
-        armed.set()
-        pair.check(rig.attempt(pair.here, "DROP SUBSCRIPTION s") == "DROP SUBSCRIPTION", "it is dropped")
-        pair.check(not armed.is_set() and not rig.attempt(pair.there, SLOT), "its slot is gone")
+    pair.there.execute("CREATE PUBLICATION p FOR TABLE t")
+    link = socket.create_server(("127.0.0.1", 0))
+    threading.Thread(target=serve, args=(link, pair), daemon=True).start()
+    through_link = f"host=127.0.0.1 port={link.getsockname()[1]} user=ledgerline dbname=postgres sslmode=disable"
+    pair.here.execute(pair.creation(options="WITH (copy_data = false)").replace(pair.source.dsn, through_link))
+    armed.set()
+    pair.check(rig.attempt(pair.here, "DROP SUBSCRIPTION s") == "DROP SUBSCRIPTION", "it is dropped")
+    pair.check(not armed.is_set() and not rig.attempt(pair.there, SLOT), "its slot is gone")
+
+
+run(check, 15)

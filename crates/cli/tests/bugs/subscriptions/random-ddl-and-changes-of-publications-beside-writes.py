@@ -7,7 +7,7 @@ import os
 import random
 
 import rig
-from _subscriptions import pairs, wait_for
+from _subscriptions import run, wait_for
 
 SEEDS = [int(seed) for seed in os.environ.get("SEEDS", "0 1 3").split()]
 STEPS = 30
@@ -78,7 +78,13 @@ class Run:
         self.pair.alter("REFRESH PUBLICATION")
 
     def toggle(self):
-        self.pair.alter(self.random.choice(["DISABLE", "ENABLE"]))
+        self.set_state(self.random.choice(["DISABLE", "ENABLE"]))
+
+    def set_state(self, verb):
+        """The worker may be altering the subscription too, as it takes up a renamed publication."""
+        while (outcome := rig.attempt(self.pair.here, f"ALTER SUBSCRIPTION s {verb}")) == "40001":
+            pass
+        self.pair.check(outcome == "ALTER SUBSCRIPTION", f"{verb} succeeds")
 
     def truncate(self):
         self.define(f"TRUNCATE {self.any_table()[1]}")
@@ -125,7 +131,7 @@ class Run:
             steps.append(step.__name__)
             step()
         self.define("INSERT INTO marks VALUES (1)")
-        pair.alter("ENABLE")
+        self.set_state("ENABLE")
         state = wait_for(lambda: pair.status("CASE WHEN state = 'stopped' OR state = 'following' AND EXISTS (TABLE marks) THEN state END"))
         print(pair.version, *steps, pair.status())
         pair.check(state == "following" or state == "stopped" and self.may_stop, "it ends as it may")
@@ -135,7 +141,9 @@ class Run:
         pair.here.execute("DROP SUBSCRIPTION s")
 
 
-with pairs(15, 18) as each:
-    for pair in each:
-        for seed in SEEDS:
-            Run(pair, seed).run()
+def check(pair):
+    for seed in SEEDS:
+        Run(pair, seed).run()
+
+
+run(check, 15, 18)
