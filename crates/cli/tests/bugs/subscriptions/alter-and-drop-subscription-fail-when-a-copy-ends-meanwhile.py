@@ -29,6 +29,7 @@ def check(pair):
     pair.check(outcome("ALTER SUBSCRIPTION s ADD PUBLICATION q", end_copy) == "ALTER SUBSCRIPTION", "the publication is added")
     pair.check_equal("a", "b")
     pair.check(outcome("DROP SUBSCRIPTION s", lambda: pair.alter("DISABLE")) == "DROP SUBSCRIPTION", "it is dropped")
+    pair.check(wait_for(lambda: "DROP SUBSCRIPTION" in str(rig.attempt(pair.here, "TABLE gp_audit_log"))), "the second run is audited")
 
 
 run(check, 15, env=points.env)
