@@ -4,7 +4,7 @@
 //! goes back too, though. So a stream begins with an *overlap*: the part before the tables' position that the slot still
 //! has, from the last transaction that was applied. That part must hold exactly that transaction, with the same commit time.
 //!
-//! Invariant: no change of the overlap is applied.
+//! Invariant: no change of the overlap is applied, and no position is confirmed until it has been checked.
 
 use model::catalog::{LastTransaction, Lsn};
 use replication::pgoutput::Event;
@@ -13,6 +13,8 @@ pub(crate) struct Overlap {
     end: Lsn,
     /// The transaction that has yet to come, by its position and time.
     expected: Option<(Lsn, i64)>,
+    /// Set if the source may leave that one out, though it has it.
+    pub is_excused: bool,
     open: Option<Lsn>,
 }
 
@@ -28,8 +30,9 @@ pub(crate) enum Finding {
 impl Overlap {
     /// Also returns where the stream is to start. The slot has nothing before `confirmed`.
     pub fn new(last: Option<&LastTransaction>, confirmed: Lsn, end: Lsn) -> (Overlap, Lsn) {
-        let expected = last.map(|last| (last.finish, last.time)).filter(|(finish, _)| *finish >= confirmed);
-        (Overlap { end, expected, open: None }, expected.map_or(confirmed, |(finish, _)| finish))
+        let expected =
+            last.map(|last| (last.finish, last.time)).filter(|(finish, _)| (confirmed..end).contains(finish));
+        (Overlap { end, expected, is_excused: false, open: None }, expected.map_or(confirmed, |(finish, _)| finish))
     }
 
     pub fn has_seen_last(&self) -> bool {
@@ -39,7 +42,7 @@ impl Overlap {
     pub fn take(&mut self, event: &Event) -> Finding {
         match *event {
             Event::Begin(lsn) | Event::Keepalive { lsn, .. } if lsn >= self.end && self.open.is_none() => {
-                return if self.expected.is_none() { Finding::Past } else { Finding::Diverged };
+                return if self.expected.is_none() || self.is_excused { Finding::Past } else { Finding::Diverged };
             }
             Event::Begin(finish) => self.open = Some(finish),
             Event::Commit { time, .. } if self.open.take().map(|finish| (finish, time)) != self.expected.take() => {
