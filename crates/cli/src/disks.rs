@@ -4,7 +4,9 @@
 //! disk, and nothing else need know which. A copy whose disk has failed cannot start, and the cluster replaces it as it
 //! would any other. A disk's folder is never made, since it may be missing because the disk is not mounted.
 //!
-//! Invariant: only a copy waits without limit for its disk, so one that hangs holds up neither the host nor other copies.
+//! Disks can come back under each other's paths, so a link is only where to look first.
+//!
+//! Invariant: a copy that had a folder begins anew only once every disk has been seen to lack it. Only a copy waits without limit for its disk, so one that hangs holds up neither the host nor other copies.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -14,7 +16,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Mutex, PoisonError, mpsc};
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use itertools::Itertools;
 use model::config::ClusterConfig;
 use model::{HostId, SegmentId};
@@ -95,7 +97,7 @@ impl Disks {
     }
 
     /// Returns the disks that work. It links the copies on them that have no link, so that each is used or deleted.
-    pub fn survey(&self) -> Result<Vec<HostFolder>> {
+    fn survey(&self) -> Result<Vec<HostFolder>> {
         let mut working = Vec::new();
         for disk in self.listed()? {
             let disks = self.clone();
@@ -110,26 +112,102 @@ impl Disks {
         Ok(working)
     }
 
+    /// Points each link that leads nowhere at the disk that has its copy. No copy may be running.
+    pub fn follow_moved_copies(&self) -> Result<()> {
+        let working = self.survey()?;
+        for segment in self.folder.stored_segments()? {
+            let holders = holders_of(segment, &working, WORK_TIMEOUT);
+            let linked = self.folder.disk_of(Process::Segment(segment));
+            let is_astray = linked.is_some_and(|linked| has_disk(&working, &linked) && !has_disk(&holders, &linked));
+            if let Some(holder) = holders.first().filter(|_| is_astray) {
+                self.relink(holder, segment)?;
+            }
+        }
+        Ok(())
+    }
+
     /// Gives a copy its folder, if the host has data disks. A new one goes to the working disk with the fewest.
     pub fn place(&self, segment: SegmentId) -> Result<()> {
         let process = Process::Segment(segment);
-        if self.folder.dir_of(process).symlink_metadata().is_err() && !self.listed()?.is_empty() {
+        let listed = self.listed()?;
+        if self.folder.dir_of(process).symlink_metadata().is_err() && !listed.is_empty() {
             let working = self.survey()?;
             // The host's copies start together, and would all choose the same disk.
             let turn = File::create(self.folder.0.join("run/placing"))?;
             turn.lock()?;
-            let placed = self.folder.stored_segments()?.into_iter().map(Process::Segment);
-            let counts = placed.filter_map(|other| self.folder.disk_of(other)).counts_by(|disk| disk.0);
-            let emptiest = working.iter().min_by_key(|disk| counts.get(&disk.0));
-            self.link(emptiest.context("none of the host's disks works")?, segment)?;
+            if self.folder.disk_of(process).is_none() {
+                let placed = self.folder.stored_segments()?.into_iter().map(Process::Segment);
+                let counts = placed.filter_map(|other| self.folder.disk_of(other)).counts_by(|disk| disk.0);
+                let emptiest = working.iter().min_by_key(|disk| counts.get(&disk.0));
+                let emptiest = emptiest.context("none of the host's disks works")?;
+                self.link(emptiest, segment)?;
+                drop(turn);
+                return self.make_folder(emptiest, process);
+            }
         }
-        let Some(disk) = self.folder.disk_of(process) else { return Ok(()) };
-        if !disk.dir_of(process).is_dir() {
-            self.claim(&disk)?;
-            fs::create_dir(disk.dir_of(process))?;
-            flush(&disk.0)?;
+        let Some(linked) = self.folder.disk_of(process) else { return Ok(()) };
+        let others: Vec<_> = listed.into_iter().filter(|disk| disk.0 != linked.0).collect();
+        if linked.dir_of(process).is_dir() {
+            return self.choose_folder(segment, linked, holders_of(segment, &others, LOOK_TIMEOUT));
+        }
+        let working = self.survey()?;
+        if let Some((first, rest)) = holders_of(segment, &working, WORK_TIMEOUT).split_first() {
+            self.relink(first, segment)?;
+            return self.choose_folder(segment, first.clone(), rest.to_vec());
+        }
+        if let Some(unseen) = others.iter().find(|disk| !has_disk(&working, disk)) {
+            self.claim(&linked)?;
+            bail!(
+                "the folder of segment {segment} is not on {}, and may be on {}, which does not work; \
+                 mount that, or start the host without its --disk",
+                linked.0.display(),
+                unseen.0.display()
+            );
+        }
+        self.make_folder(&linked, process)
+    }
+
+    fn make_folder(&self, disk: &HostFolder, process: Process) -> Result<()> {
+        self.claim(disk)?;
+        fs::create_dir(disk.dir_of(process))?;
+        Ok(flush(&disk.0)?)
+    }
+
+    /// Of several folders of one segment, the copy takes the one with the latest commit. The others are deleted if they
+    /// hold nothing, and otherwise once the copy leaves the host.
+    fn choose_folder(&self, segment: SegmentId, linked: HostFolder, others: Vec<HostFolder>) -> Result<()> {
+        if others.is_empty() {
+            return Ok(());
+        }
+        let process = Process::Segment(segment);
+        let identity = segment::Identity { cluster: self.config.cluster_id, segment };
+        let progress = |disk: &HostFolder| {
+            let watermark = segment::watermark_in(&disk.dir_of(process), identity).ok()?;
+            Some(watermark.map(|watermark| (watermark.applied, watermark.txn)))
+        };
+        let mut folders: Vec<_> = others.into_iter().chain([linked]).map(|disk| (progress(&disk), disk)).collect();
+        folders.sort_by_key(|(progress, _)| *progress);
+        let (_, best) = folders.pop().expect("the linked folder is among them");
+        self.relink(&best, segment)?;
+        for (progress, disk) in folders {
+            let dir = disk.dir_of(process);
+            if progress == Some(None) && names_in(&dir.join("files")).is_ok_and(|files| files.is_empty()) {
+                fs::remove_dir_all(dir)?;
+            } else {
+                eprintln!("warning: {} is an older copy of segment {segment}, and is not used", dir.display());
+            }
         }
         Ok(())
+    }
+
+    /// In one step, so that the copy is never without a link.
+    fn relink(&self, disk: &HostFolder, segment: SegmentId) -> Result<()> {
+        let process = Process::Segment(segment);
+        let draft = self.folder.0.join(format!("run/{process}.link"));
+        let _left_by_a_crash = fs::remove_file(&draft);
+        symlink(disk.dir_of(process), &draft)?;
+        fs::rename(draft, self.folder.dir_of(process))?;
+        Ok(flush(&self.folder.0)?)
     }
 
     fn listed(&self) -> Result<Vec<HostFolder>> {
@@ -153,6 +231,16 @@ impl Disks {
             linked => Ok(linked.and_then(|()| flush(&self.folder.0))?),
         }
     }
+}
+
+/// Those of the disks that are seen in time to have a folder of the segment.
+fn holders_of(segment: SegmentId, disks: &[HostFolder], timeout: Duration) -> Vec<HostFolder> {
+    let look = move |disk: &HostFolder| Ok(disk.dir_of(Process::Segment(segment)).is_dir());
+    disks.iter().filter(|disk| on_disk(disk, timeout, look).unwrap_or(false)).cloned().collect()
+}
+
+fn has_disk(disks: &[HostFolder], wanted: &HostFolder) -> bool {
+    disks.iter().any(|disk| disk.0 == wanted.0)
 }
 
 pub fn listed_in(folder: &HostFolder) -> io::Result<Vec<HostFolder>> {

@@ -151,7 +151,7 @@ pub async fn run(options: Options) -> Result<()> {
     if !disk_paths.is_empty() {
         disks.record(&disk_paths)?;
     }
-    disks.survey()?;
+    disks.follow_moved_copies()?;
 
     let network = Network::new(secrets.credentials(&config)?);
     let listed = folder.clone();
