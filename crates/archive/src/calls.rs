@@ -21,6 +21,9 @@ pub struct ArchiveFiles {
     pub beyond_repair: Vec<StorageId>,
     /// For a base, the storages that a table has or that a restore is filling, in ascending order. `None` means all.
     pub storages: Option<Vec<StorageId>>,
+    /// Whether the leader makes sure that the range was not reclaimed meanwhile. The horizon of a copy that was rebuilt
+    /// from the archive cannot tell, since it may lie beyond the range's start.
+    pub leader_checks_horizon: bool,
 }
 
 impl Call for ArchiveFiles {
@@ -62,10 +65,12 @@ pub struct TakeArchivedManifest {
     /// Those of a base, and then of each increment.
     pub manifests: Vec<ManifestRef>,
     pub storages: Vec<StorageId>,
-    /// The archive's last commit.
+    /// The oldest snapshot that the copy may show. The manifests have no later commit.
     pub snapshot: CommitNumber,
-    /// The segment's last commit, which is no later.
+    /// The link of the segment's chain at which they stand, which is no later.
     pub applied: CommitNumber,
+    /// The archive's last commit, if `applied` is a later one that wrote only temporary storages.
+    pub archived: Option<CommitNumber>,
     /// Stands in the copy's watermark for that commit's transaction, which the log may have forgotten.
     pub known_by: TxnId,
 }
@@ -118,6 +123,37 @@ pub struct Remains {
     pub missing: Vec<FileId>,
     /// Those of the wanted files that it could supply.
     pub held: Vec<FileId>,
+    /// Those of the others that the archive has damaged.
+    pub damaged: Vec<FileId>,
+    /// Why it cannot tell whether the archive has the rest, if it cannot.
+    pub doubt: Option<String>,
+    /// The transactions of those write sets.
+    pub prepared: Vec<TxnId>,
+    /// What each of the missing files is for. It is empty from an earlier build.
+    pub uses: Vec<FileUse>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct FileUse {
+    pub storage: StorageId,
+    /// Whether the latest snapshot reads it, if a table still has the storage.
+    pub is_current: bool,
+}
+
+/// Has such a copy do with what is left of some files that nobody has sound. They count as damaged from then on.
+pub struct GiveUpFiles {
+    pub segment: SegmentId,
+    /// Those that the archive has damaged.
+    pub damaged: Vec<FileId>,
+    /// Those of which nothing is left.
+    pub lost: Vec<FileId>,
+}
+
+impl Call for GiveUpFiles {
+    type Reply = ();
+    const NAME: &'static str = "give_up_files";
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Queries;
+    const CANCELLABLE: bool = true;
 }
 
 /// Has such a copy give its manifest to no other for a while.

@@ -14,7 +14,7 @@ use storage::{ChangedFile, CommitRange, FileId, FileRecord, Store};
 use tokio::sync::Semaphore;
 
 use crate::sealed::blocking;
-use crate::{Archive, ArchiveFiles, ManifestRef};
+use crate::{Archive, ArchiveFiles, DamageNote, ManifestRef};
 
 /// The least that S3 takes as a part.
 pub(crate) const PART_BYTES: u64 = 5 << 20;
@@ -32,7 +32,7 @@ pub(crate) fn folder_of(segment: SegmentId) -> String {
     format!("files/{segment}")
 }
 
-fn name_of(segment: SegmentId, file: FileId) -> String {
+pub(crate) fn name_of(segment: SegmentId, file: FileId) -> String {
     format!("{}/{file}", folder_of(segment))
 }
 
@@ -80,6 +80,8 @@ impl Archive {
                     if error.state == SqlState::DATA_CORRUPTED && beyond_repair.contains(&changed[index].storage) =>
                 {
                     tracing::warn!(file = %file.id, "a file is damaged on every copy, and is archived as it is");
+                    let segment = store.identity().segment;
+                    self.note_damage(DamageNote { segment, storage: changed[index].storage, file: file.id }).await?;
                     self.upload(store, file, DAMAGED_SUFFIX).await
                 }
                 sent => sent,
@@ -92,7 +94,7 @@ impl Archive {
             .try_collect::<()>()
             .await?;
         let manifests = self.put_manifests(record, store, range, files).await?;
-        if store.horizon() > range.start() {
+        if !call.leader_checks_horizon && store.horizon() > range.start() {
             return Err(SqlError::interrupted("the commits that were being archived have been reclaimed"));
         }
         Ok(manifests)
@@ -144,6 +146,20 @@ impl Archive {
             && self.length_unless_lost(&(name + DAMAGED_SUFFIX)).await?.is_some())
     }
 
+    /// The segment under which it has a file sound, looking from `first` on. No two segments give out the same id.
+    pub async fn segment_with(&self, file: FileId, first: SegmentId) -> Result<Option<SegmentId>> {
+        if self.length_of(&name_of(first, file)).await?.is_some() {
+            return Ok(Some(first));
+        }
+        let segments = self.names_in("files").await?.into_iter().filter_map(|name| name.parse().ok()).map(SegmentId);
+        for segment in Vec::from_iter(segments.filter(|segment| *segment > first)) {
+            if self.length_of(&name_of(segment, file)).await?.is_some() {
+                return Ok(Some(segment));
+            }
+        }
+        Ok(None)
+    }
+
     /// Reads a file, and fails if a restore of it would.
     pub async fn check_restorable(&self, segment: SegmentId, file: &FileRecord) -> Result<()> {
         match self.check_file(segment, file).await {
@@ -178,7 +194,10 @@ impl Archive {
         let name = name_of(segment, file);
         match self.get(&name, Some(range.clone())).await {
             Ok(Some((bytes, _))) if bytes.len() as u64 == range.end - range.start => Ok(bytes),
-            Ok(None) => Err(self.missing(&name)),
+            Ok(None) => match self.length_unless_lost(&name).await? {
+                None => Err(self.missing(&name)),
+                Some(_) => Err(SqlError::interrupted("the archive was away for a moment")),
+            },
             // A store refuses a range that begins beyond the end.
             Err(error) if self.length_of(&name).await?.is_none_or(|length| length > range.start) => Err(error),
             _ => Err(self.damaged(&name, "is too short")),

@@ -15,7 +15,7 @@ use crate::calls::{
 };
 use crate::ownership::Marker;
 use crate::{Base, Fence, FollowFiles, Increment, ManifestRef, MeasureRoom, Record, Room, SetAsideFiles};
-use crate::{InspectRemains, Remains, SetAsideRemains, WithholdManifest};
+use crate::{FileUse, GiveUpFiles, InspectRemains, Remains, SetAsideRemains, WithholdManifest};
 
 model::formats! {
     struct Marker { 0 => cluster: ClusterId }
@@ -49,6 +49,7 @@ model::formats! {
         3 => stamp: SegmentStamp,
         4 => beyond_repair: Vec<StorageId>,
         #[skippable(V5)] 5 => storages: Option<Vec<StorageId>>,
+        #[skippable(V7)] 6 => leader_checks_horizon: bool,
     }
 
     #[since(V4)] call ArchiveEarly { 0 => location: String, 1 => transactions: Vec<TxnId> }
@@ -56,7 +57,20 @@ model::formats! {
     #[since(V5)] call MeasureRoom {}
     struct Room { 0 => device: u64, 1 => free_bytes: u64, 2 => history_bytes: u64 }
     #[since(V6)] call InspectRemains { 0 => segment: SegmentId, 1 => wanted: Vec<FileId> }
-    struct Remains { 0 => applied: CommitNumber, 1 => has_prepared: bool, 2 => missing: Vec<FileId>, 3 => held: Vec<FileId> }
+
+    struct Remains {
+        0 => applied: CommitNumber,
+        1 => has_prepared: bool,
+        2 => missing: Vec<FileId>,
+        3 => held: Vec<FileId>,
+        #[skippable(V7)] 4 => damaged: Vec<FileId>,
+        #[skippable(V7)] 5 => doubt: Option<String>,
+        #[skippable(V7)] 6 => prepared: Vec<TxnId>,
+        #[skippable(V7)] 7 => uses: Vec<FileUse>,
+    }
+
+    struct FileUse { 0 => storage: StorageId, 1 => is_current: bool }
+    #[since(V7)] call GiveUpFiles { 0 => segment: SegmentId, 1 => damaged: Vec<FileId>, 2 => lost: Vec<FileId> }
     #[since(V6)] call WithholdManifest { 0 => segment: SegmentId }
     #[since(V6)] call SetAsideRemains { 0 => segment: SegmentId, 1 => commit: CommitNumber }
 
@@ -96,6 +110,7 @@ model::formats! {
         4 => snapshot: CommitNumber,
         5 => applied: CommitNumber,
         6 => known_by: TxnId,
+        #[since(V7)] 7 => archived: Option<CommitNumber>,
     }
 
     #[since(V4)] call SetAsideFiles {

@@ -18,6 +18,7 @@
 //! | `objects` | reads and writes bytes, on threads that may hang |
 //! | `sealed`, `ownership` | puts a version and a checksum on each value; says whose archive it is |
 //! | `log`, `manifests`, `data_files` | the three kinds of contents |
+//! | `damage` | remembers the files that were sent damaged |
 //! | `snapshot`, `verify`, `prune` | what is done with them |
 //! | `catch_up`, `fence` | what a follower reads next, and how it stops the old cluster |
 //! | `calls` | what the leader asks of the segments |
@@ -27,6 +28,7 @@
 
 mod calls;
 mod catch_up;
+mod damage;
 mod data_files;
 mod fence;
 mod format;
@@ -43,10 +45,11 @@ mod verify;
 
 pub use calls::{ArchiveEarly, ArchiveFiles, FilesRestored, MeasureHeldBack, PruneFiles, RestoreFiles, RestoredTable};
 pub use calls::{
-    FollowFiles, InspectRemains, MeasureRoom, Remains, Room, SetAsideFiles, SetAsideRemains, TakeArchivedManifest,
-    WithholdManifest,
+    FileUse, FollowFiles, GiveUpFiles, InspectRemains, MeasureRoom, Remains, Room, SetAsideFiles, SetAsideRemains,
+    TakeArchivedManifest, WithholdManifest,
 };
 pub use catch_up::{CatchUp, NetChange};
+pub use damage::{DamageNote, FileState};
 pub use fence::Fence;
 pub use log::{Base, Increment, Record, printed};
 pub use manifests::{ArchivedFile, ManifestRef};

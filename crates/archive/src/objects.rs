@@ -317,8 +317,9 @@ impl Archive {
     }
 
     /// The names of the objects and folders at the top.
-    pub(crate) async fn top_names(&self) -> Result<Vec<String>> {
-        let top = self.request("", |store, path| async move { store.list_with_delimiter(Some(&path)).await }).await?;
+    pub(crate) async fn names_in(&self, folder: &str) -> Result<Vec<String>> {
+        let top =
+            self.request(folder, |store, path| async move { store.list_with_delimiter(Some(&path)).await }).await?;
         let paths = top.objects.into_iter().map(|object| object.location).chain(top.common_prefixes);
         Ok(paths.filter_map(|path| path.filename().map(str::to_owned)).collect())
     }

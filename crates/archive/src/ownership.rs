@@ -65,7 +65,7 @@ impl Archive {
         match self.find_owner().await? {
             Some(owner) if owner == cluster => Ok(false),
             Some(_) => Err(self.taken()),
-            None if self.top_names().await?.iter().all(|name| name == "lost+found") => Ok(true),
+            None if self.names_in("").await?.iter().all(|name| name == "lost+found") => Ok(true),
             None => Err(self.refusal("is not empty, and holds no archive")),
         }
     }

@@ -45,6 +45,15 @@ pub async fn promote(options: &PromoteOptions) -> Result<()> {
     } else {
         println!("The fence could NOT be written yet.");
     }
+    if !promotion.stopped_sequences.is_empty() {
+        println!(
+            "These sequences have too few values left to skip those of lost commits, so they give no more (2200H):"
+        );
+        promotion.stopped_sequences.iter().for_each(|sequence| println!("  {sequence}"));
+        println!(
+            "Have each go on with SELECT setval('NAME', N), where N is the last value that may have been given out."
+        );
+    }
     Ok(())
 }
 
@@ -52,7 +61,7 @@ pub async fn rollback(options: &RollbackOptions) -> Result<()> {
     let client = Client::connect(&options.dir).await?;
     let plan = client.request(&PlanRollback).await?;
     if !plan.lost.is_empty() {
-        println!("Every copy of {} is empty.", protocol::name_segments(&plan.lost));
+        println!("The copies and the archive cannot make {} whole.", protocol::name_segments(&plan.lost));
         println!("The archive ends at {}. A rollback to there loses, on every segment:", describe(&plan.source));
         println!("  all later commits, of which there are {}", plan.later_commits);
         println!("  the history that UNDROP and FOR SYSTEM_TIME read");

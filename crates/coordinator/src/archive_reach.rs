@@ -88,6 +88,7 @@ impl Leader {
                     stamp: route.stamp(state, segment, None),
                     beyond_repair: Vec::new(),
                     storages: None,
+                    leader_checks_horizon: true,
                 };
                 return self.call_primary(segment, route, call).await.ok().map(drop);
             }

@@ -13,7 +13,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use archive::{Archive, ArchiveEarly, ArchiveFiles, Base, Increment, ManifestRef, MeasureHeldBack, PruneFiles, Record};
+use archive::{
+    Archive, ArchiveEarly, ArchiveFiles, Base, DamageNote, Increment, ManifestRef, MeasureHeldBack, PruneFiles, Record,
+};
 use futures::future::{join_all, try_join_all};
 use model::config::ArchiveSettings;
 use model::version::FormatVersion;
@@ -57,9 +59,12 @@ pub(crate) struct Archiver {
     pub(crate) by_mirror: Mutex<BTreeSet<SegmentId>>,
     /// For each segment, the commit through which its files have been sent ahead of the next record.
     sent_ahead: Mutex<BTreeMap<SegmentId, CommitNumber>>,
-    /// Why the last step of rebuilding a segment failed, if it did.
-    pub(crate) rebuild_problem: Mutex<Option<String>>,
-    /// The stretches by which this leader has seen the clocks go back, and which no record has yet.
+    /// Why the last step of rebuilding each segment failed, if it did.
+    pub(crate) rebuild_problems: Mutex<BTreeMap<SegmentId, String>>,
+    /// The files that the archive had only damaged after the last round.
+    damage: Mutex<Vec<DamageNote>>,
+    /// The stretches by which this leader has seen the clocks go back, and which no record has yet. From cluster
+    /// version 7 the log has them too.
     pub(crate) new_setbacks: Mutex<Vec<Range<i64>>>,
 }
 
@@ -152,7 +157,26 @@ impl Leader {
         Ok(was_fenced)
     }
 
+    /// Fails if the archive has a file of some table only damaged, though it has then taken all the rest.
     pub(crate) async fn backup(&self, call: Backup) -> Result<Archived> {
+        let archived = self.await_round(call).await?;
+        let damaged: BTreeSet<_> = self.archiver.damage.lock().iter().map(|note| note.storage).collect();
+        let state = &self.applied().state;
+        let tables = state.catalog().tables().filter(|table| table.storages().any(|it| damaged.contains(&it)));
+        let names: Vec<_> = tables.map(|table| format!("{}.{}", table.name.schema, table.name.name)).collect();
+        if names.is_empty() {
+            return Ok(archived);
+        }
+        let problem = format!(
+            "the archive has every commit up to {}, but no sound form of a damaged file of {}",
+            archived.through,
+            names.join(", ")
+        );
+        Err(SqlError::corrupted(problem)
+            .hint("It is sent as soon as a copy has it sound. Start any host that is down, or replace the table."))
+    }
+
+    async fn await_round(&self, call: Backup) -> Result<Archived> {
         self.require_current_log().await?;
         let (answer, outcome) = oneshot::channel();
         self.archiver.waiting.lock().push((call, answer));
@@ -313,13 +337,16 @@ impl Leader {
         let new_setbacks = self.archiver.new_setbacks.lock().clone();
         let setbacks = last.map(|last| {
             let new = hold.commits.iter().filter(|commit| commit.number > last.through).map(|commit| commit.at);
-            last.setbacks_after(&new_setbacks, new.chain([until, self.log.clock.now()]))
+            let mut setbacks = last.setbacks_after(&new_setbacks, new.chain([until, self.log.clock.now()]));
+            state.archive().iter().flat_map(|archive| &archive.setbacks).for_each(|logged| setbacks.include(logged));
+            setbacks
         });
 
+        let damage = archive.damage_notes().await?;
         let mut increment = None;
         if let Some(&Record { through: after, .. }) = continued {
             let commits = hold.commits.iter().filter(|commit| commit.number > after).cloned().collect();
-            let manifests = self.archive_segments(location, number, state, Some(after)).await?;
+            let manifests = self.archive_segments(location, number, state, Some(after), &damage).await?;
             increment = Some(Increment { after, commits, manifests });
         }
         let earlier_base = continued.filter(|last| !wants_base && last.version == state.version());
@@ -329,10 +356,14 @@ impl Leader {
             earlier_base.map(|last| last.last_base).filter(|base| number - base < RECORDS_PER_BASE || may_wait);
         let mut base = None;
         if earlier_base.is_none() {
-            let manifests = self.archive_segments(location, number, state, None).await?;
+            let manifests = self.archive_segments(location, number, state, None, &damage).await?;
             let catalog_checksum = archive.put_catalog(number, state.catalog().clone()).await?;
             base = Some(Base { catalog_checksum, manifests, open });
         }
+
+        // A round meets new damage only after one has failed.
+        let may_have_changed = !damage.is_empty() || state.archive().is_some_and(|archive| archive.error.is_some());
+        *self.archiver.damage.lock() = if may_have_changed { archive.damage_notes().await? } else { damage };
 
         let last_update = last.and_then(|last| Some((last.through, last.history.as_ref()?.serial)));
         let history = state.history_update(last_update.filter(|_| base.is_none()));
@@ -372,8 +403,12 @@ impl Leader {
         record: u64,
         state: &ClusterState,
         after: Option<CommitNumber>,
+        damage: &[DamageNote],
     ) -> Result<Vec<ManifestRef>> {
-        let is_changed = |segment: &SegmentId| state.last_commit(*segment) > after.unwrap_or_default();
+        let may_have_repaired = |segment| damage.iter().any(|note| note.segment == segment) && self.is_up(segment);
+        let is_changed = |segment: &SegmentId| {
+            state.last_lasting_commit(*segment) > after.unwrap_or_default() || may_have_repaired(*segment)
+        };
         let changed: Vec<_> = state.layout().segment_ids().filter(is_changed).collect();
         // A first failure only has the file fetched from the other copy.
         let has_failed = state.archive().is_some_and(|archive| archive.error.is_some());
@@ -389,19 +424,25 @@ impl Leader {
                 stamp: route.stamp(state, segment, None),
                 beyond_repair: damaged.iter().filter(|(_, copies)| is_on_both(copies)).map(|it| *it.0).collect(),
                 storages: storages.clone(),
+                leader_checks_horizon: true,
             };
             self.call_either_copy(segment, call).await
         };
         let Err(outage) = try_join_all(changed.iter().map(|segment| self.route(*segment))).await else {
             self.archiver.sent_ahead.lock().clear();
-            return Ok(try_join_all(changed.into_iter().map(|segment| write(segment, after))).await?.concat());
+            let manifests = try_join_all(changed.iter().map(|segment| write(*segment, after))).await?;
+            // The copies reclaim nothing beyond this horizon, which passes the range only if the hold has been given up.
+            if !changed.is_empty() && self.applied().state.horizon() > after.unwrap_or(state.commit()) {
+                return Err(SqlError::interrupted("the commits that were being archived have been reclaimed"));
+            }
+            return Ok(manifests.concat());
         };
         // No record can be written, since later commits may have read the missing one. But the files of the other segments
         // can have their third copy, and leave little to catch up with. The next record's round deletes these manifests.
         let held_after = state.archive().and_then(|archive| Some(archive.hold.as_ref()?.after));
         let send_ahead = |segment: SegmentId| async move {
             let sent = self.archiver.sent_ahead.lock().get(&segment).copied().max(after).max(held_after);
-            if sent < Some(state.last_commit(segment)) && write(segment, sent).await.is_ok() {
+            if sent < Some(state.last_lasting_commit(segment)) && write(segment, sent).await.is_ok() {
                 self.archiver.sent_ahead.lock().insert(segment, state.commit());
             }
         };
@@ -475,7 +516,7 @@ impl Leader {
                     );
                     self.note(ArchiveChange::Fence(fence.cluster)).await?;
                     answered = Some(fence);
-                    self.backup(Backup { is_full: false }).await?;
+                    self.await_round(Backup { is_full: false }).await?;
                 }
                 Ok::<_, SqlError>(())
             };

@@ -12,14 +12,14 @@ use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::time::Duration;
 
 use model::catalog::CatalogChange;
-use model::{CommitNumber, Result, SqlError, SqlState, codec};
-use protocol::ClusterState;
+use model::{CommitNumber, Epoch, Result, SqlError, SqlState, codec};
+use protocol::{ClusterState, Timeline};
 use tokio::sync::{Mutex, Notify};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::Leader;
 use crate::archiving::HOLD_GRACE;
 use crate::routes::RECHECK_INTERVAL;
+use crate::{Leader, PAGE_SEGMENT};
 
 const SMALL_DDL_BYTES: usize = 4 << 10;
 /// What small DDL leaves to commits without any. Large DDL leaves [`KEPT_FOR_SMALL_DDL_BYTES`].
@@ -39,6 +39,8 @@ pub(crate) struct DdlPacer {
     small_turn: Mutex<()>,
     /// Asks for a page of the timeline, however short its tail is.
     pub(crate) page_wanted: Notify,
+    /// The epoch of the pages' segment in which a page last could not be written.
+    pub(crate) page_failed_in: parking_lot::Mutex<Option<Epoch>>,
 }
 
 /// It must be kept until its commit has been applied or rejected.
@@ -90,6 +92,17 @@ impl Applicant {
     }
 }
 
+impl DdlPacer {
+    /// Whether no page has the catalog yet, so that a DROP could not be undone, and an attempt to write one may succeed.
+    fn awaits_first_page(&self, state: &ClusterState) -> bool {
+        let lacks_start = |it: &Timeline| it.needs_page() && it.pages.is_empty() && it.tail.after > CommitNumber(0);
+        state.timeline().is_some_and(lacks_start) && !state.is_being_replaced() && {
+            let membership = state.membership(PAGE_SEGMENT);
+            membership.primary.is_some() && *self.page_failed_in.lock() != Some(membership.epoch)
+        }
+    }
+}
+
 impl Leader {
     /// Fails if an archive that works does not make room in time.
     pub(crate) async fn admit_ddl(&self, changes: &[CatalogChange]) -> Result<Option<PendingDdl>> {
@@ -107,7 +120,8 @@ impl Leader {
                 let pending_bytes = pacer.pending_bytes.load(SeqCst);
                 let state = &self.applied().state;
                 let awaits_round = !applicant.fits_hold(state, pending_bytes);
-                let awaits_page = !applicant.fits_tail(state, pending_bytes) && began.elapsed() < PAGE_TIMEOUT;
+                let needs_page = !applicant.fits_tail(state, pending_bytes) || pacer.awaits_first_page(state);
+                let awaits_page = needs_page && began.elapsed() < PAGE_TIMEOUT;
                 if awaits_round {
                     self.archiver.hurry();
                 }

@@ -394,6 +394,7 @@ impl Leader {
     /// Returns when the term is over.
     pub(crate) async fn act_on_reports(&self) {
         let mut earlier_sorts = self.possible_sorts();
+        let mut read_backs = crate::read_backs::ReadBacks::default();
         loop {
             let interval = DECISION_INTERVAL_PER_SEGMENT * self.segments().into();
             sleep(interval.clamp(DECISION_INTERVALS[0], DECISION_INTERVALS[1])).await;
@@ -414,8 +415,9 @@ impl Leader {
             oldest_snapshot.inspect(|oldest| gate.lock().note_oldest_snapshot(*oldest));
             let routes = self.routes_in_use.targets();
             detector.lock().note_routes_in_use(routes);
-            let commands =
+            let mut commands =
                 detector.lock().decide(self.heartbeats.now(), &applied.state, oldest_snapshot, &mut gate.lock());
+            read_backs.hold_back_drops(self, &applied.state, &mut commands);
             self.heartbeats.publish_suspects();
             if commands.is_empty() {
                 continue;

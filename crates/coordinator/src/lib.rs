@@ -57,6 +57,7 @@ mod local_log;
 mod locks;
 mod promotion;
 mod raft;
+mod read_backs;
 mod rebalance;
 mod rebuilding;
 mod remains;

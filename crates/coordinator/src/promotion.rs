@@ -42,7 +42,7 @@ impl Leader {
             if state.fenced_by().is_some() {
                 return Err(refusal("another cluster has been promoted in this one's place, so it is read-only"));
             }
-            return Ok(promotion.clone());
+            return Ok(Promotion { stopped_sequences: state.catalog().exhausted_sequences(None), ..promotion.clone() });
         }
         let unless_accepted = |outcome: Result<()>| match outcome {
             Err(error) if error.retry == Retry::AfterInterruption => Err(error),
@@ -84,14 +84,16 @@ impl Leader {
         self.reserve_ids_of(state.catalog());
         let takeovers =
             state.catalog().subscription_takeovers(follower.source.cluster, self.log.peers.config.cluster_id);
-        let changes = Changes { catalog: [state.catalog().sequence_skips(), takeovers].concat(), ..Changes::default() };
+        let skips = state.catalog().sequence_skips(is_lossless);
+        let changes = Changes { catalog: [skips, takeovers].concat(), ..Changes::default() };
         tracing::warn!("promoting the cluster, at {:?}", follower.source);
         let step = RestoreStep::Promote { has_fenced, is_lossless };
         self.commit_step(self.begin(), follower, step, changes, None).await?;
         if has_fenced {
             let _expires_by_itself = timeout(POLL_INTERVAL, self.end_lease(&follower.source)).await;
         }
-        Ok(Promotion { source: follower.source.clone(), has_fenced, is_lossless })
+        let stopped_sequences = self.applied().state.catalog().exhausted_sequences(Some(state.catalog()));
+        Ok(Promotion { source: follower.source.clone(), has_fenced, is_lossless, stopped_sequences })
     }
 
     /// Writes the fence of a promotion that could not reach the archive.

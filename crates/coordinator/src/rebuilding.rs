@@ -1,134 +1,196 @@
-//! Rebuilds a segment from the archive alone, if its copies are destroyed and the archive has its last commit.
+//! Takes the steps by which a segment without a whole copy gets one, as [`Leader::assess`] names them.
 //!
-//! A manifest is the same wherever it was computed, so one copy takes that from the archive. The rest is as after any
-//! loss: the copies fetch the files that they lack, and the first that is whole becomes the primary.
+//! A manifest is the same wherever it was computed, so if no copy has it, one takes it from the archive. The rest is as
+//! after any loss: the copies fetch the files that they lack, and the first that is whole becomes the primary.
 //!
-//! The archive has no temporary table and no history. The manifest says that it shows no snapshot before the archive's
-//! last, so older ones are refused.
+//! The archive has no temporary table, no page of the timeline and no history. Those are given up first.
 //!
-//! Invariant: every temporary table that may have had rows on the segment has been dropped by that snapshot.
+//! Invariant: a manifest from the archive shows no snapshot that has a temporary table which it lacks.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
 use archive::TakeArchivedManifest;
+use futures::future::join_all;
+use model::call::Call;
 use model::catalog::TEMP_SCHEMA_PREFIX;
 use model::version::FormatVersion;
-use model::{CommitNumber, Epoch, Result, SegmentId};
-use protocol::ClusterState;
-use tokio::time::{sleep, timeout};
+use model::{CommitNumber, Epoch, Result, SegmentId, SqlError, StorageId};
+use parking_lot::Mutex;
+use protocol::{ArchiveChange, ClusterState, Command, Place, TimelineChange};
+use tokio::time::{Instant, sleep, timeout};
 
-use crate::{Changes, Leader};
+use crate::remains::{Prospect, Remedy};
+use crate::{Changes, Leader, PAGE_SEGMENT};
 
-const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+const CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// A check may ask the archive about thousands of files, so the pause after it is longer, up to this.
+const MAX_PAUSE: Duration = Duration::from_secs(5);
 /// The copy replays up to six hours of its manifests.
-const REPLAY_TIMEOUT: Duration = Duration::from_secs(600);
+const STEP_TIMEOUT: Duration = Duration::from_secs(600);
+
+/// The outages for which the temporary tables have been dropped. Any that are made later have no rows on the segment.
+type Cleared = Mutex<BTreeSet<(SegmentId, Epoch)>>;
 
 impl Leader {
     pub(crate) async fn rebuild_destroyed_segments(self: &Arc<Self>) -> Infallible {
-        // For each outage, the commit by which the temporary tables were gone.
-        let mut cleared_by = BTreeMap::new();
+        let cleared = &Cleared::default();
         loop {
-            sleep(CHECK_INTERVAL).await;
+            let began = Instant::now();
             let state = &self.applied().state;
-            cleared_by.retain(|(segment, epoch), _| state.membership(*segment).epoch == *epoch);
-            let mut problem = None;
-            for segment in state.layout().segment_ids().filter(|segment| is_down_and_archived(state, *segment)) {
-                if let Err(error) = self.advance_rebuild(state, segment, &mut cleared_by).await {
-                    problem = Some(format!("could not rebuild segment {segment} from the archive: {}", error.message));
-                }
+            cleared.lock().retain(|(segment, epoch)| state.membership(*segment).epoch == *epoch);
+            let advance = |segment: SegmentId| async move {
+                let error = self.advance_rebuild(state, segment, cleared).await.err()?;
+                Some((segment, format!("could not rebuild segment {segment}: {}", error.message)))
+            };
+            let is_due = |segment: &SegmentId| may_rebuild(state, *segment) && !self.has_met_unknown_commit();
+            let down: Vec<_> = state.layout().segment_ids().filter(is_due).collect();
+            let problems = join_all(down.into_iter().map(advance)).await.into_iter().flatten().collect();
+            if *self.archiver.rebuild_problems.lock() != problems {
+                let known = &mut *self.archiver.rebuild_problems.lock();
+                *known = problems;
+                known.values().for_each(|problem| tracing::warn!("{problem}"));
             }
-            if std::mem::replace(&mut *self.archiver.rebuild_problem.lock(), problem.clone()) != problem {
-                problem.inspect(|problem| tracing::warn!("{problem}"));
-            }
+            sleep((4 * began.elapsed()).clamp(CHECK_INTERVAL, MAX_PAUSE)).await;
         }
-    }
-
-    /// A rebuild may wait for one more record. None comes while the archive fails, or lacks a commit of a destroyed segment.
-    pub(crate) fn will_rebuild_all(&self, state: &ClusterState, destroyed: &[SegmentId]) -> bool {
-        state.archive().is_some_and(|archive| archive.error.is_none())
-            && destroyed.iter().all(|segment| self.awaits_rebuild(state, *segment))
-    }
-
-    /// Whether the archive has the segment's last commit, and no copy has taken its manifest from there yet.
-    fn awaits_rebuild(&self, state: &ClusterState, segment: SegmentId) -> bool {
-        let mut copies = state.membership(segment).copies.iter();
-        is_down_and_archived(state, segment)
-            && copies.all(|place| self.heartbeats.applied_by((segment, *place)) < Some(state.last_commit(segment)))
     }
 
     async fn advance_rebuild(
         self: &Arc<Self>,
         state: &ClusterState,
         segment: SegmentId,
-        cleared_by: &mut BTreeMap<(SegmentId, Epoch), CommitNumber>,
+        cleared: &Cleared,
     ) -> Result<()> {
-        // A copy that is silent may come back with the history and the temporary tables too.
-        if self.check_is_destroyed(state, segment).await.is_err() {
-            return Ok(());
+        match self.assess(state, segment).await {
+            Prospect::Possible(Remedy::TakeManifest { applied }) => {
+                self.give_manifest(state, segment, applied, cleared).await
+            }
+            Prospect::Possible(Remedy::GiveUp { copy, files, temporary }) => {
+                model::version::require(FormatVersion::V7, "giving up the files that nobody has")?;
+                self.give_up_temporary(state, segment, |storage| temporary.contains(&storage), cleared).await?;
+                self.take_step_on(copy, &files).await
+            }
+            Prospect::Possible(Remedy::Backfill) | Prospect::Impossible | Prospect::Unknown(_) => Ok(()),
         }
-        let membership = state.membership(segment);
-        let cleared_by = match cleared_by.get(&(segment, membership.epoch)) {
-            Some(commit) => *commit,
-            None => *cleared_by.entry((segment, membership.epoch)).or_insert(self.drop_temporary_tables().await?),
+    }
+
+    /// Has some copy take a manifest that stands at `applied`.
+    async fn give_manifest(
+        self: &Arc<Self>,
+        state: &ClusterState,
+        segment: SegmentId,
+        applied: CommitNumber,
+        cleared: &Cleared,
+    ) -> Result<()> {
+        let mut call = self.archived_manifest(state, segment, applied).await?;
+        let archived = call.snapshot;
+        if !state.is_begun_anew(segment) {
+            tracing::warn!("rebuilding segment {segment} from the archive, with all of its commits");
+            self.give_up_temporary(state, segment, |_| true, cleared).await?;
+        }
+        call.snapshot = archived.max(applied).max(self.applied().state.last_temporary_drop().unwrap_or_default());
+        if applied < state.last_commit(segment) && call.snapshot > archived {
+            // The copy will forget what the commits up to that snapshot did, so no increment can describe them.
+            let _no_round = self.between_rounds().await;
+            self.append(Command::Archive(ArchiveChange::Release)).await?;
+        }
+        // Not every host need reach the archive.
+        let mut outcome = Ok(());
+        for place in &state.membership(segment).copies {
+            if self.heartbeats.answered_last_call((segment, *place)) {
+                outcome = self.take_step_on(*place, &call).await;
+                if outcome.is_ok() {
+                    break;
+                }
+            }
+        }
+        outcome
+    }
+
+    /// Its `snapshot` is the archive's last commit. A segment that has no lasting rows needs no archive.
+    async fn archived_manifest(
+        &self,
+        state: &ClusterState,
+        segment: SegmentId,
+        applied: CommitNumber,
+    ) -> Result<TakeArchivedManifest> {
+        let mut call = TakeArchivedManifest {
+            segment,
+            location: String::new(),
+            manifests: Vec::new(),
+            storages: Vec::new(),
+            snapshot: applied,
+            applied,
+            archived: None,
+            known_by: self.txn_id(self.term(), 0),
         };
-        if !self.awaits_rebuild(state, segment) {
-            return Ok(());
+        let last_lasting = state.last_lasting_commit(segment);
+        if last_lasting == CommitNumber(0) {
+            return Ok(call);
         }
-        let archived = self.archive_state()?;
-        if archived.last.is_none_or(|last| last.through < cleared_by) {
-            self.archiver.hurry();
-            return Ok(());
-        }
-        let (archive, _) = self.open_archive(&archived).await?;
+        let (archive, _) = self.open_archive(&self.archive_state()?).await?;
         let source = archive.locate(None).await?;
-        let snapshot = archive.snapshot(&source).await?;
-        let applied = state.last_commit(segment);
-        // The archive may have been put back from an older copy of itself.
-        if source.commit < applied.max(cleared_by) {
-            return Ok(());
+        let is_at_link = match applied == state.last_commit(segment) {
+            true => source.commit >= last_lasting,
+            false => state.chain_after(segment, source.commit).is_some_and(|(link, _)| link == applied),
+        };
+        if !is_at_link {
+            return Err(SqlError::interrupted("the archive has changed meanwhile"));
         }
+        let snapshot = archive.snapshot(&source).await?;
         // A restore may have filled a storage before the archive's snapshot, and given it to a table since.
         let mut storages: BTreeSet<_> = snapshot.catalog.tables().flat_map(|table| table.storages()).collect();
         storages.extend(state.restorable_storages());
         storages.extend(state.dropped_after(source.commit));
-        let call = TakeArchivedManifest {
-            segment,
-            location: source.location,
-            manifests: snapshot.manifests.into_iter().filter(|manifest| manifest.segment == segment).collect(),
-            storages: storages.into_iter().collect(),
-            snapshot: source.commit,
-            applied,
-            known_by: self.txn_id(self.term(), 0),
-        };
-        tracing::warn!("rebuilding segment {segment} from the archive, which has all of its commits");
-        let address = self.address_of(membership.copies[0]);
-        match timeout(REPLAY_TIMEOUT, self.log.peers.network.call(&address, &call)).await {
-            Ok(reply) => Ok(reply?),
-            Err(_tried_again) => Ok(()),
-        }
+        call.storages = storages.into_iter().collect();
+        call.manifests = snapshot.manifests.into_iter().filter(|manifest| manifest.segment == segment).collect();
+        call.location = source.location;
+        call.snapshot = source.commit;
+        call.archived = (source.commit < applied).then_some(source.commit);
+        Ok(call)
     }
 
-    /// Returns a commit by which they are gone. A session that finds its own gone is ended.
-    async fn drop_temporary_tables(self: &Arc<Self>) -> Result<CommitNumber> {
+    /// Gives up the temporary tables if any has lost rows, and the timeline's pages likewise. A session that finds its own
+    /// tables gone is ended.
+    async fn give_up_temporary(
+        self: &Arc<Self>,
+        state: &ClusterState,
+        segment: SegmentId,
+        is_lost: impl Fn(StorageId) -> bool,
+        cleared: &Cleared,
+    ) -> Result<()> {
         let snapshot = self.snapshot().await?;
-        let catalog = snapshot.catalog().schema_removal(|schema| schema.starts_with(TEMP_SCHEMA_PREFIX));
-        if catalog.is_empty() {
-            return Ok(snapshot.commit());
+        let outage = (segment, state.membership(segment).epoch);
+        if snapshot.state().membership(segment).epoch != outage.1 {
+            return Err(SqlError::interrupted("it has a primary again"));
         }
-        tracing::warn!("dropping all temporary tables, since a segment has lost its share of them");
-        self.begin().commit(Changes { catalog, ..Changes::default() }).await
+        let has_lost_page = snapshot.state().timeline().is_some_and(|it| it.page_storages().any(&is_lost));
+        if segment == PAGE_SEGMENT && has_lost_page && state.version() >= FormatVersion::V7 {
+            tracing::warn!("history begins anew, since segment {segment} has lost the timeline's pages");
+            self.append(Command::Timeline(TimelineChange::LosePages)).await?;
+        }
+        let catalog = snapshot.catalog();
+        let has_lost_rows = catalog.tables().flat_map(|it| it.storages()).any(|it| it.is_temporary() && is_lost(it));
+        if has_lost_rows && !cleared.lock().contains(&outage) {
+            tracing::warn!("dropping all temporary tables, since a segment has lost its share of them");
+            let catalog = catalog.schema_removal(|schema| schema.starts_with(TEMP_SCHEMA_PREFIX));
+            self.begin().commit(Changes { catalog, ..Changes::default() }).await?;
+            cleared.lock().insert(outage);
+        }
+        Ok(())
+    }
+
+    async fn take_step_on<C: Call<Reply = ()>>(&self, copy: Place, call: &C) -> Result<()> {
+        let reply = timeout(STEP_TIMEOUT, self.log.peers.network.call(&self.address_of(copy), call)).await;
+        Ok(reply.map_err(|_| SqlError::interrupted("its copy does not answer"))??)
     }
 }
 
-fn is_down_and_archived(state: &ClusterState, segment: SegmentId) -> bool {
-    let last_commit = state.last_commit(segment);
-    let archived = state.archive().and_then(|archive| archive.last);
+/// If a segment has never had a commit, an empty copy is whole. No step is taken beneath a restore of the whole cluster.
+fn may_rebuild(state: &ClusterState, segment: SegmentId) -> bool {
     state.membership(segment).primary.is_none()
-        && last_commit > CommitNumber(0)
-        && archived.is_some_and(|archived| archived.through >= last_commit)
-        && state.restore().is_none()
-        && state.version() >= FormatVersion::V6
+        && state.last_commit(segment) > CommitNumber(0)
+        && (!state.is_being_replaced() || state.is_begun_anew(segment))
 }

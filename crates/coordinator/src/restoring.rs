@@ -314,6 +314,9 @@ impl Leader {
         {
             return self.prepare_rollback(archive, restore, plan, lost, call).await;
         }
+        if call.mode == RestoreMode::Rollback && self.restart_rollback_if_lost(restore).await? {
+            return Ok(RestoreReport::of(&restore.source, false));
+        }
         if restore.progress.pass < plan.passes() {
             return self.restore_files(restore, plan, &[], call.accepts_damage).await.map(|(report, _)| report);
         }

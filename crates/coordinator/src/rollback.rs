@@ -5,7 +5,7 @@
 //! empty the cluster and begin the lost segments anew, which go on to fetch their files.
 //!
 //! Invariant: no table is dropped until every object that replaces it has been read and found sound, and there is
-//! room for them. A segment is begun anew only if every one of its copies answers, and has no commit. `remains`
+//! room for them. A segment is begun anew only if `remains` knows that it cannot be made whole. That also
 //! empties the copies that are old or half built.
 
 use std::collections::BTreeMap;
@@ -15,10 +15,12 @@ use std::time::Duration;
 use archive::{Archive, ArchivedFile, MeasureRoom, SetAsideFiles};
 use disk::PageFile;
 use futures::future::{join_all, try_join_all};
+use model::version::FormatVersion;
 use model::{CommitNumber, Result, SegmentId, SqlError, SqlState};
-use protocol::{ClusterState, Restore, RestorePurpose, RestoreSource, RestoreStep};
+use protocol::{ClusterState, Command, Restore, RestoreChange, RestorePurpose, RestoreSource, RestoreStep};
 use tokio::time::{Instant, timeout};
 
+use crate::remains::{Prospect, Remedy};
 use crate::restoring::{RestorePlan, refusal};
 use crate::{AdvanceRestore, Changes, Leader, PlanRollback, RestoreReport, RollbackPlan};
 
@@ -118,16 +120,9 @@ impl Leader {
                 _ => return Err(refusal(format!("segment {segment} is failing over")).hint("Try again in a moment.")),
             }
         }
-        let Some(first) = lost.first() else {
+        if lost.is_empty() {
             return Err(refusal("every segment has a whole copy, so there is nothing to roll back")
                 .hint("To take back a mistake, read the table as of a time before it, or restore it."));
-        };
-        if self.will_rebuild_all(state, &lost) {
-            // A rollback would need the same objects.
-            let problem = self.archiver.rebuild_problem.lock().clone();
-            let under_way = || format!("segment {first} is being rebuilt from the archive");
-            return Err(refusal(problem.unwrap_or_else(under_way))
-                .hint("The archive has all of its commits, so nothing need be rolled back."));
         }
         Ok(lost)
     }
@@ -159,6 +154,42 @@ impl Leader {
             plan.trial = Some(trial);
         }
         Ok(RestoreReport { bytes_done, bytes, ..RestoreReport::of(&restore.source, false) })
+    }
+
+    /// A rollback that has emptied the cluster cannot be cancelled. So if a segment then loses what it has fetched, the
+    /// rollback begins that anew, and goes back to its first file. Returns whether it did.
+    pub(crate) async fn restart_rollback_if_lost(self: &Arc<Self>, restore: &Restore) -> Result<bool> {
+        let state = &self.applied().state;
+        let mut lost = Vec::new();
+        for segment in state.layout().segment_ids() {
+            if state.membership(segment).primary.is_some_and(|primary| !self.heartbeats.is_answering(segment, primary))
+            {
+                return Err(SqlError::interrupted(format!("segment {segment} is failing over")));
+            }
+            let has_commits = state.last_commit(segment).0 > 0 && !state.is_begun_anew(segment);
+            if has_commits && state.membership(segment).primary.is_none() && state.version() >= FormatVersion::V7 {
+                match self.assess(state, segment).await {
+                    Prospect::Unknown(doubt) => return Err(doubt),
+                    Prospect::Possible(Remedy::Backfill) => {}
+                    Prospect::Possible(_) | Prospect::Impossible => lost.push(segment),
+                }
+            }
+        }
+        if lost.is_empty() {
+            return Ok(false);
+        }
+        tracing::warn!("the rollback has lost {}, and begins again", protocol::name_segments(&lost));
+        // The new chains begin at this commit.
+        self.begin().commit(Changes::default()).await?;
+        let first_id = self.fresh_ids(restore.id_count);
+        self.append(Command::Restore(RestoreChange::Restart { first_id, lost: lost.clone() })).await?;
+        self.await_members(&lost).await;
+        Ok(true)
+    }
+
+    async fn await_members(&self, segments: &[SegmentId]) {
+        let have_members = |state: &ClusterState| segments.iter().all(|it| state.membership(*it).mirror.is_some());
+        let _reported_by_the_next_step = timeout(APPOINTMENT_TIMEOUT, self.membership_where(have_members)).await;
     }
 
     /// Fails if some disk is sure to be too small for the files of the lost segments, which take so many bytes.
@@ -212,8 +243,7 @@ impl Leader {
         }
         tracing::warn!("rolling the cluster back to {:?}", restore.source);
         self.commit_step(self.begin(), restore, RestoreStep::Clear, Changes::default(), None).await?;
-        let have_members = |state: &ClusterState| lost.iter().all(|it| state.membership(*it).mirror.is_some());
-        let _reported_by_the_next_step = timeout(APPOINTMENT_TIMEOUT, self.membership_where(have_members)).await;
+        self.await_members(lost).await;
         Ok(())
     }
 }

@@ -191,7 +191,11 @@ impl Leader {
             let must_note = now < given + unseen - MAX_CLOCK_LAG && self.applied().state.version() >= FormatVersion::V6;
             let noted_at = Instant::now();
             if !must_note || self.change_timeline(vec![change]).await.is_ok() {
-                self.archiver.new_setbacks.lock().extend(must_note.then_some(stretch));
+                if must_note {
+                    tracing::warn!("the clocks have gone back by {} s", (given - now) / 1_000_000);
+                    self.archiver.new_setbacks.lock().push(stretch);
+                    self.archiver.hurry();
+                }
                 given = now;
                 looked_at = noted_at;
             }
@@ -209,7 +213,10 @@ impl Leader {
             {
                 tracing::info!("could not write a page of the timeline: {error}");
                 drop(one_at_a_time);
-                sleep(RETRY_INTERVAL).await;
+                let epoch = state.membership(PAGE_SEGMENT).epoch;
+                *self.ddl_pacer.page_failed_in.lock() = Some(epoch);
+                let has_new_members = self.membership_where(|now| now.membership(PAGE_SEGMENT).epoch != epoch);
+                let _changed_or_due = timeout(RETRY_INTERVAL, has_new_members).await;
             }
         }
     }

@@ -22,7 +22,7 @@ use crate::lineage::Lineage;
 use crate::membership::RouteTarget;
 use crate::messages::{
     BackfillProgress, Compact, Declined, Heartbeat, LinkSpeed, LiveStorages, OpenTransactions, Prepare, ProcessorUse,
-    Report, Vote,
+    ReadBack, Report, Vote,
 };
 use crate::outcomes::{Outcomes, TxnStatus};
 use crate::probes::ProbeTarget;
@@ -120,6 +120,7 @@ model::formats! {
         #[skippable(V3)] 11 => unlinked: Vec<CoordinatorId>,
         #[skippable(V6)] 22 => archive: Option<String>,
         #[skippable(V6)] 23 => wanted_free_bytes: u64,
+        #[skippable(V7)] 28 => source_archives: Vec<(ClusterId, String)>,
         #[since(V2)] 84 => digests: Vec<(CommitNumber, WriteSetDigest)>,
         #[since(V4)] 85 => history: Option<HistoryOrder>,
     }
@@ -266,6 +267,7 @@ model::formats! {
         4 => error: Option<String>,
         5 => hold: Option<Hold>,
         #[since(V5)] 6 => announced: Option<u64>,
+        #[since(V7)] 7 => setbacks: Option<Setbacks>,
     }
 
     struct Archived { 0 => record: u64, 1 => through: CommitNumber, 2 => until: SystemTime, 3 => gaps: u64 }
@@ -308,7 +310,7 @@ model::formats! {
     }
 
     enum RestorePurpose { 0 => Follow { 0 => salt: u64 }, 1 => Rollback { 0 => lost: Vec<SegmentId> } }
-    struct Promotion { 0 => source: RestoreSource, 1 => has_fenced: bool, 2 => is_lossless: bool }
+    struct Promotion { 0 => source: RestoreSource, 1 => has_fenced: bool, 2 => is_lossless: bool, #[skippable(V7)] 3 => stopped_sequences: Vec<String> }
     struct TableChoice { 0 => name: QualifiedName, 1 => new_name: QualifiedName, 2 => database: String }
     struct RestoreProgress { 0 => pass: u16, 1 => files_done: Vec<u32>, 2 => shown: u64 }
     struct FinishedRestore { 0 => source: RestoreSource, 1 => run: u64 }
@@ -335,6 +337,7 @@ model::formats! {
         3 => Cancel,
         4 => Fenced,
         #[since(V5)] 5 => Forget(0 => loss: HistoryLoss),
+        #[since(V7)] 6 => Restart { 0 => first_id: u64, 1 => lost: Vec<SegmentId> },
     }
 
     #[since(V4)] call CloneStorages {
@@ -344,6 +347,7 @@ model::formats! {
     }
     struct Cloned { 0 => wrote: bool, 1 => rows: u64 }
     #[since(V4)] call WritePage { 0 => storage: StorageId, 1 => bytes: Arc<[u8]>, 2 => stamp: SegmentStamp }
+    #[since(V7)] call ReadBack { 0 => segment: SegmentId, 1 => spare: Place }
     #[since(V4)] call ReadPage { 0 => storage: StorageId, 1 => part: u32, 2 => stamp: SegmentStamp }
 
     struct Timeline {
@@ -424,6 +428,7 @@ model::formats! {
         5 => Purge { 0 => storages: Vec<StorageId>, 1 => floor: CommitNumber, #[since(V5)] 2 => table: Option<model::ObjectId> },
         #[since(V5)] 7 => AgeTo(0 => time: i64),
         #[since(V6)] 8 => SetBack { 0 => shown: i64, 1 => given: i64 },
+        #[since(V7)] 12 => LosePages,
     }
 
     custom CommitRecord {}
@@ -444,6 +449,7 @@ model::formats! {
         0 => membership: Membership,
         1 => settled: CommitNumber,
         2 => chain: Vector<(CommitNumber, TxnId)>,
+        #[since(V7)] 3 => lasting: Option<CommitNumber>,
         #[since(V2)] 84 => digests: Vec<(CommitNumber, WriteSetDigest)>,
     }
 

@@ -61,7 +61,7 @@ pub use lineage::{CopyAhead, TermRecord, Watermark};
 pub use membership::{Incarnation, Member, Membership, Place, RouteTarget};
 pub use messages::{
     BackfillProgress, Compact, Declined, Heartbeat, LinkSpeed, LiveStorages, OpenTransactions, Prepare, ProcessorUse,
-    Report, Vote,
+    ReadBack, Report, Vote,
 };
 pub use outage::Outage;
 pub use outcomes::TxnStatus;

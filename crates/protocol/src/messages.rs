@@ -49,6 +49,8 @@ pub struct Heartbeat {
     pub unlinked: Vec<CoordinatorId>,
     /// Where the archive is, from which the copy takes a file that no other has.
     pub archive: Option<String>,
+    /// The archives that the cluster follows or was restored from. They have files under their `origin`.
+    pub source_archives: Vec<(model::ClusterId, String)>,
 }
 
 impl Heartbeat {
@@ -229,6 +231,21 @@ impl Call for Prepare {
     type Reply = Vote;
     const NAME: &'static str = "prepare";
     const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
+    const CANCELLABLE: bool = true;
+}
+
+/// Has a member read again each file that a spare copy has too, before that is dropped. It replies whether it has no
+/// damaged file.
+#[derive(Clone, Debug)]
+pub struct ReadBack {
+    pub segment: SegmentId,
+    pub spare: crate::Place,
+}
+
+impl Call for ReadBack {
+    type Reply = bool;
+    const NAME: &'static str = "read_back";
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Queries;
     const CANCELLABLE: bool = true;
 }
 

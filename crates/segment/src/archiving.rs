@@ -19,6 +19,7 @@ pub async fn archive_files(server: Arc<Server>, call: ArchiveFiles) -> Result<Ve
     // This waits until the copy has applied the whole range.
     SegmentTables::at(&server, call.stamp.clone()).await?;
     let archive = Archive::of(server.store.identity().cluster, &call.location).await?;
+    archive.send_repaired_files(&server.store, &call).await?;
     if call.after == Some(call.stamp.snapshot) {
         return archive.check_writable().await.map(|()| Vec::new());
     }

@@ -103,6 +103,7 @@ impl Fetcher {
     /// Reads another copy's log by way of the disk.
     pub async fn manifest_of(&self, place: Place) -> Result<Option<Recovered>> {
         *self.manifest_asked_at.lock() = Some(Instant::now());
+        pause_points::reach("manifest").await;
         let outcome = self.read_manifest(place).await;
         *self.manifest_asked_at.lock() = None;
         outcome
@@ -156,8 +157,8 @@ impl Fetcher {
         let places = if prefers_mirror { self.peers.places_from_mirror() } else { self.peers.places() };
         // A file for which a commit waits is new.
         let may_have_it = |source: &Source| urgency == Urgency::Background || matches!(source, Source::Copy(_));
-        for source in self.peers.sources(places).into_iter().filter(may_have_it) {
-            result = self.fetch_from(source, traffic_class, file, claim, is_urgent).await;
+        for source in self.peers.sources(places, file).into_iter().filter(may_have_it) {
+            result = self.fetch_from(&source, traffic_class, file, claim, is_urgent).await;
             if result.as_ref().map_or_else(|error| error.state == SqlState::DISK_FULL, |()| true) {
                 break;
             }
@@ -167,7 +168,7 @@ impl Fetcher {
 
     async fn fetch_from(
         &self,
-        source: Source,
+        source: &Source,
         traffic_class: TrafficClass,
         file: &FileRecord,
         claim: Claim,
@@ -181,7 +182,7 @@ impl Fetcher {
     /// Fails unless the draft has the file's checksum.
     pub async fn download(
         &self,
-        source: Source,
+        source: &Source,
         traffic_class: TrafficClass,
         file: &FileRecord,
         claim: Claim,
@@ -191,7 +192,7 @@ impl Fetcher {
         let chunks_ahead = if matches!(traffic_class, TrafficClass::Manifest(_)) { CHUNKS_AHEAD } else { 1 };
         let read = |offset| async move {
             let chunk = self.peers.file_chunk(source, traffic_class, file.id, offset, file.length);
-            match source {
+            match *source {
                 Source::Copy(place) if !is_urgent.load(Ordering::Relaxed) => self.window.admit(place, chunk).await,
                 _ => chunk.await,
             }
@@ -200,15 +201,16 @@ impl Fetcher {
         while let Some(chunk) = chunks.try_next().await? {
             draft = self.append(draft, chunk).await?;
         }
-        if draft.checksum() != file.checksum {
+        let is_sound = draft.checksum() == file.checksum;
+        if let Source::Archive(name) = source {
+            name.note_checksum(is_sound);
+        }
+        if !is_sound {
             // Removing the draft uses the disk.
             tokio::task::spawn_blocking(move || drop(draft));
             let whereabouts = match source {
-                Source::Copy(place) => format!("on host {}", place.host),
-                Source::Archive => {
-                    self.peers.third_copy.note_damage(file.id);
-                    "in the archive".to_owned()
-                }
+                Source::Copy(place) | Source::Origin(place, _) => format!("on host {}", place.host),
+                Source::Archive(_) => "in the archive".to_owned(),
             };
             return Err(SqlError::corrupted(format!("file {} is damaged {whereabouts}", file.id)));
         }

@@ -267,9 +267,9 @@ async fn fetch_files(server: &Server) -> Result<Attempt> {
 
 async fn fetch_file(server: &Server, chunk: &Arc<Chunk>, file: &Arc<FileRecord>) -> Result<()> {
     let mut outcome = Err(SqlError::interrupted("no other copy is known"));
-    for source in server.peers.sources(server.peers.places()) {
+    for source in server.peers.sources(server.peers.places(), file) {
         outcome =
-            server.fetcher.download(source, TrafficClass::Files, file, Claim::Load, &AtomicBool::new(false)).await;
+            server.fetcher.download(&source, TrafficClass::Files, file, Claim::Load, &AtomicBool::new(false)).await;
         if outcome.is_ok() {
             break;
         }

@@ -41,6 +41,7 @@ mod peers;
 mod pressure;
 mod probes;
 mod processors;
+mod read_back;
 mod remains;
 mod restoring;
 mod row_names;
@@ -167,7 +168,10 @@ pub async fn run(settings: Settings) -> Result<Infallible> {
     answer(&network, &server, archiving::archive_early);
     answer(&network, &server, archiving::measure_held_back);
     answer(&network, &server, |server, archive::MeasureRoom| archiving::measure_room(server));
+    answer(&network, &server, read_back::list_files);
+    answer(&network, &server, read_back::read_back);
     answer(&network, &server, remains::inspect);
+    answer(&network, &server, remains::give_up_files);
     answer(&network, &server, remains::withhold_manifest);
     answer(&network, &server, remains::set_aside);
     answer(&network, &server, remains::take_archived_manifest);

@@ -15,7 +15,7 @@ use model::directory::Directory;
 use model::{Result, SegmentId, Site, SqlError};
 use parking_lot::Mutex;
 use protocol::{FailedDial, Member, Place, Replica};
-use storage::{Condition, FileId, Identity, OtherCopy, Store};
+use storage::{Condition, FileId, FileRecord, Identity, OtherCopy, Store};
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
@@ -23,7 +23,7 @@ use tokio::time::{sleep, timeout};
 use crate::blocking;
 use crate::server::check_segment;
 use crate::stripes::{self, Piece};
-use crate::third_copy::ThirdCopy;
+use crate::third_copy::{ArchivedName, ThirdCopy};
 
 /// The most that one call reads.
 pub const CHUNK_BYTES: usize = 1 << 20;
@@ -116,10 +116,11 @@ pub struct Peers {
 }
 
 /// Where a file's bytes can be had.
-#[derive(Clone, Copy)]
 pub enum Source {
     Copy(Place),
-    Archive,
+    Archive(ArchivedName),
+    /// Another copy's file of which it is a clone. That may have been repaired since.
+    Origin(Place, FileId),
 }
 
 impl Peers {
@@ -137,9 +138,12 @@ impl Peers {
         Peers { directory, segment, network, replica, silent: Mutex::default(), third_copy }
     }
 
-    /// These copies, and then the archive if there is one.
-    pub fn sources(&self, places: Vec<Place>) -> Vec<Source> {
-        places.into_iter().map(Source::Copy).chain(self.third_copy.exists().then_some(Source::Archive)).collect()
+    /// These copies, then the archives, and then the file's origin on these copies.
+    pub fn sources(&self, places: Vec<Place>, file: &FileRecord) -> Vec<Source> {
+        let copies = places.iter().copied().map(Source::Copy);
+        let archives = self.third_copy.names_of(file).into_iter().map(Source::Archive);
+        let origins = places.iter().filter_map(|place| Some(Source::Origin(*place, file.origin?)));
+        copies.chain(archives).chain(origins).collect()
     }
 
     /// Members first, but last any that was silent lately, so that a paused copy does not cost a timeout for each file.
@@ -218,16 +222,20 @@ impl Peers {
     /// As much of `offset..end` as one call reads.
     pub async fn file_chunk(
         &self,
-        source: Source,
+        source: &Source,
         traffic_class: TrafficClass,
         file: FileId,
         offset: u64,
         end: u64,
     ) -> Result<Bytes> {
         let length = (end - offset).min(CHUNK_BYTES as u64) as usize;
-        let bytes = match source {
+        let bytes = match *source {
+            Source::Origin(place, _) if self.was_silent_lately(place) => {
+                return Err(SqlError::interrupted(format!("the copy on host {} does not answer", place.host)));
+            }
             Source::Copy(place) => self.read(place, traffic_class, &ReadFile { file, offset, length }).await?,
-            Source::Archive => Box::pin(self.third_copy.read(file, offset..offset + length as u64)).await?,
+            Source::Origin(place, file) => self.read(place, traffic_class, &ReadFile { file, offset, length }).await?,
+            Source::Archive(ref name) => Box::pin(name.read(offset..offset + length as u64)).await?,
         };
         if bytes.len() == length { Ok(bytes) } else { Err(SqlError::corrupted(format!("a short read of {file}"))) }
     }
@@ -260,8 +268,10 @@ impl Peers {
         let runtime = Handle::current();
         Box::new(move |file, offset, length, expected| {
             let (peers, (sender, result)) = (peers.clone(), mpsc::channel());
+            let file = file.clone();
             runtime.spawn(async move {
-                sender.send(peers.range_from_any(peers.places(), file, offset, length, expected).await)
+                let sources = peers.sources(peers.places(), &file);
+                sender.send(peers.range_from_any(sources, file.id, offset, length, expected).await)
             });
             result.recv().unwrap_or_else(|_| Err(SqlError::interrupted("the copy is stopping")))
         })
@@ -269,7 +279,7 @@ impl Peers {
 
     async fn range_from_any(
         &self,
-        places: Vec<Place>,
+        sources: Vec<Source>,
         file: FileId,
         offset: u64,
         length: usize,
@@ -277,10 +287,10 @@ impl Peers {
     ) -> Result<Bytes> {
         let began = Instant::now();
         let mut bytes = Vec::with_capacity(length);
-        for source in self.sources(places) {
+        for source in sources {
             while bytes.len() < length
                 && let Ok(chunk) = self
-                    .file_chunk(source, TrafficClass::Files, file, offset + bytes.len() as u64, offset + length as u64)
+                    .file_chunk(&source, TrafficClass::Files, file, offset + bytes.len() as u64, offset + length as u64)
                     .await
             {
                 bytes.extend_from_slice(&chunk);
@@ -288,7 +298,12 @@ impl Peers {
             // A copy that has salvaged this one's file has the same damage.
             if bytes.len() == length && expected.is_some_and(|checksum| !checksum.matches(&bytes)) {
                 bytes.clear();
-                if let Source::Copy(place) = source
+                let supplier = match source {
+                    Source::Copy(place) => Some((place, file)),
+                    Source::Origin(place, origin) => Some((place, origin)),
+                    Source::Archive(_) => None,
+                };
+                if let Some((place, file)) = supplier
                     && let Ok(address) = self.address_of(place)
                 {
                     let _or_its_scrub_finds_it =
@@ -375,7 +390,15 @@ mod tests {
         let replica = watch::Sender::new(Replica::new(Member { place: here, incarnation: Incarnation(1) }));
         let peers = Peers::new(Directory::new(Arc::new(config)), SegmentId(0), new_network(), replica.subscribe());
         let file = FileId { txn: TxnId { term: Term(1), sequence: 1 }, tenure: Epoch(1), number: 1 };
-        let read = |places| peers.range_from_any(places, file, 0, 5, Some(BlockChecksum::of(b"sound")));
+        let read = |places: Vec<_>| {
+            peers.range_from_any(
+                places.into_iter().map(Source::Copy).collect(),
+                file,
+                0,
+                5,
+                Some(BlockChecksum::of(b"sound")),
+            )
+        };
         assert_eq!(read(vec![damaged, sound]).await.unwrap(), "sound");
         assert!(read(vec![damaged]).await.is_err());
     }

@@ -1,5 +1,5 @@
-//! A copy's part when its segment has no whole copy. It shows what it has, and then takes the archive's manifest, or
-//! sets all aside for a rollback.
+//! A copy's part when its segment has no whole copy. It shows what it has, and then takes the archive's manifest,
+//! gives up files that nobody has sound, or sets all aside for a rollback.
 //!
 //! Copies fill each other, so one that was emptied alone would soon be half built again. All therefore stop serving their
 //! manifests first, and only then does each start afresh.
@@ -8,14 +8,15 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use archive::{
-    Archive, ArchivedFile, InspectRemains, Remains, SetAsideRemains, TakeArchivedManifest, WithholdManifest,
+    Archive, ArchivedFile, FileState, FileUse, GiveUpFiles, InspectRemains, Remains, SetAsideRemains,
+    TakeArchivedManifest, WithholdManifest,
 };
 use columnar::RowSet;
-use futures::{StreamExt, stream};
-use model::{Result, SegmentId, SqlError};
+use futures::{StreamExt, TryStreamExt, stream};
+use model::{Claim, Result, SegmentId, SqlError};
 use protocol::Watermark;
 use rand::seq::IteratorRandom;
-use storage::{Condition, Recovered};
+use storage::{FileId, FileRecord, Recovered};
 
 use crate::blocking;
 use crate::server::{Server, check_segment};
@@ -25,29 +26,87 @@ const LOOK_UPS_AT_ONCE: usize = 64;
 /// A rollback that is interrupted leaves the copies as they were.
 const WITHHOLD_FOR: Duration = Duration::from_secs(60);
 
+/// Fails while what it has is about to change by itself.
 pub async fn inspect(server: Arc<Server>, call: InspectRemains) -> Result<Remains> {
     check_segment(server.segment, call.segment)?;
     let store = &server.store;
-    let missing = store.files_that_are(Condition::Missing).into_iter().map(|file| file.id);
-    let (mut held, lacking): (Vec<_>, Vec<_>) = call.wanted.into_iter().partition(|it| store.files().can_supply(*it));
-    let third_copy = &server.peers.third_copy;
-    let look_up = |file| async move { third_copy.may_supply(file).await.then_some(file) };
-    let archived: Vec<_> = stream::iter(lacking).map(look_up).buffer_unordered(LOOK_UPS_AT_ONCE).collect().await;
-    held.extend(archived.into_iter().flatten());
-    Ok(Remains {
-        applied: store.applied(),
+    if server.replica.borrow().membership().copies.is_empty() || store.awaits_shelf() {
+        return Err(SqlError::interrupted("it has yet to apply its write sets"));
+    }
+    let applied = store.applied();
+    let wanted_here = store.wanted_files();
+    let missing = wanted_here.values().filter(|file| !store.files().has(&file.record));
+    let missing = missing.choose_multiple(&mut rand::rng(), MAX_FILES_LISTED);
+    let mut remains = Remains {
+        applied,
         has_prepared: store.has_prepared(),
-        missing: missing.choose_multiple(&mut rand::rng(), MAX_FILES_LISTED),
-        held,
-    })
+        prepared: store.prepared_transactions(),
+        missing: missing.iter().map(|file| file.record.id).collect(),
+        uses: missing.iter().map(|file| FileUse { storage: file.storage, is_current: file.is_current }).collect(),
+        held: Vec::new(),
+        damaged: Vec::new(),
+        doubt: None,
+    };
+    let mut lacking = Vec::new();
+    for file in call.wanted {
+        match wanted_here.get(&file) {
+            Some(wanted) if wanted.storage.is_temporary() => {}
+            Some(wanted) => lacking.push(wanted.record.clone()),
+            None if store.files().can_supply(file) => remains.held.push(file),
+            None => remains.doubt = Some("it has yet to take the latest manifest".to_owned()),
+        }
+    }
+    if !lacking.is_empty() {
+        server.peers.third_copy.forget_failures();
+    }
+    let look_up = |file: Arc<FileRecord>| {
+        let server = server.clone();
+        async move { (file.id, server.peers.third_copy.state_of(&file).await) }
+    };
+    let states: Vec<_> = stream::iter(lacking).map(look_up).buffer_unordered(LOOK_UPS_AT_ONCE).boxed().collect().await;
+    for (file, state) in states {
+        match state {
+            Ok(FileState::Present) => remains.held.push(file),
+            Ok(FileState::Damaged) => remains.damaged.push(file),
+            Ok(FileState::Absent) => {}
+            Err(error) => remains.doubt = Some(error.message.clone()),
+        }
+    }
+    Ok(remains)
+}
+
+pub async fn give_up_files(server: Arc<Server>, call: GiveUpFiles) -> Result<()> {
+    check_is_unused(&server, call.segment)?;
+    let wanted = server.store.wanted_files();
+    let records = |files: &[FileId]| Vec::from_iter(files.iter().filter_map(|it| Some(wanted.get(it)?.record.clone())));
+    for file in records(&call.damaged) {
+        let (archive, id) = server.peers.third_copy.remains_of(&file).await?;
+        let archived = FileRecord { id, ..FileRecord::clone(&file) };
+        let mut parts = archive.read_remains(server.segment, &archived).await?;
+        let mut draft = server.fetcher.new_draft(Claim::Committed).await?;
+        while let Some(part) = parts.try_next().await? {
+            draft = server.fetcher.append(draft, part).await?;
+        }
+        tracing::warn!(file = %file.id, "no copy has a file, so this one keeps what the archive has of it");
+        blocking(move || Ok(draft.publish_salvaged(&file)?)).await?;
+    }
+    for file in records(&call.lost) {
+        let draft = server.fetcher.new_draft(Claim::Committed).await?;
+        tracing::warn!(file = %file.id, "giving up a file that nobody has, and that no lasting table reads");
+        blocking(move || Ok(draft.publish_hole(&file)?)).await?;
+    }
+    Ok(())
 }
 
 pub async fn take_archived_manifest(server: Arc<Server>, call: TakeArchivedManifest) -> Result<()> {
-    let TakeArchivedManifest { segment, location, manifests, storages, snapshot, applied, known_by } = call;
+    let TakeArchivedManifest { segment, location, manifests, storages, snapshot, applied, archived, known_by } = call;
     check_is_unused(&server, segment)?;
-    let archive = Archive::of(server.store.identity().cluster, &location).await?;
     let pages = server.store.pages().clone();
-    let files = archive.files_at(&manifests, snapshot, storages, pages.clone()).await?;
+    let mut files = Vec::new();
+    if !manifests.is_empty() {
+        let archive = Archive::of(server.store.identity().cluster, &location).await?;
+        files = archive.files_at(&manifests, snapshot, storages, pages.clone()).await?;
+    }
     let with_deletes = move |ArchivedFile { storage, record, deleted, .. }| {
         Ok((storage, record, (!deleted.is_empty()).then(|| RowSet::union(&deleted, &pages)).transpose()?))
     };
@@ -55,7 +114,9 @@ pub async fn take_archived_manifest(server: Arc<Server>, call: TakeArchivedManif
     check_is_unused(&server, segment)?;
     server.check_shares_manifest()?;
     tracing::info!(%applied, files = files.len(), "took a manifest from the archive");
-    server.adopt(Recovered::of_files(Watermark { applied, txn: known_by }, snapshot, files));
+    // The archive's next increment must not take these files for new.
+    let added = archived.unwrap_or(applied);
+    server.adopt(Recovered::of_files(Watermark { applied, txn: known_by }, added, snapshot, files));
     Ok(())
 }
 

@@ -201,7 +201,7 @@ impl<'a> Source<'a> {
         }
         match self
             .peers
-            .file_chunk(peers::Source::Copy(self.primary), TrafficClass::Files, self.file.id, range.start, range.end)
+            .file_chunk(&peers::Source::Copy(self.primary), TrafficClass::Files, self.file.id, range.start, range.end)
             .await
         {
             Ok(bytes) => Ok(Some(bytes.into())),

@@ -181,7 +181,7 @@ impl Server {
             return Err(SqlError::interrupted(format!("segment {} follows a later leader or epoch", self.segment)));
         }
         self.orphans.follow(heartbeat);
-        self.peers.third_copy.follow(heartbeat.archive.as_ref());
+        self.peers.third_copy.follow(heartbeat);
         let epoch = replica.membership().epoch;
         let files = self.store.file_counts();
         let awaits_scrub = files.unverified > 0 && !self.sample_is_sound.load(Ordering::Relaxed);

@@ -140,6 +140,7 @@ async fn backfill(server: &Server) -> Infallible {
         let has_manifest = !changes.borrow().needs_manifest(server.store.applied());
         lost_files.note_backfill(server).await;
         if !is_deferred && has_manifest {
+            pause_points::reach("backfill").await;
             fetch_all(server, Condition::Missing).await;
             if let Err(error) = lost_files.review(server).await {
                 tracing::debug!(%error, "could not salvage the files that are lost");

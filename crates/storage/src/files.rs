@@ -32,7 +32,7 @@ const VERIFY_CHUNK_BYTES: usize = 256 << 10;
 const DIRECT_ALIGNMENT: usize = 4096;
 
 /// Reads a range of a file from another copy of the segment, blocking. Fails with 57P03 if a copy that may have it is down.
-pub type OtherCopy = Box<dyn Fn(FileId, u64, usize, Option<BlockChecksum>) -> Result<Bytes> + Send + Sync>;
+pub type OtherCopy = Box<dyn Fn(&Arc<FileRecord>, u64, usize, Option<BlockChecksum>) -> Result<Bytes> + Send + Sync>;
 
 /// What is known of a file that the manifest names.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -149,7 +149,7 @@ impl Files {
 
     /// Verifies a file like [`Files::verify`], but calls `pace` after each read. It bypasses the page cache, because
     /// cached pages would hide damage on the disk and because queries need the cache's room.
-    pub(crate) fn scrub(&self, record: &FileRecord, pace: &mut dyn FnMut(u64)) {
+    pub fn scrub(&self, record: &FileRecord, pace: &mut dyn FnMut(u64)) {
         let path = self.path(record.id);
         let inode = || path.metadata().ok().map(|metadata| metadata.ino());
         let inode_before = inode();
@@ -286,7 +286,7 @@ impl Files {
         self.doubts.load(Ordering::SeqCst)
     }
 
-    pub(crate) fn present(&self) -> Vec<FileId> {
+    pub fn present(&self) -> Vec<FileId> {
         self.present.lock().keys().copied().collect()
     }
 
@@ -453,6 +453,16 @@ impl Draft {
         self.publish_as(record.id, if is_sound { Condition::Sound } else { Condition::Damaged })
     }
 
+    /// Like [`Draft::publish_salvaged`], for a file of which nothing is left. It takes no room, and every block is bad.
+    pub fn publish_hole(mut self, record: &FileRecord) -> io::Result<()> {
+        if self.files.has(record) {
+            return Ok(());
+        }
+        self.files.disk.write(|| self.file.set_len(record.length))?;
+        self.length = record.length;
+        self.publish_as(record.id, Condition::Damaged)
+    }
+
     pub(crate) fn publish_as(self, id: FileId, condition: Condition) -> io::Result<()> {
         // Without this, a power cut could leave the name on a file that lacks its bytes.
         self.files.disk.flush(&self.file)?;
@@ -516,7 +526,7 @@ impl FileBytes for Reader {
         let id = self.record.id;
         let fetched = memory::charge_to_process(|| {
             self.files.note(id, Condition::Damaged);
-            (self.files.other_copy)(id, offset, length, expected)
+            (self.files.other_copy)(&self.record, offset, length, expected)
         });
         let is_unreadable_here =
             || memory::charge_to_process(|| self.files.read_at(id, offset, &mut vec![0; length]).is_err());

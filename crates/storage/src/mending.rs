@@ -66,8 +66,8 @@ impl Files {
         bytes.into()
     }
 
-    fn sound_elsewhere(&self, record: &FileRecord, (range, checksum): &Block) -> Option<Bytes> {
-        let fetched = (self.other_copy)(record.id, range.start, (range.end - range.start) as usize, Some(*checksum));
+    fn sound_elsewhere(&self, record: &Arc<FileRecord>, (range, checksum): &Block) -> Option<Bytes> {
+        let fetched = (self.other_copy)(record, range.start, (range.end - range.start) as usize, Some(*checksum));
         fetched.ok().filter(|bytes| checksum.matches(bytes))
     }
 }

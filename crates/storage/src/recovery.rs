@@ -64,18 +64,18 @@ pub(crate) enum Found {
 
 impl Recovered {
     /// The manifest of a copy that has nothing but these files, each with its deleted rows and in its storage's order.
-    /// It shows no snapshot before `horizon`, and has no history.
+    /// They count as `added` by one commit. It shows no snapshot before `horizon`, and has no history.
     pub fn of_files(
         watermark: Watermark,
+        added: CommitNumber,
         horizon: CommitNumber,
         files: impl IntoIterator<Item = (StorageId, Arc<FileRecord>, Option<Arc<RowSet>>)>,
     ) -> Recovered {
         let Watermark { applied, txn } = watermark;
         let mut manifest = Manifest::default();
         for (storage, file, deleted) in files {
-            let deletes = deleted.map(|rows| (applied, rows)).into_iter().collect();
-            let entry =
-                Entry { file, added: applied, removed: None, moved: None, successor: None, settled: None, deletes };
+            let deletes = deleted.map(|rows| (added, rows)).into_iter().collect();
+            let entry = Entry { file, added, removed: None, moved: None, successor: None, settled: None, deletes };
             manifest.restore(storage, entry);
         }
         manifest.applied = applied;

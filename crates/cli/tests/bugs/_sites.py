@@ -29,12 +29,12 @@ def two_sites():
 def destroy_segment(cluster):
     """Empties both copies of segment 1, and returns when a rollback can begin.
 
-    The archive lacks its last commit, which changes no lasting table. Otherwise the segment would be rebuilt with no rollback.
+    The archive lacks its last commit, which leaves no table behind. Otherwise the segment would be rebuilt with no rollback.
     """
     location = cluster.status()["archive"]["location"]
     cluster.command("archive stop").check_returncode()
     with cluster.connect() as session:
-        session.execute("CREATE TEMPORARY TABLE unarchived AS SELECT generate_series(1, 100) AS n DISTRIBUTED BY (n)")
+        session.execute("CREATE TABLE unarchived AS SELECT generate_series(1, 100) AS n DISTRIBUTED BY (n)")
         session.execute("DROP TABLE unarchived")
     copies = cluster.processes(segment=1)
     cluster.signal(copies, signal.SIGSTOP)

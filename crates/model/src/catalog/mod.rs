@@ -33,6 +33,7 @@ mod resource_groups;
 mod restored;
 mod roles;
 mod routines;
+mod sequence_skips;
 mod sequences;
 mod spreading;
 mod storage_hints;

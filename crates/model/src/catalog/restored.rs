@@ -2,13 +2,8 @@
 
 use std::sync::Arc;
 
-use super::{Catalog, CatalogChange, DEFAULT_SCHEMA, Relation, Sequence, Spreading, TEMP_SCHEMA_PREFIX};
+use super::{Catalog, CatalogChange, DEFAULT_SCHEMA, Relation, Spreading, TEMP_SCHEMA_PREFIX};
 use crate::{ObjectId, Result, RoleId, StorageId};
-
-/// More values than the largest load takes from a sequence in a minute.
-const MAX_SEQUENCE_SKIP: u64 = 1 << 28;
-/// A promotion skips at most one in so many of the values that a sequence has left.
-const SKIPS_IN_A_SEQUENCE: u64 = 16;
 
 impl Catalog {
     /// Whether a restore may replace it. It must never have had a role, because a session can outlive its role, and
@@ -51,19 +46,6 @@ impl Catalog {
         let storages = self.tables().flat_map(|table| table.storages()).map(|storage| storage.0);
         let generations = self.relations().filter_map(Relation::as_sequence).map(|sequence| sequence.generation);
         storages.chain(generations).chain(self.counters().map(|counter| counter.generation))
-    }
-
-    /// The changes that move each sequence past the values that another cluster may have given out since this catalog.
-    pub fn sequence_skips(&self) -> Vec<CatalogChange> {
-        let skip = |sequence: &Arc<Sequence>| {
-            let options = sequence.options;
-            let mut position = self.position(sequence);
-            let end = if options.increment > 0 { options.max } else { options.min };
-            let left = end.abs_diff(position.last_value) / options.increment.unsigned_abs();
-            options.advance(&mut position, MAX_SEQUENCE_SKIP.min(left / SKIPS_IN_A_SEQUENCE));
-            CatalogChange::SetCounter(sequence.counter(), Some(position))
-        };
-        self.relations().filter_map(Relation::as_sequence).map(skip).collect()
     }
 
     /// How many ids [`Catalog::restored`] uses.

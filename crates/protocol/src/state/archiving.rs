@@ -14,6 +14,7 @@ use model::version::FormatVersion;
 use model::{ClusterId, CommitNumber, StorageId, codec};
 
 use super::ClusterState;
+use crate::Setbacks;
 
 /// With the largest catalog, a snapshot of the state must still fit in one message.
 const MAX_HOLD_BYTES: usize = 12 << 20;
@@ -32,6 +33,8 @@ pub struct ArchiveState {
     pub hold: Option<Hold>,
     /// The number of the record that this cluster last set out to add. It is kept from cluster version 5.
     pub announced: Option<u64>,
+    /// Those that a leader has seen since the archive was set. They are kept from cluster version 7.
+    pub setbacks: Option<Setbacks>,
 }
 
 /// The last record of an archive.
@@ -182,6 +185,7 @@ impl ClusterState {
                     error: None,
                     hold: None,
                     announced: None,
+                    setbacks: None,
                 });
             }
             (ArchiveChange::Stop, Some(archive)) => {

@@ -12,6 +12,7 @@ pub(crate) mod holders;
 pub(crate) mod layout_changes;
 #[cfg(test)]
 mod rack_tests;
+mod rebuilding;
 mod restoring;
 pub(crate) mod setbacks;
 pub(crate) mod timeline;
@@ -133,6 +134,8 @@ pub(crate) struct Segment {
     pub(crate) chain: Vector<(CommitNumber, TxnId)>,
     /// For the links of `chain` whose records had one.
     pub(crate) digests: Vec<(CommitNumber, WriteSetDigest)>,
+    /// The last commit that wrote to a lasting storage, if that is not the last commit. It is kept from cluster version 7.
+    pub(crate) lasting: Option<CommitNumber>,
 }
 
 /// Cloning is cheap, so a snapshot is simply a clone. The default is the state of an empty log.
@@ -322,6 +325,7 @@ impl ClusterState {
             probes: None,
             unlinked: Vec::new(),
             archive: self.archive_settings().map(|settings| settings.location.clone()),
+            source_archives: self.source_archives(),
         }
     }
 
@@ -417,6 +421,7 @@ impl ClusterState {
             catalog = replacement;
         }
 
+        self.note_lasting_writes(record);
         self.note_writes(record, is_restoring);
         let commit = self.commit.next();
         self.commit = commit;

@@ -20,8 +20,8 @@ use model::catalog::{Catalog, QualifiedName, Translation};
 use model::version::FormatVersion;
 use model::{ClusterId, CommitNumber, SegmentId, SqlError, SqlState, StorageId, TxnId, codec};
 
-use super::{ArchiveChange, ClusterState, CommitRecord, Rejection, Segment, require};
-use crate::{HistoryLoss, Membership};
+use super::{ArchiveChange, ClusterState, CommitRecord, Rejection, require};
+use crate::HistoryLoss;
 
 /// One snapshot of an archive.
 #[derive(Clone, Debug, PartialEq)]
@@ -130,6 +130,8 @@ pub struct Promotion {
     pub has_fenced: bool,
     /// Whether the old cluster had seen the fence by that snapshot, and so made no later commit.
     pub is_lossless: bool,
+    /// The sequences that give no more values. Only the answer to `promote` has them, and the log does not.
+    pub stopped_sequences: Vec<String>,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -159,6 +161,11 @@ pub enum RestoreChange {
     Fenced,
     /// Has a follower give up history from before the snapshot that it shows.
     Forget(HistoryLoss),
+    /// Has a rollback that has emptied the cluster fetch every file again, under new ids, since it has lost these segments too.
+    Restart {
+        first_id: u64,
+        lost: Vec<SegmentId>,
+    },
 }
 
 impl ClusterState {
@@ -178,6 +185,16 @@ impl ClusterState {
 
     pub fn promotion(&self) -> Option<&Promotion> {
         self.promotion.as_deref()
+    }
+
+    /// The archives from which the cluster's files may have come, each with the cluster that wrote it.
+    pub(super) fn source_archives(&self) -> Vec<(ClusterId, String)> {
+        let sources = [
+            self.restore().map(|restore| &restore.source),
+            self.promotion().map(|promotion| &promotion.source),
+            self.finished_restore().map(|finished| &finished.source),
+        ];
+        sources.into_iter().flatten().map(|source| (source.cluster, source.location.clone())).collect()
     }
 
     pub fn is_read_only(&self) -> bool {
@@ -244,6 +261,7 @@ impl ClusterState {
                 restore.announced = Some((txn, step));
             }
             (RestoreChange::Forget(loss), Some(_)) => self.lose_history(loss),
+            (RestoreChange::Restart { first_id, lost }, Some(_)) => self.restart_rollback(first_id, &lost)?,
             (RestoreChange::Cancel, Some(_)) => {
                 self.discard_history_of(self.staged_ids());
                 self.restore = None;
@@ -305,7 +323,9 @@ impl ClusterState {
                 None
             }
             RestoreStep::Promote { has_fenced, is_lossless } => {
-                self.promotion = Some(Arc::new(Promotion { source: restore.source, has_fenced, is_lossless }));
+                let promotion =
+                    Promotion { source: restore.source, has_fenced, is_lossless, stopped_sequences: Vec::new() };
+                self.promotion = Some(Arc::new(promotion));
                 None
             }
         };
@@ -348,7 +368,21 @@ impl ClusterState {
         self.fenced_by.map_or(Ok(()), |_| Err(SqlError::new(SqlState::READ_ONLY_SQL_TRANSACTION, PROBLEM)))
     }
 
-    /// Drops every table and all history, and begins the lost segments' chains anew, so that their empty copies are whole.
+    fn restart_rollback(&mut self, first_id: u64, lost: &[SegmentId]) -> Result<(), Rejection> {
+        let has_cleared = |it: &&Restore| it.purpose == Some(RestorePurpose::Rollback { lost: Vec::new() });
+        let restore = self.restore().filter(has_cleared).cloned().ok_or(Rejection::Superseded)?;
+        require(lost.iter().all(|it| self.membership(*it).primary.is_none() && self.last_commit(*it) < self.commit))?;
+        self.discard_history_of(self.staged_ids());
+        let progress = RestoreProgress::default();
+        self.restore = Some(Arc::new(Restore { first_id, progress, announced: None, catalog: Vec::new(), ..restore }));
+        self.sweep += 1;
+        self.epoch = self.epoch.next();
+        self.horizon = self.commit;
+        lost.iter().for_each(|segment| self.begin_anew(*segment, self.commit));
+        Ok(())
+    }
+
+    /// Drops every table and all history, and begins the lost segments' chains anew.
     fn clear_for_rollback(&mut self, restore: &mut Restore) -> model::Result<Catalog> {
         let Some(RestorePurpose::Rollback { lost }) = &mut restore.purpose else {
             return Err(SqlError::internal("only a rollback clears the cluster"));
@@ -359,11 +393,7 @@ impl ClusterState {
         }
         let catalog = self.catalog.without_relations()?;
         self.epoch = self.epoch.next();
-        for segment in std::mem::take(lost) {
-            let copies = self.membership(segment).copies.clone();
-            let membership = Membership { epoch: self.epoch, tenure: self.epoch, copies, ..Membership::default() };
-            *self.segment_mut(segment) = Segment { membership, ..Segment::default() };
-        }
+        std::mem::take(lost).into_iter().for_each(|segment| self.begin_anew(segment, self.commit.next()));
         // An earlier snapshot would find the lost segments empty.
         self.horizon = self.commit.next();
         self.forget_history();

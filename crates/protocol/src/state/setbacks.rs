@@ -63,6 +63,15 @@ impl Setbacks {
         }
     }
 
+    /// Takes those of another list that it does not have yet.
+    pub fn include(&mut self, other: &Setbacks) {
+        for new in &other.stretches {
+            if !self.stretches.iter().any(|known| known.from <= new.from && new.given <= known.given) {
+                self.note(new.from, new.given);
+            }
+        }
+    }
+
     pub fn put_in_doubt(&self, time: i64) -> bool {
         self.stretches.iter().any(|it| (it.from..it.given).contains(&time))
     }

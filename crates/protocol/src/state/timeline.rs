@@ -147,6 +147,8 @@ pub enum TimelineChange {
         name: Option<(String, RoleId, SystemTime)>,
     },
     DropSnapshot(String),
+    /// Their segment has lost pages, so unnamed history begins anew.
+    LosePages,
     /// Gives up the unnamed snapshots of these storages that are older than `floor`.
     Purge {
         storages: Vec<StorageId>,
@@ -255,6 +257,11 @@ impl Timeline {
         !self.keep.is_zero() && (self.tail.bytes() >= PAGE_BYTES || !has_start)
     }
 
+    /// The storages of the pages that unnamed history reads, or soon will.
+    pub fn page_storages(&self) -> impl Iterator<Item = StorageId> {
+        self.pages.iter().map(|page| page.storage).chain(self.staged)
+    }
+
     pub fn is_named(&self, commit: CommitNumber) -> bool {
         self.snapshots.values().any(|snapshot| snapshot.page.through == commit)
     }
@@ -300,7 +307,7 @@ impl Timeline {
 
     pub(super) fn storages(&self) -> impl Iterator<Item = StorageId> {
         let named = self.snapshots.values().map(|snapshot| &snapshot.page);
-        self.pages.iter().chain(named).map(|page| page.storage).chain(self.staged)
+        self.page_storages().chain(named.map(|page| page.storage))
     }
 
     pub(super) fn named_commits(&self) -> Vec<CommitNumber> {
@@ -528,6 +535,9 @@ impl ClusterState {
             }
             TimelineChange::SetBack { shown, given } => {
                 timeline.setbacks.get_or_insert_default().note(shown, given);
+                if let Some(archive) = self.archive.as_mut().filter(|_| self.version >= FormatVersion::V7) {
+                    archive.setbacks.get_or_insert_default().note(shown, given);
+                }
                 must_sweep = false;
             }
             TimelineChange::Stage(storage) => must_sweep = timeline.staged.replace(storage).is_some(),
@@ -535,6 +545,12 @@ impl ClusterState {
                 // Otherwise a copy may have let go of some of it.
                 require(name.is_none() || page.through >= self.horizon)?;
                 timeline.seal(page, name)?;
+            }
+            TimelineChange::LosePages => {
+                timeline.pages.clear();
+                timeline.staged = None;
+                timeline.since = timeline.tail.until();
+                timeline.raise_floor(self.commit);
             }
             TimelineChange::DropSnapshot(name) => must_sweep = timeline.snapshots.remove(&name).is_some(),
             TimelineChange::Purge { storages, floor, table } => {

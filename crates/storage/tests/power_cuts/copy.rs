@@ -42,7 +42,7 @@ pub struct Promises {
 impl Process {
     pub fn start(me: Member, disk: &SimulatedDisk, settings: Settings) -> Result<Process> {
         // No file is ever damaged, so a read that turns to another copy has found a bug.
-        let no_other_copy = Box::new(|_, _, _, _| Err(SqlError::internal("no other copy")));
+        let no_other_copy = Box::new(|_: &_, _, _, _| Err(SqlError::internal("no other copy")));
         disk.set_starting(true);
         let (store, log) = Store::open_with(&disk.folder(), IDENTITY, no_other_copy, settings)?;
         disk.set_starting(false);

@@ -101,7 +101,7 @@ fn a_damaged_block_is_read_from_the_other_copy_and_is_an_error_without_one() {
     let alone = folder.restart_after(|_| fs::write(&path, damaged).unwrap());
     assert_eq!(rows_of(alone.files_at(commit).unwrap()).unwrap_err().state, SqlState::DATA_CORRUPTED);
 
-    let other_copy = move |_, offset, length, _| Ok(sound.slice(offset as usize..offset as usize + length));
+    let other_copy = move |_: &_, offset, length, _| Ok(sound.slice(offset as usize..offset as usize + length));
     let mirrored = Folder::open(alone.close(), Box::new(other_copy));
     assert_eq!(mirrored.rows(), many_rows(1));
     let [file] = &mirrored.store.files_that_are(Condition::Damaged)[..] else { panic!("no repair was asked for") };
@@ -116,7 +116,7 @@ fn a_file_that_is_damaged_and_cannot_be_linked_is_cloned_from_the_other_copy() {
     let path = folder.data_files().remove(0);
     let sound = bytes::Bytes::from(fs::read(&path).unwrap());
     let damaged = vec![0; sound.len() + 1];
-    let other_copy = move |_, offset, length, _| Ok(sound.slice(offset as usize..offset as usize + length));
+    let other_copy = move |_: &_, offset, length, _| Ok(sound.slice(offset as usize..offset as usize + length));
     let folder = Folder::open(folder.close(), Box::new(other_copy));
     fs::write(&path, damaged).unwrap();
 

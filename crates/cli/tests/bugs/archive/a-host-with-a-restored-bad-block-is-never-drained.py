@@ -25,7 +25,7 @@ with tempfile.TemporaryDirectory() as folder:
             path.write_bytes(content)
         old.options += ["--archive", f"{folder}/a"]
         old.up()
-        if not rig.processes.wait_for(lambda: old.command("backup").returncode == 0, 120, every=1):
+        if not rig.processes.wait_for(lambda: (done := old.command("backup")).returncode == 0 or "no sound form" in done.stderr, 120, every=1):
             rig.undecided("the file was not archived")
     with rig.Cluster(hosts=3, segments_per_host=1) as new:
         new.command("restore", "--from", f"{folder}/a", "--follow").check_returncode()

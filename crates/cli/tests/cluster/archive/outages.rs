@@ -173,7 +173,9 @@ async fn a_file_that_is_damaged_on_both_copies_keeps_no_other_table_out_of_the_a
     copies.iter().for_each(damage_files);
     let folder = source.scratch("archive").display().to_string();
     source.try_up(&["--archive", &folder]).await.unwrap();
-    eventually("a backup succeeds", async || source.ledgerline(&["backup"]).await.ok()).await;
+    let lacks_only_that = |error: &String| error.contains("no sound form of a damaged file of public.events");
+    eventually("all else is archived", async || source.ledgerline(&["backup"]).await.err().filter(lacks_only_that))
+        .await;
     assert!(inspect(&source, "verify", &folder).await.unwrap_err().contains("files/0/"));
     succeeds(&target, &["restore", "--from", &folder]).await;
     let session = target.connect().await;

@@ -1,0 +1,32 @@
+"""A rollback has dropped the tables and filled the lost segment, and is interrupted. Both old disks are then put back in place of the new ones.
+
+Run again, it must end with the archive's rows.
+"""
+
+import shutil
+
+import rig
+from _lost_segments import ALL_ENTRIES, ENTRIES, archive_held, archived_cluster, replace_folders, run, sound_entries, until
+
+
+def aside(folder):
+    return cluster.archive.with_name(folder.parent.name)
+
+
+def put_back(folder):
+    shutil.rmtree(folder)
+    aside(folder).rename(folder)
+
+
+with archived_cluster() as cluster:
+    run(cluster, f"CREATE TABLE entry AS {ENTRIES}")
+    with archive_held(cluster):
+        run(cluster, "DELETE FROM entry WHERE id > 100")
+        replace_folders(cluster, 1, lambda folder: shutil.move(folder, aside(folder)))
+    until("a rollback was offered", lambda: "--accept-loss" in cluster.command("rollback").stderr)
+    rig.kill_at("restore", "rollback", "--accept-loss", "--dir", cluster.dir)
+    replace_folders(cluster, 1, put_back)
+    until("the leader had seen the loss", lambda: not cluster.status()["healthy"])
+    has_ended = rig.processes.wait_for(lambda: cluster.command("rollback", "--accept-loss").returncode == 0, 180, every=1)
+    rows = sound_entries(cluster, "entry")
+    rig.verdict(not has_ended or rows != ALL_ENTRIES, f"the rollback has ended: {has_ended}; the table gives {rows}")
