@@ -28,6 +28,8 @@ So the rebuild waits until every copy answers and is found wanting. One that is 
 A rebuild may need one more record, and the archive writes none while another destroyed segment has a commit that it lacks. The rollback was at first refused whenever
 *any* lost segment awaited its rebuild, so two such segments left no way out. It is now refused only if all of them do, and the archive is not failing.
 
+The wait for a record, and the stop for a temporary table below, have [since gone](whole-or-not.md).
+
 ## What still stops the archive
 
 A segment that is down with all of its commits archived never stopped the increments. It did stop a base, which was due every six hours, and that now waits.

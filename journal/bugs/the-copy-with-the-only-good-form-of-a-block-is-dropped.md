@@ -8,4 +8,4 @@
 
 **Test.** The reproduction. **Cost.** With damage on every copy, roles move up to 16 s later. Each attempt at a repair reads the whole file.
 
-**Left.** The digest can be 17 s old. A block that goes bad on both members within that time is not seen by the decision.
+**Left.** The digest can be 17 s old. A block that goes bad on both members within that time was not seen by the decision, until the mirror came to [read its files again](a-stand-in-is-dropped-just-after-a-block-goes-bad-on-both-homes.md).
