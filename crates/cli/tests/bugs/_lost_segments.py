@@ -78,6 +78,20 @@ def replace_folders(cluster, segment, change=shutil.rmtree):
     cluster.signal(copies)
 
 
+def take_disks_away(cluster, segment):
+    """Both copies start again, empty. Returns a function that puts their old folders back in place of the new."""
+
+    def aside(folder):
+        return cluster.archive.with_name(folder.parent.name)
+
+    def put_back(folder):
+        shutil.rmtree(folder)
+        aside(folder).rename(folder)
+
+    replace_folders(cluster, segment, lambda folder: shutil.move(folder, aside(folder)))
+    return lambda: replace_folders(cluster, segment, put_back)
+
+
 def lose_homes_in_turn(cluster, between):
     """Segment 3 of five is left with a stand-in, which has taken the commits of `between`."""
     homes_of(cluster, 3)

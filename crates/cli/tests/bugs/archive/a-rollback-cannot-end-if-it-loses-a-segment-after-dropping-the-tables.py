@@ -3,29 +3,17 @@
 Run again, it must end with the archive's rows.
 """
 
-import shutil
-
 import rig
-from _lost_segments import ALL_ENTRIES, ENTRIES, archive_held, archived_cluster, replace_folders, run, sound_entries, until
-
-
-def aside(folder):
-    return cluster.archive.with_name(folder.parent.name)
-
-
-def put_back(folder):
-    shutil.rmtree(folder)
-    aside(folder).rename(folder)
-
+from _lost_segments import ALL_ENTRIES, ENTRIES, archive_held, archived_cluster, run, sound_entries, take_disks_away, until
 
 with archived_cluster() as cluster:
     run(cluster, f"CREATE TABLE entry AS {ENTRIES}")
     with archive_held(cluster):
         run(cluster, "DELETE FROM entry WHERE id > 100")
-        replace_folders(cluster, 1, lambda folder: shutil.move(folder, aside(folder)))
+        put_disks_back = take_disks_away(cluster, 1)
     until("a rollback was offered", lambda: "--accept-loss" in cluster.command("rollback").stderr)
     rig.kill_at("restore", "rollback", "--accept-loss", "--dir", cluster.dir)
-    replace_folders(cluster, 1, put_back)
+    put_disks_back()
     until("the leader had seen the loss", lambda: not cluster.status()["healthy"])
     has_ended = rig.processes.wait_for(lambda: cluster.command("rollback", "--accept-loss").returncode == 0, 180, every=1)
     rows = sound_entries(cluster, "entry")
