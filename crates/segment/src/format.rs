@@ -12,7 +12,7 @@ use crate::mirroring::{Mirror, MirrorPart, MirrorWork, Mirrored, Offer};
 use crate::peers::{ReadFile, ReadLog, VerifyFile};
 use crate::pressure::{MeasurePressure, Pressure};
 use crate::probes::{BandwidthProbe, Probe};
-use crate::read_back::ListFiles;
+use crate::read_back::ListHeldFiles;
 use crate::salvage::TakeRemains;
 
 model::formats! {
@@ -40,7 +40,7 @@ model::formats! {
     #[since(V5)] call TakeRemains { 0 => segment: SegmentId, 1 => file: Arc<FileRecord> }
     call ReadFile { 0 => file: FileId, 1 => offset: u64, 2 => length: usize }
     #[since(V6)] call VerifyFile { 0 => file: FileId }
-    #[since(V7)] call ListFiles { 0 => segment: SegmentId }
+    #[since(V7)] call ListHeldFiles { 0 => segment: SegmentId }
     call ReadLog { 0 => segment: SegmentId, 1 => offset: u64, #[since(V2)] 2 => length: Option<usize> }
     #[since(V4)] call ListChunks { 0 => segment: SegmentId }
     #[since(V4)] call ReadIndex { 0 => segment: SegmentId, 1 => chunk: storage::ChunkId, 2 => offset: u64 }

@@ -168,7 +168,7 @@ pub async fn run(settings: Settings) -> Result<Infallible> {
     answer(&network, &server, archiving::archive_early);
     answer(&network, &server, archiving::measure_held_back);
     answer(&network, &server, |server, archive::MeasureRoom| archiving::measure_room(server));
-    answer(&network, &server, read_back::list_files);
+    answer(&network, &server, read_back::list_held_files);
     answer(&network, &server, read_back::read_back);
     answer(&network, &server, remains::inspect);
     answer(&network, &server, remains::give_up_files);

@@ -22,13 +22,13 @@ const UNPACED_BYTES: u64 = 1 << 30;
 const SPEED_UP: f64 = 4.0;
 
 /// Asks another copy which files it could supply.
-pub struct ListFiles {
+pub struct ListHeldFiles {
     pub(crate) segment: SegmentId,
 }
 
-impl Call for ListFiles {
+impl Call for ListHeldFiles {
     type Reply = Vec<FileId>;
-    const NAME: &'static str = "list_files";
+    const NAME: &'static str = "list_held_files";
     const TRAFFIC_CLASS: TrafficClass = TrafficClass::Files;
 }
 
@@ -38,7 +38,7 @@ fn trusted_files(store: &Store) -> Vec<Arc<FileRecord>> {
     files
 }
 
-pub async fn list_files(server: Arc<Server>, call: ListFiles) -> Result<Vec<FileId>> {
+pub async fn list_held_files(server: Arc<Server>, call: ListHeldFiles) -> Result<Vec<FileId>> {
     check_segment(server.segment, call.segment)?;
     blocking(move || Ok(server.store.files().present())).await
 }
@@ -46,7 +46,7 @@ pub async fn list_files(server: Arc<Server>, call: ListFiles) -> Result<Vec<File
 pub async fn read_back(server: Arc<Server>, call: ReadBack) -> Result<bool> {
     check_segment(server.segment, call.segment)?;
     pause_points::reach("read_back").await;
-    let listed = timeout(LIST_TIMEOUT, server.peers.call(call.spare, &ListFiles { segment: call.segment })).await;
+    let listed = timeout(LIST_TIMEOUT, server.peers.call(call.spare, &ListHeldFiles { segment: call.segment })).await;
     // A spare that does not answer can repair nothing.
     let mut unread: HashSet<_> = listed.ok().and_then(|files| files.ok()).into_iter().flatten().collect();
     let mut bytes_read = 0;
