@@ -48,9 +48,16 @@ impl LocalLog {
         self.log.attest()
     }
 
-    /// Waits until `commit` has been applied here, and pins it or a later one.
-    pub async fn snapshot_through(&self, commit: CommitNumber) -> Snapshot {
-        self.wait_for(|state| (state.commit() >= commit).then_some(())).await;
+    pub fn entries_applied(&self) -> u64 {
+        self.log.applied.borrow().entries
+    }
+
+    /// Waits until `commit` and so many entries have been applied here, and pins all that has been by then.
+    pub async fn snapshot_through(&self, commit: CommitNumber, entries: u64) -> Snapshot {
+        if self.log.applied.clone().wait_for(|applied| applied.includes(commit, entries)).await.is_err() {
+            // Raft has stopped, and the process is about to exit.
+            std::future::pending::<()>().await;
+        }
         self.pins.pin(&self.log)
     }
 

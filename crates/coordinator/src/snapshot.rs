@@ -120,22 +120,23 @@ impl Leader {
         Ok(self.pins.pin(&self.log))
     }
 
-    /// Returns a commit that is no earlier than any that was acknowledged before `attestation` was made.
+    /// Returns a commit and a number of entries that cover all that was acknowledged before `attestation` was made.
     ///
     /// A standby that attests to this term makes a majority with the leader, so nobody else need be asked.
-    pub async fn latest_commit(&self, attestation: Attestation) -> Result<CommitNumber> {
+    pub async fn latest_commit(&self, attestation: Attestation) -> Result<(CommitNumber, u64)> {
         let is_confirmed = self.log.is_confirmed_by(self.term(), attestation);
         if !is_confirmed || !self.vouching.is_vouched_for() || self.has_met_unknown_commit() {
             self.require_current_log().await?;
         }
-        Ok(self.applied().state.commit())
+        let applied = self.applied();
+        Ok((applied.state.commit(), applied.entries))
     }
 
-    /// Returns when this leader has applied `commit`. Every later leader will have, so all later snapshots include it.
-    pub async fn await_commit(&self, commit: CommitNumber) -> Result<()> {
+    /// Returns when this leader has applied `commit` and so many entries. Every later leader will have, so all later snapshots include them.
+    pub async fn await_commit(&self, commit: CommitNumber, entries: u64) -> Result<()> {
         let mut applied = self.log.applied.clone();
         let has_applied = async {
-            let applied = applied.wait_for(|applied| applied.state.commit() >= commit).await;
+            let applied = applied.wait_for(|applied| applied.includes(commit, entries)).await;
             // An entry of a later term says nothing of what that term's leader has applied.
             let is_own_term = applied.is_ok_and(|applied| applied.term == self.term());
             is_own_term.then_some(()).ok_or_else(|| SqlError::interrupted("the term has ended"))
@@ -164,6 +165,11 @@ impl Leader {
 impl Snapshot {
     pub fn commit(&self) -> CommitNumber {
         self.0.applied.state.commit()
+    }
+
+    /// How many entries of the log this coordinator had applied when it was pinned.
+    pub fn entries(&self) -> u64 {
+        self.0.applied.entries
     }
 
     /// What [`crate::LocalLog::adopt_snapshot`] needs in order to make the same snapshot on another coordinator.

@@ -61,6 +61,11 @@ impl Network {
         }
     }
 
+    /// Has the peer send so many bytes back, over the usual connection of a traffic class.
+    pub async fn echo(self: &Arc<Self>, class: TrafficClass, address: &str, bytes: usize) -> Result<(), CallError> {
+        self.call_on(class, address, &Echo(vec![0; bytes].into())).await.map(drop)
+    }
+
     /// Whether anything but silence comes from this address. A closed port, a rejected certificate or a name that does not
     /// resolve is no sign of a frozen process. On silence this may wait for ever.
     pub async fn answers_or_refuses(self: &Arc<Self>, address: &str) -> bool {

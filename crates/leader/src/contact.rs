@@ -1,73 +1,97 @@
-//! Finds out when a standby's network holds up its calls to the leader, though some get through.
+//! The one deadline that ends the sessions of a coordinator that cannot work with a leader.
 //!
-//! Every statement needs such calls, and so does a client that is forwarded. So that standby is *cut off*: it leaves all its
-//! clients to the others. The evidence outlives a link, and a call that gets through takes back only its own share of it.
+//! A client tries another coordinator only when its connection breaks. So a coordinator keeps proving that it can work, by an
+//! *exchange*: an echo of full-size packets with the leader, and then a call over the link. The leader echoes with its standbys.
+//! One that has begun no successful exchange for [`DEADLINE`] is *cut off*, whatever the reason, and leaves its clients to the others.
 //!
-//! Invariant: a check counts only if the kernel has lately lost or delayed packets, which no busy or paused process makes it do.
-//! And a standby is cut off only after a leader that kept its term has singled it out, so not when the whole network is slow.
+//! A slow exchange counts too, since the whole cluster may be busy, unless this host's network is *blamed*: the leader has singled
+//! the host out, and the kernel has lost or delayed packets, which no busy or paused process makes it do.
+//!
+//! Invariant: only an exchange puts the deadline off. No new link, term or small packet does.
 
+use std::time::Duration;
+
+use interconnect::LARGE_PACKET_BYTES;
 use model::Term;
 
-/// A sound link is renewed ten times between two checks.
-const MIN_RENEWALS: u32 = 4;
-/// While a reply is being sent again, only the leader's kernel knows of the loss. That can last until it gives the connection up.
-const CHECKS_THAT_TROUBLE_EXPLAINS: u32 = 10;
-/// A standby is cut off when its bad checks outnumber the good ones by this many.
-const CUT_OFF_SCORE: u32 = 20;
-/// It takes clients again at this score. Nor does the score pass this until the standby has been singled out, so a partition
-/// that heals ends no session.
-const DOUBTFUL_SCORE: u32 = 15;
+/// In checks, of which there is one a second, so that a process that has been paused gives the leader a chance.
+/// A starved leader is replaced in less. It leaves a client 10 s to give up on this address, within a wait of 40 s.
+const DEADLINE: u32 = 25;
+/// Slow exchanges will have counted while the leader made up its mind, so blame leaves no more of the deadline than this.
+const DEADLINE_ONCE_BLAMED: u32 = 12;
+/// A host that has been singled out clears itself by echoing so much within [`PROMPT`].
+const CLEARING_BYTES: usize = 64 << 10;
+const PROMPT: Duration = Duration::from_secs(2);
 
-/// One standby's record of its calls to the leader of one term.
-#[derive(Default)]
 pub(crate) struct Contact {
-    term: Option<Term>,
-    renewals_since_check: u32,
-    /// For how many more checks the last trouble of the network explains a wait.
-    checks_explained: u32,
-    score: u32,
-    is_singled_out: bool,
-    is_cut_off: bool,
+    checks: u32,
+    /// The check at which it is cut off.
+    due: u32,
+    linked_in: Option<Term>,
+    standing: Standing,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Standing {
+    Trusted,
+    SingledOut,
+    Blamed,
+}
+
+/// An exchange that has been begun.
+pub(crate) struct Exchange {
+    pub bytes: usize,
+    began: u32,
+}
+
+impl Default for Contact {
+    fn default() -> Contact {
+        Contact { checks: 0, due: DEADLINE, linked_in: None, standing: Standing::Trusted }
+    }
 }
 
 impl Contact {
+    pub fn check(&mut self) {
+        self.checks += 1;
+    }
+
     pub fn note_link(&mut self, term: Term) {
-        if self.term == Some(term) {
-            // The last link was lost while the leader had a majority without this standby.
-            self.is_singled_out = true;
-        } else {
-            *self = Contact { term: Some(term), ..Contact::default() };
+        // The last link was lost while the leader had a majority without this coordinator.
+        if self.linked_in.replace(term) == Some(term) {
+            self.note_singled_out();
         }
     }
 
-    /// `is_singled_out` says that the leader finds this host slower than the others.
-    pub fn note_renewal(&mut self, is_singled_out: bool) {
-        self.renewals_since_check = self.renewals_since_check.saturating_add(1);
-        self.is_singled_out |= is_singled_out;
-    }
-
-    /// Called once a second.
-    pub fn check(&mut self, has_network_trouble: bool) {
-        let is_held_up = std::mem::take(&mut self.renewals_since_check) < MIN_RENEWALS;
-        self.checks_explained =
-            if has_network_trouble { CHECKS_THAT_TROUBLE_EXPLAINS } else { self.checks_explained.saturating_sub(1) };
-        if is_held_up && self.checks_explained > 0 {
-            let limit = if self.is_singled_out { CUT_OFF_SCORE } else { DOUBTFUL_SCORE };
-            self.score = limit.min(self.score + 1);
-        } else {
-            self.score = self.score.saturating_sub(1);
-            self.is_singled_out &= self.score > 0;
+    /// The leader finds this host slower than the other coordinators'.
+    pub fn note_singled_out(&mut self) {
+        if self.standing == Standing::Trusted {
+            self.standing = Standing::SingledOut;
         }
-        self.is_cut_off = self.score == CUT_OFF_SCORE || self.is_cut_off && self.score > DOUBTFUL_SCORE;
     }
 
-    /// Whether its network has long held up its calls, whoever is at fault.
-    pub fn is_doubtful(&self) -> bool {
-        self.score >= DOUBTFUL_SCORE
+    pub fn note_network_trouble(&mut self) {
+        if self.standing == Standing::SingledOut {
+            self.standing = Standing::Blamed;
+            self.due = self.due.min(self.checks + DEADLINE_ONCE_BLAMED);
+        }
     }
 
-    pub fn is_cut_off(&self) -> bool {
-        self.is_cut_off
+    pub fn begin_exchange(&self) -> Exchange {
+        let bytes = if self.standing == Standing::Trusted { LARGE_PACKET_BYTES } else { CLEARING_BYTES };
+        Exchange { bytes, began: self.checks }
+    }
+
+    pub fn note_success(&mut self, exchange: Exchange, took: Duration) {
+        if exchange.bytes == CLEARING_BYTES && took <= PROMPT {
+            self.standing = Standing::Trusted;
+        }
+        if self.standing != Standing::Blamed {
+            self.due = self.due.max(exchange.began + DEADLINE);
+        }
+    }
+
+    pub fn is_overdue(&self) -> bool {
+        self.checks >= self.due
     }
 }
 
@@ -75,67 +99,67 @@ impl Contact {
 mod tests {
     use super::*;
 
-    fn linked() -> Contact {
+    /// Makes exchanges of so many seconds each, and returns the second at which the deadline passes, if it does.
+    fn overdue_after(contact: &mut Contact, seconds: u32, mut each_second: impl FnMut(&mut Contact)) -> Option<u32> {
+        let mut exchange = contact.begin_exchange();
+        (1..200).find(|second| {
+            contact.check();
+            each_second(contact);
+            if second % seconds == 0 {
+                let done = std::mem::replace(&mut exchange, contact.begin_exchange());
+                contact.note_success(done, Duration::from_secs(seconds.into()));
+            }
+            contact.is_overdue()
+        })
+    }
+
+    fn blame(contact: &mut Contact) {
+        contact.note_singled_out();
+        contact.note_network_trouble();
+    }
+
+    #[test]
+    fn new_links_and_terms_do_not_put_the_deadline_off() {
+        let link_anew = |contact: &mut Contact| contact.note_link(Term(contact.checks.into()));
+        assert_eq!(overdue_after(&mut Contact::default(), u32::MAX, link_anew), Some(DEADLINE));
+    }
+
+    #[test]
+    fn nor_do_slow_exchanges_over_a_blamed_network_but_one_prompt_one_does() {
         let mut contact = Contact::default();
-        contact.note_link(Term(1));
-        contact
-    }
-
-    fn pass(contact: &mut Contact, seconds: u32, renewals: u32, has_network_trouble: bool) {
-        for _ in 0..seconds {
-            (0..renewals).for_each(|_| contact.note_renewal(false));
-            contact.check(has_network_trouble);
-        }
+        assert_eq!(overdue_after(&mut contact, 3, blame), Some(1 + DEADLINE_ONCE_BLAMED));
+        contact.note_success(contact.begin_exchange(), PROMPT);
+        assert!(!contact.is_overdue());
     }
 
     #[test]
-    fn new_links_and_lucky_seconds_do_not_hide_a_lossy_network() {
-        let mut contact = linked();
-        for _ in 0..6 {
+    fn links_that_keep_breaking_on_a_lossy_network_are_blamed() {
+        let relink = |contact: &mut Contact| {
             contact.note_link(Term(1));
-            pass(&mut contact, 1, 10, false);
-            pass(&mut contact, 5, 1, true);
-        }
-        assert!(contact.is_cut_off());
-        pass(&mut contact, 5, 10, false);
-        assert!(!contact.is_cut_off());
-    }
-
-    #[test]
-    fn waits_for_lost_replies_count_though_this_kernel_sees_few_losses() {
-        let mut contact = linked();
-        contact.note_link(Term(1));
-        for _ in 0..4 {
-            pass(&mut contact, 1, 1, true);
-            pass(&mut contact, 4, 0, false);
-        }
-        assert!(contact.is_cut_off());
+            contact.note_network_trouble();
+        };
+        assert_eq!(overdue_after(&mut Contact::default(), 3, relink), Some(2 + DEADLINE_ONCE_BLAMED));
     }
 
     #[test]
     fn a_starved_standby_is_not_cut_off() {
-        let mut contact = linked();
-        contact.check(true);
-        for _ in 0..100 {
-            contact.note_renewal(true);
-            contact.check(false);
-            assert!(!contact.is_cut_off());
-        }
+        assert_eq!(overdue_after(&mut Contact::default(), 10, Contact::note_singled_out), None);
     }
 
     #[test]
     fn nor_is_one_whose_network_is_as_slow_as_the_others() {
-        let mut contact = linked();
-        pass(&mut contact, 100, 1, true);
-        assert!(!contact.is_cut_off());
+        assert_eq!(overdue_after(&mut Contact::default(), 10, Contact::note_network_trouble), None);
     }
 
     #[test]
-    fn nor_is_one_whose_partition_heals() {
-        let mut contact = linked();
-        pass(&mut contact, 35, 0, true);
+    fn nor_is_one_whose_partition_heals_in_time() {
+        let mut contact = Contact::default();
         contact.note_link(Term(1));
-        pass(&mut contact, 2, 1, true);
-        assert!(!contact.is_cut_off());
+        for _ in 0..DEADLINE - 3 {
+            contact.check();
+            contact.note_network_trouble();
+        }
+        contact.note_link(Term(1));
+        assert_eq!(overdue_after(&mut contact, 1, Contact::note_network_trouble), None);
     }
 }

@@ -4,8 +4,7 @@
 //! standby that lacks either *forwards* its new clients to the leader, as it also does while its host is degraded. If
 //! that lasts, it ends the sessions that it has, whose statements could only wait. It does so at once if the leader finds it unfit.
 //!
-//! A coordinator that has long had no leader at all ends its sessions too. It may be the one that is cut off, and a client
-//! tries another only when its connection breaks.
+//! All this needs a link that works. `contact` has the deadline for a coordinator that lacks one.
 //!
 //! Nothing here bears on an answer.
 
@@ -32,16 +31,14 @@ pub(crate) const CHECK_EVERY: Duration = Duration::from_secs(1);
 const CHECKS_TO_FORWARD: u32 = 3;
 /// After so many, the sessions are ended. The leader gives up on a host that is really down well before that.
 const CHECKS_TO_END_SESSIONS: u32 = 10;
-/// Longer than the slowest election on a starved cluster, and well within the minute in which service must resume.
-const CHECKS_WITHOUT_A_LEADER: u64 = 40;
 pub(crate) const UNFIT_REASON: &str = "its host is failing";
 
 #[derive(Default)]
 pub(crate) struct Fitness {
     verdict: watch::Sender<Verdict>,
     leaders_commit: AtomicU64,
-    /// Checks are counted, and not time, so that a process that has been paused gives the leader a chance.
-    checks_without_a_leader: AtomicU64,
+    /// How many entries the leader had applied, when a statement last asked.
+    leaders_entries: AtomicU64,
 }
 
 #[derive(Clone, Default, PartialEq)]
@@ -84,28 +81,6 @@ impl Fitness {
 
     /// Returns the reason, once the sessions are to be ended.
     pub async fn lost(&self) -> String {
-        tokio::select! {
-            reason = self.judged_lost() => reason,
-            () = self.long_without_a_leader() => "it cannot reach a leading coordinator".to_owned(),
-        }
-    }
-
-    /// A leader that has a majority has answered.
-    pub fn note_leader(&self) {
-        self.checks_without_a_leader.store(0, Relaxed);
-    }
-
-    pub fn is_long_without_a_leader(&self) -> bool {
-        self.checks_without_a_leader.load(Relaxed) > CHECKS_WITHOUT_A_LEADER
-    }
-
-    async fn long_without_a_leader(&self) {
-        while self.checks_without_a_leader.fetch_add(1, Relaxed) < CHECKS_WITHOUT_A_LEADER {
-            sleep(CHECK_EVERY).await;
-        }
-    }
-
-    async fn judged_lost(&self) -> String {
         let mut verdict = self.verdict.subscribe();
         loop {
             match &*verdict.borrow_and_update() {
@@ -121,6 +96,10 @@ impl Fitness {
         self.leaders_commit.store(commit.0, Relaxed);
     }
 
+    pub fn note_leaders_entries(&self, entries: u64) {
+        self.leaders_entries.store(entries, Relaxed);
+    }
+
     pub async fn keep_checking(&self, me: CoordinatorId, link: &Link, log: &LocalLog) -> Infallible {
         self.verdict.send_replace(Verdict::Fit);
         let Transport::Remote(network, _) = &link.transport else { return std::future::pending().await };
@@ -128,11 +107,12 @@ impl Fitness {
         let mut set_aside = BTreeMap::new();
         let mut lagged = 0;
         loop {
-            let due = self.leaders_commit.load(Relaxed);
-            let applied = log.read(|state| state.commit().0);
+            let entries = log.entries_applied();
+            let is_behind = entries < self.leaders_entries.load(Relaxed)
+                || log.read(|state| state.commit().0) < self.leaders_commit.load(Relaxed);
             sleep(CHECK_EVERY).await;
             // A log that is catching up is not stuck.
-            let is_stuck = applied < due && log.read(|state| state.commit().0) == applied;
+            let is_stuck = is_behind && log.entries_applied() == entries;
             lagged = if is_stuck { lagged + 1 } else { 0 };
             let Ok(roster) = link.call(GetRoster { link: link.id }).await else { continue };
             let layout = log.layout();

@@ -24,6 +24,7 @@ model::formats! {
     struct LiveLeases { 0 => next: LeaseId, 1 => live: Vec<LeaseId> }
     struct SessionEntry { 0 => pid: i32, 1 => role: RoleId }
     struct RowCountUpdate { 0 => version: u64, 1 => through: CommitNumber, 2 => counts: Vec<(StorageId, u64)> }
+    struct Latest { 0 => commit: CommitNumber, 1 => row_counts: RowCountUpdate, #[skippable(V7)] 2 => entries: Option<u64> }
     struct IdCounts { 0 => storages: usize, 1 => objects: usize, 2 => roles: usize }
     struct FreshIds { 0 => storages: Vec<u64>, 1 => objects: Vec<ObjectId>, 2 => roles: Vec<RoleId> }
     struct Opened { 0 => link: LinkId, 1 => term: Term, 2 => queries_numbered: u64, 3 => news: Arc<News>, #[advisory(V3)] 4 => inherited: Vec<(LeaseId, TxnId)> }
@@ -70,7 +71,7 @@ model::formats! {
     }
     #[since(V2)] call OpenSession { 0 => link: LinkId, 1 => lease: LeaseId, 2 => session: SessionEntry, 3 => role: Arc<Role> }
     #[since(V2)] call LatestCommit { 0 => link: LinkId, 1 => attestation: Attestation, 2 => row_counts: u64 }
-    #[since(V2)] call AwaitCommit { 0 => link: LinkId, 1 => commit: CommitNumber }
+    #[since(V2)] call AwaitCommit { 0 => link: LinkId, 1 => commit: CommitNumber, #[skippable(V7)] 2 => entries: u64 }
     #[since(V2)] call PermitMemoryRetry { 0 => link: LinkId, 1 => lease: LeaseId }
     #[since(V3)] call AwaitRecall { 0 => link: LinkId, 1 => lease: LeaseId, 2 => urgency: Recall }
     #[since(V3)] call GiveBackMemory { 0 => link: LinkId, 1 => lease: LeaseId }

@@ -191,14 +191,15 @@ impl LeaderHandle {
 
     // Snapshots and transactions. `transaction` has `begin`.
 
-    /// Pins every commit that was acknowledged, or that any statement had seen, before the call.
+    /// Pins every entry of the log that was acknowledged, or that any statement had seen, before the call.
     pub async fn snapshot(&self) -> Result<Snapshot> {
         let ask = |link: &Link| LatestCommit {
             link: link.id,
             attestation: self.log.attest(),
             row_counts: link.row_counts.lock().version,
         };
-        let ((commit, update), link) = self.ask(ask).await?;
+        let (Latest { commit, row_counts: update, entries }, link) = self.ask(ask).await?;
+        self.locator.fitness.note_leaders_entries(entries.unwrap_or_default());
         let row_counts = {
             let mut row_counts = link.row_counts.lock();
             row_counts.apply(update);
@@ -207,10 +208,11 @@ impl LeaderHandle {
         let is_behind = |_| no_leader().detail("This coordinator's copy of the log has fallen behind the leader's.");
         // The snapshot must see every row that its counts include, or stale statistics would pass for fresh.
         let commit = commit.max(row_counts.through);
-        let pinned = timeout(LOG_TIMEOUT, self.log.snapshot_through(commit)).await.map_err(is_behind)?;
-        // A standby can apply a commit before the leader does. If it showed that now, a later read elsewhere might lack it.
-        if pinned.commit() > commit {
-            self.ask(|link| AwaitCommit { link: link.id, commit: pinned.commit() }).await?;
+        let caught_up = self.log.snapshot_through(commit, entries.unwrap_or_default());
+        let pinned = timeout(LOG_TIMEOUT, caught_up).await.map_err(is_behind)?;
+        // A standby can apply an entry before the leader does. If it showed that now, a later read elsewhere might lack it.
+        if pinned.commit() > commit || entries.is_some_and(|entries| pinned.entries() > entries) {
+            self.ask(|link| AwaitCommit { link: link.id, commit: pinned.commit(), entries: pinned.entries() }).await?;
         }
         link.row_counts.lock().prune(pinned.commit(), pinned.catalog());
         Ok(Snapshot { pinned, term: link.term, row_counts })
@@ -258,7 +260,7 @@ impl LeaderHandle {
     pub async fn await_rollbacks(&self) {
         let leases = &self.locator.leases;
         let ended = leases.transactions_ended();
-        if *leases.ends_confirmed.borrow() >= ended {
+        if *leases.ends_confirmed.borrow() >= ended || self.locator.is_cut_off() {
             return;
         }
         let mut confirmed = leases.ends_confirmed.subscribe();

@@ -13,6 +13,7 @@
 //! | `handle`, `transaction`, `admitted` | what a session calls |
 //! | `exports` | lets a session on any coordinator share another's snapshot |
 //! | `locator` | makes a link to each leader in turn, and renews it |
+//! | `contact` | the deadline that ends the sessions of a coordinator that cannot work with a leader |
 //! | `fitness` | finds out if this standby cannot serve sessions, though the leader could |
 //! | `link`, `leases` | one link, and the leases that this process has |
 //! | `requests` | each request, and the leader's answer to it |

@@ -10,12 +10,14 @@ use std::time::Duration;
 
 use admission::Admission;
 use coordinator::{Coordinator, Leader, Leadership, LocalLog};
+use futures::future::select_all;
 use interconnect::{CallError, Network, PathWatch};
-use model::call::Call;
+use model::call::TrafficClass;
 use model::config::{COORDINATORS, ClusterConfig};
-use model::{CoordinatorId, QueryId, Result, Site, SqlError, Term};
+use model::{CommitNumber, CoordinatorId, QueryId, Result, Site, SqlError, Term};
+use parking_lot::Mutex;
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::LeaderHandle;
 use crate::contact::Contact;
@@ -23,7 +25,7 @@ use crate::exports::Exports;
 use crate::fitness::{CHECK_EVERY, Fitness, UNFIT_REASON};
 use crate::leases::Leases;
 use crate::link::{Link, Transport};
-use crate::requests::{self, OpenLink, Renew};
+use crate::requests::{self, AwaitCommit, OpenLink, Renew};
 use crate::server::{News, Server};
 
 /// Longer than an election takes, unless disks are slow to flush its votes.
@@ -39,6 +41,10 @@ const MAX_SILENCE: Duration = Duration::from_secs(20);
 /// While an election is under way, a silent leader is waited for only this long.
 const SILENCE_IN_ELECTION: Duration = Duration::from_secs(3);
 
+const EXCHANGE_EVERY: Duration = Duration::from_secs(2);
+/// Coordinators use it for nothing else, so an echo holds up no call.
+const EXCHANGE_CLASS: TrafficClass = TrafficClass::Files;
+
 /// Gives out [`LeaderHandle`]s. A coordinator process has one.
 pub struct Locator {
     coordinator: Arc<Coordinator>,
@@ -51,8 +57,10 @@ pub struct Locator {
     link: watch::Sender<Option<Arc<Link>>>,
     /// It is there while this process leads.
     server: watch::Sender<Option<Arc<Server>>>,
-    fitness: Fitness,
-    contact: watch::Sender<Contact>,
+    pub(crate) fitness: Fitness,
+    contact: Mutex<Contact>,
+    /// Follows `contact`.
+    is_overdue: watch::Sender<bool>,
     queries_numbered: AtomicU64,
 }
 
@@ -72,12 +80,14 @@ impl Locator {
             link: watch::Sender::default(),
             server: watch::Sender::default(),
             fitness: Fitness::default(),
-            contact: watch::Sender::default(),
+            contact: Mutex::default(),
+            is_overdue: watch::Sender::default(),
             queries_numbered: AtomicU64::new(1),
         });
         requests::serve(&locator.network, &locator.server.subscribe());
         tokio::spawn(locator.coordinator.clone().watch_dials(locator.network.clone()));
         tokio::spawn(locator.clone().follow_leaders());
+        tokio::spawn(locator.clone().keep_time());
         locator
     }
 
@@ -88,19 +98,20 @@ impl Locator {
 
     /// Waits out any election. Returns the leader if a new client is to be forwarded to it, rather than served here.
     pub async fn leader_to_forward_to(&self) -> Result<Option<CoordinatorId>> {
+        // A leader may have only just come within reach.
+        let _or_it_has_not = timeout(FIRST_LINK_TIMEOUT, self.in_touch()).await;
         let mut given_up = pin!(self.election_overdue());
         loop {
             let changed = self.coordinator.leadership_changed();
             match self.coordinator.leadership() {
                 Leadership::Here(leader) if leader.is_about_to_give_way().await => return Err(host_is_failing()),
                 Leadership::Here(_) => return Ok(None),
+                _ if self.is_cut_off() => return Err(out_of_touch()),
                 Leadership::Elsewhere(leader, _) => {
                     self.refuse_if_unfit().await?;
                     return Ok(self.fitness.is_impaired().then_some(leader));
                 }
-                Leadership::Unknown if self.is_unfit_and_unlinked() || self.is_cut_off() => {
-                    return Err(host_is_failing());
-                }
+                Leadership::Unknown if self.is_unfit_and_unlinked() => return Err(host_is_failing()),
                 Leadership::Unknown => tokio::select! {
                     biased;
                     () = changed => {}
@@ -118,13 +129,16 @@ impl Locator {
     /// Returns when it is no use to go on waiting for a leader.
     async fn election_overdue(&self) {
         let last_term = self.link.borrow().as_ref().map_or(Term(0), |link| link.term);
-        let _or_it_never_ends = timeout(SLOW_ELECTION_TIMEOUT, async {
+        let election = async {
             sleep(ELECTION_TIMEOUT).await;
             while self.coordinator.has_majority_after(last_term).await {
                 sleep(ELECTION_TIMEOUT).await;
             }
-        })
-        .await;
+        };
+        tokio::select! {
+            _ = timeout(SLOW_ELECTION_TIMEOUT, election) => {}
+            () = self.cut_off() => {}
+        }
     }
 
     /// A client that is forwarded would still depend on this process and its links. Drivers try their next address on 57P03.
@@ -135,7 +149,7 @@ impl Locator {
         let is_unfit = |link: &Arc<Link>| link.news.borrow().unfit.contains(&self.coordinator.id());
         let is_said_to_be_unfit = self.link.borrow().as_ref().is_some_and(is_unfit);
         // Its own verdict lags the news. A client that was let in between the two would be forwarded for as long as it stayed.
-        if is_said_to_be_unfit || self.fitness.is_unfit() || self.is_unfit_and_unlinked() || self.is_cut_off() {
+        if is_said_to_be_unfit || self.fitness.is_unfit() || self.is_unfit_and_unlinked() {
             return Err(host_is_failing());
         }
         Ok(())
@@ -146,19 +160,43 @@ impl Locator {
         tokio::select! {
             reason = self.fitness.lost() => reason,
             () = self.unfit_and_unlinked() => UNFIT_REASON.to_owned(),
-            () = self.cut_off() => "its network holds up its calls to the leading coordinator".to_owned(),
+            () = self.cut_off() => "it cannot reach a leading coordinator".to_owned(),
         }
     }
 
-    fn is_cut_off(&self) -> bool {
-        let contact = self.contact.borrow();
-        // A client whose session has just been ended for want of a leader must not wait here again.
-        contact.is_cut_off() || contact.is_doubtful() && self.fitness.is_long_without_a_leader()
+    /// While it leads a majority, no other coordinator could do better.
+    pub(crate) fn is_cut_off(&self) -> bool {
+        *self.is_overdue.borrow() && !matches!(self.coordinator.leadership(), Leadership::Here(_))
     }
 
-    /// Returns when this coordinator's network is too poor even to forward a client.
+    /// Returns when this coordinator has for too long been unable to work with a leader, and so cannot even forward a client.
     pub async fn cut_off(&self) {
-        let _the_sender_is_here = self.contact.subscribe().wait_for(Contact::is_cut_off).await.is_ok();
+        let mut is_overdue = self.is_overdue.subscribe();
+        while is_overdue.wait_for(|is_overdue| *is_overdue).await.is_ok() && !self.is_cut_off() {
+            sleep(RENEW_EVERY).await;
+        }
+    }
+
+    async fn in_touch(&self) {
+        while self.is_cut_off() {
+            sleep(RETRY_PAUSE).await;
+        }
+    }
+
+    fn update_contact(&self, update: impl FnOnce(&mut Contact)) {
+        let mut contact = self.contact.lock();
+        update(&mut contact);
+        let is_overdue = contact.is_overdue();
+        if self.is_overdue.send_if_modified(|was| std::mem::replace(was, is_overdue) != is_overdue) {
+            tracing::warn!(refuses_clients = is_overdue, "this coordinator's contact with the others has changed");
+        }
+    }
+
+    async fn keep_time(self: Arc<Self>) -> Infallible {
+        loop {
+            sleep(CHECK_EVERY).await;
+            self.update_contact(Contact::check);
+        }
     }
 
     /// A coordinator that cannot open connections has no link over which to hear that it is unfit.
@@ -191,11 +229,14 @@ impl Locator {
         link.news.borrow().linked.iter().copied().filter(|id| *id != self.coordinator.id()).collect()
     }
 
-    /// Waits for a link that has not ended.
+    /// Waits for a link that has not ended. Nothing waits once this coordinator is cut off, not even a commit.
     pub(crate) async fn link(&self) -> Result<Arc<Link>> {
         let mut given_up = pin!(self.election_overdue());
         let mut links = self.link.subscribe();
         loop {
+            if self.is_cut_off() {
+                return Err(out_of_touch());
+            }
             if let Some(link) = links.borrow_and_update().clone().filter(|link| !link.ended.is_cancelled()) {
                 return Ok(link);
             }
@@ -271,21 +312,59 @@ impl Locator {
         tokio::select! {
             () = superseded => {}
             never = self.keep_linked(leader, None, log) => match never {},
-            never = self.keep_checking_contact(leader) => match never {},
         }
     }
 
-    async fn keep_checking_contact(&self, leader: CoordinatorId) -> Infallible {
-        let mut path = PathWatch::default();
-        loop {
-            sleep(CHECK_EVERY).await;
-            let address = self.coordinator.config().motion_address(leader);
-            let has_trouble = path.has_had_trouble(&self.network, &address, Renew::TRAFFIC_CLASS);
-            let was_cut_off = self.is_cut_off();
-            self.contact.send_modify(|contact| contact.check(has_trouble));
-            if self.is_cut_off() != was_cut_off {
-                tracing::warn!(refuses_clients = !was_cut_off, "the network to coordinator {leader} has changed");
+    /// Returns when the deadline passes, so that the link ends, and with it every call that still waits.
+    async fn keep_in_contact(&self, link: &Link) {
+        let me = self.coordinator.id();
+        let config = self.coordinator.config();
+        let peers = config.coordinator_ids().filter(|peer| *peer != me && [me, *peer].contains(&link.leader));
+        let exchanges = select_all(peers.map(|peer| Box::pin(self.keep_exchanging(link, peer))));
+        let deadline = async {
+            self.in_touch().await;
+            self.cut_off().await;
+        };
+        tokio::select! {
+            (never, ..) = exchanges => match never {},
+            () = deadline => {}
+        }
+    }
+
+    async fn keep_exchanging(&self, link: &Link, peer: CoordinatorId) -> Infallible {
+        let address = || self.coordinator.config().motion_address(peer);
+        let exchanges = async {
+            loop {
+                let exchange = self.contact.lock().begin_exchange();
+                let began = Instant::now();
+                // Every leader has this commit, so the call only shows that the link works.
+                let call = AwaitCommit { link: link.id, commit: CommitNumber(0), entries: 0 };
+                let has_passed = self.network.echo(EXCHANGE_CLASS, &address(), exchange.bytes).await.is_ok()
+                    && link.call(call).await.is_ok();
+                // A leader without a majority still answers.
+                if has_passed && !matches!(self.coordinator.leadership(), Leadership::Unknown) {
+                    self.update_contact(|contact| contact.note_success(exchange, began.elapsed()));
+                    sleep_until(began + EXCHANGE_EVERY).await;
+                } else {
+                    sleep(RENEW_EVERY).await;
+                }
             }
+        };
+        let evidence = async {
+            let mut path = PathWatch::default();
+            loop {
+                sleep(CHECK_EVERY).await;
+                if path.has_had_trouble(&self.network, &address(), EXCHANGE_CLASS) {
+                    self.update_contact(Contact::note_network_trouble);
+                }
+                if self.is_singled_out(&link.news.borrow()) {
+                    self.update_contact(Contact::note_singled_out);
+                }
+            }
+        };
+        tokio::select! {
+            never = exchanges => never,
+            never = evidence => never,
         }
     }
 
@@ -318,11 +397,11 @@ impl Locator {
             self.leases.set_own_table(server.and_then(|server| server.table(opened.link).ok()));
             let link = Arc::new(Link::new(leader, transport, opened));
             let _ends_the_link = link.ended.clone().drop_guard();
-            self.note_leader();
-            self.contact.send_modify(|contact| contact.note_link(link.term));
+            self.update_contact(|contact| contact.note_link(link.term));
             self.link.send_replace(Some(link.clone()));
             tokio::select! {
                 () = self.keep_renewing(&link, log) => tracing::info!("the link to coordinator {leader} has ended"),
+                () = self.keep_in_contact(&link) => {}
                 never = self.fitness.keep_checking(self.coordinator.id(), &link, log) => match never {},
             }
         }
@@ -353,29 +432,16 @@ impl Locator {
                     self.leases.custody.lock().confirm(forfeits);
                     if is_standby {
                         self.coordinator.note_verdict(news.unfit.contains(&self.coordinator.id()));
-                        // A renewal changes no verdict, so it wakes nobody.
-                        self.contact.send_if_modified(|contact| {
-                            contact.note_renewal(self.is_singled_out(&news));
-                            false
-                        });
                     }
                     link.news.send_if_modified(|known| std::mem::replace(known, news) != *known);
                     self.leases.ends_confirmed.send_replace(transactions_ended);
                     self.fitness.note_leaders_commit(commit);
-                    self.note_leader();
                     let _due = timeout(RENEW_EVERY, self.leases.released.notified()).await;
                 }
                 Err(CallError::Refused(_)) => return,
                 Err(_) if self.has_waited_enough(answered_at) => return,
                 Err(_) => sleep(RETRY_PAUSE).await,
             }
-        }
-    }
-
-    /// A leader without a majority still answers its own link.
-    fn note_leader(&self) {
-        if !matches!(self.coordinator.leadership(), Leadership::Unknown) {
-            self.fitness.note_leader();
         }
     }
 
@@ -395,6 +461,11 @@ impl Locator {
 
 fn host_is_failing() -> SqlError {
     no_leader().detail("This coordinator's host is failing.").hint("Connect to another of the cluster's three.")
+}
+
+fn out_of_touch() -> SqlError {
+    let detail = "This coordinator has long been unable to work with a leader.";
+    no_leader().detail(detail).hint("Connect to another of the cluster's three.")
 }
 
 pub(crate) fn no_leader() -> SqlError {

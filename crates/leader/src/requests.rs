@@ -133,6 +133,14 @@ impl OpenLink {
     }
 }
 
+/// What a snapshot must include.
+pub(crate) struct Latest {
+    pub commit: CommitNumber,
+    pub row_counts: RowCountUpdate,
+    /// How many entries of the log, since not all are commits. A leader of release 0.5 does not say.
+    pub entries: Option<u64>,
+}
+
 #[derive(Clone, Copy, Default, PartialEq)]
 pub struct IdCounts {
     pub storages: usize,
@@ -162,21 +170,21 @@ requests! {
         server.open_session(table, lease, session, &role)
     }
 
-    /// Asks which commit a snapshot must include. `row_counts` is the version that the caller has.
+    /// Asks what a snapshot must include. `row_counts` is the version that the caller has.
     "leader.latest_commit": LatestCommit { attestation: Attestation, row_counts: u64 }
-        -> (CommitNumber, RowCountUpdate) = |server, _| {
-        let commit = server.leader.latest_commit(attestation).await?;
+        -> Latest = |server, _| {
+        let (commit, entries) = server.leader.latest_commit(attestation).await?;
         let mut counts = server.row_counts.lock();
         if let Some((followed, changed_rows)) = server.leader.take_followed_rows() {
             counts.add(followed, &changed_rows);
             server.log.read(|state| counts.prune(state.commit(), state.catalog()));
         }
-        Ok((commit, counts.since(row_counts)))
+        Ok(Latest { commit, row_counts: counts.since(row_counts), entries: Some(entries) })
     }
 
-    /// Waits until the leader has applied a commit that the caller has, so that no later snapshot anywhere can lack it.
-    "leader.await_commit": AwaitCommit { commit: CommitNumber } -> () = |server, _| {
-        server.leader.await_commit(commit).await
+    /// Waits until the leader has applied all that the caller has, so that no later snapshot anywhere can lack any of it.
+    "leader.await_commit": AwaitCommit { commit: CommitNumber, entries: u64 } -> () = |server, _| {
+        server.leader.await_commit(commit, entries).await
     }
 
     /// Waits for a query's turn, and says which copies are to run it.

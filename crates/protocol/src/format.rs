@@ -210,7 +210,7 @@ model::formats! {
         #[skippable(V6)] 5 => fuller_disk: Option<DiskSpace>,
     }
 
-    struct Outcomes { 0 => committed: OrdSet<TxnId>, 1 => forgotten_through: Option<TxnId> }
+    struct Outcomes { 0 => committed: OrdSet<TxnId>, 1 => forgotten_through: Option<TxnId>, #[since(V7)] 2 => order: Vector<TxnId> }
     struct ProbePlan { 0 => layout_version: u64, 1 => targets: Vec<ProbeTarget> }
 
     struct ProbeTarget {

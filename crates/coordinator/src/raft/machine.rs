@@ -33,6 +33,8 @@ const MAX_EMPTY_COMMITS: usize = 10_000;
 pub struct Applied {
     /// That entry's term.
     pub term: Term,
+    /// The length of the log up to and including it.
+    pub entries: u64,
     pub state: ClusterState,
     pub history: History,
     pub dropped_access: DroppedAccess,
@@ -46,12 +48,17 @@ impl Applied {
     fn starting_from((state, history): (ClusterState, History)) -> Applied {
         Applied {
             term: Term(0),
+            entries: 0,
             state,
             history,
             dropped_access: DroppedAccess::default(),
             empty_commits: OrdSet::new(),
             log_bytes: 0,
         }
+    }
+
+    pub fn includes(&self, commit: CommitNumber, entries: u64) -> bool {
+        self.state.commit() >= commit && self.entries >= entries
     }
 
     fn apply(&mut self, Proposal { commands, by, at }: &Proposal) -> Vec<Outcome> {
@@ -130,7 +137,8 @@ impl Machine {
         let log_bytes = self.applied.borrow().log_bytes;
         let (state, history) = decode(&snapshot.state)?;
         let dropped_access = self.applied.borrow().dropped_access.clone();
-        self.publish(Applied { term, state, history, dropped_access, empty_commits: OrdSet::new(), log_bytes })?;
+        let entries = snapshot.meta.last_log_id.next_index();
+        self.publish(Applied { term, entries, dropped_access, log_bytes, ..Applied::starting_from((state, history)) })?;
         self.meta = snapshot.meta.clone();
         Ok(())
     }
@@ -176,6 +184,7 @@ impl RaftStateMachine<Types> for Machine {
         while let Some((entry, responder)) = entries.try_next().await? {
             self.meta.last_log_id = Some(entry.log_id);
             next.term = term_of(entry.log_id);
+            next.entries = entry.log_id.index + 1;
             next.log_bytes += entry_size(&entry);
             let mut outcomes = Vec::new();
             match entry.payload {

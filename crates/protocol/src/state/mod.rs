@@ -422,7 +422,7 @@ impl ClusterState {
         self.commit = commit;
         self.catalog = catalog;
         self.dropped.extend(dropped.into_iter().map(|storage| (commit, storage)));
-        self.outcomes.record_commit(record.txn);
+        self.outcomes.record_commit(record.txn, self.version);
         let terms: Vec<_> = self.lineage.range(record.txn.term..=term).map(|(_, record)| *record).collect();
         self.lineage
             .extend(terms.into_iter().map(|record| (record.term, TermRecord { last_commit: commit, ..record })));
