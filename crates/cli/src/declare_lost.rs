@@ -8,18 +8,24 @@
 //!
 //! Coordinators that have all restarted also wait for every host to vouch for their log, and this command excuses one.
 //! That is safe unless the other hosts were restored from a backup.
+//!
+//! With a second log gone, nothing is safe: the last may be behind. Going on then takes the operator's word in so many words.
 
 use std::future::ready;
-use std::path::Path;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use coordinator::{ClusterStatus, DeclareLost, ExcuseHost, GetClusterStatus, SupportedVersions};
+use coordinator::{
+    AcceptLoss, ClusterStatus, DeclareLost, ExcuseHost, GetClusterStatus, GetJoinState, JoinState, SupportedVersions,
+};
+use futures::future::join_all;
 use futures::{StreamExt, stream};
-use interconnect::Network;
+use interconnect::{CallError, Network};
 use model::CoordinatorId;
-use model::config::Generations;
+use model::config::{ClusterConfig, Generations};
+use tokio::time::{Instant, sleep};
 
 use crate::folder::ClusterFolder;
 use crate::leader;
@@ -29,11 +35,78 @@ const HOST_TIMEOUT: Duration = Duration::from_secs(3);
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 const LEADER_TIMEOUT: Duration = Duration::from_secs(20);
 
-pub async fn declare_lost(dir: &Path, name: &str, old_hosts_too: bool) -> Result<()> {
-    let cluster = ClusterFolder::open_as_running(dir)?;
+/// A coordinator that waits for a log tries again every second, and an election follows.
+const ACCEPTANCE_TIMEOUT: Duration = Duration::from_secs(60);
+const REPEAT_INTERVAL: Duration = Duration::from_millis(200);
+const JOIN_STATE_TIMEOUT: Duration = Duration::from_secs(1);
+
+#[derive(clap::Args)]
+pub struct Options {
+    /// The folder given to `up`, or to `host` on any machine that is left
+    #[arg(long)]
+    dir: PathBuf,
+    /// The host that is gone
+    #[arg(long, required_unless_present = "accept_loss")]
+    host: Option<String>,
+    /// Also promise that no other silent host still runs a coordinator that has moved away from it
+    #[arg(long, requires = "host")]
+    old_hosts_too: bool,
+    /// Go on with the most recent log that is left, though it may lack confirmed commits
+    #[arg(long)]
+    accept_loss: bool,
+}
+
+pub async fn declare_lost(options: &Options) -> Result<()> {
+    let cluster = ClusterFolder::open_as_running(&options.dir)?;
+    if let Some(name) = &options.host {
+        declare_host_lost(&cluster, name, options).await?;
+    }
+    if options.accept_loss { accept_loss(&cluster).await } else { Ok(()) }
+}
+
+/// Of those of these coordinators that answer.
+pub async fn join_states(
+    network: &Arc<Network>,
+    config: &ClusterConfig,
+    coordinators: impl Iterator<Item = CoordinatorId>,
+) -> Vec<(CoordinatorId, JoinState)> {
+    let ask = async |id| {
+        let address = config.coordinator_address(id);
+        Some((id, tokio::time::timeout(JOIN_STATE_TIMEOUT, network.call(&address, &GetJoinState)).await.ok()?.ok()?))
+    };
+    join_all(coordinators.map(ask)).await.into_iter().flatten().collect()
+}
+
+async fn accept_loss(cluster: &ClusterFolder) -> Result<()> {
+    let config = &cluster.config;
+    let network = cluster.network()?;
+    let acceptance = AcceptLoss { config_digest: config.digest() };
+    let addresses: Vec<_> = config.coordinator_ids().map(|id| config.coordinator_address(id)).collect();
+    let tell = |address| tokio::time::timeout(CALL_TIMEOUT, network.call(address, &acceptance));
+    let deadline = Instant::now() + ACCEPTANCE_TIMEOUT;
+    while Instant::now() < deadline {
+        for answer in join_all(addresses.iter().map(|address| tell(address.as_str()))).await.into_iter().flatten() {
+            match answer {
+                Ok(true) => {
+                    println!(
+                        "The cluster goes on with the log that it has. Any commit that only another log had is lost."
+                    );
+                    return Ok(());
+                }
+                // Only the refusal of a leader that does not trust its log has a remedy to name.
+                Err(CallError::Refused(error)) if error.hint.is_some() => return Err(error.into()),
+                _ => {}
+            }
+        }
+        sleep(REPEAT_INTERVAL).await;
+    }
+    bail!("no coordinator has come to serve; `ledgerline status` says what they wait for")
+}
+
+async fn declare_host_lost(cluster: &ClusterFolder, name: &str, options: &Options) -> Result<()> {
     let config = &cluster.config;
     let lost = match config.coordinators_on(config.host_named(name)?).collect::<Vec<_>>()[..] {
-        [] => return excuse_witness(&cluster, name).await,
+        [] => return excuse_witness(cluster, name).await,
         [lost] => lost,
         _ => bail!("{name} runs a majority of the coordinators, and the cluster cannot go on without it"),
     };
@@ -43,11 +116,26 @@ pub async fn declare_lost(dir: &Path, name: &str, old_hosts_too: bool) -> Result
         let call = DeclareLost(lost);
         tokio::time::timeout(CALL_TIMEOUT, network.call(&address, &call)).await
     };
-    if let Ok(Ok(()) | Err(interconnect::CallError::Refused(_))) = tell(lost).await {
-        bail!("the coordinator on {name} is running, so it is not lost");
+    if let Ok(Ok(()) | Err(CallError::Refused(_))) = tell(lost).await {
+        let states = join_states(&network, config, [lost].into_iter()).await;
+        match states.first() {
+            Some((_, JoinState { missing_log: Some(_), .. })) if options.accept_loss => return Ok(()),
+            Some((_, JoinState { missing_log: Some(reason), .. })) => {
+                bail!("the coordinator on {name} is running, so it is not lost. It says: {reason}")
+            }
+            _ => bail!("the coordinator on {name} is running, so it is not lost"),
+        }
     }
-    if !old_hosts_too {
-        require_old_hosts(&cluster, &network, lost).await?;
+    let remaining = join_states(&network, config, config.coordinator_ids().filter(|peer| *peer != lost)).await;
+    if let Some((empty, _)) = remaining.iter().find(|(_, state)| state.has_no_log && !options.accept_loss) {
+        bail!(
+            "the coordinator on {} has no log, so {name} may have the only one with the last commits; nothing was changed. \
+             Start {name}. If its disk is gone for good, add --accept-loss",
+            config.host(config.coordinator_host(*empty)).name
+        );
+    }
+    if !options.old_hosts_too {
+        require_old_hosts(cluster, &network, lost).await?;
     }
     for peer in config.coordinator_ids().filter(|peer| *peer != lost) {
         let unreachable = || format!("start {} first", config.host(config.coordinator_host(peer)).name);
@@ -56,7 +144,7 @@ pub async fn declare_lost(dir: &Path, name: &str, old_hosts_too: bool) -> Result
     println!("The coordinators no longer wait for {name}. A machine started under that name will take its place.");
     if config.generations() != Generations::default() {
         println!(
-            "If they lack commits from around a coordinator's move, they still wait for a host that has those, and their logs say so."
+            "If they lack commits from around a coordinator's move, they still wait for a host that has those, and `status` says so."
         );
     }
     Ok(())

@@ -76,7 +76,7 @@ async fn knows_of_cluster(network: &Arc<Network>, config: &ClusterConfig, host: 
     let config_digest = config.digest();
     let address = config.host_process_address(host);
     // The witness comes first, since a host of an earlier build answers that too.
-    if call(network, &address, &AskWitness { config_digest, update: None }).await?.is_some()
+    if call(network, &address, &AskWitness { config_digest, update: None, may_put_off_flush: false }).await?.is_some()
         || call(network, &address, &KnowsOfCluster { config_digest }).await?
     {
         return Ok(true);

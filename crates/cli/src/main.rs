@@ -136,17 +136,7 @@ enum Command {
     /// Run a month-end close on a throwaway cluster, and kill a host in the middle of it
     Demo(demo::Options),
     /// Let the cluster restart without a host that is gone for good
-    DeclareLost {
-        /// The folder given to `up`, or to `host` on any machine that is left
-        #[arg(long)]
-        dir: PathBuf,
-        /// The host that is gone
-        #[arg(long)]
-        host: String,
-        /// Also promise that no other silent host still runs a coordinator that has moved away from it
-        #[arg(long)]
-        old_hosts_too: bool,
-    },
+    DeclareLost(declare_lost::Options),
     /// Started by a host process
     #[command(hide = true)]
     Coordinator {
@@ -216,9 +206,7 @@ fn run(command: Command) -> Result<()> {
             secrets::make(&config, &also_named, &no_longer_named)
         }
         Command::Demo(options) => block_on(demo::run(&options)),
-        Command::DeclareLost { dir, host, old_hosts_too } => {
-            block_on(declare_lost::declare_lost(&dir, &host, old_hosts_too))
-        }
+        Command::DeclareLost(options) => block_on(declare_lost::declare_lost(&options)),
         Command::Coordinator { parent, id, first } => server::run_coordinator(&parent, CoordinatorId(id), first),
         Command::Segment { parent, segment, slot } => server::run_segment(&parent, SegmentId(segment), Slot(slot)),
     }

@@ -18,6 +18,7 @@ use protocol::{
 };
 use roaring::RoaringBitmap;
 
+use crate::accept_loss::AcceptLoss;
 use crate::archive_calls::{
     AdvanceRestore, Backup, CancelRestore, PruneArchive, RestoreReport, SetArchive, StopArchive,
 };
@@ -35,6 +36,7 @@ use crate::layout::GetLayout;
 use crate::locks::{Grant, LockBatch, LockStatus};
 use crate::raft::{Attestation, Fence, IsCoordinatorStarved};
 use crate::rebalance::{AllowWritePause, CheckCertificate, CheckMemory, Grow, Replan, SetThrottle};
+use crate::rivals::AnnounceCluster;
 use crate::spreading::SpreadingStatus;
 use crate::succession::{GetClaims, GetFinalLocks, Holding};
 use crate::version::{HostVersions, PinFolder, RaiseVersion, SupportedVersions};
@@ -172,7 +174,9 @@ model::formats! {
         #[since(V2)] 2 => active: Option<FormatVersion>,
         #[skippable(V4)] 3 => pinned_at_start: Option<FormatVersion>,
     }
-    #[since(V2)] call AskWitness { 0 => config_digest: ConfigDigest, 1 => update: Option<WitnessUpdate> }
+    #[since(V2)] call AskWitness { 0 => config_digest: ConfigDigest, 1 => update: Option<WitnessUpdate>, #[skippable(V7)] 2 => may_put_off_flush: bool }
+    #[since(V7)] call AcceptLoss { 0 => config_digest: ConfigDigest }
+    #[since(V7)] call AnnounceCluster { 0 => config_digest: ConfigDigest, 1 => founding_nonce: u32, 2 => hosts: Vec<String> }
     #[since(V2)] call ShareContinuity { 0 => config_digest: ConfigDigest, 1 => is_log_current: Option<bool>, 2 => fence: Option<Fence> }
     #[since(V5)] call ReadClock {}
     // The name "supersede" is taken. A leader of version 5 still sends it, and ignores the refusal.

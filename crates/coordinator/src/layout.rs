@@ -83,6 +83,7 @@ impl Leader {
             let changed = self.applied().state.layout_after(&change)?;
             self.require_memory_for(&changed.after_plan()).await?;
         }
+        pause_points::reach("layout").await;
         tracing::info!("proposing {change:?}");
         let before = self.applied();
         let outcomes = match change {

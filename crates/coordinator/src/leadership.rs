@@ -84,6 +84,7 @@ impl Coordinator {
         let log = SetOnce::new();
         let coordinator =
             Arc::new(Coordinator { peers: peers.clone(), leadership, handovers, clients, checkups, log, failure });
+        crate::accept_loss::serve(&peers.network, &coordinator, joining.waiting.clone(), joining.rivals.clone());
         crate::archive_calls::serve(&peers.network, &coordinator);
         checkups::serve(&peers, &coordinator);
         cluster_status::serve(&peers.network, &coordinator);
@@ -155,6 +156,19 @@ impl Coordinator {
 
     pub fn leadership(&self) -> Leadership {
         self.leadership.borrow().clone()
+    }
+
+    /// Whether it has won the latest election that it knows of, even if it does not serve or has lost its majority.
+    pub fn is_elected(&self) -> bool {
+        self.log.get().is_some_and(|log| log.log.is_elected())
+    }
+
+    /// Gives up the leadership, and stays out of the election that follows.
+    pub async fn give_way(&self) {
+        self.peers.punctuality.abstain();
+        if let Some((log, standby)) = self.log.get().and_then(|it| Some((&it.log, it.log.most_advanced_standby()?))) {
+            log.hand_over_to(standby).await;
+        }
     }
 
     /// Whether another coordinator answers, and the two of them have left `term` behind. If so, a leader is on its way.

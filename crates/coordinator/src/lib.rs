@@ -33,6 +33,7 @@
 //! The decisions are the `protocol` crate's. This one owns the sockets, clocks and tasks, and runs them all on the
 //! runtime on which it was started, so that busy sessions on another cannot delay a heartbeat.
 
+mod accept_loss;
 mod archive_calls;
 mod archive_reach;
 mod archiving;
@@ -61,6 +62,7 @@ mod rebalance;
 mod rebuilding;
 mod remains;
 mod restoring;
+mod rivals;
 mod rollback;
 mod roster_file;
 mod routes;
@@ -74,6 +76,7 @@ mod version;
 mod vouching;
 mod witness_file;
 
+pub use accept_loss::AcceptLoss;
 pub use archive_calls::{AdvanceRestore, Backup, CancelRestore, PruneArchive, RestoreReport, SetArchive, StopArchive};
 pub use archive_calls::{PlanRollback, Promote, RestoreMode, RollbackPlan, Unfence};
 pub use archiving::ArchiveStatus;
@@ -96,8 +99,9 @@ pub use raft::fuzzing;
 pub use raft::{
     Arrivals, Attestation, DeclareLost, IsCoordinatorStarved, Predecessors, last_scrub, serve_retired_logs,
 };
-pub use raft::{Found, FoundingState, GetFoundingState};
+pub use raft::{Found, FoundingState, GetFoundingState, GetJoinState, JoinState};
 pub use rebalance::{AllowWritePause, CheckCertificate, CheckMemory, Grow, Replan, SetThrottle};
+pub use rivals::pass_on_announcements;
 pub use routes::{ReadPreference, Route};
 pub use snapshot::{ABSENCE_GRACE, ReleasableSnapshot, Snapshot};
 pub use spreading::{SpreadingProgress, SpreadingStatus};

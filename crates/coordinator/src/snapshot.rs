@@ -125,7 +125,7 @@ impl Leader {
     /// A standby that attests to this term makes a majority with the leader, so nobody else need be asked.
     pub async fn latest_commit(&self, attestation: Attestation) -> Result<(CommitNumber, u64)> {
         let is_confirmed = self.log.is_confirmed_by(self.term(), attestation);
-        if !is_confirmed || !self.vouching.is_vouched_for() || self.has_met_unknown_commit() {
+        if !is_confirmed || !self.vouching.is_vouched_for() || self.is_log_in_doubt() {
             self.require_current_log().await?;
         }
         let applied = self.applied();

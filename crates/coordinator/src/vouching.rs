@@ -32,6 +32,9 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 /// For a process that refuses connections, as one does that is about to start.
 const REDIAL_INTERVAL: Duration = Duration::from_millis(100);
 
+/// The longest that a commit waits for a prompt host. It is safe on its copies and in the log without one.
+const PROMPT_TIMEOUT: Duration = Duration::from_millis(250);
+
 /// An operator's word that a host is gone, and holds no commit that the others lack. It counts only for the leader that
 /// is asked, and is not stored: in a backup it would excuse a host that has since returned.
 pub struct ExcuseHost {
@@ -90,10 +93,20 @@ pub(crate) fn serve_continuity(peers: &Arc<Peers>, continuity: &Continuity) {
     });
 }
 
+#[derive(PartialEq)]
+enum Wanted {
+    Write,
+    Flush,
+}
+
 pub(crate) struct Vouching {
     witnesses: watch::Sender<Witnesses>,
     /// The latest commit whose acknowledgement has had to wait for the hosts.
     awaited: watch::Sender<Option<CommitNumber>>,
+    /// The latest commit that has waited for a prompt host.
+    prompted: watch::Sender<CommitNumber>,
+    /// The prompt hosts that answered their last call.
+    prompt_hosts: Mutex<BTreeSet<HostId>>,
     /// Set once the log is proven to have lost commits.
     alarm: watch::Sender<bool>,
     continuity: Continuity,
@@ -106,6 +119,8 @@ impl Vouching {
         Vouching {
             witnesses: watch::Sender::new(Witnesses::new(state)),
             awaited: watch::Sender::new(None),
+            prompted: watch::Sender::default(),
+            prompt_hosts: Mutex::default(),
             alarm: watch::Sender::new(false),
             continuity,
             continuous_standbys: Mutex::default(),
@@ -118,6 +133,10 @@ impl Vouching {
 
     pub async fn vouched_for(&self) {
         let _sender_is_here = self.witnesses.subscribe().wait_for(Witnesses::is_vouched_for).await.is_ok();
+    }
+
+    pub fn host_ahead(&self) -> Option<HostId> {
+        self.witnesses.borrow().host_ahead().map(|(host, _)| host)
     }
 
     pub fn is_alarmed(&self) -> bool {
@@ -148,6 +167,11 @@ impl Leader {
         self.unknown_commit().is_some()
     }
 
+    /// Whether [`Leader::require_current_log`] may fail though this leader has a majority.
+    pub(crate) fn is_log_in_doubt(&self) -> bool {
+        self.has_met_unknown_commit() || self.rival_error().is_some()
+    }
+
     /// Returns the holder's name, and its watermark.
     fn unknown_commit(&self) -> Option<(String, Watermark)> {
         let name = |host| self.layout().host(host).name.clone();
@@ -165,12 +189,15 @@ impl Leader {
         // if the leadership is confirmed after it was found.
         let unknown = self.unknown_commit();
         self.confirm().await?;
+        if let Some(rival) = self.rival_error() {
+            return Ok(Some(rival));
+        }
         if let Some((holder, Watermark { applied, txn })) = unknown {
             let problem = format!(
                 "the coordinators' log has lost commits: {holder} is ahead of it, at commit {applied} and transaction {txn}"
             );
-            let hint =
-                "Stop all the hosts and put the latest raft.redb files back; see \"Damage\" in docs/operating.md.";
+            let hint = "Stop all the hosts and put the latest raft.redb files back, or if they are gone restore \
+                from the archive; see \"Damage\" in docs/operating.md.";
             return Ok(Some(SqlError::new(SqlState::CANNOT_CONNECT_NOW, problem).hint(hint)));
         }
         Ok((!self.vouching.is_vouched_for()).then(|| self.not_yet_vouched_for()))
@@ -216,7 +243,7 @@ impl Leader {
 
     /// For work that already has its snapshot. It costs no round trip unless something is amiss.
     pub(crate) async fn refuse_if_log_has_lost_commits(&self) -> Result<()> {
-        if self.has_met_unknown_commit() { self.require_current_log().await } else { Ok(()) }
+        if self.is_log_in_doubt() { self.require_current_log().await } else { Ok(()) }
     }
 
     /// Returns whether the commit may be acknowledged. It may not if too few hosts have recorded it in time.
@@ -231,11 +258,20 @@ impl Leader {
         let required = witnesses.borrow().required_for(commit.applied, touches_segments);
         let is_recorded = |witnesses: &Witnesses| witnesses.enough_have_recorded(state, required);
         if is_recorded(&witnesses.borrow()) {
+            self.await_prompt_host(commit.applied).await;
             return true;
         }
         awaited.send_modify(|awaited| *awaited = Some(required).max(*awaited));
         let recorded = async { Ok(witnesses.subscribe().wait_for(is_recorded).await.is_ok()) };
         timeout(FAILOVER_TIMEOUT, self.while_leading(recorded)).await == Ok(Ok(true))
+    }
+
+    async fn await_prompt_host(&self, commit: CommitNumber) {
+        let Vouching { witnesses, prompted, prompt_hosts, .. } = &self.vouching;
+        let hosts = prompt_hosts.lock().clone();
+        prompted.send_modify(|prompted| *prompted = commit.max(*prompted));
+        let is_written = |it: &Witnesses| hosts.is_empty() || hosts.iter().any(|host| it.has_written(*host, commit));
+        let _or_both_are_slow = timeout(PROMPT_TIMEOUT, witnesses.subscribe().wait_for(is_written)).await.is_ok();
     }
 
     /// Makes an empty commit, and returns whether a log that lacks it would be noticed. Such a log may ask the hosts of
@@ -253,7 +289,7 @@ impl Leader {
     pub(crate) async fn consult_witnesses(&self) -> Infallible {
         let calls = async {
             let standbys = join_all(self.log.peers.others().map(|standby| self.keep_sharing_continuity(standby)));
-            tokio::join!(self.keep_asking_witnesses(), standbys)
+            tokio::join!(self.keep_asking_witnesses(), standbys, self.keep_announcing())
         };
         tokio::join!(self.reach_verdict(), calls);
         std::future::pending().await
@@ -282,36 +318,66 @@ impl Leader {
         loop {
             let layout = self.layout();
             let next_layout = applied.wait_for(|applied| !Arc::ptr_eq(applied.state.layout(), &layout));
+            let prompt = Witnesses::prompt_hosts(&layout);
+            self.vouching.prompt_hosts.lock().retain(|host| prompt.contains(host));
+            let calls = layout.host_ids().map(|host| self.keep_asking_witness(host, prompt.contains(&host)));
             tokio::select! {
-                _never = join_all(layout.host_ids().map(|host| self.keep_asking_witness(host))) => {}
+                _never = join_all(calls) => {}
                 is_running = next_layout.map(|applied| applied.is_ok()) => if !is_running { return },
             }
         }
     }
 
-    async fn keep_asking_witness(&self, host: HostId) -> Infallible {
+    async fn keep_asking_witness(&self, host: HostId, is_prompt: bool) -> Infallible {
         let peers = &self.log.peers;
         let witnesses = &self.vouching.witnesses;
         let address = self.layout().host_process_address(host, &peers.config);
         let config_digest = peers.config.digest();
         let mut awaited = self.vouching.awaited.subscribe();
+        let mut prompted = self.vouching.prompted.subscribe();
+        let mut may_put_off_flush = false;
         loop {
             let update = if self.has_met_unknown_commit() { None } else { witnesses.borrow().update_for(host) };
-            let question = AskWitness { config_digest, update };
+            let question = AskWitness { config_digest, update, may_put_off_flush };
             let Ok(Ok(held)) = timeout(CALL_TIMEOUT, peers.network.call(&address, &question)).await else {
+                self.vouching.prompt_hosts.lock().remove(&host);
                 sleep(REDIAL_INTERVAL).await;
                 continue;
             };
+            self.vouching.prompt_hosts.lock().extend(is_prompt.then_some(host));
             let applied = self.applied();
-            witnesses.send_modify(|witnesses| witnesses.heard(&applied.state, host, held));
-            let is_holding_up_commit = awaited.borrow_and_update().is_some_and(|commit| {
-                let witnesses = witnesses.borrow();
-                !witnesses.has_recorded(host, commit) && witnesses.update_for(host).is_some()
-            });
-            if !is_holding_up_commit || self.has_met_unknown_commit() {
-                let _due = timeout(HEARTBEAT, awaited.changed()).await;
+            let note = if may_put_off_flush { Witnesses::heard_unflushed } else { Witnesses::heard };
+            witnesses.send_modify(|witnesses| note(witnesses, &applied.state, host, held));
+            let mut wanted = self.wanted_of(host, is_prompt, &mut awaited, &mut prompted);
+            if wanted.is_none() || self.has_met_unknown_commit() {
+                tokio::select! {
+                    _ = timeout(HEARTBEAT, awaited.changed()) => {}
+                    _ = prompted.changed(), if is_prompt => {}
+                }
+                wanted = self.wanted_of(host, is_prompt, &mut awaited, &mut prompted);
             }
+            may_put_off_flush = wanted == Some(Wanted::Write);
         }
+    }
+
+    /// What some commit is waiting for this host to do, if another call could bring it about.
+    fn wanted_of(
+        &self,
+        host: HostId,
+        is_prompt: bool,
+        awaited: &mut watch::Receiver<Option<CommitNumber>>,
+        prompted: &mut watch::Receiver<CommitNumber>,
+    ) -> Option<Wanted> {
+        let awaited = *awaited.borrow_and_update();
+        let prompted = *prompted.borrow_and_update();
+        let witnesses = self.vouching.witnesses.borrow();
+        let has_update = witnesses.update_for(host).is_some();
+        if awaited
+            .is_some_and(|it| !witnesses.has_recorded(host, it) && (has_update || witnesses.has_written(host, it)))
+        {
+            return Some(Wanted::Flush);
+        }
+        (is_prompt && has_update && !witnesses.has_written(host, prompted)).then_some(Wanted::Write)
     }
 
     /// Gives a standby the verdict on the log now, so that once `status` has shown it, a failover waits for no host.

@@ -4,8 +4,9 @@
 //! *exchange*: an echo of full-size packets with the leader, and then a call over the link. The leader echoes with its standbys.
 //! One that has begun no successful exchange for [`DEADLINE`] is *cut off*, whatever the reason, and leaves its clients to the others.
 //!
-//! A slow exchange counts too, since the whole cluster may be busy, unless this host's network is *blamed*: the leader has singled
-//! the host out, and the kernel has lost or delayed packets, which no busy or paused process makes it do.
+//! The deadline comes sooner once the kernel has lost or delayed packets, which no busy or paused process makes it do.
+//! A slow exchange counts too, since the whole cluster may be busy, unless this host's network is *blamed*: it has such
+//! trouble, and the leader has singled the host out.
 //!
 //! Invariant: only an exchange puts the deadline off. No new link, term or small packet does.
 
@@ -15,10 +16,14 @@ use interconnect::LARGE_PACKET_BYTES;
 use model::Term;
 
 /// In checks, of which there is one a second, so that a process that has been paused gives the leader a chance.
-/// A starved leader is replaced in less. It leaves a client 10 s to give up on this address, within a wait of 40 s.
+/// A starved leader is replaced in less.
 const DEADLINE: u32 = 25;
+/// The same network may take 10 s to tell a client, which then spends 10 s more on this address. All of that must fit in 40 s.
+const DEADLINE_AMID_TROUBLE: u32 = 15;
 /// Slow exchanges will have counted while the leader made up its mind, so blame leaves no more of the deadline than this.
-const DEADLINE_ONCE_BLAMED: u32 = 12;
+const DEADLINE_ONCE_BLAMED: u32 = 8;
+/// A leader looks into its own network after this long, so that the standbys can have another before their deadline.
+const LEADERS_DOUBT: u32 = 5;
 /// A host that has been singled out clears itself by echoing so much within [`PROMPT`].
 const CLEARING_BYTES: usize = 64 << 10;
 const PROMPT: Duration = Duration::from_secs(2);
@@ -27,6 +32,8 @@ pub(crate) struct Contact {
     checks: u32,
     /// The check at which it is cut off.
     due: u32,
+    /// The check at which the last exchange that counted began.
+    worked_at: u32,
     linked_in: Option<Term>,
     standing: Standing,
 }
@@ -46,7 +53,7 @@ pub(crate) struct Exchange {
 
 impl Default for Contact {
     fn default() -> Contact {
-        Contact { checks: 0, due: DEADLINE, linked_in: None, standing: Standing::Trusted }
+        Contact { checks: 0, due: DEADLINE, worked_at: 0, linked_in: None, standing: Standing::Trusted }
     }
 }
 
@@ -70,6 +77,7 @@ impl Contact {
     }
 
     pub fn note_network_trouble(&mut self) {
+        self.due = self.due.min(self.worked_at + DEADLINE_AMID_TROUBLE);
         if self.standing == Standing::SingledOut {
             self.standing = Standing::Blamed;
             self.due = self.due.min(self.checks + DEADLINE_ONCE_BLAMED);
@@ -86,8 +94,13 @@ impl Contact {
             self.standing = Standing::Trusted;
         }
         if self.standing != Standing::Blamed {
-            self.due = self.due.max(exchange.began + DEADLINE);
+            self.worked_at = self.worked_at.max(exchange.began);
+            self.due = self.worked_at + DEADLINE;
         }
+    }
+
+    pub fn is_in_doubt(&self) -> bool {
+        self.checks >= self.worked_at + LEADERS_DOUBT
     }
 
     pub fn is_overdue(&self) -> bool {
@@ -125,7 +138,13 @@ mod tests {
     }
 
     #[test]
-    fn nor_do_slow_exchanges_over_a_blamed_network_but_one_prompt_one_does() {
+    fn a_network_that_passes_no_exchange_brings_it_forward() {
+        let overdue = overdue_after(&mut Contact::default(), u32::MAX, Contact::note_network_trouble);
+        assert_eq!(overdue, Some(DEADLINE_AMID_TROUBLE));
+    }
+
+    #[test]
+    fn over_a_blamed_network_only_a_prompt_exchange_counts() {
         let mut contact = Contact::default();
         assert_eq!(overdue_after(&mut contact, 3, blame), Some(1 + DEADLINE_ONCE_BLAMED));
         contact.note_success(contact.begin_exchange(), PROMPT);
@@ -148,14 +167,14 @@ mod tests {
 
     #[test]
     fn nor_is_one_whose_network_is_as_slow_as_the_others() {
-        assert_eq!(overdue_after(&mut Contact::default(), 10, Contact::note_network_trouble), None);
+        assert_eq!(overdue_after(&mut Contact::default(), 7, Contact::note_network_trouble), None);
     }
 
     #[test]
     fn nor_is_one_whose_partition_heals_in_time() {
         let mut contact = Contact::default();
         contact.note_link(Term(1));
-        for _ in 0..DEADLINE - 3 {
+        for _ in 0..DEADLINE_AMID_TROUBLE - 3 {
             contact.check();
             contact.note_network_trouble();
         }

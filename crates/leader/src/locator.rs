@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use admission::Admission;
 use coordinator::{Coordinator, Leader, Leadership, LocalLog};
-use futures::future::select_all;
-use interconnect::{CallError, Network, PathWatch};
+use futures::future::{join_all, select_all};
+use interconnect::{CallError, LinkTrial, Network, PathWatch};
 use model::call::TrafficClass;
 use model::config::{COORDINATORS, ClusterConfig};
 use model::{CommitNumber, CoordinatorId, QueryId, Result, Site, SqlError, Term};
@@ -88,6 +88,7 @@ impl Locator {
         tokio::spawn(locator.coordinator.clone().watch_dials(locator.network.clone()));
         tokio::spawn(locator.clone().follow_leaders());
         tokio::spawn(locator.clone().keep_time());
+        tokio::spawn(locator.clone().give_way_if_only_small_packets_pass());
         locator
     }
 
@@ -196,6 +197,25 @@ impl Locator {
         loop {
             sleep(CHECK_EVERY).await;
             self.update_contact(Contact::check);
+        }
+    }
+
+    /// Raft's heartbeats are small, so they would keep in office a leader with which nobody can work. It may not even serve yet.
+    async fn give_way_if_only_small_packets_pass(self: Arc<Self>) -> Infallible {
+        let is_in_doubt = || self.contact.lock().is_in_doubt() && self.coordinator.is_elected();
+        loop {
+            sleep(CHECK_EVERY).await;
+            if !is_in_doubt() {
+                continue;
+            }
+            let config = self.coordinator.config();
+            let standbys = config.coordinator_ids().filter(|id| *id != self.coordinator.id());
+            let addresses: Vec<_> = standbys.map(|id| config.motion_address(id)).collect();
+            let trials = join_all(addresses.iter().map(|address| self.network.try_link(address))).await;
+            if trials.contains(&LinkTrial::OnlySmallPackets) && !trials.contains(&LinkTrial::Passed) && is_in_doubt() {
+                tracing::warn!("giving up the leadership, since large packets reach neither standby");
+                self.coordinator.give_way().await;
+            }
         }
     }
 

@@ -67,7 +67,7 @@ pub use outage::Outage;
 pub use outcomes::TxnStatus;
 pub use probes::{ProbePlan, ProbeTarget};
 pub use read_balancer::{MemberHosts, ReadBalancer, RunningQuery};
-pub use rejoin::{LogStatus, Rejoin};
+pub use rejoin::{LogStatus, Rejoin, SKIPPED_TERMS};
 pub use replica::{CommitStore, Preparation, Readiness, Replica};
 pub use retention::{HistoryOrder, Retention};
 pub use space::{ClusterSpace, CopySpace};

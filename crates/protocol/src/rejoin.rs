@@ -1,6 +1,9 @@
-//! Decides whether the logs that a starting coordinator can reach hold every commit, in a cluster whose coordinators have moved.
+//! Decides whether the logs that a starting coordinator can reach hold every commit.
 //!
-//! Each acknowledged commit is on two coordinators. A move gives up one of the three logs, and the new process begins with
+//! Each acknowledged commit is on two coordinators. So if two logs are empty or unheard, the third may be behind, and only an
+//! operator can accept it.
+//!
+//! A move gives up one of the three logs on purpose, and the new process begins with
 //! none. So two coordinators are no longer enough to be sure: one may be that empty process, and the other may have been
 //! down while the third and the old process committed.
 //!
@@ -8,20 +11,23 @@
 //! all that it helped to acknowledge. And a host learns of a move only once that is committed, so a log without the entry
 //! is known to be short. The missing entries are then in the folder that the old process left behind.
 //!
-//! Invariant: no coordinator joins with a log that lacks a known move, while a log that may have it is unheard or gone.
+//! Invariant: unless an operator accepts the loss, no coordinator joins while two logs that may hold a commit are unheard or
+//! gone, nor with a log that lacks a known move while one that may have it is.
 
 use model::CoordinatorId;
 use model::config::{COORDINATORS, Generations};
 
 /// Far more elections than two coordinators hold before the first that wins has told their hosts of a move.
-const SKIPPED_TERMS: u64 = 64;
+pub const SKIPPED_TERMS: u64 = 64;
 
 /// What a starting coordinator has found out about itself or a peer.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum LogStatus {
     Present,
-    /// It has just moved, or has lost its disk.
+    /// It has no log, and may have had one.
     Empty,
+    /// It has just moved, and is sure that it has never had a log.
+    New,
     DeclaredLost,
     /// It is silent, and the starting coordinator's predecessor has answered in its place.
     Silent,
@@ -38,6 +44,11 @@ pub struct Rejoin {
 impl Rejoin {
     pub fn has_declaration(&self) -> bool {
         self.logs.contains(&LogStatus::DeclaredLost)
+    }
+
+    /// Whether both holders of some commit may be among the logs that are gone or unheard.
+    pub fn may_lack_commits(&self) -> bool {
+        self.logs.iter().filter(|log| !matches!(log, LogStatus::Present | LogStatus::New)).count() >= 2
     }
 
     /// Whether a log that ends with these generations has the entry of each known move.
@@ -70,7 +81,7 @@ impl Rejoin {
     pub fn may_join(&self, logged: Generations) -> bool {
         let is_accounted_for = |id: usize| match self.logs[id] {
             LogStatus::Present => true,
-            LogStatus::Empty => logged.0[id] < self.known.0[id],
+            LogStatus::Empty | LogStatus::New => logged.0[id] < self.known.0[id],
             LogStatus::DeclaredLost | LogStatus::Silent => false,
         };
         self.has_every_move(logged) || (0..COORDINATORS).all(is_accounted_for)

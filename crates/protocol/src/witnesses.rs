@@ -9,8 +9,9 @@
 //! Only the [hosts in use](crate::ClusterLayout::hosts_in_use) are counted. A host may be added before it has been
 //! started, or be emptied and stopped before it is retired, and neither may hold up a commit or a start.
 //!
-//! Only a term's first commit and the commits that touch no segment wait for the hosts. Any other is on two copies, and
-//! reaches the hosts in the background.
+//! Only a term's first commit and the commits that touch no segment wait for half of the hosts. Any other is on two copies, but
+//! those would discard it if an older log called it abandoned. So it waits for one of two *prompt* hosts, which need not flush
+//! more than twice a second, and reaches the others in the background.
 //!
 //! Invariant: a host's watermark is replaced only by a later one, from a log that knows both.
 
@@ -18,7 +19,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use model::{CommitNumber, HostId};
 
-use crate::{ClusterState, Watermark};
+use crate::{ClusterLayout, ClusterState, Watermark};
 
 /// A compare-and-swap of a host's watermark, so it does no harm late, twice, or from a log that has gone back in time.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -41,6 +42,8 @@ pub struct Witnesses {
     first_commit: CommitNumber,
     /// The last answer of each host, if the log knows it.
     held: BTreeMap<HostId, Option<Watermark>>,
+    /// The same, of the answers that were flushed.
+    flushed: BTreeMap<HostId, Option<Watermark>>,
     /// The hosts that an operator has declared lost.
     excused: BTreeSet<HostId>,
     latest: Option<Watermark>,
@@ -54,6 +57,7 @@ impl Witnesses {
         Witnesses {
             first_commit: state.commit().next(),
             held: BTreeMap::new(),
+            flushed: BTreeMap::new(),
             excused: BTreeSet::new(),
             latest: None,
             is_vouched_for: false,
@@ -61,8 +65,23 @@ impl Witnesses {
         }
     }
 
+    /// Two hosts, by choice in different racks, and without a coordinator along with which they might be restored.
+    pub fn prompt_hosts(layout: &ClusterLayout) -> Vec<HostId> {
+        let mut hosts = layout.hosts_in_use();
+        hosts.sort_by_key(|host| layout.coordinators.contains(host));
+        let Some((&first, others)) = hosts.split_first() else { return hosts };
+        let second = others.iter().copied().min_by_key(|host| layout.rack_of(*host) == layout.rack_of(first));
+        std::iter::once(first).chain(second).collect()
+    }
+
     /// Takes a host's answer. `state` must have been read after it came.
     pub fn heard(&mut self, state: &ClusterState, host: HostId, held: Option<Watermark>) {
+        self.heard_unflushed(state, host, held);
+        self.flushed.insert(host, self.held.get(&host).copied().flatten().filter(|known| Some(*known) == held));
+    }
+
+    /// The same for an answer that a power cut may undo.
+    pub fn heard_unflushed(&mut self, state: &ClusterState, host: HostId, held: Option<Watermark>) {
         if let Some(unknown) = held.filter(|watermark| !state.knows(*watermark)) {
             self.host_ahead.get_or_insert((host, unknown));
             return;
@@ -126,7 +145,12 @@ impl Witnesses {
     }
 
     pub fn has_recorded(&self, host: HostId, commit: CommitNumber) -> bool {
-        self.held.get(&host).is_some_and(|held| held.is_some_and(|held| held.applied >= commit))
+        self.flushed.get(&host).copied().flatten().is_some_and(|held| held.applied >= commit)
+    }
+
+    /// Whether the host holds this commit or a later one, flushed or not.
+    pub fn has_written(&self, host: HostId, commit: CommitNumber) -> bool {
+        self.held.get(&host).copied().flatten().is_some_and(|held| held.applied >= commit)
     }
 
     /// Whether half of the hosts hold this commit or a later one.
@@ -142,7 +166,7 @@ mod tests {
     use model::{Epoch, Term, TxnId};
 
     use super::*;
-    use crate::{ClusterLayout, Command, CommitRecord, Host, LayoutChange};
+    use crate::{Command, CommitRecord, Host, LayoutChange};
 
     #[test]
     fn hosts_that_were_added_and_hold_nothing_are_not_waited_for() {
@@ -170,6 +194,8 @@ mod tests {
         witnesses.heard(&state, HostId(0), Some(Watermark { applied, txn }));
         witnesses.review(&state);
         assert!(!witnesses.is_vouched_for() && !witnesses.enough_have_recorded(&state, applied));
+        witnesses.heard_unflushed(&state, HostId(1), Some(Watermark { applied, txn }));
+        assert!(witnesses.has_written(HostId(1), applied) && !witnesses.enough_have_recorded(&state, applied));
         witnesses.heard(&state, HostId(1), Some(Watermark { applied, txn }));
         assert!(witnesses.enough_have_recorded(&state, applied));
         witnesses.heard(&state, HostId(2), None);

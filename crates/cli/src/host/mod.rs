@@ -170,6 +170,7 @@ pub async fn run(options: Options) -> Result<()> {
     let directory = Directory::new(Arc::new(config));
     let coordinator_dirs = std::array::from_fn(|id| folder.dir_of(Process::Coordinator(CoordinatorId(id as u8))));
     coordinator::serve_retired_logs(&network, host, directory.clone(), coordinator_dirs);
+    coordinator::pass_on_announcements(&network, directory.clone());
     let discovery = Discovery::serve(network.clone(), directory.clone(), folder.0.clone());
     network.listen(&address).await.with_context(|| format!("host {name} cannot listen on {address}"))?;
 

@@ -32,7 +32,7 @@ use self::placement::Placement;
 use self::restore::RestoreReport;
 use crate::folder::{ClusterFolder, HostFolder, Notes, Process};
 use crate::list_processes::ListProcesses;
-use crate::{founding, leader};
+use crate::{declare_lost, founding, leader};
 
 const LEADER_TIMEOUT: Duration = Duration::from_secs(3);
 /// The leader calls every copy before it answers, and its answer lists them all.
@@ -243,7 +243,15 @@ impl Status {
             && founding::founding_states(network, config, config.coordinator_ids()).await
                 == [FoundingState::Awaited; COORDINATORS];
         let error = error.or_else(|| is_unfounded.then(|| UNFOUNDED.to_owned()));
-        let waiting = if leader.is_some() { awaited_copies(&roster, &layout) } else { awaited_coordinator(&processes) };
+        let leaderless = config.coordinator_ids().filter(|id| leader.is_none() && is_running(id));
+        let join_states = declare_lost::join_states(network, config, leaderless).await;
+        let missing_log = join_states.into_iter().find_map(|(_, it)| Some((it.missing_log?, it.needs_operator)));
+        let (error, waiting) = match missing_log {
+            Some((reason, true)) => (Some(reason), Vec::new()),
+            Some((reason, false)) => (error, vec![format!("A coordinator says: {reason}.")]),
+            None if leader.is_some() => (error, awaited_copies(&roster, &layout)),
+            None => (error, awaited_coordinator(&processes)),
+        };
         let hung = processes.iter().filter(|process| process.has_hung_load_folder);
         let hung_load_folders: Vec<_> = hung.map(|process| process.host.clone()).collect();
         let damaged = cluster_status.iter().flat_map(|cluster_status| &cluster_status.damaged_tables);

@@ -166,7 +166,7 @@ impl ReplicatedLog {
         is_stalled && self.unfenced_move().is_some()
     }
 
-    fn most_advanced_standby(&self) -> Option<CoordinatorId> {
+    pub fn most_advanced_standby(&self) -> Option<CoordinatorId> {
         let matched = self.raft.metrics().borrow_watched().replication.clone()?;
         self.peers.others().max_by_key(|peer| matched.get(peer).copied().flatten())
     }

@@ -26,10 +26,12 @@ use super::store::{Change, Image};
 pub(super) const FILE: &str = "raft.redb";
 /// A replacement for a damaged file, until it is complete.
 const DRAFT_FILE: &str = "raft.redb.new";
+/// Copies from before the log gave up some of its entries get this name and a rising number.
+const SUPERSEDED_FILE: &str = "raft.redb.superseded-";
 /// Damaged files get this name and a rising number.
 const DAMAGED_FILE: &str = "raft.redb.damaged-";
-/// So many are kept for diagnosis once the coordinator has a log again.
-const DAMAGED_FILES_KEPT: usize = 3;
+/// So many of each kind are kept once the coordinator is known to have all that they held.
+const OLD_FILES_KEPT: usize = 3;
 /// Reads are served from the [`Image`], so the cache has only to hold the pages being written.
 const CACHE_BYTES: usize = 4 << 20;
 
@@ -41,6 +43,8 @@ pub type OnFlush = Box<dyn FnOnce(io::Result<()>) + Send>;
 pub enum Job {
     Write(Change),
     CopyTo(PathBuf),
+    /// Keeps a copy of the file for good. If that fails, no later change is made.
+    SetAside,
     /// Sets the file aside as damaged, and puts one with these contents in its place.
     Rewrite(Box<Image>),
 }
@@ -57,7 +61,7 @@ impl Disk {
         let (database, image) = match load_guarded(&path, cluster) {
             Ok(loaded) => loaded,
             Err(error) if is_damage(&error) => {
-                let kept = next_damaged_path(dir)?;
+                let kept = next_path(dir, DAMAGED_FILE)?;
                 tracing::error!("the log is damaged ({error}); it is kept as {}", kept.display());
                 std::fs::rename(&path, kept)?;
                 load(&path, cluster).map_err(io::Error::other)?
@@ -92,14 +96,17 @@ impl Disk {
     }
 
     pub fn was_damaged(dir: &Path) -> io::Result<bool> {
-        Ok(!damaged_numbers(dir)?.is_empty())
+        Ok(!numbers_of(dir, DAMAGED_FILE)?.is_empty())
     }
 
     /// Only for a coordinator that has rejoined, and so holds all that those files did.
     pub fn remove_old_damaged_files(dir: &Path) -> io::Result<()> {
-        let numbers = damaged_numbers(dir)?;
-        let mut old = numbers.iter().rev().skip(DAMAGED_FILES_KEPT);
-        old.try_for_each(|number| std::fs::remove_file(damaged_path(dir, *number)))
+        remove_old(dir, DAMAGED_FILE)
+    }
+
+    /// Only while the hosts vouch for the log, and so show that those files have no acknowledged commit that it lacks.
+    pub fn remove_old_superseded_files(dir: &Path) -> io::Result<()> {
+        remove_old(dir, SUPERSEDED_FILE)
     }
 
     pub fn submit(&self, job: Job, on_flush: OnFlush) {
@@ -109,20 +116,21 @@ impl Disk {
     }
 }
 
-fn damaged_path(dir: &Path, number: u64) -> PathBuf {
-    dir.join(format!("{DAMAGED_FILE}{number}"))
+fn remove_old(dir: &Path, kind: &str) -> io::Result<()> {
+    let mut old = numbers_of(dir, kind)?.into_iter().rev().skip(OLD_FILES_KEPT);
+    old.try_for_each(|number| std::fs::remove_file(dir.join(format!("{kind}{number}"))))
 }
 
-fn next_damaged_path(dir: &Path) -> io::Result<PathBuf> {
-    Ok(damaged_path(dir, damaged_numbers(dir)?.last().map_or(1, |last| last + 1)))
+fn next_path(dir: &Path, kind: &str) -> io::Result<PathBuf> {
+    Ok(dir.join(format!("{kind}{}", numbers_of(dir, kind)?.last().map_or(1, |last| last + 1))))
 }
 
 /// Oldest first.
-fn damaged_numbers(dir: &Path) -> io::Result<Vec<u64>> {
+fn numbers_of(dir: &Path, kind: &str) -> io::Result<Vec<u64>> {
     let mut numbers = Vec::new();
     for entry in std::fs::read_dir(dir)? {
         let name = entry?.file_name();
-        numbers.extend(name.to_str().and_then(|name| name.strip_prefix(DAMAGED_FILE)?.parse::<u64>().ok()));
+        numbers.extend(name.to_str().and_then(|name| name.strip_prefix(kind)?.parse::<u64>().ok()));
     }
     numbers.sort_unstable();
     Ok(numbers)
@@ -199,6 +207,10 @@ impl Writer {
                         self.flush_together(&mut writes)?;
                         on_done(std::fs::copy(self.dir.join(FILE), path).map(drop));
                     }
+                    Job::SetAside => {
+                        self.flush_together(&mut writes)?;
+                        report(self.set_aside().map_err(Into::into), [on_done])?;
+                    }
                     Job::Rewrite(image) => {
                         self.flush_together(&mut writes)?;
                         report(self.rewrite(image), [on_done])?;
@@ -219,6 +231,21 @@ impl Writer {
         report(outcome.unwrap_or_else(|error| Err(error.into())), callbacks)
     }
 
+    fn set_aside(&self) -> io::Result<()> {
+        let draft = self.dir.join(DRAFT_FILE);
+        let kept = next_path(&self.dir, SUPERSEDED_FILE)?;
+        let copied = std::fs::copy(self.dir.join(FILE), &draft).and_then(|_| std::fs::File::open(&draft)?.sync_all());
+        if let Err(error) = copied {
+            tracing::error!("cannot keep a copy of the log before it gives up some entries: {error}");
+            let _it_only_takes_room = std::fs::remove_file(draft);
+            return Err(error);
+        }
+        std::fs::rename(draft, &kept)?;
+        tracing::warn!("the log may have entries that the leader's lacks, so it is kept as {}", kept.display());
+        // Without this, a power cut could take the copy after those entries have been overwritten.
+        std::fs::File::open(&self.dir)?.sync_all()
+    }
+
     /// A crash leaves either the old file or the new one.
     fn rewrite(&mut self, image: Box<Image>) -> Result<(), redb::Error> {
         let path = self.dir.join(FILE);
@@ -231,7 +258,7 @@ impl Writer {
         let (database, _) = load(&draft, self.cluster)?;
         flush(&database, &[Change::Lost(image.lost), Change::Replace(image)])?;
         if is_present {
-            std::fs::hard_link(&path, next_damaged_path(&self.dir)?)?;
+            std::fs::hard_link(&path, next_path(&self.dir, DAMAGED_FILE)?)?;
         }
         std::fs::rename(draft, path)?;
         // Without this, a power cut could bring back the old file, which lacks whatever is acknowledged from now on.
@@ -307,7 +334,7 @@ fn set_field<T: Format>(
     Ok(())
 }
 
-fn encode_entry(entry: &Entry) -> io::Result<Vec<u8>> {
+pub(super) fn encode_entry(entry: &Entry) -> io::Result<Vec<u8>> {
     encode(&EntryRecord::from(entry.clone()))
 }
 

@@ -45,6 +45,8 @@ const ASK_HOST_AFTER: Duration = Duration::from_millis(600);
 const HOST_TIMEOUT: Duration = Duration::from_secs(5);
 /// The standbys stand this far apart, so that they do not split the vote.
 const STAGGER: Duration = Duration::from_millis(150);
+/// A leader that gives way has the most recent log, and would win again. The others need no longer than this to elect one.
+const ABSTENTION: Duration = Duration::from_secs(20);
 /// The time that elections are given stops doubling after so many have failed.
 const MAX_DOUBLINGS: u64 = 3;
 
@@ -70,6 +72,7 @@ pub struct Punctuality {
     starved_since: Mutex<Option<LeaderMessage>>,
     /// When this process's timers were last seen to run.
     looked_at: Mutex<Instant>,
+    abstains_until: Mutex<Instant>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -88,7 +91,17 @@ impl Punctuality {
             last_message: Mutex::default(),
             starved_since: Mutex::default(),
             looked_at: Mutex::new(Instant::now()),
+            abstains_until: Mutex::new(Instant::now()),
         }
+    }
+
+    /// Keeps this coordinator from standing for a while.
+    pub fn abstain(&self) {
+        *self.abstains_until.lock() = Instant::now() + ABSTENTION;
+    }
+
+    fn abstains(&self) -> bool {
+        Instant::now() < *self.abstains_until.lock()
     }
 
     pub fn timeout_scale(&self) -> TimeoutScale {
@@ -205,7 +218,7 @@ async fn hold_back_the_timer(peers: &Peers, raft: &Raft, store: &Store) -> Infal
         let limit = punctuality.timeout_scale().stretch(TIMER_SILENCE);
         let is_leader_silent = |last: LeaderMessage| last.at.elapsed() >= limit && awake_since.elapsed() >= PAUSE;
         let may_stand = punctuality.last_message().is_none_or(is_leader_silent) && elections.has_had_its_time(peers.me);
-        raft.runtime_config().elect(may_stand);
+        raft.runtime_config().elect(may_stand && !punctuality.abstains());
         let due = Instant::now() + LOOK_EVERY;
         tokio::time::sleep_until(due).await;
         let delay = due.elapsed();
@@ -237,7 +250,11 @@ async fn consult_the_leaders_host(peers: &Peers, raft: &Raft, store: &Store) -> 
         let stand = async {
             tokio::time::sleep_until(stand_at).await;
             punctuality.note_own_delay(stand_at.elapsed());
-            if is_first_question && is_still_silent() && punctuality.timeout_scale().is_ordinary() {
+            if is_first_question
+                && is_still_silent()
+                && !punctuality.abstains()
+                && punctuality.timeout_scale().is_ordinary()
+            {
                 tracing::info!("coordinator {} and its host are silent", last.leader);
                 // If Raft has stopped, `next_election` says so.
                 let _ = raft.trigger().elect(true).await;

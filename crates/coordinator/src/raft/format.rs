@@ -24,6 +24,7 @@ use super::predecessor::{InspectPredecessor, Retire};
 use super::rejoin::{Inspect, Memory};
 use super::retired_logs::InspectRetiredLogs;
 use super::store::{Image, StoredSnapshot};
+use super::waiting::{GetJoinState, JoinState};
 use super::{Entry, LogId, Proposal, SnapshotMeta, Types, Vote};
 
 model::formats! {
@@ -88,6 +89,7 @@ model::formats! {
         #[skippable(V3)] 3 => has_continuity: bool,
         #[skippable(V3)] 4 => sends_pieces: bool,
         #[skippable(V4)] 5 => is_first_caller: bool,
+        #[skippable(V7)] 6 => is_first_of_generation: bool,
     }
 
     call CopyImage {}
@@ -105,6 +107,8 @@ model::formats! {
     call DeclareLost(0 => coordinator: CoordinatorId)
     #[since(V6)] call Found { 0 => config_digest: ConfigDigest }
     #[since(V6)] call GetFoundingState {}
+    #[since(V7)] call GetJoinState {}
+    struct JoinState { 0 => has_no_log: bool, 1 => missing_log: Option<String>, 2 => needs_operator: bool }
     enum FoundingState { 0 => Unknown, 1 => Awaited, 2 => Founded }
     struct Fence { 0 => from: CoordinatorId, 1 => generations: Generations }
 }
@@ -403,10 +407,13 @@ pub struct InspectReply {
     has_continuity: bool,
     sends_pieces: bool,
     is_first_caller: bool,
+    is_first_of_generation: bool,
 }
 
 impl From<Memory> for InspectReply {
-    fn from(Memory { vote, last, has_lost_log, has_continuity, sends_pieces, is_first_caller }: Memory) -> Self {
+    fn from(
+        Memory { vote, last, has_lost_log, has_continuity, sends_pieces, is_first_caller, is_first_of_generation }: Memory,
+    ) -> Self {
         InspectReply {
             vote: vote.map(Into::into),
             last: last.map(Into::into),
@@ -414,13 +421,22 @@ impl From<Memory> for InspectReply {
             has_continuity,
             sends_pieces,
             is_first_caller,
+            is_first_of_generation,
         }
     }
 }
 
 impl From<InspectReply> for Memory {
     fn from(
-        InspectReply { vote, last, has_lost_log, has_continuity, sends_pieces, is_first_caller }: InspectReply,
+        InspectReply {
+            vote,
+            last,
+            has_lost_log,
+            has_continuity,
+            sends_pieces,
+            is_first_caller,
+            is_first_of_generation,
+        }: InspectReply,
     ) -> Self {
         Memory {
             vote: vote.map(Into::into),
@@ -429,6 +445,7 @@ impl From<InspectReply> for Memory {
             has_continuity,
             sends_pieces,
             is_first_caller,
+            is_first_of_generation,
         }
     }
 }

@@ -3,7 +3,8 @@
 //! openraft elects and replicates. We give it a `store` on a `disk`, a `transport` and a state `machine`, and add two
 //! things: `rejoin`, because a disk may go back in time, and `confirm`, the check of leadership that every statement makes.
 //! `bounds` and `backlog` keep the log and its snapshots small enough to hold in memory, and `pieces` copies them. `scrub` reads the disk back.
-//! `election` decides when a standby stands. `lost` keeps an operator's word that a peer is gone, and `founding` that the cluster is new.
+//! `election` decides when a standby stands. `lost` keeps an operator's word that a peer is gone, `founding` that the cluster is new,
+//! and `waiting` that a log which may be short will do.
 //! The members never change. A coordinator that moves keeps its id, and `fence` shuts out the process that it replaces.
 //! Before that, `departure` puts the whole log on the two that stay. `predecessor` lets the move finish if one of those dies,
 //! and `retired_logs` reads back the old process's folder if both fail.
@@ -27,6 +28,7 @@ mod retired_logs;
 mod scrub;
 mod store;
 mod transport;
+mod waiting;
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
@@ -42,6 +44,7 @@ use model::call::Call;
 use model::config::ClusterConfig;
 use model::directory::Directory;
 use model::{CommitNumber, CoordinatorId, HostId, Term};
+use openraft::rt::WatchReceiver;
 use openraft::{EmptyNode, SnapshotPolicy, alias};
 use protocol::{Command, Rejection};
 use tokio::sync::{Notify, SemaphorePermit, SetOnce, watch};
@@ -64,7 +67,9 @@ pub use self::rejoin::Continuity;
 pub use self::retired_logs::serve_retired_logs;
 pub use self::scrub::last_scrub;
 use self::store::Store;
+pub use self::waiting::{GetJoinState, JoinState, Waiting};
 use crate::clock::{ClusterClock, hosts_to_read};
+use crate::rivals::Rivals;
 
 const HEARTBEAT_MS: u64 = 200;
 /// A follower first waits out the leader's lease, which is the longer of these, so it stands after 2.5 to 3 seconds.
@@ -172,6 +177,8 @@ pub struct Joining {
     continuity: Continuity,
     first_callers: Arc<FirstCallers>,
     founding: Founding,
+    pub waiting: Waiting,
+    pub rivals: Arc<Rivals>,
 }
 
 impl Joining {
@@ -187,13 +194,27 @@ impl Joining {
         transport::serve(&peers, &raft, &store);
         confirm::serve(&peers, &raft, &store);
         let founding = Founding::serve(&peers, &store, had_a_log);
-        Ok(Joining { peers, store, raft, dir: dir.to_owned(), had_a_log, continuity, first_callers, founding })
+        let waiting = Waiting::serve(&peers, &store, had_a_log);
+        let rivals = Rivals::serve(&peers);
+        let dir = dir.to_owned();
+        Ok(Joining { peers, store, raft, dir, had_a_log, continuity, first_callers, founding, waiting, rivals })
     }
 
     /// Waits to hear from both peers, and for an operator too if none of the three has a log.
     pub async fn join(self) -> io::Result<ReplicatedLog> {
-        let Joining { peers, store, raft: running, dir, had_a_log, continuity, first_callers, founding } = self;
-        rejoin::recover_memory(&peers, &store, had_a_log, &continuity, &founding).await?;
+        let Joining {
+            peers,
+            store,
+            raft: running,
+            dir,
+            had_a_log,
+            continuity,
+            first_callers,
+            founding,
+            waiting,
+            rivals,
+        } = self;
+        rejoin::recover_memory(&peers, &store, had_a_log, &continuity, &founding, &waiting).await?;
         first_callers.note_joined(peers.generations());
         predecessor::serve(&peers, &store, &continuity);
         tokio::spawn(lost::watch_for_return(peers.clone(), store.clone()));
@@ -220,6 +241,7 @@ impl Joining {
             departure,
             applied,
             continuity,
+            rivals,
             clock: Arc::default(),
             proposing: Arc::default(),
         })
@@ -251,6 +273,7 @@ pub struct ReplicatedLog {
     departure: Departure,
     pub applied: watch::Receiver<Arc<Applied>>,
     pub continuity: Continuity,
+    pub rivals: Arc<Rivals>,
     pub clock: Arc<ClusterClock>,
     /// Each proposal holds the inner lock for reading, from before it is dated until it has been applied.
     proposing: Arc<parking_lot::Mutex<Arc<tokio::sync::RwLock<()>>>>,
@@ -272,6 +295,10 @@ impl ReplicatedLog {
         Ok(elected(&metrics))
     }
 
+    pub fn is_elected(&self) -> bool {
+        self.raft.metrics().borrow_watched().current_leader == Some(self.peers.me)
+    }
+
     /// The peer that an operator has declared lost.
     pub fn declared_lost(&self) -> Option<CoordinatorId> {
         self.store.image().lost
@@ -279,7 +306,7 @@ impl ReplicatedLog {
 
     /// Fails if the file in `dir` is damaged and cannot be replaced.
     pub async fn keep_scrubbing(&self, dir: &Path) -> io::Result<Infallible> {
-        scrub::keep_scrubbing(&self.store, dir, self.peers.config.cluster_id).await
+        scrub::keep_scrubbing(&self.store, dir, self.peers.config.cluster_id, &self.continuity).await
     }
 
     /// Asks a standby to stand for election at once. If it does not, there is an ordinary election soon after.

@@ -16,8 +16,8 @@
 //! A move empties a disk on purpose. So [`Rejoin`] must also find the log sufficient, and may first have the
 //! [logs that moves left behind](super::retired_logs) consulted.
 //!
-//! A coordinator whose log was damaged or removed knows that it has forgotten, and says so. Two that have forgotten do
-//! not rejoin, since the third may lack a commit. Nor is a new cluster [founded](super::founding) while any of them remembers an old one.
+//! While two logs are empty or unheard the third may lack a commit, so nobody rejoins until an operator [accepts that](super::waiting).
+//! Nor is a new cluster [founded](super::founding) while any of them remembers an old one.
 //!
 //! Invariant: if at most one disk has gone back in time, no committed entry is lost and no term has two leaders.
 
@@ -30,7 +30,7 @@ use futures::future::join_all;
 use model::call::{Call, TrafficClass};
 use model::config::{ConfigDigest, Generations};
 use model::{CoordinatorId, HostId, SqlError, SqlState};
-use protocol::{Incarnation, LogStatus, Rejoin};
+use protocol::{Incarnation, LogStatus, Rejoin, SKIPPED_TERMS};
 use tokio::time::Instant;
 
 use super::format::InspectReply;
@@ -40,6 +40,7 @@ use super::pieces::copy_image;
 use super::predecessor::{FirstCallers, inspect_predecessor};
 use super::retired_logs::inspect_retired_logs;
 use super::store::{Change, Image, Store};
+use super::waiting::Waiting;
 use super::{LogId, Peers, Vote};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(25);
@@ -51,6 +52,8 @@ const RETIRED_LOG_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 const INSPECT_TIMEOUT: Duration = Duration::from_secs(2);
 const FIRST_COMPLAINT_AFTER: Duration = Duration::from_secs(5);
 const COMPLAINT_INTERVAL: Duration = Duration::from_secs(10);
+
+const ACCEPT_LOSS: &str = "`ledgerline declare-lost --accept-loss`; see \"Damage\" in docs/operating.md";
 
 /// Whether this process has been taking part in Raft since a moment at which the log was vouched for, or has rejoined
 /// by hearing from two that have.
@@ -84,6 +87,8 @@ pub(super) struct Memory {
     pub(super) sends_pieces: bool,
     /// Whether it is sure that no other process of the caller's generation has inspected it.
     pub(super) is_first_caller: bool,
+    /// See [`Peers::is_first_of_generation`].
+    pub(super) is_first_of_generation: bool,
 }
 
 impl Memory {
@@ -97,6 +102,17 @@ impl Memory {
             has_continuity: false,
             sends_pieces: true,
             is_first_caller: false,
+            is_first_of_generation: false,
+        }
+    }
+
+    pub(super) fn log_status(&self) -> LogStatus {
+        match self {
+            Memory { last: Some(_), .. } => LogStatus::Present,
+            Memory { is_first_of_generation: true, .. } => LogStatus::New,
+            // It has joined a cluster that is being founded, and has yet to be sent an entry.
+            Memory { vote: Some(_), has_lost_log: false, .. } => LogStatus::Present,
+            _ => LogStatus::Empty,
         }
     }
 }
@@ -113,6 +129,8 @@ enum Obstacle {
     StillRunning(HostId),
     /// No log within reach has all that a coordinator committed before it moved.
     ShortLogs,
+    /// So many logs are gone or unheard that a commit may be in none of the others.
+    LostLogs(Rejoin),
     /// No coordinator has a log, and no operator has said that the cluster is new.
     Unfounded,
     Fatal(io::Error),
@@ -144,6 +162,7 @@ pub(super) fn serve(
         asked.hasten_check_of(from);
         let store = inspected.clone();
         let has_continuity = continuity.update(None);
+        let is_first_of_generation = asked.is_first_of_generation;
         async move {
             if config_digest != my_digest {
                 // The two would disagree on who each host and coordinator is.
@@ -153,7 +172,8 @@ pub(super) fn serve(
                 return Err(SqlError::interrupted("the two sides know of different moves of coordinators"));
             }
             store.note_alive(from).await?;
-            Ok(Memory { has_continuity, is_first_caller, ..Memory::of(&store.image(), had_a_log) }.into())
+            let memory = Memory::of(&store.image(), had_a_log);
+            Ok(Memory { has_continuity, is_first_caller, is_first_of_generation, ..memory }.into())
         }
     });
 }
@@ -165,6 +185,7 @@ pub async fn recover_memory(
     had_a_log: bool,
     continuity: &Continuity,
     founding: &Founding,
+    waiting: &Waiting,
 ) -> io::Result<()> {
     let mut complain_at = Instant::now() + FIRST_COMPLAINT_AFTER;
     let incarnation = Incarnation(rand::random());
@@ -174,7 +195,9 @@ pub async fn recover_memory(
         if asks_predecessor {
             ask_predecessor_at = Instant::now() + PREDECESSOR_RETRY_INTERVAL;
         }
-        let obstacle = match try_to_recover(peers, store, had_a_log, incarnation, asks_predecessor).await {
+        let accepts_loss = waiting.take_acceptance();
+        let obstacle = match try_to_recover(peers, store, had_a_log, incarnation, asks_predecessor, accepts_loss).await
+        {
             // A peer that was declared lost may have the only log.
             Ok(Recovered { has_log: false, heard, .. }) if heard.len() < 2 => {
                 let is_silent = |peer: &CoordinatorId| heard.iter().all(|(other, _)| other != peer);
@@ -183,6 +206,7 @@ pub async fn recover_memory(
             Ok(Recovered { has_log: false, .. }) if !founding.may_begin_log() => Obstacle::Unfounded,
             Ok(Recovered { change, heard, predecessor, has_log: _ }) => {
                 store.save(change).await?;
+                waiting.note(None, false);
                 for (peer, _) in &heard {
                     store.note_alive(*peer).await?;
                 }
@@ -197,7 +221,10 @@ pub async fn recover_memory(
         if !matches!(obstacle, Obstacle::Unfounded) {
             founding.withdraw();
         }
+        let lacks_log = matches!(obstacle, Obstacle::ShortLogs | Obstacle::LostLogs(_));
+        let needs_operator = matches!(obstacle, Obstacle::LostLogs(rejoin) if !rejoin.has_declaration());
         let (complaint, pause) = match obstacle {
+            Obstacle::LostLogs(rejoin) => (lost_logs_complaint(peers, rejoin), LAPSED_RETRY_INTERVAL),
             Obstacle::Unfounded => {
                 ("no coordinator has a log; if this cluster is new, run `ledgerline init`".to_owned(), RETRY_INTERVAL)
             }
@@ -215,17 +242,34 @@ pub async fn recover_memory(
                 (format!("waiting for {name} to stop a coordinator that has moved"), RETIRED_LOG_RETRY_INTERVAL)
             }
             Obstacle::ShortLogs => {
-                let complaint = "waiting for a log that has the last commits before a coordinator moved; \
-                                 start the host that it left, or the one that led then, with its disk";
-                (complaint.to_owned(), RETIRED_LOG_RETRY_INTERVAL)
+                let complaint = format!(
+                    "waiting for a log that has the last commits before a coordinator moved; start the host that it \
+                     left, or the one that led then, with its disk. If both disks are gone, run {ACCEPT_LOSS}"
+                );
+                (complaint, RETIRED_LOG_RETRY_INTERVAL)
             }
         };
+        waiting.note(lacks_log.then(|| complaint.clone()), needs_operator);
         if Instant::now() > complain_at {
             tracing::warn!("{complaint}");
             complain_at = Instant::now() + COMPLAINT_INTERVAL;
         }
         tokio::time::sleep(pause).await;
     }
+}
+
+fn lost_logs_complaint(peers: &Peers, rejoin: Rejoin) -> String {
+    let is_lost = |id: &CoordinatorId| !matches!(rejoin.logs[usize::from(id.0)], LogStatus::Present | LogStatus::New);
+    let hosts: Vec<_> = peers.config.coordinator_ids().filter(is_lost).map(|id| peers.host_name_of(id)).collect();
+    let last_resort = match rejoin.logs.contains(&LogStatus::Present) {
+        true => format!("To go on with the log that is left, run {ACCEPT_LOSS}"),
+        false => "See \"Damage\" in docs/operating.md".to_owned(),
+    };
+    format!(
+        "too many coordinators have lost their logs to be sure of every commit: those on {}. \
+         Start one of those with its raft.redb. {last_resort}",
+        hosts.join(", ")
+    )
 }
 
 struct Recovered {
@@ -244,6 +288,7 @@ async fn try_to_recover(
     had_a_log: bool,
     incarnation: Incarnation,
     asks_predecessor: bool,
+    accepts_loss: bool,
 ) -> Result<Recovered, Obstacle> {
     let known = peers.generations();
     let generations = Some(known).filter(|known| *known != Generations::default());
@@ -273,11 +318,19 @@ async fn try_to_recover(
         tokio::time::sleep(LAPSED_RETRY_INTERVAL).await;
         return Err(Obstacle::Silent(lost));
     }
-    let mine = Memory::of(&store.image(), had_a_log);
-    if would_lose_commits(mine, &heard) {
-        return Err(Obstacle::Fatal(io::Error::other(
-            "too many coordinators have lost their logs to be sure of every commit; see \"Damage\" in docs/operating.md",
-        )));
+    let is_first_of_generation = peers.is_first_of_generation;
+    let mine = Memory { is_first_of_generation, ..Memory::of(&store.image(), had_a_log) };
+    let memories: Vec<_> = heard.iter().copied().chain([(peers.me, mine)]).collect();
+    let mut logs = [LogStatus::Silent; _];
+    for (id, memory) in &memories {
+        logs[usize::from(id.0)] = memory.log_status();
+    }
+    if let Some(lost) = excused {
+        logs[usize::from(lost.0)] = LogStatus::DeclaredLost;
+    }
+    let rejoin = Rejoin { known, logs };
+    if would_lose_commits(rejoin, &memories, accepts_loss) {
+        return Err(Obstacle::LostLogs(rejoin));
     }
     let votes = heard.iter().map(|(_, memory)| memory).chain(&predecessor).filter_map(|memory| memory.vote).collect();
     let mut findings = Findings { votes, last: mine.last, copy: None };
@@ -294,19 +347,16 @@ async fn try_to_recover(
     }
     let mut skipped_terms = 0;
     if generations.is_some() {
-        let mut logs = [LogStatus::Silent; _];
-        for (id, memory) in heard.iter().chain([&(peers.me, mine)]) {
-            logs[usize::from(id.0)] = if memory.last.is_some() { LogStatus::Present } else { LogStatus::Empty };
-        }
-        if let Some(lost) = excused {
-            logs[usize::from(lost.0)] = LogStatus::DeclaredLost;
-        }
-        let rejoin = Rejoin { known, logs };
-        let logged = findings.account_for_moves(peers, store, rejoin, incarnation).await?;
+        let logged = findings.account_for_moves(peers, store, rejoin, incarnation, accepts_loss).await?;
         if excused.is_some() {
             let own = store.image().clone();
             skipped_terms = rejoin.terms_to_skip(peers.me, replay(own).await?, logged);
         }
+    }
+    if accepts_loss {
+        tracing::warn!("an operator has accepted a log that may lack commits");
+        // A log that was given up may return, and must not look more recent than what is acknowledged from now on.
+        skipped_terms = SKIPPED_TERMS;
     }
     let mut vote = safe_vote(peers.me, mine.vote, &findings.votes);
     if skipped_terms > 0 {
@@ -346,6 +396,7 @@ impl Findings {
         store: &Store,
         rejoin: Rejoin,
         incarnation: Incarnation,
+        accepts_loss: bool,
     ) -> Result<Generations, Obstacle> {
         let image = self.copy.as_ref().map_or_else(|| store.image().clone(), |(_, image)| image.clone());
         let mut logged = replay(image).await?;
@@ -375,7 +426,11 @@ impl Findings {
         // A host of an earlier build reports its log, but cannot send it. Otherwise the folder counts, since a report
         // includes entries that were never flushed.
         let is_behind_report = retired.is_empty() && report.is_some_and(|report| report.last > self.last);
-        if rejoin.may_join(logged) && !is_behind_report { Ok(logged) } else { Err(Obstacle::ShortLogs) }
+        if accepts_loss && self.last.is_some() || rejoin.may_join(logged) && !is_behind_report {
+            Ok(logged)
+        } else {
+            Err(Obstacle::ShortLogs)
+        }
     }
 }
 
@@ -407,11 +462,14 @@ async fn is_also_declared_lost_by(peers: &Peers, lost: CoordinatorId, heard: &[(
 }
 
 /// Whether rejoining could put an empty or an incomplete log in the place of those that are known to be lost.
-fn would_lose_commits(mine: Memory, heard: &[(CoordinatorId, Memory)]) -> bool {
-    let others = || heard.iter().map(|(_, memory)| memory);
-    let another_has_lost_log = others().any(|memory| memory.has_lost_log);
-    let nobody_has_log = mine.last.is_none() && others().all(|memory| memory.last.is_none());
-    if nobody_has_log { mine.has_lost_log || another_has_lost_log } else { mine.has_lost_log && another_has_lost_log }
+fn would_lose_commits(rejoin: Rejoin, memories: &[(CoordinatorId, Memory)], accepts_loss: bool) -> bool {
+    let some_has_lost_log = memories.iter().any(|(_, memory)| memory.has_lost_log);
+    match memories.iter().filter_map(|(_, memory)| memory.last).max() {
+        None => some_has_lost_log,
+        // The first entry is written by one coordinator alone, when the others are rightly empty.
+        Some(last) if last.index == 0 && !some_has_lost_log => false,
+        Some(_) => rejoin.may_lack_commits() && !accepts_loss,
+    }
 }
 
 /// A vote in the highest term known, which cannot contradict one that this coordinator has forgotten.

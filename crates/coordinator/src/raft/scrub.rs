@@ -15,7 +15,8 @@ use model::ClusterId;
 use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
 use nix::sys::statvfs::fstatvfs;
 
-use super::disk::{self, FILE};
+use super::Continuity;
+use super::disk::{self, Disk, FILE};
 use super::store::{Image, Store};
 
 const INTERVAL: Duration = Duration::from_secs(30);
@@ -31,10 +32,21 @@ pub fn last_scrub(dir: &Path) -> Option<SystemTime> {
 }
 
 /// Fails if the file is damaged and cannot be replaced. The coordinator must then stop.
-pub(super) async fn keep_scrubbing(store: &Store, dir: &Path, cluster: ClusterId) -> io::Result<Infallible> {
+pub(super) async fn keep_scrubbing(
+    store: &Store,
+    dir: &Path,
+    cluster: ClusterId,
+    continuity: &Continuity,
+) -> io::Result<Infallible> {
     loop {
         scrub(store, dir, cluster).await?;
         tokio::time::sleep(INTERVAL).await;
+        if continuity.update(None) {
+            let dir = dir.to_owned();
+            if let Err(error) = blocking(move || Disk::remove_old_superseded_files(&dir)).await {
+                tracing::warn!("cannot remove a superseded log: {error}");
+            }
+        }
     }
 }
 
@@ -107,7 +119,6 @@ mod tests {
     use model::CoordinatorId;
 
     use super::super::Vote;
-    use super::super::disk::Disk;
     use super::super::store::Change;
     use super::*;
 

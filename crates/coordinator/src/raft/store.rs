@@ -3,6 +3,9 @@
 //! Snapshots keep the log short, so all of it stays in memory as an [`Image`]. Each [`Change`] is made to the image at
 //! once and to the [`Disk`] in the background.
 //!
+//! Raft overwrites only entries that were never committed. But after an operator's wrong word, or a restore, the leader may lack
+//! one that was, and this may be the last log that has it. So the file is first set aside.
+//!
 //! Invariant: the disk receives the changes in the order in which the image did.
 
 use std::collections::BTreeMap;
@@ -16,12 +19,12 @@ use std::sync::atomic::AtomicBool;
 use bytes::Bytes;
 use model::{ClusterId, CoordinatorId, Term};
 use openraft::storage::{IOFlushed, RaftLogStorage};
-use openraft::{LogIdOptionExt, LogState, RaftLogReader};
+use openraft::{EntryPayload, LogIdOptionExt, LogState, RaftLogReader};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::oneshot;
 
 use super::bounds::one_message_of;
-use super::disk::{Disk, Job, OnFlush};
+use super::disk::{Disk, Job, OnFlush, encode_entry};
 use super::{Entry, LogId, SnapshotMeta, Types, Vote};
 
 #[derive(Clone, Default)]
@@ -63,6 +66,27 @@ impl Image {
 
     pub fn snapshot_log_id(&self) -> Option<LogId> {
         self.snapshot.as_ref()?.meta.last_log_id
+    }
+
+    /// Whether the change may drop a proposal that is not in the log which takes this one's place.
+    fn may_lose_entries_to(&self, change: &Change) -> bool {
+        let Some(last) = self.last_log_id().max(self.snapshot_log_id()) else { return false };
+        // One leader's log only grows, so a later entry of the same term has this log before it.
+        let is_continued_by = |id: LogId| id.leader_id == last.leader_id && id.index >= last.index;
+        let is_left_behind_by = |id: LogId| id > last && !is_continued_by(id);
+        match change {
+            Change::TruncateFrom(index) => {
+                self.entries.range(index..).any(|(_, entry)| matches!(entry.payload, EntryPayload::Normal(_)))
+            }
+            Change::Replace(image) => match (image.entries.get(&last.index), self.entries.get(&last.index)) {
+                (Some(theirs), Some(own)) => encode_entry(theirs).ok() != encode_entry(own).ok(),
+                (Some(theirs), None) => theirs.log_id != last,
+                (None, _) => !image.purged.into_iter().chain(image.snapshot_log_id()).any(is_continued_by),
+            },
+            Change::Snapshot(snapshot) => snapshot.meta.last_log_id.is_some_and(is_left_behind_by),
+            Change::PurgeThrough(id) => is_left_behind_by(*id),
+            Change::Vote(_) | Change::Append(_) | Change::Lost(_) => false,
+        }
     }
 
     fn apply(&mut self, change: &Change) {
@@ -142,6 +166,9 @@ impl Store {
     }
 
     fn submit(&self, image: &mut Image, change: Change, on_flush: OnFlush) {
+        if image.may_lose_entries_to(&change) {
+            self.disk.submit(Job::SetAside, Box::new(drop));
+        }
         image.apply(&change);
         self.disk.submit(Job::Write(change), on_flush);
     }
@@ -208,8 +235,7 @@ impl RaftLogStorage<Types> for Store {
 
 #[cfg(test)]
 mod tests {
-    use openraft::EntryPayload;
-
+    use super::super::Proposal;
     use super::*;
 
     const CLUSTER: ClusterId = ClusterId(7);
@@ -263,6 +289,44 @@ mod tests {
         }
         for image in [after_crash(dir.path(), CLUSTER).unwrap(), store.image().clone()] {
             assert_eq!((image.lost, ids(&image)), (Some(CoordinatorId(2)), vec![id(3, 0), id(3, 1)]));
+        }
+    }
+
+    #[tokio::test]
+    async fn a_log_is_set_aside_before_it_loses_a_proposal_and_not_when_it_is_only_continued() {
+        let log_of = |changes: &[Change]| {
+            let mut image = Image::default();
+            changes.iter().for_each(|change| image.apply(change));
+            Change::Replace(Box::new(image))
+        };
+        let proposal = || {
+            let proposal = Proposal { commands: Vec::new(), by: CoordinatorId(0), at: std::time::UNIX_EPOCH };
+            Change::Append(vec![Entry { log_id: id(1, 2), payload: EntryPayload::Normal(proposal) }])
+        };
+        let snapshot = |last| {
+            let meta = SnapshotMeta { last_log_id: Some(last), ..SnapshotMeta::default() };
+            Change::Snapshot(StoredSnapshot { meta, state: Bytes::new() })
+        };
+        for (change, is_kept) in [
+            (Change::TruncateFrom(2), true),
+            (Change::TruncateFrom(3), false),
+            (log_of(&[append(1, 0..2), append(2, 2..5)]), true),
+            (log_of(&[append(1, 0..5)]), true),
+            (log_of(&[append(1, 0..2), proposal(), append(2, 3..5)]), false),
+            (log_of(&[Change::PurgeThrough(id(2, 9))]), true),
+            (log_of(&[Change::PurgeThrough(id(1, 9))]), false),
+            (snapshot(id(2, 9)), true),
+            (snapshot(id(1, 1)), false),
+            (Change::PurgeThrough(id(2, 9)), true),
+        ] {
+            let dir = tempfile::tempdir().unwrap();
+            let store = Store::open(dir.path(), CLUSTER).unwrap();
+            for change in [append(1, 0..2), proposal(), change] {
+                store.save(change).await.unwrap();
+            }
+            let kept = dir.path().join("raft.redb.superseded-1");
+            let found = kept.exists().then(|| ids(&super::super::disk::load(&kept, CLUSTER).unwrap().1));
+            assert_eq!(found, is_kept.then(|| vec![id(1, 0), id(1, 1), id(1, 2)]));
         }
     }
 

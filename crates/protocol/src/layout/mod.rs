@@ -53,7 +53,7 @@ impl VersionedLayout {
     pub fn amend(&self, config: &ClusterConfig) -> ClusterConfig {
         let layout = &self.layout;
         let hosts = layout.hosts.iter().map(HostConfig::from);
-        let retired = (0..).map(HostId).zip(&layout.hosts).filter(|(_, host)| host.is_retired).map(|(id, _)| id);
+        let retired = layout.retired_hosts();
         config.amended(self.version, hosts, &layout.coordinators, layout.generations(), retired.collect())
     }
 
@@ -143,6 +143,10 @@ impl ClusterLayout {
     /// The primary's home, then the mirror's.
     pub fn homes(&self, segment: SegmentId) -> [Place; 2] {
         self.homes[usize::from(segment.0)]
+    }
+
+    pub fn retired_hosts(&self) -> impl Iterator<Item = HostId> {
+        (0..).map(HostId).zip(&self.hosts).filter(|(_, host)| host.is_retired).map(|(id, _)| id)
     }
 
     /// The hosts that are not retired.

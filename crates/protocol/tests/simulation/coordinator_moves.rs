@@ -1,4 +1,4 @@
-//! Moves of coordinators, declarations that one is lost, and returns, around the real [`Rejoin`].
+//! Moves of coordinators, lost disks, declarations that one is lost, and returns, around the real [`Rejoin`].
 //!
 //! The main simulation has one log that never forgets. Here each process has its own, and Raft is reduced to two steps that
 //! each take a pair of processes: an election, and a replication. Declarations are truthful, but the host may return.
@@ -17,6 +17,7 @@ enum Bug {
     CountTheOldProcessAfterItsMove,
     JoinWithAnyLog,
     KeepTheTerm,
+    JoinWithOneLog,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -51,6 +52,7 @@ struct Process {
     log: Vec<Entry>,
     /// The moves that its host has learned of.
     known: Generations,
+    status: LogStatus,
 }
 
 impl Process {
@@ -64,6 +66,18 @@ impl Process {
 
     fn is_ended_by(&self, generations: Generations) -> bool {
         generations.0[self.coordinator] > self.generation
+    }
+
+    /// A later process cannot know that it is the first to join.
+    fn stop(&mut self) {
+        self.state = State::Down;
+        if self.status == LogStatus::New {
+            self.status = LogStatus::Empty;
+        }
+    }
+
+    fn lose_disk(&mut self) {
+        *self = Process { state: State::Down, term: 0, log: Vec::new(), status: LogStatus::Empty, ..*self };
     }
 
     fn has_joined(&self) -> bool {
@@ -99,6 +113,7 @@ impl Cluster {
                     term: 0,
                     log: Vec::new(),
                     known,
+                    status: if generation == 0 { LogStatus::Present } else { LogStatus::New },
                 });
             }
         }
@@ -191,9 +206,12 @@ impl Cluster {
         }
         let mut logs = [LogStatus::DeclaredLost; COORDINATORS];
         for peer in &heard {
-            logs[peer.coordinator] = if peer.log.is_empty() { LogStatus::Empty } else { LogStatus::Present };
+            logs[peer.coordinator] = peer.status;
         }
         let rejoin = Rejoin { known, logs };
+        if rejoin.may_lack_commits() && self.bug != Some(Bug::JoinWithOneLog) {
+            return;
+        }
         let mut best = *heard.iter().max_by_key(|it| it.last()).unwrap();
         if rejoin.needs_retired_logs(generations_in(&best.log)) {
             for retired in others.into_iter().filter(|it| it.is_ended_by(known)) {
@@ -213,7 +231,8 @@ impl Cluster {
             let skipped = if self.bug == Some(Bug::KeepTheTerm) { 0 } else { skipped };
             let term = heard.iter().map(|it| it.term).max().unwrap() + skipped;
             let log = best.log.clone();
-            self.processes[at] = Process { state: State::Follower, term, log, ..self.processes[at] };
+            self.processes[at] =
+                Process { state: State::Follower, term, log, status: LogStatus::Present, ..self.processes[at] };
         }
     }
 
@@ -227,7 +246,7 @@ impl Cluster {
         let [a, b] = [(); 2].map(|()| active[random.random_range(0..active.len())]);
         match (self.processes[a].state, random.random_range(0..20)) {
             (State::Down, 0..6) => self.processes[a].state = State::Waiting,
-            (_, 0..2) => self.processes[a].state = State::Down,
+            (_, 0..2) => self.processes[a].stop(),
             (_, 2..4) => self.learn_layout(a),
             (State::Waiting, _) => self.join(a),
             (State::Follower, 4..10) => self.elect(a, b)?,
@@ -261,6 +280,30 @@ fn simulate(seed: u64, bug: Option<Bug>) -> Result<Cluster, String> {
     }
     cluster.bring_every_host_back()?;
     Ok(cluster)
+}
+
+/// The cluster may come to wait for an operator, so only its safety is checked.
+fn simulate_lost_disks(seed: u64, bug: Option<Bug>) -> Result<Cluster, String> {
+    let mut random = StdRng::seed_from_u64(seed);
+    let mut cluster = Cluster::new(bug);
+    while cluster.step < STEPS {
+        cluster.step += 1;
+        cluster.take_random_step(&mut random)?;
+        if random.random_bool(0.01) {
+            let victim = random.random_range(0..cluster.processes.len());
+            cluster.processes[victim].lose_disk();
+        }
+    }
+    Ok(cluster)
+}
+
+#[test]
+fn no_leader_lacks_an_acknowledged_entry_however_many_disks_are_lost() {
+    let mut acknowledged = 0;
+    let run = |seed| simulate_lost_disks(seed, None).unwrap();
+    let seeds = testbed::run_seeds(SEEDS, run, |it| acknowledged += it.acknowledged.len() as u64);
+    assert!(acknowledged > 3 * seeds, "only {acknowledged} entries were acknowledged, which proves little");
+    assert!((0..SEEDS).any(|seed| simulate_lost_disks(seed, Some(Bug::JoinWithOneLog)).is_err()));
 }
 
 #[test]
