@@ -8,7 +8,7 @@ The deadline runs from the start of the last such exchange that succeeded. When 
 
 | Evidence | Deadline | Why |
 | --- | --- | --- |
-| None | 25 s | A starved leader is replaced in 20 s, and a busy cluster must keep its sessions. |
+| None | 35 s | A failover on a starved cluster can take 32 s, and a busy cluster must keep its sessions. |
 | The kernel has lost or delayed packets | 15 s | The same link is slow to tell the client. |
 | That, and the leader has singled the host out | 8 s from then, and only 64 KiB in 2 s counts | A slow link passes a small echo now and then. |
 
@@ -22,9 +22,11 @@ The deadline runs from the start of the last such exchange that succeeded. When 
 **Wrong at first.**
 
 - I allowed a client 10 s after the deadline, for its `connect_timeout`. On the slow link, the news that its session had ended took up to 11 s more.
+  With the deadline at 15 s, one client still waited 52 s: the link dropped 40% of its packets, and the kernel sent the news again only every 4 s. A cut-off coordinator now has it sent every second.
+- With 25 s as the longest deadline, sessions ended before a statement that waited for a frozen leader had got its 57P03, at 26 s. A sound network needs no such margin.
 - I took it that the others always replace a leader that cannot send large packets. Its heartbeats are small, and in the runs of 35 and 68 s every coordinator's clients waited.
   So an elected coordinator that has had no exchange for 5 s tries new connections. If only small packets pass, it gives way, and does not stand for 20 s, since its log is the most recent.
 
 **Rejected.** Counting only prompt exchanges: a cluster whose whole network is full would end every session. A large echo at all times: it loads the links that are already slow.
 
-**Cost.** 80 KiB/s of echoes in a cluster. A partition of over 15 s, or 25 s without any leader, now ends sessions that used to last 40 s. So can a lost machine followed by an election of over 15 s.
+**Cost.** 80 KiB/s of echoes in a cluster. A partition of over 15 s, or 35 s without any leader, now ends sessions that used to last 40 s. So can a lost machine followed by an election of over 15 s.

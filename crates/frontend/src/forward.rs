@@ -23,7 +23,7 @@ use tokio::time::{Instant, timeout_at};
 use trust::LocalPeer;
 
 use crate::SqlPort;
-use crate::liveness::{keep_probing, peer_lost};
+use crate::liveness::{hasten_farewell, keep_probing, peer_lost};
 
 const BUFFER_BYTES: usize = 64 << 10;
 /// It includes the handshake. A cancel request is not read until the dial has failed, and drivers wait only 5 s for one.
@@ -90,8 +90,8 @@ pub struct Passage {
 }
 
 impl Passage {
-    /// Ends when the leader hangs up, whether or not the client does, and when either of them is lost.
-    pub async fn run(self, me: &Coordinator) -> io::Result<()> {
+    /// Ends when the leader hangs up, whether or not the client does, and when either of them is lost, or this standby is cut off.
+    pub async fn run(self, warehouse: &Warehouse) -> io::Result<()> {
         // Closing would queue the news behind whatever the session has not read. A reset reaches it at once.
         SockRef::from(&self.leader).set_linger(Some(Duration::ZERO))?;
         let Passage { client, leader, address } = &self;
@@ -106,13 +106,17 @@ impl Passage {
             std::future::pending().await
         };
         let leader_replaced = async {
-            succeeded(address, me).await;
+            succeeded(address, warehouse.coordinator()).await;
             tokio::time::sleep(FAREWELL_TIMEOUT).await;
         };
         tokio::select! {
             replies = pass_on(leader, client) => replies,
             () = leader_replaced => Ok(()),
             () = peer_lost(client.into()) => Ok(()),
+            () = warehouse.cut_off() => {
+                hasten_farewell(client.into());
+                Ok(())
+            }
             never = requests => never,
             never = leader_lost => never,
         }

@@ -55,10 +55,7 @@ async fn welcome(client: TcpStream, sql_port: Arc<SqlPort>, warehouse: Arc<Wareh
         // The conversation's future is boxed, so that its large state is not allocated for a connection that is still
         // in the pre-authentication queue.
         Entered::Session(greeted) => Box::pin(greeted.converse(warehouse)).await,
-        Entered::Passage(passage) => tokio::select! {
-            outcome = passage.run(warehouse.coordinator()) => outcome?,
-            () = warehouse.cut_off() => {}
-        },
+        Entered::Passage(passage) => passage.run(&warehouse).await?,
         Entered::Nothing => {}
     }
     Ok(())

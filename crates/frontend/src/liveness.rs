@@ -25,6 +25,8 @@ const PROBE_INTERVAL: Duration = Duration::from_secs(4);
 const UNANSWERED: u8 = 3;
 const SILENCE: Duration = Duration::from_secs(20);
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// The least that the kernel allows.
+const FAREWELL_INTERVAL: Duration = Duration::from_secs(1);
 /// From `netinet/tcp.h`: the state of a connection that was reset or has timed out.
 const TCP_CLOSE: u8 = 7;
 
@@ -36,6 +38,11 @@ pub fn keep_probing(socket: SockRef) -> io::Result<()> {
     // Before Linux 6.15 this has no effect, and it takes longer to find a client that stopped reading before it vanished.
     interconnect::limit_backoff(&socket, PROBE_INTERVAL);
     Ok(())
+}
+
+/// For a connection that is being closed because this host's network is bad. The client tries no other address until it hears of that.
+pub fn hasten_farewell(socket: SockRef) {
+    interconnect::limit_backoff(&socket, FAREWELL_INTERVAL);
 }
 
 /// Returns once the peer has vanished or reset the connection, even if nobody is reading or writing the socket.

@@ -17,7 +17,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::authenticate::authenticate;
 use crate::conversation::Conversation;
 use crate::forward::standby_silent;
-use crate::liveness::peer_lost;
+use crate::liveness::{hasten_farewell, peer_lost};
 use crate::sql_port::{Arrival, CANCEL_REQUEST, Channel, SqlPort, socket_of};
 use crate::wire::{Incoming, Outgoing, Wire, protocol_violation};
 
@@ -69,25 +69,29 @@ pub async fn greet(
 impl Greeted {
     pub async fn converse(self, warehouse: Arc<Warehouse>) {
         let Greeted { session, lease, reader, outgoing, socket, standby } = self;
-        let watch = end_if_abandoned(session.handle().clone(), socket, standby, warehouse);
+        let socket = Arc::new(socket);
+        let watch = end_if_abandoned(session.handle().clone(), socket.clone(), standby, warehouse.clone());
         let _watch = AbortOnDropHandle::new(tokio::spawn(watch));
         let incoming = Incoming::start(reader, session.handle().clone(), session.memory().clone());
         let account = session.memory().clone();
         let conversation = Conversation::new(session, Wire { incoming, outgoing, copy_decoder: None }, lease);
         session::preemptible(account, Box::pin(conversation.run())).await;
+        if tokio::task::unconstrained(warehouse.cut_off()).now_or_never().is_some() {
+            hasten_farewell((&*socket).into());
+        }
     }
 }
 
 /// Ends a session whose client can no longer be heard from, whatever the session is waiting for.
 async fn end_if_abandoned(
     session: Arc<Handle>,
-    socket: Socket,
+    socket: Arc<Socket>,
     standby: Option<CoordinatorId>,
     warehouse: Arc<Warehouse>,
 ) {
     let stranded = async { standby_silent(standby?, &session, &warehouse).map(|()| standby).await };
     tokio::select! {
-        () = peer_lost((&socket).into()) => tracing::info!(pid = session.pid, "ending a session, because its client is lost"),
+        () = peer_lost((&*socket).into()) => tracing::info!(pid = session.pid, "ending a session, because its client is lost"),
         Some(standby) = stranded => {
             tracing::info!(pid = session.pid, "ending a session, because coordinator {standby}, which forwards it, is silent");
         }

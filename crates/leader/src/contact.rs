@@ -16,8 +16,8 @@ use interconnect::LARGE_PACKET_BYTES;
 use model::Term;
 
 /// In checks, of which there is one a second, so that a process that has been paused gives the leader a chance.
-/// A starved leader is replaced in less.
-const DEADLINE: u32 = 25;
+/// A failover on a starved cluster takes less. A sound network then has the client served elsewhere within 40 s.
+const DEADLINE: u32 = 35;
 /// The same network may take 10 s to tell a client, which then spends 10 s more on this address. All of that must fit in 40 s.
 const DEADLINE_AMID_TROUBLE: u32 = 15;
 /// Slow exchanges will have counted while the leader made up its mind, so blame leaves no more of the deadline than this.
