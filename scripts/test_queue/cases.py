@@ -4,10 +4,12 @@ import json
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 REPOSITORY = Path(__file__).resolve().parents[2]
+REPEATING = Path(__file__).with_name("repeating.txt")
+CHECKED = "checked::"
 CARGO_TEST = ("cargo", "test", "--workspace", "--locked")
 
 
@@ -18,6 +20,11 @@ class Case:
     folder: Path = REPOSITORY
     is_build: bool = False
     """A build may download, so it keeps the machine's network."""
+
+    @property
+    def original(self) -> str:
+        """Its name, or that of the case of which it is a further run."""
+        return self.name.removeprefix(CHECKED)
 
 
 DOC_TESTS = Case("doc_tests", (*CARGO_TEST, "--doc"), is_build=True)
@@ -45,7 +52,17 @@ def build_and_list() -> tuple[list[Case], list[Case]]:
         tests = [case for cases in pool.map(tests_of, suites) for case in cases]
         ignored = [case for cases in pool.map(lambda suite: tests_of(suite, "--ignored"), suites) for case in cases]
     faults = [Case(f"faults::{check}", ("scripts/test-faults", program, check)) for check in ("features", "archive", "power_cuts")]
-    return [DOC_TESTS, *faults, *(case for case in tests if case not in ignored)], ignored
+    runnable = [DOC_TESTS, *faults, *(case for case in tests if case not in ignored)]
+    return [*runnable, *further_runs(runnable, ignored)], ignored
+
+
+def further_runs(runnable: list[Case], ignored: list[Case]) -> list[Case]:
+    """Every case runs with the shipped defaults. Those whose repeated queries get kept answers run again with each computed and checked."""
+    names = set(REPEATING.read_text().splitlines()[1:])
+    if unknown := names - {case.name for case in [*runnable, *ignored]}:
+        sys.exit(f"{REPEATING.name} names cases that do not exist: {sorted(unknown)}")
+    checking = ("env", "LEDGERLINE_DEFAULTS=reuse=check")
+    return [replace(case, name=CHECKED + case.name, command=(*checking, *case.command)) for case in runnable if case.name in names]
 
 
 def tests_of(suite: dict, *flags: str) -> list[Case]:

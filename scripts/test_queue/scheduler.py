@@ -50,14 +50,14 @@ def make_lanes() -> list[Lane]:
 
 
 def cores_of(case: Case, costs: dict[str, Cost]) -> float:
-    return math.inf if case.name in OWN_LANES else max(MIN_CORES, costs.get(case.name, UNRECORDED).cores)
+    return math.inf if case.original in OWN_LANES else max(MIN_CORES, costs.get(case.original, UNRECORDED).cores)
 
 
 def place(waiting: Iterable[Case], lanes: list[Lane], costs: dict[str, Cost], load: float) -> tuple[Case, list[Lane]] | None:
     """The first case that can start, and its lanes."""
     free = sorted(lanes, key=lambda lane: lane.load)
     for position, case in enumerate(waiting):
-        count = min(OWN_LANES.get(case.name, 1), len(lanes))
+        count = min(OWN_LANES.get(case.original, 1), len(lanes))
         cores = cores_of(case, costs)
         chosen = free[:count]
         if len(chosen) == count and all(not lane.running or lane.load + cores / len(lane.cores) <= load for lane in chosen):
@@ -69,12 +69,12 @@ def place(waiting: Iterable[Case], lanes: list[Lane], costs: dict[str, Cost], lo
 
 def has_fixed_ports(case: Case) -> bool:
     """Without a network each, the reproductions of bugs must take turns."""
-    return not IS_ROOT and case.name.startswith("bugs::")
+    return not IS_ROOT and case.original.startswith("bugs::")
 
 
 def run(cases: list[Case], costs: dict[str, Cost], load: float, started: list[Execution]) -> Generator[Outcome, None, None]:
     """Yields each outcome as it comes, with those of the cases that were `started` outside the queue."""
-    waiting = deque(sorted(cases, key=lambda case: (case.name not in OWN_LANES, -costs.get(case.name, UNRECORDED).seconds)))
+    waiting = deque(sorted(cases, key=lambda case: (case.original not in OWN_LANES, -costs.get(case.original, UNRECORDED).seconds)))
     lanes = make_lanes()
     running: set[Execution] = set()
     ended: queue.Queue[tuple[Execution, Outcome]] = queue.Queue()

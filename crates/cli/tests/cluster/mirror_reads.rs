@@ -61,6 +61,8 @@ async fn a_busy_hosts_reads_move_to_its_mirror_unasked() {
 #[tokio::test]
 async fn a_young_read_leaves_a_silent_host_without_waiting_for_the_failover() {
     let (cluster, session) = loaded_cluster(4).await;
+    // A kept answer would read no host.
+    session.run("SET ledgerline.reuse = 'check'").await;
     // On a busy machine the leader is slower to suspect a host, and the read may no longer be young by then.
     eventually("a read starts again on the other copies", async || {
         let host = cluster.await_health().await.on_host("h3");
