@@ -109,7 +109,7 @@ impl Definer<'_> {
             let message = format!("relation \"{}\" already exists", source.name.name);
             return Err(SqlError::new(SqlState::DUPLICATE_TABLE, message).hint("Rename it, and then UNDROP again."));
         }
-        let early = self.undrop_logs_of_policies(then, source, &source.name, &numbered)?;
+        let early = self.undrop_logs_of_policies(then, source, &name, &numbered)?;
         // A partition or a sequence may have left the table in the transaction that dropped it, and so live on.
         let keep_if_free = |old: ObjectId| if self.catalog.get(old).is_some() { self.fresh_object() } else { old };
         let copied = then.duplicate_table(source, &self.catalog, &name, keep_if_free)?;
