@@ -23,6 +23,10 @@ def serve(request, respond):
     return reply
 
 
+def note_outcome(outcomes, writer, sql):
+    outcomes.append(rig.attempt(writer, sql))
+
+
 def count(folder):
     outcome = rig.attempt(reader, f"SELECT count(*) FROM {folder}")
     return outcome if isinstance(outcome, str) else outcome[0][0]
@@ -45,7 +49,7 @@ with rig.Cluster("--bucket", "lake", hosts=3, segments_per_host=1, env=_bucket.A
         reader.execute(f"CREATE EXTERNAL TABLE {folder} (LIKE source) LOCATION ('s3://lake/{folder}/') FORMAT 'parquet'")
         outcome = []
         writer = cluster.connect(on=standby["host"])
-        threading.Thread(target=lambda: outcome.append(rig.attempt(writer, export(folder))), daemon=True).start()
+        threading.Thread(target=note_outcome, args=(outcome, writer, export(folder)), daemon=True).start()
         if not all(copied.acquire(timeout=20) for _ in range(EARLY_DAYS)):
             if folder == "rerun" and outcome == ["58P02"]:
                 rig.verdict(False, "the folder with the old marker was refused")

@@ -21,9 +21,9 @@ def look_up(operand):
     return f"SELECT count(*) FROM events WHERE {operand} IN ({', '.join(map(str, IDS))})"
 
 
-def seconds(work):
+def seconds(query):
     before = rig.processes.processor_seconds(pids)
-    outcome = work()
+    outcome = rig.attempt(db, query)
     return round(rig.processes.processor_seconds(pids) - before, 1), outcome
 
 
@@ -32,7 +32,7 @@ with tempfile.TemporaryDirectory() as folder, rig.Cluster("--load-folder", folde
     db = cluster.connect()
     db.execute("CREATE EXTERNAL TABLE events (id bigint) LOCATION ('events') FORMAT 'iceberg'")
     pids = [process["pid"] for process in cluster.processes()]
-    (unpruned, control), (pruned, seen) = (seconds(lambda: rig.attempt(db, look_up(operand))) for operand in ("id + 0", "id"))
+    (unpruned, control), (pruned, seen) = seconds(look_up("id + 0")), seconds(look_up("id"))
     if not control == seen == [(len(IDS),)]:
         rig.undecided(f"the look-ups gave {control} and {seen}")
     rig.verdict(pruned > 3 * unpruned, f"{len(IDS)} ids among {OLD_FILES} files took {pruned} s of processor time, and {unpruned} s without pruning")
