@@ -23,7 +23,7 @@ The check for a rewind reads each stretch by the publications that were followed
 
 If the former list cannot give the next transaction, the next list takes over early, but only on evidence that it had every followed table.
 Either the same publication, by its id, had the table at each listing, or the catalog rows that put it there are older than the slot's `catalog_xmin`.
-The second alone was too weak, since that horizon trails by 15 s or more and stands still while the subscription is stopped.
+The first counts only if the former list is missing, since a table may have left and come back between listings. The second alone was too weak, since that horizon trails by 15 s or more and stands still while the subscription is stopped.
 The error's context has the position of the change that failed. The worker advances to it, or else an unpublished change just before a rename would fail under the new name.
 
 A table that leaves keeps its backlog. The exception is the table at fault, since giving it up is a remedy.

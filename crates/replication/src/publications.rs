@@ -173,17 +173,19 @@ impl Source {
 
     /// Whether these publications can be shown to have had each table for every change that the slot still has.
     ///
-    /// Either one of them has had it at each listing, or the rows of the source's catalog that put it in one are older
-    /// than the slot's `catalog_xmin`, so that the source sees them as of any such change.
+    /// The rows of the source's catalog that put it in one must be older than the slot's `catalog_xmin`, so that the source
+    /// sees them as of any such change. If no others can give those changes, it is enough that one has had it at each listing.
     pub async fn have_had_throughout(
         &mut self,
         slot: &str,
         publications: &[String],
         tables: &[&SubscribedTable],
+        is_only_way: bool,
     ) -> Result<bool> {
         let names = list(publications);
         let named = self.ids(&format!("SELECT oid FROM pg_publication WHERE pubname IN ({names})")).await?;
-        let in_doubt = tables.iter().filter(|table| !table.publications.iter().any(|id| named.contains(id)));
+        let in_doubt =
+            tables.iter().filter(|table| !(is_only_way && table.publications.iter().any(|id| named.contains(id))));
         let in_doubt = in_doubt.map(|table| table.source).collect_vec();
         let sql = format!(
             "WITH RECURSIVE slot AS (SELECT age(catalog_xmin) AS horizon FROM pg_replication_slots WHERE slot_name = {}),

@@ -204,10 +204,12 @@ impl<'a> Follower<'a> {
         let mut source = Source::connect_for_sql(self.subscription, &self.memory).await?;
         // A stop that can be mended is not given up for a publication that may be missing. One that was renamed looks new.
         let added = Vec::from_iter(next.iter().filter(|name| !stretch.publications.contains(name)).cloned());
-        if error.state != SqlState::UNDEFINED_OBJECT && !source.are_older_than_slot(slot, &added).await? {
+        let is_only_way = error.state == SqlState::UNDEFINED_OBJECT;
+        if !is_only_way && !source.are_older_than_slot(slot, &added).await? {
             return Ok(false);
         }
-        source.have_had_throughout(slot, next, &Vec::from_iter(tables.iter().filter(|table| !table.needs_copy))).await
+        let followed = Vec::from_iter(tables.iter().filter(|table| !table.needs_copy));
+        source.have_had_throughout(slot, next, &followed, is_only_way).await
     }
 
     /// The session's transaction may have failed, so this commits without it.
