@@ -22,7 +22,8 @@ The deadline runs from the start of the last such exchange that succeeded. When 
 **Wrong at first.**
 
 - I allowed a client 10 s after the deadline, for its `connect_timeout`. On the slow link, the news that its session had ended took up to 11 s more.
-  With the deadline at 15 s, one client still waited 52 s: the link dropped 40% of its packets, and the kernel sent the news again only every 4 s. A cut-off coordinator now has it sent every second.
+  With the deadline at 15 s, one client still waited 52 s: the link dropped 40% of its packets, and the kernel sent the news again only every 4 s. A cut-off coordinator now has it sent every second, and keeps the socket open meanwhile.
+- I watched the kernel only while there was a link. A deposed leader that could open none saw no trouble, and took the full 35 s, so one run of 20 reached 61 s.
 - With 25 s as the longest deadline, sessions ended before a statement that waited for a frozen leader had got its 57P03, at 26 s. A sound network needs no such margin.
 - I took it that the others always replace a leader that cannot send large packets. Its heartbeats are small, and in the runs of 35 and 68 s every coordinator's clients waited.
   So an elected coordinator that has had no exchange for 5 s tries new connections. If only small packets pass, it gives way, and does not stand for 20 s, since its log is the most recent.

@@ -14,6 +14,7 @@
 //! reads the kernel's counts and decides for itself. A machine that has restarted answers any of the three with a reset.
 
 use std::io;
+use std::net::Shutdown;
 use std::os::fd::AsRawFd;
 use std::time::Duration;
 
@@ -41,8 +42,13 @@ pub fn keep_probing(socket: SockRef) -> io::Result<()> {
 }
 
 /// For a connection that is being closed because this host's network is bad. The client tries no other address until it hears of that.
+///
+/// The socket stays open for a while. A closed one would answer a late request with a single reset, and stop sending.
 pub fn hasten_farewell(socket: SockRef) {
     interconnect::limit_backoff(&socket, FAREWELL_INTERVAL);
+    if let Ok(socket) = socket.shutdown(Shutdown::Write).and_then(|()| socket.try_clone()) {
+        tokio::spawn(async move { tokio::time::timeout(SILENCE, peer_lost((&socket).into())).await });
+    }
 }
 
 /// Returns once the peer has vanished or reset the connection, even if nobody is reading or writing the socket.

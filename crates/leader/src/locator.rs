@@ -10,14 +10,14 @@ use std::time::Duration;
 
 use admission::Admission;
 use coordinator::{Coordinator, Leader, Leadership, LocalLog};
-use futures::future::{join_all, select_all};
+use futures::future::join_all;
 use interconnect::{CallError, LinkTrial, Network, PathWatch};
 use model::call::TrafficClass;
 use model::config::{COORDINATORS, ClusterConfig};
 use model::{CommitNumber, CoordinatorId, QueryId, Result, Site, SqlError, Term};
 use parking_lot::Mutex;
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::LeaderHandle;
 use crate::contact::Contact;
@@ -88,6 +88,9 @@ impl Locator {
         tokio::spawn(locator.coordinator.clone().watch_dials(locator.network.clone()));
         tokio::spawn(locator.clone().follow_leaders());
         tokio::spawn(locator.clone().keep_time());
+        for peer in config.coordinator_ids().filter(|peer| *peer != locator.coordinator.id()) {
+            tokio::spawn(locator.clone().keep_exchanging(peer));
+        }
         tokio::spawn(locator.clone().give_way_if_only_small_packets_pass());
         locator
     }
@@ -196,6 +199,10 @@ impl Locator {
     async fn keep_time(self: Arc<Self>) -> Infallible {
         loop {
             sleep(CHECK_EVERY).await;
+            let link = self.link.borrow().clone().filter(|link| !link.ended.is_cancelled());
+            if link.is_some_and(|link| self.is_singled_out(&link.news.borrow())) {
+                self.update_contact(Contact::note_singled_out);
+            }
             self.update_contact(Contact::check);
         }
     }
@@ -335,57 +342,65 @@ impl Locator {
         }
     }
 
-    /// Returns when the deadline passes, so that the link ends, and with it every call that still waits.
-    async fn keep_in_contact(&self, link: &Link) {
-        let me = self.coordinator.id();
-        let config = self.coordinator.config();
-        let peers = config.coordinator_ids().filter(|peer| *peer != me && [me, *peer].contains(&link.leader));
-        let exchanges = select_all(peers.map(|peer| Box::pin(self.keep_exchanging(link, peer))));
-        let deadline = async {
-            self.in_touch().await;
-            self.cut_off().await;
+    /// The link then ends, and with it every call that still waits.
+    async fn deadline_passes(&self) {
+        self.in_touch().await;
+        self.cut_off().await;
+    }
+
+    /// Whether this coordinator or `peer` leads, or led last.
+    fn works_with(&self, peer: CoordinatorId) -> bool {
+        let leader = match self.coordinator.leadership() {
+            Leadership::Here(_) => return true,
+            Leadership::Elsewhere(leader, _) => Some(leader),
+            Leadership::Unknown => self.link.borrow().as_ref().map(|link| link.leader),
         };
-        tokio::select! {
-            (never, ..) = exchanges => match never {},
-            () = deadline => {}
+        leader.is_some_and(|leader| [self.coordinator.id(), peer].contains(&leader))
+    }
+
+    /// It goes on between links, since a coordinator that cannot open one must still find out that its network is at fault.
+    async fn keep_exchanging(self: Arc<Self>, peer: CoordinatorId) -> Infallible {
+        let mut links = self.link.subscribe();
+        let mut path = PathWatch::default();
+        loop {
+            links.mark_unchanged();
+            let began = Instant::now();
+            let address = self.coordinator.config().motion_address(peer);
+            let mut has_had_trouble = || path.has_had_trouble(&self.network, &address, EXCHANGE_CLASS);
+            // Only trouble during an exchange counts. Before it there may be no connection, for any reason.
+            has_had_trouble();
+            let mut exchange = pin!(self.exchange(peer, &address));
+            let has_passed = loop {
+                let outcome = timeout(CHECK_EVERY, &mut exchange).await;
+                if outcome != Ok(true) && self.works_with(peer) && has_had_trouble() {
+                    self.update_contact(Contact::note_network_trouble);
+                }
+                if let Ok(has_passed) = outcome {
+                    break has_passed;
+                }
+            };
+            // A coordinator that is cut off takes clients again as soon as it can.
+            let pause = if has_passed || !self.works_with(peer) { EXCHANGE_EVERY } else { EXCHANGE_EVERY / 4 };
+            let _or_it_is_due = timeout_at(began + pause, links.changed()).await;
         }
     }
 
-    async fn keep_exchanging(&self, link: &Link, peer: CoordinatorId) -> Infallible {
-        let address = || self.coordinator.config().motion_address(peer);
-        let exchanges = async {
-            loop {
-                let exchange = self.contact.lock().begin_exchange();
-                let began = Instant::now();
-                // Every leader has this commit, so the call only shows that the link works.
-                let call = AwaitCommit { link: link.id, commit: CommitNumber(0), entries: 0 };
-                let has_passed = self.network.echo(EXCHANGE_CLASS, &address(), exchange.bytes).await.is_ok()
-                    && link.call(call).await.is_ok();
-                // A leader without a majority still answers.
-                if has_passed && !matches!(self.coordinator.leadership(), Leadership::Unknown) {
-                    self.update_contact(|contact| contact.note_success(exchange, began.elapsed()));
-                    sleep_until(began + EXCHANGE_EVERY).await;
-                } else {
-                    sleep(RENEW_EVERY).await;
-                }
-            }
-        };
-        let evidence = async {
-            let mut path = PathWatch::default();
-            loop {
-                sleep(CHECK_EVERY).await;
-                if path.has_had_trouble(&self.network, &address(), EXCHANGE_CLASS) {
-                    self.update_contact(Contact::note_network_trouble);
-                }
-                if self.is_singled_out(&link.news.borrow()) {
-                    self.update_contact(Contact::note_singled_out);
-                }
-            }
-        };
-        tokio::select! {
-            never = exchanges => never,
-            never = evidence => never,
+    /// Returns whether it has succeeded. Two standbys make none.
+    async fn exchange(&self, peer: CoordinatorId, address: &str) -> bool {
+        let exchange = self.contact.lock().begin_exchange();
+        let began = Instant::now();
+        if !self.works_with(peer) || self.network.echo(EXCHANGE_CLASS, address, exchange.bytes).await.is_err() {
+            return false;
         }
+        let Some(link) = self.link.borrow().clone() else { return false };
+        // Every leader has this commit, so the call only shows that the link works.
+        let is_answered = link.call(AwaitCommit { link: link.id, commit: CommitNumber(0), entries: 0 }).await.is_ok();
+        // A leader without a majority still answers.
+        let has_passed = is_answered && self.works_with(peer) && self.coordinator.leadership().term().is_some();
+        if has_passed {
+            self.update_contact(|contact| contact.note_success(exchange, began.elapsed()));
+        }
+        has_passed
     }
 
     /// Whether the leader finds this coordinator's host slower than the other coordinators'.
@@ -421,7 +436,7 @@ impl Locator {
             self.link.send_replace(Some(link.clone()));
             tokio::select! {
                 () = self.keep_renewing(&link, log) => tracing::info!("the link to coordinator {leader} has ended"),
-                () = self.keep_in_contact(&link) => {}
+                () = self.deadline_passes() => {}
                 never = self.fitness.keep_checking(self.coordinator.id(), &link, log) => match never {},
             }
         }
