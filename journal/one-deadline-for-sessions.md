@@ -12,12 +12,13 @@ The deadline runs from the start of the last such exchange that succeeded. When 
 | The kernel has lost or delayed packets | 15 s | The same link is slow to tell the client. |
 | That, and the leader has singled the host out | 8 s from then, and only 64 KiB in 2 s counts | A slow link passes a small echo now and then. |
 
-**Tried**, in a development build, on 32 cores at a load of 170 to 480. The figures are the longest waits of the victim's clients.
+**Tried**, in a development build, on 32 cores at a load of 170 to 590. The figures are the longest waits of the victim's clients.
 
 | Design | Standby at 100 kbit/s | Leader at 100 kbit/s | Leader that cannot send large packets |
 | --- | --- | --- | --- |
 | 25 s for all, and 12 s once blamed | 37 s | 44, 46, 46 s | 19, 19, 20, 35, 68 s |
-| As decided | @STANDBY | @LEADER | @LARGE |
+| 15 s amid trouble, and the leader gives way | 27, 28, 41 s | 27 to 52 s in 17 runs, and one of 61 s | 19 s in three runs |
+| As decided | Under 60 s in 20 runs | 28 to 34 s in nine runs, and one of 41 s | Under 60 s in 20 runs |
 
 **Wrong at first.**
 
@@ -29,5 +30,7 @@ The deadline runs from the start of the last such exchange that succeeded. When 
   So an elected coordinator that has had no exchange for 5 s tries new connections. If only small packets pass, it gives way, and does not stand for 20 s, since its log is the most recent.
 
 **Rejected.** Counting only prompt exchanges: a cluster whose whole network is full would end every session. A large echo at all times: it loads the links that are already slow.
+
+**Left.** A client that shares the slow link can still wait a little over 40 s. Its session ends at 15 s, and the rest is its own retransmissions and its `connect_timeout`.
 
 **Cost.** 80 KiB/s of echoes in a cluster. A partition of over 15 s, or 35 s without any leader, now ends sessions that used to last 40 s. So can a lost machine followed by an election of over 15 s.

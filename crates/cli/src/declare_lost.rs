@@ -17,17 +17,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use coordinator::{
-    AcceptLoss, ClusterStatus, DeclareLost, ExcuseHost, GetClusterStatus, GetJoinState, JoinState, SupportedVersions,
-};
+use coordinator::{AcceptLoss, ClusterStatus, DeclareLost, ExcuseHost, GetClusterStatus, JoinState, SupportedVersions};
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use interconnect::{CallError, Network};
 use model::CoordinatorId;
-use model::config::{ClusterConfig, Generations};
+use model::config::Generations;
 use tokio::time::{Instant, sleep};
 
 use crate::folder::ClusterFolder;
+use crate::founding::join_states;
 use crate::leader;
 use crate::status::HOSTS_ASKED_AT_ONCE;
 
@@ -38,7 +37,6 @@ const LEADER_TIMEOUT: Duration = Duration::from_secs(20);
 /// A coordinator that waits for a log tries again every second, and an election follows.
 const ACCEPTANCE_TIMEOUT: Duration = Duration::from_secs(60);
 const REPEAT_INTERVAL: Duration = Duration::from_millis(200);
-const JOIN_STATE_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -62,19 +60,6 @@ pub async fn declare_lost(options: &Options) -> Result<()> {
         declare_host_lost(&cluster, name, options).await?;
     }
     if options.accept_loss { accept_loss(&cluster).await } else { Ok(()) }
-}
-
-/// Of those of these coordinators that answer.
-pub async fn join_states(
-    network: &Arc<Network>,
-    config: &ClusterConfig,
-    coordinators: impl Iterator<Item = CoordinatorId>,
-) -> Vec<(CoordinatorId, JoinState)> {
-    let ask = async |id| {
-        let address = config.coordinator_address(id);
-        Some((id, tokio::time::timeout(JOIN_STATE_TIMEOUT, network.call(&address, &GetJoinState)).await.ok()?.ok()?))
-    };
-    join_all(coordinators.map(ask)).await.into_iter().flatten().collect()
 }
 
 async fn accept_loss(cluster: &ClusterFolder) -> Result<()> {

@@ -8,7 +8,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use coordinator::{AskWitness, Found, FoundingState, GetFoundingState};
+use coordinator::{AskWitness, Found, FoundingState, GetFoundingState, GetJoinState, JoinState};
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use interconnect::{CallError, Network};
@@ -22,6 +22,7 @@ pub const OFFER_INTERVAL: Duration = Duration::from_secs(1);
 /// Long enough for several offers, since the first to a host that has only just started may go to its dead connection.
 pub const OFFER_TIMEOUT: Duration = OFFER_INTERVAL.saturating_mul(5);
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
+const JOIN_STATE_TIMEOUT: Duration = Duration::from_secs(1);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const HOSTS_ASKED_AT_ONCE: usize = 64;
 
@@ -99,6 +100,19 @@ pub async fn founding_states(
 ) -> Vec<FoundingState> {
     let ask = async |id| call(network, &config.coordinator_address(id), &GetFoundingState).await.unwrap_or_default();
     join_all(coordinators.map(ask)).await
+}
+
+/// Leaves out a coordinator that does not answer.
+pub async fn join_states(
+    network: &Arc<Network>,
+    config: &ClusterConfig,
+    coordinators: impl Iterator<Item = CoordinatorId>,
+) -> Vec<(CoordinatorId, JoinState)> {
+    let ask = async |id| {
+        let address = config.coordinator_address(id);
+        Some((id, timeout(JOIN_STATE_TIMEOUT, network.call(&address, &GetJoinState)).await.ok()?.ok()?))
+    };
+    join_all(coordinators.map(ask)).await.into_iter().flatten().collect()
 }
 
 async fn call<C: Call>(network: &Arc<Network>, address: &str, question: &C) -> Result<C::Reply, String> {

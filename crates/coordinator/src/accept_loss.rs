@@ -14,8 +14,7 @@ use model::config::ConfigDigest;
 use model::{SqlError, SqlState};
 use protocol::{Command, LayoutChange};
 
-use crate::raft::Waiting;
-use crate::rivals::Rivals;
+use crate::raft::{Rivals, Waiting};
 use crate::{Coordinator, Leader, Leadership};
 
 /// It is repeated until some coordinator answers that it leads.

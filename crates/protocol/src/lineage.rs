@@ -10,8 +10,6 @@
 use imbl::OrdMap;
 use model::{CommitNumber, HostId, SegmentId, Term, TxnId};
 
-use crate::ClusterState;
-
 /// How far a copy has got, or the last commit that a host has [witnessed](crate::Witnesses).
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Watermark {
@@ -46,10 +44,3 @@ impl TermRecord {
 }
 
 pub(crate) type Lineage = OrdMap<Term, TermRecord>;
-
-impl ClusterState {
-    /// The nonce of the first term. It tells apart two clusters that were founded from one file.
-    pub fn founding_nonce(&self) -> Option<u32> {
-        self.lineage.get_min().map(|(_, record)| record.nonce)
-    }
-}

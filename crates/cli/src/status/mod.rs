@@ -32,7 +32,7 @@ use self::placement::Placement;
 use self::restore::RestoreReport;
 use crate::folder::{ClusterFolder, HostFolder, Notes, Process};
 use crate::list_processes::ListProcesses;
-use crate::{declare_lost, founding, leader};
+use crate::{founding, leader};
 
 const LEADER_TIMEOUT: Duration = Duration::from_secs(3);
 /// The leader calls every copy before it answers, and its answer lists them all.
@@ -244,7 +244,7 @@ impl Status {
                 == [FoundingState::Awaited; COORDINATORS];
         let error = error.or_else(|| is_unfounded.then(|| UNFOUNDED.to_owned()));
         let leaderless = config.coordinator_ids().filter(|id| leader.is_none() && is_running(id));
-        let join_states = declare_lost::join_states(network, config, leaderless).await;
+        let join_states = founding::join_states(network, config, leaderless).await;
         let missing_log = join_states.into_iter().find_map(|(_, it)| Some((it.missing_log?, it.needs_operator)));
         let (error, waiting) = match missing_log {
             Some((reason, true)) => (Some(reason), Vec::new()),

@@ -9,6 +9,7 @@
 //! Before that, `departure` puts the whole log on the two that stay. `predecessor` lets the move finish if one of those dies,
 //! and `retired_logs` reads back the old process's folder if both fail.
 
+mod announcements;
 mod backlog;
 mod bounds;
 mod confirm;
@@ -49,6 +50,8 @@ use openraft::{EmptyNode, SnapshotPolicy, alias};
 use protocol::{Command, Rejection};
 use tokio::sync::{Notify, SemaphorePermit, SetOnce, watch};
 
+pub(crate) use self::announcements::AnnounceCluster;
+pub use self::announcements::Rivals;
 use self::backlog::Backlog;
 pub use self::bounds::{MAX_DDL_BYTES, Room};
 pub use self::confirm::{Attestation, Verdict};
@@ -69,7 +72,6 @@ pub use self::scrub::last_scrub;
 use self::store::Store;
 pub use self::waiting::{GetJoinState, JoinState, Waiting};
 use crate::clock::{ClusterClock, hosts_to_read};
-use crate::rivals::Rivals;
 
 const HEARTBEAT_MS: u64 = 200;
 /// A follower first waits out the leader's lease, which is the longer of these, so it stands after 2.5 to 3 seconds.

@@ -257,6 +257,11 @@ impl ClusterState {
         self.lineage.get(&term).copied()
     }
 
+    /// The nonce of the first term. It tells apart two clusters that were founded from one file.
+    pub fn founding_nonce(&self) -> Option<u32> {
+        self.lineage.get_min().map(|(_, record)| record.nonce)
+    }
+
     /// The last term before this one in which a leader served.
     pub fn term_before(&self, term: Term) -> Option<Term> {
         self.lineage.range(..term).next_back().map(|(earlier, _)| *earlier)
