@@ -23,6 +23,10 @@ DEFAULT_LOAD = 0.8
 MIN_CORES = 0.3
 """What a case counts as using, at least. Even one that mostly waits works in bursts."""
 OWN_LANES = {
+    "bugs::failover::a-standby-on-a-lossy-link-keeps-its-clients-waiting-for-over-a-minute": 1,
+    "bugs::failover::a-standby-on-a-slow-link-keeps-its-clients-waiting": 1,
+    "bugs::failover::clients-of-a-host-that-cannot-send-large-packets-wait-for-over-a-minute": 1,
+    "bugs::failover::clients-of-a-leader-on-a-slow-link-wait-for-over-a-minute": 1,
     "faults::archive": 2,
     "faults::features": 1,
     "sql::nightly::the_nightly_example_is_right_during_the_close_while_hosts_are_lost": 1,
