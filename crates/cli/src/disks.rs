@@ -143,7 +143,8 @@ impl Disks {
             disk.check(&self.config, self.host)?;
         }
         let marked = File::create(disk.0.join(marker(&self.config, self.host))).and_then(|_| flush(&disk.0));
-        marked.with_context(|| format!("cannot use the disk at {}", disk.0.display()))
+        let owned = marked.map_err(anyhow::Error::from).and_then(|()| self.take_ownership(disk));
+        owned.with_context(|| format!("cannot use the disk at {}", disk.0.display()))
     }
 
     fn link(&self, disk: &HostFolder, segment: SegmentId) -> Result<()> {
@@ -160,6 +161,21 @@ pub fn listed_in(folder: &HostFolder) -> io::Result<Vec<HostFolder>> {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
         text => Ok(text?.lines().map(|line| HostFolder(line.into())).collect()),
     }
+}
+
+/// The room on a data disk, if that answers at once.
+pub fn measure(disk: &HostFolder) -> Option<model::DiskSpace> {
+    on_disk(disk, LOOK_TIMEOUT, |disk| Ok(segment::measure_disk(&disk.0)?)).ok()
+}
+
+/// The room on those of a host's data disks that hold no copy.
+pub fn measure_vacant(folder: &HostFolder) -> Vec<model::DiskSpace> {
+    let mut vacant = listed_in(folder).unwrap_or_default();
+    let segments = if vacant.is_empty() { Vec::new() } else { folder.stored_segments().unwrap_or_default() };
+    for used in segments.into_iter().filter_map(|segment| folder.disk_of(Process::Segment(segment))) {
+        vacant.retain(|disk| disk.0 != used.0);
+    }
+    vacant.iter().filter_map(measure).collect()
 }
 
 fn flush(folder: &Path) -> io::Result<()> {

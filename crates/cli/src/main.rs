@@ -8,6 +8,7 @@ mod configure;
 mod declare_lost;
 mod demo;
 mod disaster;
+mod disk_owner;
 mod disks;
 mod down;
 mod folder;

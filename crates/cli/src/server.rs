@@ -90,7 +90,11 @@ pub fn run_segment(parent: &Parent, segment: SegmentId, slot: Slot) -> Result<()
     let (config, secrets, host, folder) = parent.enrol(process)?;
     let credentials = secrets.credentials(&config)?;
     let disks = Disks { folder: folder.clone(), config: ClusterConfig::clone(&config), host };
-    disks.place(segment).inspect_err(|error| folder.record_error(process, &format!("{error:#}")))?;
+    let check_owner = || folder.disk_of(process).map_or(Ok(()), |disk| disks.check_is_unowned(&disk));
+    disks
+        .place(segment)
+        .and_then(|()| check_owner())
+        .inspect_err(|error| folder.record_error(process, &format!("{error:#}")))?;
     let dir = folder.dir_of(process);
     // Where copies queue for cores, a second thread for sockets only adds wake-ups.
     let is_crowded = config.segments_on_machine_of(host) > std::thread::available_parallelism()?.get();

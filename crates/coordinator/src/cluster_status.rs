@@ -45,6 +45,8 @@ pub struct AwaitAssignment {
     pub host: HostId,
     pub config_digest: ConfigDigest,
     pub known: Option<Assignment>,
+    /// The host's data disks that hold no copy.
+    pub vacant_disks: Vec<model::DiskSpace>,
 }
 
 impl Call for AwaitAssignment {
@@ -213,12 +215,15 @@ fn member_at(state: &ClusterState, segment: SegmentId, place: Place) -> Option<M
 
 pub fn serve(network: &Network, coordinator: &Arc<Coordinator>) {
     let asked = coordinator.clone();
-    network.handle(move |AwaitAssignment { host, config_digest, known }| {
+    network.handle(move |AwaitAssignment { host, config_digest, known, vacant_disks }| {
         let coordinator = asked.clone();
         async move {
             let leader = coordinator.leader_here().await;
             if config_digest != coordinator.config().digest() {
                 return Ok(None);
+            }
+            if leader.layout().has_host(host) {
+                leader.heartbeats.note_vacant_disks(host, vacant_disks);
             }
             // A raise alone does not end this wait, but a host asks afresh every few seconds.
             let assignment = |state: &ClusterState| Assignment {

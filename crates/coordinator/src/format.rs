@@ -66,6 +66,7 @@ model::formats! {
         0 => host: HostId,
         1 => config_digest: ConfigDigest,
         2 => known: Option<Assignment>,
+        #[skippable(V7)] 3 => vacant_disks: Vec<model::DiskSpace>,
     }
 
     call CheckWatermark {

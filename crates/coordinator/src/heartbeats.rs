@@ -194,6 +194,10 @@ impl HeartbeatDriver {
         self.detector.lock().is_crowded(state)
     }
 
+    pub fn note_vacant_disks(&self, host: model::HostId, disks: Vec<model::DiskSpace>) {
+        self.detector.lock().note_vacant_disks(host, disks);
+    }
+
     pub fn shed_floors(&self, state: &ClusterState) -> (Option<model::CommitNumber>, Option<model::CommitNumber>) {
         self.detector.lock().shed_floors(state)
     }

@@ -409,6 +409,14 @@ impl LeaderHandle {
         }
     }
 
+    pub fn segment_ids(&self) -> Vec<SegmentId> {
+        self.log.read(|state| state.layout().segment_ids().collect())
+    }
+
+    pub fn network(&self) -> &Arc<interconnect::Network> {
+        &self.locator.network
+    }
+
     pub fn address_of(&self, place: Place) -> Address {
         self.log.address_of(place)
     }

@@ -10,7 +10,7 @@ pub struct CopySpace {
     pub stored_bytes: u64,
     /// The part of that which it has yet to fetch.
     pub missing_bytes: u64,
-    /// The most that it could free by giving up its unnamed history.
+    /// What it would free by giving up its unnamed history.
     pub history_bytes: u64,
 }
 

@@ -74,7 +74,7 @@ pub async fn measure_room(server: Arc<Server>) -> Result<Room> {
         Ok(Room {
             device: disk.device,
             free_bytes: disk.room_for(Claim::Load),
-            history_bytes: files.undo_log().usage().bytes,
+            history_bytes: files.undo_log().sheddable_bytes(),
         })
     })
     .await

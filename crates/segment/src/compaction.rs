@@ -45,9 +45,11 @@ pub async fn compact(server: Arc<Server>, broker: Arc<Broker>, call: Compact) ->
         }
         let memory = broker.maintenance_account();
         let columns = table.columns.iter().map(|column| (column.number, column.ty)).collect();
+        let sorts = tables.statement.sorts();
+        let key = if sorts || files.iter().all(|file| file.summary.sorted_by.starts_with(key)) { key } else { &[] };
         let mut rows = columnar::live_rows(files, &table.columns, &memory)?;
         let rewrite = Rewrite { tables: &tables, storage, columns, key, options, memory, cancelled };
-        if key.is_empty() { rewrite.write(|| rows.next()) } else { rewrite.write_sorted(rows) }?;
+        if sorts { rewrite.write_sorted(rows) } else { rewrite.write(|| rows.next()) }?;
         tables.statement.finish()
     })
     .await

@@ -86,6 +86,15 @@ impl Downloader {
         if self.is_sound_here(original.clone()).await {
             return blocking(move || builder.finish_link(&original, base)).await;
         }
+        let link = {
+            let original = original.clone();
+            let base = base.clone();
+            move || Ok((builder.try_link(&original, base)?, builder))
+        };
+        let builder = match blocking(link).await? {
+            (Some(clone), _) => return Ok(clone),
+            (None, builder) => builder,
+        };
         let builder = match fill(builder, self.archive.read_file(from, &original)).await {
             Err(error)
                 if error.state == SqlState::DATA_CORRUPTED
@@ -102,7 +111,10 @@ impl Downloader {
         };
         let summary = original.summary.clone();
         let copy = blocking(move || builder.finish_copy(summary, base)).await?;
-        Ok(Arc::new(FileRecord { origin: Some(original.id), ..Arc::unwrap_or_clone(copy) }))
+        let FileRecord { origin, first_origin, .. } = original.clone_as(copy.id, None);
+        let copy = FileRecord { origin, first_origin, ..Arc::unwrap_or_clone(copy) };
+        self.server.store.files().note_clone(&copy);
+        Ok(Arc::new(copy))
     }
 
     /// Whether this copy still has the very file that was archived.

@@ -7,8 +7,8 @@
 
 use std::collections::HashMap;
 use std::pin::pin;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -49,6 +49,8 @@ pub struct Fetcher {
     pub window: Window,
     /// Each with whether a commit waits for it. If one does, it ignores the window.
     under_way: Mutex<HashMap<FileId, (Transfer, Arc<AtomicBool>)>>,
+    /// By length and checksum. Files that may have the same bytes take turns, so that the later can be linked to the first.
+    content_turns: Mutex<HashMap<(u64, u32), Weak<Semaphore>>>,
     small_turns: Semaphore,
     large_turns: Semaphore,
     background_turns: Semaphore,
@@ -66,6 +68,7 @@ impl Fetcher {
             peers,
             window: Window::new(),
             under_way: Mutex::default(),
+            content_turns: Mutex::default(),
             small_turns,
             large_turns,
             background_turns: Semaphore::new(BACKGROUND_TRANSFERS),
@@ -87,8 +90,11 @@ impl Fetcher {
             let file = file.clone();
             let is_urgent = Arc::new(AtomicBool::new(urgency == Urgency::Commit));
             let flag = is_urgent.clone();
+            let content_turn = self.content_turn(&file);
             let task = tokio::spawn(async move {
+                let _turn = content_turn.acquire().await;
                 let result = fetcher.fetch_from_any(&file, urgency, claim, &flag).await;
+                fetcher.store.files().note_clone(&file);
                 fetcher.under_way.lock().remove(&file.id);
                 result
             });
@@ -98,6 +104,17 @@ impl Fetcher {
         let (transfer, is_urgent) = under_way.entry(file.id).or_insert_with(start);
         is_urgent.fetch_or(urgency == Urgency::Commit, Ordering::Relaxed);
         transfer.clone()
+    }
+
+    fn content_turn(&self, file: &FileRecord) -> Arc<Semaphore> {
+        let mut turns = self.content_turns.lock();
+        if turns.len() == turns.capacity() {
+            turns.retain(|_, turn| turn.strong_count() > 0);
+        }
+        let known = turns.entry((file.length, file.checksum)).or_default();
+        let turn = known.upgrade().unwrap_or_else(|| Arc::new(Semaphore::new(1)));
+        *known = Arc::downgrade(&turn);
+        turn
     }
 
     /// Reads another copy's log by way of the disk.

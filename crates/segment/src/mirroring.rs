@@ -157,6 +157,8 @@ pub fn abandon(server: &Server, call: &Abandon) -> Result<()> {
 
 fn fetch_new_file(server: &Server, file: &Arc<FileRecord>, is_compaction: bool) -> Transfer {
     let claim = match is_compaction && !file.id.is_temporary() {
+        // A clone's bytes are as old as those that it has been told not to fetch.
+        false if file.origin.is_some() && server.defers_backfill.load(Ordering::Relaxed) => Claim::StandIn,
         false => file.id.claim_of_new_rows(),
         // A tail may not have the files that are replaced, and would get no room back.
         true if server.store.file_counts().missing > 0 => Claim::Committed,
@@ -483,6 +485,7 @@ async fn fetch_as_mirror(
             readiness => readiness,
         };
         let admitted = server.admit(readiness).await;
+        server.store.claim_leftovers(files.iter().map(|file| file.as_ref()));
         let lacking = files.iter().filter(|file| admitted.is_some() && !server.store.files().has(file));
         let transfers: Vec<_> = lacking.map(|file| fetch_new_file(server, file, is_compaction)).collect();
         try_join_all(transfers).await.map(|_| admitted)

@@ -195,6 +195,10 @@ impl Tables for SegmentTables {
         self.namer.as_ref().map_or(Ok(()), |namer| charge_to_process(|| namer.name_rows_of(&self.statement)))
     }
 
+    fn may_patch(&self) -> bool {
+        !self.server.has_unfillable_mirror.load(std::sync::atomic::Ordering::Relaxed)
+    }
+
     fn create_file(&self, storage: StorageId) -> Result<Box<dyn NewFile>> {
         let builder = charge_to_process(|| self.statement.create_file(storage))?;
         let statement = self.statement.number_of_new_rows();
@@ -226,7 +230,7 @@ impl Write for MirroredFile {
 impl NewFile for MirroredFile {
     fn finish(self: Box<Self>, summary: FileSummary) -> Result<()> {
         charge_to_process(|| {
-            let is_compaction = self.builder.claim() == Claim::Rewrite;
+            let is_compaction = self.builder.claim() >= Claim::Committed;
             if let Some(file) = self.builder.finish(summary)?.filter(|file| file.inline.is_none()) {
                 self.runtime.spawn(mirroring::offer(self.server, file, is_compaction, self.statement));
             }

@@ -4,10 +4,10 @@
 //! are told to. So undoing a statement, or everything since a savepoint, is forgetting some numbers here.
 
 use std::collections::BTreeSet;
-use std::sync::atomic::AtomicU32;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
-use dispatch::{OwnSequences, ReadView, Storages, Work};
+use dispatch::{OwnSequences, ReadView, Storages, Uncounted, Work};
 use leader::{Changes, LeaderHandle, LockState, ReleasableSnapshot, Snapshot};
 use memory::{Account, Reservation};
 use model::catalog::{CatalogChange, Premise, Relation, TEMPLATE, Table};
@@ -27,6 +27,8 @@ pub(crate) struct Savepoint {
     /// How many savepoints its session has made, this one included.
     pub number: u64,
     pub work: Arc<Work>,
+    /// The last statement number that had been taken before it.
+    pub last_statement: u32,
     pub locks: LockState,
     pub settings: Settings,
     pub read_only: bool,
@@ -186,6 +188,10 @@ impl Transaction {
 
     pub(crate) fn id(&self) -> Option<TxnId> {
         self.writer.as_ref().map(leader::Transaction::id)
+    }
+
+    pub(crate) fn last_statement(&self) -> u32 {
+        self.statements.load(Relaxed)
     }
 
     pub(crate) fn has_fixed_snapshot(&self) -> bool {
@@ -403,6 +409,13 @@ impl Transaction {
     pub(crate) fn roll_back_to(&mut self, position: usize) -> &Savepoint {
         self.savepoints.truncate(position + 1);
         let savepoint = &self.savepoints[position];
+        for (segment, statements) in &self.work.statements {
+            let undone =
+                savepoint.work.statements.get(segment).map_or_else(|| statements.clone(), |kept| statements - kept);
+            if !undone.is_empty() {
+                Uncounted::new(&self.leader, self.id()).add(undone, &[*segment]);
+            }
+        }
         self.work = savepoint.work.clone();
         self.premises.retain(|(position, _)| *position < self.work.catalog.len());
         self.has_failed = false;
@@ -421,6 +434,10 @@ impl Transaction {
     pub(crate) fn fail(&mut self) {
         if let Some(last) = self.savepoints.len().checked_sub(1) {
             self.roll_back_to(last);
+            // The statement that failed may have finished some writes, which were never recorded.
+            let failed = self.savepoints[last].last_statement + 1..=self.last_statement();
+            self.savepoints[last].last_statement = *failed.end();
+            Uncounted::new(&self.leader, self.id()).add(failed, &self.leader.segment_ids());
         } else {
             self.writer.take();
             self.snapshot = None;

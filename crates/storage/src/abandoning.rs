@@ -1,6 +1,7 @@
 //! Frees the files of statements that will never count, without waiting for their transaction to end.
 //!
-//! Only the transaction's coordinator can say which those are. It tells each copy, once and unreliably.
+//! Only the transaction's coordinator can say which those are. It tells each copy. One that has restarted no longer
+//! knows which statement wrote a file, but has lost the transaction's work too, and fetches again whatever still counts.
 //!
 //! Invariant: an abandoned statement is not among its transaction's finished ones, now or later. So a request that names it
 //! fails, as if the copy had never had it.
@@ -9,6 +10,7 @@ use std::collections::{BTreeMap, HashSet};
 use std::time::{Duration, Instant};
 
 use model::{StatementNumber, TxnId};
+use protocol::OpenTransactions;
 use roaring::RoaringBitmap;
 
 use crate::store::{State, Store};
@@ -52,6 +54,36 @@ impl Store {
         let state = &mut *self.state.lock();
         state.attempts.entry(txn).or_default().abandoned |= statements;
         state.forget_abandoned(txn);
+    }
+
+    /// Keeps files that the last process may have left. Call it before asking whether they are here.
+    pub fn claim_leftovers<'a>(&self, files: impl Iterator<Item = &'a FileRecord>) {
+        let mut leftovers = self.leftovers.lock();
+        files.for_each(|file| _ = leftovers.remove(&file.id));
+    }
+
+    /// Removes the files that the last process wrote for transactions which are still open, and that nothing here names.
+    pub(crate) fn remove_leftovers(&self, open: &OpenTransactions, is_named: impl Fn(&FileId) -> bool) {
+        if self.leftovers.lock().is_empty() {
+            return;
+        }
+        // A damaged log may have named them.
+        let is_log_whole = !self.has_quarantine();
+        let still_open: HashSet<_> = open.ids().filter(|_| is_log_whole).collect();
+        let is_settled = |file: &FileId| is_named(file) || open.has_ended(file.txn);
+        let mut doomed = Vec::new();
+        self.leftovers.lock().retain(|file| {
+            let is_kept = !is_settled(file);
+            doomed.extend((is_kept && still_open.contains(&file.txn)).then_some(*file));
+            is_kept
+        });
+        for file in doomed {
+            // The lock is held until the file has gone, so that whoever claims it too late finds it missing.
+            let mut leftovers = self.leftovers.lock();
+            if leftovers.remove(&file) {
+                self.files.remove(file);
+            }
+        }
     }
 
     pub fn has_abandoned_part_of(&self, update: &WorkUpdate) -> bool {

@@ -160,6 +160,7 @@ impl Store {
     /// Queues for the log a transaction that the primary prepared. Its files must be here already.
     pub fn accept(&self, writes: Arc<WriteSet>) -> Result<()> {
         self.check_log()?;
+        self.claim_leftovers(writes.files().map(Arc::as_ref));
         if !writes.files().all(|file| self.files.has(file)) {
             return Err(work_lost());
         }
@@ -215,7 +216,9 @@ impl Store {
 
     /// As a mirror, applies a primary's changes, whose files must be here already. Returns the last change that it has.
     pub fn follow_work(&self, update: &WorkUpdate) -> Result<u64> {
-        if !self.files_to_follow(update).into_iter().all(|file| self.files.has(file)) {
+        let files = self.files_to_follow(update);
+        self.claim_leftovers(files.iter().map(|file| file.as_ref()));
+        if !files.into_iter().all(|file| self.files.has(file)) {
             return Err(work_lost());
         }
         let mut state = self.state.lock();

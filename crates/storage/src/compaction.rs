@@ -6,9 +6,13 @@
 //! In a table with a declared order every rewrite sorts, and [`clustering`] chooses more files when these rules find none.
 //! Last of all come [old](is_old) files.
 //!
-//! On a disk that is short of room, a step that gives room back comes first. Merging gives none, and stops before it has
-//! used up the reserve that those steps need.
+//! On a disk that is short of room, a step that gives room back comes first.
+//!
+//! Invariant: only a step that frees more than it writes may use the reserve. A file that a clone or a named snapshot keeps
+//! frees nothing.
 
+use std::cell::LazyCell;
+use std::collections::HashMap;
 use std::ops::Range;
 
 use columnar::{FILE_ROWS, FileSummary, MAX_FILE_BYTES, VisibleFile};
@@ -18,6 +22,7 @@ use crate::FileId;
 use crate::clustering::{self, Candidate};
 use crate::listing::Listing;
 use crate::manifest::Entry;
+use crate::space::Sharing;
 
 /// A file this large is left alone until many of its rows are deleted.
 const LARGE_BYTES: u64 = 4 << 20;
@@ -73,41 +78,87 @@ pub fn is_old(file: &FileSummary) -> bool {
     has_short_pieces || has_long_footer
 }
 
+/// One rewrite.
+pub(crate) struct Step {
+    /// Their positions in the listing.
+    pub files: Vec<usize>,
+    pub claim: Claim,
+    pub sorts: bool,
+}
+
 impl Goal<'_> {
-    /// The positions of the files to rewrite next, if any are worth it. `first_writer` gives the transaction that wrote
-    /// a file, or its base if it is a patch.
-    pub(crate) fn choose(
+    /// The next rewrite, if any is worth it. `first_writer` gives the transaction that wrote a file, or its base if it is
+    /// a patch. `shared` lists the files that would outlast their rewrite.
+    pub(crate) fn next_step(
         &self,
         listing: &Listing,
         first_writer: impl Fn(FileId) -> Result<TxnId>,
+        shared: impl FnOnce() -> HashMap<FileId, Sharing>,
+    ) -> Result<Option<Step>> {
+        let shared = LazyCell::new(shared);
+        let sharing = |position: usize| shared.get(&listing.ids[position]).copied();
+        let short_disk = self.disk.filter(|disk| disk.is_short());
+        let is_kept = |position| short_disk.is_some() && sharing(position) == Some(Sharing::Kept);
+        let Some(files) = self.choose(listing, first_writer, is_kept)? else { return Ok(None) };
+        let weight = |at: usize| Weight::of_rows(&listing.files[at].summary, listing.files[at].live_rows());
+        let written: u64 = files.iter().map(|at| weight(*at).live_bytes()).sum();
+        let shrinks = files.iter().map(|at| weight(*at).bytes).sum::<u64>() > written;
+        let freed = || files.iter().filter(|at| sharing(**at).is_none()).map(|at| weight(*at).bytes).sum::<u64>();
+        let claim = if shrinks && freed() > written { Claim::Rewrite } else { Claim::Committed };
+        let is_needed = shrinks || self.sort_before.is_some();
+        if !is_needed && short_disk.is_some_and(|disk| disk.room_for(claim) < written) {
+            return Ok(None);
+        }
+        // A sort spills its rows uncompressed, and a full disk has no room for that.
+        let only_shrinks = short_disk.is_some() && shrinks && files.len() == 1 && !self.is_to_sort_completely();
+        Ok(Some(Step { files, claim, sorts: !self.key.is_empty() && !only_shrinks }))
+    }
+
+    fn is_to_sort_completely(&self) -> bool {
+        self.sort_before.is_some() && !self.thorough
+    }
+
+    /// The positions of the files to rewrite. Those for which `is_kept` holds are taken only to be sorted.
+    fn choose(
+        &self,
+        listing: &Listing,
+        first_writer: impl Fn(FileId) -> Result<TxnId>,
+        is_kept: impl Fn(usize) -> bool,
     ) -> Result<Option<Vec<usize>>> {
+        let short_disk = self.disk.filter(|disk| disk.is_short());
         // Other copies on the disk may be rewriting too, and the old files stay for some seconds.
         let max_bytes = self.disk.map_or(u64::MAX, |disk| disk.room_for(Claim::Rewrite) / 4);
+        // One file alone keeps its order without a sort.
+        let max_to_shrink = if short_disk.is_some() && !self.key.is_empty() { 0 } else { max_bytes };
         if let Some(first_ignored) = self.sort_before.filter(|_| self.thorough) {
-            return Ok(choose_to_purge(listing, first_ignored, max_bytes));
+            return Ok(choose_to_purge(listing, first_ignored, max_to_shrink, is_kept));
         }
         if self.sort_before.is_some() {
             return self.choose_to_sort(listing, first_writer);
         }
         // Small commits call for a merge every few seconds. Finding it pages in no file's columns, however many the table has.
         let sizes: Vec<_> = listing.files.iter().map(|file| Weight::of_rows(&file.summary, file.live_rows())).collect();
-        if let Some(range) = choose_merge(&sizes, self.thorough).filter(|_| !self.disk.is_some_and(DiskSpace::is_short))
-        {
+        if let Some(range) = choose_merge(&sizes, self.thorough).filter(|_| short_disk.is_none()) {
             return Ok(Some(within_room(&sizes, range, max_bytes).collect()));
         }
         let weights = listing.files.iter().map(|file| Weight::of(file, self.columns, self.indexed));
-        let weights = weights.collect::<Result<Vec<_>>>()?;
-        if let Some(disk) = self.disk.filter(|disk| disk.is_short()) {
+        let mut weights = weights.collect::<Result<Vec<_>>>()?;
+        if let Some(disk) = short_disk {
+            for (_, file) in weights.iter_mut().enumerate().filter(|(at, file)| file.bytes > TINY_BYTES && is_kept(*at))
+            {
+                *file = Weight { live_rows: file.rows, is_full: true, ..*file };
+            }
             let gives_room = |position: usize| {
                 let file = Weight { is_outdated: false, ..weights[position] };
                 file.bytes > TINY_BYTES && file.is_bloated(self.thorough)
             };
-            let range = neighbours_that_fit(&weights, gives_room, max_bytes);
+            let range = neighbours_that_fit(&weights, gives_room, max_to_shrink);
             if range.is_some() || disk.room_for(Claim::Committed) == 0 {
                 return Ok(range.map(Iterator::collect));
             }
         }
         if let Some(range) = choose(&weights, self.thorough) {
+            let max_bytes = short_disk.map_or(max_bytes, |disk| max_bytes.min(disk.room_for(Claim::Committed)));
             return Ok(Some(within_room(&weights, range, max_bytes).collect()));
         }
         let old = || choose_old(&weights).filter(|_| self.rewrites_old_files).map(Iterator::collect);
@@ -221,12 +272,19 @@ fn first_neighbours(files: &[Weight], is_wanted: impl Fn(&Weight) -> bool) -> Op
 }
 
 /// The first neighbours that are old and have lost enough rows. A patch counts as new, or steady updates could undo every step.
-fn choose_to_purge(listing: &Listing, first_ignored: TxnId, max_bytes: u64) -> Option<Vec<usize>> {
+fn choose_to_purge(
+    listing: &Listing,
+    first_ignored: TxnId,
+    max_bytes: u64,
+    is_kept: impl Fn(usize) -> bool,
+) -> Option<Vec<usize>> {
     let weights = listing.files.iter().map(|file| Weight::of_rows(&file.summary, file.live_rows()));
     let weights: Vec<_> = weights.collect();
     let is_due = |position: usize| {
         let file = &weights[position];
-        (file.rows - file.live_rows) * ROWS_PER_PURGED_ROW >= file.rows && listing.ids[position].txn < first_ignored
+        (file.rows - file.live_rows) * ROWS_PER_PURGED_ROW >= file.rows
+            && listing.ids[position].txn < first_ignored
+            && !is_kept(position)
     };
     neighbours_that_fit(&weights, is_due, max_bytes).map(Iterator::collect)
 }

@@ -146,22 +146,20 @@ pub(crate) fn check_room(folder: &Path, bytes: u64, claim: Claim) -> io::Result<
 
 /// Refuses to let a write set or a checkpoint take the last of the room that is kept for logs.
 pub(crate) fn check_room_to_log(log: &Path, bytes: u64) -> io::Result<()> {
-    if bytes <= SHORT_RECORD_BYTES {
-        return Ok(());
-    }
-    require_free(log, ROOM_PER_LOGGED_BYTE * bytes + KEPT_FOR_SHORT_RECORDS_BYTES)
+    free_bytes_to_log(bytes).map_or(Ok(()), |wanted| if free_bytes(log)? < wanted { Err(no_space()) } else { Ok(()) })
+}
+
+/// What must be free for that. A short record needs nothing.
+pub(crate) fn free_bytes_to_log(bytes: u64) -> Option<u64> {
+    (bytes > SHORT_RECORD_BYTES).then_some(ROOM_PER_LOGGED_BYTE * bytes + KEPT_FOR_SHORT_RECORDS_BYTES)
 }
 
 /// The same for another copy's log, which is on the disk already.
-pub(crate) fn check_room_to_adopt(log: &Path, bytes: u64) -> io::Result<()> {
-    if bytes <= SHORT_RECORD_BYTES { Ok(()) } else { require_free(log, 2 * bytes + KEPT_FOR_SHORT_RECORDS_BYTES) }
+pub(crate) fn free_bytes_to_adopt(bytes: u64) -> Option<u64> {
+    (bytes > SHORT_RECORD_BYTES).then_some(2 * bytes + KEPT_FOR_SHORT_RECORDS_BYTES)
 }
 
-fn require_free(path: &Path, bytes: u64) -> io::Result<()> {
-    if free_bytes(path)? < bytes { Err(no_space()) } else { Ok(()) }
-}
-
-fn no_space() -> io::Error {
+pub(crate) fn no_space() -> io::Error {
     io::Error::new(ErrorKind::StorageFull, "could not extend file: No space left on device")
 }
 

@@ -27,7 +27,7 @@ impl fmt::Display for FileId {
 }
 
 impl FileId {
-    /// Set in the number of a temporary table's file. A copy that is only offered the file can then tell, too.
+    /// Set in the number of a temporary table's file, or a scratch storage's. A copy that is only offered the file can then tell, too.
     pub(crate) const TEMPORARY: u32 = 1 << 31;
 
     /// See [`columnar::FileBytes::cache_key`].
@@ -67,6 +67,8 @@ pub struct FileRecord {
     /// The file of which it is a clone, or its id in the archive that it came from. A copy that has that one need
     /// only link to it.
     pub origin: Option<FileId>,
+    /// If its origin had an origin too, the first of that line. See [`crate::clones`].
+    pub first_origin: Option<FileId>,
 }
 
 impl FileRecord {

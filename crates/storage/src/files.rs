@@ -20,6 +20,7 @@ use model::{Claim, DiskSpace, Result, SqlError, SqlState};
 use nix::fcntl::{OFlag, PosixFadviseAdvice, posix_fadvise};
 use parking_lot::Mutex;
 
+use crate::clones::Clones;
 use crate::{Disk, FileId, FileRecord, UndoLog, disk};
 
 const MAX_OPEN_FILES: usize = 256;
@@ -66,6 +67,7 @@ pub struct Files {
     /// The files that are on the disk, each with its length and its condition.
     present: Mutex<HashMap<FileId, (u64, Condition)>>,
     losses: Mutex<HashMap<FileId, Loss>>,
+    clones: Clones,
     /// Rises after any file has stopped being sound.
     doubts: AtomicU64,
     /// Each descriptor, and whether it has been used since [`Files::close_idle`] was last called.
@@ -105,6 +107,7 @@ impl Files {
             incoming,
             present: Mutex::new(present),
             losses: Mutex::default(),
+            clones: Clones::default(),
             doubts: AtomicU64::new(0),
             open: Mutex::default(),
             forgotten_descriptors: AtomicU64::new(0),
@@ -179,8 +182,15 @@ impl Files {
 
     pub fn draft(self: &Arc<Self>, claim: Claim) -> io::Result<Draft> {
         let path = self.incoming.join(self.drafts.fetch_add(1, Ordering::Relaxed).to_string());
-        let file = self.disk.write(|| File::create_new(&path))?;
-        Ok(Draft { files: self.clone(), path, file, hasher: crc32fast::Hasher::new(), length: 0, flushed: 0, claim })
+        let is_lasting = claim != Claim::Temporary;
+        let file = self.disk.write(|| File::create_new(&path)).inspect_err(|error| {
+            if is_lasting && error.kind() == io::ErrorKind::StorageFull {
+                self.undo_log.note_refusal();
+            }
+        })?;
+        let hasher = crc32fast::Hasher::new();
+        let spares_reserve = claim == Claim::Rewrite;
+        Ok(Draft { files: self.clone(), path, file, hasher, length: 0, flushed: 0, claim, is_lasting, spares_reserve })
     }
 
     /// Writes and flushes a file without a name, for the sake of what [`Disk`] notes of it.
@@ -216,9 +226,11 @@ impl Files {
         &self.undo_log
     }
 
-    /// Gives up history until `check` finds room, and returns its last answer.
-    pub(crate) fn make_room(&self, check: impl Fn() -> io::Result<()>) -> io::Result<()> {
-        self.undo_log.make_room(&self.disk, check)
+    /// Fails unless so many bytes are free, or history can make them so.
+    pub(crate) fn make_room(&self, wanted_free_bytes: u64) -> io::Result<()> {
+        let has_room =
+            self.free_bytes()? >= wanted_free_bytes || self.undo_log.make_room(&self.disk, wanted_free_bytes);
+        if has_room { Ok(()) } else { Err(disk::no_space()) }
     }
 
     /// Calls `action` with a file's path, which may be in the undo log.
@@ -234,14 +246,52 @@ impl Files {
         self.with_path(id, |path| fs::hard_link(path, to))
     }
 
-    /// Makes a file that is missing out of its origin, or out of the undo log's link to it.
+    /// Makes a file that is missing out of any here that has its bytes.
     pub(crate) fn link_locally(&self, record: &FileRecord) -> io::Result<()> {
-        let source = record.origin.unwrap_or(record.id);
+        self.link_to_content(record, &self.path(record.id))
+    }
+
+    /// Gives a further name to the file, or else to one with its bytes. Either may be in the undo log.
+    pub(crate) fn link_to_content(&self, record: &FileRecord, to: &Path) -> io::Result<()> {
         let link = |from: &Path| match from.metadata()?.len() == record.length {
-            true => fs::hard_link(from, self.path(record.id)),
+            true => fs::hard_link(from, to),
             false => Err(io::ErrorKind::NotFound.into()),
         };
-        self.with_path(source, link).or_else(|_| self.undo_log.with_file(record.id, link))
+        let is_linked = self.ids_with_content_of(record).into_iter().any(|id| self.with_path(id, link).is_ok());
+        if is_linked { Ok(()) } else { Err(io::ErrorKind::NotFound.into()) }
+    }
+
+    fn ids_with_content_of(&self, record: &FileRecord) -> Vec<FileId> {
+        let mut ids: Vec<_> = record.origin.into_iter().chain([record.id]).chain(record.first_origin).collect();
+        ids.extend(self.clones.with_content_of(record));
+        ids
+    }
+
+    /// Lets later files with the bytes of this one be linked to it, once it is here.
+    pub fn note_clone(&self, record: &FileRecord) {
+        self.clones.note(record);
+    }
+
+    pub(crate) fn forget_absent_clones(&self) {
+        self.clones.retain(|id| self.present.lock().contains_key(&id));
+    }
+
+    /// Whether a clone of the file is here, and has just been found to have its checksum.
+    pub fn has_sound_clone_of(&self, record: &FileRecord) -> bool {
+        let mut ids = self.clones.with_content_of(record).into_iter();
+        let first = ids.find(|id| self.present.lock().contains_key(id));
+        first.is_some_and(|id| self.verify(&record.clone_as(id, None)))
+    }
+
+    /// What is known of the other names of a file that has just been linked.
+    fn condition_of_link(&self, record: &FileRecord) -> Condition {
+        let inode = |id| self.path(id).metadata().ok().map(|metadata| metadata.ino());
+        let doubt = |id| {
+            let (_, condition) = self.present.lock().get(&id).copied()?;
+            (condition != Condition::Sound && id != record.id && inode(id) == inode(record.id)).then_some(condition)
+        };
+        let doubts = self.ids_with_content_of(record).into_iter().filter_map(doubt);
+        doubts.max_by_key(|condition| *condition == Condition::Damaged).unwrap_or(Condition::Sound)
     }
 
     /// Lets the files that were linked count as present. A power cut could otherwise leave a prepared transaction in the
@@ -253,10 +303,9 @@ impl Files {
                 self.remove(record.id);
                 continue;
             }
-            let mut present = self.present.lock();
-            let of_origin = record.origin.and_then(|origin| present.get(&origin));
-            let condition = of_origin.map_or(Condition::Sound, |(_, condition)| *condition);
-            present.insert(record.id, (record.length, condition));
+            let condition = self.condition_of_link(record);
+            self.present.lock().insert(record.id, (record.length, condition));
+            self.note_clone(record);
             if condition != Condition::Sound {
                 self.doubts.fetch_add(1, Ordering::SeqCst);
             }
@@ -406,17 +455,33 @@ pub struct Draft {
     length: u64,
     flushed: u64,
     claim: Claim,
+    /// Whether history gives way to it.
+    is_lasting: bool,
+    /// Whether it asks history for room before it goes into the reserve. It does until that is in vain.
+    spares_reserve: bool,
 }
 
 impl Draft {
-    pub fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
-        let check_room = || disk::check_room(&self.files.incoming, bytes.len() as u64, self.claim);
-        if self.claim == Claim::Temporary {
-            check_room()?;
-        } else {
-            self.files.make_room(check_room)?;
-            self.files.undo_log.note_lasting_write(bytes.len() as u64);
+    /// Keeps it from costing any history.
+    pub(crate) fn temporary(mut self) -> Draft {
+        self.is_lasting = false;
+        self
+    }
+
+    fn make_room(&mut self, bytes: u64) -> io::Result<()> {
+        let space = disk::free_and_total(&self.files.incoming)?;
+        if self.is_lasting && self.spares_reserve && space.room_for(Claim::Committed) < bytes {
+            self.spares_reserve = self.files.make_room(space.floor(Claim::Committed) + bytes).is_ok();
         }
+        match space.room_for(self.claim) >= bytes {
+            true => Ok(()),
+            false if self.is_lasting => self.files.make_room(space.floor(self.claim) + bytes),
+            false => Err(disk::no_space()),
+        }
+    }
+
+    pub fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
+        self.make_room(bytes.len() as u64)?;
         self.files.disk.write(|| self.file.write_all(bytes))?;
         self.hasher.update(bytes);
         self.length += bytes.len() as u64;

@@ -81,6 +81,7 @@ model::formats! {
         4 => inline: Option<Bytes>,
         #[since(V2)] 5 => base: Option<Arc<FileRecord>>,
         #[since(V4)] 85 => origin: Option<FileId>,
+        #[advisory(V7)] 86 => first_origin: Option<FileId>,
     }
 
     struct FileChange {

@@ -19,6 +19,7 @@
 
 mod abandoning;
 mod changes;
+mod clones;
 mod clustering;
 mod committing;
 mod compaction;

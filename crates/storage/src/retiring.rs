@@ -129,6 +129,8 @@ impl UndoLog {
         *self.last_written.lock() = Some(Instant::now());
         retirement.entries.sort_by_key(|(storage, entry)| (*storage, entry.added));
         match retirement.write(self, &retention, files) {
+            // The horizon waits for room, unless a write is waiting for the horizon.
+            Err(error) if error.state == SqlState::DISK_FULL && !self.has_refused_lately() => Ok(false),
             Err(error) if error.state == SqlState::DISK_FULL => {
                 self.shed_floor.fetch_max(retirement.horizon.0, Relaxed);
                 Ok(!retention.names_any(CommitNumber(0)..retirement.horizon))

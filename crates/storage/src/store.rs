@@ -6,7 +6,7 @@
 //!
 //! This file opens a store. [`crate::committing`], [`crate::upkeep`] and [`crate::log_damage`] change it.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
@@ -29,7 +29,9 @@ use crate::pressure::Pressure;
 use crate::recovery::{Checkpoint, Found};
 use crate::scrub_state::ScrubState;
 use crate::transaction::Transaction;
-use crate::{Condition, Disk, FileRecord, Files, Identity, OtherCopy, Recovered, Settings, permutation, quarantine};
+use crate::{
+    Condition, Disk, FileId, FileRecord, Files, Identity, OtherCopy, Recovered, Settings, permutation, quarantine,
+};
 
 pub struct Store {
     pub(crate) identity: Identity,
@@ -42,6 +44,10 @@ pub struct Store {
     /// How much of other copies' logs has been read, ever.
     pub(crate) manifest_bytes_read: AtomicU64,
     pub(crate) inline_budget_bytes: usize,
+    /// What small commits have put in the log since merges last had room.
+    pub(crate) reserve_taken_by_small_commits: Mutex<u64>,
+    /// The files that the last process left, until a write claims them.
+    pub(crate) leftovers: Mutex<HashSet<FileId>>,
     pub(crate) part_bytes: usize,
     pub(crate) chunk_interval: Duration,
     pub(crate) merged_chunks: usize,
@@ -153,6 +159,8 @@ impl Store {
             identity,
             folder: folder.to_owned(),
             log_path,
+            reserve_taken_by_small_commits: Mutex::default(),
+            leftovers: Mutex::new(files.present().into_iter().collect()),
             files,
             pages,
             permutations: PageFile::new(folder.to_owned(), permutation::BUDGET_BYTES),
@@ -198,11 +206,11 @@ impl Store {
     }
 
     pub(crate) fn check_room_to_log(&self, bytes: u64) -> Result<()> {
-        Ok(self.files.make_room(|| crate::disk::check_room_to_log(&self.log_path, bytes))?)
+        Ok(crate::disk::free_bytes_to_log(bytes).map_or(Ok(()), |wanted| self.files.make_room(wanted))?)
     }
 
     pub(crate) fn check_room_to_adopt(&self, log_bytes: u64) -> Result<()> {
-        Ok(self.files.make_room(|| crate::disk::check_room_to_adopt(&self.log_path, log_bytes))?)
+        Ok(crate::disk::free_bytes_to_adopt(log_bytes).map_or(Ok(()), |wanted| self.files.make_room(wanted))?)
     }
 
     pub fn pages(&self) -> &Arc<PageFile> {

@@ -148,7 +148,7 @@ impl Store {
         for frame in chunk.frames()? {
             for file in frame?.data_files()? {
                 let path = chunk.path_of(file.id);
-                let is_here = path.try_exists()? || self.files().link(file.id, &path).is_ok();
+                let is_here = path.try_exists()? || self.files().link_to_content(&file, &path).is_ok();
                 if verifies
                     && verified.insert(file.id)
                     && !files::is_sound_on_disk(&path, file.length, file.checksum, &mut |_| {})

@@ -2,7 +2,7 @@
 //!
 //! Invariant: a file is removed only if the manifest does not name it and its transaction was known to have ended at a
 //! moment when the manifest held every commit, so that nothing can name it later. Or else its statement has been
-//! [abandoned](crate::abandoning).
+//! [abandoned](crate::abandoning), or was lost with the last process.
 
 use std::collections::{HashMap, HashSet};
 use std::fs::File;
@@ -209,6 +209,7 @@ impl Store {
         let abandoned = state.abandoned_files();
         drop(state);
         named.sort_unstable();
+        self.remove_leftovers(&open, |file| named.binary_search(file).is_ok());
         let is_garbage = |file: &FileId| {
             (open.has_ended(file.txn) || abandoned.contains(file)) && named.binary_search(file).is_err()
         };

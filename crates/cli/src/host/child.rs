@@ -7,6 +7,8 @@ use std::io;
 use std::process::Stdio;
 use std::time::Duration;
 
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
 use tokio::process::Command;
 use tokio::task::JoinHandle;
 use tokio::time::Instant;
@@ -20,6 +22,8 @@ const FIRST_DELAY: Duration = Duration::from_millis(100);
 const MAX_DELAY: Duration = Duration::from_secs(3);
 /// A child that gives up with an error sooner than this has died young. Reading a long log to its end takes a while.
 const MAX_START: Duration = Duration::from_secs(60);
+/// A child that is in a call to a stuck disk cannot exit, and is not waited for any longer.
+const EXIT_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub struct Arguments {
     /// The subcommand, and the flags that are particular to it.
@@ -40,7 +44,7 @@ impl Child {
         Child { supervisor: tokio::spawn(supervise(folder.clone(), process, arguments, pulse, stop.clone())), stop }
     }
 
-    /// Kills it at once. The future resolves when it has gone.
+    /// Kills it at once. The future resolves when it has gone, or at least has given up its ports.
     pub fn stop(self) -> impl Future<Output = ()> {
         self.stop.cancel();
         async { drop(self.supervisor.await) }
@@ -99,8 +103,15 @@ async fn run_once(
         child.wait().await
     };
     let Some(status) = stop.run_until_cancelled(ended).await.transpose()? else {
-        child.kill().await?;
-        tracing::info!("stopped {process}");
+        if let Some(pid) = child.id() {
+            // Its sockets can be reached only before it is killed, and it must not see them go.
+            let _has_ended = kill(Pid::from_raw(pid as i32), Signal::SIGSTOP);
+            crate::hang_up::hang_up_for(pid);
+        }
+        match tokio::time::timeout(EXIT_TIMEOUT, child.kill()).await {
+            Ok(killed) => killed.map(|()| tracing::info!("stopped {process}"))?,
+            Err(_) => tracing::warn!("{process} has been killed, but has yet to exit; a disk may be stuck"),
+        }
         return Ok(false);
     };
     tracing::warn!("{process} ended ({status}); see {}", folder.log_path(process).display());

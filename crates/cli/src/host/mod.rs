@@ -39,7 +39,7 @@ use self::child::{Arguments, Child};
 use self::discovery::Discovery;
 pub use self::discovery::OfferLayout;
 use self::frozen::Pulse;
-use crate::disks::Disks;
+use crate::disks::{self, Disks};
 use crate::folder::{HostFolder, Process, read_config, secrets_in, write_config};
 use crate::list_processes::ListProcesses;
 use crate::server::{CONTROL_THREAD_NAME, SESSION_THREAD_NAME};
@@ -135,6 +135,7 @@ pub async fn run(options: Options) -> Result<()> {
     let disks = Disks { folder: folder.clone(), config: config.clone(), host };
     let disk_paths = disk_paths.iter().map(std::path::absolute).collect::<Result<Vec<_>, _>>()?;
     disks.check(&disk_paths)?;
+    disks.check_ownership(&disk_paths)?;
     machine::check_ports(&config, host).await?;
     machine::raise_open_file_limit()?;
 
@@ -249,16 +250,21 @@ struct Children {
 impl Children {
     async fn follow_the_leader(&mut self, discovery: &Discovery, host: HostId) -> Result<()> {
         let Discovery { network, directory, .. } = discovery;
-        let mut question = AwaitAssignment { host, config_digest: directory.current().digest(), known: None };
+        let config_digest = directory.current().digest();
+        let mut known: Option<Assignment> = None;
         let layout_version = |assigned: &Assignment| assigned.layout_version.unwrap_or(FOUNDING_LAYOUT_VERSION);
         let is_current = |answer: &Option<_>| answer.as_ref().is_none_or(|it| discovery.may_follow(layout_version(it)));
         loop {
             let config = &directory.current();
             self.conform_coordinators(network, config, host).await;
-            let announced = question.known.as_ref().and_then(|known| known.layout_version);
+            let announced = known.as_ref().and_then(|known| known.layout_version);
             // Only news interrupts a deletion, which may first have a long log to read.
             let next_answer = async {
                 loop {
+                    let folder = self.folder.clone();
+                    let measured = tokio::task::spawn_blocking(move || disks::measure_vacant(&folder));
+                    let vacant_disks = measured.await.unwrap_or_default();
+                    let question = AwaitAssignment { host, config_digest, known: known.clone(), vacant_disks };
                     if let Some(answer) =
                         leader::ask_for(network, config, &question, ASSIGNMENT_TIMEOUT, is_current).await
                     {
@@ -269,11 +275,11 @@ impl Children {
             let answer = tokio::select! {
                 answer = next_answer => answer,
                 () = discovery.next_layout(announced > Some(config.layout_version())) => continue,
-                never = self.delete_unassigned(network, config, host), if question.known.is_some() => match never {},
+                never = self.delete_unassigned(network, config, host), if known.is_some() => match never {},
             };
             let assigned =
                 answer.context("the cluster has other hosts, coordinators or segments_per_host than this file")?;
-            if question.known.as_ref().is_none_or(|known| known.version != assigned.version) {
+            if known.as_ref().is_none_or(|known| known.version != assigned.version) {
                 // A new or restored folder has missed any raise, and must be pinned before a copy writes in it.
                 folder_version::pin(&self.folder.0, assigned.version).context("cannot record the cluster version")?;
                 version::check_served("the leader", assigned.version)?;
@@ -282,7 +288,7 @@ impl Children {
             self.arrivals.note_confirmed(layout_version(&assigned));
             discovery.note_leaders_version(layout_version(&assigned));
             self.conform_to(&assigned.copies).await;
-            question.known = Some(assigned);
+            known = Some(assigned);
         }
     }
 
@@ -366,7 +372,14 @@ impl Children {
     ) -> Result<bool> {
         let dir = self.folder.dir_of(Process::Segment(segment));
         let identity = segment::Identity { cluster: config.cluster_id, segment };
-        let watermark = tokio::task::spawn_blocking(move || segment::watermark_in(&dir, identity)).await??;
+        let disk = self.folder.disk_of(Process::Segment(segment));
+        let read = move || {
+            // Reading the log may take long and has no time limit, so it is begun only on a disk that answers.
+            disk.iter()
+                .try_for_each(|disk| disks::on_disk(disk, disks::WORK_TIMEOUT, |disk| Ok(_ = disk.0.read_dir())))?;
+            anyhow::Ok(segment::watermark_in(&dir, identity)?)
+        };
+        let watermark = tokio::task::spawn_blocking(read).await??;
         let Some(watermark) = watermark else { return Ok(true) };
         let question = CheckWatermark { config_digest: config.digest(), segment, host, watermark };
         Ok(leader::ask(network, config, &question, ASSIGNMENT_TIMEOUT).await == Some(true))

@@ -49,14 +49,16 @@ pub(super) fn of(cluster: &ClusterFolder, layout: &ClusterLayout, status: Option
     layout.host_ids().flat_map(of_host).collect()
 }
 
-/// The disks that hold a host's copies, or that of its own folder if it has none.
+/// A host's data disks that answer, and the disk of its own folder if that holds copies or it has no other.
 fn measure(folder: &HostFolder) -> Vec<DiskSpace> {
-    let segments = folder.stored_segments().unwrap_or_default().into_iter();
-    let mut dirs: Vec<_> = segments.map(|segment| folder.dir_of(Process::Segment(segment))).collect();
-    if dirs.is_empty() {
+    let data_disks = crate::disks::listed_in(folder).unwrap_or_default();
+    let copies = folder.stored_segments().unwrap_or_default().into_iter().map(Process::Segment);
+    let mut dirs: Vec<_> = copies.filter(|copy| folder.disk_of(*copy).is_none()).map(|it| folder.dir_of(it)).collect();
+    if dirs.is_empty() && data_disks.is_empty() {
         dirs.push(folder.dir_of(Process::Host));
     }
-    dirs.iter().filter_map(|dir| segment::measure_disk(dir).ok()).unique_by(|space| space.device).collect()
+    let own = dirs.iter().filter_map(|dir| segment::measure_disk(dir).ok());
+    own.chain(data_disks.iter().filter_map(crate::disks::measure)).unique_by(|space| space.device).collect()
 }
 
 /// Empty if the leader cannot tell soon.

@@ -39,6 +39,10 @@ struct Account {
 }
 
 impl Account {
+    fn new(space: DiskSpace) -> Account {
+        Account { space, history_bytes: 0, promised_bytes: 0, is_filling_a_stand_in: false, copies: 0 }
+    }
+
     fn room_for(&self, claim: Claim) -> u64 {
         (self.space.free_bytes + self.history_bytes).saturating_sub(self.space.floor(claim) + self.promised_bytes)
     }
@@ -54,6 +58,8 @@ pub(super) struct DiskBudget {
     reviewed: Option<(Duration, Epoch)>,
     accounts: BTreeMap<DiskId, Account>,
     disks_of: BTreeMap<CopyId, DiskId>,
+    /// The disks that hold no copy, as each host last said.
+    vacant: BTreeMap<HostId, Vec<DiskSpace>>,
     /// For each copy that has reported.
     fills: BTreeMap<CopyId, Fill>,
     /// The largest stand-in that each host could still fill.
@@ -74,6 +80,10 @@ impl DiskBudget {
         self.note_full_disks(now);
         self.promise_room(state, sightings);
         self.evicted = state.copies().filter(|copy| self.should_evict(now, state, *copy)).collect();
+    }
+
+    pub fn note_vacant_disks(&mut self, host: HostId, disks: Vec<DiskSpace>) {
+        self.vacant.insert(host, disks);
     }
 
     /// A stand-in fetches no old file until the leader has seen its disk.
@@ -165,20 +175,17 @@ impl DiskBudget {
     fn open_accounts(&mut self, state: &ClusterState, sightings: &Sightings) {
         self.accounts.clear();
         self.disks_of.clear();
+        for host in state.layout().host_ids().filter(|host| !state.layout().host(*host).is_retired) {
+            let vacant = self.vacant.get(&host).into_iter().flatten();
+            self.accounts.extend(vacant.map(|space| ((host, space.device), Account::new(*space))));
+        }
         let measured = |(segment, place)| Some(((segment, place), sightings.last_report(segment, place)?.space?));
         let mut reports: Vec<(CopyId, CopySpace)> = state.copies().filter_map(measured).collect();
         reports.sort_by_cached_key(|((segment, place), _)| sightings.heard_at(*segment, *place));
         let mut largest = BTreeMap::<SegmentId, (bool, u64)>::new();
         for (copy @ (segment, place), space) in reports {
             let disk = (place.host, space.disk.device);
-            let empty = Account {
-                space: space.disk,
-                history_bytes: 0,
-                promised_bytes: 0,
-                is_filling_a_stand_in: false,
-                copies: 0,
-            };
-            let account = self.accounts.entry(disk).or_insert(empty);
+            let account = self.accounts.entry(disk).or_insert(Account::new(space.disk));
             account.space = space.disk;
             account.history_bytes += space.history_bytes;
             account.copies += 1;

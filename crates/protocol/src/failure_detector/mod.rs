@@ -158,6 +158,10 @@ impl FailureDetector {
             probes,
             defers_backfill: awaits_drained_host || self.budget.defers_backfill(state, segment, place),
             wanted_free_bytes: self.budget.wanted_free_bytes(segment, place),
+            has_unfillable_mirror: state
+                .membership(segment)
+                .mirror
+                .is_some_and(|it| self.budget.is_unfillable(segment, it.place)),
             ..state.heartbeat(segment, open, last, declined)
         }
     }
@@ -360,6 +364,11 @@ impl FailureDetector {
             }
         }
         untidy
+    }
+
+    /// Notes a host's data disks that hold no copy, and so have none to report them.
+    pub fn note_vacant_disks(&mut self, host: HostId, disks: Vec<model::DiskSpace>) {
+        self.budget.note_vacant_disks(host, disks);
     }
 
     /// The latest commit before which some member has given up history for lack of room, and the latest before which

@@ -250,11 +250,8 @@ impl<'a> Roles<'a> {
     fn restore_balance(&mut self, primary: Member, report: &Report, mirror: Member) -> Option<Command> {
         let membership = self.membership();
         let returning = self.answers().find(|(other, others)| {
-            !membership.has(*other)
-                && (membership.rank(other.place) < membership.rank(mirror.place) || self.is_unfillable(mirror))
-                && !self.is_unfillable(*other)
-                && is_as_good_as(others, report, membership)
-                && self.is_reliable(*other, report)
+            (membership.rank(other.place) < membership.rank(mirror.place) || self.is_unfillable(mirror))
+                && self.is_ready_to_join(*other, others, report)
                 && self.can_appoint(primary, *other)
         });
         if let Some((returning, its)) = returning {
@@ -293,13 +290,28 @@ impl<'a> Roles<'a> {
         has_no_more.then_some(Command::DropCopy { segment: self.segment, epoch: membership.epoch, place })
     }
 
+    /// Whether a copy without a role is fit to be the mirror.
+    fn is_ready_to_join(&self, copy: Member, its: &Report, primarys: &Report) -> bool {
+        !self.membership().has(copy)
+            && !self.is_unfillable(copy)
+            && is_as_good_as(its, primarys, self.membership())
+            && self.is_reliable(copy, primarys)
+    }
+
     /// The member that is nearer home leads, unless it alone has shed history. UNDROP, CLONE and writes read the past on the primary.
+    ///
+    /// A home can replace only the mirror. So history keeps no stand-in in the lead once a home is ready, which has that history too.
     fn should_mirror_lead(&mut self, primary: Member, primarys: &Report, mirror: Member) -> bool {
         let mirrors_floor = self.answer_of(mirror).and_then(|mirrors| mirrors.shed_floor);
         let has_shed_alone = primarys.shed_floor.is_some() && mirrors_floor.is_none();
         let since = has_shed_alone.then(|| self.trouble.has_shed_alone_since.unwrap_or(self.now));
         self.trouble.has_shed_alone_since = since;
-        let is_nearer_home = self.membership().rank(mirror.place) < self.membership().rank(primary.place);
+        let rank = |member: Member| self.membership().rank(member.place);
+        let is_nearer_home = rank(mirror) < rank(primary);
+        let is_ready_home = |(copy, its)| rank(copy) < 2 && self.is_ready_to_join(copy, its, primarys);
+        if rank(primary).max(rank(mirror)) == 2 && self.answers().any(is_ready_home) {
+            return is_nearer_home;
+        }
         since.is_some_and(|since| self.now >= since + UNEVEN_HISTORY)
             || (is_nearer_home && mirrors_floor <= primarys.shed_floor)
     }

@@ -106,6 +106,7 @@ impl Session {
         let mut written = Written::default();
         written.add(&finished, count);
         crate::row_naming::note_freed_and_met_keys(targets, has_writes_in_with, &finished, &mut written);
+        written.statements.iter().for_each(|(statement, segments)| uncounted.add([statement.0], segments));
         let counts = match tentative_at {
             Some(snapshot) => {
                 crate::row_naming::add_merge_marks(targets, &finished, &mut written);
@@ -115,8 +116,8 @@ impl Session {
         };
         let counts = counts && Box::pin(self.check_passed_keys(targets, &written, read_at, locking)).await?;
         // A few rows are not worth the calls.
-        for (statement, segments) in written.statements.iter().filter(|_| !counts && written.has_unnamed_rows) {
-            uncounted.add([statement.0], segments);
+        if counts || !written.has_unnamed_rows {
+            uncounted.release();
         }
         Ok(counts.then_some(Counted { finished, written, drafts }))
     }

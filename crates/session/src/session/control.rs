@@ -208,7 +208,17 @@ impl Session {
         let settings = self.settings.clone();
         let transaction = self.open_transaction();
         let read_only = transaction.read_only;
-        transaction.savepoints.push(Savepoint { name, number, work, locks, settings, read_only, _memory });
+        let last_statement = transaction.last_statement();
+        transaction.savepoints.push(Savepoint {
+            name,
+            number,
+            work,
+            last_statement,
+            locks,
+            settings,
+            read_only,
+            _memory,
+        });
         Ok(())
     }
 

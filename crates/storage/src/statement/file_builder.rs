@@ -86,7 +86,7 @@ impl FileBuilder {
     pub fn finish_copy(mut self, summary: Arc<FileSummary>, base: Option<Arc<FileRecord>>) -> Result<Arc<FileRecord>> {
         let id = self.id;
         summary.place(self.statement.store.pages());
-        let record = if self.draft.is_none() && self.statement.admit_inline(self.buffer.len()) {
+        let record = if self.draft.is_none() && self.statement.admit_inline(self.buffer.len(), self.claim) {
             let length = self.buffer.len() as u64;
             let checksum = crc32fast::hash(&self.buffer);
             FileRecord {
@@ -97,6 +97,7 @@ impl FileBuilder {
                 inline: Some(Bytes::copy_from_slice(&self.buffer)),
                 base,
                 origin: None,
+                first_origin: None,
             }
         } else {
             let draft = self.drain()?;
@@ -108,6 +109,7 @@ impl FileBuilder {
                 inline: None,
                 base,
                 origin: None,
+                first_origin: None,
             };
             draft.publish(id)?;
             record
@@ -118,7 +120,7 @@ impl FileBuilder {
     /// Like [`FileBuilder::finish_copy`], for what is left of a damaged file. It keeps that file's checksum, so that the
     /// damage stays known.
     pub fn finish_remains(mut self, original: &FileRecord, base: Option<Arc<FileRecord>>) -> Result<Arc<FileRecord>> {
-        let record = FileRecord { id: self.id, base, origin: Some(original.id), ..original.clone() };
+        let record = original.clone_as(self.id, base);
         self.drain()?.publish_salvaged(&record)?;
         Ok(Arc::new(record))
     }
@@ -131,6 +133,18 @@ impl FileBuilder {
         Ok(clone)
     }
 
+    /// Completes the file as a link to one here that has the bytes of `original`, if there still is one.
+    pub fn try_link(&self, original: &FileRecord, base: Option<Arc<FileRecord>>) -> Result<Option<Arc<FileRecord>>> {
+        let files = self.statement.store.files();
+        let clone = original.clone_as(self.id, base);
+        if !files.has_sound_clone_of(original) || files.link_locally(&clone).is_err() {
+            return Ok(None);
+        }
+        files.flush_links([&clone])?;
+        clone.summary.place(self.statement.store.pages());
+        Ok(Some(Arc::new(clone)))
+    }
+
     /// Like [`FileBuilder::finish_copy`], with the bytes of `original`. They are copied only if they cannot be linked.
     /// The caller must then [flush the links](crate::Files::flush_links).
     pub(super) fn finish_clone(
@@ -139,8 +153,7 @@ impl FileBuilder {
         base: Option<Arc<FileRecord>>,
     ) -> Result<Arc<FileRecord>> {
         let files = self.statement.store.files().clone();
-        let clone =
-            FileRecord { id: self.id, base: base.clone(), origin: Some(original.id), ..FileRecord::clone(original) };
+        let clone = original.clone_as(self.id, base.clone());
         if original.inline.is_none() && files.link_locally(&clone).is_ok() {
             return Ok(Arc::new(clone));
         }
@@ -171,6 +184,9 @@ impl FileBuilder {
 
     fn drain(&mut self) -> io::Result<Draft> {
         let mut draft = self.draft.take().map_or_else(|| self.statement.store.files().draft(self.claim), Ok)?;
+        if self.id.is_temporary() {
+            draft = draft.temporary();
+        }
         draft.append(&self.buffer)?;
         self.buffer.clear();
         Ok(draft)

@@ -50,7 +50,12 @@ enum Purpose {
     #[default]
     NewRows,
     /// The live rows of some of a table's files.
-    Compaction { storage: StorageId, inputs: Vec<(FileId, VisibleFile)>, permutation: Option<PermutationBuilder> },
+    Compaction {
+        storage: StorageId,
+        inputs: Vec<(FileId, VisibleFile)>,
+        permutation: Option<PermutationBuilder>,
+        claim: Claim,
+    },
     /// The rows of some of the transaction's own earlier statements.
     Bundling(Crowd),
 }
@@ -268,11 +273,15 @@ impl Statement {
             let writer = self.writer(storage, self.files_begun.fetch_add(1, Relaxed))?;
             self.store.admit(writer, &self.admitted, Footprint::new(1, 0))?;
         }
-        let is_temporary = storage.is_temporary() && !self.writes_history.load(Relaxed);
+        let is_temporary = (storage.is_temporary() || storage.is_scratch()) && !self.writes_history.load(Relaxed);
         let number = self.store.next_file_number() | if is_temporary { FileId::TEMPORARY } else { 0 };
         let id = FileId { tenure: self.stamp.epoch, number, txn: self.own()?.txn };
-        let is_compaction = matches!(*self.purpose.lock(), Purpose::Compaction { .. });
-        let claim = if is_compaction && !is_temporary { Claim::Rewrite } else { id.claim_of_new_rows() };
+        let claim = match *self.purpose.lock() {
+            // These are the keys of rows that are being deleted, or of new rows, which stop at their own floor.
+            _ if storage.is_scratch() => Claim::Rewrite,
+            Purpose::Compaction { claim, .. } if !is_temporary => claim,
+            _ => id.claim_of_new_rows(),
+        };
         Ok(FileBuilder::new(self.clone(), storage, id, claim))
     }
 
@@ -348,16 +357,23 @@ impl Statement {
     }
 
     /// Makes this statement a compaction, if the table needs one. The caller must then write the live rows of the files
-    /// returned as the statement's only writes: in the order of the goal's key if there is one, and otherwise as they are.
+    /// returned as the statement's only writes: in the order of the goal's key if it [sorts](Statement::sorts), and otherwise as they are.
     pub fn begin_compaction(&self, storage: StorageId, goal: &Goal) -> Result<Option<FileList>> {
         let listing = self.listing(storage)?;
         let first_writer = |id| self.record(storage, id).map(|file| file.base.as_ref().map_or(id, |base| base.id).txn);
-        let Some(chosen) = goal.choose(&listing, first_writer)? else { return Ok(None) };
-        let inputs: Vec<_> = chosen.iter().map(|&file| (listing.ids[file], listing.files[file].clone())).collect();
+        let Some(step) = goal.next_step(&listing, first_writer, || self.store.shared_files(storage))? else {
+            return Ok(None);
+        };
+        let inputs: Vec<_> = step.files.iter().map(|&file| (listing.ids[file], listing.files[file].clone())).collect();
         let files = inputs.iter().map(|(_, file)| file.clone()).collect();
-        let permutation = (!goal.key.is_empty()).then(PermutationBuilder::default);
-        *self.purpose.lock() = Purpose::Compaction { storage, inputs, permutation };
+        let permutation = step.sorts.then(PermutationBuilder::default);
+        *self.purpose.lock() = Purpose::Compaction { storage, inputs, permutation, claim: step.claim };
         Ok(Some(files))
+    }
+
+    /// Whether it is a compaction that sorts.
+    pub fn sorts(&self) -> bool {
+        matches!(*self.purpose.lock(), Purpose::Compaction { permutation: Some(_), .. })
     }
 
     /// Tells a compaction that sorts which rows it writes next, by their ranks among all that it read. It uses the disk.
@@ -466,7 +482,7 @@ impl Statement {
         match std::mem::take(&mut *self.purpose.lock()) {
             Purpose::NewRows if tables.is_empty() => return Ok(false),
             Purpose::NewRows => {}
-            Purpose::Compaction { storage, inputs, permutation } => {
+            Purpose::Compaction { storage, inputs, permutation, .. } => {
                 let rows = inputs.iter().map(|(_, file)| file.live_rows()).sum();
                 let permutation = permutation.map(|ranks| ranks.finish(rows, self.store.permutations())).transpose()?;
                 let writes = tables.entry(storage).or_default();
@@ -507,9 +523,11 @@ impl Statement {
         Ok(counted.writes(|table| table == storage, self.store.pages())?.remove(&storage))
     }
 
-    fn admit_inline(&self, bytes: usize) -> bool {
+    fn admit_inline(&self, bytes: usize, claim: Claim) -> bool {
+        let is_new_rows = claim <= Claim::Load && !self.writes_history.load(Relaxed);
+        let has_room = || !is_new_rows || self.store.has_room_for_small_commit(bytes as u64);
         let mut admitted = self.inline_bytes.lock();
-        let fits = *admitted + bytes <= INLINE_BYTES_A_STATEMENT && self.store.admit_inline(bytes);
+        let fits = *admitted + bytes <= INLINE_BYTES_A_STATEMENT && has_room() && self.store.admit_inline(bytes);
         *admitted += if fits { bytes } else { 0 };
         fits
     }

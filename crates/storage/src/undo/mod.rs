@@ -12,14 +12,18 @@
 //! | `chunk` | the format |
 //! | [`crate::retiring`] | writes chunks, and then moves the copy's horizon |
 //! | [`crate::past`] | lists a storage's files at an old commit |
-//! | `pruning` | merges chunks, drops what is no longer kept, and gives way when the disk runs short |
+//! | `pruning` | merges chunks, and drops what is no longer kept |
+//! | `shedding` | gives way to a write that lacks room, with `sheddable` to count and `neighbours` to ask other copies |
 //! | [`crate::undo_repair`] | finds what is missing or damaged, and takes it from another copy |
 //!
 //! Invariant: a snapshot is read only if chunks that are complete for it cover every later commit that was retired. So
 //! whatever is pruned, lost or not yet fetched makes an error, and never a wrong answer.
 
 pub(crate) mod chunk;
+mod neighbours;
 mod pruning;
+mod sheddable;
+mod shedding;
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -35,6 +39,7 @@ use protocol::Retention;
 
 pub use self::chunk::{Chunk, ChunkId};
 pub(crate) use self::chunk::{Footer, Undo};
+use self::shedding::Shedding;
 use crate::{Disk, FileId};
 
 const FOLDER: &str = "history";
@@ -59,16 +64,10 @@ pub struct UndoLog {
     pub(crate) orders: Mutex<Option<Orders>>,
     /// The unnamed snapshots before this commit have been given up for lack of room.
     pub(crate) shed_floor: AtomicU64,
-    /// How much that has freed.
-    shed_bytes: AtomicU64,
-    /// What lasting tables have written since the disk last had its margin, or history last gave way to them.
-    lasting_bytes: AtomicU64,
-    /// What the leader wants free, for a copy that is being filled on the same disk.
-    wanted_free_bytes: AtomicU64,
+    shedding: Shedding,
     /// Held while chunks are replaced.
     pruning: Mutex<()>,
     pub(crate) last_written: Mutex<Option<Instant>>,
-    last_wait_for_room: Mutex<Option<Instant>>,
     /// Whether the other copies have said that they cannot supply what this one lacks.
     pub(crate) is_beyond_repair: AtomicBool,
 }
@@ -102,12 +101,9 @@ impl UndoLog {
             last_found: 0.into(),
             orders: Mutex::default(),
             shed_floor: 0.into(),
-            shed_bytes: 0.into(),
-            lasting_bytes: 0.into(),
-            wanted_free_bytes: 0.into(),
+            shedding: Shedding::new(copy_folder),
             pruning: Mutex::default(),
             last_written: Mutex::default(),
-            last_wait_for_room: Mutex::default(),
             is_beyond_repair: false.into(),
         })
     }

@@ -1,38 +1,28 @@
-//! Keeps the undo log small: merges chunks, drops what no kept snapshot needs, and gives way when the disk runs short.
+//! Keeps the undo log small: merges chunks, and drops what no kept snapshot needs.
 //!
-//! All three are one rewrite, which reads some chunks and writes the frames that are still needed.
+//! Both are one rewrite, which reads some chunks and writes the frames that are still needed.
 //!
 //! Invariant: nothing that a named snapshot needs is dropped, and a chunk's footer admits all else that has been.
 
 use std::collections::BTreeMap;
 use std::fs;
 use std::hash::{DefaultHasher, Hash, Hasher};
-use std::io;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
-use std::time::{Duration, Instant};
 
 use model::{CommitNumber, DiskSpace, Result, SqlState};
 use protocol::Retention;
 
 use super::chunk::ChunkWriter;
 use super::{Chunk, Orders, UndoLog, first_gap, note_left_out};
-use crate::{Disk, disk};
+use crate::Disk;
 
 /// A link costs about as much to make as so many bytes of the index do to write.
 const WEIGHT_OF_A_LINK: u64 = 4 << 10;
 const MAX_MERGED_WEIGHT: u64 = 64 << 20;
 /// A heavier chunk is merged only with others that together weigh half as much, so each frame is copied a few times.
 const LIGHT_WEIGHT: u64 = 256 << 10;
-/// History leaves a fiftieth of the disk free, or this much if that is more, but at most a quarter. Other copies on the
-/// disk, and spill files, can then go on writing until this one has looked again.
+/// History is fetched only while a fiftieth of the disk is free, or this much if that is more, but at most a quarter.
 const MIN_MARGIN_BYTES: u64 = 2 << 30;
-/// History gives way once a copy's lasting tables have taken one in so many parts of the margin.
-const MARGIN_PARTS: u64 = 32;
-/// A write waits this long for the other copies on its disk to give up their history.
-const NEIGHBOUR_TIMEOUT: Duration = Duration::from_secs(2);
-/// A disk that stayed full is not waited for again so soon.
-const NEIGHBOUR_PAUSE: Duration = Duration::from_secs(10);
 
 fn weight(chunk: &Chunk) -> u64 {
     chunk.footer.frame_bytes + chunk.footer.files * WEIGHT_OF_A_LINK
@@ -80,11 +70,7 @@ fn has_needless_frames(chunk: &Chunk, retention: &Retention) -> Result<bool> {
 impl UndoLog {
     /// Uses the disk, perhaps for seconds.
     pub(crate) fn tidy(&self, disk: &Disk, merged_chunks: usize) -> Result<()> {
-        self.restore_margin(disk);
-        let is_enough =
-            |space: DiskSpace| !space.is_nearly_full() && space.free_bytes >= self.wanted_free_bytes.load(Relaxed);
-        self.shed_until(disk, || disk::free_and_total(&self.folder).ok().is_none_or(is_enough));
-        self.forget_shortage();
+        self.answer_requests_for_room(disk);
         self.prune(disk)?;
         let _one_at_a_time = self.pruning.lock();
         let Some(orders) = self.orders() else { return Ok(()) };
@@ -93,94 +79,21 @@ impl UndoLog {
         due.map_or(Ok(()), |chunks| self.rewrite(chunks, &orders.retention, disk))
     }
 
-    pub(crate) fn note_lasting_write(&self, bytes: u64) {
-        self.lasting_bytes.fetch_add(bytes, Relaxed);
-    }
-
-    /// Gives back what lasting tables have taken from the margin, and as much again for the logs and for other copies.
-    /// Whatever else fills the disk, such as a spill or a temporary table, will go by itself, and costs no history.
-    fn restore_margin(&self, disk: &Disk) {
-        let Some((free, margin)) = self.free_and_margin() else { return };
-        if free >= margin {
-            self.lasting_bytes.store(0, Relaxed);
-        } else if self.lasting_bytes.load(Relaxed) >= margin / MARGIN_PARTS {
-            let goal = margin.min(free + 2 * self.lasting_bytes.swap(0, Relaxed));
-            self.shed_until(disk, || self.free_and_margin().is_none_or(|(free, _)| free >= goal));
-        }
-    }
-
-    /// Gives up the oldest history until `check` finds room, and returns its last answer.
-    pub(crate) fn make_room(&self, disk: &Disk, check: impl Fn() -> io::Result<()>) -> io::Result<()> {
-        if check().is_ok() {
-            return Ok(());
-        }
-        self.shed_until(disk, || check().is_ok());
-        let is_kept = self.orders().is_some_and(|orders| orders.retention.floor < orders.horizon);
-        let began = Instant::now();
-        let mut last_wait = self.last_wait_for_room.lock();
-        if is_kept && last_wait.is_none_or(|at| at.elapsed() >= NEIGHBOUR_PAUSE) {
-            while check().is_err() && began.elapsed() < NEIGHBOUR_TIMEOUT {
-                std::thread::sleep(NEIGHBOUR_TIMEOUT / 40);
-            }
-            *last_wait = check().is_err().then(Instant::now);
-        }
-        check()
-    }
-
     pub(crate) fn is_short_of_room(&self) -> bool {
         self.free_and_margin().is_some_and(|(free, margin)| free < margin)
     }
 
-    fn free_and_margin(&self) -> Option<(u64, u64)> {
-        let DiskSpace { free_bytes, total_bytes, .. } = disk::free_and_total(&self.folder).ok()?;
+    pub(super) fn free_and_margin(&self) -> Option<(u64, u64)> {
+        let DiskSpace { free_bytes, total_bytes, .. } = self.space()?;
         Some((free_bytes, MIN_MARGIN_BYTES.max(total_bytes / 50).min(total_bytes / 4)))
     }
 
-    /// The most that shedding could free. Tables and named snapshots may need some of the same files.
-    pub(crate) fn unnamed_bytes(&self) -> u64 {
-        let Some(orders) = self.orders() else { return 0 };
-        let unshed = self.known_chunks(&orders).into_iter().filter(|it| it.id.through > orders.retention.floor);
-        unshed.map(|chunk| chunk.bytes()).sum()
-    }
-
-    /// Has history give way, from now on, while less than this is free.
-    pub fn keep_free(&self, bytes: u64) {
-        self.wanted_free_bytes.store(bytes, Relaxed);
-    }
-
-    /// A disk may be full by accident. Once there is ample room again, what was shed is fetched from the other copy,
-    /// unless that has shed it too.
-    fn forget_shortage(&self) {
-        let is_ample = |(free, margin): (u64, u64)| free >= 2 * margin + self.shed_bytes.load(Relaxed);
-        if self.shed_floor().is_none() || self.free_and_margin().is_some_and(is_ample) {
-            self.shed_bytes.store(0, Relaxed);
-            self.shed_floor.store(0, Relaxed);
-        }
-    }
-
-    fn shed_until(&self, disk: &Disk, has_room: impl Fn() -> bool) {
-        while let Some(orders) = self.orders() {
-            let ends = self.known_chunks(&orders).into_iter().map(|chunk| chunk.id.through);
-            let Some(floor) = ends.filter(|through| *through > orders.retention.floor).min() else { return };
-            if has_room() {
-                return;
-            }
-            tracing::warn!("the disk is short of room, so the history before commit {floor} is given up");
-            self.shed_floor.fetch_max(floor.0, Relaxed);
-            let before = self.usage().bytes;
-            if let Err(error) = self.prune(disk) {
-                tracing::warn!(%error, "could not prune history");
-            }
-            self.shed_bytes.fetch_add(before.saturating_sub(self.usage().bytes), Relaxed);
-        }
-    }
-
     /// Those that no named snapshot needs unless the orders list it.
-    fn known_chunks(&self, orders: &Orders) -> Vec<Arc<Chunk>> {
+    pub(super) fn known_chunks(&self, orders: &Orders) -> Vec<Arc<Chunk>> {
         self.chunks().iter().filter(|chunk| chunk.id.through <= orders.horizon).cloned().collect()
     }
 
-    fn prune(&self, disk: &Disk) -> Result<()> {
+    pub(super) fn prune(&self, disk: &Disk) -> Result<()> {
         let _one_at_a_time = self.pruning.lock();
         let Some(orders) = self.orders() else { return Ok(()) };
         let retention = &orders.retention;
