@@ -8,6 +8,8 @@ A cluster that was grown because it was full [never got its room back](bugs/a-cl
 
 Three things were missing. The leader knew nothing of room. All data files shared one floor, so a load could take what compaction needed. And a full disk was taken for a failed one.
 
+[A later round](room-counts-once-it-is-free.md) changed when history gives way, and how shared files count.
+
 ## The design
 
 - Each write has a *claim*, which sets how much it must leave free (`model::disk_space`). The copy enforces that, whatever the leader believes.

@@ -6,13 +6,13 @@ Control: with CONTROL=1 no disk is short, and the follower gives 72000.
 """
 
 import os
-import shutil
 
 import _sites
 import rig
 from _disks import small_disks
+from _room import DISK_MIB, LOAD_FLOOR, leave_free, now, rows
 
-with _sites.two_sites() as (first, second, catch_up), small_disks(first, 400) as disks:
+with _sites.two_sites() as (first, second, catch_up), small_disks(first, DISK_MIB) as disks:
     db = first.connect()
     db.execute("CREATE USER ann; CREATE TABLE payment AS SELECT id, 'secret' AS card, random() FROM generate_series(1, 300000) id DISTRIBUTED BY (id)")
     catch_up()
@@ -23,15 +23,19 @@ with _sites.two_sites() as (first, second, catch_up), small_disks(first, 400) as
         db.execute("SELECT ledgerline.keep_snapshot('close')")
         db.execute("SELECT ledgerline.drop_snapshot('close')")
         db.execute("CREATE TABLE stage AS SELECT random() FROM generate_series(1, 300000)")
+        last_page = now(db)
         db.execute("DROP TABLE stage")
     catch_up()
 
     if "CONTROL" not in os.environ:
-        for disk in disks:
-            with open(disk / "filler", "wb") as filler:
-                os.posix_fallocate(filler.fileno(), 0, shutil.disk_usage(disk).free - (5 << 20))
-        shed = "SELECT last_shed IS NOT NULL AND disk_bytes = 0 FROM gp_stat_history"
-        if not rig.processes.wait_for(lambda: rig.attempt(db, shed) == [(True,)], 120, every=0.5):
+
+        def has_shed_all_pages():
+            leave_free(disks, LOAD_FLOOR + 0.2)
+            rig.attempt(db, f"INSERT INTO reading {rows(30_000)}")
+            return rig.attempt(db, f"SELECT last_shed IS NOT NULL AND oldest > '{last_page}' FROM gp_stat_history") == [(True,)]
+
+        db.execute("CREATE TABLE reading (id int, hash bytea)")
+        if not rig.processes.wait_for(has_shed_all_pages, 120, every=0.5):
             rig.undecided("no history was shed")
         for disk in disks:
             (disk / "filler").unlink()

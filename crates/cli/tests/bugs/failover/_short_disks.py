@@ -6,6 +6,7 @@ import time
 
 import rig
 from _disks import small_disks
+from _room import DISK_MIB, shed_on_primary
 
 ALL = [(20000,)]
 
@@ -17,8 +18,8 @@ def insist(db, sql, seconds):
     return got
 
 
-def read_the_past(rows_loaded):
-    with rig.Cluster(hosts=4, segments_per_host=1) as cluster, small_disks(cluster, 600) as disks:
+def read_the_past(is_loaded):
+    with rig.Cluster(hosts=4, segments_per_host=1) as cluster, small_disks(cluster, DISK_MIB if is_loaded else 600) as disks:
         db = cluster.connect()
         db.execute("CREATE TABLE invoice AS SELECT n, md5(n::text) FROM generate_series(1, 20000) n; CREATE TABLE payment AS TABLE invoice")
         time.sleep(1)
@@ -28,11 +29,12 @@ def read_the_past(rows_loaded):
         time.sleep(8)
         if rig.attempt(db, past) != ALL:
             rig.undecided("the past could not be read before the fault")
-        filler = disks[3] / "of-another-program"
-        with open(filler, "wb") as file:
-            os.posix_fallocate(file.fileno(), 0, shutil.disk_usage(disks[3]).free - (130 << 20))
-        if rows_loaded:
-            db.execute(f"CREATE TABLE scan AS SELECT n, md5(n::text) FROM generate_series(1, {rows_loaded}) n")
+        filler = disks[3] / "filler"
+        if is_loaded:
+            shed_on_primary(cluster, db, disks, 3)
+        else:
+            with open(filler, "wb") as file:
+                os.posix_fallocate(file.fileno(), 0, shutil.disk_usage(disks[3]).free - (130 << 20))
         time.sleep(5)
         during, undrop, is_healthy = insist(db, past, 65), rig.attempt(db, "UNDROP TABLE payment"), cluster.status()["healthy"]
         filler.unlink()

@@ -1,0 +1,26 @@
+"""A stand-in that does not fit takes only new writes. Neither an UPDATE nor a CLONE may have it fill its disk with old files.
+
+Promise: a rebuild never fills the disks.
+"""
+
+import time
+
+import rig
+from _disks import small_disks
+from _room import DISK_MIB, LOAD_FLOOR, free_mib, leave_free, require, rows
+
+with rig.Cluster(hosts=3, segments_per_host=1) as cluster, small_disks(cluster, DISK_MIB) as disks:
+    db = cluster.connect("h0")
+    db.execute(f"CREATE TABLE invoice AS SELECT *, false AS is_paid FROM ({rows(600_000)}) it DISTRIBUTED BY (id); CREATE TABLE other (id int, hash bytea)")
+    leave_free(disks, LOAD_FLOOR + 10)
+    require(lambda: len(cluster.status()["would_not_survive"] or []) == 3, "the leader has seen the disks fill")
+    cluster.signal(cluster.processes(host="h2"))
+    require(lambda: "there is no room on" in cluster.command("status").stdout, "the stand-ins do not fit")
+    require(lambda: rig.attempt(db, f"INSERT INTO other {rows(1000)}").startswith("INSERT"), "writes go on")
+    # A primary hears of its mirror's lack of room with its next heartbeat.
+    time.sleep(2)
+    update = require(lambda: (tag := rig.attempt(db, "UPDATE invoice SET is_paid = true WHERE id % 20 = 0")).startswith("UPDATE") and tag, "the UPDATE fits", 60)
+    clone = rig.attempt(db, "CREATE TABLE draft CLONE invoice")
+    require(lambda: rig.attempt(db, f"INSERT INTO other {rows(40_000)}").startswith("INSERT"), f"a load fits in {free_mib(disks)} MiB")
+    paid = rig.attempt(db, "SELECT count(*) FROM invoice WHERE is_paid")
+rig.verdict(paid != [(30_000,)], f"{update} left {paid}, and the CLONE gave {clone}")

@@ -1,0 +1,9 @@
+# A host that dropped a copy on a hung disk started no other
+
+**How it showed.** When another host died, writes stopped for as long as the disk hung. An independent test found it.
+
+**Cause.** The host waited without limit for the killed process, which also kept its slot's ports.
+
+**Fix.** The host shuts the child's sockets down before it kills it, and waits 3 s at most. It reads an unassigned copy's log only on a disk that answers.
+
+**Test.** `crates/cli/tests/bugs/disks/a-host-that-drops-a-copy-on-a-hung-disk-never-starts-another.py`. **Cost.** That segment cannot return to that host until the process has gone.
