@@ -4,6 +4,6 @@
 
 **Cause.** The host waited without limit for the killed process, which also kept its slot's ports.
 
-**Fix.** The host shuts the child's sockets down before it kills it, and waits 3 s at most. It reads an unassigned copy's log only on a disk that answers.
+**Fix.** The host shuts the child's sockets down before it kills it, and waits 3 s at most. That alone did not do: the segment came back as a stand-in, and found its lock still held. So a dropped copy that is stuck on a disk which takes no write loses its link and its lock, and begins anew on another disk. The host reads an unassigned copy's log only on a disk that answers.
 
-**Test.** `crates/cli/tests/bugs/disks/a-host-that-drops-a-copy-on-a-hung-disk-never-starts-another.py`. **Cost.** That segment cannot return to that host until the process has gone.
+**Test.** `crates/cli/tests/bugs/disks/a-host-that-drops-a-copy-on-a-hung-disk-never-starts-another.py`. **Cost.** The host is held up for 8 s. The old folder stays on the hung disk until a later survey finds it.

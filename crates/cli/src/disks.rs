@@ -12,7 +12,7 @@ use std::io;
 use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, PoisonError, mpsc};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use itertools::Itertools;
@@ -160,6 +160,19 @@ pub fn listed_in(folder: &HostFolder) -> io::Result<Vec<HostFolder>> {
     match fs::read_to_string(folder.0.join(LIST_FILE)) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
         text => Ok(text?.lines().map(|line| HostFolder(line.into())).collect()),
+    }
+}
+
+/// Lets a segment begin anew on this host, if its copy has been dropped and killed but is stuck in a disk that hangs.
+/// Its folder stays there, and is linked again by a survey that finds the disk working.
+pub fn leave_behind_if_stuck(folder: &HostFolder, segment: SegmentId) {
+    let process = Process::Segment(segment);
+    let Some(disk) = folder.disk_of(process).filter(|_| folder.pid_of(process).is_some()) else { return };
+    let write = |disk: &HostFolder| {
+        Ok(File::open(&disk.0).and_then(|it| it.set_modified(SystemTime::now()).and_then(|()| it.sync_all()))?)
+    };
+    if on_disk(&disk, WORK_TIMEOUT, write).is_err() && fs::remove_file(folder.dir_of(process)).is_ok() {
+        folder.evict(process);
     }
 }
 

@@ -309,6 +309,13 @@ impl HostFolder {
         Ok(())
     }
 
+    /// Lets another process take the place of one that has been killed and cannot exit. The two must not share a folder.
+    pub fn evict(&self, process: Process) {
+        if self.pid_of(process).is_some() {
+            let _ = fs::remove_file(self.lock_path(process));
+        }
+    }
+
     /// Never to be asked about the calling process.
     pub fn pid_of(&self, process: Process) -> Option<u32> {
         let file = File::open(self.lock_path(process)).ok()?;

@@ -28,7 +28,9 @@ pub fn check(dir: &Path) -> anyhow::Result<()> {
 
 fn check_host(dir: &Path, names: &[String]) -> Result<()> {
     // The lack of a marker would not show this, since a new or restored folder has none until its cluster has started.
-    if names.iter().any(|name| name.starts_with("segment-") && segment::predates_first_release(&dir.join(name))) {
+    // A link is younger than that, and leads to a data disk, which may hang.
+    let is_too_old = |copy: &Path| !copy.is_symlink() && segment::predates_first_release(copy);
+    if names.iter().any(|name| name.starts_with("segment-") && is_too_old(&dir.join(name))) {
         let problem = format!("{} was written before release 0.1, and no release can read it", dir.display());
         return Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, problem).hint(
             "Nothing was changed. Copy its tables out with the build that wrote it, and load them into a new cluster.",

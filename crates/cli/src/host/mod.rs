@@ -323,7 +323,13 @@ impl Children {
 
     async fn conform_to(&mut self, assigned: &[(SegmentId, Slot)]) {
         // First, since a new copy may be given the slot of one that has gone.
-        join_all(self.running.extract_if(.., |copy, _| !assigned.contains(copy)).map(|(_, child)| child.stop())).await;
+        let dropped = self.running.extract_if(.., |copy, _| !assigned.contains(copy));
+        let stop = async |((segment, _), child): ((SegmentId, Slot), Child)| {
+            child.stop().await;
+            let folder = self.folder.clone();
+            let _ = tokio::task::spawn_blocking(move || disks::leave_behind_if_stuck(&folder, segment)).await;
+        };
+        join_all(dropped.map(stop)).await;
         for &(segment, slot) in assigned {
             let always = vec!["segment".into(), format!("--segment={segment}"), format!("--slot={slot}")];
             let arguments = Arguments { always, once: None };
@@ -352,8 +358,9 @@ impl Children {
                 let elsewhere = copies.iter().filter(|copy| copy.segment == segment && copy.place.host != host);
                 if elsewhere.filter(|copy| copy.is_up && copy.is_in_sync).count() == 2 {
                     tracing::info!("deleting segment {segment}, which has two whole copies elsewhere");
-                    if let Err(error) = self.folder.discard(Process::Segment(segment)) {
-                        tracing::error!("cannot delete segment {segment}: {error}");
+                    match self.folder.discard(Process::Segment(segment)) {
+                        Ok(()) => self.folder.evict(Process::Segment(segment)),
+                        Err(error) => tracing::error!("cannot delete segment {segment}: {error}"),
                     }
                     self.empty_trash();
                 }

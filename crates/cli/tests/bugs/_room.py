@@ -20,7 +20,7 @@ def require(condition, what, seconds=120):
 
 def rows(count, first=1):
     """A query for rows of 68 bytes that do not compress."""
-    return f"SELECT id, sha512(int4send(id)) AS hash FROM generate_series({first}, {first + count - 1}) id"
+    return f"SELECT id, sha512(convert_to(id::text, 'UTF8')) AS hash FROM generate_series({first}, {first + count - 1}) id"
 
 
 def free_mib(disks):

@@ -7,7 +7,7 @@ import rig
 from _disks import small_disks
 from _room import DISK_MIB, LOAD_FLOOR, leave_free, require
 
-ROWS = 600_000
+ROWS = 300_000
 EVENTS = f"SELECT id, id % 365 AS day, repeat('scanned at the depot ', 20) || id % 50 AS note, random() FROM generate_series(1, {ROWS}) id"
 
 with rig.Cluster(hosts=2, segments_per_host=1) as cluster, small_disks(cluster, DISK_MIB) as disks:

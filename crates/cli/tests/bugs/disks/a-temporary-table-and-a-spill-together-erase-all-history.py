@@ -11,7 +11,7 @@ from _room import DISK_MIB, LOAD_FLOOR, TEMPORARY_FLOOR, await_history, free_mib
 
 with rig.Cluster(hosts=2, segments_per_host=1) as cluster, small_disks(cluster, DISK_MIB) as disks:
     owner, analyst = cluster.connect(), cluster.connect()
-    owner.execute(f"CREATE ROLE analyst LOGIN; CREATE TABLE payment AS {rows(1000)}; CREATE TABLE reading (LIKE payment)")
+    owner.execute(f"CREATE ROLE analyst LOGIN; CREATE TABLE payment AS {rows(1000)} DISTRIBUTED BY (id); CREATE TABLE reading (LIKE payment)")
     past = f"SELECT count(*) FROM payment FOR SYSTEM_TIME AS OF '{now(owner)}'"
     owner.execute("DELETE FROM payment")
     await_history(owner)
