@@ -14,7 +14,7 @@ use std::io;
 use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, PoisonError, mpsc};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
 use itertools::Itertools;
@@ -221,7 +221,8 @@ impl Disks {
             disk.check(&self.config, self.host)?;
         }
         let marked = File::create(disk.0.join(marker(&self.config, self.host))).and_then(|_| flush(&disk.0));
-        marked.with_context(|| format!("cannot use the disk at {}", disk.0.display()))
+        let owned = marked.map_err(anyhow::Error::from).and_then(|()| self.take_ownership(disk));
+        owned.with_context(|| format!("cannot use the disk at {}", disk.0.display()))
     }
 
     fn link(&self, disk: &HostFolder, segment: SegmentId) -> Result<()> {
@@ -248,6 +249,34 @@ pub fn listed_in(folder: &HostFolder) -> io::Result<Vec<HostFolder>> {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
         text => Ok(text?.lines().map(|line| HostFolder(line.into())).collect()),
     }
+}
+
+/// Lets a segment begin anew on this host, if its copy has been dropped and killed but is stuck in a disk that hangs.
+/// Its folder stays there, and is linked again by a survey that finds the disk working.
+pub fn leave_behind_if_stuck(folder: &HostFolder, segment: SegmentId) {
+    let process = Process::Segment(segment);
+    let Some(disk) = folder.disk_of(process).filter(|_| folder.pid_of(process).is_some()) else { return };
+    let write = |disk: &HostFolder| {
+        Ok(File::open(&disk.0).and_then(|it| it.set_modified(SystemTime::now()).and_then(|()| it.sync_all()))?)
+    };
+    if on_disk(&disk, WORK_TIMEOUT, write).is_err() && fs::remove_file(folder.dir_of(process)).is_ok() {
+        folder.evict(process);
+    }
+}
+
+/// The room on a data disk, if that answers at once.
+pub fn measure(disk: &HostFolder) -> Option<model::DiskSpace> {
+    on_disk(disk, LOOK_TIMEOUT, |disk| Ok(segment::measure_disk(&disk.0)?)).ok()
+}
+
+/// The room on those of a host's data disks that hold no copy.
+pub fn measure_vacant(folder: &HostFolder) -> Vec<model::DiskSpace> {
+    let mut vacant = listed_in(folder).unwrap_or_default();
+    let segments = if vacant.is_empty() { Vec::new() } else { folder.stored_segments().unwrap_or_default() };
+    for used in segments.into_iter().filter_map(|segment| folder.disk_of(Process::Segment(segment))) {
+        vacant.retain(|disk| disk.0 != used.0);
+    }
+    vacant.iter().filter_map(measure).collect()
 }
 
 fn flush(folder: &Path) -> io::Result<()> {

@@ -39,7 +39,7 @@ use self::child::{Arguments, Child};
 use self::discovery::Discovery;
 pub use self::discovery::OfferLayout;
 use self::frozen::Pulse;
-use crate::disks::Disks;
+use crate::disks::{self, Disks};
 use crate::folder::{HostFolder, Process, read_config, secrets_in, write_config};
 use crate::list_processes::ListProcesses;
 use crate::server::{CONTROL_THREAD_NAME, SESSION_THREAD_NAME};
@@ -135,6 +135,7 @@ pub async fn run(options: Options) -> Result<()> {
     let disks = Disks { folder: folder.clone(), config: config.clone(), host };
     let disk_paths = disk_paths.iter().map(std::path::absolute).collect::<Result<Vec<_>, _>>()?;
     disks.check(&disk_paths)?;
+    disks.check_ownership(&disk_paths)?;
     machine::check_ports(&config, host).await?;
     machine::raise_open_file_limit()?;
 
@@ -250,16 +251,21 @@ struct Children {
 impl Children {
     async fn follow_the_leader(&mut self, discovery: &Discovery, host: HostId) -> Result<()> {
         let Discovery { network, directory, .. } = discovery;
-        let mut question = AwaitAssignment { host, config_digest: directory.current().digest(), known: None };
+        let config_digest = directory.current().digest();
+        let mut known: Option<Assignment> = None;
         let layout_version = |assigned: &Assignment| assigned.layout_version.unwrap_or(FOUNDING_LAYOUT_VERSION);
         let is_current = |answer: &Option<_>| answer.as_ref().is_none_or(|it| discovery.may_follow(layout_version(it)));
         loop {
             let config = &directory.current();
             self.conform_coordinators(network, config, host).await;
-            let announced = question.known.as_ref().and_then(|known| known.layout_version);
+            let announced = known.as_ref().and_then(|known| known.layout_version);
             // Only news interrupts a deletion, which may first have a long log to read.
             let next_answer = async {
                 loop {
+                    let folder = self.folder.clone();
+                    let measured = tokio::task::spawn_blocking(move || disks::measure_vacant(&folder));
+                    let vacant_disks = measured.await.unwrap_or_default();
+                    let question = AwaitAssignment { host, config_digest, known: known.clone(), vacant_disks };
                     if let Some(answer) =
                         leader::ask_for(network, config, &question, ASSIGNMENT_TIMEOUT, is_current).await
                     {
@@ -270,11 +276,11 @@ impl Children {
             let answer = tokio::select! {
                 answer = next_answer => answer,
                 () = discovery.next_layout(announced > Some(config.layout_version())) => continue,
-                never = self.delete_unassigned(network, config, host), if question.known.is_some() => match never {},
+                never = self.delete_unassigned(network, config, host), if known.is_some() => match never {},
             };
             let assigned =
                 answer.context("the cluster has other hosts, coordinators or segments_per_host than this file")?;
-            if question.known.as_ref().is_none_or(|known| known.version != assigned.version) {
+            if known.as_ref().is_none_or(|known| known.version != assigned.version) {
                 // A new or restored folder has missed any raise, and must be pinned before a copy writes in it.
                 folder_version::pin(&self.folder.0, assigned.version).context("cannot record the cluster version")?;
                 version::check_served("the leader", assigned.version)?;
@@ -283,7 +289,7 @@ impl Children {
             self.arrivals.note_confirmed(layout_version(&assigned));
             discovery.note_leaders_version(layout_version(&assigned));
             self.conform_to(&assigned.copies).await;
-            question.known = Some(assigned);
+            known = Some(assigned);
         }
     }
 
@@ -318,7 +324,13 @@ impl Children {
 
     async fn conform_to(&mut self, assigned: &[(SegmentId, Slot)]) {
         // First, since a new copy may be given the slot of one that has gone.
-        join_all(self.running.extract_if(.., |copy, _| !assigned.contains(copy)).map(|(_, child)| child.stop())).await;
+        let dropped = self.running.extract_if(.., |copy, _| !assigned.contains(copy));
+        let stop = async |((segment, _), child): ((SegmentId, Slot), Child)| {
+            child.stop().await;
+            let folder = self.folder.clone();
+            let _ = tokio::task::spawn_blocking(move || disks::leave_behind_if_stuck(&folder, segment)).await;
+        };
+        join_all(dropped.map(stop)).await;
         for &(segment, slot) in assigned {
             let always = vec!["segment".into(), format!("--segment={segment}"), format!("--slot={slot}")];
             let arguments = Arguments { always, once: None };
@@ -347,8 +359,9 @@ impl Children {
                 let elsewhere = copies.iter().filter(|copy| copy.segment == segment && copy.place.host != host);
                 if elsewhere.filter(|copy| copy.is_up && copy.is_in_sync).count() == 2 {
                     tracing::info!("deleting segment {segment}, which has two whole copies elsewhere");
-                    if let Err(error) = self.folder.discard(Process::Segment(segment)) {
-                        tracing::error!("cannot delete segment {segment}: {error}");
+                    match self.folder.discard(Process::Segment(segment)) {
+                        Ok(()) => self.folder.evict(Process::Segment(segment)),
+                        Err(error) => tracing::error!("cannot delete segment {segment}: {error}"),
                     }
                     self.empty_trash();
                 }
@@ -367,7 +380,14 @@ impl Children {
     ) -> Result<bool> {
         let dir = self.folder.dir_of(Process::Segment(segment));
         let identity = segment::Identity { cluster: config.cluster_id, segment };
-        let watermark = tokio::task::spawn_blocking(move || segment::watermark_in(&dir, identity)).await??;
+        let disk = self.folder.disk_of(Process::Segment(segment));
+        let read = move || {
+            // Reading the log may take long and has no time limit, so it is begun only on a disk that answers.
+            disk.iter()
+                .try_for_each(|disk| disks::on_disk(disk, disks::WORK_TIMEOUT, |disk| Ok(_ = disk.0.read_dir())))?;
+            anyhow::Ok(segment::watermark_in(&dir, identity)?)
+        };
+        let watermark = tokio::task::spawn_blocking(read).await??;
         let Some(watermark) = watermark else { return Ok(true) };
         let question = CheckWatermark { config_digest: config.digest(), segment, host, watermark };
         Ok(leader::ask(network, config, &question, ASSIGNMENT_TIMEOUT).await == Some(true))
