@@ -6,6 +6,7 @@
 //! | Module | Job |
 //! |---|---|
 //! | `snapshot` | gives each statement a pinned, confirmed view of the state |
+//! | `old_catalogs` | gives up the idle snapshots whose replaced definitions take too much memory |
 //! | `locks`, `transaction` | order conflicting writers, and drive commits |
 //! | `heartbeats` | tells the copies what the log says, and proposes what [`protocol::FailureDetector`] makes of their answers |
 //! | `vouching` | waits until the log is known to be current, and has the hosts record commits in their `witness_file` |
@@ -55,6 +56,7 @@ mod leadership;
 mod listening;
 mod local_log;
 mod locks;
+mod old_catalogs;
 mod promotion;
 mod raft;
 mod rebalance;

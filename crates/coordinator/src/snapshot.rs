@@ -28,25 +28,58 @@ pub const ABSENCE_GRACE: Duration = Duration::from_secs(30);
 #[derive(Clone, Default)]
 pub(crate) struct Pins(Arc<Mutex<BTreeMap<CommitNumber, usize>>>, Arc<Mutex<Vec<Weak<Slot>>>>);
 
-type Slot = Mutex<Option<Snapshot>>;
+/// What can be taken from a [`ReleasableSnapshot`].
+pub(crate) struct Slot {
+    pub commit: CommitNumber,
+    snapshot: Mutex<Option<Snapshot>>,
+    catalog: Mutex<Option<Catalog>>,
+}
+
+impl Slot {
+    pub fn catalog(&self) -> Option<Catalog> {
+        self.catalog.lock().clone()
+    }
+
+    /// Takes both, unless something else holds the snapshot, and so its catalog. Returns whether it did.
+    pub fn give_up_if_idle(&self) -> bool {
+        let mut snapshot = self.snapshot.lock();
+        let is_idle = snapshot.as_ref().is_none_or(|snapshot| Arc::strong_count(&snapshot.0) == 1);
+        let catalog = self.catalog.lock().take_if(|_| is_idle);
+        let pin = snapshot.take_if(|_| catalog.is_some());
+        // Freeing them takes long, and the heartbeats use this lock.
+        drop(snapshot);
+        drop(pin);
+        catalog.is_some()
+    }
+}
 
 /// A transaction's snapshot, whose pin is taken away if it keeps the segments from writing. It can then still be read,
 /// as history. A statement that is running keeps its own pin, and is cancelled if writers then wait for long.
 pub struct ReleasableSnapshot {
     pub commit: CommitNumber,
-    pub catalog: Catalog,
     slot: Arc<Slot>,
 }
 
 impl ReleasableSnapshot {
     /// `None` once it has been released.
     pub fn pinned(&self) -> Option<Snapshot> {
-        self.slot.lock().clone()
+        self.slot.snapshot.lock().clone()
+    }
+
+    /// `None` once it has been given up, since its replaced definitions took too much memory.
+    pub fn catalog(&self) -> Option<Catalog> {
+        self.slot.catalog()
+    }
+
+    /// For a holder that keeps the catalog by itself, so that giving this up would free nothing.
+    pub fn exempt_from_memory_limit(&self) {
+        self.slot.catalog.lock().take();
     }
 
     /// Releases it at once, if `latest` has released the snapshots of its commit.
     pub fn release_if_due(&self, latest: &ClusterState) {
-        self.slot.lock().take_if(|_| latest.timeline().is_some_and(|timeline| self.commit < timeline.released_before));
+        let is_due = latest.timeline().is_some_and(|timeline| self.commit < timeline.released_before);
+        self.slot.snapshot.lock().take_if(|_| is_due);
     }
 }
 
@@ -70,12 +103,18 @@ impl Pins {
         Snapshot(Arc::new(Pinned { applied, pins: self.clone() }))
     }
 
+    pub fn slots(&self) -> Vec<Arc<Slot>> {
+        let mut slots = self.1.lock();
+        slots.retain(|slot| slot.strong_count() > 0);
+        slots.iter().filter_map(Weak::upgrade).collect()
+    }
+
     /// No snapshot is older than this, and none will be.
     pub fn oldest(&self, log: &ReplicatedLog) -> CommitNumber {
         let released_before = log.applied.borrow().state.timeline().map(|timeline| timeline.released_before);
-        let is_kept =
-            |slot: Arc<Slot>| slot.lock().take_if(|snapshot| Some(snapshot.commit()) < released_before).is_none();
-        self.1.lock().retain(|slot| slot.upgrade().is_some_and(is_kept));
+        for slot in self.slots().iter().filter(|slot| Some(slot.commit) < released_before) {
+            slot.snapshot.lock().take();
+        }
         let pins = self.0.lock();
         pins.keys().next().copied().unwrap_or_else(|| log.applied.borrow().state.commit())
     }
@@ -186,9 +225,11 @@ impl Snapshot {
     }
 
     pub fn releasable(&self) -> ReleasableSnapshot {
-        let slot = Arc::new(Mutex::new(Some(self.clone())));
+        let snapshot = Mutex::new(Some(self.clone()));
+        let slot =
+            Arc::new(Slot { commit: self.commit(), snapshot, catalog: Mutex::new(Some(self.catalog().clone())) });
         self.0.pins.1.lock().push(Arc::downgrade(&slot));
-        ReleasableSnapshot { commit: self.commit(), catalog: self.catalog().clone(), slot }
+        ReleasableSnapshot { commit: self.commit(), slot }
     }
 
     /// The stamp has the route's term, which may be later than the one in which the snapshot was taken.

@@ -158,6 +158,7 @@ impl Walk<'_> {
 
     /// Adds a file to the list, or returns what a directory holds.
     fn take(&mut self, name: String) -> Result<Vec<String>> {
+        memory::pause()?;
         let Some(path) = resolve(&self.root, &name)? else { return Ok(Vec::new()) };
         let metadata = path.metadata().map_err(|error| unreadable(&name, error))?;
         // This also ends a cycle of links.
@@ -186,6 +187,7 @@ impl Walk<'_> {
         self.directories += 1;
         let mut names = Vec::new();
         for entry in fs::read_dir(directory).map_err(|error| unreadable(name, error))? {
+            memory::pause()?;
             let entry = entry.map_err(|error| unreadable(name, error))?.file_name();
             let text = entry.to_string_lossy();
             self.exports.add(name, &text);

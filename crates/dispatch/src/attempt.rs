@@ -210,6 +210,8 @@ impl Attempt<'_> {
         let routes = admitted.as_ref().map(|admitted| admitted.routes.clone()).unwrap_or_default();
         let participants = Participants { routes, segments };
 
+        let _messages = self.reserve_messages(&sent_plan, sent_memory.size(), participants.segments.len())?;
+
         let query = self.record.start(participants.routes.iter().map(|route| &route.address));
         self.dispatcher.sequences.start_attempt(query);
         if let Some(watcher) = self.watcher.take() {
@@ -220,7 +222,6 @@ impl Attempt<'_> {
         let began = Instant::now();
         let job = self.job(query, sent_plan, sent_memory.size(), need, &participants, admitted.as_ref());
         let job = job.without(&planned.absent);
-        let _messages = self.reserve_messages(&job, participants.segments.len())?;
         let statement = self.number_statements(&planned.plan, &participants);
         let earlier_rows = self.checkpoints.kept_writes().rows;
         let mut calls = self.send(&job, statement, &participants, meter)?;
@@ -488,8 +489,9 @@ impl Attempt<'_> {
     }
 
     /// Accounts for the messages of a long plan, each of which stays in memory until its socket has taken it.
-    fn reserve_messages(&self, job: &Job, segments: usize) -> Result<Reservation> {
-        self.memory.require(if has_long_plan(job) { (segments + 1) * model::codec::encoded_size(job) } else { 0 })
+    fn reserve_messages(&self, plan: &Plan, plan_bytes: usize, segments: usize) -> Result<Reservation> {
+        let is_long = plan_bytes > LONG_PLAN_BYTES;
+        self.memory.require(if is_long { (segments + 1) * model::codec::encoded_size(plan) } else { 0 })
     }
 
     /// Returns the calls to the segments. They are made when first polled, and dropping them cancels the jobs.

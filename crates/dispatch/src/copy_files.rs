@@ -11,6 +11,7 @@ use copy::{FolderFilter, HostFiles, MatchedFiles, Sharing};
 use futures::FutureExt;
 use futures::future::try_join_all;
 use leader::{LeaderHandle, Route};
+use memory::{Account, Reservation};
 use model::catalog::Catalog;
 use model::{HostId, Result, Retry, Rule, SegmentId, SqlError, SqlState};
 use plan::logical::{CopyIn, Logical, Query};
@@ -18,10 +19,12 @@ use plan::{CopyOrigin, LoadFile, Location, bucket_and_key};
 use segment_api::ListFiles;
 use tokio::time::Instant;
 
-use crate::dispatcher::Dispatcher;
 use crate::folder_filters::{filter_for, is_same_table};
 use crate::query::{Dispatch, MAX_PAUSE, RETRY_FOR};
 use crate::read_view::ReadView;
+
+/// A listed file takes this much beside its name, and both are copied once as the files are shared out.
+const LISTED_BYTES: usize = size_of::<copy::Listed>();
 
 /// The first thing that the query reads from files or from its client. A COPY FROM has only one.
 pub(crate) fn load_of(query: &Query) -> Option<&CopyIn> {
@@ -59,11 +62,17 @@ impl Dispatch {
             return Err(SqlError::internal("only a COPY from files has files to list"));
         };
         let give_up_at = Instant::now() + RETRY_FOR;
+        let mut running = self.memory.begin_statement(true);
         loop {
             let segments = usable_segments(&self.query, &self.view.catalog, leader.segments())?;
             match self.list(pattern, None, *is_parquet, segments, &mut MatchedFiles::default()).await {
                 Err(error) if error.retry == Retry::AfterInterruption && Instant::now() < give_up_at => {
                     tokio::time::sleep(MAX_PAUSE).await;
+                }
+                Err(error) if running.may_wait_after(&error) => {
+                    if !running.wait_after(&error).await {
+                        return Err(error);
+                    }
                 }
                 files => return Ok(copy::divide_into_rounds(files?, round_bytes)),
             }
@@ -78,13 +87,13 @@ impl Dispatch {
         let location = Location { host, path: copy::pattern_for(name) };
         let give_up_at = Instant::now() + RETRY_FOR;
         let hosts = loop {
-            match ask_hosts(&location, None, sharing, &self.dispatcher, leader, leader.segments()).await {
+            match ask_hosts(&location, None, sharing, self, leader.segments()).await {
                 Err(error) if error.retry == Retry::AfterInterruption && Instant::now() < give_up_at => {
                     tokio::time::sleep(MAX_PAUSE).await;
                 }
                 // It is a link that leads nowhere now, or out of the folder.
                 Err(error) if error.state == SqlState::INSUFFICIENT_PRIVILEGE => return Ok(None),
-                hosts => break hosts?,
+                hosts => break hosts?.0,
             }
         };
         let wanted = (name, file.version.bytes, file.version.modified);
@@ -156,7 +165,7 @@ impl Dispatch {
             files.retain(|file| !filter.is_some_and(|filter| filter.drops_all_of(&file.version.name)));
         };
         let location = Location::parse(location)?;
-        let Dispatch { dispatcher, view: ReadView { leader, .. }, .. } = self;
+        let dispatcher = &self.dispatcher;
         let (files, place) = if let Some((bucket, key)) = bucket_and_key(&location.path) {
             dispatcher.config.check_bucket(bucket)?;
             let bucket = bucket.to_owned();
@@ -169,12 +178,12 @@ impl Dispatch {
         } else {
             let is_shared = dispatcher.config.load_folder.is_some();
             let sharing = if is_shared { Sharing::OneFolder } else { Sharing::FolderOnEachHost };
-            let ask = || ask_hosts(&location, filter, sharing, dispatcher, leader, segments);
-            let mut hosts = ask().await?;
+            let ask = || ask_hosts(&location, filter, sharing, self, segments);
+            let (mut hosts, _memory) = ask().await?;
             hosts.iter_mut().for_each(|host| keep_wanted(&mut host.files));
             let arrivals = if is_shared { copy::files_seen_by_some(&hosts) } else { Vec::new() };
             if !arrivals.is_empty() {
-                copy::add_arrivals(&mut hosts, &arrivals, &ask().await?);
+                copy::add_arrivals(&mut hosts, &arrivals, &ask().await?.0);
             }
             matched.add(&hosts, sharing)?;
             (copy::share_out(hosts, sharing, is_parquet)?, "load folder")
@@ -226,14 +235,19 @@ fn fill_in(plan: &mut Logical, found: &[LoadFile]) {
     plan.inputs_mut().into_iter().for_each(|input| fill_in(input, found));
 }
 
+fn reserve_listing(memory: &Account, files: &[copy::Listed]) -> Result<Reservation> {
+    memory.require(2 * files.iter().map(|file| LISTED_BYTES + file.version.name.len()).sum::<usize>())
+}
+
+/// The session pays for each host's listing as it arrives.
 async fn ask_hosts(
     location: &Location,
     filter: Option<&FolderFilter>,
     sharing: Sharing,
-    dispatcher: &Dispatcher,
-    leader: &LeaderHandle,
+    dispatch: &Dispatch,
     segments: u16,
-) -> Result<Vec<HostFiles>> {
+) -> Result<(Vec<HostFiles>, Vec<Reservation>)> {
+    let Dispatch { dispatcher, view: ReadView { leader, .. }, memory, .. } = dispatch;
     // The layout is read first, so that the configuration has all of its hosts.
     let layout = leader.layout();
     let config = &leader.config();
@@ -263,9 +277,11 @@ async fn ask_hosts(
             files = dispatcher.network.call(&route.address, &call) => files.map_err(|error| SqlError::from(error).context(format!("on host {name}")))?,
             () = leader.route_lost(*segment, route) => return Err(SqlError::interrupted(format!("segment {segment} lost its primary"))),
         };
-        Ok(HostFiles { host, name, primaries: primaries.iter().map(|(segment, _)| *segment).collect(), files })
+        let reservation = reserve_listing(memory, &files)?;
+        let primaries = primaries.iter().map(|(segment, _)| *segment).collect();
+        Ok::<_, SqlError>((HostFiles { host, name, primaries, files }, reservation))
     };
-    try_join_all(hosts.into_iter().map(ask)).await
+    Ok(try_join_all(hosts.into_iter().map(ask)).await?.into_iter().unzip())
 }
 
 fn cannot_ask(host: &str) -> SqlError {

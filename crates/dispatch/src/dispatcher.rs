@@ -32,7 +32,8 @@ pub struct Dispatcher {
     pub(crate) cache_watch: Arc<CacheWatch>,
     pub(crate) stages: Arc<StageRegistry>,
     pub(crate) heads: Heads,
-    pub(crate) kept: Kept,
+    pub(crate) kept: Arc<Kept>,
+    broker: Arc<Broker>,
     /// Lets one probe of a slow query run at a time.
     pub(crate) probe_turns: tokio::sync::Semaphore,
 }
@@ -40,10 +41,15 @@ pub struct Dispatcher {
 impl Dispatcher {
     pub fn new(network: Arc<Network>, broker: Arc<Broker>, config: Arc<ClusterConfig>, address: Address) -> Dispatcher {
         let threads = std::thread::available_parallelism().map_or(2, usize::from).min(MAX_WORKER_THREADS);
+        let cap_bytes = config.coordinator_memory.bytes();
+        let kept = Arc::new(Kept::new(cap_bytes));
+        let cache = kept.clone();
+        broker.add_cache(move || cache.clear());
         Dispatcher {
-            kept: Kept::new(config.coordinator_memory.bytes()),
-            executor: Executor::new(threads, broker, network.clone()),
-            statistics: Statistics::new(network.clone()),
+            kept,
+            executor: Executor::new(threads, broker.clone(), network.clone()),
+            statistics: Statistics::new(network.clone(), &broker, cap_bytes),
+            broker,
             queries: QueryRegistry::default(),
             sequences: SequenceServer::start(&network),
             stages: StageRegistry::start(&network),
@@ -53,6 +59,15 @@ impl Dispatcher {
             cache_watch: Arc::default(),
             heads: Heads::new(),
             probe_turns: tokio::sync::Semaphore::new(1),
+        }
+    }
+
+    /// Empties the caches if the process is getting full, and that of results if a query has been refused memory anywhere.
+    pub(crate) fn give_way(&self, was_refused: bool) {
+        if !memory::has_room_for(self.config.coordinator_memory.bytes() / 8) {
+            self.broker.empty_caches();
+        } else if was_refused {
+            self.kept.clear();
         }
     }
 

@@ -191,7 +191,8 @@ impl Dispatch {
         tree.visit(&mut |node| node.exprs().into_iter().for_each(|expr| expr.visit(&mut note)));
         let snapshot = &self.view.snapshot;
         let segments = crate::widths::segments_for(&self.query, &self.view.leader);
-        let sizes = self.statistics().await.into_iter().map(|(id, it)| (id, (it.rows as u64 + 1).ilog2())).collect();
+        let (statistics, _memory) = self.statistics().await;
+        let sizes = statistics.into_iter().map(|(id, it)| (id, (it.rows as u64 + 1).ilog2())).collect();
         tid_aliases.is_none().then(|| Premises {
             outputs: self.query.outputs.clone(),
             has_hidden_rows: self.query.columns.has_hidden_rows,

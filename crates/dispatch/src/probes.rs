@@ -80,7 +80,7 @@ impl Dispatch {
     }
 
     async fn time_to_scan(&self) -> Duration {
-        let statistics = self.statistics().await;
+        let (statistics, _memory) = self.statistics().await;
         let mut rows = 0.0;
         self.query.root.visit(&mut |node| {
             if let plan::logical::Logical::Scan(scan) = node {

@@ -13,6 +13,8 @@
 //! - A checkpoint was to keep far more rows than expected, or the copies of its stages may have filled a disk. The query is
 //!   planned without either.
 //!
+//! A query that is refused memory for its plans, while other sessions' statements hold it, waits for those and is planned again.
+//!
 //! A retry with the same plan leaves out the work that its [`Checkpoints`] and [`KeptStages`] have kept. All other stages start again.
 //! Whatever the reason, [`crate::sequences`] gives an attempt the values that the earlier ones took before any others.
 
@@ -23,6 +25,7 @@ use std::time::Duration;
 use executor::{Checkpoints, Tuning};
 use expr::Expr;
 use expr::system::FunctionId;
+use futures::StreamExt;
 use leader::ReadPreference;
 use memory::{Account, Reservation};
 use model::catalog::{ServiceTerms, Table};
@@ -50,7 +53,8 @@ use crate::replay::{ClientStream, Replay};
 use crate::resume;
 use crate::rows::{Delivery, Field, Fields, Rows};
 use crate::sequences::SequenceUser;
-use crate::status::QueryRecord;
+use crate::statistics::{held_bytes, without_frequent_values};
+use crate::status::{QueryRecord, QueryState};
 
 /// Lost connections, conflicts, lack of resources, cancellations, and faults of a disk or of the program.
 const SQLSTATE_CLASSES_OF_CLUSTER: [&str; 8] = ["08", "40", "53", "54", "55", "57", "58", "XX"];
@@ -63,6 +67,11 @@ const LONG_ATTEMPT: Duration = Duration::from_secs(20);
 const MAX_LONG_ATTEMPTS: u32 = 5;
 const FIRST_PAUSE: Duration = Duration::from_millis(20);
 pub(crate) const MAX_PAUSE: Duration = Duration::from_secs(1);
+/// How many of a query's tables are asked for their statistics at once.
+const TABLES_AT_ONCE: usize = 16;
+/// The statistics that a query may hold without asking, and the most that it holds with their commonest values.
+const SMALL_STATISTICS_BYTES: usize = 1 << 20;
+const MAX_STATISTICS_BYTES: usize = 64 << 20;
 
 /// A query with all that it needs in order to run, apart from its session.
 #[derive(Clone)]
@@ -240,12 +249,14 @@ impl Dispatch {
         let mut pause = FIRST_PAUSE;
         let mut earlier_attempts = EarlierAttempts::default();
         let mut latest = None;
+        let mut running = self.memory.begin_statement(!self.is_read_on_demand);
+        let has_unkept_data = client_data.is_some();
         let progress = |latest: &Option<ChosenPlan>| {
             delivery.rows_accepted() + latest.as_ref().map_or(0, |chosen| chosen.kept_work() as u64)
         };
         loop {
             let progress_before = progress(&latest);
-            self.dispatcher.kept.give_way(earlier_attempts.refusals > 0);
+            self.dispatcher.give_way(earlier_attempts.refusals > 0);
             let began = Instant::now();
             let attempt = async {
                 let Some(replay) = &mut replay else {
@@ -259,6 +270,21 @@ impl Dispatch {
                 Ok(_) if std::mem::take(&mut must_retry) && replay.as_ref().is_none_or(Replay::is_complete) => {
                     self.record.retry(&"ledgerline.force_retries is on");
                     latest = None;
+                    continue;
+                }
+                // Nothing of this attempt has run, so it may have any effect.
+                Err(error)
+                    if running.may_wait_after(&error)
+                        && self.record.status().state != QueryState::Running
+                        && !has_unkept_data
+                        && !delivery.has_begun()
+                        && replay.as_ref().is_none_or(Replay::is_complete) =>
+                {
+                    latest.take_if(|chosen| chosen.kept_work() == 0);
+                    self.memory.broker().empty_caches();
+                    if !Box::pin(self.record.queued_during(running.wait_after(&error))).await {
+                        return Err(error);
+                    }
                     continue;
                 }
                 Err(error) if matches!(error.retry, Retry::AfterInterruption | Retry::WithoutCheckpoints) => error,
@@ -372,7 +398,7 @@ impl Dispatch {
         feedback: &Feedback,
     ) -> Result<(Planned, Reservation)> {
         self.prepare_system_functions().await?;
-        let statistics = self.statistics().await;
+        let (statistics, _statistics_memory) = self.statistics().await;
 
         let leader = &self.view.leader;
         let segments = crate::widths::segments_for(&self.query, leader);
@@ -399,7 +425,8 @@ impl Dispatch {
             return self.run_planner(|| plan(rewritten.clone()));
         }
         let query = Box::pin(self.with_files(segments, options)).await?;
-        self.run_planner(|| plan(planner::rewritten_by_cost(query.into_owned(), &environment)?))
+        // The copy is made here, so that the lists of files are weighed too.
+        self.run_planner(|| plan(planner::rewritten_by_cost(Query::clone(&query), &environment)?))
     }
 
     /// Returns what `work` makes, and the reservation that accounts for it.
@@ -407,12 +434,27 @@ impl Dispatch {
         self.memory.reservation().weigh(work)
     }
 
-    pub(crate) async fn statistics(&self) -> HashMap<model::ObjectId, Arc<TableStatistics>> {
+    /// The cache may let go of them, so the session pays. If it cannot, the planner does without some of their detail.
+    pub(crate) async fn statistics(&self) -> (HashMap<model::ObjectId, Arc<TableStatistics>>, Reservation) {
         let mut tables = HashMap::new();
         scanned_tables(&self.query.root, &mut tables);
         let describe = async |table: &Table| Some((table.id, self.dispatcher.statistics.of(table, &self.view).await?));
         let described: Vec<_> = tables.into_values().map(describe).collect();
-        futures::future::join_all(described).await.into_iter().flatten().collect()
+        let mut described = futures::stream::iter(described).buffer_unordered(TABLES_AT_ONCE);
+        let mut memory = self.memory.reservation();
+        let mut all = HashMap::new();
+        let mut bytes = 0;
+        while let Some(found) = described.next().await {
+            let Some((table, statistics)) = found else { continue };
+            let after = bytes + held_bytes(&statistics);
+            if after <= SMALL_STATISTICS_BYTES || after <= MAX_STATISTICS_BYTES && memory.try_hoard(after) {
+                bytes = after;
+                all.insert(table, statistics);
+            } else {
+                all.insert(table, Arc::new(without_frequent_values(&statistics)));
+            }
+        }
+        (all, memory)
     }
 
     pub(crate) async fn prepare_system_functions(&self) -> Result<()> {

@@ -85,7 +85,7 @@ pub struct ReadView {
     pub as_of: Option<Arc<Past>>,
     pub iceberg_snapshots: crate::IcebergSnapshots,
     /// Accounts for old catalogs.
-    pub past_memory: Vec<Arc<Reservation>>,
+    pub past_memory: Vec<Arc<leader::PastMemory>>,
     /// Set once a call of the statement's own has changed a definition.
     pub defining_calls: Option<Arc<DefiningCalls>>,
     /// The rows of those of its calls that returned many.

@@ -3,29 +3,38 @@
 //! Every file carries its own sketch, so gathering reads no rows, and nobody has to remember ANALYZE.
 //! Statistics only steer plans: if a segment is down or slow, the others stand in for it,
 //! but only until all can be asked again.
+//! They are cached within a share of the coordinator's memory, and the sketches that are on their way have another.
 //!
 //! Invariant: a table is given as empty only if every segment has said so, and no row may have come since.
 
 use std::cmp::Ordering;
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt};
 use interconnect::Network;
+use memory::{Broker, Throttle};
 use model::catalog::{Catalog, Distribution, Table};
-use model::statistics::TableStatistics;
-use model::{Result, SegmentId, Site, SqlError, StorageId, Term};
+use model::statistics::{ColumnStatistics, TableStatistics};
+use model::{Result, SegmentId, Site, SqlError, StorageId, Term, Value};
 use parking_lot::Mutex;
 use plan::Grid;
 use segment_api::{Describe, Description};
 use tokio::time::{Instant, timeout};
+use xxhash_rust::xxh3::xxh3_128;
 
+use crate::kept::Store;
 use crate::read_view::ReadView;
 
 const TIMEOUT: Duration = Duration::from_secs(5);
 /// Bounds the sketches in the coordinator's memory at once.
 const CONCURRENT_CALLS: usize = 32;
+/// The cache may take this part of the cap, and so may the gathering.
+const CAP_PER_SHARE: usize = 8;
+/// The cache keeps this much even when memory is short. Freeing it would help nobody, and cost every query a round trip.
+const NEGLIGIBLE_BYTES: usize = 4 << 20;
+const EMPTY_ENTRY_BYTES: usize = 2 << 10;
 const FEW_ROWS: u64 = 100;
 /// Partial statistics serve for so many times as long as they took, which bounds what a slow segment costs the queries.
 const PAUSE_FACTOR: u32 = 4;
@@ -35,7 +44,33 @@ pub type Storages = Vec<StorageId>;
 
 pub struct Statistics {
     network: Arc<Network>,
-    tables: Mutex<HashMap<Storages, Arc<Entry>>>,
+    tables: Arc<Mutex<Store<Key, Arc<Entry>>>>,
+    throttle: Arc<Throttle>,
+}
+
+/// A hash of [`Storages`].
+type Key = u128;
+
+fn key_of(storages: impl Iterator<Item = StorageId>) -> Key {
+    xxh3_128(&Vec::from_iter(storages.flat_map(|storage| storage.0.to_le_bytes())))
+}
+
+pub(crate) fn held_bytes(statistics: &TableStatistics) -> usize {
+    // A map's nodes may be half empty, and the heap rounds each value up.
+    let of_column = |column: &ColumnStatistics| {
+        let values = column.frequent.iter().map(|(value, _)| value).chain([&column.min, &column.max]);
+        2 * size_of::<ColumnStatistics>()
+            + column.frequent.capacity() * size_of::<(Value, f64)>()
+            + values.map(|value| value.heap_bytes().next_multiple_of(16)).sum::<usize>()
+    };
+    statistics.columns.values().map(of_column).sum()
+}
+
+/// The same, less the commonest values, which are nearly all of their size.
+pub(crate) fn without_frequent_values(statistics: &TableStatistics) -> TableStatistics {
+    let mut smaller = statistics.clone();
+    smaller.columns.values_mut().for_each(|column| column.frequent = Vec::new());
+    smaller
 }
 
 #[derive(Default)]
@@ -82,25 +117,41 @@ impl Known {
 }
 
 impl Statistics {
-    pub(crate) fn new(network: Arc<Network>) -> Self {
-        Self { network, tables: Mutex::default() }
+    pub(crate) fn new(network: Arc<Network>, broker: &Arc<Broker>, cap_bytes: usize) -> Self {
+        let tables = Arc::new(Mutex::new(Store::new(cap_bytes / CAP_PER_SHARE)));
+        let cache = tables.clone();
+        broker.add_cache(move || cache.lock().shrink_to(NEGLIGIBLE_BYTES));
+        Self { network, tables, throttle: Throttle::new(broker.clone(), cap_bytes / CAP_PER_SHARE) }
     }
 
     /// The entries of dropped tables are forgotten once they may be half of all.
-    fn entry(&self, storages: Storages, catalog: &Catalog) -> Arc<Entry> {
+    fn entry(&self, key: Key, catalog: &Catalog) -> Arc<Entry> {
         let mut tables = self.tables.lock();
-        if tables.len() > 2 * catalog.relation_count() {
+        if tables.count() > 2 * catalog.relation_count() {
             let catalog = catalog.of_all_databases();
-            let live: HashSet<_> = catalog.tables().map(|table| Storages::from_iter(table.storages())).collect();
-            let partitions: HashSet<_> = live.iter().flatten().collect();
-            let is_live_partition = |storages: &Storages| matches!(&storages[..], [only] if partitions.contains(only));
-            tables.retain(|storages, _| live.contains(storages) || is_live_partition(storages));
+            let partitions = catalog.tables().flat_map(|table| table.storages()).map(|it| key_of([it].into_iter()));
+            let live: HashSet<_> = catalog.tables().map(|table| key_of(table.storages())).chain(partitions).collect();
+            tables.retain(|key| live.contains(key));
         }
-        tables.entry(storages).or_default().clone()
+        tables.get(&key).unwrap_or_else(|| {
+            let entry = Arc::<Entry>::default();
+            tables.insert(key, entry.clone(), EMPTY_ENTRY_BYTES, EMPTY_ENTRY_BYTES as f64);
+            entry
+        })
+    }
+
+    /// Gathering takes time in proportion to the size of what it gives, so the least recently used go first.
+    fn fill(&self, key: Key, entry: &Arc<Entry>, known: Known) {
+        let bytes = EMPTY_ENTRY_BYTES + held_bytes(&known.statistics);
+        *entry.known.lock() = Some(known);
+        let mut tables = self.tables.lock();
+        if tables.peek(&key).is_some_and(|cached| Arc::ptr_eq(cached, entry)) {
+            tables.insert(key, entry.clone(), bytes, bytes as f64);
+        }
     }
 
     pub fn forget(&self, table: &Table) {
-        self.tables.lock().remove(&Storages::from_iter(table.storages()));
+        self.tables.lock().remove(&key_of(table.storages()));
     }
 
     pub async fn of(&self, table: &Table, view: &ReadView) -> Option<Arc<TableStatistics>> {
@@ -120,7 +171,8 @@ impl Statistics {
             self.of_committed_rows(table, view).await;
         }
         let now = view.snapshot.rows_changed(&storages);
-        let entry = self.entry(storages, &view.catalog);
+        let key = key_of(storages.iter().copied());
+        let entry = self.entry(key, &view.catalog);
         let is_every_segment_up = || (0..table.segments).all(|segment| view.leader.is_up(SegmentId(segment)));
         let known = || entry.known.lock().clone();
         let fresh = || Some(known().filter(|known| !known.is_stale(now, own_rows, is_every_segment_up))?.statistics);
@@ -133,7 +185,7 @@ impl Statistics {
             if let Some(statistics) = fresh() {
                 return Some(statistics);
             }
-            self.gather(table, view).await.inspect(|gathered| *entry.known.lock() = Some(Known::new(gathered, now)))
+            self.gather(table, view).await.inspect(|gathered| self.fill(key, &entry, Known::new(gathered, now)))
         } else {
             self.gather(table, view).await
         };
@@ -148,10 +200,11 @@ impl Statistics {
         if view.is_fresh && view.work.changed_rows.is_empty() {
             let storages: Storages = table.storages().collect();
             let known = Known::new(&gathered, view.snapshot.rows_changed(&storages));
-            let entry = self.entry(storages, &view.catalog);
+            let key = key_of(storages.into_iter());
+            let entry = self.entry(key, &view.catalog);
             // An earlier gathering must not replace these.
             let _gathering = entry.gathering.lock().await;
-            *entry.known.lock() = Some(known);
+            self.fill(key, &entry, known);
         }
         Some(gathered.statistics)
     }
@@ -172,6 +225,7 @@ impl Statistics {
             segments.sort_by_key(|segment| !view.leader.is_up(*segment));
             segments.truncate(1);
         }
+        let _permit = self.reserve(table, segments.len()).await;
         let ask = |segment| async move {
             let part = timeout(TIMEOUT, self.ask(vec![segment], table, view)).await;
             part.ok().flatten().ok_or_else(|| SqlError::unavailable(Site::Segment(segment)))
@@ -191,13 +245,19 @@ impl Statistics {
         self.of(table, view).await.is_some_and(|given| Arc::ptr_eq(&given, &current))
     }
 
+    /// Waits for room for so many replies, their sum, and the statistics that are made of it.
+    async fn reserve(&self, table: &Table, calls: usize) -> memory::Permit {
+        self.throttle.reserve((calls.min(CONCURRENT_CALLS) + 2) * Description::bytes_for(table.columns.len())).await
+    }
+
     async fn gather(&self, table: &Table, view: &ReadView) -> Option<Gathered> {
         let slices = if table.distribution == Distribution::Replicated { 1 } else { table.segments };
+        let width = Grid::new(view.leader.segments(), None, SegmentId(0)).width();
+        let _permit = self.reserve(table, slices.div_ceil(width).into()).await;
         let began = Instant::now();
         let mut segments = view.leader.up_among((0..table.segments).map(SegmentId).collect(), TIMEOUT).await;
         segments.truncate(slices.into());
         // One segment speaks for each row of the grid, so that the merging is shared out.
-        let width = Grid::new(view.leader.segments(), None, SegmentId(0)).width();
         let rows: Vec<_> = segments.chunk_by(|a, b| a.0 / width == b.0 / width).map(<[_]>::to_vec).collect();
         let parts =
             futures::stream::iter(rows).map(|row| self.ask(row, table, view)).buffer_unordered(CONCURRENT_CALLS);

@@ -96,6 +96,7 @@ impl LeaderHandle {
         let has_history = snapshot.state().timeline().is_some_and(|timeline| timeline.keep >= MIN_HISTORY);
         let _lasting_pin = (!has_history).then(|| snapshot.clone());
         let exported = Exported { state: snapshot.state().clone(), snapshot: snapshot.releasable(), _lasting_pin };
+        exported.snapshot.exempt_from_memory_limit();
         exports.0.lock().insert(number, Arc::new(exported));
         Export { exports, coordinator: self.locator.coordinator().id(), number }
     }

@@ -49,6 +49,7 @@ pub use exports::Export;
 pub use handle::{LeaderHandle, ReleasableSnapshot, Seat, Snapshot};
 pub use leases::{Lease, coordinator_of};
 pub use locator::Locator;
+pub use past::{PastCost, PastMemory};
 pub use requests::{FreshIds, IdCounts};
 pub use sequences::{CounterOperation, SequenceCaller, SequenceRef};
 pub use transaction::{LockFence, LockState, Transaction, Wait};

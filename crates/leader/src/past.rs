@@ -1,12 +1,14 @@
 //! Finds the commit that a moment names, and the catalog of that commit, from the [`Timeline`] and its pages.
 //!
-//! Each coordinator does so by itself, and keeps the few pages and catalogs that it used last.
+//! Each coordinator does so by itself, and keeps the few pages and catalogs that it used last. One that a statement
+//! is still reading is never decoded a second time, and is charged once however many read it.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use coordinator::{Changes, HistoryChange, PAGE_SEGMENT};
+use memory::{Account, Reservation};
 use model::catalog::{Catalog, Drift, Moment, Past};
 use model::{CommitNumber, ObjectId, Result, Retry, SqlError, SqlState, StorageId};
 use protocol::{Holders, Page, PageContents, Stretch, Timeline};
@@ -22,6 +24,8 @@ use crate::{LeaderHandle, Snapshot};
 /// The encodings of the cached pages take at most this much, besides the latest. So do those of the catalogs.
 const CACHE_BYTES: u64 = 4 << 20;
 const MAX_CACHED: usize = 8;
+/// A catalog takes about so many times the memory of its encoding.
+const MEMORY_PER_BYTE: usize = 4;
 /// How long a read waits for the leader's clock to reach a moment that has passed by this coordinator's.
 const MAX_CLOCK_WAIT: Duration = Duration::from_secs(10);
 
@@ -33,31 +37,78 @@ pub(crate) struct PastCache {
 
 #[derive(Default)]
 struct Cached {
-    pages: Recent<StorageId, Arc<PageContents>>,
+    pages: Recent<StorageId, PageContents>,
     /// By the commit that made them, and without temporary tables.
-    catalogs: Recent<CommitNumber, Catalog>,
+    catalogs: Recent<CommitNumber, SharedCatalog>,
 }
 
-struct Recent<K, V>(VecDeque<(K, V, u64)>);
+struct SharedCatalog {
+    catalog: Catalog,
+    memory: parking_lot::Mutex<Weak<PastMemory>>,
+}
+
+/// What it costs to hold a catalog of the past.
+pub struct PastCost {
+    /// About the size of its encoding, or 0 if it is shared with the present one.
+    pub bytes: u64,
+    shared: Arc<SharedCatalog>,
+}
+
+/// Accounts for a catalog of the past.
+pub struct PastMemory {
+    reservation: Reservation,
+    _shared: Option<Arc<SharedCatalog>>,
+}
+
+impl PastCost {
+    /// For the catalog as it was given. Its first reader opens an account for all of them.
+    pub fn share(&self, session: &Account) -> Result<Arc<PastMemory>> {
+        let bytes = self.bytes as usize * MEMORY_PER_BYTE;
+        let mut memory = self.shared.memory.lock();
+        if let Some(memory) = memory.upgrade().filter(|memory| memory.reservation.size() >= bytes) {
+            return Ok(memory);
+        }
+        let reservation = session.broker().client_account().keep(bytes)?;
+        let made = Arc::new(PastMemory { reservation, _shared: Some(self.shared.clone()) });
+        *memory = Arc::downgrade(&made);
+        Ok(made)
+    }
+
+    /// For a session's own copy of it, in which definitions of only so many bytes are not today's.
+    pub fn keep_part(&self, session: &Account, unshared_bytes: usize) -> Result<Arc<PastMemory>> {
+        let reservation = session.keep(unshared_bytes.min(self.bytes as usize) * MEMORY_PER_BYTE)?;
+        Ok(Arc::new(PastMemory { reservation, _shared: None }))
+    }
+}
+
+struct Recent<K, V> {
+    kept: VecDeque<(K, Arc<V>, u64)>,
+    /// Those that were evicted, and that somebody may still hold.
+    evicted: Vec<(K, Weak<V>)>,
+}
 
 impl<K, V> Default for Recent<K, V> {
     fn default() -> Self {
-        Self(VecDeque::new())
+        Self { kept: VecDeque::new(), evicted: Vec::new() }
     }
 }
 
-impl<K: PartialEq, V: Clone> Recent<K, V> {
-    fn get(&mut self, key: &K) -> Option<V> {
-        let entry = self.0.remove(self.0.iter().position(|(known, ..)| known == key)?)?;
-        self.0.push_front(entry);
-        self.0.front().map(|(_, value, _)| value.clone())
+impl<K: PartialEq, V> Recent<K, V> {
+    fn get(&mut self, key: &K) -> Option<Arc<V>> {
+        let Some(position) = self.kept.iter().position(|(known, ..)| known == key) else {
+            return self.evicted.iter().filter(|(known, _)| known == key).find_map(|(_, value)| value.upgrade());
+        };
+        let entry = self.kept.remove(position)?;
+        self.kept.push_front(entry);
+        self.kept.front().map(|(_, value, _)| value.clone())
     }
 
-    fn insert(&mut self, key: K, value: V, bytes: u64) {
-        while self.0.len() >= MAX_CACHED || self.0.iter().map(|(.., bytes)| bytes).sum::<u64>() > CACHE_BYTES {
-            self.0.pop_back();
+    fn insert(&mut self, key: K, value: Arc<V>, bytes: u64) {
+        while self.kept.len() >= MAX_CACHED || self.kept.iter().map(|(.., bytes)| bytes).sum::<u64>() > CACHE_BYTES {
+            self.evicted.extend(self.kept.pop_back().map(|(key, value, _)| (key, Arc::downgrade(&value))));
         }
-        self.0.push_front((key, value, bytes));
+        self.evicted.retain(|(_, value)| value.strong_count() > 0);
+        self.kept.push_front((key, value, bytes));
     }
 }
 
@@ -105,9 +156,8 @@ impl LeaderHandle {
         Ok(now)
     }
 
-    /// `now` must have [settled](Self::settle) the moment. Also returns about how many bytes the encoding of the catalog takes, if
-    /// that is not shared with the present one.
-    pub async fn past(&self, moment: &Moment, now: &Snapshot) -> Result<(Past, u64)> {
+    /// `now` must have [settled](Self::settle) the moment.
+    pub async fn past(&self, moment: &Moment, now: &Snapshot) -> Result<(Past, PastCost)> {
         let timeline = now.state().timeline();
         let named = match (moment, timeline) {
             (Moment::Named(name), Some(timeline)) => Some(timeline.snapshot(name)?.page),
@@ -124,7 +174,8 @@ impl LeaderHandle {
         if commit < timeline.floor && !is_named {
             return Err(too_old());
         }
-        let (then, bytes) = self.catalog_at(commit, timeline, now).await?;
+        let cost = self.catalog_at(commit, timeline, now).await?;
+        let then = cost.shared.catalog.clone();
         let purged = timeline.purged.iter().filter(|(_, purge)| commit < purge.floor && !is_named);
         let past = Past {
             commit,
@@ -137,7 +188,7 @@ impl LeaderHandle {
             }),
             purged: purged.map(|(storage, _)| *storage).collect(),
         };
-        Ok((past, bytes))
+        Ok((past, cost))
     }
 
     async fn commit_at(&self, time: i64, timeline: &Timeline, now: &Snapshot) -> Result<CommitNumber> {
@@ -158,16 +209,17 @@ impl LeaderHandle {
         Ok(self.page(page, now).await?.stretch.commit_at(time))
     }
 
-    async fn catalog_at(&self, commit: CommitNumber, timeline: &Timeline, now: &Snapshot) -> Result<(Catalog, u64)> {
+    async fn catalog_at(&self, commit: CommitNumber, timeline: &Timeline, now: &Snapshot) -> Result<PastCost> {
         let named = timeline.snapshots.values().map(|snapshot| &snapshot.page);
         let mut pages = timeline.pages.iter().chain(named).filter(|page| page.through == commit);
         let holder =
             pages.next().or_else(|| timeline.pages.iter().find(|page| (page.after..page.through).contains(&commit)));
-        let (stretch, at_end, bytes) = match holder {
-            _ if commit >= timeline.tail.after => (timeline.tail.clone(), now.catalog().clone(), 0),
+        // While a page is held, others do not decode it again.
+        let (stretch, at_end, bytes, _page) = match holder {
+            _ if commit >= timeline.tail.after => (timeline.tail.clone(), now.catalog().clone(), 0, None),
             Some(page) => {
                 let contents = self.page(page, now).await?;
-                (contents.stretch.clone(), contents.catalog.clone(), page.bytes)
+                (contents.stretch.clone(), contents.catalog.clone(), page.bytes, Some(contents))
             }
             None => return Err(in_gap()),
         };
@@ -175,8 +227,8 @@ impl LeaderHandle {
         let is_at_end = stretch.ddl().all(|(of, _)| of <= commit);
         let start = timeline.pages.iter().find(|page| page.through == stretch.after);
         let bytes = if is_at_end { bytes } else { start.map_or(0, |page| page.bytes) + stretch.ddl_bytes() };
-        if let Some(catalog) = self.locator.past.cached.lock().await.catalogs.get(&made_by) {
-            return Ok((catalog, bytes));
+        if let Some(shared) = self.locator.past.cached.lock().await.catalogs.get(&made_by) {
+            return Ok(PastCost { bytes, shared });
         }
         let (catalog, stretch) = match start {
             _ if is_at_end => (at_end, Stretch::default()),
@@ -191,9 +243,13 @@ impl LeaderHandle {
             ddl.try_fold(catalog, |catalog, (_, changes)| catalog.with(changes))?.without_temporary_schemas()
         };
         let mut cached = self.locator.past.cached.lock().await;
+        if let Some(shared) = cached.catalogs.get(&made_by) {
+            return Ok(PastCost { bytes, shared });
+        }
         let catalog = tokio::task::spawn_blocking(replay).await.map_err(interconnect::task_failed)??;
-        cached.catalogs.insert(made_by, catalog.clone(), bytes);
-        Ok((catalog, bytes))
+        let shared = Arc::new(SharedCatalog { catalog, memory: Default::default() });
+        cached.catalogs.insert(made_by, shared.clone(), bytes);
+        Ok(PastCost { bytes, shared })
     }
 
     async fn page(&self, page: &Page, now: &Snapshot) -> Result<Arc<PageContents>> {

@@ -4,6 +4,9 @@
 //! that give memory back when they are dropped.
 //!
 //! Invariant: no query waits here. An operator that is refused spills, so memory cannot be part of a deadlock.
+//! A session's statement may wait before it starts: see [`waiting`].
+
+mod waiting;
 
 use std::any::Any;
 use std::collections::HashMap;
@@ -17,6 +20,7 @@ use model::catalog::ServiceTerms;
 use model::{Result, Retry, SqlError, SqlState};
 use parking_lot::Mutex;
 
+pub use self::waiting::RunningStatement;
 use crate::Sizes;
 use crate::disk_use::DiskUse;
 use crate::guard;
@@ -34,6 +38,7 @@ const POOL_PER_CACHES: usize = 8;
 /// How long maintenance waits for queries to spill or end, and how often it looks.
 const MAINTENANCE_TIMEOUT: Duration = Duration::from_secs(60);
 const MAINTENANCE_POLL: Duration = Duration::from_millis(20);
+const SESSION_HINT: &str = "Send bulk data with COPY, join to a table in place of a long list, and close unused cursors and prepared statements.";
 
 /// What a segment with this cap has to lend, once code, stacks, caches and the guard's margin are set aside.
 pub fn lendable_bytes(cap_bytes: usize) -> usize {
@@ -52,6 +57,10 @@ pub struct Broker {
     registry: Mutex<AccountRegistry>,
     spill_dir: PathBuf,
     spill_area: OnceLock<Arc<dyn Any + Send + Sync>>,
+    /// The queue of statements that wait for memory.
+    waiters: tokio::sync::Mutex<()>,
+    /// Each has one of the process's caches give way.
+    caches: Mutex<Vec<Box<dyn Fn() + Send>>>,
 }
 
 struct AccountRegistry {
@@ -68,6 +77,9 @@ struct Line {
     /// cancellation, because that would free nothing.
     canceller: Option<Waker>,
     allocations: Arc<QueryAllocations>,
+    /// These count a client's [`RunningStatement`]s, and those of them that wait for memory.
+    running: usize,
+    waiting: usize,
 }
 
 impl AccountRegistry {
@@ -151,7 +163,25 @@ impl Broker {
             next_id: 0,
             audited_at: None,
         });
-        Arc::new(Broker { tolerance, registry, spill_dir, spill_area: OnceLock::new() })
+        let (spill_area, waiters, caches) = Default::default();
+        Arc::new(Broker { tolerance, registry, spill_dir, spill_area, waiters, caches })
+    }
+
+    /// Tells of a cache that is on no account. `give_way` frees all of it that is worth freeing, and may be called from
+    /// any thread that holds none of the cache's locks.
+    pub fn add_cache(&self, give_way: impl Fn() + Send + 'static) {
+        self.caches.lock().push(Box::new(give_way));
+    }
+
+    /// Returns whether any memory was freed.
+    pub fn empty_caches(&self) -> bool {
+        let before = crate::heap::net_bytes();
+        charge_to_process(|| self.caches.lock().iter().for_each(|give_way| give_way()));
+        let has_freed = crate::heap::net_bytes() < before;
+        if has_freed {
+            self.registry.lock().audited_at = None;
+        }
+        has_freed
     }
 
     /// Opens an account for a query or a background job, which is sure of the `minimum` that admission set aside.
@@ -190,9 +220,14 @@ impl Broker {
         let id = registry.next_id;
         registry.next_id += 1;
         let allocations = Arc::<QueryAllocations>::default();
-        registry
-            .lines
-            .insert(id, Line { holding: Holding::default(), canceller: None, allocations: allocations.clone() });
+        let line = Line {
+            holding: Holding::default(),
+            canceller: None,
+            allocations: allocations.clone(),
+            running: 0,
+            waiting: 0,
+        };
+        registry.lines.insert(id, line);
         registry.set(id, holding);
         let holder = Holder {
             broker: self.clone(),
@@ -201,6 +236,7 @@ impl Broker {
             allocations: (!holding.is_client).then_some(allocations),
             reported: AtomicUsize::new(0),
             most_held: AtomicUsize::new(0),
+            refused_in_crowd: AtomicUsize::new(0),
             caches: Arc::default(),
             disk_use: Arc::default(),
             service: Arc::default(),
@@ -231,6 +267,8 @@ struct Holder {
     /// What the ledger last heard of the query's allocations.
     reported: AtomicUsize,
     most_held: AtomicUsize,
+    /// What a client needed at its last refusal, or 0 if other sessions' statements held little then.
+    refused_in_crowd: AtomicUsize,
     /// Counts the reservations of [`crate::caching`].
     caches: Arc<Meter>,
     disk_use: Arc<DiskUse>,
@@ -298,9 +336,12 @@ impl Holder {
             holding.held().saturating_add(more).max(wanted).saturating_sub(holding.borrowed).div_ceil(1 << 20);
         let error = SqlError::new(SqlState::OUT_OF_MEMORY, "out of memory");
         if holding.is_client {
+            let has_crowd = self.broker.registry.lock().has_crowd_beside(self.id);
+            let needed = holding.held().saturating_add(more).min(Reservation::ABSURD_BYTES);
+            self.refused_in_crowd.store(if has_crowd { needed } else { 0 }, Relaxed);
             return error
                 .detail(format!("The session needs {mebibytes} MiB on the coordinator, which has less to spare."))
-                .hint("Send bulk data with COPY, join to a table in place of a long list, and close unused cursors and prepared statements.");
+                .hint(SESSION_HINT);
         }
         let is_hopeless = holding.is_frugal && mebibytes > ledger.pool() >> 20;
         error
@@ -463,7 +504,10 @@ impl Account {
     /// leave room for the statements of others.
     pub fn keep(&self, bytes: usize) -> Result<Reservation> {
         let mut reservation = self.reservation();
-        if reservation.resize(bytes, Purpose::Keep) { Ok(reservation) } else { Err(reservation.refusal(bytes)) }
+        // What no account covers counts against this purpose, and caches are a part of that.
+        let is_granted = reservation.resize(bytes, Purpose::Keep)
+            || self.broker().empty_caches() && reservation.resize(bytes, Purpose::Keep);
+        if is_granted { Ok(reservation) } else { Err(reservation.refusal(bytes)) }
     }
 
     pub fn broker(&self) -> &Arc<Broker> {

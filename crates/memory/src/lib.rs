@@ -14,6 +14,7 @@
 //! | messages and records, as they are decoded | nothing: `model::codec` asks the guard for room as they grow |
 //! | the values that a session computes | [`Account::guarded`] while they are made, and then a [`Reservation`] |
 //! | syntax trees and plans | `weighing`: measured as they grow |
+//! | statistics and listings, which come before admission | a [`Permit`] of a [`Throttle`], for which they wait |
 //!
 //! What a segment knows of its files belongs to no query, and `disk::Pageable` holds it to a budget of its own.
 //!
@@ -49,10 +50,11 @@ mod shares;
 mod sizes;
 mod stack;
 mod step;
+mod throttle;
 mod turns;
 mod weighing;
 
-pub use broker::{Account, Broker, Meter, QuerySpeed, Reservation, lendable_bytes};
+pub use broker::{Account, Broker, Meter, QuerySpeed, Reservation, RunningStatement, lendable_bytes};
 pub use caching::{CacheRoom, measured, room_to_cache};
 pub use disk_use::{DiskUse, PendingBatch};
 pub use fair_queue::{FairQueue, Flow, ServiceClass};
@@ -70,5 +72,6 @@ pub use service::Service;
 pub use sizes::Sizes;
 pub use stack::trim_stack;
 pub use step::{HUGE_BYTES, OVERSIZE_BYTES, current_account, make_room};
+pub use throttle::{Permit, Throttle, if_small};
 pub use turns::allow_turns;
 pub use weighing::{checkpoint, reserve_ahead};

@@ -58,6 +58,11 @@ impl Runtime {
         Arc::new(Self { memory, notices, guard, is_abandoned, trial_end, programs, raised, shutdowns, hasher })
     }
 
+    /// For a session that falls idle. Its next statement would not use them.
+    pub fn forget_programs(&self) {
+        *self.programs.lock() = HashMap::new();
+    }
+
     /// Past that time, the session's routines stop with 57014. Returns the time that this replaces.
     pub fn end_trial_at(&self, end: Option<Instant>) -> Option<Instant> {
         std::mem::replace(&mut self.trial_end.lock(), end)

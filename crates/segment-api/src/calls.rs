@@ -27,6 +27,12 @@ pub struct Description {
 }
 
 impl Description {
+    /// About the memory of one with so many columns, each with its counter of distinct values and its commonest ones.
+    pub fn bytes_for(columns: usize) -> usize {
+        const COLUMN_BYTES: usize = 16 << 10;
+        columns.max(1) * COLUMN_BYTES
+    }
+
     /// Merges those that come within `timeout`.
     pub async fn of_all(parts: impl Stream<Item = Option<Description>>, timeout: Duration) -> Description {
         let mut parts = std::pin::pin!(parts.take_until(tokio::time::sleep(timeout)));

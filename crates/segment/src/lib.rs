@@ -7,7 +7,7 @@
 //! | Module | Does |
 //! |---|---|
 //! | `server` | follows the leader's heartbeats, and makes requests wait for those that they depend on |
-//! | `statements` | runs jobs, and describes tables |
+//! | `statements` | runs jobs, describes tables, and lists load folders |
 //! | `orphans` | ends the jobs of a coordinator that the leader has given up on |
 //! | `compaction` | rewrites small, bloated and unsorted files |
 //! | `archiving`, `restoring`, `following` | sends files to the archive, and takes them from one |
@@ -61,7 +61,7 @@ use std::time::Duration;
 use executor::{CopyStageRows, Executor, GetTimeSpent, IsDiskBound, ListJobs, ObserveJob, RunJob};
 use futures::TryFutureExt;
 use interconnect::{Credentials, Network};
-use memory::Broker;
+use memory::{Broker, Throttle};
 use model::call::Call;
 use model::directory::Directory;
 use model::{HostId, Result, SegmentId, Slot, SqlError, SqlState};
@@ -78,6 +78,8 @@ use crate::probes::{BandwidthProbe, Probe};
 use crate::server::Server;
 
 const RESIZE_INTERVAL: Duration = Duration::from_secs(2);
+/// Each kind of call that admission does not know of may take this part of the cap at once.
+const CAP_PER_THROTTLE: usize = 8;
 
 pub struct Settings {
     pub directory: Directory,
@@ -120,8 +122,13 @@ pub async fn run(settings: Settings) -> Result<Infallible> {
         server.check_shares_manifest()?;
         peers::read_log(server.store.clone(), call).await
     });
-    answer(&network, &server, |server, call: Describe| statements::describe(server, call));
-    answer(&network, &server, |server, call: Measure| statements::measure(server, call));
+    let new_throttle = || Throttle::new(broker.clone(), config.segment_memory.bytes() / CAP_PER_THROTTLE);
+    let throttle = new_throttle();
+    answer(&network, &server, move |server, call: Describe| statements::describe(server, throttle.clone(), call));
+    let throttle = new_throttle();
+    answer(&network, &server, move |server, call: Measure| statements::measure(server, throttle.clone(), call));
+    let throttle = new_throttle();
+    answer(&network, &server, move |server, call: ListFiles| statements::list_files(server, throttle.clone(), call));
     let watched = broker.clone();
     answer(&network, &server, move |server, GetProcessHealth| {
         std::future::ready(Ok(health::of_copy(&watched, &server)))
@@ -144,11 +151,6 @@ pub async fn run(settings: Settings) -> Result<Infallible> {
     answer(&network, &server, |server, MeasurePressure| async move { Ok(pressure::measure(&server.store).await) });
     network.handle(|Probe| std::future::ready(Ok(())));
     network.handle(|_: BandwidthProbe| std::future::ready(Ok(())));
-    answer(&network, &server, |server, ListFiles { pattern, filter }| {
-        let folder = server.load_folder.clone();
-        let list = move || copy::list_filtered(filter.as_ref(), |skip| folder.list(&pattern, skip));
-        async move { copy::FolderThread::acquire().await.run(list).await }
-    });
     let lender = broker.clone();
     answer(&network, &server, move |server, call: RunJob| {
         statements::run_job(server, executor.clone(), lender.clone(), call)

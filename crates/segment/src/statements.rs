@@ -11,11 +11,11 @@ use columnar::{FileList, FileSummary, Sketch, VisibleFile};
 use executor::{Executor, Job, JobReport, NewFile, Role, RunJob, Tables};
 use futures::future::{BoxFuture, ready};
 use futures::{FutureExt, StreamExt, TryStreamExt};
-use memory::{Broker, charge_to_process};
+use memory::{Broker, Throttle, charge_to_process, sharing_state};
 use model::call::Address;
 use model::{Claim, Result, Rule, SegmentStamp, Since, Site, SqlError, StatementNumber, StorageId};
 use roaring::RoaringBitmap;
-use segment_api::{Describe, Description, Measure, SliceSize};
+use segment_api::{Describe, Description, ListFiles, Measure, SliceSize};
 use storage::{FileBuilder, Statement};
 use tokio::runtime::Handle;
 
@@ -29,6 +29,14 @@ const SKETCHES_AT_ONCE: usize = 4;
 const COLUMNS_AT_ONCE: usize = 512;
 /// Less than the coordinator's own, so that one slow segment does not cost it the statistics of several.
 const ONWARD_TIMEOUT: Duration = Duration::from_secs(4);
+/// A storage's listing, if it has few files and no other statement has made it.
+const LISTING_BYTES: usize = 1 << 10;
+/// The two halves of a sample, and the sketch or the block of the file that is being read.
+const OWN_SKETCHES: usize = 3;
+/// The walk of a load folder may take this much without waiting for its turn ...
+const SMALL_WALK_BYTES: usize = 512 << 10;
+/// ... and takes about this much for the most files that a statement may read.
+const LARGE_WALK_BYTES: usize = 24 << 20;
 
 pub async fn run_job(
     server: Arc<Server>,
@@ -89,27 +97,38 @@ async fn run_share(
     Ok(JobReport { wrote, ..report })
 }
 
-pub async fn describe(server: Arc<Server>, call: Describe) -> Result<Description> {
+pub async fn describe(server: Arc<Server>, throttle: Arc<Throttle>, call: Describe) -> Result<Description> {
     let Describe { storages, stamp, onward, columns } = call;
+    let tables = SegmentTables::at(&server, stamp).await?;
+    let at_once = COLUMNS_AT_ONCE.checked_div(columns).unwrap_or(0).max(SKETCHES_AT_ONCE);
+    let sketches = OWN_SKETCHES + onward.len().min(at_once);
+    // The onward segments have higher numbers, so no two copies wait for each other's throttles.
+    let permit = throttle.reserve(sketches * Description::bytes_for(columns) + storages.len() * LISTING_BYTES).await;
+    let permit = Arc::new(permit);
     let storages = &storages;
     let own = async {
-        let tables = SegmentTables::at(&server, stamp).await?;
         let storages = storages.clone();
-        blocking(move || Sketch::of_files(tables.files_of_all(&storages)?.iter())).await
+        // The thread goes on even if the call is given up.
+        let permit = permit.clone();
+        blocking(move || {
+            let _permit = permit;
+            Sketch::of_files(tables.files_of_all(&storages)?.iter())
+        })
+        .await
     };
     let network = server.peers.network();
     let ask = |(address, stamp): (Address, _)| async move {
         network.call(&address, &Describe { storages: storages.clone(), stamp, onward: Vec::new(), columns }).await.ok()
     };
-    let at_once = COLUMNS_AT_ONCE.checked_div(columns).unwrap_or(0).max(SKETCHES_AT_ONCE);
     let others = futures::stream::iter(onward).map(ask).buffer_unordered(at_once);
     let (own, mut all) = tokio::join!(own, Description::of_all(others, ONWARD_TIMEOUT));
     all.sketch.merge(&own?);
     Ok(Description { slices: all.slices + 1, ..all })
 }
 
-pub async fn measure(server: Arc<Server>, call: Measure) -> Result<Vec<SliceSize>> {
+pub async fn measure(server: Arc<Server>, throttle: Arc<Throttle>, call: Measure) -> Result<Vec<SliceSize>> {
     let tables = SegmentTables::at(&server, call.stamp).await?;
+    let permit = throttle.reserve(call.storages.len() * LISTING_BYTES).await;
     let add = |size: SliceSize, file: &VisibleFile| SliceSize {
         rows: size.rows + file.live_rows(),
         deleted_rows: size.deleted_rows + u64::from(file.summary.rows) - file.live_rows(),
@@ -117,7 +136,28 @@ pub async fn measure(server: Arc<Server>, call: Measure) -> Result<Vec<SliceSize
         files: size.files + 1,
     };
     let size_of = move |storage| Ok(tables.files(storage)?.iter().fold(SliceSize::default(), add));
-    blocking(move || call.storages.into_iter().map(size_of).collect()).await
+    blocking(move || {
+        let _permit = permit;
+        call.storages.into_iter().map(size_of).collect()
+    })
+    .await
+}
+
+/// Nobody knows how many files a walk will find. One that proves large is begun again when it has its turn, so that small ones
+/// never wait for it.
+pub async fn list_files(server: Arc<Server>, throttle: Arc<Throttle>, call: ListFiles) -> Result<Vec<copy::Listed>> {
+    let folder = server.load_folder.clone();
+    let list = move || copy::list_filtered(call.filter.as_ref(), |skip| folder.list(&call.pattern, skip));
+    let trial = list.clone();
+    if let Some(files) = copy::FolderThread::acquire().await.run(|| memory::if_small(SMALL_WALK_BYTES, trial)).await? {
+        return Ok(files);
+    }
+    let permit = throttle.reserve(LARGE_WALK_BYTES).await;
+    let list = move || {
+        let _permit = permit;
+        list()
+    };
+    copy::FolderThread::acquire().await.run(list).await
 }
 
 /// A [`Statement`] whose files start on their way to the mirror as soon as each is written.
@@ -158,18 +198,18 @@ impl SegmentTables {
     }
 }
 
-/// The store outlives the query, so the memory guard must not unwind a change to it.
+/// The store outlives the query, so the memory guard must not unwind a change to it. The query pays for its listings.
 impl Tables for SegmentTables {
     fn files(&self, storage: StorageId) -> Result<FileList> {
-        charge_to_process(|| self.statement.files(storage))
+        sharing_state(|| self.statement.files(storage))
     }
 
     fn files_since(&self, storage: StorageId, since: Since) -> Result<FileList> {
-        charge_to_process(|| self.statement.files_since(storage, since))
+        sharing_state(|| self.statement.files_since(storage, since))
     }
 
     fn deleted(&self, storage: StorageId) -> Result<BTreeMap<u32, RoaringBitmap>> {
-        charge_to_process(|| self.statement.deleted(storage))
+        sharing_state(|| self.statement.deleted(storage))
     }
 
     fn is_tentative(&self) -> bool {

@@ -11,8 +11,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use dispatch::ReadView;
+use leader::PastMemory;
 use leader::{FreshIds, IdCounts};
-use memory::Reservation;
 use model::catalog::{Catalog, Numbering};
 use model::catalog::{Moment, Past};
 use model::{ObjectId, Result, RoleId, Term, TxnId};
@@ -27,7 +27,7 @@ pub(crate) struct Provisions {
     ids: FreshIds,
     statuses: BTreeMap<(Term, u64), Option<TxnStatus>>,
     pasts: Vec<(Moment, Arc<Past>)>,
-    past_memory: Vec<Arc<Reservation>>,
+    past_memory: Vec<Arc<PastMemory>>,
 }
 
 /// Hands the provisions to one binding, and notes what they lack.
@@ -70,7 +70,7 @@ impl Provisions {
         }
     }
 
-    pub fn add_past(&mut self, moment: Moment, past: Arc<Past>, memory: Option<Arc<Reservation>>) {
+    pub fn add_past(&mut self, moment: Moment, past: Arc<Past>, memory: Option<Arc<PastMemory>>) {
         self.pasts.push((moment, past));
         self.past_memory.extend(memory);
     }

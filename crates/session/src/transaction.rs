@@ -283,16 +283,17 @@ impl Transaction {
             latest.state().check_not_restored_during(txn)?;
         }
         // Rights are always the latest. Otherwise a transaction that was kept open would never notice a REVOKE.
-        let mut committed = match fixed {
-            Some(fixed) => fixed.catalog.with_rights_of(latest.catalog()),
+        let then = fixed.map(|fixed| fixed.catalog().ok_or_else(snapshot_given_up)).transpose()?;
+        let mut committed = match &then {
+            Some(then) => then.with_rights_of(latest.catalog()),
             None => latest.catalog().clone(),
         };
         let unsaved = self.sequences.upgrade().map(|sequences| sequences.unsaved_positions(self.id()));
         if let Some(unsaved) = unsaved.filter(|unsaved| !unsaved.is_empty()) {
             committed = committed.with(&unsaved)?;
         }
-        let older = fixed.filter(|fixed| fixed.commit < latest.commit());
-        let mut drift = older.map(|fixed| latest.drift_since(fixed.catalog.clone()));
+        let older = then.filter(|_| fixed.is_some_and(|fixed| fixed.commit < latest.commit()));
+        let mut drift = older.map(|then| latest.drift_since(then));
         if let Some(database) = self.database {
             if database != TEMPLATE && latest.catalog().database(database).is_none() {
                 return Err(SqlError::new(
@@ -472,6 +473,12 @@ impl Transaction {
         let storages: BTreeSet<_> = changed_rows.into_keys().flatten().collect();
         writer.commit(Changes { writes: statements, storages: storages.into_iter().collect(), catalog }).await
     }
+}
+
+fn snapshot_given_up() -> SqlError {
+    SqlError::new(SqlState::SERIALIZATION_FAILURE, "the transaction's snapshot is too old")
+        .detail("It was idle, and held so many replaced definitions that others' statements would have had no memory.")
+        .hint("Run the transaction again. To read one moment for long, use ledgerline.keep_snapshot and ledgerline.as_of.")
 }
 
 fn snapshot_released() -> SqlError {

@@ -43,6 +43,9 @@ impl Warehouse {
     ) -> Arc<Warehouse> {
         let parse_queue = ParseQueue::new(config.coordinator_memory.bytes());
         let long_row_turns = LongRowTurns::new(broker.clone(), config.coordinator_memory.bytes());
+        let cap_bytes = config.coordinator_memory.bytes();
+        let own = coordinator.clone();
+        tokio::spawn(async move { own.local_log().await.clone().keep_old_catalogs_within(cap_bytes).await });
         let locator = Locator::start(coordinator, network.clone(), &config);
         let dispatcher = Arc::new(Dispatcher::new(network.clone(), broker.clone(), config, address));
         let monitor = Monitor::start(dispatcher.clone(), network.clone(), locator.clone(), broker.clone(), logbook);

@@ -44,6 +44,7 @@ mod manifest;
 mod mending;
 mod moves;
 mod past;
+mod past_listings;
 mod permutation;
 mod pressure;
 mod quarantine;

@@ -76,9 +76,27 @@ impl Replay {
     }
 }
 
+/// All that the files of one storage at one commit are found from.
+pub(crate) struct PastSources {
+    storage: StorageId,
+    commit: CommitNumber,
+    /// With the files that are still in the manifest.
+    replay: Replay,
+    chunks: Vec<Arc<Chunk>>,
+}
+
+impl PastSources {
+    /// Uses the disk.
+    pub fn read(self, pages: &Arc<PageFile>) -> Result<Vec<PastFile>> {
+        let PastSources { storage, commit, mut replay, chunks } = self;
+        chunks.iter().try_for_each(|chunk| replay.read(chunk, storage, commit, pages))?;
+        replay.finish(pages)
+    }
+}
+
 impl Store {
-    /// The caller has checked that the store has applied all that it ever will up to `commit`. Uses the disk.
-    pub(crate) fn files_at(&self, storage: StorageId, commit: CommitNumber) -> Result<Vec<PastFile>> {
+    /// The caller has checked that the store has applied all that it ever will up to `commit`. Fails if that is gone.
+    pub(crate) fn past_sources(&self, storage: StorageId, commit: CommitNumber) -> Result<PastSources> {
         let mut replay = Replay::default();
         let retired_through = self.with_manifest(|manifest, _| {
             for entry in manifest.entries_of(storage).iter().filter(|entry| entry.is_visible_at(commit)) {
@@ -88,21 +106,21 @@ impl Store {
             }
             (commit < manifest.horizon).then(|| manifest.retired_through.unwrap_or_default())
         });
+        let mut chunks = Vec::new();
         if let Some(retired_through) = retired_through {
             let log = self.files().undo_log();
             // The orders say from when the log is kept at all.
             if storage.is_temporary() || !log.orders().is_some_and(|it| it.retention.keeps(storage, commit)) {
                 return Err(SqlError::history_gone(format!("segment {} no longer has it", self.identity().segment)));
             }
-            let mut chunks = Vec::clone(&log.chunks());
+            chunks = Vec::clone(&log.chunks());
             chunks.retain(|chunk| {
                 chunk.id.through > commit && !chunk.is_damaged() && chunk.footer.retention.keeps(storage, commit)
             });
             if first_gap(chunks.iter().map(|chunk| chunk.id), commit, retired_through).is_some() {
                 return Err(SqlError::history_gone(format!("segment {} lacks a part of it", self.identity().segment)));
             }
-            chunks.iter().try_for_each(|chunk| replay.read(chunk, storage, commit, self.pages()))?;
         }
-        replay.finish(self.pages())
+        Ok(PastSources { storage, commit, replay, chunks })
     }
 }

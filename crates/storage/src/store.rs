@@ -25,6 +25,7 @@ use crate::footprint_shares::FootprintShares;
 use crate::log::Record;
 use crate::log_writer::{LogTask, LogWriter, Progress, Work};
 use crate::manifest::Entry;
+use crate::past_listings::PastListings;
 use crate::pressure::Pressure;
 use crate::recovery::{Checkpoint, Found};
 use crate::scrub_state::ScrubState;
@@ -38,6 +39,7 @@ pub struct Store {
     pub(crate) files: Arc<Files>,
     pub(crate) pages: Arc<PageFile>,
     permutations: Arc<PageFile>,
+    pub(crate) past_listings: PastListings,
     pub(crate) file_numbers: AtomicU32,
     /// How much of other copies' logs has been read, ever.
     pub(crate) manifest_bytes_read: AtomicU64,
@@ -156,6 +158,7 @@ impl Store {
             files,
             pages,
             permutations: PageFile::new(folder.to_owned(), permutation::BUDGET_BYTES),
+            past_listings: PastListings::default(),
             file_numbers: AtomicU32::new(0),
             manifest_bytes_read: AtomicU64::new(0),
             inline_budget_bytes: settings.inline_budget_bytes,

@@ -8,6 +8,7 @@ use arrow::array::UInt32Array;
 use model::{Batch, Result};
 
 pub(crate) use answers::{Answer, Flight, Found};
+pub(crate) use store::Store;
 pub(crate) use work::{Validity, Work, WorkKey};
 
 /// What a query may take from earlier ones, and leave for later ones.
@@ -23,20 +24,12 @@ pub enum Reuse {
 /// All that one coordinator keeps.
 pub(crate) struct Kept {
     pub answers: answers::Answers,
-    cap_bytes: usize,
 }
 
 impl Kept {
     /// It takes at most a sixteenth of the process's cap.
     pub fn new(cap_bytes: usize) -> Kept {
-        Kept { answers: answers::Answers::new(cap_bytes / 16), cap_bytes }
-    }
-
-    /// Forgets all results if a query has been refused memory, or the process is getting full.
-    pub fn give_way(&self, was_refused: bool) {
-        if was_refused || !memory::has_room_for(self.cap_bytes / 8) {
-            self.clear();
-        }
+        Kept { answers: answers::Answers::new(cap_bytes / 16) }
     }
 
     pub fn clear(&self) {

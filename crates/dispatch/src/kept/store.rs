@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 /// What the two trees take for an entry.
 const ENTRY_BYTES: usize = 512;
 
-pub(super) struct Store<K, V> {
+pub(crate) struct Store<K, V> {
     entries: BTreeMap<K, Entry<V>>,
     /// A priority is never negative, so its bits have its order.
     by_priority: BTreeSet<(u64, K)>,
@@ -53,12 +53,25 @@ impl<K: Ord + Copy, V: Clone> Store<K, V> {
             self.by_priority.insert((priority.to_bits(), key));
             self.entries.insert(key, Entry { value, bytes, saved_per_byte, priority });
         });
-        while self.bytes > self.capacity
+        self.shrink_to(self.capacity);
+    }
+
+    pub fn shrink_to(&mut self, bytes: usize) {
+        while self.bytes > bytes
             && let Some(&(lowest, key)) = self.by_priority.first()
         {
             self.last_evicted = f64::from_bits(lowest);
             self.remove(&key);
         }
+    }
+
+    pub fn count(&self) -> usize {
+        self.entries.len()
+    }
+
+    pub fn retain(&mut self, is_kept: impl Fn(&K) -> bool) {
+        let others: Vec<_> = self.entries.keys().filter(|key| !is_kept(key)).copied().collect();
+        others.iter().for_each(|key| self.remove(key));
     }
 
     pub fn clear(&mut self) {

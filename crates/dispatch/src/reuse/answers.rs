@@ -36,7 +36,8 @@ impl Dispatch {
             return None;
         }
         let outputs: Vec<_> = self.query.outputs.iter().map(|(_, column)| *column).collect();
-        self.work_of(&self.query.root, &outputs)
+        // Its constants are computed, and may be long. A query that has no room for that does without reuse.
+        self.run_planner(|| Ok(self.work_of(&self.query.root, &outputs))).ok()?.0
     }
 
     async fn reuse_or_compute(&self, work: Work, outlet: &Outlet) -> Result<()> {

@@ -1,14 +1,13 @@
 //! The operators that keep nothing from one batch to the next.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 
 use arrow::array::BooleanArray;
 use arrow::buffer::BooleanBuffer;
 use expr::{Column, Context, Evaluator, EvaluatorList, Expr};
 use futures::TryStreamExt;
-use model::batch::BATCH_ROWS;
-use model::{Batch, Result, Value};
+use model::batch::{BATCH_BYTES, BATCH_ROWS};
+use model::{Batch, Layout, Result, Value};
 use plan::physical::Node;
 
 use crate::rowset::columns::{ids, position, positions};
@@ -61,34 +60,49 @@ pub fn usual_batches(batch: Batch) -> impl Iterator<Item = Batch> {
     (0..rows).step_by(size).map(move |start| batch.slice(start, size.min(rows - start)))
 }
 
+/// A short expression may have a long value, so only the first part of the rows is computed before any is read.
 pub fn values(node: &Node, columns: &[Column], rows: &[Vec<Expr>], context: &Context) -> Result<Rows> {
     let wanted = positions(&node.columns, &ids(columns))?;
+    let layouts: Vec<_> = wanted.iter().map(|&position| columns[position].ty.layout()).collect();
+    let first = part_of_values(rows, &wanted, &layouts, context);
+    let rest = first.as_ref().map_or(Vec::new(), |first| rows[first.rows()..].to_vec());
+    let context = context.clone();
+    let mut done = 0;
     // A value that fails does so only if the rows are read.
-    let mut batches = batch_of_values(columns, &wanted, rows, context).map(usual_batches);
-    Ok(stream::pull(move || batches.as_mut().map(Iterator::next).map_err(|error| error.clone())))
+    let mut batches = first.map(usual_batches);
+    Ok(stream::pull(move || {
+        loop {
+            let next = batches.as_mut().map(Iterator::next).map_err(|error| error.clone())?;
+            if next.is_some() || done == rest.len() {
+                return Ok(next);
+            }
+            let part = part_of_values(&rest[done..], &wanted, &layouts, &context);
+            done += part.as_ref().map_or(0, Batch::rows);
+            batches = part.map(usual_batches);
+        }
+    }))
 }
 
-fn batch_of_values(columns: &[Column], wanted: &[usize], rows: &[Vec<Expr>], context: &Context) -> Result<Batch> {
-    let value = |expr: &Expr| match expr {
-        Expr::Literal(value, _) => Ok(value.clone()),
-        _ => expr::evaluate_constant(expr, context),
-    };
-    // As in PostgreSQL, one row makes all its calls before the next makes any.
-    let mut called = HashMap::new();
-    for (number, row) in rows.iter().enumerate() {
-        for (position, expr) in row.iter().enumerate().filter(|(it, expr)| expr.is_volatile() && wanted.contains(it)) {
-            called.insert((number, position), value(expr)?);
+/// The first rows, up to the one with which the computed values fill a batch. Literals have been paid for with the plan.
+fn part_of_values(rows: &[Vec<Expr>], wanted: &[usize], layouts: &[Layout], context: &Context) -> Result<Batch> {
+    // As in PostgreSQL, one row makes all its calls, from left to right, before the next makes any.
+    let mut in_order: Vec<(usize, usize)> = wanted.iter().copied().zip(0..).collect();
+    in_order.sort_unstable();
+    let mut columns = vec![Vec::new(); wanted.len()];
+    let mut computed_bytes = 0;
+    let mut count = 0;
+    while count < rows.len() && computed_bytes < BATCH_BYTES {
+        for &(position, column) in &in_order {
+            let value = match &rows[count][position] {
+                Expr::Literal(value, _) => value.clone(),
+                expr => expr::evaluate_constant(expr, context).inspect(|value| computed_bytes += value.heap_bytes())?,
+            };
+            columns[column].push(value);
         }
+        count += 1;
     }
-    let column = |&position: &usize| {
-        let cell = |(number, row): (usize, &Vec<Expr>)| match called.remove(&(number, position)) {
-            Some(called) => Ok(called),
-            None => value(&row[position]),
-        };
-        let values = rows.iter().enumerate().map(cell).collect::<Result<Vec<_>>>()?;
-        Ok(Value::to_array(columns[position].ty.layout(), &values))
-    };
-    Ok(Batch::new(wanted.iter().map(column).collect::<Result<_>>()?, rows.len()))
+    let array = |(values, layout): (Vec<Value>, &Layout)| memory::refusable(|| Value::to_array(*layout, &values));
+    Ok(Batch::new(columns.into_iter().zip(layouts).map(array).collect(), count))
 }
 
 pub fn filter(node: &Node, predicate: &Expr, context: &Context) -> Result<Compiled> {

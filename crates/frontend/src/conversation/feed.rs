@@ -7,6 +7,7 @@
 
 use std::time::Duration;
 
+use memory::Account;
 use model::Result;
 use pgwire::messages::PgWireFrontendMessage as Request;
 use pgwire::messages::extendedquery::Parse;
@@ -18,6 +19,8 @@ use super::Conversation;
 /// How long an Execute waits for the next.
 pub(super) const GATHERING_TIMEOUT: Duration = Duration::from_millis(5);
 const MAX_BYTES: usize = 8 << 20;
+/// The session's own account pays for so much of that. It is little beside what an ordinary statement may hold.
+const SESSIONS_BYTES: usize = 256 << 10;
 /// The replies are a few bytes for each statement, unless a client repeats other messages between them.
 const MAX_REPLY_BYTES: usize = 256 << 10;
 
@@ -27,6 +30,10 @@ pub(super) struct Feed {
     /// Where each one's answer belongs among the replies that have not been sent.
     places: Vec<usize>,
     bytes: usize,
+    /// Pays for the rest, so that a statement which has to run singly is refused no sooner for the others that wait.
+    memory: Option<Account>,
+    /// Whether that was refused more.
+    is_full: bool,
     /// The unnamed statement's last Parse, if that came since the first portal.
     parsed: Option<(String, Vec<u32>)>,
 }
@@ -62,7 +69,8 @@ impl Conversation {
                 .zip(first.prepared.statement.as_ref())
                 .is_some_and(|(own, first)| own.feeds_with(first))
         };
-        let has_room = self.feed.portals.len() < Session::max_feed(first) && self.feed.bytes < MAX_BYTES;
+        let has_room =
+            self.feed.portals.len() < Session::max_feed(first) && self.feed.bytes < MAX_BYTES && !self.feed.is_full;
         self.wire.outgoing.buffer.len() < MAX_REPLY_BYTES
             && match request {
                 Request::Parse(parse) => is_unnamed(&parse.name) && first.prepared.is_shown_as(&parse.query),
@@ -81,8 +89,16 @@ impl Conversation {
     }
 
     /// Takes the unnamed portal.
-    pub(super) fn put_off(&mut self, portal: Portal) {
+    pub(super) fn put_off(&mut self, mut portal: Portal) {
         self.feed.bytes += portal._memory.size();
+        if self.feed.bytes > SESSIONS_BYTES {
+            let account = self.feed.memory.get_or_insert_with(|| self.session.memory().broker().client_account());
+            let mut reservation = account.reservation();
+            match reservation.try_hoard(portal._memory.size()) {
+                true => portal._memory = reservation,
+                false => self.feed.is_full = true,
+            }
+        }
         self.feed.places.push(self.wire.outgoing.buffer.len());
         self.feed.portals.push(portal);
     }

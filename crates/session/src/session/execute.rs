@@ -233,6 +233,7 @@ impl Session {
         // Those that were held when the view was taken.
         let mut locked: Option<HashSet<_>> = None;
         let mut awaited_keys = Default::default();
+        let mut running = self.memory.begin_statement(true);
         loop {
             self.routines.scope.check_logs_are_the_same(&view.catalog)?;
             locking.share_iceberg_snapshots(&mut view);
@@ -252,6 +253,12 @@ impl Session {
                     // That may have begun the transaction, and once a call has been made no new view is taken.
                     view.txn = self.open_transaction().id();
                     continue;
+                }
+                (Err(error), None) if running.may_wait_after(&error) => {
+                    if Box::pin(running.wait_after(&error)).await {
+                        continue;
+                    }
+                    return Err(error);
                 }
                 (bound, None) => {
                     if let Some(called) = called.as_mut().filter(|called| called.unneeded.has_any()) {

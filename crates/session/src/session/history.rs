@@ -15,9 +15,6 @@ use crate::settings::AS_OF;
 use crate::system_views::history::{HistoryCalls, PendingHistoryRequests};
 use crate::written::Written;
 
-/// A catalog takes about so many times the memory of its encoding.
-const MEMORY_PER_BYTE: usize = 4;
-
 /// Otherwise a function that has been dropped, or mended, could read and write the present with its owner's rights.
 pub(super) fn definer_of_another_moment() -> SqlError {
     SqlError::denied("a SECURITY DEFINER function cannot run at another moment than that of its definition")
@@ -142,19 +139,21 @@ impl Session {
         // Whether a moment is still kept, and who may read it, are questions about the present.
         let now = if view.is_fresh { view.snapshot.clone() } else { self.leader.snapshot().await? };
         let now = self.leader.settle(moment, now).await?;
-        let (mut past, mut bytes) = self.leader.past(moment, &now).await?;
+        let (mut past, mut cost) = self.leader.past(moment, &now).await?;
         let own = view.snapshot.commit();
         if !view.is_fresh && matches!(moment, Moment::Time(_)) && now.has_only_empty_commits(own, past.commit) {
             // The transaction's snapshot lacks that commit, but has the same rows and definitions.
-            (past, bytes) = self.leader.past(&Moment::Commit(own), &now).await?;
+            (past, cost) = self.leader.past(&Moment::Commit(own), &now).await?;
         }
-        if is_one_of_many && bytes > 0 {
+        let memory = if is_one_of_many && cost.bytes > 0 {
             let sharing = tokio::task::spawn_blocking(move || past.sharing_definitions());
             let (shared, unshared_bytes) = sharing.await.map_err(interconnect::task_failed)?;
             past = shared;
-            bytes = bytes.min(unshared_bytes as u64);
-        }
-        view.past_memory.push(Arc::new(self.memory.keep(bytes as usize * MEMORY_PER_BYTE)?));
+            cost.keep_part(&self.memory, unshared_bytes)
+        } else {
+            cost.share(&self.memory)
+        };
+        view.past_memory.push(memory?);
         Ok((Arc::new(past.within(self.database_id)), now))
     }
 

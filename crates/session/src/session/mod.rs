@@ -261,6 +261,7 @@ impl Session {
 
     /// The client is being told that the session is ready.
     pub fn show_idle(&self) {
+        self.routines.runtime.forget_programs();
         self.handle.activity().become_idle(self.status(), self.settings.text("application_name"));
     }
 

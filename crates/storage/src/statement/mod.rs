@@ -30,7 +30,6 @@ use crate::footprint_shares::{Admitted, Writer};
 use crate::listing::Listing;
 use crate::manifest::Manifest;
 use crate::moves::{Move, concurrent_update};
-use crate::past::PastFile;
 use crate::permutation::PermutationBuilder;
 use crate::transaction::{Crowd, Transaction};
 use crate::write_set::TableWrites;
@@ -59,6 +58,8 @@ pub struct Statement {
     store: Arc<Store>,
     stamp: SegmentStamp,
     listings: Mutex<HashMap<StorageId, Listing>>,
+    /// Other statements can share these for as long as they are held.
+    past_listings: Mutex<Vec<Arc<Listing>>>,
     writes: Mutex<BTreeMap<StorageId, TableWrites>>,
     purpose: Mutex<Purpose>,
     /// The numbers of its write's earlier rounds, those of earlier attempts included.
@@ -84,6 +85,7 @@ impl Statement {
             store: store.clone(),
             stamp,
             listings,
+            past_listings: Mutex::default(),
             writes,
             purpose,
             rounds: Mutex::default(),
@@ -297,8 +299,11 @@ impl Statement {
     }
 
     fn clone_files(self: &Arc<Self>, from: StorageId, to: StorageId, linked: &mut Vec<Arc<FileRecord>>) -> Result<u64> {
-        let files = match self.past_files(from)? {
-            Some(past) => past.into_iter().map(|file| (file.record, file.deleted)).collect(),
+        let files = match self.past_of(from)? {
+            Some((storage, commit)) => {
+                let past = self.store.past_sources(storage, commit)?.read(self.store.pages())?;
+                past.into_iter().map(|file| (file.record, file.deleted)).collect()
+            }
             None => {
                 let Listing { ids, files } = self.listing(from)?;
                 let live = ids.iter().zip(files.iter()).filter(|(_, file)| file.live_rows() > 0);
@@ -540,25 +545,22 @@ impl Statement {
         }
     }
 
-    /// `None` if the statement reads this storage at its snapshot.
-    fn past_files(&self, name: StorageId) -> Result<Option<Vec<PastFile>>> {
+    /// The storage and the commit that a name stands for. `None` if the statement reads it at its snapshot.
+    fn past_of(&self, name: StorageId) -> Result<Option<(StorageId, CommitNumber)>> {
         match self.stamp.past.as_ref().and_then(|past| past.resolve(name)) {
-            Some((storage, commit)) if commit <= self.stamp.snapshot => self.store.files_at(storage, commit).map(Some),
+            Some((storage, commit)) if commit <= self.stamp.snapshot => Ok(Some((storage, commit))),
             None if name.split_moment().is_none() => Ok(None),
             _ => Err(SqlError::internal("a statement names a moment that its snapshot does not have")),
         }
-    }
-
-    fn listing_of(&self, past: &[PastFile]) -> Listing {
-        let view = |file: &PastFile| VisibleFile { deleted: file.deleted.clone(), ..self.view(&file.record) };
-        Listing { ids: past.iter().map(|file| file.record.id).collect(), files: past.iter().map(view).collect() }
     }
 
     fn listing_at(&self, storage: StorageId, commit: CommitNumber) -> Result<Listing> {
         if commit > self.stamp.snapshot {
             return Err(SqlError::internal("a statement names a commit that its snapshot does not have"));
         }
-        Ok(self.listing_of(&self.store.files_at(storage, commit)?))
+        let shared = self.store.past_listing(storage, commit, self.stamp.epoch)?;
+        self.past_listings.lock().push(shared.clone());
+        Ok(Listing::clone(&shared))
     }
 
     fn listing(&self, storage: StorageId) -> Result<Listing> {
@@ -566,10 +568,11 @@ impl Statement {
         if let Some(listing) = listings.get(&storage) {
             return Ok(listing.clone());
         }
-        if let Some(past) = self.past_files(storage)? {
-            return Ok(listings.entry(storage).or_insert(self.listing_of(&past)).clone());
+        if let Some((past_storage, commit)) = self.past_of(storage)? {
+            return Ok(listings.entry(storage).or_insert(self.listing_at(past_storage, commit)?).clone());
         }
-        let mut listing = self.store.listing(storage, self.stamp.snapshot)?;
+        // The store keeps it for all statements, within its footprint.
+        let mut listing = memory::charge_to_process(|| self.store.listing(storage, self.stamp.snapshot))?;
         if let Some(own) = &self.stamp.own
             && let Some(mut earlier) = self.writes_of(&own.earlier, storage)?
         {

@@ -54,13 +54,20 @@ impl KeySet {
         let first = if low < old.start { (low - slack).max(i64::MIN >> 6) } else { old.start };
         let end = if high >= old.end { (high + slack).min(i64::MAX >> 6) + 1 } else { old.end };
         let length = (end - first) as usize;
-        if length > self.rows.max(self.expected_rows).max(SMALL_WORDS) || !held.try_resize(length * size_of::<u64>()) {
+        if length > self.rows.max(self.expected_rows).max(SMALL_WORDS) {
+            return false;
+        }
+        let bytes = length * size_of::<u64>();
+        let bytes_while_copying = bytes + size_of_val(self.words.as_slice());
+        if !held.try_resize(bytes_while_copying) {
             return false;
         }
         let mut words = Vec::with_capacity(length + 1);
         words.resize(length, 0);
         words[(old.start - first) as usize..][..self.words.len()].copy_from_slice(&self.words);
         (self.first, self.words) = (first, words);
+        let has_shrunk = held.try_resize(bytes);
+        debug_assert!(has_shrunk, "a reservation can always shrink");
         true
     }
 
@@ -84,5 +91,23 @@ impl KeySet {
             let column = arrow::compute::cast(&wide, &layout.data_type());
             Some(column.map(|column| Batch::new(vec![column], wide.len())).map_err(Into::into))
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use memory::Account;
+
+    use super::*;
+
+    #[test]
+    fn the_old_words_are_reserved_beside_the_new_while_they_are_copied() {
+        let memory = Account::standalone(64 << 20);
+        let mut held = memory.reservation();
+        let mut set = KeySet::new(1 << 20);
+        assert!(set.try_insert(&Int64Array::from(vec![0, 8 << 20]), &mut held));
+        let old = held.size();
+        assert!(set.try_insert(&Int64Array::from(vec![9 << 20]), &mut held));
+        assert_eq!((held.size(), memory.peak_bytes()), (8 * set.words.len(), old + held.size()));
     }
 }

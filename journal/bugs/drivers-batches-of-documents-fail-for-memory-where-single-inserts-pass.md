@@ -1,0 +1,9 @@
+# Drivers' batches of documents failed for memory where single INSERTs passed
+
+**How it showed.** Of forty clients that each sent 100 documents of 200 kB, a third got 53200. An independent test found it.
+
+**Cause.** The portals that were put off, up to 8 MiB, were on the session's account. That made it a large client, which may be refused, even when the batch had been halved down to one statement.
+
+**Fix.** Beyond 256 kB they are on an account of their own, as memory that can be done without. When that is refused the batch is run as it is. A statement that runs singly holds what it would have held with batches off.
+
+**Test.** The reproduction of this name, in a smaller form. **Cost.** Batches are shorter while the coordinator is full.
