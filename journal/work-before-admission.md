@@ -35,4 +35,4 @@ None of the rejected options was built or measured.
 ## Not done
 
 `charge_to_process` still means both "do not unwind" and "nobody pays". Only the segment's listings have been moved to `sharing_state`, which means the first alone.
-A statement that is refused while its text is read or parsed does not wait, and a bucket's listing has no payer.
+A statement that is refused while its text is read or parsed does not wait.

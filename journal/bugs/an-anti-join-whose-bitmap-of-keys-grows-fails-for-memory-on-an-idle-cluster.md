@@ -4,6 +4,6 @@
 
 **Cause.** `KeySet::cover` reserved the new bitmap alone, and allocated it while it still had the old one. So it held five thirds of what it was lent, and the guard cancelled it, in the second attempt as in the first.
 
-**Fix.** It reserves both for the copy. If that is refused, the join goes on as a hash join, which can spill. The grouping tables also grow by copying, but have a fixed limit, and the key filters are allocated once.
+**Fix.** It reserves both for the copy. If that is refused, the join goes on as a hash join, which can spill. A grouping's `TagTable` also holds its old slots while it grows. That is left as it is: by reading, it passes its reservation by less, and mending it moves the size at which groupings spill, which needs measuring.
 
 **Test.** The reproduction of this name, in a smaller form. **Cost.** The largest bitmap is three fifths of what it was. The reproduction shows the bug only by chance at this size, so the test that fails for certain is the unit test in `key_set.rs`. It was not run on 192 segments again.

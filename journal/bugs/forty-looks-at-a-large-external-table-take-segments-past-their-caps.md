@@ -6,4 +6,4 @@
 
 **Fix.** A walk that holds over 512 kB is given up, and begun again once a [throttle](../work-before-admission.md) has room for the largest. The session pays for each listing as it arrives, and for the list in its plan.
 
-**Test.** The reproduction of this name, in a smaller form. **Cost.** Under a cap of 256 MiB a copy makes one large walk at a time, and a folder that hangs in the middle of one holds up the other large ones. A bucket's listing is still on no account.
+**Test.** The reproduction of this name, in a smaller form. **Cost.** Under a cap of 256 MiB a copy makes one large walk at a time, and a folder that hangs in the middle of one holds up the other large ones. A coordinator of 1 GiB lists buckets 21 at a time.

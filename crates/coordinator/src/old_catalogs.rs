@@ -11,14 +11,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use model::catalog::{Catalog, Table};
-use tokio::time::Instant;
 
 use crate::LocalLog;
 
 /// The replaced definitions may take this part of the cap.
-const CAP_PER_BUDGET: usize = 4;
+const CAP_PER_BUDGET: usize = 8;
 const LOOK_EVERY: Duration = Duration::from_millis(500);
-/// Weighing visits every relation of every snapshot, so it is followed by a pause of so many times as long.
+/// Weighing visits every relation of every snapshot, so a pause follows of so many times its processor time.
 const PAUSE_FACTOR: u32 = 10;
 /// About what a partition's bounds or a column's name take on the heap.
 const HEAP_BYTES_PER_ITEM: usize = 48;
@@ -38,13 +37,18 @@ impl LocalLog {
     pub async fn keep_old_catalogs_within(self, cap_bytes: usize) {
         let budget_bytes = cap_bytes / CAP_PER_BUDGET;
         loop {
-            let began = Instant::now();
+            let mut spent = Duration::ZERO;
             // A process that holds so little altogether is within the budget.
             if !memory::has_room_for(cap_bytes / 8 * 5) {
                 let log = self.clone();
-                let _ = tokio::task::spawn_blocking(move || log.give_up_old_catalogs(budget_bytes)).await;
+                let look = move || {
+                    let began = memory::processor_time();
+                    log.give_up_old_catalogs(budget_bytes);
+                    memory::processor_time() - began
+                };
+                spent = tokio::task::spawn_blocking(look).await.unwrap_or_default();
             }
-            tokio::time::sleep(LOOK_EVERY.max(began.elapsed() * PAUSE_FACTOR)).await;
+            tokio::time::sleep(LOOK_EVERY.max(spent * PAUSE_FACTOR)).await;
         }
     }
 

@@ -25,6 +25,8 @@ use crate::read_view::ReadView;
 
 /// A listed file takes this much beside its name, and both are copied once as the files are shared out.
 const LISTED_BYTES: usize = size_of::<copy::Listed>();
+/// What a bucket's listing takes for the most files that a statement may read.
+const BUCKET_LISTING_BYTES: usize = 12 << 20;
 
 /// The first thing that the query reads from files or from its client. A COPY FROM has only one.
 pub(crate) fn load_of(query: &Query) -> Option<&CopyIn> {
@@ -171,7 +173,11 @@ impl Dispatch {
             let bucket = bucket.to_owned();
             let key = key.to_owned();
             let filter = filter.cloned();
-            let list = move || copy::list_filtered(filter.as_ref(), |skip| copy::list_bucket(&bucket, &key, skip));
+            let permit = dispatcher.bucket_listings.reserve(BUCKET_LISTING_BYTES).await;
+            let list = move || {
+                let _permit = permit;
+                copy::list_filtered(filter.as_ref(), |skip| copy::list_bucket(&bucket, &key, skip))
+            };
             let mut objects = tokio::task::spawn_blocking(list).await.map_err(interconnect::task_failed)??;
             keep_wanted(&mut objects);
             (copy::share_out_bucket(objects, segments, is_parquet), "bucket")

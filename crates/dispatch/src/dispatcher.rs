@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use executor::Executor;
 use interconnect::Network;
-use memory::Broker;
+use memory::{Broker, Throttle};
 use model::call::Address;
 use model::config::ClusterConfig;
 
@@ -18,6 +18,7 @@ use crate::statistics::Statistics;
 
 /// The coordinator only merges, so it needs few workers.
 const MAX_WORKER_THREADS: usize = 4;
+const CAP_PER_BUCKET_LISTINGS: usize = 4;
 
 pub struct Dispatcher {
     /// Runs the coordinator's stage of each query.
@@ -34,6 +35,7 @@ pub struct Dispatcher {
     pub(crate) heads: Heads,
     pub(crate) kept: Arc<Kept>,
     broker: Arc<Broker>,
+    pub(crate) bucket_listings: Arc<Throttle>,
     /// Lets one probe of a slow query run at a time.
     pub(crate) probe_turns: tokio::sync::Semaphore,
 }
@@ -49,6 +51,7 @@ impl Dispatcher {
             kept,
             executor: Executor::new(threads, broker.clone(), network.clone()),
             statistics: Statistics::new(network.clone(), &broker, cap_bytes),
+            bucket_listings: Throttle::new(broker.clone(), cap_bytes / CAP_PER_BUCKET_LISTINGS),
             broker,
             queries: QueryRegistry::default(),
             sequences: SequenceServer::start(&network),

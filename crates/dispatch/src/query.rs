@@ -69,9 +69,10 @@ const FIRST_PAUSE: Duration = Duration::from_millis(20);
 pub(crate) const MAX_PAUSE: Duration = Duration::from_secs(1);
 /// How many of a query's tables are asked for their statistics at once.
 const TABLES_AT_ONCE: usize = 16;
-/// The statistics that a query may hold without asking, and the most that it holds with their commonest values.
+/// The statistics that a query may hold without asking.
 const SMALL_STATISTICS_BYTES: usize = 1 << 20;
-const MAX_STATISTICS_BYTES: usize = 64 << 20;
+/// Those with their commonest values may take this part of the cap. The planner copies them.
+const CAP_PER_STATISTICS: usize = 32;
 
 /// A query with all that it needs in order to run, apart from its session.
 #[derive(Clone)]
@@ -442,12 +443,13 @@ impl Dispatch {
         let described: Vec<_> = tables.into_values().map(describe).collect();
         let mut described = futures::stream::iter(described).buffer_unordered(TABLES_AT_ONCE);
         let mut memory = self.memory.reservation();
+        let max_bytes = self.dispatcher.config.coordinator_memory.bytes() / CAP_PER_STATISTICS;
         let mut all = HashMap::new();
         let mut bytes = 0;
         while let Some(found) = described.next().await {
             let Some((table, statistics)) = found else { continue };
             let after = bytes + held_bytes(&statistics);
-            if after <= SMALL_STATISTICS_BYTES || after <= MAX_STATISTICS_BYTES && memory.try_hoard(after) {
+            if after <= SMALL_STATISTICS_BYTES || after <= max_bytes && memory.try_hoard(after) {
                 bytes = after;
                 all.insert(table, statistics);
             } else {

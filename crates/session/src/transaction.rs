@@ -475,7 +475,7 @@ impl Transaction {
     }
 }
 
-fn snapshot_given_up() -> SqlError {
+pub(crate) fn snapshot_given_up() -> SqlError {
     SqlError::new(SqlState::SERIALIZATION_FAILURE, "the transaction's snapshot is too old")
         .detail("It was idle, and held so many replaced definitions that others' statements would have had no memory.")
         .hint("Run the transaction again. To read one moment for long, use ledgerline.keep_snapshot and ledgerline.as_of.")

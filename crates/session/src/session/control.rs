@@ -172,9 +172,8 @@ impl Session {
     async fn import_snapshot(&mut self, name: &str) -> Result<()> {
         self.open_transaction().check_may_import()?;
         let snapshot = self.leader.import_snapshot(name).await?;
-        if self.temp_schema.may_exist()
-            && !snapshot.catalog.within(self.database_id).has_schema(self.temp_schema.name())
-        {
+        let catalog = snapshot.catalog().ok_or_else(crate::transaction::snapshot_given_up)?;
+        if self.temp_schema.may_exist() && !catalog.within(self.database_id).has_schema(self.temp_schema.name()) {
             return Err(SqlError::unsupported(
                 "importing a snapshot that is older than the session's temporary tables",
             ));

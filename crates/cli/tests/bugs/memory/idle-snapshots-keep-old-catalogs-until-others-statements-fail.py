@@ -5,9 +5,9 @@ import rig
 from _caps import Watch
 from _crowds import small_coordinators
 
-TABLES, TURNS = 6, 60
+TABLES, TURNS = 6, 70
 
-with small_coordinators() as cluster, Watch(cluster) as watch:
+with small_coordinators(352) as cluster, Watch(cluster) as watch:
     feed = cluster.connect()
     feed.execute("CREATE TABLE depot (id int)")
     for n in range(TABLES):
