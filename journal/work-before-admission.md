@@ -30,6 +30,9 @@ So what idle sessions, cursors and other waiters hold still gives 53200 at once.
 
 The first draft counted a session as running while an outer statement of it was. A waiter could then wait for one that was queued behind it, so a session with any waiter now counts as waiting.
 
+It also waited only for what sessions hold. One query in about ninety still failed, with a long list of files in its plan. The first guess was a refusal after the query had started, but nothing there can be refused.
+By reading, the coordinator's own jobs had claimed the rest of the pool, and they now count among what will come back.
+
 None of the rejected options was built or measured.
 
 ## Not done

@@ -273,9 +273,10 @@ impl Dispatch {
                     latest = None;
                     continue;
                 }
-                // Nothing of this attempt has run, so it may have any effect.
+                // Nothing of this attempt has run, so it may have any effect. A batch of writes gives way to a shorter one instead.
                 Err(error)
                     if running.may_wait_after(&error)
+                        && self.kept_plans.is_none()
                         && self.record.status().state != QueryState::Running
                         && !has_unkept_data
                         && !delivery.has_begun()
@@ -284,6 +285,7 @@ impl Dispatch {
                     latest.take_if(|chosen| chosen.kept_work() == 0);
                     self.memory.broker().empty_caches();
                     if !Box::pin(self.record.queued_during(running.wait_after(&error))).await {
+                        tracing::info!(query_id = self.record.id().number(), %error, "waiting would not make room");
                         return Err(error);
                     }
                     continue;

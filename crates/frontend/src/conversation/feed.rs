@@ -32,7 +32,7 @@ pub(super) struct Feed {
     bytes: usize,
     /// Pays for the rest, so that a statement which has to run singly is refused no sooner for the others that wait.
     memory: Option<Account>,
-    /// Whether that was refused more.
+    /// Whether that was refused more, as it is once sessions hold a quarter of the pool.
     is_full: bool,
     /// The unnamed statement's last Parse, if that came since the first portal.
     parsed: Option<(String, Vec<u32>)>,
@@ -94,7 +94,7 @@ impl Conversation {
         if self.feed.bytes > SESSIONS_BYTES {
             let account = self.feed.memory.get_or_insert_with(|| self.session.memory().broker().client_account());
             let mut reservation = account.reservation();
-            match reservation.try_hoard(portal._memory.size()) {
+            match reservation.try_resize(portal._memory.size()) {
                 true => portal._memory = reservation,
                 false => self.feed.is_full = true,
             }

@@ -3,7 +3,7 @@
 //! It waits only after it has dropped what it was making, and only if it would fit once the running statements had ended.
 //! It is then sure of twice what it had come to, so a statement of any size needs few attempts.
 //!
-//! Invariant: nobody waits for what an idle session, a cursor or another waiter holds.
+//! Invariant: nobody waits for what an idle session or another waiter holds, nor for long while no other statement is running.
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
@@ -16,6 +16,8 @@ use crate::ledger::{Holding, Ledger, Purpose};
 const POLL: Duration = Duration::from_millis(10);
 /// For the first in the queue. The statements that it waits for may be waiting for its locks.
 const MAX_WAIT: Duration = Duration::from_secs(300);
+/// A job may outlast its statement for a moment.
+const JOBS_END_WITHIN: Duration = Duration::from_secs(2);
 /// If the other statements held less than this part of the pool, they were not the reason for a refusal.
 const POOL_PER_CROWD: usize = 16;
 
@@ -32,6 +34,8 @@ pub struct RunningStatement {
 enum Outlook {
     Granted,
     Later,
+    /// No statement is running, so the jobs that are in the way are ending, or are cursors'.
+    IfJobsEnd,
     Never,
 }
 
@@ -42,8 +46,19 @@ impl AccountRegistry {
         others.filter(|line| line.running > 0 && line.waiting == 0).map(|line| line.holding)
     }
 
+    /// The same with the jobs and permits of this process, which do not say whose they are.
+    fn returning_beside(&self, id: u64) -> impl Iterator<Item = Holding> {
+        let others = self.lines.iter().filter(move |(other, _)| **other != id).map(|(_, line)| line.holding);
+        self.running_beside(id).chain(others.filter(|holding| !holding.is_client))
+    }
+
+    fn has_running_beside(&self, id: u64) -> bool {
+        self.running_beside(id).next().is_some()
+    }
+
     pub(super) fn has_crowd_beside(&self, id: u64) -> bool {
-        self.running_beside(id).map(Holding::claim).sum::<usize>() > self.ledger.pool() / POOL_PER_CROWD
+        self.has_running_beside(id)
+            && self.returning_beside(id).map(Holding::claim).sum::<usize>() > self.ledger.pool() / POOL_PER_CROWD
     }
 }
 
@@ -67,12 +82,15 @@ impl RunningStatement {
         let waiting = Counted::new(&self.account, |line| &mut line.waiting);
         let _first_in_queue = holder.broker.waiters.lock().await;
         let give_up_at = Instant::now() + MAX_WAIT;
+        let mut jobs_end_by = Instant::now() + JOBS_END_WITHIN;
         loop {
             match self.claim(needed) {
                 Outlook::Granted => break,
-                Outlook::Later if Instant::now() < give_up_at => tokio::time::sleep(POLL).await,
-                Outlook::Later | Outlook::Never => return false,
+                Outlook::Later if Instant::now() < give_up_at => jobs_end_by = Instant::now() + JOBS_END_WITHIN,
+                Outlook::IfJobsEnd if Instant::now() < jobs_end_by => {}
+                Outlook::Later | Outlook::IfJobsEnd | Outlook::Never => return false,
             }
+            tokio::time::sleep(POLL).await;
         }
         // The next in the queue must find it running.
         drop(waiting);
@@ -92,7 +110,7 @@ impl RunningStatement {
         let mut registry = holder.broker.registry.lock();
         let before = registry.line(holder.id).holding;
         let now = registry.ledger;
-        let later = registry.running_beside(holder.id).fold(now, |ledger, it| ledger.with(it, Holding::default()));
+        let later = registry.returning_beside(holder.id).fold(now, |ledger, it| ledger.with(it, Holding::default()));
         let fits = |ledger: Ledger, bytes| {
             let after = Holding { required: bytes, borrowed: 0, ..before };
             ledger.with(before, after).allows(after, Purpose::Require)
@@ -101,7 +119,7 @@ impl RunningStatement {
             return Outlook::Never;
         };
         if !fits(now, bytes) {
-            return Outlook::Later;
+            return if registry.has_running_beside(holder.id) { Outlook::Later } else { Outlook::IfJobsEnd };
         }
         self.least_needed = 2 * needed;
         self.promised = bytes.saturating_sub(before.minimum);
@@ -171,5 +189,18 @@ mod tests {
         assert!(other.require(65 << 20).is_err() && own.require(40 << 20).is_ok());
         drop(statement);
         assert_eq!(broker.claimed_bytes(), 0);
+    }
+
+    #[tokio::test]
+    async fn a_statement_waits_for_the_jobs_of_running_ones_too() {
+        let broker = Broker::unguarded(100 << 20, std::env::temp_dir());
+        let [own, other] = [(); 2].map(|()| broker.client_account());
+        let running = (other.begin_statement(true), broker.account(95 << 20, false));
+        let mut statement = own.begin_statement(true);
+        let error = own.require(10 << 20).err().unwrap();
+        let mut wait = pin!(statement.wait_after(&error));
+        assert!(wait.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_pending());
+        drop(running);
+        assert!(wait.await);
     }
 }

@@ -254,7 +254,7 @@ impl Session {
                     view.txn = self.open_transaction().id();
                     continue;
                 }
-                (Err(error), None) if running.may_wait_after(&error) => {
+                (Err(error), None) if running.may_wait_after(&error) && self.feeding_with.is_none() => {
                     if Box::pin(running.wait_after(&error)).await {
                         continue;
                     }
