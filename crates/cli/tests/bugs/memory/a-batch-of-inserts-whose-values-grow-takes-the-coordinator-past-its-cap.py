@@ -26,4 +26,6 @@ with small_coordinators() as cluster, Watch(cluster) as watch:
     as_one = rig.attempt(session, "INSERT INTO t VALUES " + ", ".join(f"({n}, repeat('x', {LENGTH}))" for n in range(ROWS)))
     stored = rig.attempt(session, "SELECT count(*), count(DISTINCT n), sum(length(filler)) FROM t")
     faults = watch.faults()
-    rig.verdict(faults or stored != [(2 * ROWS, ROWS, 2 * ROWS * LENGTH)], f"one INSERT gave {as_one}, the table has {stored}, and {faults or 'no cap was passed'}")
+    rig.verdict(
+        faults or stored != [(2 * ROWS, ROWS, 2 * ROWS * LENGTH)], f"one INSERT gave {as_one}, the table has {stored}, and {faults or 'no cap was passed'}"
+    )

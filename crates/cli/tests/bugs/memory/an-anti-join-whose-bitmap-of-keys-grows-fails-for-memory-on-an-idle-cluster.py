@@ -20,7 +20,9 @@ def unmatched(gap):
 with rig.Cluster("--segment-memory", "160MiB", hosts=2, segments_per_host=1) as cluster:
     session = cluster.connect()
     session.execute("CREATE TABLE shipment (shipment_id bigint NOT NULL) DISTRIBUTED BY (shipment_id)")
-    session.execute(f"CREATE TABLE invoice_line AS SELECT n / 10 AS invoice_id, n / 3 * 26 AS shipment_id FROM generate_series(1::bigint, {LINES}) n DISTRIBUTED BY (invoice_id)")
+    session.execute(
+        f"CREATE TABLE invoice_line AS SELECT n / 10 AS invoice_id, n / 3 * 26 AS shipment_id FROM generate_series(1::bigint, {LINES}) n DISTRIBUTED BY (invoice_id)"
+    )
     outcomes = []
     for gap in GAPS:
         session.execute("TRUNCATE shipment")

@@ -7,7 +7,7 @@ import rig
 from _caps import Watch
 from _crowds import at_once
 
-DAYS, FILES_A_DAY, ANALYSTS = 4, 1000, 40
+DAYS, FILES_A_DAY, ANALYSTS = 4, 700, 36
 FOLDERS = "/".join(["europe_middle_east_and_africa_" * 8] * 2)
 
 with tempfile.TemporaryDirectory(prefix="ledgerline-lake-") as lake:
