@@ -4,9 +4,7 @@
 //! that give memory back when they are dropped.
 //!
 //! Invariant: no query waits here. An operator that is refused spills, so memory cannot be part of a deadlock.
-//! A session's statement may wait before it starts: see [`waiting`].
-
-mod waiting;
+//! A session's statement may wait before it starts: see [`crate::waiting`].
 
 use std::any::Any;
 use std::collections::HashMap;
@@ -20,7 +18,6 @@ use model::catalog::ServiceTerms;
 use model::{Result, Retry, SqlError, SqlState};
 use parking_lot::Mutex;
 
-pub use self::waiting::RunningStatement;
 use crate::Sizes;
 use crate::disk_use::DiskUse;
 use crate::guard;
@@ -38,7 +35,7 @@ const POOL_PER_CACHES: usize = 8;
 /// How long maintenance waits for queries to spill or end, and how often it looks.
 const MAINTENANCE_TIMEOUT: Duration = Duration::from_secs(60);
 const MAINTENANCE_POLL: Duration = Duration::from_millis(20);
-const SESSION_HINT: &str = "Send bulk data with COPY, join to a table in place of a long list, and close unused cursors and prepared statements.";
+pub(crate) const SESSION_HINT: &str = "Send bulk data with COPY, join to a table in place of a long list, and close unused cursors and prepared statements.";
 
 /// What a segment with this cap has to lend, once code, stacks, caches and the guard's margin are set aside.
 pub fn lendable_bytes(cap_bytes: usize) -> usize {
@@ -54,40 +51,40 @@ pub(crate) fn lendable_beside(sizes: Sizes, cap_bytes: usize) -> usize {
 pub struct Broker {
     /// How far into the guard's margin the process may go before a query is cancelled.
     tolerance: usize,
-    registry: Mutex<AccountRegistry>,
+    pub(crate) registry: Mutex<AccountRegistry>,
     spill_dir: PathBuf,
     spill_area: OnceLock<Arc<dyn Any + Send + Sync>>,
     /// The queue of statements that wait for memory.
-    waiters: tokio::sync::Mutex<()>,
+    pub(crate) waiters: tokio::sync::Mutex<()>,
     /// Each has one of the process's caches give way.
     caches: Mutex<Vec<Box<dyn Fn() + Send>>>,
 }
 
-struct AccountRegistry {
-    ledger: Ledger,
+pub(crate) struct AccountRegistry {
+    pub ledger: Ledger,
     shares: Shares,
-    lines: HashMap<u64, Line>,
+    pub lines: HashMap<u64, Line>,
     next_id: u64,
     audited_at: Option<Instant>,
 }
 
-struct Line {
-    holding: Holding,
+pub(crate) struct Line {
+    pub holding: Holding,
     /// Wakes the task that awaits [`Account::cancelled`]. An account without such a task is not chosen for
     /// cancellation, because that would free nothing.
     canceller: Option<Waker>,
     allocations: Arc<QueryAllocations>,
     /// These count a client's [`RunningStatement`]s, and those of them that wait for memory.
-    running: usize,
-    waiting: usize,
+    pub running: usize,
+    pub waiting: usize,
 }
 
 impl AccountRegistry {
-    fn line(&mut self, id: u64) -> &mut Line {
+    pub fn line(&mut self, id: u64) -> &mut Line {
         self.lines.get_mut(&id).expect("an account is in the registry for as long as it lasts")
     }
 
-    fn set(&mut self, id: u64, after: Holding) {
+    pub fn set(&mut self, id: u64, after: Holding) {
         let line = self.line(id);
         line.allocations.allow(after.allowance());
         let before = std::mem::replace(&mut line.holding, after);
@@ -257,9 +254,9 @@ impl Broker {
 }
 
 /// An account's entry in the registry, which goes when the last of its clones and reservations does.
-struct Holder {
-    broker: Arc<Broker>,
-    id: u64,
+pub(crate) struct Holder {
+    pub broker: Arc<Broker>,
+    pub id: u64,
     stingy: bool,
     /// The allocator's count for the query. It is `None` for a client, which may fall idle, and then nothing would
     /// report that its blocks had been freed.
@@ -268,7 +265,7 @@ struct Holder {
     reported: AtomicUsize,
     most_held: AtomicUsize,
     /// What a client needed at its last refusal, or 0 if other sessions' statements held little then.
-    refused_in_crowd: AtomicUsize,
+    pub refused_in_crowd: AtomicUsize,
     /// Counts the reservations of [`crate::caching`].
     caches: Arc<Meter>,
     disk_use: Arc<DiskUse>,
@@ -288,7 +285,7 @@ impl Holder {
 
     /// Applies `change` to the account's holding, and returns whether it was granted. A change without a `purpose`
     /// always is. Either way, the ledger is told what the query has allocated.
-    fn change(&self, purpose: Option<Purpose>, change: impl FnOnce(&mut Holding)) -> bool {
+    pub fn change(&self, purpose: Option<Purpose>, change: impl FnOnce(&mut Holding)) -> bool {
         let is_pressed = purpose == Some(Purpose::Borrow) && guard::excess() > 0;
         let mut registry = self.broker.registry.lock();
         let before = Holding { seen: self.seen(), ..registry.line(self.id).holding };
@@ -388,7 +385,7 @@ pub enum QuerySpeed {
 /// One query's memory in one process, or one client's.
 #[derive(Clone)]
 pub struct Account {
-    holder: Arc<Holder>,
+    pub(crate) holder: Arc<Holder>,
     meter: Arc<Meter>,
 }
 

@@ -52,9 +52,10 @@ mod stack;
 mod step;
 mod throttle;
 mod turns;
+mod waiting;
 mod weighing;
 
-pub use broker::{Account, Broker, Meter, QuerySpeed, Reservation, RunningStatement, lendable_bytes};
+pub use broker::{Account, Broker, Meter, QuerySpeed, Reservation, lendable_bytes};
 pub use caching::{CacheRoom, measured, room_to_cache};
 pub use disk_use::{DiskUse, PendingBatch};
 pub use fair_queue::{FairQueue, Flow, ServiceClass};
@@ -74,4 +75,5 @@ pub use stack::trim_stack;
 pub use step::{HUGE_BYTES, OVERSIZE_BYTES, current_account, make_room};
 pub use throttle::{Permit, Throttle, if_small};
 pub use turns::allow_turns;
+pub use waiting::RunningStatement;
 pub use weighing::{checkpoint, reserve_ahead};

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use model::{SqlError, SqlState};
 
-use super::{Account, AccountRegistry, Line, SESSION_HINT};
+use crate::broker::{Account, AccountRegistry, Line, SESSION_HINT};
 use crate::ledger::{Holding, Ledger, Purpose};
 
 const POLL: Duration = Duration::from_millis(10);
@@ -56,7 +56,7 @@ impl AccountRegistry {
         self.running_beside(id).next().is_some()
     }
 
-    pub(super) fn has_crowd_beside(&self, id: u64) -> bool {
+    pub fn has_crowd_beside(&self, id: u64) -> bool {
         self.has_running_beside(id)
             && self.returning_beside(id).map(Holding::claim).sum::<usize>() > self.ledger.pool() / POOL_PER_CROWD
     }
