@@ -4,6 +4,7 @@
 //! that give memory back when they are dropped.
 //!
 //! Invariant: no query waits here. An operator that is refused spills, so memory cannot be part of a deadlock.
+//! A session's statement may wait before it starts: see [`crate::waiting`].
 
 use std::any::Any;
 use std::collections::HashMap;
@@ -34,6 +35,7 @@ const POOL_PER_CACHES: usize = 8;
 /// How long maintenance waits for queries to spill or end, and how often it looks.
 const MAINTENANCE_TIMEOUT: Duration = Duration::from_secs(60);
 const MAINTENANCE_POLL: Duration = Duration::from_millis(20);
+pub(crate) const SESSION_HINT: &str = "Send bulk data with COPY, join to a table in place of a long list, and close unused cursors and prepared statements.";
 
 /// What a segment with this cap has to lend, once code, stacks, caches and the guard's margin are set aside.
 pub fn lendable_bytes(cap_bytes: usize) -> usize {
@@ -49,33 +51,40 @@ pub(crate) fn lendable_beside(sizes: Sizes, cap_bytes: usize) -> usize {
 pub struct Broker {
     /// How far into the guard's margin the process may go before a query is cancelled.
     tolerance: usize,
-    registry: Mutex<AccountRegistry>,
+    pub(crate) registry: Mutex<AccountRegistry>,
     spill_dir: PathBuf,
     spill_area: OnceLock<Arc<dyn Any + Send + Sync>>,
+    /// The queue of statements that wait for memory.
+    pub(crate) waiters: tokio::sync::Mutex<()>,
+    /// Each has one of the process's caches give way.
+    caches: Mutex<Vec<Box<dyn Fn() + Send>>>,
 }
 
-struct AccountRegistry {
-    ledger: Ledger,
+pub(crate) struct AccountRegistry {
+    pub ledger: Ledger,
     shares: Shares,
-    lines: HashMap<u64, Line>,
+    pub lines: HashMap<u64, Line>,
     next_id: u64,
     audited_at: Option<Instant>,
 }
 
-struct Line {
-    holding: Holding,
+pub(crate) struct Line {
+    pub holding: Holding,
     /// Wakes the task that awaits [`Account::cancelled`]. An account without such a task is not chosen for
     /// cancellation, because that would free nothing.
     canceller: Option<Waker>,
     allocations: Arc<QueryAllocations>,
+    /// These count a client's [`RunningStatement`]s, and those of them that wait for memory.
+    pub running: usize,
+    pub waiting: usize,
 }
 
 impl AccountRegistry {
-    fn line(&mut self, id: u64) -> &mut Line {
+    pub fn line(&mut self, id: u64) -> &mut Line {
         self.lines.get_mut(&id).expect("an account is in the registry for as long as it lasts")
     }
 
-    fn set(&mut self, id: u64, after: Holding) {
+    pub fn set(&mut self, id: u64, after: Holding) {
         let line = self.line(id);
         line.allocations.allow(after.allowance());
         let before = std::mem::replace(&mut line.holding, after);
@@ -151,7 +160,25 @@ impl Broker {
             next_id: 0,
             audited_at: None,
         });
-        Arc::new(Broker { tolerance, registry, spill_dir, spill_area: OnceLock::new() })
+        let (spill_area, waiters, caches) = Default::default();
+        Arc::new(Broker { tolerance, registry, spill_dir, spill_area, waiters, caches })
+    }
+
+    /// Tells of a cache that is on no account. `give_way` frees all of it that is worth freeing, and may be called from
+    /// any thread that holds none of the cache's locks.
+    pub fn add_cache(&self, give_way: impl Fn() + Send + 'static) {
+        self.caches.lock().push(Box::new(give_way));
+    }
+
+    /// Returns whether any memory was freed.
+    pub fn empty_caches(&self) -> bool {
+        let before = crate::heap::net_bytes();
+        charge_to_process(|| self.caches.lock().iter().for_each(|give_way| give_way()));
+        let has_freed = crate::heap::net_bytes() < before;
+        if has_freed {
+            self.registry.lock().audited_at = None;
+        }
+        has_freed
     }
 
     /// Opens an account for a query or a background job, which is sure of the `minimum` that admission set aside.
@@ -190,9 +217,14 @@ impl Broker {
         let id = registry.next_id;
         registry.next_id += 1;
         let allocations = Arc::<QueryAllocations>::default();
-        registry
-            .lines
-            .insert(id, Line { holding: Holding::default(), canceller: None, allocations: allocations.clone() });
+        let line = Line {
+            holding: Holding::default(),
+            canceller: None,
+            allocations: allocations.clone(),
+            running: 0,
+            waiting: 0,
+        };
+        registry.lines.insert(id, line);
         registry.set(id, holding);
         let holder = Holder {
             broker: self.clone(),
@@ -201,6 +233,7 @@ impl Broker {
             allocations: (!holding.is_client).then_some(allocations),
             reported: AtomicUsize::new(0),
             most_held: AtomicUsize::new(0),
+            refused_in_crowd: AtomicUsize::new(0),
             caches: Arc::default(),
             disk_use: Arc::default(),
             service: Arc::default(),
@@ -221,9 +254,9 @@ impl Broker {
 }
 
 /// An account's entry in the registry, which goes when the last of its clones and reservations does.
-struct Holder {
-    broker: Arc<Broker>,
-    id: u64,
+pub(crate) struct Holder {
+    pub broker: Arc<Broker>,
+    pub id: u64,
     stingy: bool,
     /// The allocator's count for the query. It is `None` for a client, which may fall idle, and then nothing would
     /// report that its blocks had been freed.
@@ -231,6 +264,8 @@ struct Holder {
     /// What the ledger last heard of the query's allocations.
     reported: AtomicUsize,
     most_held: AtomicUsize,
+    /// What a client needed at its last refusal, or 0 if other sessions' statements held little then.
+    pub refused_in_crowd: AtomicUsize,
     /// Counts the reservations of [`crate::caching`].
     caches: Arc<Meter>,
     disk_use: Arc<DiskUse>,
@@ -250,7 +285,7 @@ impl Holder {
 
     /// Applies `change` to the account's holding, and returns whether it was granted. A change without a `purpose`
     /// always is. Either way, the ledger is told what the query has allocated.
-    fn change(&self, purpose: Option<Purpose>, change: impl FnOnce(&mut Holding)) -> bool {
+    pub fn change(&self, purpose: Option<Purpose>, change: impl FnOnce(&mut Holding)) -> bool {
         let is_pressed = purpose == Some(Purpose::Borrow) && guard::excess() > 0;
         let mut registry = self.broker.registry.lock();
         let before = Holding { seen: self.seen(), ..registry.line(self.id).holding };
@@ -298,9 +333,12 @@ impl Holder {
             holding.held().saturating_add(more).max(wanted).saturating_sub(holding.borrowed).div_ceil(1 << 20);
         let error = SqlError::new(SqlState::OUT_OF_MEMORY, "out of memory");
         if holding.is_client {
+            let has_crowd = self.broker.registry.lock().has_crowd_beside(self.id);
+            let needed = holding.held().saturating_add(more).min(Reservation::ABSURD_BYTES);
+            self.refused_in_crowd.store(if has_crowd { needed } else { 0 }, Relaxed);
             return error
                 .detail(format!("The session needs {mebibytes} MiB on the coordinator, which has less to spare."))
-                .hint("Send bulk data with COPY, join to a table in place of a long list, and close unused cursors and prepared statements.");
+                .hint(SESSION_HINT);
         }
         let is_hopeless = holding.is_frugal && mebibytes > ledger.pool() >> 20;
         error
@@ -347,7 +385,7 @@ pub enum QuerySpeed {
 /// One query's memory in one process, or one client's.
 #[derive(Clone)]
 pub struct Account {
-    holder: Arc<Holder>,
+    pub(crate) holder: Arc<Holder>,
     meter: Arc<Meter>,
 }
 
@@ -463,7 +501,10 @@ impl Account {
     /// leave room for the statements of others.
     pub fn keep(&self, bytes: usize) -> Result<Reservation> {
         let mut reservation = self.reservation();
-        if reservation.resize(bytes, Purpose::Keep) { Ok(reservation) } else { Err(reservation.refusal(bytes)) }
+        // What no account covers counts against this purpose, and caches are a part of that.
+        let is_granted = reservation.resize(bytes, Purpose::Keep)
+            || self.broker().empty_caches() && reservation.resize(bytes, Purpose::Keep);
+        if is_granted { Ok(reservation) } else { Err(reservation.refusal(bytes)) }
     }
 
     pub fn broker(&self) -> &Arc<Broker> {
