@@ -86,7 +86,8 @@ fn only_a_guarded_subquery_that_can_fail_pays_for_a_domain_and_gates() {
         shape(&format!("SELECT CASE WHEN id > 0 THEN (SELECT {value} FROM i WHERE i.k = o.k) END FROM o"))
     };
     assert_eq!(guarded("sum(id)"), "Left o i");
-    assert_eq!(guarded("sum(1 / id)"), "With o Left o Left Inner Semi i");
+    // One semi join selects the rows that some outer value asks for. The other two are gates.
+    assert_eq!(guarded("sum(1 / id)"), "With o Left o Left Inner Semi Semi i Semi");
     assert_eq!(shape("SELECT (SELECT sum(1 / id) FROM i WHERE i.k = o.k) FROM o"), "Left o i");
 }
 
