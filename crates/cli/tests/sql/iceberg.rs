@@ -227,7 +227,9 @@ async fn serve_catalog(listener: TcpListener, versions: Vec<String>, loads: Arc<
             "/v1/config?warehouse=main" => {
                 (200, format!(r#"{{"defaults": null, "overrides": {{"prefix": "w/1", "uri": "{moved}"}}}}"#))
             }
-            "/moved/v1/w/1/namespaces/freight%1Feu%2B/tables/scans?snapshots=refs" => (
+            "/v1/config?warehouse=plain" => (200, r#"{"defaults": {}, "overrides": {"prefix": "w/2"}}"#.to_owned()),
+            "/moved/v1/w/1/namespaces/freight%1Feu%2B/tables/scans?snapshots=refs"
+            | "/v1/w/2/namespaces/freight%1Feu/tables/scans?snapshots=refs" => (
                 200,
                 format!(
                     r#"{{"config": null, "metadata": {}}}"#,
@@ -277,15 +279,21 @@ async fn a_statement_and_its_retries_read_the_one_snapshot_that_a_catalog_gave()
         ("ICEBERG_CATALOG_LAKE_URI", &*uri),
         ("ICEBERG_CATALOG_LAKE_WAREHOUSE", "main"),
         ("ICEBERG_CATALOG_LAKE_CREDENTIAL", "me:a&b"),
+        ("ICEBERG_CATALOG_PLAIN_URI", &*uri),
+        ("ICEBERG_CATALOG_PLAIN_WAREHOUSE", "plain"),
+        ("ICEBERG_CATALOG_PLAIN_TOKEN", "granted"),
         ("ICEBERG_CATALOG_STALE_URI", &*uri),
         ("ICEBERG_CATALOG_STALE_TOKEN", "expired"),
     ];
     fs::remove_dir_all(inputs.join("spark")).unwrap();
     let _server = start_with_bucket(&cluster, &inputs, &variables).await;
     let session = cluster.connect().await;
-    for (name, location) in
-        [("scans", "lake/freight/eu+/scans"), ("absent", "lake/a/b"), ("denied", "stale/freight/eu/scans")]
-    {
+    for (name, location) in [
+        ("scans", "lake/freight/eu+/scans"),
+        ("plain", "plain/freight/eu/scans"),
+        ("absent", "lake/a/b"),
+        ("denied", "stale/freight/eu/scans"),
+    ] {
         session
             .run(&format!("CREATE EXTERNAL TABLE {name} (id int) LOCATION ('iceberg://{location}') FORMAT 'iceberg'"))
             .await;
@@ -300,6 +308,7 @@ async fn a_statement_and_its_retries_read_the_one_snapshot_that_a_catalog_gave()
         .await;
     assert_eq!(session.value("SELECT count(*), max(n) FROM kept").await, "2|2");
     assert_eq!(loads.load(Ordering::Relaxed), 3);
+    assert_eq!(session.value("SELECT count(*) FROM plain").await, "5");
     catalog.abort();
     let _ = catalog.await;
     assert_refused(&session, &[("TABLE scans", "58030")]).await;
