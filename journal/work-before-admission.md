@@ -30,8 +30,9 @@ So what idle sessions, cursors and other waiters hold still gives 53200 at once.
 
 The first draft counted a session as running while an outer statement of it was. A waiter could then wait for one that was queued behind it, so a session with any waiter now counts as waiting.
 
-It also waited only for what sessions hold. One query in about ninety still failed, with a long list of files in its plan. The first guess was a refusal after the query had started, but nothing there can be refused.
-By reading, the coordinator's own jobs had claimed the rest of the pool, and they now count among what will come back.
+It also waited only for what sessions hold. One query in about ninety still failed, with a long list of files in its plan. The first guess was that the coordinator's own jobs had claimed the rest of the pool.
+They can, and now count among what will come back, but 2 queries of 270 still failed. In a crowd even a result of one row is spilled, and the reader was refused that row's bytes while the plan was still held.
+Such a batch now has an account of its own.
 
 None of the rejected options was built or measured.
 

@@ -22,6 +22,19 @@ const HELD_BACK_BYTES: usize = 1 << 20;
 /// What any running query takes, however few its rows.
 const RUNNING_BYTES: usize = 64 << 10;
 
+/// A query's large plan may have left its session no room beside a crowd. It is too late to wait, and an ordinary batch
+/// is granted to any session that holds little, so that has an account of its own.
+fn reserve_for_reader(account: &Account, bytes: usize) -> Result<Reservation> {
+    account.require(bytes).or_else(|error| {
+        let is_for_crowd = account.begin_statement(false).may_wait_after(&error);
+        if is_for_crowd && bytes <= OVERSIZE_BYTES {
+            account.broker().client_account().require(bytes)
+        } else {
+            Err(error)
+        }
+    })
+}
+
 /// The names and types of a result's columns.
 pub type Fields = Vec<Field>;
 
@@ -302,7 +315,7 @@ impl Rows {
             {
                 // An oversize batch is one row, which is formatted whole, and `bytea` at twice its length.
                 let copies = if batch.flat_bytes() > OVERSIZE_BYTES { 3 } else { 1 };
-                self.held = Some(account.require(copies * batch.held_bytes())?);
+                self.held = Some(reserve_for_reader(account, copies * batch.held_bytes())?);
                 self.batch = Some(batch);
                 continue;
             }
