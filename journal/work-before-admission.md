@@ -32,7 +32,11 @@ The first draft counted a session as running while an outer statement of it was.
 
 It also waited only for what sessions hold. One query in about ninety still failed, with a long list of files in its plan. The first guess was that the coordinator's own jobs had claimed the rest of the pool.
 They can, and now count among what will come back, but 2 queries of 270 still failed. In a crowd even a result of one row is spilled, and the reader was refused that row's bytes while the plan was still held.
-Such a batch now has an account of its own.
+Such a batch now has an account of its own. Three queries in a hundred still failed when 60 came together, so one that is refused after it has started is now run again too, if that is safe.
+That ended it (none of 2,400), though which allocation was refused there was never found.
+
+Waiting keeps the pool full for longer, since statements that can never fit are tried more than once. A neighbour's PREPARE beside four of those failed in 8 trials of 12, and in 5 before the change.
+A session may now prepare its first 128 kB of statements whatever running ones hold, and none of 12 failed.
 
 None of the rejected options was built or measured.
 

@@ -252,6 +252,7 @@ impl Dispatch {
         let mut latest = None;
         let mut running = self.memory.begin_statement(!self.is_read_on_demand);
         let has_unkept_data = client_data.is_some();
+        let has_started = || self.record.status().state == QueryState::Running;
         let progress = |latest: &Option<ChosenPlan>| {
             delivery.rows_accepted() + latest.as_ref().map_or(0, |chosen| chosen.kept_work() as u64)
         };
@@ -273,15 +274,18 @@ impl Dispatch {
                     latest = None;
                     continue;
                 }
-                // Nothing of this attempt has run, so it may have any effect. A batch of writes gives way to a shorter one instead.
+                // An attempt that has not started may have any effect. A batch of writes gives way to a shorter one instead.
                 Err(error)
                     if running.may_wait_after(&error)
                         && self.kept_plans.is_none()
-                        && self.record.status().state != QueryState::Running
+                        && (!has_started() || may_retry && !calls_routine(&self.query.root))
                         && !has_unkept_data
                         && !delivery.has_begun()
                         && replay.as_ref().is_none_or(Replay::is_complete) =>
                 {
+                    if has_started() {
+                        self.record.retry(&error);
+                    }
                     latest.take_if(|chosen| chosen.kept_work() == 0);
                     self.memory.broker().empty_caches();
                     if !Box::pin(self.record.queued_during(running.wait_after(&error))).await {

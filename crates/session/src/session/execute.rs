@@ -73,6 +73,16 @@ impl Session {
         Ok(())
     }
 
+    /// What running statements hold is no reason to refuse a session the first few statements that it prepares.
+    fn keep_despite_crowd(&self, bytes: usize) -> Result<Reservation> {
+        const FEW_STATEMENTS_BYTES: usize = 128 << 10;
+        self.memory.keep(bytes).or_else(|error| {
+            let is_for_crowd = self.memory.begin_statement(false).may_wait_after(&error);
+            let holds_little = self.memory.held_bytes() + bytes <= FEW_STATEMENTS_BYTES;
+            if is_for_crowd && holds_little { self.memory.require(bytes) } else { Err(error) }
+        })
+    }
+
     pub(super) async fn prepare_parsed(&mut self, name: &str, statement: Option<Parsed>, types: &[Type]) -> Result<()> {
         self.prepared.check_name_is_free(name)?;
         // As in PostgreSQL, the length or precision of a parameter's type means nothing.
@@ -103,7 +113,7 @@ impl Session {
         let text = self.handle.activity().text.clone();
         let bytes = ENTRY_BYTES + name.len() + text.len() + size_of_val(&*parameter_types) + names.sum::<usize>();
         // The unnamed statement is how many drivers send every statement.
-        let description = if name.is_empty() { self.memory.require(bytes) } else { self.memory.keep(bytes) }?;
+        let description = if name.is_empty() { self.memory.require(bytes) } else { self.keep_despite_crowd(bytes) }?;
         let _memory = (self.script_memory.upgrade(), description);
         self.prepared.add(name, Prepared { statement, parameter_types, fields, text, _memory });
         Ok(())
