@@ -40,5 +40,5 @@ Processor seconds of the whole cluster, on one VM of 8 cores with 8 segments, fo
 - The replaced values stay on the disk until the file is rewritten, and so does the old footer. Each patch writes a whole footer and all of the file's statistics.
 - A patch rewrites the columns of earlier patches. Once those come to half of the file, rows are moved instead.
 - Each patch adds some kilobytes to its transaction's write set, and its file's deleted rows twice. After 16 MiB of those on a segment, a statement moves rows instead.
-- A mirror that is still being filled must fetch a base before the UPDATE can commit.
+- A mirror that is still being filled must fetch a base before the UPDATE can commit, [unless it is to fetch no old file](room-counts-once-it-is-free.md).
 - A patched file goes to the end of its table's list, so small ones may be merged with other neighbours than before.

@@ -29,8 +29,8 @@ Only those in bold were built, so the others have reasons and no figures.
 | | **A second field, for the first of the line** | It survives the archive, so restores share too. |
 | A VACUUM on a full disk, whose old files go to history | Go straight into the reserve | The disk would stay at 32 MiB, with no room for spills, until a load asked. |
 | | **Ask history at the floor of merges first** | |
-| An UPDATE beside a mirror that cannot be filled | Let the mirror skip the bases | A mirror would then accept a write set whose files it lacks, which nothing else allows. |
-| | **Do not patch** | |
+| An UPDATE beside a mirror that cannot be filled | **Move rows instead of patching** | Built, and taken out. Updating a tenth of 14 million rows took disks from 101 MiB free to 56, 84 and 63, and four of twelve later loads failed. |
+| | **Let the mirror skip the bases that its manifest names** | It is not whole either way, and the patch itself is on both copies. |
 
 ## What is left
 

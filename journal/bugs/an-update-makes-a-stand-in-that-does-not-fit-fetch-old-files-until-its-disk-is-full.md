@@ -4,6 +4,6 @@
 
 **Cause.** A patch needs its base on both copies, and the mirror fetched bases as new rows.
 
-**Fix.** The heartbeat tells a primary that its mirror cannot be filled, and it then moves rows instead. Such a mirror fetches a clone's bytes only down to a stand-in's floor.
+**Fix.** A mirror that has been told to fetch no old file takes a patch without its base, if its manifest names that base already. It counts as missing either way. Such a mirror fetches a clone's bytes only down to a stand-in's floor.
 
-**Test.** `crates/cli/tests/bugs/disks/an-update-makes-a-stand-in-that-does-not-fit-fetch-old-files-until-its-disk-is-full.py`. **Cost.** Such an UPDATE writes whole rows, and such a CLONE may give 53100. An UPDATE that patches before the leader has seen the stand-in's disk still fetches bases.
+**Test.** `crates/cli/tests/bugs/disks/an-update-makes-a-stand-in-that-does-not-fit-fetch-old-files-until-its-disk-is-full.py`. **Cost.** The other columns of patched rows keep one live copy, as they had before the UPDATE. Such a CLONE may give 53100.

@@ -26,11 +26,6 @@ pub trait Tables: Send + Sync {
     /// The rows that have been given to [`Tables::delete`] so far.
     fn deleted(&self, storage: StorageId) -> Result<BTreeMap<u32, RoaringBitmap>>;
 
-    /// Whether an update may patch a file. That needs the whole of it on both copies.
-    fn may_patch(&self) -> bool {
-        true
-    }
-
     /// See [`crate::RowNaming::is_tentative`].
     fn is_tentative(&self) -> bool {
         false

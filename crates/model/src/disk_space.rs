@@ -3,7 +3,8 @@
 //! Each kind of write has a [`Claim`], and stops at that claim's *floor* of free bytes. A write that can give room back has
 //! a lower floor than one that takes it, so a disk that loads have filled can still be emptied.
 //!
-//! Invariant: no data file takes a disk below [`KEPT_FOR_LOGS_BYTES`], and only compactions and spills go far into the reserve.
+//! Invariant: no data file takes a disk below [`KEPT_FOR_LOGS_BYTES`], and only spills, scratch files and
+//! compactions that free more than they write go far into the reserve.
 
 /// Without their logs the coordinators would stop, and nobody could even drop a table.
 pub const KEPT_FOR_LOGS_BYTES: u64 = 32 << 20;
@@ -28,9 +29,9 @@ pub enum Claim {
     Temporary,
     /// New rows.
     Load,
-    /// Rows that are committed already: small commits that move from the log into a file, or a copy that catches up.
+    /// Rows that are committed already: a rewrite that frees nothing, such as a merge, or a copy that catches up.
     Committed,
-    /// A file that takes the place of others, which are then removed.
+    /// A file that takes the place of larger ones, which are then removed. Scratch files go as far.
     Rewrite,
     /// Another copy's log, or a trial write. Without those, a copy that returns could not take its role again.
     Log,
@@ -63,11 +64,6 @@ impl DiskSpace {
     /// Spill files give their room back, so on a disk that loads have filled they may borrow half of the reserve.
     pub fn room_for_spills(self) -> u64 {
         self.room_for(Claim::Load).max(self.room_for(Claim::Rewrite).min(self.reserve_bytes() / 2))
-    }
-
-    /// Whether the next write of a load may find no room.
-    pub fn is_nearly_full(self) -> bool {
-        self.room_for(Claim::Load) < self.reserve_bytes() / 16
     }
 
     /// Whether so little is free that rewrites must take turns, and those that give room back come first.

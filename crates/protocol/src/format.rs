@@ -118,7 +118,6 @@ model::formats! {
         9 => version: FormatVersion,
         10 => defers_backfill: bool,
         #[skippable(V3)] 11 => unlinked: Vec<CoordinatorId>,
-        #[skippable(V7)] 19 => has_unfillable_mirror: bool,
         #[skippable(V6)] 22 => archive: Option<String>,
         #[skippable(V6)] 23 => wanted_free_bytes: u64,
         #[since(V2)] 84 => digests: Vec<(CommitNumber, WriteSetDigest)>,

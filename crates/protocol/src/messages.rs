@@ -43,8 +43,6 @@ pub struct Heartbeat {
     pub defers_backfill: bool,
     /// The copy gives up history while its disk has less free, for the sake of a copy that is being filled. This is advice too.
     pub wanted_free_bytes: u64,
-    /// Whether the mirror has no room for the files that it lacks, so that no write should need those. Advice as well.
-    pub has_unfillable_mirror: bool,
     /// Sent only to a copy whose last report was of another layout.
     pub probes: Option<ProbePlan>,
     /// The coordinators that have no link to the leader, and whose jobs are to end. The next heartbeat replaces this too.

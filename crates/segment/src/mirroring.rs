@@ -152,14 +152,17 @@ pub fn take_offer(server: &Server, offer: Offer) -> Result<()> {
 pub fn abandon(server: &Server, call: &Abandon) -> Result<()> {
     server.store.abandon(call.txn, &call.statements);
     server.abandonments.send_replace(());
+    let store = server.store.clone();
+    tokio::task::spawn_blocking(move || store.remove_abandoned_files());
     Ok(())
 }
 
 fn fetch_new_file(server: &Server, file: &Arc<FileRecord>, is_compaction: bool) -> Transfer {
-    let claim = match is_compaction && !file.id.is_temporary() {
+    let claim = match is_compaction {
+        _ if file.id.is_temporary() => Claim::Temporary,
         // A clone's bytes are as old as those that it has been told not to fetch.
         false if file.origin.is_some() && server.defers_backfill.load(Ordering::Relaxed) => Claim::StandIn,
-        false => file.id.claim_of_new_rows(),
+        false => Claim::Load,
         // A tail may not have the files that are replaced, and would get no room back.
         true if server.store.file_counts().missing > 0 => Claim::Committed,
         true => Claim::Rewrite,
@@ -486,8 +489,13 @@ async fn fetch_as_mirror(
         };
         let admitted = server.admit(readiness).await;
         server.store.claim_leftovers(files.iter().map(|file| file.as_ref()));
-        let lacking = files.iter().filter(|file| admitted.is_some() && !server.store.files().has(file));
-        let transfers: Vec<_> = lacking.map(|file| fetch_new_file(server, file, is_compaction)).collect();
+        let lacking = match admitted {
+            None => Vec::new(),
+            // The base of a patch is an old file.
+            Some(_) if server.defers_backfill.load(Ordering::Relaxed) => server.store.new_files_lacking(txn, files),
+            Some(_) => files.into_iter().filter(|file| !server.store.files().has(file)).collect(),
+        };
+        let transfers: Vec<_> = lacking.into_iter().map(|file| fetch_new_file(server, file, is_compaction)).collect();
         try_join_all(transfers).await.map(|_| admitted)
     };
     let Ok(admitted) = timeout(PROGRESS_EVERY, ready).await else {

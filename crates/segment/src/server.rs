@@ -71,8 +71,6 @@ pub struct Server {
     pub sample_is_sound: AtomicBool,
     /// Whether the last heartbeat told this copy not to fetch old files yet.
     pub defers_backfill: AtomicBool,
-    /// Whether the mirror has no room for the files that it lacks.
-    pub has_unfillable_mirror: AtomicBool,
     /// Whether any transaction was open at the last heartbeat, on any segment.
     pub has_writers: AtomicBool,
     /// Some of the storages that compaction would improve. A background task refreshes the list.
@@ -133,7 +131,6 @@ impl Server {
             trial_interval: trial_interval(config.segments_on_machine_of(place.host)),
             sample_is_sound,
             defers_backfill: AtomicBool::new(false),
-            has_unfillable_mirror: AtomicBool::new(false),
             has_writers: AtomicBool::new(false),
             untidy,
             old_files: OldFiles::new(config.scrub_rate(place.host)),
@@ -153,7 +150,6 @@ impl Server {
             followed = replica.follow(heartbeat, &mut &*self.store);
             let Ok(is_at_end) = followed else { return false };
             self.defers_backfill.store(heartbeat.defers_backfill, Ordering::Relaxed);
-            self.has_unfillable_mirror.store(heartbeat.has_unfillable_mirror, Ordering::Relaxed);
             self.store.files().undo_log().keep_free(heartbeat.wanted_free_bytes);
             self.has_writers.store(heartbeat.open.ids().next().is_some(), Ordering::Relaxed);
             if replica.is_astray() {

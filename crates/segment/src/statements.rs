@@ -195,10 +195,6 @@ impl Tables for SegmentTables {
         self.namer.as_ref().map_or(Ok(()), |namer| charge_to_process(|| namer.name_rows_of(&self.statement)))
     }
 
-    fn may_patch(&self) -> bool {
-        !self.server.has_unfillable_mirror.load(std::sync::atomic::Ordering::Relaxed)
-    }
-
     fn create_file(&self, storage: StorageId) -> Result<Box<dyn NewFile>> {
         let builder = charge_to_process(|| self.statement.create_file(storage))?;
         let statement = self.statement.number_of_new_rows();

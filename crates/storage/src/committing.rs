@@ -1,5 +1,6 @@
 //! Takes a transaction from its unprepared work to its commit, on a primary or a mirror.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
@@ -161,7 +162,7 @@ impl Store {
     pub fn accept(&self, writes: Arc<WriteSet>) -> Result<()> {
         self.check_log()?;
         self.claim_leftovers(writes.files().map(Arc::as_ref));
-        if !writes.files().all(|file| self.files.has(file)) {
+        if !self.new_files_lacking(writes.txn, writes.files()).is_empty() {
             return Err(work_lost());
         }
         let mut state = self.state.lock();
@@ -172,6 +173,21 @@ impl Store {
             _ => state.record_prepared(writes),
         }
         Ok(())
+    }
+
+    /// Those of a write's files that are not here, but for the bases that the manifest names already. A copy that lacks one
+    /// of those is not whole with or without the write, and fetches it with its other old files.
+    pub fn new_files_lacking<'a>(
+        &self,
+        txn: TxnId,
+        files: impl IntoIterator<Item = &'a Arc<FileRecord>>,
+    ) -> Vec<&'a Arc<FileRecord>> {
+        let mut lacking: Vec<_> = files.into_iter().filter(|file| !self.files.has(file)).collect();
+        if lacking.iter().any(|file| file.id.txn != txn) {
+            let named: HashSet<_> = self.state.lock().logged.manifest.files().map(|file| file.id).collect();
+            lacking.retain(|file| file.id.txn == txn || !named.contains(&file.id));
+        }
+        lacking
     }
 
     /// The number of the last change to a transaction's unprepared work.
@@ -218,7 +234,7 @@ impl Store {
     pub fn follow_work(&self, update: &WorkUpdate) -> Result<u64> {
         let files = self.files_to_follow(update);
         self.claim_leftovers(files.iter().map(|file| file.as_ref()));
-        if !files.into_iter().all(|file| self.files.has(file)) {
+        if !self.new_files_lacking(update.txn, files).is_empty() {
             return Err(work_lost());
         }
         let mut state = self.state.lock();

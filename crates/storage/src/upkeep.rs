@@ -198,6 +198,14 @@ impl Store {
         self.files.undo_log().tidy(self.files.disk(), self.merged_chunks)
     }
 
+    /// Does not wait for the next [`Store::tidy`], since the next attempt may need the room. It uses the disk.
+    pub fn remove_abandoned_files(&self) {
+        let abandoned = self.state.lock().abandoned_files();
+        if abandoned.into_iter().any(|file| self.files.can_supply(file)) {
+            columnar::forget_useless_key_directories(self.remove_garbage().into_iter().map(FileId::cache_key));
+        }
+    }
+
     /// Returns the files that it has removed.
     fn remove_garbage(&self) -> Vec<FileId> {
         let present = self.files.present();

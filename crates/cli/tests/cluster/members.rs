@@ -75,7 +75,6 @@ fn order_from_the_future(term: u64, epoch: u64) -> Heartbeat {
         version: FormatVersion::FIRST,
         defers_backfill: false,
         wanted_free_bytes: 0,
-        has_unfillable_mirror: false,
         probes: None,
         unlinked: Vec::new(),
         archive: None,

@@ -143,7 +143,7 @@ impl Update {
     fn begin_patch(&mut self, file: u32, totals: Changes) -> Result<Option<Patch>> {
         let options = &self.target.options;
         let may_patch = self.rules.is_enabled(Rule::ColumnPatches) && (!self.locks_rows || options.encodings.is_forced);
-        let Some(old) = self.files.get(file as usize).filter(|_| may_patch && self.target.tables.may_patch()) else {
+        let Some(old) = self.files.get(file as usize).filter(|_| may_patch) else {
             return Ok(None);
         };
         let Some(plan) = PatchPlan::new(old, &self.changed, totals, options, &self.memory)? else { return Ok(None) };

@@ -158,10 +158,6 @@ impl FailureDetector {
             probes,
             defers_backfill: awaits_drained_host || self.budget.defers_backfill(state, segment, place),
             wanted_free_bytes: self.budget.wanted_free_bytes(segment, place),
-            has_unfillable_mirror: state
-                .membership(segment)
-                .mirror
-                .is_some_and(|it| self.budget.is_unfillable(segment, it.place)),
             ..state.heartbeat(segment, open, last, declined)
         }
     }

@@ -319,7 +319,6 @@ impl ClusterState {
             version: self.version,
             defers_backfill: false,
             wanted_free_bytes: 0,
-            has_unfillable_mirror: false,
             probes: None,
             unlinked: Vec::new(),
             archive: self.archive_settings().map(|settings| settings.location.clone()),

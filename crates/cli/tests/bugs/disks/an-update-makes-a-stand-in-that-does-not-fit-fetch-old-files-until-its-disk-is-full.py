@@ -3,11 +3,22 @@
 Promise: a rebuild never fills the disks.
 """
 
-import time
+import subprocess
 
 import rig
+from _disk_hosts import host_command
 from _disks import small_disks
 from _room import DISK_MIB, LOAD_FLOOR, free_mib, leave_free, require, rows
+
+
+def count_paid():
+    try:
+        with cluster.connect("h0", options="-c statement_timeout=20s") as session:
+            found = rig.attempt(session, "SELECT count(DISTINCT hash) FROM invoice WHERE is_paid")
+            return isinstance(found, list) and found
+    except rig.psycopg.OperationalError:
+        return None
+
 
 with rig.Cluster(hosts=3, segments_per_host=1) as cluster, small_disks(cluster, DISK_MIB) as disks:
     db = cluster.connect("h0")
@@ -17,10 +28,14 @@ with rig.Cluster(hosts=3, segments_per_host=1) as cluster, small_disks(cluster, 
     cluster.signal(cluster.processes(host="h2"))
     require(lambda: "there is no room on" in cluster.command("status").stdout, "the stand-ins do not fit")
     require(lambda: rig.attempt(db, f"INSERT INTO other {rows(1000)}").startswith("INSERT"), "writes go on")
-    # A primary hears of its mirror's lack of room with its next heartbeat.
-    time.sleep(2)
     update = require(lambda: (tag := rig.attempt(db, "UPDATE invoice SET is_paid = true WHERE id % 20 = 0")).startswith("UPDATE") and tag, "the UPDATE fits", 60)
     clone = rig.attempt(db, "CREATE TABLE draft CLONE invoice")
     require(lambda: rig.attempt(db, f"INSERT INTO other {rows(40_000)}").startswith("INSERT"), f"a load fits in {free_mib(disks)} MiB")
-    paid = rig.attempt(db, "SELECT count(*) FROM invoice WHERE is_paid")
+
+    # Segment 1 then has only the stand-in, with the patches, and the copy that has returned, with their bases.
+    cluster.signal(cluster.processes(host="h1"))
+    subprocess.Popen(host_command(cluster.dir, "h2"), stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+    for disk in disks:
+        (disk / "filler").unlink()
+    paid = require(count_paid, "the rows can be read without h1")
 rig.verdict(paid != [(30_000,)], f"{update} left {paid}, and the CLONE gave {clone}")
