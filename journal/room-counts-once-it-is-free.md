@@ -29,11 +29,12 @@ Only those in bold were built, so the others have reasons and no figures.
 | | **A second field, for the first of the line** | It survives the archive, so restores share too. |
 | A VACUUM on a full disk, whose old files go to history | Go straight into the reserve | The disk would stay at 32 MiB, with no room for spills, until a load asked. |
 | | **Ask history at the floor of merges first** | |
-| An UPDATE beside a mirror that cannot be filled | **Move rows instead of patching** | Built, and taken out. Updating a tenth of 14 million rows took disks from 101 MiB free to 56, 84 and 63, and four of twelve later loads failed. |
-| | **Let the mirror skip the bases that its manifest names** | It is not whole either way, and the patch itself is on both copies. |
+| An UPDATE beside a mirror that cannot be filled | **Move rows instead of patching** | Built, and taken out. A tenth of 14 million rows were updated with about 101 MiB free. Of twelve later loads four failed, and they left 56, 84 and 63 MiB. |
+| | **Let the mirror skip the bases that its manifest names** | It is not whole either way, and the patch itself is on both copies. One of the twelve failed, and they left 68, 72 and 67 MiB. Each is one run. |
 
 ## What is left
 
 - An open snapshot still lets compaction use up the reserve, since a copy cannot tell it from one that is about to end.
+- A refused write no longer waits 2 s in any case. Near the floor, a load can fail in the seconds before a merge's old files reach history.
 - `retire` does not check beforehand that the rows fit.
 - A load that can never fit sheds all history before it fails, since each of its pieces does fit.
