@@ -78,7 +78,7 @@ impl Uncounted {
         let members = sent.segments.iter().flat_map(|segment| self.leader.members(*segment)).flatten();
         sent.addresses.extend(members.map(|place| self.leader.address_of(place)));
         let call = std::sync::Arc::new(Abandon { txn, statements });
-        for address in sent.addresses.iter().cloned() {
+        for address in sent.addresses.clone() {
             let network = self.leader.network().clone();
             let call = call.clone();
             self.runtime.spawn(async move {

@@ -382,8 +382,9 @@ impl Children {
         let disk = self.folder.disk_of(Process::Segment(segment));
         let read = move || {
             // Reading the log may take long and has no time limit, so it is begun only on a disk that answers.
-            disk.iter()
-                .try_for_each(|disk| disks::on_disk(disk, disks::WORK_TIMEOUT, |disk| Ok(_ = disk.0.read_dir())))?;
+            disk.iter().try_for_each(|disk| {
+                disks::on_disk(disk, disks::WORK_TIMEOUT, |disk| Ok(disk.0.read_dir().is_ok())).map(drop)
+            })?;
             anyhow::Ok(segment::watermark_in(&dir, identity)?)
         };
         let watermark = tokio::task::spawn_blocking(read).await??;
