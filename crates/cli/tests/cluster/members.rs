@@ -76,7 +76,6 @@ fn order_from_the_future(term: u64, epoch: u64) -> Heartbeat {
         defers_backfill: false,
         wanted_free_bytes: 0,
         source_archives: Vec::new(),
-        has_unfillable_mirror: false,
         probes: None,
         unlinked: Vec::new(),
         archive: None,
